@@ -49,7 +49,9 @@ pub struct User {
     /// For showing what it may write. Whether it may is for the copy to say.
     pub role: Role,
     pub copy: CopyClient,
-    pub calls: Semaphore,
+    calls: Semaphore,
+    /// Apart from the other calls, so that no stop waits behind reads.
+    pub writes: Semaphore,
     pub share: Arc<Share>,
     is_revoked: AtomicBool,
 }
@@ -79,8 +81,8 @@ pub fn are_same(one: &Option<Arc<User>>, other: &Option<Arc<User>>) -> bool {
 
 impl User {
     pub fn new(role: Role, copy: CopyClient, share: Arc<Share>) -> Self {
-        let calls = Semaphore::new(CALLS_AT_ONCE);
-        Self { role, copy, calls, share, is_revoked: AtomicBool::new(false) }
+        let [calls, writes] = [CALLS_AT_ONCE; 2].map(Semaphore::new);
+        Self { role, copy, calls, writes, share, is_revoked: AtomicBool::new(false) }
     }
 
     pub fn is_revoked(&self) -> bool {

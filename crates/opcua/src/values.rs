@@ -87,9 +87,7 @@ pub fn status_of_write(answer: &Result<Written, Error>) -> StatusCode {
     match answer {
         Ok(Written { saved: true, .. }) => StatusCode::Good,
         Ok(_) => StatusCode::UncertainSubstituteValue,
-        Err(error @ (Error::NotSent(_) | Error::Refused { status: ..500, .. })) => {
-            status_of_error(error)
-        }
+        Err(error) if error.changed_nothing() => status_of_error(error),
         // It may or may not take effect.
         Err(_) => StatusCode::BadTimeout,
     }
@@ -104,5 +102,22 @@ pub fn status_of_error(error: &Error) -> StatusCode {
         Error::Refused { status: 408 | 409, .. } => StatusCode::BadOutOfService,
         Error::Refused { status: ..500, .. } => StatusCode::BadInvalidArgument,
         _ => StatusCode::BadOutOfService,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_that_changed_nothing_is_told_from_one_that_may_have() {
+        let status = |detail: &str| {
+            status_of_write(&Err(Error::Refused { status: 503, detail: detail.into() }))
+        };
+        assert_eq!(status("this copy is catching up"), StatusCode::BadOutOfService);
+        assert_eq!(
+            status("every stop in this write has been carried out, but is not saved yet"),
+            StatusCode::BadTimeout
+        );
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_adapter::Adapter;
 use baton_api::client::{CopyClient, Error, Write};
-use baton_api::{ClientTiming, CopyState, MAX_BATCH, State, Written};
+use baton_api::{ClientTiming, MAX_BATCH, State, Written};
 use opcua::server::node_manager::ParsedWriteValue;
 use opcua::types::{ResponseHeader, StatusCode, WriteRequest, WriteResponse, WriteValue};
 use tokio::time::timeout_at;
@@ -110,11 +110,7 @@ async fn save(
 ) -> Option<StatusCode> {
     let Sent { earliest, likeliest, .. } = since?;
     let deadline = earliest + patience;
-    let turn = async {
-        let turn = user.calls.acquire().await;
-        is_open(adapter).await.then_some(turn)
-    };
-    let _turn = timeout_at(deadline.into(), turn).await.ok()??;
+    let _turn = timeout_at(deadline.into(), user.writes.acquire()).await.ok()?;
     let [sent, deadline] = [likeliest, deadline].map(|moment| adapter.on_copys_clock(moment));
     let timing = ClientTiming { sent: sent?, deadline: deadline? };
     let copy = adapter.relay(user.copy.clone(), from).with_timing(timing);
@@ -135,12 +131,4 @@ async fn submit(
         }
         settled => settled,
     }
-}
-
-/// A copy's 503 does not say that nothing has changed, so one that would give it is not asked.
-async fn is_open(adapter: &Adapter) -> bool {
-    let is_open = |copy_state: Option<CopyState>| {
-        copy_state.is_some_and(|copy_state| copy_state.state != State::CatchingUp)
-    };
-    is_open(adapter.copy_state()) || is_open(adapter.fresh_copy_state().await)
 }

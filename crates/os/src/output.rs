@@ -1,5 +1,6 @@
 //! Output that cannot hold a process up or end it, whether it is closed, full or never read.
 
+use std::cell::{Cell, RefCell};
 use std::io::{self, Write};
 use std::sync::mpsc::{self, SyncSender};
 use std::time::Duration;
@@ -91,11 +92,28 @@ pub fn last_words<W: Write + Send + 'static>(output: impl Fn() -> W, line: &str)
     }
 }
 
+thread_local! {
+    static IS_CONTAINED: Cell<bool> = const { Cell::new(false) };
+    static CONTAINED_REPORT: RefCell<String> = const { RefCell::new(String::new()) };
+}
+
+/// Does `work` whose panic is to fail nothing else, and then gives that panic's report. Whatever the work changes
+/// and shares must be behind a mutex, so that the next to take that one finds it poisoned.
+pub fn contain_panic<T>(work: impl FnOnce() -> T) -> Result<T, String> {
+    let was_contained = IS_CONTAINED.replace(true);
+    let result = panic::catch_unwind(panic::AssertUnwindSafe(work));
+    IS_CONTAINED.set(was_contained);
+    result.map_err(|_| CONTAINED_REPORT.take())
+}
+
 /// A process that has lost one of its threads must not live on, however it was compiled, and even
-/// if the report of the panic is stuck in a stalled output.
+/// if the report of the panic is stuck in a stalled output. Only [`contain_panic`] makes an exception.
 pub fn abort_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
+        if IS_CONTAINED.get() {
+            return CONTAINED_REPORT.set(panic.to_string());
+        }
         let backstop = threads::spawn("abort", || {
             thread::sleep(FLUSHING);
             process::abort();

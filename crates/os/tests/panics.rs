@@ -14,6 +14,18 @@ const MORE_THAN_A_PIPE_HOLDS: usize = 4 << 20;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 #[test]
+fn a_panic_that_is_contained_ends_nothing() {
+    if env::var_os(IS_THE_VICTIM).is_some() {
+        baton_os::output::abort_on_panic();
+        let report = baton_os::output::contain_panic(|| panic!("a bad request")).unwrap_err();
+        return assert!(report.contains("panics.rs") && report.contains("a bad request"));
+    }
+    let mut again = Command::new(env::current_exe().unwrap());
+    again.arg("a_panic_that_is_contained_ends_nothing").env(IS_THE_VICTIM, "1");
+    assert!(again.stdout(Stdio::null()).status().unwrap().success());
+}
+
+#[test]
 fn a_panic_ends_the_process_though_nobody_reads_its_report() {
     if env::var_os(IS_THE_VICTIM).is_some() {
         setrlimit(Resource::RLIMIT_CORE, 0, 0).unwrap();

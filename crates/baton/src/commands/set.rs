@@ -49,7 +49,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// The catalog is megabytes, so it is fetched only to read a word, or to explain a refusal.
+/// The catalog is megabytes, so all of it is fetched only to explain a refusal.
 async fn set<'a>(
     line: &LineClient,
     typed: &[(&'a str, &str)],
@@ -61,7 +61,10 @@ async fn set<'a>(
     };
     let values = match typed.iter().map(number).collect() {
         Some(values) => values,
-        None => resolve(&line.catalog().await?, typed)?,
+        None => match read_words(line, typed).await {
+            Ok(values) => values,
+            Err(_) => resolve(&line.catalog().await?, typed)?,
+        },
     };
     let write = key.into_iter().fold(Write::new(&values).only_if(conditions), Write::with_key);
     match line.write(&write).await {
@@ -71,6 +74,15 @@ async fn set<'a>(
         }
         written => Ok((values, written?)),
     }
+}
+
+async fn read_words<'a>(
+    line: &LineClient,
+    typed: &[(&'a str, &str)],
+) -> Result<Vec<(&'a str, f64)>> {
+    let path =
+        format!("/v1/catalog?only={}", Vec::from_iter(typed.iter().map(|it| it.0)).join(","));
+    resolve(&line.any(async |copy| copy.get(&path).await).await?, typed)
 }
 
 fn resolve<'a>(catalog: &Catalog, typed: &[(&'a str, &str)]) -> Result<Vec<(&'a str, f64)>> {

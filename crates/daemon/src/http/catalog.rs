@@ -8,12 +8,33 @@ use axum::body::Body;
 use baton_api::{CatalogActuator, CatalogLoop, CatalogPoint, Kind};
 use baton_model::{ActuatorId, AlarmTally, Domain, Line, PointId};
 use baton_node::copy::Service;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
 
 /// Only a scale for displays.
 const MANY_ALARMS: f64 = 100.0;
 const POINTS_PER_PIECE: usize = 256;
 const POINTS_PER_REQUEST: usize = 100;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Selection {
+    /// Tags, with commas between them. The answer then lists those that are points, and nothing else.
+    #[param(nullable = false)]
+    pub only: Option<String>,
+}
+
+pub fn part(service: &Service, tags: &str) -> Body {
+    let (line, steering) = (service.line(), steering(service.line()));
+    let ids = BTreeSet::from_iter(tags.split(',').filter_map(|tag| line.catalog.find(tag)));
+    let points =
+        json(&Vec::from_iter(ids.iter().map(|id| point(service, *id, steering.contains(id)))));
+    format!(r#"{{"loops":[],"actuators":[],"alarm_counts":[],"points":{points}}}"#).into()
+}
+
+fn steering(line: &Line) -> BTreeSet<PointId> {
+    line.programs.iter().flat_map(|it| it.settings(&line.catalog)).collect()
+}
 
 /// In requests. It is made after its request has been served, and so must be paid for beforehand.
 pub fn cost(line: &Line) -> usize {
@@ -28,7 +49,7 @@ pub fn body(service: Service) -> Body {
     let head =
         format!(r#"{{"loops":{loops},"actuators":{actuators},"alarm_counts":{counts},"points":["#);
     let starts = (0..line.catalog.ids().len()).step_by(POINTS_PER_PIECE);
-    let steering = line.programs.iter().flat_map(|it| it.settings(&line.catalog)).collect();
+    let steering = steering(line);
     let points = starts.map(move |start| piece(&service, start, &steering));
     let pieces = once(head).chain(points).chain(once("]}".to_owned()));
     Body::from_stream(futures_util::stream::iter(pieces.map(Ok::<_, Infallible>)))

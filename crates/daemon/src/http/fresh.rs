@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
 use baton_api::{PATIENCE_HEADER, Problem};
-use baton_node::copy::{Service, Terms, TurnedAway};
+use baton_node::copy::{Excess, Service, Terms, TurnedAway};
 use baton_os::{clock, tcp};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
@@ -59,7 +59,8 @@ impl<T: DeserializeOwned> FreshBody<T> {
         let patience = number_in(&request, PATIENCE_HEADER).map(Duration::from_millis);
         let patience = patience.map(|patience| patience.min(STALE_AFTER));
         let mut terms = super::terms::read(request.headers())?;
-        let began = Instant::now();
+        terms.excess = request.extensions().get().copied();
+        let (began, may_be_a_stop) = (Instant::now(), super::guard::may_serve_a_stop(&request));
         let bytes = read_body(request, service).await?;
         // Without a patience, a large body may take its time, so long as it keeps coming.
         let age = |waited: Duration| {
@@ -75,12 +76,12 @@ impl<T: DeserializeOwned> FreshBody<T> {
             })
         };
         let mut waited = fresh_wait()?;
-        // Before parsing, so that a refusal costs far less than the change would have.
         if service.is_overloaded(bytes.len(), waited) {
-            service.count_refusal(TurnedAway::Overload);
             let detail = "more changes are coming than this copy can take; nothing has changed";
-            return Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, detail));
+            terms.excess.get_or_insert(Excess { why: TurnedAway::Overload, detail });
         }
+        // Before parsing, so that most refusals cost far less than the change would have.
+        service.check_limits(&terms, || may_be_a_stop)?;
         let may_be_old = !connection.has_answered() || connection.silence() > SOONEST_REPEAT;
         let longest = longest_wait_for_hang_up(patience, terms.deadline.or(terms.sent).is_some());
         if may_be_old && !longest.is_zero() {

@@ -1,4 +1,6 @@
 //! What a request must pass before its body is read: a token, and that token's limits.
+//!
+//! No limit keeps a stop out. A request that may have one is read all the same, and refused only if it has none.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -7,22 +9,24 @@ use std::time::{Duration, SystemTime};
 use axum::Extension;
 use axum::body::HttpBody;
 use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::StatusCode;
 use axum::http::header::{AUTHORIZATION, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use baton_api::{Problem, RELAYED_HEADER};
-use baton_node::access::{Caller, MAX_BODY};
-use baton_node::copy::{Service, TurnedAway};
+use baton_node::access::{Caller, MAX_BODY, Role};
+use baton_node::copy::{Excess, Service, TurnedAway};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::connections::Connection;
 use super::metered;
 
-/// A refusal is held back for this long, so that asking again at once costs us next to nothing.
+/// A refusal, or any answer beyond a limit, is held back for this long, so that asking again at once costs us next to nothing.
 /// No harm is done if a step of the clock cuts it short, so Tokio's timer will do.
 pub const PAUSE: Duration = Duration::from_millis(100);
 
-/// Requests up to this length never wait for a large one. The limit on connections bounds their memory.
+/// Requests up to this length never wait for a large one, and are always searched for a stop. The limit on
+/// connections bounds their memory.
 const SMALL_BODY: usize = 16 << 10;
 
 /// How long a large request waits for its token's earlier ones.
@@ -47,61 +51,87 @@ pub async fn authorize(
 pub async fn admit<F: Future<Output = Response>>(
     service: &Service,
     connection: &Connection,
-    request: Request,
+    mut request: Request,
     answer: impl FnOnce(Caller, Request) -> F,
 ) -> Response {
     let relayed = request.headers().get(RELAYED_HEADER).and_then(|value| value.to_str().ok());
     let from =
         relayed.and_then(|it| service.relayed_for(it, connection.from)).unwrap_or(connection.from);
     let (access, token) = (service.access(), bearer_token(&request));
-    let (why, refusal) = match token.and_then(|token| access.authenticate(token, from)) {
-        None => {
-            let expired = token.and_then(|token| access.expiry_of(token));
-            (TurnedAway::Unauthenticated, unauthenticated(expired))
-        }
-        Some(caller) if !connection.authenticate(&caller) => {
-            (TurnedAway::Connections, too_many("this token has too many connections; close some"))
-        }
-        Some(caller) => match serve(caller, request, answer).await {
-            Ok(response) => return response,
-            Err(detail) => (TurnedAway::Rate, too_many(detail)),
-        },
+    let Some(caller) = token.and_then(|token| access.authenticate(token, from)) else {
+        let refusal = unauthenticated(token.and_then(|token| access.expiry_of(token)));
+        service.count_refusal(TurnedAway::Unauthenticated);
+        return held_back(refusal).await;
     };
-    service.count_refusal(why);
-    tokio::time::sleep(PAUSE).await;
-    refusal
-}
-
-/// Takes the request's memory and time out of its token's shares, and only then reads it.
-async fn serve<F: Future<Output = Response>>(
-    caller: Caller,
-    request: Request,
-    answer: impl FnOnce(Caller, Request) -> F,
-) -> Result<Response, &'static str> {
     let length = request.body().size_hint();
     let [least, most] = [length.lower(), length.upper().unwrap_or(u64::MAX)]
         .map(|bytes| bytes.min(MAX_BODY as u64) as usize);
-    let mut room = None;
-    if most > SMALL_BODY {
-        let made = tokio::time::timeout(LONGEST_WAIT, caller.make_room(most)).await;
-        room =
-            Some(made.map_err(|_| "this token has too many large requests; send fewer at once")?);
-    }
-    if !caller.admit(least) {
-        return Err("this token is over its rate; slow down, or ask for more");
+    let shares = take_shares(&caller, connection, [least, most]).await;
+    if let Err(excess) = shares {
+        if caller.role() < Role::Operator || !may_serve_a_stop(&request) {
+            service.count_refusal(excess.why);
+            return held_back(too_many(excess.detail)).await;
+        }
+        request.extensions_mut().insert(excess);
     }
     let answer = pin!(answer(caller.clone(), request));
-    let response = if caller.has_rate() {
+    let response = if caller.has_rate() && shares.is_ok() {
         let (response, took) = metered::timed(answer).await;
         caller.settle(least, took);
         response
     } else {
         answer.await
     };
-    Ok(match room {
-        Some(room) => metered::holding(room, response),
-        None => response,
-    })
+    match shares {
+        Ok(Some(room)) => metered::holding(room, response),
+        Ok(None) => response,
+        Err(excess) if response.status() == StatusCode::TOO_MANY_REQUESTS => {
+            held_back(too_many(excess.detail)).await
+        }
+        Err(_) => held_back(response).await,
+    }
+}
+
+/// Whether it is a write or a batch's order, or asks for a number that one of those must name.
+pub fn may_serve_a_stop(request: &Request) -> bool {
+    let (path, query) = (request.uri().path(), request.uri().query());
+    let is_such = match *request.method() {
+        Method::POST => path == "/v1/write" || path.starts_with("/v1/batches/"),
+        _ if path == "/v1/catalog" => {
+            query.is_some_and(|it| it.starts_with("only=") && it.len() <= SMALL_BODY)
+        }
+        _ => path == "/v1/batches" && query.is_none_or(|it| it == "last=1"),
+    };
+    is_such && request.body().size_hint().upper().is_some_and(|it| it <= SMALL_BODY as u64)
+}
+
+/// Takes a request's connection, memory and time out of its token's shares, before it is read.
+async fn take_shares(
+    caller: &Caller,
+    connection: &Connection,
+    [least, most]: [usize; 2],
+) -> Result<Option<OwnedSemaphorePermit>, Excess> {
+    if !connection.authenticate(caller) {
+        let detail = "this token has too many connections; close some";
+        return Err(Excess { why: TurnedAway::Connections, detail });
+    }
+    let over_rate = |detail| Excess { why: TurnedAway::Rate, detail };
+    let mut room = None;
+    if most > SMALL_BODY {
+        let made = tokio::time::timeout(LONGEST_WAIT, caller.make_room(most)).await;
+        room = Some(
+            made.or(Err(over_rate("this token has too many large requests; send fewer at once")))?,
+        );
+    }
+    caller
+        .admit(least)
+        .then_some(room)
+        .ok_or(over_rate("this token is over its rate; slow down, or ask for more"))
+}
+
+async fn held_back(response: Response) -> Response {
+    tokio::time::sleep(PAUSE).await;
+    response
 }
 
 fn bearer_token(request: &Request) -> Option<&str> {

@@ -39,7 +39,7 @@ use super::console::allow_other_origins;
 use super::patience::Patience;
 use super::problem::PROBLEM_JSON;
 use super::turns::Turns;
-use super::writes;
+use super::{panics, writes};
 
 const MAX_CONNECTIONS: usize = 16_384;
 /// Clients get at most this share of the files that we may open, so the disk never goes without.
@@ -191,8 +191,10 @@ async fn converse(
         })
     });
     let mut http = http1::Builder::new();
-    // Whatever goes wrong is the client's doing, and hyper has told it so if it could.
-    drop(http.max_buf_size(MAX_BUFFER).serve_connection(TokioIo::new(stream), answer).await);
+    let serving =
+        pin!(http.max_buf_size(MAX_BUFFER).serve_connection(TokioIo::new(stream), answer));
+    // An error is the client's doing, and hyper has told it so if it could. A panic is in an answer's stream.
+    drop(panics::contained(serving).await);
 }
 
 async fn route(
@@ -203,11 +205,12 @@ async fn route(
 ) -> Response {
     if writes::is_small_write(&request) {
         // Boxed, or every idle connection would keep the room for it.
-        return Box::pin(writes::answer(service, connection, request)).await;
+        let mut answer = Box::pin(writes::answer(service, connection, request));
+        return panics::contained(answer.as_mut()).await.unwrap_or_else(panics::apology);
     }
     request.extensions_mut().insert(connection.clone());
-    let Ok(response) = router.clone().call(request).await;
-    response
+    let answer = panics::contained(pin!(router.clone().call(request))).await;
+    answer.map_or_else(panics::apology, |Ok(response)| response)
 }
 
 async fn refuse_plain_text(mut stream: TcpStream) -> io::Result<()> {

@@ -13,6 +13,7 @@ mod history;
 mod listener;
 mod metered;
 mod operator;
+mod panics;
 mod patience;
 mod problem;
 mod records;

@@ -1,7 +1,7 @@
 //! The calls of the API. Their comments and types are also its OpenAPI document.
 
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, State};
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
@@ -104,16 +104,24 @@ async fn take_tokens(
 
 /// The line's points, loops and actuators.
 #[utoipa::path(
-    get, path = "/v1/catalog",
+    get, path = "/v1/catalog", params(catalog::Selection),
     responses((status = OK, body = Catalog, description = "The catalog.")),
 )]
 async fn catalog(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
-) -> impl IntoResponse {
+    selection: Result<Query<catalog::Selection>, QueryRejection>,
+) -> Result<impl IntoResponse, Problem> {
+    let selection = selection.map_err(|error| Problem::new(error.status(), error.body_text()))?;
     let service = service.latest();
-    caller.charge(catalog::cost(service.line()));
-    ([(CONTENT_TYPE, "application/json")], catalog::body(service))
+    let body = match &selection.only {
+        Some(tags) => catalog::part(&service, tags),
+        None => {
+            caller.charge(catalog::cost(service.line()));
+            catalog::body(service)
+        }
+    };
+    Ok(([(CONTENT_TYPE, "application/json")], body))
 }
 
 /// Reads points. Values read from one copy never go backward.

@@ -3,7 +3,7 @@
 //! Every copy asks the gateway after them, so the outcome is learned even with no holder. Only the
 //! holder's asking can start one. The point plane bounds how many there are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_model::{Action, ActionId, LocalTime, Outcome, Timing};
@@ -13,6 +13,8 @@ use super::chains::Wait;
 #[derive(Debug, Default)]
 pub(super) struct PendingActions {
     open: BTreeMap<ActionId, PendingAction>,
+    /// Those that were open at the last revision. If it took one's actuator away, its gateway still tells of its end.
+    revised: BTreeSet<ActionId>,
 }
 
 #[derive(Debug)]
@@ -33,6 +35,11 @@ impl PendingActions {
         }
     }
 
+    /// The point plane begins again those that go on, under their new ids.
+    pub fn revise(&mut self) {
+        self.revised = std::mem::take(&mut self.open).into_keys().collect();
+    }
+
     /// Takes a gateway's word, and returns whether it is news.
     pub fn hear(&mut self, id: &ActionId, outcome: Outcome) -> bool {
         if outcome.is_final() {
@@ -43,7 +50,7 @@ impl PendingActions {
 
     /// Returns whether it was being pursued.
     pub fn end(&mut self, id: &ActionId) -> bool {
-        self.open.remove(id).is_some()
+        self.open.remove(id).is_some() | self.revised.remove(id)
     }
 
     /// The actions to ask after now, each with whether it may start, and none

@@ -9,7 +9,6 @@ use baton_model::{CopyId, Epoch, GatewayId, Halts, Now, Transition, Writes};
 use baton_points::Request;
 
 use super::chains::Chains;
-use super::pending_actions::PendingActions;
 use super::task::Successor;
 use super::{Driver, DriverEffect, read_remotely};
 use crate::Message;
@@ -79,7 +78,7 @@ impl Driver {
         (self.line, self.read_remotely) = (next.transition.new.clone(), next.read_remotely);
         (self.chains, self.journal) = (next.chains, next.journal);
         // The point plane tells of the actions and halts again.
-        self.pending_actions = PendingActions::default();
+        self.pending_actions.revise();
         self.taking.drop_open();
         self.chains.stand_by(now);
         self.note_writes(writes);

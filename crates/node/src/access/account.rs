@@ -113,9 +113,14 @@ impl Caller {
         self.with_allowance(|allowance| allowance.charge(requests));
     }
 
-    /// Counts a change, and says whether its token makes them at a person's pace.
+    /// Whether one more change would still be at a person's pace.
     pub(crate) fn keeps_a_persons_pace(&self) -> bool {
-        self.account.pace.lock().expect("a panic ends the process").admit(Instant::now())
+        self.account.pace.lock().expect("a panic ends the process").has_room(Instant::now())
+    }
+
+    /// Counts a change that has been made. A refusal or a repeat is none.
+    pub(crate) fn count_change(&self) {
+        self.account.pace.lock().expect("a panic ends the process").count(Instant::now());
     }
 
     /// Leave to keep one more connection open.

@@ -33,7 +33,7 @@ use self::point_thread::PointThread;
 pub(crate) use self::records::Remark;
 pub use self::report::TurnedAway;
 use self::report::{Adapters, Files, Metrics};
-pub use self::service::{Refusal, Service, Terms};
+pub use self::service::{Excess, Refusal, Service, Terms};
 use crate::access::Access;
 use crate::node::{Node, NodeOptions};
 use crate::queue;

@@ -19,6 +19,9 @@ use serde::{Deserialize, Serialize};
 pub use self::outbox::Outbox;
 use crate::access::Caller;
 
+/// From this one on, a dose's entry carries its record.
+pub const PROTOCOL: u8 = 15;
+
 /// What a line of a ledger says. Disks hold these.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Remark {
@@ -59,6 +62,11 @@ impl Remark {
             body: postcard::to_stdvec(self).expect("our types encode"),
         }
     }
+}
+
+/// Where this caller's next change is to be recorded.
+pub fn ledger_of(caller: &Caller) -> Ledger {
+    if caller.keeps_a_persons_pace() { Ledger::Changes } else { Ledger::Bulk }
 }
 
 pub fn unix_ms() -> u64 {

@@ -1,27 +1,42 @@
-//! Records of what was done without an entry of its own, such as a handover or a survivor's write. They wait here
-//! for a majority.
+//! Records of what was done without an entry of its own, such as a handover or a stop that could not be saved. They
+//! wait here for a majority. Each has a key, and so lands once.
 
-use baton_model::Append;
-use baton_points::{Book, Ledger, Note};
+use std::collections::VecDeque;
+
+use baton_model::Now;
+use baton_os::random;
+use baton_points::{Key, Ledger, Note, Replica};
 
 /// Beyond this many, the oldest go. The copy's own file of requests has them.
-const MOST: usize = 256;
+const MOST: usize = 2_048;
+/// So many are repeated at a time, which leaves the log room for its clients.
+const AT_ONCE: usize = 64;
 
 #[derive(Default)]
-pub struct Outbox(Vec<Note>);
+pub struct Outbox(VecDeque<(Key, Note)>);
 
 impl Outbox {
-    pub fn push(&mut self, note: Note) {
-        self.0.push(note);
-        self.0.drain(..self.0.len().saturating_sub(MOST));
+    /// Of all the notes that any copy gives under one `key`, the first counts.
+    pub fn push(&mut self, now: Now, replica: &mut Replica, key: Option<Key>, note: Note) {
+        let key = key.unwrap_or_else(|| Key { name: format!("{:x}", random::number()), digest: 0 });
+        if self.0.iter().all(|it| it.0 != key) {
+            if self.0.len() < AT_ONCE && replica.book(Ledger::Changes.name()).is_ok() {
+                replica.handle_note(now, key.clone(), note.clone());
+            }
+            self.0.push_back((key, note));
+            self.0.drain(..self.0.len().saturating_sub(MOST));
+        }
     }
 
-    /// Those that the book still lacks.
-    pub fn owed_to(&mut self, book: &Book) -> Append {
+    /// Repeats those that the log still lacks. A busy line may forget a key before its line, or the other way round.
+    pub fn repeat(&mut self, now: Now, replica: &mut Replica) {
+        let Ok(book) = replica.book(Ledger::Changes.name()) else { return };
         let is_in = |note: &Note| {
             book.lines().any(|it| it.unix_ms == note.unix_ms && *it.body == *note.body)
         };
-        self.0.retain(|note| !is_in(note));
-        super::numbered(Ledger::Changes, (book.last() + 1..).zip(self.0.iter().cloned()))
+        self.0.retain(|(key, note)| replica.first_answer(key).is_none() && !is_in(note));
+        for (key, note) in self.0.iter().take(AT_ONCE) {
+            replica.handle_note(now, key.clone(), note.clone());
+        }
     }
 }

@@ -22,6 +22,7 @@ mod watch;
 mod writes;
 
 use std::os::fd::AsFd;
+use std::panic::{self, AssertUnwindSafe};
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -37,7 +38,7 @@ use self::backlog::Backlog;
 use self::keys::SurvivorsKeys;
 use self::recorder::Recording;
 use self::revisions::Edition;
-pub use self::terms::Terms;
+pub use self::terms::{Excess, Terms};
 use self::watch::Watchers;
 use super::TurnedAway;
 use super::change_log::ChangeLog;
@@ -206,7 +207,10 @@ impl Service {
         thread.turn_for_reader();
         self.0.has_input.notify_one();
         let now = thread.hear_drive_thread();
-        look(&thread, now)
+        // A look changes nothing, so its panic must not poison the lock.
+        let seen = panic::catch_unwind(AssertUnwindSafe(|| look(&thread, now)));
+        drop(thread);
+        seen.unwrap_or_else(|cause| panic::resume_unwind(cause))
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut PointThread, Now) -> T) -> T {

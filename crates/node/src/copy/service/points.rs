@@ -6,14 +6,14 @@ use baton_api::{
     ActionAnswer, ActionRequest, ActionState, ReadRequest, Reading, Readings, RecordKind, State,
 };
 use baton_model::{ActionId, ActuatorId, Now, Outcome, PointId};
-use baton_points::{self as points, Acted, Command, Error, Heard, MAX_ACTION_ID, Ticket};
+use baton_points::{self as points, Acted, Command, Error, Heard, Ledger, MAX_ACTION_ID, Ticket};
 use tokio::sync::oneshot;
 
 use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{self, Change};
 use crate::copy::point_thread::{PointThread, Waiters};
-use crate::copy::records::Remark;
+use crate::copy::records::{self, Remark, ledger_of};
 
 /// After this long a reader is given the older value, which by then reads as stale.
 const LONGEST_WAIT_FOR_DISK: Duration = Duration::from_secs(1);
@@ -103,33 +103,58 @@ impl Service {
         request: &ActionRequest,
         terms: &Terms,
     ) -> Result<ActionAnswer, Refusal> {
+        let (service, action) = (self.latest(), ActionId(id.into()));
+        if let Some(orphan) = service.await_orphan(&action, request).await {
+            self.require(caller, Role::Operator)?;
+            return action_answer(orphan.map_err(|error| self.refusal(error))?);
+        }
         let service = self.latest();
         let actuator = service.line().actuator_named(&request.actuator);
         let actuator = actuator.ok_or_else(|| unknown("actuator", &request.actuator))?;
         let change = Change::Action { id: &id[..id.floor_char_boundary(MAX_ACTION_ID)], request };
-        let work = service.pursue(ActionId(id.into()), actuator, request, terms);
+        let work = service.pursue(caller, action, actuator, request, terms);
         let outcome = |&ActionAnswer { state, .. }: &_| change_log::Outcome::Answered { state };
-        let answer = self.on_behalf_of(caller, Role::Operator, change, work, outcome).await?;
-        if !answer.repeat && caller.keeps_a_persons_pace() {
-            let text = format!(
-                "asked to go to {}% for {} ms, as {id}",
-                request.value, request.duration_ms
-            );
-            self.record(&Remark::new(RecordKind::Action, &request.actuator, text).by(caller));
+        self.on_behalf_of(caller, Role::Operator, change, work, outcome).await
+    }
+
+    /// A revision cuts an action whose actuator it takes away. The gateway's word of that may be on its way.
+    async fn await_orphan(
+        &self,
+        id: &ActionId,
+        request: &ActionRequest,
+    ) -> Option<Result<Acted, Error>> {
+        let began = Instant::now();
+        loop {
+            let answer =
+                self.lock().replica.orphaned_action(id, &request.actuator, amount(request))?;
+            let is_unknown = answer.is_ok_and(|it| it.outcome == Some(Outcome::Unknown));
+            if !is_unknown || began.elapsed() >= points::LONGEST_WAIT {
+                return Some(answer);
+            }
+            tokio::time::sleep(self.line().timing.cycle / 4).await;
         }
-        Ok(answer)
     }
 
     async fn pursue(
         &self,
+        caller: &Caller,
         id: ActionId,
         actuator: ActuatorId,
         request: &ActionRequest,
         terms: &Terms,
     ) -> Result<ActionAnswer, Refusal> {
         terms.check_deadline()?;
-        let line = self.line();
-        let (value, duration) = (request.value as f32, Duration::from_millis(request.duration_ms));
+        let (line, (value, duration)) = (self.line(), amount(request));
+        let text = format!(
+            "asked to go to {}% for {} ms, as {:.MAX_ACTION_ID$}",
+            request.value, request.duration_ms, id.0
+        );
+        let (remark, ledger) = (
+            Remark::new(RecordKind::Action, &request.actuator, text).by(caller),
+            ledger_of(caller),
+        );
+        // Under an earlier protocol, some copy might enter the note of a repeat too.
+        let is_noted = line.protocol >= records::PROTOCOL;
         let answer = self.change(|thread, now| {
             open_state(thread, now)?;
             // Taken before the id is looked up. An old stamp would only make the action expire.
@@ -141,20 +166,31 @@ impl Service {
             });
             let deadline = terms.deadline.map(|deadline| thread.clock.time_of(deadline));
             let command = Command { actuator, value, duration };
-            let ticket = thread.replica.handle_action(now, id, command, heard, deadline, None)?;
+            let note = is_noted.then(|| remark.note(ledger).into());
+            let ticket = thread.replica.handle_action(now, id, command, heard, deadline, note)?;
             Ok(enlist(ticket, &mut thread.actions))
         });
-        action_answer(wait_for(answer).await.map_err(|error| self.refusal(error))?)
+        let acted = wait_for(answer).await.map_err(|error| self.refusal(error))?;
+        if !acted.is_repeat {
+            caller.count_change();
+            if !is_noted && ledger == Ledger::Changes {
+                self.record(&remark);
+            }
+        }
+        action_answer(acted)
     }
 
+    /// A point of the catalog. Those that can only be read have ids beyond its end.
     pub(super) fn find(&self, name: &str) -> Result<PointId, Refusal> {
-        let id = self.find_readable(name)?;
-        match self.line().actuator_read_by(id) {
-            None => Ok(id),
-            Some(_) => Err(Refusal::Invalid(format!(
-                "{name} is an actuator, and can only be read; write to the block that moves it"
-            ))),
+        if let Some(point) = self.line().catalog.find(name) {
+            return Ok(point);
         }
+        Err(Refusal::Invalid(match self.line().actuator_read_by(self.find_readable(name)?) {
+            Some(_) => format!(
+                "{name} is an actuator, and can only be read; write to the block that moves it"
+            ),
+            None => format!("{name} is a count of alarms, and can only be read"),
+        }))
     }
 
     pub(super) fn find_readable(&self, name: &str) -> Result<PointId, Refusal> {
@@ -165,7 +201,7 @@ impl Service {
         let words = error.to_string();
         match error {
             // The point's id may be a later revision's.
-            Error::Halted(_) if !self.is_latest() => Refusal::Conflict(words),
+            Error::Halted(_) | Error::Spent(_) if !self.is_latest() => Refusal::Conflict(words),
             Error::Condition(_) if !self.is_latest() => Refusal::Changed(words),
             Error::NotWritable(id) => {
                 Refusal::Invalid(format!("{}: {words}", self.line().catalog.point(id).name))
@@ -224,6 +260,10 @@ pub(super) fn enlist<T>(ticket: Ticket, waiters: &mut Waiters<T>) -> Answer<T> {
 
 pub(super) async fn wait_for<T>(answer: Result<Answer<T>, Error>) -> Result<T, Error> {
     answer?.await.expect("every ticket is answered")
+}
+
+fn amount(request: &ActionRequest) -> (f32, Duration) {
+    (request.value as f32, Duration::from_millis(request.duration_ms))
 }
 
 fn action_answer(Acted { outcome, is_repeat }: Acted) -> Result<ActionAnswer, Refusal> {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use baton_api::{Overview, RecordKind, Tenure};
 use baton_model::{Append, Force, ForcePhase, Line};
-use baton_points::{LONGEST_WAIT, Ledger, Note, Version};
+use baton_points::{Key, LONGEST_WAIT, Ledger, Note, Version};
 use tokio::sync::Notify;
 
 use super::records::KEPT;
@@ -68,8 +68,13 @@ impl Service {
 
     /// Records something that has been done without an entry of its own.
     pub(super) fn record(&self, remark: &Remark) {
-        self.recorder().outbox.push(remark.note(Ledger::Changes));
-        self.empty_outbox();
+        self.record_once(None, remark);
+    }
+
+    /// The same for something that a client may repeat, here or at another copy.
+    pub(super) fn record_once(&self, key: Option<Key>, remark: &Remark) {
+        let note = remark.note(Ledger::Changes);
+        self.change(|thread, now| self.recorder().outbox.push(now, &mut thread.replica, key, note));
     }
 
     pub(super) fn recorder(&self) -> MutexGuard<'_, Recorder> {
@@ -115,7 +120,7 @@ impl Service {
             points.leader == Some(thread.me) && !points.cut_off
         });
         let seen = self.overview_of_system();
-        self.empty_outbox();
+        self.change(|thread, now| self.recorder().outbox.repeat(now, &mut thread.replica));
         self.enter_alarms(&seen, leads);
         let seen = self.set_aside(seen);
         self.change(|thread, now| thread.tallies = Some(Tallies::new(now.local, seen)));
@@ -140,12 +145,6 @@ impl Service {
                 thread.replica.handle_append(now, lines, now.local + LONGEST_WAIT)
             });
         }
-    }
-
-    fn empty_outbox(&self) {
-        let Ok(book) = self.lock().replica.book(Ledger::Changes.name()) else { return };
-        let owed = self.recorder().outbox.owed_to(&book);
-        self.append(owed);
     }
 
     fn enter_alarms(&self, seen: &Overview, leads: bool) {

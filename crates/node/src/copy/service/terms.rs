@@ -6,7 +6,8 @@ use baton_model::{Deadline, LocalTime};
 use baton_os::clock::{self, SystemClock};
 use baton_points::LONGEST_WAIT;
 
-use super::Refusal;
+use super::{Refusal, Service};
+use crate::copy::TurnedAway;
 
 /// The headers of a change. Its times are moments of this process.
 #[derive(Clone, Debug, Default)]
@@ -21,6 +22,32 @@ pub struct Terms {
     pub sent: Option<Deadline>,
     /// For how long we waited to see whether the client would hang up. It counts against the wait for a majority.
     pub held_back: Duration,
+    /// The limit that it is beyond, if any.
+    pub excess: Option<Excess>,
+}
+
+/// Why a request is to be turned away, unless it has a stop.
+#[derive(Clone, Copy, Debug)]
+pub struct Excess {
+    /// For the metrics.
+    pub why: TurnedAway,
+    /// For its client.
+    pub detail: &'static str,
+}
+
+impl Service {
+    /// Refuses a change that is beyond a limit, and has no stop.
+    pub fn check_limits(
+        &self,
+        terms: &Terms,
+        has_stop: impl FnOnce() -> bool,
+    ) -> Result<(), Refusal> {
+        let Some(Excess { why, detail }) = terms.excess.filter(|_| !has_stop()) else {
+            return Ok(());
+        };
+        self.count_refusal(why);
+        Err(Refusal::Busy(detail.into()))
+    }
 }
 
 impl Terms {

@@ -12,7 +12,7 @@ use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{Change, Outcome};
 use crate::copy::point_thread::PointThread;
-use crate::copy::records::Remark;
+use crate::copy::records::{Remark, ledger_of};
 
 /// What a condition is taken to name if its text is no version. No point ever has it.
 const NO_SUCH_VERSION: Version = Version(u64::MAX, u8::MAX, u64::MAX, u64::MAX);
@@ -21,6 +21,13 @@ enum Begun {
     Alone(Answer<points::Written>),
     /// Under a key at a survivor. It says whether an earlier request had that.
     Shared(FirstAnswer, bool),
+}
+
+fn answer_to(
+    request: WriteRequest,
+    points::Written { version, saved, is_repeat }: points::Written,
+) -> WriteAnswer {
+    WriteAnswer { saved, versions: (request.points, version.to_string()), repeat: is_repeat }
 }
 
 impl Service {
@@ -32,21 +39,56 @@ impl Service {
         terms: Terms,
     ) -> Result<WriteAnswer, Refusal> {
         let service = self.latest();
-        let (batch, needs) = service.batch_of(&request)?;
+        let found = service.batch_of(&request);
+        self.check_limits(&terms, || {
+            found
+                .as_ref()
+                .is_ok_and(|(batch, needs)| caller.role() >= *needs && self.has_stop(batch))
+        })?;
+        let (batch, needs) = match found {
+            Ok(found) => found,
+            Err(refusal) => {
+                let first = self.first_answer_or(refusal, caller, &request, &terms).await?;
+                return Ok(answer_to(request, first));
+            }
+        };
         let outcome = |written: &points::Written| match written.version.to_string() {
             version if written.is_repeat => Outcome::Repeated { version },
             version if written.saved => Outcome::Saved { version },
             version => Outcome::Unsaved { version },
         };
-        let work = service.check_and_save(caller, batch, &request, &terms);
+        let work = async {
+            match service.check_and_save(caller, batch, &request, &terms).await {
+                Err(refusal @ Refusal::Invalid(_)) => {
+                    self.first_answer_or(refusal, caller, &request, &terms).await
+                }
+                result => result,
+            }
+        };
         let change = Change::Write { points: &request.points };
-        let points::Written { version, saved, is_repeat } =
-            self.on_behalf_of(caller, needs, change, work, outcome).await?;
-        Ok(WriteAnswer {
-            saved,
-            versions: (request.points, version.to_string()),
-            repeat: is_repeat,
-        })
+        let written = self.on_behalf_of(caller, needs, change, work, outcome).await?;
+        Ok(answer_to(request, written))
+    }
+
+    fn has_stop(&self, batch: &[(PointId, f64)]) -> bool {
+        !self.lock().replica.halts_among(batch).is_empty()
+    }
+
+    /// A write that makes no sense under this revision may be the repeat of one that did under the last.
+    async fn first_answer_or(
+        &self,
+        refusal: Refusal,
+        caller: &Caller,
+        request: &WriteRequest,
+        terms: &Terms,
+    ) -> Result<points::Written, Refusal> {
+        let Some(key) = terms.key.as_ref().map(|key| key_of(caller, key, request)) else {
+            return Err(refusal);
+        };
+        let first = self.look(|thread, now| {
+            open_state(thread, now).and_then(|_| thread.replica.first_answer(&key).transpose())
+        });
+        first.map_err(|error| self.latest().refusal(error))?.ok_or(refusal)
     }
 
     /// A request's values by id, and the role that they need.
@@ -69,7 +111,7 @@ impl Service {
         terms: &Terms,
     ) -> Result<points::Written, Refusal> {
         let (began, timeliness, mut deadline) = (Instant::now(), terms.check_deadline(), None);
-        let ledger = if caller.keeps_a_persons_pace() { Ledger::Changes } else { Ledger::Bulk };
+        let ledger = ledger_of(caller);
         let result = loop {
             let values = batch.iter().map(|&(point, value)| Ok((point, self.fit(point, value)?)));
             let note = Remark::new(RecordKind::Write, "", "").by(caller).note(ledger);
@@ -95,10 +137,15 @@ impl Service {
             self.require(caller, needs)?;
         };
         self.lock().metrics.count_write(&result, began.elapsed());
-        let is_unsaved =
-            result.map_or_else(|it| it == Error::HaltedUnsaved, |it| !it.saved && !it.is_repeat);
-        if is_unsaved && ledger == Ledger::Changes {
-            self.record_unsaved(caller, request);
+        match result {
+            Ok(points::Written { is_repeat: false, saved, .. }) => {
+                caller.count_change();
+                if !saved && ledger == Ledger::Changes {
+                    self.record_unsaved(caller, request);
+                }
+            }
+            Err(Error::HaltedUnsaved) => self.latest().record_halts(caller, request, terms),
+            _ => {}
         }
         if result == Err(Error::TooLate) {
             timeliness?;
@@ -106,7 +153,22 @@ impl Service {
         result.map_err(|error| self.refusal(error))
     }
 
-    /// A survivor's write, or a stop that went straight to control, has no entry to carry its record.
+    /// Stops that went straight to control have no entry to carry their records. The rest of their write was not made.
+    fn record_halts(&self, caller: &Caller, request: &WriteRequest, terms: &Terms) {
+        let catalog = &self.line().catalog;
+        let batch =
+            request.points.iter().filter_map(|(name, value)| Some((catalog.find(name)?, value)));
+        let halts = self.lock().replica.halts_among(&Vec::from_iter(batch));
+        for (point, value) in halts {
+            let (tag, text) = (catalog.name(point), format!("set to {value}, without a majority"));
+            // No client's key has a space.
+            let key =
+                terms.key.as_ref().map(|key| key_of(caller, &format!("{key} {tag}"), request));
+            self.record_once(key, &Remark::new(RecordKind::Write, tag, text).by(caller));
+        }
+    }
+
+    /// A survivor's write has no entry to carry its record.
     fn record_unsaved(&self, caller: &Caller, request: &WriteRequest) {
         let Some((point, value)) = request.points.iter().next() else { return };
         let text = match request.points.iter().len() - 1 {

@@ -29,7 +29,7 @@ type Seconds = Gauge<f64, AtomicU64>;
 type By<M> = Family<[(&'static str, String); 1], M>;
 
 /// Why a client was turned away.
-#[derive(Clone, Copy, strum::VariantNames)]
+#[derive(Clone, Copy, Debug, strum::VariantNames)]
 #[strum(serialize_all = "snake_case")]
 pub enum TurnedAway {
     /// It showed no good token.

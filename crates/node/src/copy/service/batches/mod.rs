@@ -56,6 +56,9 @@ impl Service {
         order: &BatchOrder,
         terms: Terms,
     ) -> Result<BatchReceipt, Refusal> {
+        let is_stop =
+            matches!(order, BatchOrder::Hold {} | BatchOrder::Stop {} | BatchOrder::Abort {});
+        self.check_limits(&terms, || is_stop)?;
         self.require(caller, Role::Operator)?;
         let line = self.line();
         let values = values_for(line, unit_named(line, unit)?, number, order)?;

@@ -1,0 +1,103 @@
+//! A change that is repeated has one effect, one record and its first answer, whatever has been revised meanwhile.
+
+use std::fs;
+
+use baton_api::client::Write;
+use baton_api::{RecordKind, RecordQuery};
+
+use crate::harness::{Plant, Site, block_on, eventually, text};
+
+pub const LINE: &str = r#"
+[[unit]]
+name = "T"
+gateways = ["g1"]
+points = [{ name = "SP", span = [0, 100], initial = 60 }, { name = "OLD", span = [0, 9] }, { name = "R{001..100}", span = [0, 1e6] }]
+actuators = [{ name = "DOSE", safe = 0, actions = true }, { name = "PUMP", safe = 0 }]
+motors = [{ actuator = "PUMP" }]
+"#;
+
+impl Plant {
+    /// A line of three copies and one gateway, with these units.
+    pub fn of_units(units: &str) -> Self {
+        let site = Site::new();
+        let node = |name, host| format!(r#"name = "{name}", address = "{}""#, site.address(host));
+        let copies = [("a", 1), ("b", 2), ("c", 3)]
+            .map(|(name, host)| format!("{{ {} }}", node(name, host)))
+            .join(", ");
+        let nodes =
+            format!("copy = [{copies}]\ngateway = [{{ {}, simulate = true }}]", node("g1", 4));
+        fs::write(site.path("line.toml"), format!("name = \"line-01\"\n{nodes}{units}")).unwrap();
+        site.ok("init plant --from line.toml");
+        Self::run(site)
+    }
+}
+
+impl Site {
+    /// Applies the line's file with these words replaced.
+    pub fn apply_with(&self, replacements: &[(&str, &str)]) {
+        let file = fs::read_to_string(self.path("plant/lines/line-01/line.toml")).unwrap();
+        let file = replacements.iter().fold(file, |file, (old, new)| file.replace(old, new));
+        fs::write(self.path("new.toml"), file).unwrap();
+        self.ok("apply plant new.toml --yes");
+    }
+}
+
+#[test]
+fn a_repeat_gets_its_first_answer_after_a_revision_has_narrowed_or_removed_what_it_names() {
+    let plant = Plant::of_units(LINE);
+    let writes = [Write::new(&[("T-SP", 90.0)]), Write::new(&[("T-OLD", 1.0)])];
+    let first =
+        writes.each_ref().map(|it| block_on(plant.client("a").submit(it)).unwrap().versions);
+    plant.site.ok("set T-SP=70");
+    let dose = serde_json::json!({"actuator": "T-DOSE", "value": 80, "duration_ms": 60_000});
+    let ask = || {
+        block_on(plant.client("b").call::<serde_json::Value>(
+            "PUT".parse().unwrap(),
+            "/v1/actions/one",
+            &dose,
+        ))
+        .unwrap()
+    };
+    eventually(|| (ask()["running"] == true).then_some(()).ok_or("the dose".into()));
+
+    plant.site.apply_with(&[("[0, 100]", "[0, 80]"), ("OLD", "NEW"), ("DOSE", "DOSE1")]);
+    assert_eq!(writes.map(|it| block_on(plant.client("b").submit(&it)).unwrap().versions), first);
+    plant.site.fails("set T-SP=90", "0 to 80");
+    assert_eq!(ask()["state"], "cut");
+    let query = RecordQuery {
+        kinds: vec![RecordKind::Write, RecordKind::Action],
+        ..RecordQuery::default()
+    };
+    assert_eq!(block_on(plant.client("b").records(&query)).unwrap().records.len(), 4);
+}
+
+#[test]
+fn refusals_and_repeats_cost_nobody_a_record() {
+    let plant = Plant::of_units(LINE);
+    let (ann, once) = (plant.client_as("a", "ann --role engineer"), Write::new(&[("T-SP", 1.0)]));
+    block_on(async {
+        for _ in 0..210 {
+            ann.submit(&once).await.unwrap();
+            ann.write(&[("T-SP", 101.0)]).await.unwrap_err();
+        }
+        ann.write(&[("T-SP", 2.0)]).await.unwrap();
+    });
+    plant.site.wait_for_row("records --who ann", &["1 → 2"]);
+}
+
+#[test]
+fn of_a_batch_that_cannot_be_saved_only_the_stop_is_recorded() {
+    let plant = Plant::of_units(LINE);
+    let holder = plant.site.wait_for_health("healthy")["holder"].as_str().unwrap().to_owned();
+    let others = Vec::from_iter(["a", "b", "c"].into_iter().filter(|it| *it != holder));
+    plant.kill(&others);
+    plant.restart(&others[..1]);
+    let write = Write::new(&[("T-OLD", 5.0), ("T-PUMP.CMD", 0.0)]);
+    eventually(|| match block_on(plant.client(others[0]).submit(&write)) {
+        Err(error) if error.has_stopped_unsaved() => Ok(()),
+        other => Err(format!("the stop, and not {other:?}")),
+    });
+    plant.restart(&others[1..]);
+    plant.site.wait_for_row("records", &["T-PUMP.CMD", "set to 0, without a majority"]);
+    assert!(!text(plant.site.output("records").stdout).contains("T-OLD"));
+}
