@@ -78,12 +78,20 @@ PROGRAM Adjust
 VAR_EXTERNAL PH, CAUSTIC, ACID : REAL; Setpoint AT "TIC.SP" : REAL; END_VAR
 VAR_INPUT Target : REAL; END_VAR
 VAR_OUTPUT Found, Reached : REAL; END_VAR
+VAR
+    Excess : PROMPT := (Text := 'The pH has passed its target. Answer 1 to go on with it, or 0 to hold the batch.', Low := 0, High := 1);
+END_VAR
     Reached := PH;
     CASE State OF
         Starting: Found := PH;
         Running:
             IF Found < Target AND PH < Target THEN CAUSTIC := Opening(Target - PH, 1.5);
             ELSIF Found > Target AND PH > Target THEN ACID := Opening(PH - Target, 1.5);
+            ELSIF ABS(PH - Target) > 0.5 THEN
+                Setpoint := Cold;
+                Excess.Ask := NOT Excess.Answered;
+                Done := Excess.Answered AND Excess.Value = 1.0;
+                Failed := Excess.Answered AND NOT Done;
             ELSE Done := TRUE;
             END_IF;
         Holding, Stopping, Aborting: Setpoint := Cold;
@@ -129,19 +137,19 @@ END_VAR
     END_CASE;
 END_PROGRAM
 
-// Stirs for as long as there is anything to stir, even while the batch is held. A trip holds the batch.
+// Stirs for as long as there is anything to stir, even while the batch is held or the scale has failed. A trip holds the batch.
 PROGRAM Stir
 VAR_EXTERNAL WEIGHT : REAL; Run AT "AGITATOR.CMD" : BOOL; Trip AT "AGITATOR.TRIP" : REAL; END_VAR
 VAR_OUTPUT Filled : BOOL; END_VAR
-    CASE State OF
-        Running, Restarting:
-            Failed := Trip <> 0.0;
-            Report := NOT Filled AND WEIGHT > 300.0;
-            Filled := Filled OR Report;
-            Run := Filled AND WEIGHT > 100.0;
-            IF State = Running THEN Done := Filled AND WEIGHT <= 100.0; END_IF;
-        Stopping, Aborting: Run := FALSE;
-    END_CASE;
+VAR_TEMP Empty : BOOL; END_VAR
+    Empty := GOOD(WEIGHT) AND WEIGHT <= 100.0;
+    IF State = Running OR State = Restarting THEN
+        Failed := Trip <> 0.0;
+        Report := NOT Filled AND WEIGHT > 300.0;
+        Filled := Filled OR Report;
+    END_IF;
+    IF State = Running THEN Done := Filled AND Empty; END_IF;
+    Run := Filled AND NOT Empty AND State <> Stopping AND State <> Aborting;
 END_PROGRAM
 
 PROGRAM Discharge

@@ -6,7 +6,7 @@ use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
 use crate::scan::{Millis, Scan};
 use crate::state::Cell;
-use crate::watch::{GRACE_S, Test};
+use crate::watch::{GRACE_S, Test, Timer};
 
 /// The samples of a dead time. Only one changes in a step, so they cost a command next to nothing.
 const SAMPLES: u64 = 64;
@@ -46,6 +46,8 @@ struct Total {
     sum: Cell<f64>,
     /// Whether something has gone uncounted since the last reset.
     is_spoiled: Cell<bool>,
+    /// How long it has waited for its first good input.
+    unbegun: Timer,
 }
 
 impl Dynamics {
@@ -67,7 +69,13 @@ impl Dynamics {
         let total = total.as_ref().map(|total| {
             let _named = layout.name(Scope::Total(config));
             let (sum, is_spoiled) = (layout.cell(), layout.cell());
-            Total { per_s: total.per_s, sum, is_spoiled, reset: Test::new(layout, &total.reset) }
+            Total {
+                per_s: total.per_s,
+                sum,
+                is_spoiled,
+                unbegun: Timer::added(layout),
+                reset: Test::new(layout, &total.reset),
+            }
         });
         Some(Self { good_at: layout.cell(), dead_time, lead_lag, total })
     }
@@ -85,7 +93,8 @@ impl Dynamics {
         });
         let Some(total) = &self.total else { return output };
         let has_lost_memory = scan.is_start && scan.is_approximate;
-        if has_lost_memory || since_s != elapsed_s {
+        let is_late = total.unbegun.has_lasted(scan, good_at == 0, GRACE_S + scan.elapsed_s);
+        if has_lost_memory || is_late || since_s != elapsed_s {
             scan.set(total.is_spoiled, true);
         }
         total.run(scan, output, elapsed_s)

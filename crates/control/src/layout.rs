@@ -239,6 +239,12 @@ impl<'a> Layout<'a> {
         Cell(self.words - 1, PhantomData)
     }
 
+    /// The same for a word that protocol 15 has added. Until a line uses that, holders of both releases share its states.
+    #[track_caller]
+    pub fn added_cell<T>(&mut self) -> Cell<T> {
+        if self.line.protocol >= 15 { self.cell() } else { Cell::ABSENT }
+    }
+
     /// A word for when control last made this point's earlier orders void.
     #[track_caller]
     pub fn cutoff(&mut self, point: PointId) -> Cell<u64> {
@@ -271,6 +277,16 @@ impl<'a> Layout<'a> {
 
     pub fn output(&self, actuator: ActuatorId) -> Cell<f32> {
         Cell(self.position(actuator).into(), PhantomData)
+    }
+
+    /// Whether an actuator is this section's.
+    pub fn has(&self, actuator: ActuatorId) -> bool {
+        behind(self.line, actuator) == self.gateway
+    }
+
+    /// The outputs of those that are.
+    pub fn outputs(&self, actuators: impl IntoIterator<Item = ActuatorId>) -> Box<[Cell<f32>]> {
+        actuators.into_iter().filter(|&id| self.has(id)).map(|id| self.output(id)).collect()
     }
 
     pub fn source(&mut self, point: PointId) -> Source {

@@ -21,6 +21,7 @@ mod journal;
 mod layout;
 mod motor;
 mod order;
+mod owners;
 pub mod panel;
 mod pid;
 mod pid_loop;

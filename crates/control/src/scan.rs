@@ -4,11 +4,12 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{ForceKey, LogPosition, Serial, Timing};
+use baton_model::{ForceKey, LogPosition, PointId, Serial, Timing};
 
 use crate::layout::{Author, Held, Signal, Slot, Source};
+use crate::owners::{Grip, Output};
 use crate::state::{Cell, Word};
-use crate::{State, Step, Stepped};
+use crate::{Section, State, Step, Stepped};
 
 /// A time on a section's clock, in milliseconds. The clock goes on from holder to holder, and from
 /// one life of the gateway to the next. Zero is no time at all.
@@ -74,6 +75,7 @@ pub struct Written {
 }
 
 pub struct Scan<'a> {
+    pub section: &'a Section,
     pub step: &'a Step,
     pub timing: Timing,
     /// The sample's, with the forced ones in their places.
@@ -99,6 +101,11 @@ pub struct Scan<'a> {
     pub written: BTreeMap<u32, Written>,
     /// By [`Slot::index`]: the orders that programs have given in this step.
     pub asked: BTreeMap<u32, f64>,
+    /// What logic has said of its outputs in this step, and the loops that the sweep has put to rest.
+    pub grips: BTreeMap<Output, Grip>,
+    pub rested_loops: Vec<usize>,
+    /// Whether some value from behind another gateway is bad only because nothing young has been heard of it.
+    pub is_unheard: bool,
     /// Whether the last step left halts that had gone ahead of earlier entries, and whether this one does.
     pub was_ahead: bool,
     pub is_ahead: bool,
@@ -140,6 +147,11 @@ impl Scan<'_> {
     /// A written point's value: it always has one.
     pub fn setting(&self, slot: Slot) -> f64 {
         slot.value(&self.next.state)
+    }
+
+    /// The value that it had at one of this step's turns, if that is known.
+    pub fn setting_at(&self, slot: Slot, turn: Turn) -> Option<f64> {
+        self.write(slot).is_none_or(|it| it.since <= turn).then(|| self.setting(slot))
     }
 
     /// Where an actuator stands.
@@ -194,6 +206,11 @@ impl Scan<'_> {
         self.written.contains_key(&slot.index)
     }
 
+    /// The same for any point.
+    pub fn is_point_written(&self, point: PointId) -> bool {
+        self.section.index_of(point).is_some_and(|it| self.written.contains_key(&it))
+    }
+
     /// When that was issued, if it is known and within the deadline.
     pub fn issued(&self, slot: Slot) -> Option<Millis> {
         self.written.get(&slot.index)?.issued
@@ -222,6 +239,16 @@ impl Scan<'_> {
     /// What a program has asked of this point.
     pub fn asked(&self, slot: Slot) -> Option<f64> {
         self.asked.get(&slot.index).copied()
+    }
+
+    /// Where logic tells the sweep of an output.
+    pub fn grip(&mut self, output: Output) -> &mut Grip {
+        self.grips.entry(output).or_default()
+    }
+
+    /// For how long since the last step actuators stood where it left them. The safe state comes only after `hold_ms`.
+    pub fn time_before_safe(&self, was_safe: bool) -> Millis {
+        (if was_safe { self.gap.min(self.timing.hold) } else { self.gap }).as_millis() as Millis
     }
 
     /// Puts a point back as it was, if a client has just written it too late.

@@ -24,6 +24,7 @@ use crate::dating;
 use crate::force::Forces;
 use crate::layout::{Author, Held, Layout, Mirror, Signal, Slot, Source};
 use crate::motor::MotorBlock;
+use crate::owners::Owners;
 use crate::pins::Pins;
 use crate::scan::{Millis, Scan, Upset, Written};
 use crate::state::Cell;
@@ -66,6 +67,7 @@ pub struct Section {
     mirrors: Vec<(PointId, GatewayId, Mirror)>,
     /// These run in the order in which they stand here.
     blocks: Box<[Block]>,
+    pub(crate) owners: Owners,
     pub(crate) other_alarms: AlarmQueue,
     /// See [`Scan::orders`].
     orders: Box<[Cell<Millis>]>,
@@ -121,7 +123,9 @@ impl Section {
             confirmed_at: layout.cell(),
         };
         let relief = Relief::new(layout);
-        let blocks = Block::all(layout, &line.schedule());
+        let schedule = line.schedule();
+        let blocks = Block::all(layout, &schedule);
+        let ids = schedule.blocks.iter().filter(|it| it.gateway == gateway).map(|it| it.id);
         let alarms = line.alarms.iter().zip(0..).zip(line.watched_alarms());
         let others =
             alarms.filter(|&((alarm, _), is_watched)| alarm.gateway == gateway && !is_watched);
@@ -132,6 +136,7 @@ impl Section {
             is_paired: line.partner(gateway).is_some(),
             rests: line.actuators_of(gateway).iter().map(|actuator| actuator.rest).collect(),
             blocks,
+            owners: Owners::new(layout, &Vec::from_iter(ids)),
             other_alarms: AlarmQueue::new(others, layout),
             orders: actuators.map(|id| layout.cell_of(Scope::Actuator(id))).collect(),
             pins: Pins::new(layout, header.index),
@@ -178,7 +183,11 @@ impl Section {
         self.blocks.iter().for_each(|block| block.take_orders(&mut scan));
         self.other_alarms.blocks.iter().for_each(|block| block.take_orders(&mut scan));
 
-        self.blocks.iter().for_each(|block| block.run(&mut scan));
+        self.owners.sweep(&mut scan, 0);
+        for (block, turn) in self.blocks.iter().zip(1..) {
+            block.run(&mut scan);
+            self.owners.sweep(&mut scan, turn);
+        }
         self.forces.finish(&mut scan);
         self.other_alarms.run(&mut scan);
         let room = scan.room();
@@ -381,6 +390,7 @@ impl Section {
         state.set(*life, sample.taken.boot().0);
         state.set(self.header.taken, sample.taken.millis());
         Scan {
+            section: self,
             step,
             inputs: sample.inputs.as_slice().into(),
             bypassed: Vec::new(),
@@ -396,6 +406,9 @@ impl Section {
             upsets: vec![Upset::default(); self.rests.len()],
             written: BTreeMap::new(),
             asked: BTreeMap::new(),
+            grips: BTreeMap::new(),
+            rested_loops: Vec::new(),
+            is_unheard: false,
             was_ahead: self.ahead(before).is_some(),
             is_ahead: false,
             orders: &self.orders,
@@ -450,7 +463,10 @@ impl Section {
                     scan.set(mirror.read_at, taken.saturating_sub(millis(remote.age) + ROUNDED_MS));
                 }
                 None if !scan.is_new_life && is_young => {}
-                None => scan.set(mirror.value, None),
+                None => {
+                    scan.set(mirror.value, None);
+                    scan.is_unheard = true;
+                }
             }
             if scan.get(mirror.value).is_some() {
                 let lag = Duration::from_millis(taken.saturating_sub(scan.get(mirror.read_at)));

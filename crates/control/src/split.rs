@@ -56,6 +56,21 @@ impl Legs {
         !self.safe.is_empty() && self.safe.iter().all(is_there)
     }
 
+    /// Puts them there, and returns the output to go on from.
+    pub fn rest(&self, scan: &mut Scan<'_>, last: Option<f64>) -> f64 {
+        self.safe.iter().for_each(|&(actuator, safe)| scan.drive(actuator, safe.into()));
+        self.read_back(scan, last)
+    }
+
+    /// How far this output would put them from their safe state, in all.
+    pub fn distance_from_safe(&self, output: f64) -> Option<f64> {
+        let distance = |(leg, actuator): &(Leg, Cell<f32>)| {
+            let &(_, safe) = self.safe.iter().find(|it| it.0.0 == actuator.0)?;
+            Some((leg.position(output) - f64::from(safe)).abs())
+        };
+        self.each.iter().filter_map(distance).reduce(|sum, it| sum + it)
+    }
+
     /// What has happened to any of them.
     pub fn upset(&self, scan: &Scan<'_>) -> Upset {
         let upsets = self.each.iter().map(|&(_, actuator)| scan.upset(actuator));

@@ -30,6 +30,15 @@ impl<T> Clone for Cell<T> {
 
 impl<T> Copy for Cell<T> {}
 
+impl<T> Cell<T> {
+    /// A word that the states of the line's protocol lack. It reads as zero, and keeps nothing.
+    pub const ABSENT: Self = Self(u32::MAX, PhantomData);
+
+    pub fn exists(self) -> bool {
+        self.0 != Self::ABSENT.0
+    }
+}
+
 /// What a word can hold. Every word stands for some value.
 pub(crate) trait Word {
     fn of_word(word: u64) -> Self;
@@ -99,13 +108,13 @@ impl State {
     }
 
     pub(crate) fn get<T: Word>(&self, cell: Cell<T>) -> T {
-        T::of_word(self.0[cell.0 as usize])
+        T::of_word(if cell.exists() { self.0[cell.0 as usize] } else { 0 })
     }
 
     /// Returns whether that has changed the word.
     pub(crate) fn set<T: Word>(&mut self, cell: Cell<T>, value: T) -> bool {
         let word = value.to_word();
-        std::mem::replace(&mut self.0[cell.0 as usize], word) != word
+        cell.exists() && std::mem::replace(&mut self.0[cell.0 as usize], word) != word
     }
 
     /// Tells two states apart. It catches mistakes, not forgeries.

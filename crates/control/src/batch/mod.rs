@@ -3,7 +3,10 @@
 //!
 //! A phase moves nothing until the log has the line that lets it. To hold, stop or abort waits for no line.
 
+mod clock;
 mod entry;
+mod equipment;
+mod logic;
 mod orders;
 mod outbox;
 mod phase;
@@ -11,7 +14,7 @@ mod recall;
 mod recipe;
 mod sequence;
 
-use baton_model::{Append, BatchPoints, BatchState, BatchUnit, PointId};
+use baton_model::{Append, BatchPoints, BatchState, BatchUnit, Phase, PointId};
 
 pub use self::entry::{Entry, Order, Values};
 use self::orders::Orders;
@@ -20,6 +23,7 @@ use self::phase::PhaseBlock;
 use self::recipe::RecipeBlock;
 use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
+use crate::owners::{Output, followers_of};
 use crate::scan::{Millis, Scan};
 use crate::state::{Cell, Word};
 use crate::{AlarmState, Shown, State};
@@ -34,10 +38,8 @@ pub(crate) struct BatchBlock {
     orders: Orders,
     phases: Box<[PhaseBlock]>,
     recipes: Box<[RecipeBlock]>,
-    /// Those of the unit, and any others that its phases drive.
+    /// Those of the unit, and any others that its phases move.
     actuators: Box<[Cell<f32>]>,
-    /// The ones that they drive, and their safe states.
-    driven: Box<[(Cell<f32>, f32)]>,
     alarms: Box<[WatchedAlarm]>,
     shown: Box<[(PointId, Cell<Option<f32>>)]>,
     /// Where its number, its state and its cause are shown.
@@ -57,6 +59,8 @@ pub(crate) struct BatchBlock {
     /// How many steps have begun. A revision may have taken some of them away.
     steps_begun: Cell<u64>,
     is_stranded: Cell<bool>,
+    /// `Stopping` or `Aborting`, once it has been. It goes back to that after a hold.
+    ending: Cell<BatchState>,
     bytes: Cell<u64>,
     is_full: Cell<bool>,
 }
@@ -71,17 +75,15 @@ struct WatchedAlarm {
 
 impl BatchBlock {
     pub fn new(layout: &mut Layout<'_>, config: &BatchUnit) -> Self {
-        let (line, driven) = (layout.line, config.driven());
+        let line = layout.line;
         let BatchPoints { number, state, cause, .. } = config.points;
         let _named = layout.name(Scope::Batch(state));
-        let safe = |&id| Some((layout.output(id), line.actuators[id.index()].safe?));
+        let outputs =
+            config.phases.iter().flat_map(Phase::targets).filter_map(|it| Output::of(line, it));
+        let moved = outputs.flat_map(|it| it.actuators(line));
+        let followers = followers_of(line, config.computed_points());
         Self {
-            driven: driven.iter().filter_map(safe).collect(),
-            actuators: driven
-                .iter()
-                .chain(&config.actuators)
-                .map(|&id| layout.output(id))
-                .collect(),
+            actuators: layout.outputs(moved.chain(followers).chain(config.actuators.clone())),
             book: BatchUnit::book_of(&config.name),
             running_revision: line.revision.number,
             orders: Orders::new(layout, config.points),
@@ -103,6 +105,7 @@ impl BatchBlock {
             entered_at: layout.cell(),
             steps_begun: layout.cell(),
             is_stranded: layout.cell(),
+            ending: layout.added_cell(),
             bytes: layout.cell(),
             is_full: layout.cell(),
             outbox: Outbox::new(layout),
@@ -110,16 +113,14 @@ impl BatchBlock {
     }
 
     pub fn run(&self, scan: &mut Scan<'_>) {
+        let was_safe = self.was_safe(scan);
+        self.phases.iter().for_each(|it| it.keep_time(scan, was_safe));
         self.take_record(scan);
         self.hold_if_upset(scan);
         self.take_orders(scan);
         self.note_surroundings(scan);
-        let driven = self.run_steps(scan);
+        self.run_steps(scan);
         self.compute_points(scan);
-        // So a phase that ends, faults or is held leaves no valve open.
-        for &(actuator, safe) in self.driven.iter().filter(|(it, _)| !driven.contains(&it.0)) {
-            scan.drive(actuator, safe.into());
-        }
     }
 
     pub fn show(&self, state: &State, shown: &mut Vec<Shown>) {
@@ -174,7 +175,8 @@ impl BatchBlock {
         let values = [scan.get(self.number), scan.get(self.state) as u64, scan.get(self.cause)];
         self.summary.into_iter().zip(values).for_each(|(cell, it)| scan.set(cell, Some(it as f32)));
         self.recipes.iter().for_each(|it| it.compute_points(scan));
-        self.phases.iter().for_each(|it| it.compute_points(scan));
+        let is_running = scan.get(self.state) == BatchState::Running;
+        self.phases.iter().for_each(|it| it.compute_points(scan, is_running));
     }
 }
 

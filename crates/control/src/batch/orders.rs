@@ -32,12 +32,18 @@ impl BatchBlock {
         let Orders { hold, stop, abort, restart, .. } = self.orders;
         let names_it = |slot| scan.setting(slot) == scan.get(self.number) as f64;
         let is_to_hold = names_it(hold) && scan.is_written(hold);
+        // An upset may have held it while it ended. It then waits to be told again.
+        let ending = scan.get(self.ending);
+        let is_repeated = |slot| scan.is_written(slot) && !scan.is_start;
+        let is_to_abort = names_it(abort) && (ending != Aborting || is_repeated(abort));
+        let is_to_stop =
+            names_it(stop) && (ending == Idle || ending == Stopping && is_repeated(stop));
         match scan.get(self.state) {
             Idle | Stopped | Aborted | Complete => self.take_start(scan),
             Aborting => {}
-            _ if names_it(abort) => self.obey(scan, (Order::Abort, abort), Aborting),
+            _ if is_to_abort => self.obey(scan, (Order::Abort, abort), Aborting),
             Stopping => self.take_answer(scan),
-            _ if names_it(stop) => self.obey(scan, (Order::Stop, stop), Stopping),
+            _ if is_to_stop => self.obey(scan, (Order::Stop, stop), Stopping),
             Running | Restarting if is_to_hold => {
                 self.enter_order(scan, (Order::Hold, hold));
                 self.hold(scan, HoldCause::Ordered, "an operator held it");
@@ -48,6 +54,9 @@ impl BatchBlock {
                 && self.is_intact(scan) =>
             {
                 self.obey(scan, (Order::Restart, restart), Restarting);
+                if ending != Idle {
+                    self.enter_state(scan, ending);
+                }
             }
             _ => self.take_answer(scan),
         }
@@ -66,14 +75,44 @@ impl BatchBlock {
             Running | Restarting | Holding | Held if is_revised => {
                 self.hold(scan, HoldCause::Revised, "a revision changed its recipe");
             }
-            Running | Restarting if self.was_safe(scan) => {
+            Stopping | Aborting if !self.outbox.has_room(&scan.next.state) => {}
+            Running | Restarting | Stopping | Aborting if self.was_safe(scan) => {
                 self.hold(scan, HoldCause::SafeState, "its actuators went to their safe state");
+            }
+            Running | Restarting => {
+                if let Some(why) = self.lapse(scan).or_else(|| self.doubt(scan)) {
+                    self.hold(scan, HoldCause::Failed, &why);
+                }
             }
             _ => {}
         }
     }
 
+    /// A start or a restart moves nothing until it is in the saved record, and must not lie in wait for that.
+    fn lapse(&self, scan: &Scan<'_>) -> Option<String> {
+        let lapses = |it| matches!(it, Entry::Order { order: Order::Start | Order::Restart, .. });
+        let taken_at = self.outbox.first_unsaved(&scan.next.state, lapses)?;
+        (scan.now.saturating_sub(taken_at) > scan.deadline())
+            .then(|| "its order to run could not be saved in time".into())
+    }
+
+    /// A phase that keeps time may measure an amount by it, which is right only while its outputs obey.
+    fn doubt(&self, scan: &Scan<'_>) -> Option<String> {
+        let mut timed = self
+            .phases
+            .iter()
+            .filter(|it| scan.get(it.state) == Running && it.routine.memory.code.keeps_time());
+        timed.find_map(|it| {
+            Some(format!(
+                "phase {} cannot time its work: {}",
+                it.name,
+                it.equipment.disobedience(scan)?
+            ))
+        })
+    }
+
     pub(super) fn hold(&self, scan: &mut Scan<'_>, cause: HoldCause, why: &str) {
+        self.begin_steps_to_end(scan);
         self.enter_cause(scan, cause, why);
         self.enter_state(scan, Holding);
     }
@@ -85,7 +124,7 @@ impl BatchBlock {
 
     /// After a recall the plant may have moved, so even a phase that was held runs its logic for that again.
     pub(super) fn hold_anew(&self, scan: &mut Scan<'_>, cause: HoldCause, why: &str) {
-        if matches!(scan.get(self.state), Running | Holding | Held | Restarting) {
+        if scan.get(self.state).is_active() {
             self.hold(scan, cause, why);
             for phase in &self.phases {
                 if scan.get(phase.state) == Held {
@@ -95,12 +134,15 @@ impl BatchBlock {
         }
     }
 
+    /// A gateway that has restarted does not know that a watchdog has tripped meanwhile.
     pub(super) fn was_safe(&self, scan: &Scan<'_>) -> bool {
         self.actuators.iter().any(|&it| scan.upset(it).was_safe)
+            || scan.gap > scan.timing.hold
+                && self.phases.iter().any(|it| it.equipment.was_found_shut(scan))
     }
 
     /// A recipe that is gone may have come back if the others' names have changed.
-    fn recipes_digest(&self, scan: &Scan<'_>) -> u64 {
+    pub(super) fn recipes_digest(&self, scan: &Scan<'_>) -> u64 {
         let names = self.recipes.iter().map(|it| fingerprint_of_bytes(it.config.name.as_bytes()));
         self.chosen_recipe(scan)
             .map_or_else(|| names.fold(0, u64::wrapping_add), |it| it.config.digest)
@@ -111,8 +153,8 @@ impl BatchBlock {
         let Some(it) = self.recipes.iter().find(|it| self.is_asked(scan, it.start, next)) else {
             return;
         };
-        let (recipe, digest, parameters) =
-            (it.config.name.clone(), it.config.digest, it.next_parameters(scan));
+        let Some(parameters) = it.next_parameters(scan) else { return };
+        let (recipe, digest) = (it.config.name.clone(), it.config.digest);
         self.enter(scan, &Entry::Begun { number: next as u32, recipe, digest, parameters });
         self.obey(scan, (Order::Start, it.start), Running);
         // These count however old they are, so none may lie in wait for a batch.
@@ -121,13 +163,14 @@ impl BatchBlock {
                 scan.reply(slot, 0.0);
             }
         }
+        self.take_orders(scan);
     }
 
     fn take_answer(&self, scan: &mut Scan<'_>) {
         let (slot, value) = (self.orders.prompt, scan.setting(self.orders.answer));
         for phase in &self.phases {
-            let Some(asked) = phase.question(scan).map(|at| &phase.prompts[at]) else { continue };
-            let (min, max) = asked.config.span;
+            let Some(at) = phase.question(scan) else { continue };
+            let (asked, (_, (min, max))) = (&phase.prompts[at], phase.prompt(scan, at));
             if self.is_asked(scan, slot, scan.get(asked.asked_at)) && (min..=max).contains(&value) {
                 let (phase, prompt) = (phase.name.clone(), asked.config.name.clone());
                 self.enter(
@@ -147,6 +190,7 @@ impl BatchBlock {
     }
 
     fn obey(&self, scan: &mut Scan<'_>, order: (Order, Slot), state: BatchState) {
+        self.begin_steps_to_end(scan);
         self.enter_order(scan, order);
         self.enter_state(scan, state);
     }

@@ -58,6 +58,12 @@ impl Outbox {
         self.load(state).into_iter().zip(1..).map(line).collect()
     }
 
+    /// When the first of the unsaved lines of this kind was entered.
+    pub fn first_unsaved(self, state: &State, is_it: impl Fn(Entry) -> bool) -> Option<Millis> {
+        let mut lines = self.load(state).into_iter();
+        lines.find(|it| postcard::from_bytes(&it.1).is_ok_and(&is_it)).map(|it| it.0)
+    }
+
     /// Returns its number, and its size.
     pub fn push(self, scan: &mut Scan<'_>, entry: &Entry) -> (u64, usize) {
         let body = postcard::to_stdvec(entry).expect("an entry is plain data");

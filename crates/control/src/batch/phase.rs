@@ -1,20 +1,27 @@
-//! One phase's Structured Text, and what passes between it and the batch.
+//! One phase's variables, and what passes between them and the batch.
 
-use baton_logic::{Moment, Role, Scalar};
-use baton_model::{BatchState, Phase, PointId, Prompt, Stop, value_of};
+use baton_logic::Role;
+use baton_model::{BatchState, Phase, PointId, Prompt, value_of};
 
 use super::Values;
+use super::clock::Clock;
+use super::equipment::Equipment;
 use crate::carry::Scope;
 use crate::layout::Layout;
-use crate::program::{Link, Routine, Variable};
-use crate::scan::{Millis, Scan};
+use crate::owners::{Output, downstream_of, followers_of};
+use crate::program::{Routine, Variable};
+use crate::scan::Scan;
 use crate::state::Cell;
 use crate::watch::Timer;
 
 #[derive(Debug)]
 pub struct PhaseBlock {
     pub name: String,
+    /// Its memory `has_run` while its outputs are at work.
     pub routine: Routine,
+    pub equipment: Equipment,
+    /// By its externals: whether that is worked out from its own outputs.
+    is_circular: Box<[bool]>,
     /// Those of `phase.st` that it uses.
     globals: Globals,
     variables: Box<[Recorded]>,
@@ -32,7 +39,9 @@ pub struct PhaseBlock {
     pub has_lost_memory: Cell<bool>,
     pub lacks_input: Timer,
     pub cannot_run: Cell<bool>,
-    clock: Cell<Millis>,
+    pub clock: Clock,
+    /// Whether a hold, a stop or an abort has found it `Starting`. Its record says no more than that until it is `Idle`.
+    pub is_diverted: Cell<bool>,
 }
 
 #[derive(Debug)]
@@ -49,6 +58,8 @@ struct Recorded {
     name: String,
     role: Role,
     point: PointId,
+    /// Its position among the variables, if an actuator follows it.
+    followed: Option<u32>,
     variable: Variable,
     shown: Cell<Option<f32>>,
 }
@@ -94,13 +105,20 @@ impl PhaseBlock {
                 name: it.name.to_string(),
                 role: it.role,
                 point,
+                followed: followers_of(layout.line, [point]).first().and(Some(at)),
                 variable: memory.variable(it)?,
                 shown,
             })
         }));
+        let routine = Routine::new(layout, memory.clone(), &config.bindings, config.budget);
+        let downstream = downstream_of(layout.line, config.points.iter().map(|it| it.1));
+        let is_circular =
+            config.bindings.iter().map(|it| it.point().is_some_and(|it| downstream.contains(&it)));
         Self {
             name: config.name.clone(),
-            routine: Routine::new(layout, memory, &config.bindings, config.budget),
+            equipment: Equipment::new(layout, config, &routine),
+            routine,
+            is_circular: is_circular.collect(),
             globals: Globals { state, done, failed, report },
             variables,
             prompts,
@@ -114,18 +132,23 @@ impl PhaseBlock {
             has_lost_memory: layout.cell(),
             lacks_input: Timer::new(layout),
             cannot_run: layout.cell(),
-            clock: layout.cell(),
+            clock: Clock::new(layout, &memory),
+            is_diverted: layout.added_cell(),
         }
     }
 
     /// Each step begins from the initial values.
     pub fn enter(&self, scan: &mut Scan<'_>, state: BatchState) {
         if state == BatchState::Starting {
+            self.clock.reset(scan);
             let memory = &self.routine.memory;
             memory.store(&mut scan.next.state, &memory.code.initial());
             [self.has_lost_memory, self.cannot_run].into_iter().for_each(|it| scan.set(it, false));
             self.lacks_input.run(scan, false);
             self.forget_orders(scan);
+            self.forget_plans(scan);
+            self.routine.orders().for_each(|(_, it)| scan.set(it.standing, None));
+            scan.set(self.is_diverted, false);
         }
         self.withdraw(scan);
         scan.set(self.state, state);
@@ -134,7 +157,12 @@ impl PhaseBlock {
 
     /// Whatever it next assigns to a motor or a mode is a new order.
     pub fn forget_orders(&self, scan: &mut Scan<'_>) {
-        self.routine.links.iter().for_each(|it| it.write(scan, Scalar::Bool, None, false));
+        self.routine.orders().for_each(|(_, it)| scan.set(it.last, None));
+    }
+
+    /// Its work will not be taken up again.
+    pub fn forget_plans(&self, scan: &mut Scan<'_>) {
+        self.routine.orders().for_each(|(_, it)| scan.set(it.planned, None));
     }
 
     /// Whether a revision has changed its inputs or outputs since its step began.
@@ -178,60 +206,93 @@ impl PhaseBlock {
         self.prompts.iter().for_each(|it| scan.set(it.asked_at, 0));
     }
 
-    /// Runs it once in this state, `elapsed_ms` after the last time, and notes which actuators it has `driven`.
-    pub fn scan(
-        &self,
-        scan: &mut Scan<'_>,
-        (state, elapsed_ms): (BatchState, Millis),
-        driven: &mut Vec<u32>,
-    ) -> Result<Said, Stop> {
-        use BatchState::{Aborting, Holding, Running, Starting, Stopping};
+    /// Prepares its variables for a scan in this state, and returns them.
+    pub fn variables_for(&self, scan: &mut Scan<'_>, state: BatchState) -> Vec<u64> {
         let Globals { done, failed, report, .. } = self.globals;
-        let ends_at_once = state != Running;
         set(scan, self.globals.state, state.value());
-        set(scan, done, u8::from(ends_at_once).into());
+        set(scan, done, u8::from(state != BatchState::Running).into());
         self.prompts
             .iter()
             .map(|it| it.ask)
             .chain([failed, report])
             .for_each(|it| set(scan, it, 0.0));
-
-        let (clock_ms, has_lost_memory) =
-            (scan.get(self.clock).wrapping_add(elapsed_ms), scan.get(self.has_lost_memory));
-        let moment = Moment { clock_ms, elapsed_ms, has_lost_memory };
-        self.routine.scan(scan, moment, |scan, link, scalar, assigned| {
-            // Nothing moves until the record says how things stood before.
-            let assigned = assigned.filter(|it| !it.is_nan() && state != Starting);
-            match (link, assigned) {
-                (Link::Actuator { output, .. }, Some(_)) => driven.push(output.0),
-                (_, None) if matches!(state, Holding | Stopping | Aborting) => link.release(scan),
-                _ => {}
-            }
-            link.write(scan, scalar, assigned, has_lost_memory);
-        })?;
-        self.prompts.iter().for_each(|it| set(scan, it.answered, 0.0));
-        scan.set(self.clock, clock_ms);
-        scan.set(self.has_lost_memory, false);
-
-        let is_set = |it: Option<Variable>| it.map(|it| it.read(&scan.next.state) != 0.0);
-        Ok(Said {
-            is_done: is_set(done).unwrap_or(ends_at_once),
-            has_failed: is_set(failed) == Some(true),
-            wants_report: is_set(report) == Some(true),
-            question: self.prompts.iter().position(|it| is_set(it.ask) == Some(true)),
-        })
+        self.routine.memory.load(&scan.next.state)
     }
 
-    pub fn compute_points(&self, scan: &mut Scan<'_>) {
-        scan.set(self.shown, Some(scan.get(self.state).value() as f32));
-        let answers = self.prompts.iter().filter_map(|it| Some((it.value?, it.shown)));
-        for (variable, shown) in
-            self.variables.iter().map(|it| (it.variable, it.shown)).chain(answers)
-        {
-            scan.set(
-                shown,
-                Some(variable.read(&scan.next.state) as f32).filter(|it| it.is_finite()),
-            );
+    /// What a scan in this state has said, which began with the variables `before`.
+    pub fn said(&self, scan: &mut Scan<'_>, state: BatchState, before: &[u64]) -> Said {
+        let Globals { done, failed, report, .. } = self.globals;
+        self.prompts.iter().for_each(|it| set(scan, it.answered, 0.0));
+        let is_set = |it: Option<Variable>| it.map(|it| it.read(&scan.next.state) != 0.0);
+        let said = Said {
+            is_done: is_set(done).unwrap_or(state != BatchState::Running),
+            has_failed: is_set(failed) == Some(true),
+            wants_report: is_set(report) == Some(true) && !scan.get(self.is_diverted),
+            question: self.prompts.iter().position(|it| is_set(it.ask) == Some(true)),
+        };
+        // With other words it is another question, which no answer to the last may settle.
+        if said.question.is_some_and(|at| self.prompt(scan, at) != self.prompt_in(before, at)) {
+            self.withdraw(scan);
+        }
+        said
+    }
+
+    /// The words of the prompt at this position, and the least and the greatest answer.
+    pub fn prompt(&self, scan: &Scan<'_>, at: usize) -> (String, (f64, f64)) {
+        self.prompt_in(&self.routine.memory.load(&scan.next.state), at)
+    }
+
+    fn prompt_in(&self, kept: &[u64], at: usize) -> (String, (f64, f64)) {
+        let Prompt { name, span, .. } = &self.prompts[at].config;
+        let member = |member| self.routine.memory.code.variable(&format!("{name}.{member}"));
+        let [low, high] =
+            ["Low", "High"].map(|it| member(it)?.number(kept).filter(|it| it.is_finite()));
+        let text = member("Text").and_then(|it| it.text(kept)).unwrap_or_default();
+        (text.replace(char::is_control, " "), (low.unwrap_or(span.0), high.unwrap_or(span.1)))
+    }
+
+    /// Of its variables that actuators follow, these count in this step.
+    pub fn keep_outputs(
+        &self,
+        scan: &mut Scan<'_>,
+        counts: impl Fn(&baton_logic::Variable) -> bool,
+    ) {
+        for it in &self.variables {
+            if it
+                .followed
+                .is_some_and(|at| counts(&self.routine.memory.code.variables()[at as usize]))
+            {
+                scan.grip(Output::Followed(it.point)).is_kept = true;
+            }
+        }
+    }
+
+    /// Its outputs are bad while it cannot run, unless that alone would keep it from ever running. One that an actuator
+    /// follows shows its initial value while nobody owns it. A batch that `is_running` owns those of its complete steps.
+    pub fn compute_points(&self, scan: &mut Scan<'_>, is_running: bool) {
+        let state = scan.get(self.state);
+        scan.set(self.shown, Some(state.value() as f32));
+        let is_bad = state.is_active()
+            && match self.lacks_input.since(&scan.next.state) {
+                Some(_) => self.routine.lacking(scan).any(|at| !self.is_circular[at]),
+                None => scan.get(self.cannot_run),
+            };
+        let show = |scan: &mut Scan<'_>, cell, value: f64| {
+            scan.set(cell, Some(value as f32).filter(|it| it.is_finite()))
+        };
+        for it in &self.variables {
+            let is_owned = is_running && state == BatchState::Complete
+                || scan.grips.get(&Output::Followed(it.point)).is_some_and(|it| it.is_kept);
+            let value = match it.followed {
+                _ if is_bad && it.role == Role::Output => f64::NAN,
+                Some(_) if !is_owned => it.variable.initial(),
+                _ => it.variable.read(&scan.next.state),
+            };
+            show(scan, it.shown, value);
+        }
+        for (variable, shown) in self.prompts.iter().filter_map(|it| Some((it.value?, it.shown))) {
+            let value = variable.read(&scan.next.state);
+            show(scan, shown, value);
         }
     }
 }

@@ -19,6 +19,14 @@ impl BatchBlock {
         self.outbox.go_on_from(scan, book.last().map_or(0, |it| it.number));
         self.recall(scan, book);
         // A step that the record shows as running may have done all, part or none of its work.
+        for phase in &self.phases {
+            if scan.get(phase.state).is_active()
+                && (scan.get(phase.state), scan.get(self.state))
+                    != (BatchState::Starting, BatchState::Running)
+            {
+                phase.routine.orders().for_each(|(_, it)| it.let_go_in_doubt(scan));
+            }
+        }
         self.hold_anew(
             scan,
             HoldCause::MemoryLost,
@@ -65,6 +73,12 @@ impl BatchBlock {
                 scan.set(self.number, number.into());
                 scan.set(self.state, state);
                 scan.set(self.entered_at, line);
+                if matches!(state, BatchState::Stopping | BatchState::Aborting)
+                    && scan.get(self.ending) != state
+                {
+                    scan.set(self.ending, state);
+                    self.phases.iter().for_each(|it| it.forget_plans(scan));
+                }
                 if !matches!(state, BatchState::Holding | BatchState::Held) {
                     scan.set(self.cause, HoldCause::None as u64);
                 }
@@ -159,6 +173,6 @@ impl BatchBlock {
         self.alarms.iter().for_each(|it| scan.set(it.entered, 0));
         self.recipes.iter().for_each(|it| it.begin(scan, None));
         self.phases.iter().for_each(|it| it.enter(scan, BatchState::Idle));
-        scan.set(self.state, BatchState::Idle);
+        [self.state, self.ending].into_iter().for_each(|it| scan.set(it, BatchState::Idle));
     }
 }

@@ -47,8 +47,13 @@ impl RecipeBlock {
         }
     }
 
-    pub fn next_parameters(&self, scan: &Scan<'_>) -> Values {
-        self.parameters.iter().map(|it| (it.name.clone(), scan.setting(it.next))).collect()
+    /// The values that its parameters had when its start was saved, unless a later write has hidden one.
+    pub fn next_parameters(&self, scan: &Scan<'_>) -> Option<Values> {
+        let started = scan.write(self.start)?.turn;
+        self.parameters
+            .iter()
+            .map(|it| Some((it.name.clone(), scan.setting_at(it.next, started)?)))
+            .collect()
     }
 
     /// The batch's own value of a parameter.

@@ -6,34 +6,58 @@ use baton_model::{BatchUnit, Given, HoldCause, RecipeStep, Stop};
 use super::phase::{PhaseBlock, Said};
 use super::recipe::RecipeBlock;
 use super::{BatchBlock, Entry};
-use crate::scan::{Millis, Scan};
-use crate::watch::GRACE_S;
+use crate::scan::Scan;
 
 impl BatchBlock {
-    /// Returns the positions of the actuators that its phases have driven.
-    pub(super) fn run_steps(&self, scan: &mut Scan<'_>) -> Vec<u32> {
-        let mut driven = Vec::new();
-        if let Some(recipe) = self.chosen_recipe(scan).filter(|_| scan.get(self.state) == Running) {
-            self.begin_steps(scan, recipe);
-        }
+    pub(super) fn run_steps(&self, scan: &mut Scan<'_>) {
+        self.begin_steps(scan);
         for phase in &self.phases {
             if let Some(state) = follow(scan.get(self.state), scan.get(phase.state)) {
                 self.enter_phase(scan, phase, state);
             }
             match (scan.get(phase.state), self.awaits_save(scan, phase)) {
                 // Whatever keeps the process safe goes on meanwhile.
-                (Restarting, true) => _ = phase.scan(scan, (Held, self.elapsed(scan)), &mut driven),
-                (state, false) if state.is_active() => self.run_phase(scan, phase, &mut driven),
+                (Restarting, true) => _ = phase.run(scan, Held),
+                (state, false) if state.is_active() => self.run_phase(scan, phase),
                 _ => {}
             }
         }
         if let Some(state) = self.arrival(scan) {
             self.enter_state(scan, state);
         }
-        driven
     }
 
-    pub(super) fn enter_phase(&self, scan: &mut Scan<'_>, phase: &PhaseBlock, state: BatchState) {
+    /// A hold, a stop or an abort that falls between two steps is the next one's to carry out.
+    pub(super) fn begin_steps_to_end(&self, scan: &mut Scan<'_>) {
+        if self.has_done_work(scan)
+            && scan.get(self.digest) == self.recipes_digest(scan)
+            && self.is_intact(scan)
+        {
+            self.begin_steps(scan);
+        }
+    }
+
+    /// A step that is `Starting` runs its logic for a hold, a stop or an abort too, for the sake of what earlier steps have
+    /// left. It is `Idle` after that, and takes its bearings afresh.
+    pub(super) fn enter_phase(
+        &self,
+        scan: &mut Scan<'_>,
+        phase: &PhaseBlock,
+        mut state: BatchState,
+    ) {
+        phase.leave_for(scan, state);
+        if scan.get(phase.is_diverted) || scan.get(phase.state) == Starting && state != Running {
+            scan.set(
+                phase.is_diverted,
+                state.is_active() && state != Running && self.has_done_work(scan),
+            );
+            if scan.get(phase.is_diverted) {
+                phase.enter(scan, state);
+                let line = if state == Restarting { scan.get(self.entered_at) } else { 0 };
+                return scan.set(phase.awaited_line, line);
+            }
+            state = Idle;
+        }
         let change = (scan.get(phase.state), state);
         let reports =
             matches!(change, (Starting, Running) | (_, Held | Stopped | Aborted | Complete));
@@ -49,16 +73,21 @@ impl BatchBlock {
         if (1..=self.outbox.saved(&scan.next.state)).contains(&line) {
             scan.set(phase.awaited_line, 0);
             phase.forget_orders(scan);
+            phase.clock.put_back(scan);
         }
         scan.get(phase.awaited_line) != 0
     }
 
-    /// A phase's time stands still while its actuators are in their safe states.
-    fn elapsed(&self, scan: &Scan<'_>) -> Millis {
-        if self.was_safe(scan) { 0 } else { scan.gap.as_millis() as Millis }
+    fn has_done_work(&self, scan: &Scan<'_>) -> bool {
+        self.chosen_recipe(scan)
+            .is_some_and(|it| it.steps.iter().any(|&it| scan.get(it) == Complete))
     }
 
-    fn begin_steps(&self, scan: &mut Scan<'_>, recipe: &RecipeBlock) {
+    fn begin_steps(&self, scan: &mut Scan<'_>) {
+        let Some(recipe) = self.chosen_recipe(scan).filter(|_| scan.get(self.state) == Running)
+        else {
+            return;
+        };
         for (step, &state) in recipe.config.steps.iter().zip(&recipe.steps) {
             if scan.get(state) == Idle
                 && step.after.iter().all(|&at| scan.get(recipe.steps[at]) == Complete)
@@ -85,35 +114,30 @@ impl BatchBlock {
     }
 
     /// A phase that lacks an input is not run, so its valves shut. If that lasts, its motors stop and the batch holds.
-    fn run_phase(&self, scan: &mut Scan<'_>, phase: &PhaseBlock, driven: &mut Vec<u32>) {
-        let (state, name) = (scan.get(phase.state), &phase.name);
-        let outcome = phase.scan(scan, (state, self.elapsed(scan)), driven);
-        let lacks_input = matches!(outcome, Err(Stop::BadInput(_)));
-        let is_given_up = phase.lacks_input.has_lasted(scan, lacks_input, GRACE_S);
-        let stop = outcome.err().filter(|_| is_given_up || !lacks_input);
-        outcome.into_iter().for_each(|said| self.take_requests(scan, phase, said));
-        stop.into_iter().for_each(|stop| self.take_stop(scan, phase, stop));
-        scan.set(phase.cannot_run, stop.is_some());
-        let has_failed = outcome.is_ok_and(|said| said.has_failed);
+    fn run_phase(&self, scan: &mut Scan<'_>, phase: &PhaseBlock) {
+        let (state, name, could_run) =
+            (scan.get(phase.state), &phase.name, !scan.get(phase.cannot_run));
+        let outcome = phase.run(scan, state);
+        let (said, stop) = (outcome.ok().flatten(), outcome.err());
+        said.into_iter().for_each(|said| self.take_requests(scan, phase, said));
+        stop.into_iter().for_each(|stop| self.take_stop(scan, phase, stop, could_run));
+        let has_failed = said.is_some_and(|said| said.has_failed);
         let is_at_work = matches!(state, Starting | Running | Restarting);
         if has_failed && is_at_work && matches!(scan.get(self.state), Running | Restarting) {
             self.hold(scan, HoldCause::Failed, &format!("phase {name} asked for a hold"));
         }
         let is_done = match (state, stop) {
-            _ if is_at_work => outcome.is_ok_and(|said| said.is_done) && !has_failed,
+            _ if is_at_work => said.is_some_and(|said| said.is_done) && !has_failed,
             // Logic that faults will never end. Any that lacks an input may yet, but an abort cannot wait.
             (_, Some(Stop::Fault(_))) | (Aborting, Some(_)) => true,
-            _ => outcome.is_ok_and(|said| said.is_done),
+            _ => said.is_some_and(|said| said.is_done),
         };
         if let Some(next) = after_its_logic(state).filter(|_| is_done) {
             self.enter_phase(scan, phase, next);
         }
     }
 
-    /// Its motors are stopped only once, so that an operator can run them.
-    fn take_stop(&self, scan: &mut Scan<'_>, phase: &PhaseBlock, stop: Stop) {
-        let is_news = !scan.get(phase.cannot_run);
-        phase.routine.links.iter().filter(|_| is_news).for_each(|it| it.release(scan));
+    fn take_stop(&self, scan: &mut Scan<'_>, phase: &PhaseBlock, stop: Stop, is_news: bool) {
         let cause =
             if let Stop::BadInput(_) = stop { HoldCause::BadInput } else { HoldCause::Fault };
         let why = || {
@@ -144,10 +168,13 @@ impl BatchBlock {
         }
         if said.question != block.question(scan) && self.outbox.has_room(&scan.next.state) {
             let phase = block.name.clone();
-            let entry = match said.question.map(|at| block.prompts[at].config.clone()) {
-                Some(it) => Entry::Asked { phase, prompt: it.name, text: it.text, span: it.span },
-                None => Entry::Withdrawn { phase },
-            };
+            let entry =
+                match said.question.map(|at| (&block.prompts[at].config, block.prompt(scan, at))) {
+                    Some((it, (text, span))) => {
+                        Entry::Asked { phase, prompt: it.name.clone(), text, span }
+                    }
+                    None => Entry::Withdrawn { phase },
+                };
             self.enter(scan, &entry);
         }
     }
@@ -176,12 +203,10 @@ impl BatchBlock {
 /// The state that a phase must go to, given its batch's.
 fn follow(batch: BatchState, phase: BatchState) -> Option<BatchState> {
     match (batch, phase) {
-        // It has moved nothing, and will take its bearings afresh.
-        (Holding | Stopping | Aborting, Starting) => Some(Idle),
-        (Holding, Running | Restarting) => Some(Holding),
+        (Holding, Starting | Running | Stopping | Aborting | Restarting) => Some(Holding),
         (Restarting, Held) => Some(Restarting),
-        (Stopping, Running | Holding | Held | Restarting) => Some(Stopping),
-        (Aborting, Running | Holding | Held | Restarting | Stopping) => Some(Aborting),
+        (Stopping, Starting | Running | Holding | Held | Restarting) => Some(Stopping),
+        (Aborting, Starting | Running | Holding | Held | Restarting | Stopping) => Some(Aborting),
         _ => None,
     }
 }

@@ -12,7 +12,8 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 
-use baton_model::{ActuatorId, Binding, GatewayId, Line, Renumbering, Target, Transition};
+use baton_model::modbus::{Place, Table};
+use baton_model::{ActuatorId, GatewayId, Line, Renumbering, Transition};
 use serde::Serialize;
 
 use self::naming::Names;
@@ -20,6 +21,7 @@ pub(crate) use self::naming::Naming;
 pub(crate) use self::scope::Scope;
 use crate::alarm_queue::AlarmQueue;
 use crate::layout::{Layout, Slot};
+use crate::owners::driven;
 use crate::program::Memory;
 use crate::state::Cell;
 use crate::{Section, State};
@@ -152,7 +154,7 @@ impl<'a> Side<'a> {
 /// has lost its block goes to its safe state, since nothing would ever stop it.
 fn outputs(old: &Side, new: &Side, ids: &Renumbering) -> (State, Moves<Cell<u64>>) {
     let (mut start, mut words) = (new.section.blank(), Vec::new());
-    let (old, new) = (&old.layout, &new.layout);
+    let (owners, old, new) = (&new.section.owners, &old.layout, &new.layout);
     let all = |it: &Layout| it.line.gateways[it.gateway.index()].actuators.clone().map(ActuatorId);
     all(new).for_each(|id| _ = start.set(new.output(id), new.line.actuators[id.index()].rest));
     let (were_driven, are_driven) = (driven(old.line), driven(new.line));
@@ -165,22 +167,30 @@ fn outputs(old: &Side, new: &Side, ids: &Renumbering) -> (State, Moves<Cell<u64>
             None => words.push((word(old.output(from).0), word(new.output(to).0))),
         }
     }
+    // Neither the end of a force nor a new name for its terminal may take it out of that.
+    let by_tag = were_driven.iter().filter_map(|&it| ids.actuator(it));
+    let by_terminal = terminals(new.line, new.gateway).filter(|(_, now)| {
+        terminals(old.line, old.gateway).any(|(id, was)| were_driven.contains(&id) && was == *now)
+    });
+    let abandoned = by_tag.chain(by_terminal.map(|it| it.0)).filter(|it| !are_driven.contains(it));
+    abandoned.filter_map(|it| owners.abandonment(it)).for_each(|it| _ = start.set(it, true));
     (start, words)
 }
 
-fn driven(line: &Line) -> BTreeSet<ActuatorId> {
-    let stations = (0..).zip(&line.actuators).filter(|(_, it)| it.actions || it.follows.is_some());
-    let mut all = BTreeSet::from_iter(stations.map(|(id, _)| ActuatorId(id)));
-    all.extend(line.motors.iter().map(|it| it.actuator));
-    for block in &line.loops {
-        if let Target::Legs(legs) = &block.target {
-            all.extend(legs.iter().map(|leg| leg.actuator));
-        }
-    }
-    let targets = line.programs.iter().flat_map(|it| it.targets());
-    all.extend(targets.filter_map(Binding::actuator));
-    all.extend(line.batch_units.iter().flat_map(|it| it.driven()));
-    all
+/// Where each of a gateway's actuators is wired.
+fn terminals(
+    line: &Line,
+    gateway: GatewayId,
+) -> impl Iterator<Item = (ActuatorId, (&Place, u8, Table, u16))> {
+    let config = &line.gateways[gateway.index()];
+    config.devices.iter().flat_map(move |device| {
+        device.outputs.iter().map(move |(at, it)| {
+            (
+                ActuatorId(config.actuators.start + *at as u16),
+                (&device.address, device.unit_id, it.table, it.address),
+            )
+        })
+    })
 }
 
 /// The tag, and the old and new memory, of each program and phase that both have.

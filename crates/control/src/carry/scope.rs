@@ -31,10 +31,11 @@ pub enum Scope<'a> {
     Filter(&'a Calculation),
     Total(&'a Calculation),
     Backlog(&'a [AlarmBlock]),
-    /// These three are items of a list, in the scope around them.
+    /// These four are items of a list, in the scope around them.
     Condition(&'a Condition),
     Leg(Leg),
     Order(PointId),
+    Item(&'a str),
 }
 
 impl Scope<'_> {
@@ -59,6 +60,7 @@ impl Scope<'_> {
             )),
             Self::Condition(it) => format!("{around} {}", it.text),
             Self::Leg(leg) => format!("{around} {}", line.spell(&leg)),
+            Self::Item(name) => format!("{around} {name}"),
             Self::Order(point) => format!("{around} {}", line.spell(&point)),
         };
         format!("{:?} {name}", discriminant(&self))

@@ -6,6 +6,7 @@
 mod controller;
 mod interruption;
 mod others;
+mod rest;
 mod setpoint;
 
 use baton_model::{LoopPoints, Mode, Remote, Target};
@@ -73,6 +74,8 @@ pub struct LoopBlock {
     /// Whether the output means anything: its device is within reach, and no fault has stopped it.
     is_sound: Cell<bool>,
     is_faulted: Cell<bool>,
+    /// Whether logic or the sweep has sent it to its safe state, and nothing has been told to move it since.
+    is_resting: Cell<bool>,
 }
 
 #[derive(Debug)]
@@ -123,6 +126,7 @@ impl LoopBlock {
             is_suspended: layout.cell(),
             is_sound: layout.soundness(config.points.output),
             is_faulted: layout.cell(),
+            is_resting: layout.added_cell(),
             downstream: match &config.target {
                 Target::Legs(legs) => Downstream::Legs(Legs::new(layout, legs)),
                 Target::Inner(at) => Downstream::Inner(Box::new(Self::new(layout, *at))),
@@ -271,7 +275,7 @@ impl LoopBlock {
         let moved = match mode {
             Mode::Manual => self.manual_move(scan),
             Mode::Auto | Mode::Cascade => self.control(scan, mode, outer).ok(),
-            Mode::Initializing => None,
+            Mode::Initializing => self.retreat(scan),
             Mode::Tracking => self.tracked_output,
         };
         if matches!(mode, Mode::Auto | Mode::Cascade) {
@@ -288,6 +292,7 @@ impl LoopBlock {
             scan.set(self.is_placed, true);
             scan.set(self.is_suspended, false);
         }
+        self.keep_at_rest(scan, mode, moved);
         if let Some(inner) = self.inner().filter(|_| scan.get(self.is_suspended)) {
             inner.await_setpoint(scan);
         }

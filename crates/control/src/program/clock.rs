@@ -19,10 +19,9 @@ impl Clock {
         Self { behind: layout.cell(), unseen: layout.cell() }
     }
 
-    /// Moves on by one step, if it `goes`. Gives its time, and how far it has gone since the last scan.
-    pub fn advance(self, scan: &mut Scan<'_>, goes: bool) -> (Millis, Millis) {
+    /// Moves on by one step, of which so much has `passed` for it. Gives its time, and how far it has gone since the last scan.
+    pub fn advance(self, scan: &mut Scan<'_>, passed: Millis) -> (Millis, Millis) {
         let gap = scan.gap.as_millis() as Millis;
-        let passed = if goes { gap } else { 0 };
         scan.set(self.behind, scan.get(self.behind).wrapping_add(gap - passed));
         scan.set(self.unseen, scan.get(self.unseen).saturating_add(passed));
         (scan.now.wrapping_sub(scan.get(self.behind)), scan.get(self.unseen))

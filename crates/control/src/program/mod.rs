@@ -3,18 +3,21 @@
 mod clock;
 mod link;
 mod memory;
+mod order;
 mod routine;
 
 use baton_logic::{Moment, Role};
-use baton_model::{Binding, PointId, Program, Stop};
+use baton_model::{PointId, Stop};
 
 use self::clock::Clock;
 pub use self::link::Link;
 pub use self::memory::{Memory, Variable};
-pub use self::routine::Routine;
+pub use self::order::{Kind, Order};
+pub use self::routine::{Finished, Routine};
 use crate::carry::Scope;
 use crate::layout::{Layout, Signal, Slot};
 use crate::order::Halt;
+use crate::owners::{Output, followers_of};
 use crate::scan::Scan;
 use crate::state::Cell;
 use crate::watch::{GRACE_S, Timer};
@@ -29,8 +32,10 @@ pub struct ProgramBlock {
     shown: Box<[(PointId, Signal)]>,
     /// The actuators whose positions it shows, and whether each is within reach.
     positions: Box<[(Cell<f32>, Cell<bool>)]>,
-    /// The actuators that it moves, by itself or through their motors and loops.
+    /// The actuators that it moves, by itself or through motors, loops and the points that they follow.
     moved: Box<[Cell<f32>]>,
+    /// Those that it assigns to or that follow its outputs, and where each goes when it stops.
+    valves: Box<[(Cell<f32>, f32)]>,
     stop: Halt,
 
     clock: Clock,
@@ -54,7 +59,18 @@ impl ProgramBlock {
             }
         }
         shown.extend(config.positions.iter().map(|&(_, point)| (point, layout.signal(point))));
-        let positions = config.positions.iter();
+        let (line, positions) = (layout.line, config.positions.iter());
+        let outputs = config.variables().filter(|it| it.0.role != Role::Input);
+        let followers = followers_of(line, outputs.map(|it| it.1));
+        let moved = config
+            .targets()
+            .filter_map(|it| Output::of(line, it))
+            .flat_map(|it| it.actuators(line));
+        let valves = config.targets().filter_map(|it| it.actuator()).chain(followers.clone());
+        let valves = valves.filter(|&id| layout.has(id));
+        let valves = valves
+            .filter_map(|id| Some((layout.output(id), line.actuators[id.index()].safe?)))
+            .collect();
         Self {
             routine: Routine::new(layout, memory, &config.bindings, config.budget),
             latches: config.latches,
@@ -63,7 +79,8 @@ impl ProgramBlock {
             positions: positions
                 .map(|&(id, it)| (layout.output(id), layout.soundness(it)))
                 .collect(),
-            moved: moved_by(layout, config),
+            moved: layout.outputs(moved.chain(followers)),
+            valves,
             stop: Halt::new(layout, config.fault, config.locked),
             clock: Clock::new(layout),
             has_lost_memory: layout.cell(),
@@ -93,9 +110,15 @@ impl ProgramBlock {
         }
         let was_safe = !scan.has_no_past() && self.moved.iter().any(|&it| scan.upset(it).was_safe);
         let was_halted = self.stop.point.value(scan.before) != 0.0;
-        let (clock_ms, elapsed_ms) = self.clock.advance(scan, !was_safe && !was_halted);
+        let passed = if was_halted { 0 } else { scan.time_before_safe(was_safe) };
+        let (clock_ms, elapsed_ms) = self.clock.advance(scan, passed);
         let moment =
             Moment { clock_ms, elapsed_ms, has_lost_memory: scan.get(self.has_lost_memory) };
+        for (_, order) in self.routine.orders() {
+            if order.is_taken_over(scan) {
+                order.hand_over(scan);
+            }
+        }
         let outcome = match standing {
             Some(Stop::BadInput(_)) if !self.latches => self.scan(scan, moment),
             Some(stop) => Err(stop),
@@ -116,10 +139,14 @@ impl ProgramBlock {
                     scan.reply(self.stop.point, stop.value());
                     self.stop.cutoff.move_to_now(scan);
                 }
-                if !was_halted {
-                    self.moved.iter().for_each(|&actuator| scan.claim(actuator));
-                }
-                self.routine.links.iter().for_each(|link| link.fall_back(scan, !was_halted));
+                self.fall_back(scan, !was_halted);
+            }
+        }
+        for (_, order) in self.routine.orders() {
+            // A loop that a program has put in automatic goes on without it.
+            scan.grip(order.output).is_steered |= order.kind != Kind::Setpoint;
+            if scan.setting(self.stop.point) == 0.0 {
+                order.keep(scan);
             }
         }
         scan.reply(self.stop.mark, scan.setting(self.stop.point));
@@ -137,27 +164,39 @@ impl ProgramBlock {
             let value = scan.setting(slot);
             variable.write(&mut scan.next.state, value);
         }
-        self.routine.scan(scan, moment, |scan, link, scalar, assigned| {
-            link.write(scan, scalar, assigned, moment.has_lost_memory);
-        })?;
+        if let Some(position) = self.routine.lacking(scan).next() {
+            return Err(Stop::BadInput(position as u32));
+        }
+        let kept = self.routine.memory.load(&scan.next.state);
+        let Finished { run, assigned, .. } =
+            self.routine.run(scan, (&kept, moment, self.routine.budget), |_| 0.0)?;
+        self.routine.remember(scan, &run);
+        // After a loss of memory, any order may have been given before.
+        self.routine.carry_out(scan, &assigned, |_| !moment.has_lost_memory);
         self.clock.note_scan(scan);
         scan.set(self.has_lost_memory, false);
         Ok(())
     }
-}
 
-fn moved_by(layout: &Layout<'_>, config: &Program) -> Box<[Cell<f32>]> {
-    let line = layout.line;
-    let actuators = config.targets().filter_map(|target| match target {
-        Binding::Actuator(id) => Some(id),
-        Binding::Point(point) => {
-            let motor = line.motors.iter().find(|it| it.command == point).map(|it| it.actuator);
-            let has_point = |it: &&baton_model::Loop| {
-                it.settings().chain([it.points.mode, it.points.manual]).any(|it| it == point)
-            };
-            motor.or_else(|| Some(line.loops.iter().find(has_point)?.actuator))
+    /// It is stopped. What it gives orders to is put to rest only once, and is then the operator's.
+    fn fall_back(&self, scan: &mut Scan<'_>, has_just_stopped: bool) {
+        for &(valve, safe) in &self.valves {
+            scan.claim(valve);
+            scan.drive(valve, safe.into());
         }
-    });
-    let ours = actuators.filter(|id| line.actuators[id.index()].gateway == layout.gateway);
-    ours.map(|id| layout.output(id)).collect()
+        if !has_just_stopped {
+            return;
+        }
+        self.moved.iter().for_each(|&actuator| scan.claim(actuator));
+        for (_, order) in self.routine.orders() {
+            match order.kind == Kind::Command || scan.get(self.has_lost_memory) {
+                true => order.let_go_in_doubt(scan),
+                false => order.let_go(scan),
+            }
+            // Like a valve of its own, that opens again when the program goes on.
+            if order.kind == Kind::Manual {
+                scan.set(order.last, None);
+            }
+        }
+    }
 }

@@ -1,9 +1,9 @@
 //! Some Structured Text, joined to the line. Programs and phases each run one.
 
-use baton_logic::{Moment, Scalar};
+use baton_logic::{External, Moment, Run};
 use baton_model::{Binding, Stop};
 
-use super::{Link, Memory};
+use super::{Kind, Link, Memory, Order};
 use crate::layout::Layout;
 use crate::scan::Scan;
 
@@ -12,7 +12,17 @@ pub struct Routine {
     pub memory: Memory,
     /// By its externals.
     pub links: Box<[Link]>,
-    budget: u32,
+    pub budget: u32,
+}
+
+/// What a scan has assigned to each external.
+pub type Assigned = Vec<Option<f64>>;
+
+/// A scan that has finished, and has had no effect yet.
+pub struct Finished<'a> {
+    pub run: Run<'a>,
+    pub assigned: Assigned,
+    pub instructions: u32,
 }
 
 impl Routine {
@@ -22,29 +32,70 @@ impl Routine {
         Self { memory, links, budget }
     }
 
-    /// Nothing that it does takes effect until it has finished. `carry_out` then gets what it has assigned to each external.
-    pub fn scan(
+    /// Each with its position among the externals.
+    pub fn orders(&self) -> impl Iterator<Item = (usize, Order)> {
+        self.links.iter().enumerate().filter_map(|(at, it)| Some((at, it.order()?)))
+    }
+
+    /// The positions of the externals that it needs, and that are bad. A valve that is out of reach doses nothing, whatever is assigned to it.
+    pub fn lacking(&self, scan: &Scan<'_>) -> impl Iterator<Item = usize> {
+        let lacks = |(it, link): (&External, Link)| {
+            (it.is_read || it.is_assigned) && !it.is_guarded && !link.read(scan, it.scalar).1
+        };
+        self.externals().map(lacks).enumerate().filter(|it| it.1).map(|it| it.0)
+    }
+
+    /// Runs it from these variables. `stand_in` gives the value of one that it lacks, by its position.
+    pub fn run(
         &self,
-        scan: &mut Scan<'_>,
-        moment: Moment,
-        mut carry_out: impl FnMut(&mut Scan<'_>, Link, Scalar, Option<f64>),
-    ) -> Result<(), Stop> {
-        let (code, mut kept) = (&self.memory.code, self.memory.load(&scan.next.state));
-        let mut run = code.begin(&kept);
-        for ((external, link), position) in code.externals().iter().zip(&self.links).zip(0..) {
+        scan: &Scan<'_>,
+        (kept, moment, budget): (&[u64], Moment, u32),
+        stand_in: impl Fn(usize) -> f64,
+    ) -> Result<Finished<'_>, Stop> {
+        let mut run = self.memory.code.begin(kept);
+        for (position, (external, link)) in self.externals().enumerate() {
             let (value, is_good) = link.read(scan, external.scalar);
-            // A valve that is out of reach doses nothing, whatever is assigned to it.
-            if !is_good && (external.is_read || external.is_assigned) && !external.is_guarded {
-                return Err(Stop::BadInput(position));
-            }
-            run.set(external, value, is_good);
+            run.set(
+                external,
+                if is_good || external.is_guarded { value } else { stand_in(position) },
+                is_good,
+            );
         }
-        run.scan(moment, self.budget).map_err(Stop::Fault)?;
+        let instructions = run.scan(moment, budget).map_err(Stop::Fault)?;
+        let assigned =
+            self.externals().map(|(it, link)| link.value_of(it.scalar, run.assigned(it)?));
+        Ok(Finished { assigned: assigned.collect(), run, instructions })
+    }
+
+    /// Keeps the variables as a scan has left them.
+    pub fn remember(&self, scan: &mut Scan<'_>, run: &Run<'_>) {
+        let mut kept = vec![0; self.memory.code.words()];
         run.keep(&mut kept);
         self.memory.store(&mut scan.next.state, &kept);
-        for (external, &link) in code.externals().iter().zip(&self.links) {
-            carry_out(scan, link, external.scalar, run.assigned(external));
+    }
+
+    /// Carries out what it has assigned. `may_start` is as in [`Order::give`].
+    pub fn carry_out(
+        &self,
+        scan: &mut Scan<'_>,
+        assigned: &Assigned,
+        may_start: impl Fn(Kind) -> bool,
+    ) {
+        // A loop takes no output until it is in manual, so a change of mode gives that anew.
+        for (at, mode) in self.orders().filter(|it| it.1.kind == Kind::Mode) {
+            if mode.is_new(scan, assigned[at]) && assigned[at] != Some(scan.setting(mode.slot)) {
+                let manual = self
+                    .orders()
+                    .filter(|(_, it)| (it.kind, it.output) == (Kind::Manual, mode.output));
+                manual.for_each(|(_, it)| scan.set(it.last, None));
+            }
         }
-        Ok(())
+        for (link, &value) in self.links.iter().zip(assigned) {
+            link.write(scan, value, link.order().is_none_or(|it| may_start(it.kind)));
+        }
+    }
+
+    fn externals(&self) -> impl Iterator<Item = (&External, Link)> {
+        self.memory.code.externals().iter().zip(self.links.iter().copied())
     }
 }

@@ -314,7 +314,7 @@ fn a_batch_is_recalled_again_if_an_earlier_holders_lines_turn_up() {
     late.into_iter().for_each(|it| it.add_to(&mut rig.books));
     rig.loses_saves = false;
     rig.run(2.0);
-    assert_eq!((states(&rig), rig.cause().0), ([Complete, Idle], HoldCause::MemoryLost));
+    assert_eq!((states(&rig), rig.cause().0), ([Complete, Starting], HoldCause::MemoryLost));
     rig.restart_batch(2.0);
     rig.finish();
 }

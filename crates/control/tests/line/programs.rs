@@ -188,9 +188,9 @@ fn a_programs_time_stands_still_while_its_actuators_are_in_their_safe_states() {
         rig.run(9.0);
         rig.set("U-P-FAULT.CODE", 0.0);
     };
-    // For the first two seconds without its sensor, its valve stays where it is.
+    // For the first two seconds without its sensor, or three without a holder, its valve stays where it is.
     let halts: [(fn(&mut Rig), _); 3] =
-        [(stop_by_hand, 100.0), (|rig| rig.coast(9.0), 0.0), (lose_the_sensor, 2_100.0)];
+        [(stop_by_hand, 100.0), (|rig| rig.coast(9.0), 3_000.0), (lose_the_sensor, 2_100.0)];
     for (halt, counted_ms) in halts {
         let mut rig = rig(
             "VAR_EXTERNAL V : BOOL; TT : REAL; END_VAR VAR Stir : TON; Summed : TIME; END_VAR",

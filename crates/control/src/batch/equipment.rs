@@ -1,0 +1,185 @@
+//! What a phase moves, and whether that is doing what it was told.
+
+use baton_model::{ActuatorId, Binding, Command, Line, Mode, Phase, PointId};
+
+use crate::MotorState;
+use crate::layout::Layout;
+use crate::owners::{Output, followers_of};
+use crate::program::{Kind, Order, Routine};
+use crate::scan::Scan;
+use crate::state::Cell;
+
+#[derive(Debug)]
+pub struct Equipment {
+    valves: Box<[Valve]>,
+    ordered: Box<[Ordered]>,
+}
+
+/// An actuator that the phase assigns to, or that follows one of its outputs.
+#[derive(Debug)]
+struct Valve {
+    id: ActuatorId,
+    name: String,
+    actuator: Cell<f32>,
+    safe: Option<f32>,
+}
+
+/// A motor, a loop or a follower that the phase gives orders to.
+#[derive(Debug)]
+struct Ordered {
+    order: Order,
+    /// Among the phase's externals.
+    position: usize,
+    name: String,
+    actuators: Box<[Cell<f32>]>,
+    /// A motor's `.STATE` and `.TRIP`, or a loop's `.ACTUAL` and `.MODE`.
+    points: Option<[PointId; 2]>,
+    /// Whether the phase reads what it is doing, and so deals with that itself.
+    is_watched: bool,
+    /// Or at least whether it has tripped.
+    is_trip_watched: bool,
+}
+
+impl Equipment {
+    pub fn new(layout: &Layout<'_>, config: &Phase, routine: &Routine) -> Self {
+        let line = layout.line;
+        let followers = followers_of(line, config.points.iter().map(|it| it.1));
+        let valves = config.targets().filter_map(Binding::actuator).chain(followers);
+        let valves = valves.filter(|&id| layout.has(id)).map(|id| {
+            let config = &line.actuators[id.index()];
+            Valve { id, name: config.name.clone(), actuator: layout.output(id), safe: config.safe }
+        });
+        let reads = |point| config.bindings.contains(&Binding::Point(point));
+        let ordered = routine.orders().map(|(position, order)| {
+            let (name, points, is_watched) = describe(line, order.output, reads);
+            let is_trip_watched =
+                order.kind == Kind::Command && points.is_some_and(|it| reads(it[1]));
+            let actuators = layout.outputs(order.output.actuators(line));
+            Ordered { order, position, name, actuators, points, is_watched, is_trip_watched }
+        });
+        Self { valves: valves.collect(), ordered: ordered.collect() }
+    }
+
+    /// The position of an external by which the phase has set something going whose device is out of reach.
+    pub fn lost(&self, scan: &Scan<'_>) -> Option<usize> {
+        let is_lost = |it: &&Ordered| {
+            it.is_relied_on(scan) && it.actuators.iter().any(|&it| scan.upset(it).is_lost)
+        };
+        self.ordered.iter().find(is_lost).map(|it| it.position)
+    }
+
+    /// Says what is not as the phase would have it, if anything is.
+    pub fn disobedience(&self, scan: &Scan<'_>) -> Option<String> {
+        let is_forced = |&it: &Cell<f32>| scan.upset(it).forced_to.is_some();
+        let valves = self.valves.iter().filter(|it| is_forced(&it.actuator)).map(|it| &it.name);
+        let ordered =
+            self.ordered.iter().filter(|it| !it.is_watched && it.actuators.iter().any(is_forced));
+        if let Some(name) = valves.chain(ordered.map(|it| &it.name)).next() {
+            return Some(format!("{name} is forced"));
+        }
+        let overruled =
+            self.ordered.iter().find(|it| it.is_relied_on(scan) && it.is_overruled(scan))?;
+        Some(format!("{} is not doing what it was told", overruled.name))
+    }
+
+    /// Whether a motor that was told to run had yet to start after the last step, or an interlock held the one loop that the phase moves.
+    pub fn was_held_up(&self, scan: &Scan<'_>) -> bool {
+        self.ordered.iter().filter(|it| it.is_relied_on(scan)).any(|it| {
+            let doing = it.points.and_then(|it| scan.section.read(scan.before, it[0]));
+            let is_alone = self.valves.is_empty()
+                && self.ordered.iter().all(|other| other.order.output == it.order.output);
+            match it.order.output {
+                Output::Motor(_) => {
+                    scan.get(it.order.standing).map(|it| Command::of(it.into()))
+                        == Some(Command::Run)
+                        && Command::of(scan.setting(it.order.slot)) == Command::Run
+                        && matches!(
+                            doing.and_then(MotorState::of),
+                            Some(MotorState::Stopped | MotorState::Blocked)
+                        )
+                }
+                _ => is_alone && doing.map(Mode::of) == Some(Mode::Tracking),
+            }
+        })
+    }
+
+    /// Whether a valve that was left open has been found in its safe state.
+    pub fn was_found_shut(&self, scan: &Scan<'_>) -> bool {
+        self.valves
+            .iter()
+            .any(|it| scan.upset(it.actuator).is_moved && !it.is_open(scan) && it.safe.is_some())
+    }
+
+    pub fn is_at_rest(&self, scan: &Scan<'_>) -> bool {
+        !self.valves.iter().any(|it| it.is_open(scan))
+            && !self.ordered.iter().any(|it| it.order.owns(scan))
+    }
+
+    /// The phase misses a scan. Its valves shut, but for those that `stay`. Returns whether any has shut.
+    pub fn shut_valves(
+        &self,
+        scan: &mut Scan<'_>,
+        stays: impl Fn(&Scan<'_>, Cell<f32>) -> bool,
+    ) -> bool {
+        let mut has_shut = false;
+        for valve in &self.valves {
+            if stays(scan, valve.actuator) {
+                scan.grip(Output::Valve(valve.id)).is_kept = true;
+            } else if let Some(safe) = valve.safe {
+                has_shut |= valve.is_open(scan);
+                scan.drive(valve.actuator, safe.into());
+            }
+        }
+        has_shut
+    }
+}
+
+impl Valve {
+    fn is_open(&self, scan: &Scan<'_>) -> bool {
+        self.safe.is_some_and(|safe| scan.get(self.actuator) != safe)
+    }
+}
+
+impl Ordered {
+    fn is_relied_on(&self, scan: &Scan<'_>) -> bool {
+        let is_steered =
+            self.order.kind == Kind::Setpoint && scan.get(self.order.standing).is_some();
+        !self.is_watched && (is_steered || self.order.owns(scan))
+    }
+
+    fn is_overruled(&self, scan: &Scan<'_>) -> bool {
+        let second = |state| self.points.and_then(|it| scan.section.read(state, it[1]));
+        match self.order.kind {
+            Kind::Command if self.is_trip_watched && second(&scan.next.state) != Some(0.0) => false,
+            Kind::Command | Kind::Mode | Kind::Followed => {
+                scan.get(self.order.standing) != Some(scan.setting(self.order.slot) as f32)
+            }
+            Kind::Manual => self.order.is_taken_over(scan),
+            Kind::Setpoint => {
+                let [was, is] = [scan.before, &scan.next.state].map(|it| second(it).map(Mode::of));
+                is == Some(Mode::Manual) && was != is
+            }
+        }
+    }
+}
+
+/// An output's name, its [points](Ordered::points), and whether a phase that `reads` these watches it.
+fn describe(
+    line: &Line,
+    output: Output,
+    reads: impl Fn(PointId) -> bool,
+) -> (String, Option<[PointId; 2]>, bool) {
+    match output {
+        Output::Motor(at) => {
+            let it = &line.motors[at];
+            (it.name.clone(), Some([it.state, it.trip]), reads(it.state))
+        }
+        Output::Loop(at) => {
+            let (it, points) = (&line.loops[at], line.loops[at].points);
+            let is_watched = [it.pv, points.actual_mode].into_iter().any(reads);
+            (it.name.clone(), Some([points.actual_mode, points.mode]), is_watched)
+        }
+        Output::Valve(id) => (line.actuators[id.index()].name.clone(), None, false),
+        Output::Followed(point) => (line.catalog.point(point).name.into(), None, false),
+    }
+}

@@ -1,0 +1,262 @@
+//! One scan of a phase, and what the phase owns after it.
+//!
+//! What a state's logic sets going is the phase's until that state ends. Unless the next one assigns to it too, it then goes to rest.
+
+use baton_logic::Moment;
+use baton_model::BatchState::{self, *};
+use baton_model::{Stop, as_shown};
+
+use super::phase::{PhaseBlock, Said};
+use crate::program::{Finished, Kind, Link, Order};
+use crate::scan::{Millis, Scan};
+use crate::watch::GRACE_S;
+
+/// What logic is tried with in place of a bad reading. Each external gets another multiple, so that no two cancel.
+const STAND_INS: [f64; 3] = [-1e9, 1.0, 1e9];
+
+impl PhaseBlock {
+    /// Notes for how long its outputs have worked since the last step. Call it before anything changes its state.
+    pub fn keep_time(&self, scan: &mut Scan<'_>, was_safe: bool) {
+        let is_cut =
+            !was_safe && self.equipment.was_found_shut(scan) || self.equipment.was_held_up(scan);
+        if scan.get(self.routine.memory.has_run) {
+            self.clock.count(scan, if is_cut { 1 } else { scan.time_before_safe(was_safe) });
+        }
+        scan.set(self.routine.memory.has_run, false);
+    }
+
+    /// Runs it once in this state. It says nothing if it has missed the scan, and may yet go on.
+    pub fn run(&self, scan: &mut Scan<'_>, state: BatchState) -> Result<Option<Said>, Stop> {
+        let lacking = self.lacking(scan, state);
+        let lacked_s = self.lacks_input.run(scan, lacking.is_some());
+        let outcome = match lacking.zip(lacked_s) {
+            Some((_, lacked_s)) if lacked_s < GRACE_S && self.coasts(scan, state, lacked_s) => {
+                Ok(None)
+            }
+            Some((position, _)) => Err(Stop::BadInput(position as u32)),
+            None => self.scan(scan, state).map(Some),
+        };
+        // Its outputs are put to rest only once, so that an operator can run them.
+        let is_news = !scan.get(self.cannot_run) || self.has_changed_state(scan);
+        if outcome.is_err() && is_news {
+            self.routine.orders().for_each(|(_, it)| it.let_go(scan));
+        }
+        if matches!(state, Holding | Stopping | Aborting)
+            && !matches!(outcome, Ok(Some(_)))
+            && is_news
+        {
+            self.steer_blind(scan, state, outcome.is_err());
+        }
+        scan.set(self.cannot_run, outcome.is_err());
+        outcome
+    }
+
+    /// It goes on to this state.
+    pub fn leave_for(&self, scan: &mut Scan<'_>, state: BatchState) {
+        for (_, order) in self.routine.orders() {
+            match state {
+                Complete => order.hand_over(scan),
+                Restarting => {}
+                _ => order.let_go(scan),
+            }
+            // Whatever has been done to the loop since, a change to manual counts anew.
+            let is_halt = scan.get(order.last).is_some_and(|it| order.is_halt(it.into()));
+            if is_halt && matches!(state, Holding | Stopping | Aborting) {
+                scan.set(order.last, None);
+            }
+        }
+    }
+
+    /// A device that is out of reach keeps no hold and no abort from seeing to the others.
+    fn lacking(&self, scan: &Scan<'_>, state: BatchState) -> Option<usize> {
+        let mut lacking = self.routine.lacking(scan);
+        match state {
+            Running | Stopping => lacking.next().or_else(|| self.equipment.lost(scan)),
+            Starting | Restarting => lacking.next(),
+            _ => lacking.find(|&at| self.routine.memory.code.externals()[at].is_read),
+        }
+    }
+
+    /// It misses a scan, so its valves shut, and all else runs on. Returns false if it could then not say how long it has worked.
+    ///
+    /// A valve stays if it is out of reach, or if a new holder has yet to hear from another gateway.
+    fn coasts(&self, scan: &mut Scan<'_>, state: BatchState, lacked_s: f64) -> bool {
+        let is_early = scan.is_unheard && lacked_s < scan.timing.max_input_age.as_secs_f64();
+        let is_as_before = !self.has_changed_state(scan);
+        let has_shut = self
+            .equipment
+            .shut_valves(scan, |scan, it| is_as_before && (is_early || scan.upset(it).is_lost));
+        let is_half_shut = has_shut && !self.equipment.is_at_rest(scan);
+        if is_half_shut && state == Running && self.routine.memory.code.keeps_time() {
+            return false;
+        }
+        let has_run = self.routine.memory.has_run;
+        scan.set(has_run, scan.before.get(has_run) && is_as_before && !has_shut);
+        for (_, order) in self.routine.orders() {
+            if is_as_before {
+                order.keep(scan);
+            } else if scan.get(order.last) == Some(scan.setting(order.slot) as f32) {
+                // Nobody has stopped it, so the new state's logic may take it up again.
+                scan.set(order.last, None);
+            }
+        }
+        true
+    }
+
+    fn scan(&self, scan: &mut Scan<'_>, state: BatchState) -> Result<Said, Stop> {
+        let is_in_a_hold = matches!(state, Holding | Held | Restarting);
+        let mut elapsed_ms = scan.time_before_safe(true);
+        if is_in_a_hold {
+            self.clock.hold_timers(scan, elapsed_ms, self.equipment.is_at_rest(scan));
+        } else {
+            self.clock.put_back(scan);
+            elapsed_ms = self.clock.worked(scan, elapsed_ms);
+        }
+        let (moment, budget) = (self.moment(scan, elapsed_ms), self.routine.budget);
+        let is_diverted = scan.get(self.is_diverted);
+        let is_compared =
+            !matches!(state, Starting | Running) && (is_diverted || self.moves_a_loop());
+        let if_running = is_compared.then(|| self.variables_for(scan, Running));
+        let before = self.variables_for(scan, state);
+        let Finished { run, mut assigned, instructions } =
+            self.routine.run(scan, (&before, moment, budget), |_| 0.0)?;
+
+        // What the logic would also assign if it were running is no order for a hold, a stop or an abort.
+        let tried = |kept: Vec<u64>| {
+            self.routine
+                .run(scan, (&kept, moment, budget.saturating_sub(instructions)), |_| 0.0)
+                .ok()
+        };
+        let usual = if_running.and_then(tried).map_or_else(Vec::new, |it| it.assigned);
+        let is_own = Vec::from_iter(
+            assigned.iter().enumerate().map(|(at, it)| it.is_some() && usual.get(at) != Some(it)),
+        );
+
+        self.routine.remember(scan, &run);
+        self.clock.note_scan(scan, elapsed_ms, is_in_a_hold);
+        scan.set(self.routine.memory.has_run, is_work(state));
+        scan.set(self.has_lost_memory, false);
+        let said = self.said(scan, state, &before);
+
+        for (at, link) in self.routine.links.iter().enumerate() {
+            let moves = link
+                .order()
+                .map_or(matches!(link, Link::Actuator(..)), |it| it.kind != Kind::Setpoint);
+            // A step that has not begun its work has nothing to keep going, and nothing to start again.
+            assigned[at].take_if(|_| moves && is_diverted && (state == Restarting || !is_own[at]));
+            match *link {
+                Link::Order(order) => {
+                    self.steer(
+                        scan,
+                        order,
+                        state,
+                        assigned[at].filter(|_| is_own[at]),
+                        said.is_done,
+                    );
+                    assigned[at] = plan(scan, order, state, assigned[at]);
+                }
+                // Nothing moves until the record says how things stood before.
+                _ => _ = assigned[at].take_if(|_| moves && state == Starting),
+            }
+        }
+        // After a loss of memory it may place a valve, as ever, but starts no motor and no loop.
+        self.routine
+            .carry_out(scan, &assigned, |kind| !moment.has_lost_memory || kind == Kind::Manual);
+        let is_over = said.is_done && matches!(state, Stopping | Aborting);
+        if !is_over && state != Starting {
+            self.routine.orders().for_each(|(_, it)| it.keep(scan));
+            self.keep_outputs(scan, |it| {
+                !is_diverted && (state == Running || run.has_assigned(it))
+            });
+        }
+        Ok(said)
+    }
+
+    /// A loop stays as a hold, a stop or an abort has chosen: on its setpoint, or at the output with which that logic has ended.
+    fn steer(
+        &self,
+        scan: &mut Scan<'_>,
+        order: Order,
+        state: BatchState,
+        own: Option<f64>,
+        is_done: bool,
+    ) {
+        let Some(value) = own.filter(|_| state != Starting) else { return };
+        let is_leaving = matches!(state, Holding | Held | Stopping | Aborting);
+        let is_last_word =
+            is_done && state != Held && scan.get(order.standing) != Some(value as f32);
+        let sets_the_mode =
+            self.routine.orders().any(|(_, it)| (it.kind, it.output) == (Kind::Mode, order.output));
+        let grip = scan.grip(order.output);
+        match order.kind {
+            Kind::Setpoint => (grip.is_steered, grip.wakes) = (is_leaving, !sets_the_mode),
+            Kind::Manual => grip.is_left |= is_leaving && is_last_word,
+            _ => {}
+        }
+    }
+
+    /// Logic that cannot run still gives the setpoints that do not depend on what it lacks. Once it `is_given_up`, its other loops rest.
+    fn steer_blind(&self, scan: &mut Scan<'_>, state: BatchState, is_given_up: bool) {
+        if !self.moves_a_loop() {
+            return;
+        }
+        let (kept, moment) =
+            (self.variables_for(scan, state), self.moment(scan, scan.time_before_safe(true)));
+        let budget = self.routine.budget / STAND_INS.len() as u32;
+        let is_lacking = self.lacks_input.since(&scan.next.state).is_some();
+        let tried = STAND_INS.map(|it| {
+            let run =
+                || self.routine.run(scan, (&kept, moment, budget), |at| it * (at + 1) as f64).ok();
+            is_lacking.then(run).flatten().map(|it| it.assigned)
+        });
+        for (at, order) in self.routine.orders().filter(|it| it.1.kind == Kind::Setpoint) {
+            let [first, others @ ..] = tried.each_ref().map(|it| it.as_ref().map(|it| it[at]));
+            match first.filter(|_| others.iter().all(|&it| it == first)) {
+                Some(agreed) => agreed.into_iter().for_each(|it| scan.reply(order.slot, it)),
+                None => scan.grip(order.output).is_blind = is_given_up,
+            }
+        }
+    }
+
+    fn moves_a_loop(&self) -> bool {
+        self.routine.orders().any(|(_, it)| matches!(it.kind, Kind::Setpoint | Kind::Manual))
+    }
+
+    fn has_changed_state(&self, scan: &Scan<'_>) -> bool {
+        scan.before.get(self.state) != scan.get(self.state)
+    }
+
+    fn moment(&self, scan: &Scan<'_>, elapsed_ms: Millis) -> Moment {
+        let (clock_ms, has_lost_memory) =
+            (self.clock.after(scan, elapsed_ms), scan.get(self.has_lost_memory));
+        Moment { clock_ms, elapsed_ms, has_lost_memory }
+    }
+}
+
+fn is_work(state: BatchState) -> bool {
+    matches!(state, Running | Stopping | Aborting)
+}
+
+/// Returns what to give now. The work begins with what `Starting` has assigned, and goes on after a hold with what it had assigned only once.
+fn plan(
+    scan: &mut Scan<'_>,
+    order: Order,
+    state: BatchState,
+    assigned: Option<f64>,
+) -> Option<f64> {
+    let (planned, standing, word) =
+        (scan.get(order.planned), scan.get(order.standing), assigned.map(|it| it as f32));
+    if !is_work(state) {
+        let is_undone = word.is_some() && word != planned;
+        let prepares = matches!(state, Starting | Restarting);
+        scan.set(
+            order.planned,
+            if prepares { word.or(planned) } else { planned.filter(|_| !is_undone) },
+        );
+        return assigned.filter(|_| state != Starting);
+    }
+    let is_repeated = word.is_some() && scan.get(order.last).is_some();
+    let is_owed = !is_repeated && order.kind != Kind::Setpoint;
+    scan.set(order.planned, word.or(standing).or(planned).filter(|_| is_owed));
+    assigned.or(planned.filter(|_| standing.is_none()).map(as_shown))
+}

@@ -1,0 +1,54 @@
+//! An order toward a loop's safe state is never missed, whatever keeps the loop from controlling just then.
+
+use baton_model::Mode;
+
+use super::{Downstream, LoopBlock};
+use crate::scan::Scan;
+
+impl LoopBlock {
+    /// A move in manual that counts though the device is out of reach, since it may withdraw one that is still on its way.
+    pub(super) fn retreat(&self, scan: &mut Scan<'_>) -> Option<f64> {
+        let Downstream::Legs(legs) = &self.downstream else { return None };
+        let upset = legs.upset(scan);
+        if !upset.is_lost || upset.forced_to.is_some() || self.target(scan) != Mode::Manual {
+            return None;
+        }
+        let distance = legs.distance_from_safe(scan.read(self.output)?);
+        self.manual_move(scan).filter(|&it| legs.distance_from_safe(it) <= distance)
+    }
+
+    /// Rest is a state. It is reached when the device is back or a force has ended, and lasts until the next order.
+    pub(super) fn keep_at_rest(&self, scan: &mut Scan<'_>, mode: Mode, moved: Option<f64>) {
+        let is_safe = |output| matches!(&self.downstream, Downstream::Legs(it) if it.distance_from_safe(output) == Some(0.0));
+        let is_sent = scan.rested_loops.contains(&self.number)
+            || scan.asked(self.manual).is_some_and(is_safe) && moved.is_none_or(is_safe);
+        let stays = scan.get(self.is_resting) && (moved.is_none() || mode == Mode::Tracking);
+        let is_resting = (is_sent || stays) && self.target(scan) == Mode::Manual;
+        scan.set(self.is_resting, is_resting);
+        if is_resting {
+            self.rest(scan);
+        }
+    }
+
+    /// A loop below that an operator has taken out of cascade is theirs.
+    fn rest(&self, scan: &mut Scan<'_>) {
+        match &self.downstream {
+            _ if self.mode(&scan.next.state) == Mode::Tracking => {}
+            Downstream::Legs(legs) if legs.upset(scan).forced_to.is_some() => {}
+            Downstream::Legs(legs) => {
+                let output = legs.rest(scan, scan.read(self.output));
+                self.note_output(scan, output);
+                scan.set(self.is_parked, false);
+            }
+            Downstream::Inner(inner) => {
+                scan.set(self.is_suspended, true);
+                scan.set(self.is_placed, false);
+                if inner.target(scan) == Mode::Cascade {
+                    inner.rest(scan);
+                }
+            }
+            // Its followers may be behind other gateways, so all that it can do is to ask for their least.
+            Downstream::Others(_) => self.note_output(scan, 0.0),
+        }
+    }
+}
