@@ -61,6 +61,11 @@ impl BatchBlock {
         let change = (scan.get(phase.state), state);
         let reports =
             matches!(change, (Starting, Running) | (_, Held | Stopped | Aborted | Complete));
+        // One that cannot run may never be `Held`.
+        let reports = reports
+            || state == Holding
+                && scan.get(phase.cannot_run)
+                && self.outbox.has_room(&scan.next.state);
         let outputs = if reports { phase.outputs(scan) } else { Vec::new() };
         let line = self.enter(scan, &Entry::Phase { phase: phase.name.clone(), state, outputs });
         let waits = matches!(change, (Starting, Running) | (_, Restarting));

@@ -190,7 +190,8 @@ impl LoopBlock {
 
     /// A client's write of the same step outranks it, and only an operator releases a loop that has faulted.
     fn take_programs_mode(&self, scan: &mut Scan<'_>) {
-        let is_free = scan.get(self.latched_at) == 0 && !scan.is_written(self.target_mode);
+        let is_free =
+            scan.get(self.latched_at) == 0 && scan.order(self.target_mode, 0) == Order::None;
         let asked = scan.asked(self.target_mode).map(Mode::of);
         if let Some(mode) = asked.filter(|&mode| is_free && mode != self.target(scan)) {
             scan.reply(self.target_mode, mode.value());
