@@ -64,11 +64,15 @@ pub(super) enum Column {
 const FORMULA_SIGNS: [char; 7] = ['\t', '\r', '=', '+', '-', '@', '\''];
 
 pub(super) fn guard(text: &str) -> String {
-    if text.starts_with(FORMULA_SIGNS) { format!("'{text}") } else { text.into() }
+    if needs_a_guard(text) { format!("'{text}") } else { text.into() }
 }
 
 pub(super) fn unguard(cell: &str) -> &str {
-    cell.strip_prefix('\'').filter(|rest| rest.starts_with(FORMULA_SIGNS)).unwrap_or(cell)
+    cell.strip_prefix('\'').filter(|rest| needs_a_guard(rest)).unwrap_or(cell)
+}
+
+fn needs_a_guard(text: &str) -> bool {
+    text.starts_with(FORMULA_SIGNS) || text.trim_start().starts_with(FORMULA_SIGNS)
 }
 
 impl Column {

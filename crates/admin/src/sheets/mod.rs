@@ -43,8 +43,7 @@ pub struct Import {
 
 /// One of the sheets of a line's file, as CSV.
 pub fn export(text: &str, sheet: &Sheet) -> Result<String> {
-    let (file, mut writer) = (parse(text)?, csv::Writer::from_writer(Vec::new()));
-    writer.write_record(sheet.headings())?;
+    let (file, mut csv) = (parse(text)?, row(sheet.headings().map(String::from).collect())?);
     for owner in sheet.owners.iter().flat_map(|&key| lists::entries(file.get(key))) {
         for &list in sheet.lists {
             for entry in lists::entries(owner.get(list)) {
@@ -52,12 +51,20 @@ pub fn export(text: &str, sheet: &Sheet) -> Result<String> {
                 let identity =
                     [text_of(owner, "name"), list.trim_end_matches('s'), name].map(guard);
                 let cells = sheet.columns.iter().map(|(_, column)| column.cell(entry));
-                writer.write_record(identity.into_iter().chain(cells))?;
+                csv += &row(identity.into_iter().chain(cells).collect())?;
             }
         }
     }
-    let csv = String::from_utf8(writer.into_inner()?)?;
     Ok(if csv.is_ascii() { csv } else { format!("{BYTE_ORDER_MARK}{csv}") })
+}
+
+/// Some spreadsheets part cells at semicolons and tabs too, and what follows one could be a formula.
+fn row(cells: Vec<String>) -> Result<String> {
+    let could_split = cells.iter().any(|it| it.contains([';', '\t']));
+    let style = if could_split { csv::QuoteStyle::NonNumeric } else { csv::QuoteStyle::Necessary };
+    let mut writer = csv::WriterBuilder::new().quote_style(style).from_writer(Vec::new());
+    writer.write_record(cells)?;
+    Ok(String::from_utf8(writer.into_inner()?)?)
 }
 
 /// Puts sheets into the `text` of the file at `path`. With `removes`, what is in none of their rows goes.

@@ -11,6 +11,10 @@ const DIALECTS: [(u8, Option<char>); 3] = [(b',', Some('.')), (b';', Some(',')),
 /// A title and notes may stand above the headings.
 const LAST_ROW_OF_HEADINGS: usize = 20;
 
+/// What a spreadsheet saves in place of a value that it could not work out.
+const FAILED_FORMULAS: [&str; 7] =
+    ["#REF!", "#N/A", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!"];
+
 /// Which entry a row is: its owner, its list and its name.
 pub type Identity = [String; 3];
 
@@ -42,7 +46,7 @@ impl Rows {
             let mut records = records(&text, delimiter);
             let found = records.by_ref().take(LAST_ROW_OF_HEADINGS).find_map(|(number, record)| {
                 let headings = Vec::from_iter(
-                    record.iter().map(|it| it.to_lowercase().replace([' ', '-'], "_")),
+                    record.iter().map(|it| it.trim().to_lowercase().replace([' ', '-'], "_")),
                 );
                 Some((
                     number,
@@ -53,6 +57,9 @@ impl Rows {
             let Some((number, sheet, headings)) = found else { continue };
             let ignored =
                 sheet.others_among(&headings).with_context(|| format!("{file}:{number}"))?;
+            let records = Vec::from_iter(records);
+            let decimal_mark =
+                decimal_mark.filter(|&it| !sheet.has_another_mark(it, &headings, &records));
             let (rows, by_identity, mistakes) = Default::default();
             let mut new = Self {
                 file: file.into(),
@@ -64,7 +71,7 @@ impl Rows {
                 mistakes,
             };
             for (number, record) in records {
-                if let Err(error) = new.add(number, &headings, &record) {
+                if let Err(error) = new.add(number, &headings, record) {
                     new.mistakes.push(format!("{file}:{number}: {error}"));
                 }
             }
@@ -84,8 +91,10 @@ impl Rows {
         &mut self,
         number: usize,
         headings: &[String],
-        record: &csv::StringRecord,
+        mut record: csv::StringRecord,
     ) -> Result<()> {
+        record.iter().try_for_each(|cell| self.sheet.check_quotes(cell))?;
+        record.trim();
         if record.iter().all(str::is_empty) {
             return Ok(());
         }
@@ -120,7 +129,14 @@ impl Rows {
         let given =
             self.sheet.columns.iter().filter_map(|&(heading, it)| Some((it, cell(heading)?)));
         let cells = given.map(|(column, cell)| match column.takes_numbers() {
-            true => Ok((column, with_decimal_point(cell, self.decimal_mark)?)),
+            _ if FAILED_FORMULAS.contains(&cell) => {
+                bail!("`{cell}` is a formula that has failed; mend it")
+            }
+            true => {
+                // Most of a device's numbers are whole, and the line's checks never see the zeros of 4.000.
+                let is_round = self.sheet.identity == CHANNELS.identity && cell.ends_with('0');
+                Ok((column, with_decimal_point(cell, self.decimal_mark.filter(|_| !is_round))?))
+            }
             false => Ok((column, cell.into())),
         });
         let cells = cells.collect::<Result<_>>()?;
@@ -135,6 +151,35 @@ impl Sheet {
         self.identity.into_iter().chain(self.columns.iter().map(|it| it.0))
     }
 
+    /// A lone quote opens a cell that runs on to the next, and takes in the rows between.
+    fn check_quotes(&self, cell: &str) -> Result<()> {
+        let is_a_kind = |it: &str| {
+            self.lists.contains(&&*format!("{}s", it.trim_matches([' ', '_', '"']).to_lowercase()))
+        };
+        let is_a_row = |line: &str| {
+            let cells = line.split(DIALECTS.map(|it| char::from(it.0)));
+            cells.clone().count() >= self.identity.len() && cells.clone().any(is_a_kind)
+        };
+        ensure!(
+            !cell.lines().skip(1).any(is_a_row),
+            "a quote in this row is not closed, so it takes in the rows below; remove it, or write it as \"\"\"\""
+        );
+        Ok(())
+    }
+
+    fn has_another_mark(
+        &self,
+        mark: char,
+        headings: &[String],
+        records: &[(usize, csv::StringRecord)],
+    ) -> bool {
+        let takes_numbers =
+            |heading: &str| self.columns.iter().any(|it| it.0 == heading && it.1.takes_numbers());
+        let other = if mark == '.' { ',' } else { '.' };
+        let mut cells = records.iter().flat_map(|(_, record)| record.iter().zip(headings));
+        cells.any(|(cell, heading)| cell.contains(other) && takes_numbers(heading))
+    }
+
     fn is_headed_by(&self, headings: &[String]) -> bool {
         self.identity.iter().all(|own| headings.iter().any(|it| it == own))
     }
@@ -143,6 +188,7 @@ impl Sheet {
     fn others_among(&self, headings: &[String]) -> Result<Vec<String>> {
         let mut others = Vec::new();
         for (at, heading) in headings.iter().enumerate().filter(|it| !it.1.is_empty()) {
+            self.check_quotes(heading)?;
             if self.headings().any(|it| it == heading) {
                 ensure!(
                     !headings[..at].contains(heading),
@@ -163,7 +209,7 @@ impl Sheet {
 /// Each with the number of the line that it begins on.
 fn records(text: &str, delimiter: u8) -> impl Iterator<Item = (usize, csv::StringRecord)> {
     let mut builder = csv::ReaderBuilder::new();
-    builder.delimiter(delimiter).has_headers(false).trim(csv::Trim::All).flexible(true);
+    builder.delimiter(delimiter).has_headers(false).flexible(true);
     builder.from_reader(text.as_bytes()).into_records().map(|record| {
         let record = record.expect("any text can be read as rows of any length");
         // The reader's position lies before any empty lines that it has skipped.

@@ -151,3 +151,36 @@ fn every_faulty_row_is_named() {
         assert!(imported(LINE, &[csv], false).unwrap_err().contains(expected));
     }
 }
+
+#[test]
+fn a_sheet_that_could_be_misread_is_refused_with_its_row() {
+    let (tags, channels) =
+        ("equipment,kind,name,unit,remarks\n", "device,direction,tag,raw_high\n");
+    for (head, rows, expected) in [
+        (tags, "T1,point,P,,\"\nT1,sensor,FT,,\n", ":2: a quote in this row"),
+        (tags, "T1,sensor,FT,,\"\nT1,sensor,LT,,\"\nT1,sensor,TT,,\n", ":2: a quote in this row"),
+        (tags, "T1,sensor,FT,#REF!,\n", ":2: `#REF!` is a formula"),
+        (tags, "T1,sensor,FT,kg\u{1b}[2J,\n", "control character"),
+        (channels, "rack,input,T1-FT,20.000\n", ":2: `20.000` can be read in two ways"),
+        (
+            "equipment,kind,name,high\n",
+            "T1,sensor,LT,1.250\nT1,sensor,FT,\"99,5\"\n",
+            ":2: `1.250` can",
+        ),
+    ] {
+        let error = imported(LINE, &[&format!("{head}{rows}")], false).unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+    imported(LINE, &[&format!("{tags}T1,sensor,FT,kg,\"a new\nsensor, at last\"\n")], false)
+        .unwrap();
+}
+
+#[test]
+fn no_part_of_an_exported_text_is_a_formula() {
+    for (description, cell) in [("Feed;=A1", "\"Feed;=A1\""), (" =A1", ",' =A1,")] {
+        let text = LINE.replace("=Jacket, °C", description);
+        let [tags, _] = sheets(&text);
+        assert!(tags.contains(cell), "{tags}");
+        assert_eq!(imported(&text, &[&tags], true).unwrap().text, text);
+    }
+}

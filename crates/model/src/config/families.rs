@@ -38,6 +38,13 @@ impl<'a> Scale<'a> {
     pub fn new(at: &Name, unit: &'a str, ends: Pair<Number>) -> Checked<Self> {
         let Pair([Number(min), Number(max)]) = ends;
         require!(min < max, at, "`{at}` runs from {min} to {max}", "write the low end first");
+        let is_plain = !unit.contains(char::is_control);
+        require!(
+            is_plain,
+            at,
+            "the unit of `{at}` has a line break or a control character",
+            "remove it"
+        );
         Ok(Self { unit, min, max, steps: Steps::Any })
     }
 
