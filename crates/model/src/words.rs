@@ -1,6 +1,7 @@
 //! From values to the words that a Modbus device keeps, and back.
 
-use crate::modbus::{Channel, OVERRANGE, Order};
+use crate::as_shown;
+use crate::modbus::{Channel, Format, OVERRANGE, Order};
 
 /// The size of a word.
 pub const BITS_IN_A_REGISTER: u32 = 16;
@@ -16,6 +17,8 @@ pub fn decode(channel: &Channel, words: &[u16]) -> Option<f32> {
     let word = |(at, shift)| u64::from(in_byte_order(channel, words[at])) << shift;
     let bits = shifts(channel).enumerate().map(word).sum();
     let number = channel.format.number_of(bits)?;
+    // A device's 3.8 is the 3.8 that was typed for `valid` or `raw`.
+    let number = if channel.format == Format::F32 { as_shown(number as f32) } else { number };
     let validity = channel.validity.as_deref();
     if validity.is_some_and(|it| !it.range.contains(&number) || it.fault_codes.contains(&bits)) {
         return None;
@@ -59,8 +62,16 @@ fn in_byte_order(channel: &Channel, word: u16) -> u16 {
     if is_swapped { word.swap_bytes() } else { word }
 }
 
+/// Narrowing to 32 bits hides the rounding of this arithmetic everywhere but at zero.
 fn rescale(value: f64, from: [f64; 2], to: [f64; 2]) -> f64 {
-    to[0] + (value - from[0]) * (to[1] - to[0]) / (from[1] - from[0])
+    /// Of the terms of a sum, the share that their rounding can leave in place of zero.
+    const RESIDUE: f64 = 16.0 * f64::EPSILON;
+    if from == to {
+        return value;
+    }
+    let scaled = |part: f64| part * (to[1] - to[0]) / (from[1] - from[0]);
+    let result = to[0] + scaled(value - from[0]);
+    if result.abs() <= (to[0].abs() + scaled(from[0]).abs()) * RESIDUE { 0.0 } else { result }
 }
 
 #[cfg(test)]

@@ -46,3 +46,26 @@ fn a_float_that_is_subnormal_or_no_number_is_bad() {
         ("format = 'f32'", &[0x427a, 0], Some(62.5)),
     ]);
 }
+
+#[test]
+fn a_float_is_compared_as_it_was_typed() {
+    assert_readings(&[
+        ("format = 'f32', valid = [3.8, 20.5]", &[0x4073, 0x3333], Some(3.8)),
+        ("format = 'f32', fault_codes = [0x42C60000]", &[0x42c6, 0], None),
+        ("format = 'f32', fault_codes = [99]", &[0x42c6, 0], None),
+    ]);
+}
+
+#[test]
+fn a_true_zero_reads_as_zero_under_any_scale() {
+    use baton_model::modbus::{Channel, Format};
+    for (format, raw, span, words) in [
+        (Format::F32, [-0.1, 1.6], [-0.1, 1.6], &[0, 0][..]),
+        (Format::F32, [-1.0, 16.0], [-0.1, 1.6], &[0, 0]),
+        (Format::U16, [0.0, 17_000.0], [-0.1, 1.6], &[1000]),
+        (Format::U16, [4000.0, 20_000.0], [-0.3, 0.9], &[8000]),
+    ] {
+        let channel = Channel { span, ..Channel::new(Input, 0, format, raw) };
+        assert_eq!(baton_model::words::decode(&channel, words), Some(0.0), "{raw:?}");
+    }
+}

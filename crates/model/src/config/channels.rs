@@ -153,15 +153,17 @@ fn validity(table: &file::Channel, format: Format) -> Checked<Option<Validity>> 
     require!(low <= high, at, "no number is from {low} to {high}", "put the lower end first");
     let is_split = |[first, rest]: &[Spanned<Raw>; 2]| {
         let is_short = matches!(first.get_ref(), Raw::Whole(-999..=999));
-        is_short
-            && rest.span() == (first.span().end + 1..first.span().end + 4)
-            && matches!(rest.get_ref(), Raw::Whole(100..))
+        let has_thousands =
+            is_short && rest.span().len() == 3 && matches!(rest.get_ref(), Raw::Whole(100..));
+        let has_decimals = format.is_float()
+            && matches!([first.get_ref(), rest.get_ref()], [Raw::Whole(_), Raw::Whole(0..)]);
+        rest.span().start == first.span().end + 1 && (has_thousands || has_decimals)
     };
     require!(
         !table.fault_codes.array_windows().any(is_split),
         at,
         "two of the `fault_codes` of `{at}` could be one number",
-        "write no commas between thousands, and a space between two codes"
+        "write no commas between thousands or before decimals, and a space between two codes"
     );
     let bits = |code: &Spanned<Raw>| {
         let bits = bits_of_code(*code.get_ref(), format);
@@ -173,7 +175,16 @@ fn validity(table: &file::Channel, format: Format) -> Checked<Option<Validity>> 
         );
         Ok(bits.unwrap_or_default())
     };
-    let fault_codes = table.fault_codes.iter().map(bits).collect::<Checked<_>>()?;
+    // A float's code may be its bits, as 0xC61C3C00 is -9999. Either reading of so large a number is no value.
+    let pattern = |code: &Spanned<Raw>| match *code.get_ref() {
+        Raw::Whole(code @ 1..) if format.is_float() && code as u64 <= format.all_bits() => {
+            Some(Ok(code as u64))
+        }
+        _ => None,
+    };
+    let codes = table.fault_codes.iter();
+    let fault_codes =
+        codes.clone().map(bits).chain(codes.filter_map(pattern)).collect::<Checked<_>>()?;
     Ok(Some(Validity { range: low..=high, fault_codes }))
 }
 
