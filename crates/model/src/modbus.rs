@@ -260,6 +260,22 @@ impl Device {
     pub fn quickest_watchdog(&self, cycle: Duration) -> Duration {
         cycle * FEED_WITHIN_CYCLES + self.timeout * 2
     }
+
+    /// The longest that it can go unfed if all its neighbours on a wire fail at once. Each that is written then has one timeout
+    /// ahead of it, and so has one of the rest. Its own is allowed for reading its outputs back.
+    pub fn quickest_watchdog_among(&self, all: &[Self], cycle: Duration) -> Duration {
+        let shares = |it: &&Self| {
+            let has_its_own = it.manners.has_own_connection || self.manners.has_own_connection;
+            it.address == self.address && it.name != self.name && !has_its_own
+        };
+        let timeouts = |are_written| {
+            let is_of_the_kind =
+                move |it: &&Self| it.written_addresses().next().is_some() == are_written;
+            all.iter().filter(shares).filter(is_of_the_kind).map(|it| it.timeout)
+        };
+        let held_up = timeouts(true).chain(timeouts(false).max()).sum::<Duration>();
+        cycle * FEED_WITHIN_CYCLES + self.timeout + held_up
+    }
 }
 
 impl Channel {

@@ -72,6 +72,7 @@ fn a_key_that_would_misread_or_mistime_a_device_is_refused() {
         ("[0, 27648]", "[0, 27.648]", "thousands"),
         ("[0, 27648]", "[4.000, 20.000]", "thousands"),
         ("[0, 27648]", "[6.400, 32000]", "thousands"),
+        (sensors, "format = 'f32', fault_codes = [999,9]", "before decimals"),
         (sensors, "fault_codes = [32,767]", "no commas between thousands"),
         (sensors, "fault_codes = [0, -32,768]", "no commas between thousands"),
         (sensors, "fault_codes = [32.000]", "can never read"),
@@ -184,4 +185,16 @@ fn a_serial_device_that_could_not_work_is_refused() {
         let message = edited(ON_TCP, to).expect_err(to).to_string();
         assert!(message.contains(words), "{message}");
     }
+}
+
+#[test]
+fn a_watchdog_must_outlast_a_neighbours_timeout() {
+    let with = |watchdog_ms: u32| {
+        let text =
+            format!("heartbeat = 100\nwatchdog_ms = {watchdog_ms}\ntimeout_ms = 50\nport = 5020");
+        with_meter("[0, 100]", &text, "", "")
+    };
+    // Two cycles, its own timeout, and the rack's.
+    assert!(with(450).unwrap_err().to_string().contains("share its connection"));
+    with(451).unwrap();
 }

@@ -3,7 +3,10 @@
 //! A request may wait for its turn, for a connection or for a device that is busy. So whoever
 //! makes one is asked again, at the last moment before each sending, whether it may still leave.
 
+mod overdue;
+
 use std::io;
+use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,8 +17,10 @@ use baton_os::clock::{deadline_in, moment, since};
 use baton_os::threads::Timer;
 use tokio_modbus::{ExceptionCode, Request, Response};
 
+use self::overdue::Overdue;
 use super::channels::{self, Block};
 use super::mailbox::Inputs;
+use super::serial;
 use super::server::{Answer, Caller, Server, wait_until};
 use super::stream::Stream;
 
@@ -32,8 +37,12 @@ pub struct Connection {
     /// The device's one timer, which is free between requests.
     pub timer: Timer,
     unanswered: u32,
-    /// A serial port cannot be reset, so an answer that has not come may do so until then.
+    /// On a serial bus, a late answer would collide with the next request, so that waits until then.
     rests_until: Deadline,
+    /// Once the unit is known to be on a serial bus, be that behind a bridge.
+    overdue: Option<Overdue>,
+    /// Which of the two markers is tried next. Some units ignore what they ought to refuse.
+    marker: bool,
     /// Whether the device itself has answered since this was last cleared.
     pub has_answered: bool,
 }
@@ -47,7 +56,11 @@ pub fn is_from_bridge<T>(answer: &Answer<T>) -> bool {
 /// Reads a device's sensors over any stream, and writes its outputs. This is how its answers are fuzzed.
 pub async fn read_device(stream: impl Stream, device: &Device) -> Result<Vec<f32>> {
     let (server, mut readings) = (Server::new(&[device], Caller::default()), vec![]);
-    server.wire.lock().await.attach(stream, None);
+    {
+        let wire = &mut server.turns.take(true).await.wire;
+        wire.attach(stream, None);
+        wire.next_id = 0;
+    }
     let mut connection = Connection::new(Arc::new(device.clone()), server)?;
     for together in Inputs::all_of(device, &[]).chunks(device.reads_at_once) {
         let requests = Vec::from_iter(together.iter().map(Inputs::request));
@@ -63,7 +76,13 @@ pub async fn read_device(stream: impl Stream, device: &Device) -> Result<Vec<f32
 
 impl Connection {
     pub fn new(device: Arc<Device>, server: Arc<Server>) -> io::Result<Self> {
+        let overdue = match device.manners.bus {
+            Some(_) => Some(Overdue::unknown()),
+            None => server.next_probe.is_some().then(Overdue::default),
+        };
         Ok(Self {
+            overdue,
+            marker: false,
             device,
             server,
             timer: Timer::new()?,
@@ -80,6 +99,7 @@ impl Connection {
             self.server = old.server.clone();
         }
         self.unanswered = old.unanswered;
+        self.overdue = old.overdue.or(self.overdue.take());
         Arc::ptr_eq(&self.server, &old.server)
     }
 
@@ -89,12 +109,17 @@ impl Connection {
 
     /// Connects ahead of the first request, unless its server is connected already.
     pub async fn open(&mut self) -> Result<()> {
-        self.server.wire.lock().await.prepare(self.device.timeout, &mut self.timer).await
+        let mut turn = self.server.turns.take(self.is_urgent()).await;
+        turn.wire.prepare(self.device.timeout, &mut self.timer).await
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.unanswered == 0 && self.device.written_addresses().next().is_some()
     }
 
     /// Leaves the device to another client, until the next request.
     pub async fn close(&mut self) {
-        self.server.wire.lock().await.hang_up();
+        self.server.turns.take(true).await.wire.hang_up();
         self.unanswered = 0;
     }
 
@@ -120,13 +145,10 @@ impl Connection {
             true
         };
         let requests: Vec<_> = blocks.iter().map(request).collect();
-        let is_owed_an_answer = self.device.manners.bus.is_some() && self.unanswered > 0;
-        let mut answers = self.call(&requests, None, &mut may_leave).await;
-        // On a serial bus that may be the one which was owed, with this one's still to come.
-        if is_owed_an_answer && answers.is_ok() {
-            self.rests_until = deadline_in(self.device.timeout);
-            answers = self.call(&requests, None, may_leave).await;
-        }
+        let answers = match &requests[..] {
+            [request] => self.read_one(request, &mut may_leave).await,
+            _ => self.call(&requests, None, may_leave).await,
+        };
         let answers = answers.with_context(|| format!("reading {}", blocks[0]))?;
         let words = |response, count: u16| match response {
             Response::ReadHoldingRegisters(words) | Response::ReadInputRegisters(words) => words,
@@ -162,6 +184,46 @@ impl Connection {
             .map(|mut it| it.remove(0).map(drop)))
     }
 
+    /// A two-wire adapter may hear itself, so a read that has the very form of its answer is made in two parts.
+    async fn read_one(
+        &mut self,
+        request: &Request<'_>,
+        may_leave: &mut impl FnMut() -> bool,
+    ) -> Result<Option<Vec<Answer<Response>>>> {
+        let Some(parts) = self.device.manners.bus.and_then(|_| serial::unlike_an_echo(request))
+        else {
+            return self.read_in_step(request, may_leave).await;
+        };
+        let mut all = Vec::new();
+        for part in parts {
+            let answers = self.read_in_step(&part, may_leave).await?;
+            match answers.as_deref() {
+                Some([Ok(Response::ReadCoils(bits) | Response::ReadDiscreteInputs(bits))]) => {
+                    all.extend(bits)
+                }
+                _ => return Ok(answers),
+            }
+        }
+        Ok(Some(vec![Ok(Response::ReadCoils(all))]))
+    }
+
+    /// Reads once no overdue answer could pass for this one's. Each answer to a marker rules out one at least.
+    async fn read_in_step(
+        &mut self,
+        read: &Request<'_>,
+        may_leave: &mut impl FnMut() -> bool,
+    ) -> Result<Option<Vec<Answer<Response>>>> {
+        while self.overdue.as_ref().is_some_and(|it| it.could_pass_for(read)) {
+            let marker = &overdue::markers(read)[usize::from(self.marker)];
+            let answer = self.ask(from_ref(marker), None, &mut *may_leave).await;
+            if self.unanswered > 0 || answer.is_err() {
+                self.marker = !self.marker;
+                return answer;
+            }
+        }
+        self.call(from_ref(read), None, may_leave).await
+    }
+
     async fn call(
         &mut self,
         requests: &[Request<'_>],
@@ -194,19 +256,30 @@ impl Connection {
         {
             wait_until(**probe.insert(next.lock().await), &mut self.timer).await;
         }
-        let mut wire = self.server.wire.lock().await;
+        let is_urgent = self.is_urgent();
+        let mut turn = self.server.turns.take(is_urgent).await;
+        let wire = &mut turn.wire;
         wire.prepare(self.device.timeout, &mut self.timer).await?;
         let sent = moment();
         if !wire.clear(permit, self.device.timeout, &mut may_leave) {
             return Ok(None);
         }
         let result = wire.exchange(&self.device, requests, &mut self.timer).await;
-        if result.as_ref().is_ok_and(|answers| !answers.iter().all(is_from_bridge)) {
+        let own = result.as_ref().ok().filter(|answers| !answers.iter().all(is_from_bridge));
+        turn.note(since(sent), is_urgent && own.is_some());
+        if result.is_ok() && own.is_none() {
+            self.overdue.get_or_insert_default();
+        }
+        if let (Some(overdue), [request]) = (&mut self.overdue, requests) {
+            overdue.note_sent(request);
+            own.into_iter().for_each(|it| overdue.note_answered(request, it[0].is_err()));
+        }
+        if own.is_some() {
             (self.unanswered, self.has_answered) = (0, true);
         } else {
             self.unanswered = self.unanswered.saturating_add(1);
             if self.device.manners.bus.is_some() {
-                self.rests_until = deadline_in(self.device.timeout);
+                self.rests_until = deadline_in(self.device.timeout / 2);
             }
             let took = since(sent).min(self.device.timeout);
             probe.into_iter().for_each(|mut next| *next = deadline_in(took * REST_AFTER_PROBE));

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
 use baton_model::modbus::{Bus, Parity};
+use tokio_modbus::Request;
 use tokio_serial::{ClearBuffer, SerialPort, SerialStream, StopBits};
 
 use super::stream::Shared;
@@ -23,6 +24,17 @@ impl Port {
         };
         Ok(Shared(self.0.insert(port).clone()))
     }
+}
+
+/// The two parts of a read whose own frame would pass for its answer, since its address begins with the answer's length.
+pub fn unlike_an_echo(read: &Request<'_>) -> Option<[Request<'static>; 2]> {
+    let (part, first, count): (fn(_, _) -> _, _, _) = match *read {
+        Request::ReadCoils(first, count) => (Request::ReadCoils, first, count),
+        Request::ReadDiscreteInputs(first, count) => (Request::ReadDiscreteInputs, first, count),
+        _ => return None,
+    };
+    (first >> 8 == 3 && count.div_ceil(8) == 3)
+        .then(|| [part(first, 16), part(first + 16, count - 16)])
 }
 
 fn open(path: &str, Bus { baud, parity, stop_bits }: Bus) -> Result<SerialStream> {

@@ -3,6 +3,9 @@
 //! A serial bridge has one bus, and often takes one connection. A request holds the connection from
 //! its sending to its answer, and any failure resets it, since a late answer would be taken for the next one's.
 
+mod turns;
+
+use std::hash::{BuildHasher, RandomState};
 use std::io::ErrorKind;
 use std::net::IpAddr;
 use std::os::fd::AsFd;
@@ -16,10 +19,10 @@ use baton_os::clock::{deadline_in, left_until, moment};
 use baton_os::threads::Timer;
 use baton_os::tripwire::Tripwire;
 use tokio::sync::Mutex;
-use tokio_modbus::client::{Client, Context, rtu, tcp};
-use tokio_modbus::slave::SlaveContext;
+use tokio_modbus::client::{Client, rtu};
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
+use self::turns::Turns;
 use super::serial::Port;
 use super::stream::{Shared, Stream, connect};
 use super::together;
@@ -31,8 +34,7 @@ const PAUSE_AFTER_RESET: Duration = Duration::from_millis(2);
 pub type Answer<T> = Result<T, ExceptionCode>;
 
 pub struct Server {
-    /// Turns are given in the order in which they were asked for.
-    pub wire: Mutex<Wire>,
+    pub turns: Turns<Wire>,
     /// If it has several units: when one that has stopped answering may next hold up the others.
     pub next_probe: Option<Mutex<Deadline>>,
     /// Whom its wire calls from, its two pauses, and its bus.
@@ -54,6 +56,8 @@ pub struct Wire {
     connect_pause: Duration,
     request_pause: Duration,
     open: Option<Open>,
+    /// It begins anywhere, so that an answer to the last process is not taken for ours.
+    pub next_id: u16,
     /// No request leaves before this, and no connection is made.
     free_at: Deadline,
     /// How many answers this connection has had, and the last that the server closed.
@@ -64,7 +68,6 @@ pub struct Wire {
 }
 
 struct Open {
-    client: Context,
     stream: Shared,
     /// A paired gateway's partner may write as soon as its permit has ended.
     tripwire: Option<Tripwire>,
@@ -121,6 +124,7 @@ impl Server {
                 .max()
                 .unwrap_or_default(),
             open: None,
+            next_id: RandomState::new().hash_one(()) as u16,
             free_at: moment(),
             answers: 0,
             closed_after: None,
@@ -128,7 +132,7 @@ impl Server {
         };
         let next_probe = (units.len() > 1).then(|| Mutex::new(moment()));
         let manners = (caller.address, wire.connect_pause, wire.request_pause, bus);
-        Arc::new(Self { wire: Mutex::new(wire), next_probe, manners })
+        Arc::new(Self { turns: Turns::new(wire), next_probe, manners })
     }
 
     /// Whether it could stand in for another server of its address.
@@ -144,8 +148,7 @@ impl Wire {
         match (&self.address, self.bus) {
             (Place::Serial(path), Some(bus)) => {
                 let stream = self.port.cleared(path, bus)?;
-                self.open =
-                    Some(Open { client: rtu::attach(stream.clone()), stream, tripwire: None });
+                self.open = Some(Open { stream, tripwire: None });
             }
             (&Place::Tcp(socket), _) if self.open.is_none() => {
                 let stream = connect(self.caller.address, socket, timeout, timer).await?;
@@ -159,8 +162,7 @@ impl Wire {
     }
 
     pub fn attach(&mut self, stream: impl Stream, tripwire: Option<Tripwire>) {
-        let stream = Shared::new(stream);
-        self.open = Some(Open { client: tcp::attach(stream.clone()), stream, tripwire });
+        self.open = Some(Open { stream: Shared::new(stream), tripwire });
         self.answers = 0;
     }
 
@@ -196,6 +198,8 @@ impl Wire {
         timer: &mut Timer,
     ) -> Result<Vec<Answer<Response>>> {
         let mut open = self.open.take().expect("it has been prepared");
+        let first_id = self.next_id;
+        self.next_id = first_id.wrapping_add(requests.len() as u16);
         let mut times_out_at = None;
         // This begins once the request has left.
         let timeout = async {
@@ -204,7 +208,7 @@ impl Wire {
         };
         let result = tokio::select! {
             biased;
-            result = open.call(device.unit_id, requests) => result.map_err(|error| self.explain(error)),
+            result = open.call(device, first_id, requests) => result.map_err(|error| self.explain(error)),
             () = timeout => Err(anyhow::anyhow!("no answer came in {:?}", device.timeout)),
         };
         let result = result.and_then(|answers| {
@@ -254,16 +258,19 @@ impl Wire {
 impl Open {
     async fn call(
         &mut self,
-        unit: u8,
+        device: &Device,
+        first_id: u16,
         requests: &[Request<'_>],
     ) -> Result<Vec<Answer<Response>>, tokio_modbus::Error> {
-        let [request] = requests else {
-            return Ok(together::read(self.stream.clone(), unit, requests).await?);
+        let (stream, unit) = (self.stream.clone(), device.unit_id);
+        let answers = match device.manners.bus {
+            Some(_) => {
+                vec![rtu::attach_slave(stream, Slave(unit)).call(requests[0].clone()).await?]
+            }
+            None => together::exchange(stream, (unit, first_id), requests).await?,
         };
-        self.client.set_slave(Slave(unit));
-        let answer = self.client.call(request.clone()).await?;
-        self.tripwire.iter().for_each(Tripwire::disarm);
-        Ok(vec![answer])
+        self.tripwire.iter().filter(|_| is_write(&requests[0])).for_each(Tripwire::disarm);
+        Ok(answers)
     }
 }
 

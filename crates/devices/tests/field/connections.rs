@@ -136,3 +136,56 @@ fn the_opening_of_a_dose_is_no_command_for_other_devices() {
     gateway.until("the dose opens", |_| server.state().unit(2)[Holding][4] == 8000);
     assert_eq!(server.moves(Holding, 0), [0_u16; 0]);
 }
+
+#[test]
+fn a_written_unit_is_fed_between_the_misses_of_its_neighbours() {
+    let server = Rack::bridge();
+    let devices =
+        Vec::from_iter([format!("heartbeat = 9\n{SKID}")].into_iter().chain((2..=9).map(meter)));
+    let mut gateway =
+        Gateway::start(line(&server, 9, &Vec::from_iter(devices.iter().map(|it| &**it))));
+    gateway.until("all are read", |it| it.read_backs > 0 && it.io.faults().is_empty());
+    let (tell, told) = std::sync::mpsc::channel();
+    server.reply(move |it| {
+        _ = tell.send(it.origin.unit);
+        if it.origin.unit > 1 { Reply::Ignore } else { Reply::Serve }
+    });
+    let mut turns = Vec::new();
+    gateway.until("each has missed", |_| {
+        turns.extend(told.try_iter());
+        (2..=9).all(|unit| turns.contains(&unit))
+    });
+    assert!(turns.split(|&unit| unit == 1).all(|misses| misses.len() < 8), "{turns:?}");
+}
+
+#[test]
+fn no_transaction_id_is_used_again_on_the_next_connection() {
+    use std::io::Read;
+    for reads_at_once in [1, 2] {
+        let door = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let keys = format!(
+            "reads_at_once = {reads_at_once}
+            inputs = [{{ tag = 'T-S01', table = 'input', address = 0 }}, {{ tag = 'T-S02', table = 'input', address = 9 }}]"
+        );
+        let (unused, (tell, told)) = (Rack::bridge(), std::sync::mpsc::channel());
+        let [from, to] =
+            [unused.socket, door.local_addr().unwrap()].map(|it| format!("port = {}", it.port()));
+        let text = text_of_line(&unused, 2, &[&keys]).replace(&from, &to);
+        std::thread::spawn(move || {
+            let first_id = |mut stream: std::net::TcpStream| {
+                let mut id = [0; 2];
+                stream.read_exact(&mut id).map(|()| id)
+            };
+            _ = tell.send(Vec::from_iter(door.incoming().flatten().flat_map(first_id).take(2)));
+        });
+        let mut ids = None;
+        Gateway::start(Line::parse("line.toml", &text).unwrap()).until(
+            "it has asked twice",
+            |_| {
+                ids = told.try_recv().ok();
+                ids.is_some()
+            },
+        );
+        assert!(matches!(ids.as_deref(), Some([first, second]) if first != second), "{ids:?}");
+    }
+}

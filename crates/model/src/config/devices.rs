@@ -39,13 +39,13 @@ pub fn resolve(file: &File, line: &mut Line) -> Checked<()> {
             let remedy = "give each its true `unit_id`, or put both under one gateway";
             return Err(Mistake::at(&table.name, problem, remedy));
         }
-        check_watchdog(table, &device, &line.timing)?;
         paired_devices::check(table, &device, gateway, line)?;
         check_poll(table, &device, gateway, line)?;
         check_neighbours(table, &device, gateway, line)?;
         line.gateways[gateway.index()].devices.push(device);
     }
     for table in &file.modbus {
+        check_watchdog(table, line)?;
         taken.check_complete(&table.gateway, line)?;
         require!(
             !table.simulate
@@ -310,14 +310,25 @@ fn manners(table: &file::Device) -> Checked<Manners> {
 }
 
 /// A quicker one could trip between the gateway's last look at the outputs and its write.
-fn check_watchdog(table: &file::Device, device: &Device, timing: &Timing) -> Checked<()> {
-    let quickest = device.quickest_watchdog(timing.cycle);
+fn check_watchdog(table: &file::Device, line: &Line) -> Checked<()> {
+    let all = &line.gateways[scope::gateway(line, &table.gateway)?.index()].devices;
+    let device = all.iter().find(|it| *it.name == **table.name.get_ref()).expect("it was added");
+    let quickest = device.quickest_watchdog(line.timing.cycle);
     let (name, ms) = (&table.name, quickest.as_millis());
     require!(
         table.watchdog_ms.is_none_or(|watchdog| millis(watchdog) > quickest),
         name,
         "the watchdog of {name} could trip just ahead of a write, which would undo its safe state",
         "set it, and watchdog_ms, to over {ms} ms, or lower timeout_ms"
+    );
+    let Some(watchdog) = device.watchdog else { return Ok(()) };
+    let quickest = device.quickest_watchdog_among(all, line.timing.cycle);
+    let ms = quickest.as_millis();
+    require!(
+        watchdog > quickest,
+        name,
+        "the watchdog of {name} could trip if the units that share its connection stopped answering",
+        "set it, and watchdog_ms, to over {ms} ms, or lower their timeout_ms"
     );
     Ok(())
 }
