@@ -2,8 +2,8 @@
 
 use crate::{External, Mistake, Moment, Program, Scalar};
 
-/// An expression has no loops, so only a very long one can reach this.
-const BUDGET: u32 = 10_000;
+/// An expression has no loops, so the limit on its size bounds its time.
+const BUDGET: u32 = u32::MAX;
 
 /// An expression over named numbers. It remembers nothing.
 ///
@@ -33,7 +33,7 @@ impl Expression {
     }
 
     /// Its value, given one for each of its inputs. It has none if an input has none and the expression
-    /// never asks whether that one is `GOOD`, or if it divides by zero, or gives what is not a number.
+    /// never asks whether that one is `GOOD`, or if it divides by zero, or if any step gives what is not a number.
     pub fn evaluate(&self, values: impl IntoIterator<Item = Option<f64>>) -> Option<f64> {
         let mut kept = [0];
         let mut run = self.0.begin(&kept);

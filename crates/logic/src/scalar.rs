@@ -129,6 +129,10 @@ impl Scalar {
         }
     }
 
+    pub(crate) fn would_hide_no_number(self, word: u64, to: Self) -> bool {
+        self.is_real() && !to.is_real() && self.number(word).is_nan()
+    }
+
     pub(crate) fn convert(self, word: u64, to: Self) -> u64 {
         match (self, to) {
             (_, Bool) => (self.number(word) != 0.0).into(),

@@ -28,6 +28,7 @@ pub struct Args {
     /// An actuator that takes actions
     actuator: String,
     /// Where to move it, in percent of span
+    #[arg(value_parser = super::batch::number)]
     value: f64,
     /// For how long
     #[arg(long, value_name = "MS")]

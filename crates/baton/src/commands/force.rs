@@ -27,6 +27,7 @@ enum Step {
         /// The sensor or the actuator
         tag: String,
         /// In the sensor's unit, or in percent
+        #[arg(value_parser = super::batch::number)]
         value: f64,
         #[command(flatten)]
         terms: Terms,

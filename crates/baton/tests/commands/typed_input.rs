@@ -59,3 +59,15 @@ fn a_backup_that_was_edited_by_hand_is_read_as_meant_or_changes_nothing() {
     site.ok("restore edited.json");
     assert_eq!(site.value(RECIPE), 5.0);
 }
+
+#[test]
+fn no_command_takes_what_is_not_a_number() {
+    let site = crate::harness::Site::new();
+    for command in [
+        "force set X.INTERLOCK1 nan --for 1m",
+        "force set X inf --for 1m",
+        "act X nan --duration-ms 9",
+    ] {
+        site.fails(command, "write a number");
+    }
+}

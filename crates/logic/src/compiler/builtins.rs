@@ -2,7 +2,7 @@
 
 use super::declarations::USUAL_CAPACITY;
 use super::emit::{Jump, Nature, Value};
-use super::operators::scalar_of;
+use super::operators::{promoted, scalar_of};
 use super::places::Access;
 use super::*;
 use crate::Scalar::{self, *};
@@ -108,9 +108,23 @@ impl<'a> Compiler<'a> {
             }
             Builtin::Convert(from, into) => self.conversion(given[0].at, &values[0], from, into)?,
             Builtin::Text(function) => self.text_function(function, parameters, &values)?,
+            Builtin::Limit if self.limits_nothing(&values) => {
+                let order = "LIMIT takes the lowest, the value and the highest, in that order";
+                return self.mistakes.note(name.at, format!("{order}, as in LIMIT(0.5, X, 80)"));
+            }
             _ => self.numeric(builtin, &values),
         };
         result.map_or_else(|| self.misapplied(name, &values), Ok)
+    }
+
+    /// Whether its constants show it to be out of order. `LIMIT(X, 0, 80)` does what it seems to.
+    fn limits_nothing(&self, values: &[Value]) -> bool {
+        let known = |at: usize| Some(scalar_of(&values[at].ty)?.number(self.known(&values[at])?));
+        match [0, 1, 2].map(known) {
+            [Some(low), _, Some(high)] | [None, Some(low), Some(high)] => low > high,
+            [Some(_), Some(_), None] => values[1].nature == Nature::Literal,
+            _ => false,
+        }
     }
 
     fn misapplied(&mut self, name: Name<'_>, values: &[Value]) -> Checked<Value> {
@@ -129,15 +143,22 @@ impl<'a> Compiler<'a> {
             arguments.len() == least || arguments.len() > least && least < parameters.len();
         let find = |position: usize| {
             let is_it = |it: Name<'_>| {
-                parameters.get(position).is_none_or(|&own| own == MORE || own == it.key())
+                let first = usize::from(parameters[0] == "IN1");
+                match parameters[..least].get(position) {
+                    Some(&own) => own == it.key(),
+                    // They go on from `IN1, IN2`, or from `K, IN0, IN1`.
+                    None => it.key() == format!("IN{}", position + 2 * first - 1),
+                }
             };
             let in_place = Some(&arguments[position]).filter(|it| it.name.is_none_or(is_it));
             let found = in_place.or_else(|| arguments.iter().find(|it| it.name.is_some_and(is_it)));
             found.filter(|it| !it.is_output).map(|it| &it.value)
         };
-        match (0..arguments.len()).map(find).collect() {
-            Some(given) if is_enough => Ok(given),
-            _ => self.mistakes.note(name.at, format!("{name} takes ({})", parameters.join(", "))),
+        match is_enough.then(|| (0..arguments.len()).map(find).collect()).flatten() {
+            Some(given) => Ok(given),
+            None => {
+                self.mistakes.note(name.at, format!("{name} takes ({})", parameters.join(", ")))
+            }
         }
     }
 
@@ -161,9 +182,11 @@ impl<'a> Compiler<'a> {
                 Some(Value { ty: Type::Scalar(scalar), at, nature: Nature::Variable })
             }
             (Builtin::Move, [value]) => Some(value.clone()),
-            (Builtin::Math(Unary::Abs), [value]) => first
-                .filter(|&on| on.is_number() || on == Time)
-                .map(|on| self.unary(Unary::Abs, on, value)),
+            (Builtin::Math(Unary::Abs), [value]) => {
+                first.filter(|&on| on.is_number() || on == Time).map(|on| {
+                    self.unary(Unary::Abs, if on.is_signed() { promoted(on) } else { on }, value)
+                })
+            }
             (Builtin::Math(op), [value]) => {
                 let on = first
                     .filter(|on| on.is_number())

@@ -126,7 +126,13 @@ impl<'a> Compiler<'a> {
                 let field = in_order
                     .next()
                     .map_or_else(|| self.mistakes.note(argument.value.at, &takes), Ok);
-                given.push((field?, argument));
+                let field = field?;
+                if given.iter().any(|(other, _)| other.name == field.name) {
+                    return self
+                        .mistakes
+                        .note(argument.value.at, "this follows a named argument; name it too");
+                }
+                given.push((field, argument));
                 continue;
             };
             let fits = |field: &&Field| {

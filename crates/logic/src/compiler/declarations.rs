@@ -189,7 +189,8 @@ impl<'a> Compiler<'a> {
 
     /// Units that name the same external share it.
     pub fn external(&mut self, name: Name<'a>, tag: Option<&str>, ty: Type) -> Checked<Place> {
-        let known = self.externals.iter().position(|it| it.name.eq_ignore_ascii_case(name.text));
+        let key = self.key_of(name.text);
+        let known = self.externals.iter().position(|it| self.key_of(&it.name) == key);
         let place = match (self.global(&name), known, &ty) {
             (Some(global), ..) => global?,
             (None, Some(known), _) if tag.is_some_and(|it| it != self.externals[known].tag()) => {

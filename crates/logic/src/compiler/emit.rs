@@ -161,7 +161,7 @@ impl Compiler<'_> {
     pub fn binary(&mut self, op: Binary, on: Scalar, a: &Value, b: &Value) -> Value {
         let gives = if op.is_comparison() { Scalar::Bool } else { on };
         let words = self.known(a).zip(self.known(b));
-        if let Some(word) = words.and_then(|(a, b)| op.apply(on, a, b, &mut 0)) {
+        if let Some(word) = words.and_then(|(a, b)| op.apply(on, a, b, &mut 0).ok()) {
             return self.constant(gives, word);
         }
         let result = self.scratch(gives);
@@ -173,7 +173,7 @@ impl Compiler<'_> {
     pub fn cast(&mut self, value: &Value, from: Scalar, into: Scalar) -> Value {
         let (least, greatest) = from.range();
         let is_whole = !from.is_real() && !into.is_real() && from != Scalar::Dt;
-        if let Some(word) = self.known(value) {
+        if let Some(word) = self.known(value).filter(|&it| !from.would_hide_no_number(it, into)) {
             self.constant(into, from.convert(word, into))
         } else if from == into || is_whole && into.holds(least) && into.holds(greatest) {
             Value { ty: Type::Scalar(into), ..*value }

@@ -4,7 +4,9 @@ use super::emit::{Nature, Value};
 use super::*;
 use crate::Scalar::{self, *};
 use crate::machine::{Binary, TextFunction, Unary};
-use crate::syntax::{Expression, Operator};
+use crate::syntax::{Expression, Form, Literal, Operator};
+
+const DAY_MS: u64 = 86_400_000;
 
 impl<'a> Compiler<'a> {
     pub fn operation(
@@ -25,7 +27,27 @@ impl<'a> Compiler<'a> {
             return Ok(result);
         }
         let b = self.expecting(right, &a.ty)?;
+        let [a, b] = [self.adapted(left, &a, &b.ty), self.adapted(right, &b, &a.ty)];
         self.operate(at, operator, &a, &b)
+    }
+
+    /// `NOT 16#FF` and `SEL(G, 0.7, 0.9)` have no more of a type than their literals, so they too take the other's.
+    fn adapted(&mut self, written: &Expression<'_>, value: &Value, other: &Type) -> Value {
+        let (Some(own), &Type::Scalar(other)) = (scalar_of(&value.ty), other) else {
+            return value.clone();
+        };
+        match &written.form {
+            Form::Not(operand) if other.is_integer() => match operand.form {
+                Form::Literal(Literal::Whole(bits)) if other.holds(bits.into()) => {
+                    self.constant(other, other.wrap(!bits))
+                }
+                _ => value.clone(),
+            },
+            Form::Call(_) if (own, other) == (Lreal, Real) && is_one_of_literals(written) => {
+                self.cast(value, own, other)
+            }
+            _ => value.clone(),
+        }
     }
 
     pub fn operate(&mut self, at: At, operator: Operator, a: &Value, b: &Value) -> Checked<Value> {
@@ -146,12 +168,43 @@ impl<'a> Compiler<'a> {
                 Some(self.binary(op, Lint, &order, &zero))
             }
             (Type::Enumeration(x), Type::Enumeration(y)) if x != y => None,
-            _ => {
-                let on = self.common(a, b)?;
+            _ => match self.common(a, b)? {
+                // `X <> X` asks whether it is a number, and so cannot fault.
+                on if on.is_real()
+                    && a.at == b.at
+                    && a.ty.is_same(&b.ty)
+                    && matches!(op, Binary::Equal | Binary::Unequal) =>
+                {
+                    let is_none =
+                        Value { ty: Type::Scalar(Bool), ..self.unary(Unary::IsNoNumber, on, a) };
+                    Some(if op == Binary::Equal {
+                        self.unary(Unary::Not, Bool, &is_none)
+                    } else {
+                        is_none
+                    })
+                }
+                on @ (Ulint | Lword) => self.compare_unsigned(op, on, a, b),
                 // So that -1 is less than any UDINT.
-                self.combine(op, if on.is_integer() && on.bits() < 64 { Lint } else { on }, a, b)
+                on => self.combine(op, if on.is_integer() { Lint } else { on }, a, b),
+            },
+        }
+    }
+
+    /// No type holds both a `ULINT` and a negative number, so the sign is looked at apart.
+    fn compare_unsigned(&mut self, op: Binary, on: Scalar, a: &Value, b: &Value) -> Option<Value> {
+        let mut result = self.combine(op, on, a, b)?;
+        for (value, is_first) in [(a, true), (b, false)] {
+            if scalar_of(&value.ty)?.is_signed() {
+                let zero = self.constant(Lint, 0);
+                let holds_if_negative = op == Binary::Unequal || op != Binary::Equal && is_first;
+                let (join, sign) = match holds_if_negative {
+                    true => (Binary::Or, self.binary(Binary::Less, Lint, value, &zero)),
+                    false => (Binary::And, self.binary(Binary::AtMost, Lint, &zero, value)),
+                };
+                result = self.binary(join, Bool, &result, &sign);
             }
         }
+        Some(result)
     }
 
     pub fn arithmetic(&mut self, op: Binary, a: &Value, b: &Value) -> Option<Value> {
@@ -172,7 +225,13 @@ impl<'a> Compiler<'a> {
             (Add | Subtract | Modulo, Time, Time) | (Subtract, Tod, Tod) => {
                 return self.combine(op, Time, a, b);
             }
-            (Add | Subtract, Tod, Time) => return self.combine(op, Tod, a, b),
+            (Add | Subtract, Tod, Time) => {
+                // No `TIME` is as long as a month, so the sum is never negative.
+                let [day, month] = [DAY_MS, DAY_MS * 30].map(|it| self.constant(Lint, it));
+                let later = self.binary(Add, Lint, a, &month);
+                let sum = self.binary(op, Lint, &later, b);
+                (self.binary(Modulo, Lint, &sum, &day), Tod)
+            }
             (Multiply | Divide, Time, factor) | (Multiply, factor, Time) if factor.is_number() => {
                 (self.combine(op, if factor.is_real() { Lreal } else { Lint }, a, b)?, Time)
             }
@@ -190,6 +249,22 @@ impl<'a> Compiler<'a> {
     }
 }
 
+fn is_one_of_literals(written: &Expression<'_>) -> bool {
+    match &written.form {
+        Form::Literal(literal) => matches!(literal, Literal::Whole(_) | Literal::Real(_)),
+        Form::Negate(operand) => is_one_of_literals(operand),
+        Form::Call(call) if let Form::Name(name) = call.callee.form => {
+            let selectors = match &*name.key() {
+                "SEL" | "MUX" => 1,
+                "MIN" | "MAX" | "MOVE" => 0,
+                _ => return false,
+            };
+            call.arguments.iter().skip(selectors).all(|it| is_one_of_literals(&it.value))
+        }
+        _ => false,
+    }
+}
+
 pub fn scalar_of(ty: &Type) -> Option<Scalar> {
     match *ty {
         Type::Scalar(scalar) => Some(scalar),
@@ -199,6 +274,6 @@ pub fn scalar_of(ty: &Type) -> Option<Scalar> {
 }
 
 /// Arithmetic is done in at least 32 bits, as on most controllers, so `Count * 1000 / 60` is right for an `INT`.
-fn promoted(scalar: Scalar) -> Scalar {
+pub fn promoted(scalar: Scalar) -> Scalar {
     if scalar.bits() < 32 { Dint } else { scalar }
 }

@@ -36,8 +36,13 @@ impl Place {
 }
 
 impl<'a> Compiler<'a> {
+    /// The names in an expression on its own are tags, of which `dP` and `DP` are two.
+    pub fn key_of(&self, variable: &str) -> String {
+        if self.is_lone { variable.into() } else { variable.to_ascii_uppercase() }
+    }
+
     pub fn variable(&mut self, name: &Name<'_>) -> Option<Checked<Place>> {
-        self.scope.get(&name.key()).cloned().or_else(|| self.global(name))
+        self.scope.get(&self.key_of(name.text)).cloned().or_else(|| self.global(name))
     }
 
     pub fn place(&mut self, expression: &'a Expression<'a>) -> Checked<Place> {

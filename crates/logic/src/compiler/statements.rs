@@ -5,7 +5,7 @@ use super::operators::scalar_of;
 use super::*;
 use crate::Scalar::{self, Lint};
 use crate::machine::{Binary, Op};
-use crate::syntax::{Action, Counter, Expression, Span, Statement};
+use crate::syntax::{Action, Counter, Expression, Form, Span, Statement};
 
 type Statements<'a> = [Statement<'a>];
 
@@ -133,6 +133,11 @@ impl<'a> Compiler<'a> {
         let high =
             span.high.as_ref().map_or(Ok(low.clone()), |it| self.constant_of(it, &value.ty))?;
         let [first, last] = [&low, &high].map(|it| on.whole(self.image[it.at as usize]));
+        if first > last {
+            return self
+                .mistakes
+                .note(span.low.at, "this case has no value; write its lower end first");
+        }
         if taken.iter().any(|&[low, high]| low <= last && first <= high) {
             return self.mistakes.note(span.low.at, "an earlier case has this value; remove one");
         }
@@ -177,6 +182,19 @@ impl<'a> Compiler<'a> {
             Type::Scalar(scalar) if scalar.is_integer() => scalar,
             _ => return self.mistakes.note(counter.variable.at, "FOR counts with a whole number"),
         };
+        let is_written_out = [&counter.from, &counter.to]
+            .iter()
+            .all(|it| matches!(it.form, Form::Literal(_) | Form::Negate(_)));
+        let known = [&first, &last, &step].map(|it| self.known(it).map(|word| word as i64));
+        if let [Some(first), Some(last), Some(step)] = known
+            && is_written_out
+            && (if step < 0 { first < last } else { first > last })
+        {
+            return self.mistakes.note(
+                counter.from.at,
+                "this loop never runs; swap its ends, or give BY the other sign",
+            );
+        }
         let next = self.scratch(Lint);
         self.copy(next.at, first.at, 1);
         Ok(Count { variable, scalar, next, last, step })

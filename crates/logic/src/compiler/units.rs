@@ -59,7 +59,7 @@ impl<'a> Compiler<'a> {
                         Err(Noted)
                     }
                 };
-                if self.scope.insert(name.key(), place).is_some() {
+                if self.scope.insert(self.key_of(name.text), place).is_some() {
                     self.mistakes.add(name.at, format!("{name} is declared twice; rename one"));
                 }
             }

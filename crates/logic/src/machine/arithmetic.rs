@@ -5,16 +5,21 @@
 
 use std::cmp::Ordering;
 
+use super::Cause;
 use crate::Scalar;
 
 /// What a logarithm or a power costs beyond an addition, in instructions.
 const SLOW: i64 = 20;
+/// Beyond this, taking the whole turns out of an angle needs many digits of π.
+const LARGE_ANGLE: f64 = 1e6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumString)]
 #[strum(serialize_all = "UPPERCASE")]
 pub enum Unary {
     #[strum(disabled)]
     Negate,
+    #[strum(disabled)]
+    IsNoNumber,
     Not,
     Abs,
     Trunc,
@@ -56,14 +61,19 @@ pub enum Binary {
 
 impl Unary {
     #[inline]
-    pub fn extra_cost(self) -> i64 {
-        if matches!(self, Self::Negate | Self::Not | Self::Abs) { 0 } else { SLOW }
+    pub fn extra_cost(self, on: Scalar, a: u64) -> i64 {
+        match self {
+            Self::Negate | Self::IsNoNumber | Self::Not | Self::Abs => 0,
+            Self::Sin | Self::Cos | Self::Tan if on.number(a).abs() > LARGE_ANGLE => SLOW * 5,
+            _ => SLOW,
+        }
     }
 
     #[inline]
     pub fn apply(self, on: Scalar, a: u64) -> u64 {
         let function = match self {
             Self::Not => return on.wrap(!a),
+            Self::IsNoNumber => return on.number(a).is_nan().into(),
             Self::Negate if !on.is_real() => return on.wrap(a.wrapping_neg()),
             Self::Abs if !on.is_real() => return on.wrap(on.whole(a).unsigned_abs() as u64),
             Self::Negate => |a: f64| -a,
@@ -90,9 +100,9 @@ impl Binary {
         matches!(self, Self::Equal | Self::Unequal | Self::Less | Self::AtMost)
     }
 
-    /// There is no result for a division by zero. The slow ones take more from what is `left` of the budget.
+    /// The slow ones take more from what is `left` of the budget.
     #[inline(always)]
-    pub fn apply(self, on: Scalar, a: u64, b: u64, left: &mut i64) -> Option<u64> {
+    pub fn apply(self, on: Scalar, a: u64, b: u64, left: &mut i64) -> Result<u64, Cause> {
         match on {
             Scalar::Real => self.on_reals(Scalar::Real, a, b, left),
             Scalar::Lreal => self.on_reals(Scalar::Lreal, a, b, left),
@@ -101,50 +111,54 @@ impl Binary {
     }
 
     #[inline(always)]
-    fn on_reals(self, on: Scalar, a: u64, b: u64, left: &mut i64) -> Option<u64> {
+    fn on_reals(self, on: Scalar, a: u64, b: u64, left: &mut i64) -> Result<u64, Cause> {
         let (x, y) = (on.number(a), on.number(b));
-        Some(on.word(match self {
+        Ok(on.word(match self {
             Self::Add => x + y,
             Self::Subtract => x - y,
             Self::Multiply => x * y,
-            Self::Divide => (y != 0.0).then(|| x / y)?,
+            Self::Divide => (y != 0.0).then(|| x / y).ok_or(Cause::DivisionByZero)?,
+            Self::Power | Self::Min | Self::Max if x.is_nan() || y.is_nan() => f64::NAN,
             Self::Power | Self::Atan2 => {
                 *left -= SLOW;
                 if self == Self::Power { libm::pow(x, y) } else { libm::atan2(x, y) }
             }
-            _ => return Some(self.by_order(x.partial_cmp(&y), a, b)),
+            _ => return Ok(self.by_order(x.partial_cmp(&y).ok_or(Cause::NotANumber)?, a, b)),
         }))
     }
 
     #[inline(always)]
-    fn on_wholes(self, on: Scalar, a: u64, b: u64) -> Option<u64> {
-        Some(on.wrap(match self {
+    fn on_wholes(self, on: Scalar, a: u64, b: u64) -> Result<u64, Cause> {
+        Ok(on.wrap(match self {
             Self::Add => a.wrapping_add(b),
             Self::Subtract => a.wrapping_sub(b),
             Self::Multiply => a.wrapping_mul(b),
-            Self::Divide => on.whole(a).checked_div(on.whole(b))? as u64,
-            Self::Modulo => on.whole(a).checked_rem(on.whole(b))? as u64,
-            Self::And => return Some(a & b),
-            Self::Or => return Some(a | b),
-            Self::Xor => return Some(a ^ b),
-            Self::Equal => return Some((a == b).into()),
+            Self::Divide | Self::Modulo if b == 0 => return Err(Cause::DivisionByZero),
+            Self::Divide if on.is_signed() => (a as i64).wrapping_div(b as i64) as u64,
+            Self::Modulo if on.is_signed() => (a as i64).wrapping_rem(b as i64) as u64,
+            Self::Divide => a / b,
+            Self::Modulo => a % b,
+            Self::And => return Ok(a & b),
+            Self::Or => return Ok(a | b),
+            Self::Xor => return Ok(a ^ b),
+            Self::Equal => return Ok((a == b).into()),
             Self::ShiftLeft => (u128::from(a) << b.min(64)) as u64,
             Self::ShiftRight => (on.whole(a) >> b.min(64)) as u64,
             Self::RotateLeft => rotate_left(on, a, b),
             Self::RotateRight => rotate_left(on, a, b.wrapping_neg()),
-            _ => return Some(self.by_order(Some(on.whole(a).cmp(&on.whole(b))), a, b)),
+            _ => return Ok(self.by_order(on.whole(a).cmp(&on.whole(b)), a, b)),
         }))
     }
 
     #[inline(always)]
-    fn by_order(self, order: Option<Ordering>, a: u64, b: u64) -> u64 {
+    fn by_order(self, order: Ordering, a: u64, b: u64) -> u64 {
         match self {
-            Self::Equal => (order == Some(Ordering::Equal)).into(),
-            Self::Unequal => (order != Some(Ordering::Equal)).into(),
-            Self::Less => (order == Some(Ordering::Less)).into(),
-            Self::AtMost => order.is_some_and(Ordering::is_le).into(),
-            Self::Min if order == Some(Ordering::Greater) => b,
-            Self::Max if order == Some(Ordering::Less) => b,
+            Self::Equal => order.is_eq().into(),
+            Self::Unequal => order.is_ne().into(),
+            Self::Less => order.is_lt().into(),
+            Self::AtMost => order.is_le().into(),
+            Self::Min if order.is_gt() => b,
+            Self::Max if order.is_lt() => b,
             _ => a,
         }
     }

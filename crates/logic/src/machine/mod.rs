@@ -137,6 +137,9 @@ pub enum Cause {
     /// Of an array, or of `MUX`.
     #[strum(to_string = "index out of range")]
     BadIndex,
+    /// A real that is not a number was compared, or converted to a type that cannot say so.
+    #[strum(to_string = "a value that is not a number")]
+    NotANumber,
 }
 
 impl Code {
@@ -172,16 +175,19 @@ impl Code {
                     memory[to as usize] = position * u64::from(stride);
                 }
                 Op::Convert { from, into, to, a } => {
+                    if from.would_hide_no_number(word(a), into) {
+                        break Cause::NotANumber;
+                    }
                     memory[to as usize] = from.convert(word(a), into)
                 }
                 Op::Unary { op, on, to, a } => {
-                    left -= op.extra_cost();
+                    left -= op.extra_cost(on, word(a));
                     memory[to as usize] = op.apply(on, word(a));
                 }
                 Op::Binary { op, on, to, a, b } => {
                     match op.apply(on, word(a), word(b), &mut left) {
-                        Some(result) => memory[to as usize] = result,
-                        None => break Cause::DivisionByZero,
+                        Ok(result) => memory[to as usize] = result,
+                        Err(cause) => break cause,
                     }
                 }
                 Op::Text(op) => left -= self.texts[op as usize].apply(memory),

@@ -2,9 +2,13 @@
 
 use super::Address;
 use crate::Scalar;
+use crate::syntax::{Literal, literal_of};
 
 /// What a string function costs before it has touched a byte, in instructions.
 const BASE_COST: usize = 40;
+/// Rounding a real with more digits than a word holds can take arithmetic on hundreds of them.
+const DIGITS_IN_A_WORD: usize = 19;
+const LONG_REAL_COST: usize = 5_000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Text {
@@ -90,7 +94,12 @@ impl TextOp {
                 memory[self.to.at as usize] = found.map_or(0, |at| at as u64 + 1);
             }
             Compare => memory[self.to.at as usize] = a.cmp(&b) as i64 as u64,
-            Parse(scalar) => memory[self.to.at as usize] = parse(scalar, &a).unwrap_or(0),
+            Parse(scalar) => {
+                let digits = a.iter().filter(|it| it.is_ascii_digit()).count();
+                cost +=
+                    if scalar.is_real() && digits > DIGITS_IN_A_WORD { LONG_REAL_COST } else { 0 };
+                memory[self.to.at as usize] = parse(scalar, &a).unwrap_or(0);
+            }
         }
         cost as i64
     }
@@ -111,6 +120,13 @@ fn parse(scalar: Scalar, bytes: &[u8]) -> Option<u64> {
     match scalar {
         Scalar::Bool => Some((text == "1" || text.eq_ignore_ascii_case("TRUE")).into()),
         _ if scalar.is_real() => text.parse().ok().map(|number| scalar.word(number)),
-        _ => text.parse().ok().filter(|&whole| scalar.holds(whole)).map(|whole| whole as u64),
+        _ => {
+            let whole = text.parse().ok().or_else(|| match literal_of(text)? {
+                Literal::Whole(whole) => Some(whole.into()),
+                Literal::Of(own, word) => (own == scalar).then(|| scalar.whole(word)),
+                _ => None,
+            });
+            whole.filter(|&whole| scalar.holds(whole)).map(|whole| whole as u64)
+        }
     }
 }

@@ -89,6 +89,11 @@ pub fn tokens<'a>(
     tokens
 }
 
+/// The literal that is the whole of this text.
+pub fn literal_of(text: &str) -> Option<Literal> {
+    literals::literal.parse(text).ok()?.ok()
+}
+
 /// A token, or nothing that matters, or what is wrong.
 fn next<'a>(text: &mut &'a str, names: Names) -> Lexed<Result<Option<Token<'a>>, &'static str>> {
     let is_blank = |it: char| it.is_whitespace() || it == '\u{feff}';
@@ -98,13 +103,16 @@ fn next<'a>(text: &mut &'a str, names: Names) -> Lexed<Result<Option<Token<'a>>,
         separated::<_, _, (), _, _, _, _>(1..=parts, word, '.').take().map(Token::Word),
         symbol.map(Token::Symbol),
     ));
+    let pragma = delimited('{', take_until(0.., '}'), '}').map(|inside: &str| {
+        let slip = "what stands in braces is never run; remove them, or make it a (* comment *)";
+        if inside.trim_end().ends_with(';') { Err(slip) } else { Ok(None) }
+    });
     alt((
         take_while(1.., is_blank).value(Ok(None)),
         alt((comment("(*", "*)"), comment("/*", "*/"))),
         // In an expression on its own, `FT // 2` and `PT{1..3}` are slips, and no remarks.
-        alt((("//", take_till(0.., '\n')).void(), ('{', take_until(0.., '}'), '}').void()))
-            .verify(|()| names == Names::Plain)
-            .value(Ok(None)),
+        alt((("//", take_till(0.., '\n')).value(Ok(None)), pragma))
+            .verify(|_| names == Names::Plain),
         literals::literal.map(|literal| literal.map(|it| Some(Token::Literal(it)))),
         token.map(|token| Ok(Some(token))),
         any.value(Err("this character has no meaning here; remove it")),

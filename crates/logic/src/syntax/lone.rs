@@ -47,9 +47,7 @@ impl<'a> Parser<'a, '_> {
                 Some(_) if is_other && NEED_A_SCAN.iter().any(|name| token.is(name)) => {
                     self.mistakes.add(*at, "only a program can use this; write one");
                 }
-                Some(text)
-                    if !is_other && !inputs.iter().any(|it| it.text.eq_ignore_ascii_case(text)) =>
-                {
+                Some(text) if !is_other && !inputs.iter().any(|it| it.text == text) => {
                     inputs.push(Name { text, at: *at });
                 }
                 _ => {}

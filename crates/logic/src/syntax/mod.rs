@@ -8,7 +8,7 @@ mod lone;
 mod statements;
 mod tree;
 
-pub use lexer::Literal;
+pub use lexer::{Literal, literal_of};
 pub use lone::program_of;
 pub use tree::*;
 

@@ -60,3 +60,16 @@ fn no_memory_makes_a_scan_panic() {
     }
     assert!(finished > 10_000);
 }
+
+#[test]
+fn a_real_that_is_hard_to_round_is_paid_for() {
+    let body = "FOR I := 1 TO 100 DO X := STRING_TO_LREAL(S); END_FOR;";
+    let scan = |text| {
+        Plc::with(&format!("I : INT; X : LREAL; S : STRING := '{text}';"), body).try_scan(&[])
+    };
+    assert_eq!(
+        scan("2.4703282292062327208828439643e-324").unwrap_err().cause,
+        Cause::OutOfInstructions
+    );
+    scan("2.470328").unwrap();
+}

@@ -5,6 +5,7 @@ mod blocks;
 mod faults;
 mod memory;
 mod mistakes;
+mod no_numbers;
 mod statements;
 mod values;
 

@@ -144,10 +144,33 @@ fn no_depth_of_nesting_overflows_the_stack() {
 #[test]
 fn what_only_resembles_a_slip_is_taken() {
     for body in [
-        "I := MAX(I-1,0) + MUX(I,1,2,3) + MIN(I, 1, 5) + LIMIT(0,5,I);",
+        "I := MAX(I-1,0) + MUX(I,1,2,3) + MIN(I, 1, 5) + LIMIT(0,I,5);",
         "IF (I < 1) < (I < 2) OR I < 1 = I < 2 OR (I AND 1) = 1 THEN END_IF;",
     ] {
         let text = format!("PROGRAM P VAR I : INT; END_VAR {body} END_PROGRAM");
         assert_eq!(mistakes(&text), [""; 0]);
     }
+}
+
+#[test]
+fn a_statement_that_would_not_do_what_it_says_is_refused() {
+    let net =
+        "FUNCTION Net : INT VAR_INPUT Gross, Tare : INT; END_VAR Net := Gross - Tare; END_FUNCTION";
+    let of = |body| mistakes(&format!("{net} PROGRAM P VAR X : INT; END_VAR {body} END_PROGRAM"));
+    for (body, words) in [
+        ("X := Net(Gross := 500, 120);", "name it too"),
+        ("X := LIMIT(0,5, X);", "in that order"),
+        ("X := LIMIT(80, X, 20);", "in that order"),
+        ("X := LIMIT(X, 80, 20);", "in that order"),
+        ("X := MAX(1, 2, Other := 3);", "takes"),
+        ("IF X = 0 THEN { X := 1; } END_IF;", "never run"),
+        ("FOR X := 10 TO 1 DO END_FOR;", "never runs"),
+        ("CASE X OF 5..1: X := 0; END_CASE;", "lower end first"),
+    ] {
+        assert!(matches!(&of(body)[..], [only] if only.contains(words)), "{body}: {:?}", of(body));
+    }
+    assert_eq!(
+        of("X := Net(500, Tare := LIMIT(X, 20, 80)); FOR X := 10 TO 1 BY -1 DO END_FOR;"),
+        [""; 0]
+    );
 }

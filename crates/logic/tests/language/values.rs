@@ -59,7 +59,7 @@ fn bits_stay_within_their_type() {
 fn conversions_round_halves_to_even_and_saturate() {
     all_hold(&[
         "REAL_TO_INT(X) = 2 AND REAL_TO_INT(X + 1) = 4 AND TRUNC(-X) = -2",
-        "REAL_TO_SINT(X * 100) = 127 AND REAL_TO_UINT(-X) = 0 AND TO_DINT(SQRT(-X)) = 0",
+        "REAL_TO_SINT(X * 100) = 127 AND REAL_TO_UINT(-X) = 0",
         "DINT_TO_BYTE(Minus) = 249 AND TO_BOOL(Seven) AND BOOL_TO_REAL(Yes) = 1.0",
         "TIME_TO_REAL(T) = 90000 AND DINT_TO_TIME(Minus) = T#-7ms",
         "INT_TO_STRING(Seven) = '7' AND TO_STRING(X) = '2.5' AND STRING_TO_INT(' 42') = 42",
@@ -74,7 +74,6 @@ fn the_numeric_functions_give_known_values() {
         "ABS(ASIN(Y) + ACOS(Y) - 2 * ATAN2(Y, Y)) < 1E-15",
         "MIN(Seven, 3, 5) = 3 AND MAX(X, Seven) = 7 AND LIMIT(MX := 5, IN := Seven, MN := 0) = 5",
         "SEL(Yes, 1, X) = 2.5 AND MUX(Seven - 5, 'a', 'bb', S) = 'resin' AND ADD(1, Seven, 2) = 10",
-        "SQRT(-X) <> SQRT(-X) AND NOT (SQRT(-X) < 1) AND NOT (SQRT(-X) >= 1)",
     ]);
 }
 
@@ -112,4 +111,17 @@ fn string_functions_count_from_one_and_never_reach_outside() {
 fn every_nan_is_the_same_one() {
     let mut plc = Plc::with("Z, A, B : REAL; C : LREAL;", "A := SQRT(Z - 1); B := -A * 0; C := B;");
     assert_eq!(plc.scan().kept[1..], [0x7fc0_0000, 0x7fc0_0000, 0x7ff8 << 48]);
+}
+
+#[test]
+fn no_type_changes_what_an_expression_says() {
+    all_hold(&[
+        "ABS(TO_INT(I + 1)) = 32768",
+        "DT_TO_TOD(Noon) - T#13h = TOD#23:00:00 AND DT_TO_TOD(Noon) + T#37h = TOD#01:00:00",
+        "W = NOT 16#7FFE AND (NOT 16#7E) = B AND (Big AND NOT 1) = Big - 1",
+        "TO_REAL(Y * 7) >= SEL(Yes, 0.9, 0.7) AND MUX(Zero, 0.7, 0.9) = TO_REAL(Y * 7)",
+        "Minus < Big AND Minus < Big - 9 AND Minus <> Big - 6 AND NOT (Big - 6 <= Minus) AND Seven < Big",
+        "MUX(K := 2, IN0 := 0, IN1 := 1, IN3 := 3, IN2 := 2) = 2 AND MAX(IN1 := 1, IN2 := 2, IN3 := 3) = 3",
+        "STRING_TO_INT('16#FF') = 255 AND STRING_TO_TIME(TO_STRING(T)) = T",
+    ]);
 }

@@ -80,9 +80,9 @@ enum Command {
     },
 }
 
-fn number(text: &str) -> Result<f64, &'static str> {
+pub fn number(text: &str) -> Result<f64, &'static str> {
     let remedy = "write a number, with a point for decimals and no commas between thousands";
-    text.trim().parse().map_err(|_| remedy)
+    text.trim().parse().ok().filter(|it: &f64| it.is_finite()).ok_or(remedy)
 }
 
 pub fn run(Args { unit, target, format, command }: Args) -> Result<ExitCode> {
