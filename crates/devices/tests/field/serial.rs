@@ -97,7 +97,7 @@ fn a_serial_device_that_stays_behind_gives_no_wrong_reading() {
         let mut gateway = start_with(&METER.replace("1000", "50"), move |request| {
             count.fetch_add(1, SeqCst);
             waiting.push_back(request);
-            (waiting.len() > lag).then(|| answer(waiting.pop_front().unwrap())).unwrap_or_default()
+            if waiting.len() > lag { answer(waiting.pop_front().unwrap()) } else { Vec::new() }
         });
         gateway.until("it has been asked often", |it| {
             count_right_readings(it);
