@@ -24,8 +24,6 @@ pub(crate) struct Conditions<'a> {
     unsafe_clocks: Spans,
     /// The same for any clock that was out of bounds, either way.
     pub wrong_clocks: Spans,
-    /// From this time on, a Provisional copy may have rested on an old disk. The line's file chose that.
-    guessed: Time,
     /// From this time on, a saved write may have been on bad disks alone, and an old one among them.
     /// That is the known issue `two-bad-disks-can-lose-a-write-unnoticed`.
     lost_unnoticed: Time,
@@ -48,7 +46,6 @@ impl<'a> Conditions<'a> {
             sightings,
             unsafe_clocks: Spans::default(),
             wrong_clocks: Spans::default(),
-            guessed: Time::NEVER,
             lost_unnoticed: Time::NEVER,
             reseeds: Vec::new(),
         };
@@ -57,7 +54,6 @@ impl<'a> Conditions<'a> {
                 conditions.clock_faults(run, |node, fast| fast == run.copies.contains(node));
             conditions.wrong_clocks = conditions.clock_faults(run, |_, _| true);
             conditions.reseeds = conditions.reseeds(run);
-            conditions.guessed = conditions.first_guess(run);
             conditions.lost_unnoticed = conditions.first_unnoticed_loss(run);
         }
         conditions
@@ -66,11 +62,10 @@ impl<'a> Conditions<'a> {
     /// Whether the conditions of a promise are known to have failed by time `t`.
     pub fn excuse(&self, promise: Promise, t: Time) -> bool {
         match promise {
-            Promise::Windows | Promise::G4 => false,
+            Promise::Windows | Promise::G1 | Promise::G4 | Promise::G7 | Promise::G8 => false,
             Promise::G3 => self.unsafe_clocks.contains(t),
-            Promise::G2 | Promise::Writers => self.unsafe_clocks.contains(t) || self.guessed <= t,
-            Promise::G1 | Promise::G7 | Promise::G8 => self.guessed <= t,
-            Promise::G5 | Promise::G6 => self.guessed.min(self.lost_unnoticed) <= t,
+            Promise::G2 | Promise::Writers => self.unsafe_clocks.contains(t),
+            Promise::G5 | Promise::G6 => self.lost_unnoticed <= t,
         }
     }
 
@@ -209,17 +204,6 @@ impl<'a> Conditions<'a> {
             |t: &Time| tokens.clone().any(|it| (it.from..self.end_of_token(it)).contains(t));
         let losses = self.bad_disks(run).into_iter().map(|disk| disk.from).filter(is_under_token);
         losses.chain(tokens.clone().map(|token| token.from)).collect()
-    }
-
-    /// A disk that is known to be lost misleads nobody. An old one can, if a copy is Provisional before it is mended.
-    fn first_guess(&self, run: &Run) -> Time {
-        let unnoticed = self.bad_disks(run).into_iter().filter(|disk| {
-            disk.is_old
-                && self.sightings.values().flatten().any(|(call, state)| {
-                    *state == State::Provisional && (disk.from..disk.until).contains(&call.ended)
-                })
-        });
-        unnoticed.map(|disk| disk.from).min().unwrap_or(Time::NEVER)
     }
 
     /// When more than a minority of the copies first had bad disks, and one of them was old.

@@ -25,9 +25,7 @@ pub struct Run {
     /// catch-up rate is too low to fetch the written points in half a lease.
     #[serde(default)]
     pub restarts_count: bool,
-    /// Whether the line's restart is strict, so that such a copy counts only while it can stand in.
-    #[serde(default)]
-    pub is_strict: bool,
+
     /// Whose votes counted when. If it is empty, every copy's always did.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub voters: Vec<Voters>,

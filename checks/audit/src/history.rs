@@ -41,7 +41,7 @@ pub struct Call {
 pub enum State {
     /// It may lack saved writes, and neither answers nor votes.
     CatchingUp,
-    /// It rests on a bare majority of disks, and its answers are unconfirmed.
+    /// Its token has ended, and it has yet to hear from a majority.
     Provisional,
     /// It holds every saved write.
     Serving,
@@ -75,7 +75,7 @@ pub struct Written {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum WriteAnswer {
-    /// A majority has it. A Provisional copy's word counts as much as any other's.
+    /// A majority has it.
     Saved,
     /// A survivor took it. It may be lost, or saved later under another version.
     Unsaved,

@@ -25,7 +25,7 @@ struct Arguments {
     /// Run only this seed, and print all that happens.
     #[arg(long)]
     trace: Option<u64>,
-    /// Have survivors, reseeds and provisional elections too. No history is then checked.
+    /// Have survivors and reseeds too. No history is then checked.
     #[arg(long)]
     tokens: bool,
 }

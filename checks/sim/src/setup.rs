@@ -3,9 +3,7 @@
 use std::fmt::Write;
 use std::time::Duration;
 
-use baton_model::{
-    ActuatorId, CopyConfig, GatewayId, Line, PointId, Restart, RevisionId, Takeover,
-};
+use baton_model::{ActuatorId, CopyConfig, GatewayId, Line, PointId, RevisionId, Takeover};
 
 /// The top of every written point's span. Each write has a whole number below it to itself.
 pub(crate) const SPAN: f64 = 100_000.0;
@@ -81,8 +79,6 @@ pub struct Setup {
     pub has_two_networks: bool,
     /// How a successor ends the old lease.
     pub takeover: Takeover,
-    /// Whether a bare majority may resume after a blackout.
-    pub restart: Restart,
     /// Points a second. A low rate stretches a tiny catch-up to the length of a real one.
     pub catch_up_rate: Option<u32>,
     /// Bytes a second of displayed values to each copy.
@@ -131,7 +127,6 @@ impl Default for Setup {
             is_paired: false,
             has_two_networks: false,
             takeover: Takeover::Fence,
-            restart: Restart::default(),
             catch_up_rate: None,
             display_rate: Line::USUAL_DISPLAY_RATE,
             recipe_points: 3,
@@ -282,8 +277,8 @@ impl Setup {
         if self.is_paired {
             pair_up(&mut line);
         }
-        let Self { takeover, restart, catch_up_rate, display_rate, .. } = *self;
-        Line { takeover, restart, catch_up_rate, display_rate, ..line }
+        let Self { takeover, catch_up_rate, display_rate, .. } = *self;
+        Line { takeover, catch_up_rate, display_rate, ..line }
     }
 
     pub(crate) fn tank(&self, line: &Line, gateway: GatewayId) -> Tank {

@@ -30,7 +30,7 @@ pub use baton_points::MAX_BATCH;
 pub enum State {
     /// It answers nothing but its status.
     CatchingUp,
-    /// It may lack saved writes: it rests on the disks of a bare majority, or its token has ended.
+    /// It may lack saved writes: its token has ended, and no majority is back.
     Provisional,
     /// It holds every saved write.
     Serving,

@@ -107,11 +107,8 @@ mod on_one_line {
         a_gateway_with_an_empty_corrupt_or_old_disk_rejoins: "lost-gateway-disk", "G2";
         an_old_disk_does_not_make_up_a_majority: "unconfirmed-rollback", "";
         nor_does_a_blackout_hide_it: "old-image", "";
-        nor_does_it_on_a_provisional_line: "unconfirmed-rollback --restart provisional", "";
-        nor_does_a_blackout_hide_it_there: "old-image --restart provisional", "";
         a_blackout_loses_no_saved_write: "blackout", "G2";
         modes_latches_ramps_acknowledgements_and_shelves_outlast_takeovers_and_a_blackout: "control-state", "G2 G4";
-        a_bare_majority_resumes_as_provisional: "provisional", "G2";
         a_strict_line_waits_for_every_copy: "strict", "";
         a_paired_line_needs_nobody_after_any_outage_while_a_machine_stays_dead: "dead-machine --paired", "G2 Writers";
         a_token_lets_one_survivor_drive_for_one_outage: "arbiter", "G2 G3";

@@ -29,7 +29,7 @@ pub struct Options {
     /// The line's copies.
     pub roster: Roster,
     /// For how long a copy must be silent before restarts cease to wait for it. Until it is back, the line cannot
-    /// lose another. None should be removed where [`Trust::Provisional`] is used.
+    /// lose another.
     pub removes_after: Option<Duration>,
 }
 

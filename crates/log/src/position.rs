@@ -5,7 +5,7 @@ use std::fmt;
 use baton_model::{CopyId, bounded};
 use serde::{Deserialize, Serialize};
 
-/// One leader's term. From the top, its bits are the number of the last reseed, a count of provisional elections
+/// One leader's term. From the top, its bits are the number of the last reseed, a count of the branches
 /// since, a round, and the leader. The first two are its [branch](Self::branch).
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -46,11 +46,6 @@ impl View {
         (self.0 >> Self::RESEED_SHIFT) as u32
     }
 
-    /// Whether a provisional election has come since that reseed.
-    pub fn is_provisional(self) -> bool {
-        self.branch() > Self::of_reseed(self.reseed()).branch()
-    }
-
     /// The only copy that can lead it.
     pub fn leader(self) -> CopyId {
         CopyId((self.0 % (1 << Self::LEADER_BITS)) as u8)
@@ -61,14 +56,14 @@ impl View {
     }
 }
 
-/// The round and the leader, as in `2b`. Any reseed and provisional election go before, as in `r1.p1.2b`.
+/// The round and the leader, as in `2b`. Any reseed and later branch go before, as in `r1.p1.2b`.
 impl fmt::Display for View {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.reseed() > 0 {
             write!(f, "r{}.", self.reseed())?;
         }
-        if let provisional @ 1.. = self.branch() - Self::of_reseed(self.reseed()).branch() {
-            write!(f, "p{provisional}.")?;
+        if let later @ 1.. = self.branch() - Self::of_reseed(self.reseed()).branch() {
+            write!(f, "p{later}.")?;
         }
         match self.round() % (1 << (Self::BRANCH_SHIFT - Self::LEADER_BITS)) {
             0 => write!(f, "0"),

@@ -57,8 +57,6 @@ pub enum Trust {
     /// Any minority of the disks may be old images that show no sign of it.
     #[default]
     Strict,
-    /// No disk is an image unless it is known to be. If one is, saved writes may be lost.
-    Provisional,
     /// The arbiter's token of this number lets any majority elect. Saved writes may be lost.
     Reseed(u32),
 }
@@ -126,8 +124,7 @@ impl InSync {
         }
         // A quorum that acknowledged something must not be able to hide among those who cannot vouch.
         let leaves_no_quorum = |set: Copies, all: Copies| {
-            let unseen = (all.len() - all.majority()).saturating_sub(bad.within(all).len());
-            let images = if trust == Trust::Strict { unseen } else { 0 };
+            let images = (all.len() - all.majority()).saturating_sub(bad.within(all).len());
             let vouching =
                 running.within(set).len() + restarted.within(set).len().saturating_sub(images);
             set.len() - vouching < all.majority()
@@ -176,8 +173,7 @@ mod tests {
     }
 
     #[test]
-    fn provisional_trust_needs_sound_disks_and_a_reseed_only_a_majority() {
-        assert!(elects("SS-", 3, Trust::Provisional) && !elects("SB-", 3, Trust::Provisional));
+    fn a_reseed_needs_only_a_majority() {
         assert!(elects("-BB", 2, Trust::Reseed(1)) && !elects("S--", 3, Trust::Reseed(1)));
     }
 }

@@ -79,7 +79,6 @@ impl Runner for Line {
             }
             "survey" => self.replica(copy(0)).survey(now),
             "reseed" => self.replica(copy(0)).relax(now, Trust::Reseed(words[1].parse()?)),
-            "provisional" => self.replica(copy(0)).relax(now, Trust::Provisional),
             "kill" => (0..words.len()).for_each(|nth| self.kill(copy(nth))),
             "start" => {
                 (0..words.len()).for_each(|nth| self.start(copy(nth), keys.get("disk").copied()))

@@ -42,7 +42,6 @@ impl Line {
             journal: _,
             // These decide how soon a copy drives, but not what it commands. They are in the digests.
             takeover: _,
-            restart: _,
             catch_up_rate: _,
             // These move nothing.
             display_rate: _,
@@ -92,10 +91,11 @@ impl Line {
     /// Digests of what changes a node's behaviour and is left out of the fingerprint, so that nodes can
     /// take it up one at a time. Until they all have, the line is not healthy.
     pub fn digests(&self) -> Digests {
-        let Self { takeover, restart, display_rate, catch_up_rate, mqtt, .. } = self;
+        let Self { takeover, display_rate, catch_up_rate, mqtt, .. } = self;
         // Only copies run alarms.
         let scales = self.catalog.scales(self.alarms.iter().flat_map(Alarm::tuning).collect());
-        let of_gateway = fingerprint(&(takeover, restart, display_rate, scales));
+        // Nodes of protocol 14 have a 1 here, for `restart = "strict"`.
+        let of_gateway = fingerprint(&(takeover, 1_u8, display_rate, scales));
         let alarms = Vec::from_iter(self.alarms.iter().map(|it| (it, &it.text, it.priority)));
         Digests { of_gateway, of_copy: fingerprint(&(of_gateway, catch_up_rate, mqtt, alarms)) }
     }

@@ -67,7 +67,7 @@ pub use graphic::{Drawing, Graphic};
 pub use halts::Halts;
 pub use ids::{ActuatorId, BootId, CopyId, GatewayId, NodeId, PointId};
 pub use io::{DeviceFault, Duty, Finding, Found, Io, Move, ROUNDING, Unreached, stands_safe};
-pub use line::{Actuator, CopyConfig, GatewayConfig, Line, Restart, Takeover};
+pub use line::{Actuator, CopyConfig, GatewayConfig, Line, Takeover};
 pub use network::{Network, Sockets};
 pub use owner::{Foreign, Identity, Owner};
 pub use precision::as_shown;

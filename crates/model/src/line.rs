@@ -28,8 +28,6 @@ pub struct Line {
     pub timing: Timing,
     /// How a successor ends the old lease.
     pub takeover: Takeover,
-    /// Whether a bare majority may resume after a blackout.
-    pub restart: Restart,
     /// The most points a second that a starting copy may fetch.
     pub catch_up_rate: Option<u32>,
     /// The most bytes a second of measured and computed values that each copy is sent.
@@ -81,18 +79,6 @@ pub enum Takeover {
     /// By revoking it at every gateway, and waiting only if one does not answer.
     #[default]
     Fence,
-}
-
-/// Whether a bare majority may resume after a blackout.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Restart {
-    /// Yes, on the guess that none of its disks is an old one. It marks its answers unconfirmed until
-    /// the others return.
-    Provisional,
-    /// No: it waits for them, or for the arbiter.
-    #[default]
-    Strict,
 }
 
 /// Where a copy listens.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 
-use baton_model::{Line, Restart, Sources, Takeover, Timing};
+use baton_model::{Line, Sources, Takeover, Timing};
 
 use crate::racks;
 
@@ -51,8 +51,6 @@ pub struct Options {
     pub catch_up_rate: Option<u32>,
     /// How a successor ends the old lease.
     pub takeover: Takeover,
-    /// Whether a bare majority may resume after a blackout.
-    pub restart: Restart,
     /// How many points the line has. Below [`FEWEST_POINTS`] it may have more.
     pub points: u32,
     /// The line's timing.
@@ -81,7 +79,6 @@ impl Default for Options {
             sensor_rate: 5_000,
             catch_up_rate: None,
             takeover: Takeover::default(),
-            restart: Restart::default(),
             points: 50_000,
             timing: Timing::default(),
             opcua: false,
@@ -174,8 +171,7 @@ fn addresses_of(first: IpAddr, options: &Options) -> String {
 
 fn heading(options: &Options) -> String {
     let Options { name, sensor_rate, .. } = options;
-    let [takeover, restart] = [format!("{:?}", options.takeover), format!("{:?}", options.restart)]
-        .map(|variant| variant.to_lowercase());
+    let takeover = format!("{:?}", options.takeover).to_lowercase();
     let limit = options.catch_up_rate.map(|rate| format!("catch_up_rate = {rate}\n"));
     let limit = limit.unwrap_or_default();
     let usual_rate = Options::default().sensor_rate;
@@ -183,7 +179,7 @@ fn heading(options: &Options) -> String {
         Line::USUAL_DISPLAY_RATE.saturating_mul(sensor_rate.div_ceil(usual_rate).max(1));
     format!(
         "# A resin line. docs/configuration.md explains each key; `baton check` finds mistakes.\n\
-         name = {name:?}\ntakeover = \"{takeover}\"\nrestart = \"{restart}\"\n{limit}\
+         name = {name:?}\ntakeover = \"{takeover}\"\n{limit}\
          display_rate = {display_rate}\n\n\
          [simulation]\nsensor_rate = {sensor_rate}\n\n"
     )

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use baton_model::{GatewayId, Io, Line, PointId, PointKind, Restart, Takeover, Timing};
+use baton_model::{GatewayId, Io, Line, PointId, PointKind, Takeover, Timing};
 use baton_plant::{BURST, FEWEST_POINTS, Options, Simulator, generate};
 
 fn line(options: Options) -> Line {
@@ -67,10 +67,10 @@ fn it_has_exactly_as_many_points_as_asked() {
 fn every_option_reaches_the_line() {
     let ms = Duration::from_millis;
     let timing = Timing { lease: ms(450), renew: ms(30), retry: ms(30), ..Timing::default() };
-    let (takeover, restart, catch_up_rate) = (Takeover::Fence, Restart::Strict, Some(18_000));
-    let line = line(Options { timing, takeover, restart, catch_up_rate, ..Options::default() });
+    let (takeover, catch_up_rate) = (Takeover::Fence, Some(18_000));
+    let line = line(Options { timing, takeover, catch_up_rate, ..Options::default() });
     assert_eq!((line.timing, line.takeover), (timing, takeover));
-    assert_eq!((line.restart, line.catch_up_rate), (restart, catch_up_rate));
+    assert_eq!(line.catch_up_rate, catch_up_rate);
 }
 
 #[test]

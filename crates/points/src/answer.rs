@@ -117,7 +117,7 @@ impl Reading {
 pub enum Quality {
     /// It is current.
     Good,
-    /// The copy is Provisional or a survivor, and may lack a saved write.
+    /// The copy is a survivor, and may lack a saved write.
     Unconfirmed,
     /// A force or a bypass stands on it, or on its block.
     Forced,

@@ -65,9 +65,9 @@ pub enum Event {
     DiskFailing(String),
     /// The disk takes writes again.
     DiskRecovered,
-    /// This copy has become Provisional or Serving, and so may vote and drive.
+    /// This copy has become Serving, and so may vote and drive.
     CaughtUp(Basis),
-    /// The line was reseeded or started provisionally without this copy, which has set its log aside and is catching up.
+    /// The line was reseeded without this copy, which has set its log aside and is catching up.
     MissedReseed,
     /// It has the sensors too, and so answers clients.
     Opened,
@@ -103,6 +103,4 @@ pub enum Basis {
     ColdStart,
     /// A token let it start from the survivor. Saved writes may be gone.
     Reseed,
-    /// A majority of sound disks elected a leader and the rest are silent, so it is only Provisional.
-    BareMajority,
 }

@@ -102,6 +102,6 @@ pub(crate) struct Condition {
     /// Whether it has joined an open view.
     pub has_joined: bool,
     pub has_lost_data: bool,
-    /// Whether it has waited long enough for the absent, on a line that may be provisional.
+    /// Protocol 14 has a place for this. It is never set or read.
     pub would_guess: bool,
 }

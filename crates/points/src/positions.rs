@@ -69,8 +69,6 @@ pub(crate) struct Positions {
     /// Whether something other than a position has changed, which is rare and is saved at once.
     has_news: bool,
     pub own_words: OwnWords,
-    /// Where each was before its last provisional view. That view outranks it, though it may rest on an older disk.
-    outranked: Vec<Position>,
     landmark_limit: SanityLimit,
 }
 
@@ -82,7 +80,6 @@ impl Positions {
             known,
             saved: vec![Default::default(); copies],
             has_news: false,
-            outranked: vec![Position::default(); copies],
             own_words: OwnWords::default(),
             landmark_limit: SanityLimit::new(Epoch::NONE, LocalTime::default()),
         }
@@ -91,7 +88,6 @@ impl Positions {
     pub fn grow_to(&mut self, copies: usize) {
         self.known.each.resize(copies, Position::default());
         self.saved.resize(copies, Default::default());
-        self.outranked.resize(copies, Position::default());
     }
 
     pub fn known(&self) -> &KnownPositions {
@@ -106,19 +102,7 @@ impl Positions {
     }
 
     pub fn hear(&mut self, now: LocalTime, positions: &[Position]) {
-        for ((ours, theirs), outranked) in
-            self.known.each.iter().zip(positions).zip(&mut self.outranked)
-        {
-            if theirs.view.is_provisional() && theirs.view.branch() > ours.view.branch() {
-                *outranked = *ours;
-            }
-        }
         self.own_words.remember(now, &mut self.known.each, positions);
-    }
-
-    /// What a copy must hear too, if it began provisionally without us.
-    pub fn outranked(&self, copy: CopyId) -> Option<&Vec<Position>> {
-        Some(&self.outranked).filter(|it| it[copy.index()] != Position::default())
     }
 
     pub fn hear_landmarks(&mut self, now: LocalTime, theirs: Landmarks) {

@@ -207,10 +207,8 @@ impl Publisher {
 
     fn introduce(&mut self, to: CopyId) {
         let KnownPositions { each, witnessed, landmarks } = self.positions.known();
-        for positions in self.positions.outranked(to).into_iter().chain([each]).cloned() {
-            let (vouches, landmarks) = (witnessed.contains(to), *landmarks);
-            self.outbox.greet(to, Part::Remembered { positions, vouches, landmarks });
-        }
+        let (positions, vouches, landmarks) = (each.clone(), witnessed.contains(to), *landmarks);
+        self.outbox.greet(to, Part::Remembered { positions, vouches, landmarks });
         if !self.is_hidden {
             self.outbox.greet(to, Part::Newest { stream: self.stream, mark: self.newest });
         }

@@ -68,8 +68,6 @@ pub enum Waiting {
     Fetching,
     /// It needs the state of these copies. Start or reconnect them.
     Copies(Vec<CopyId>),
-    /// It could be Provisional once more of these gateways vouch for its disk.
-    Gateways(Vec<GatewayId>),
     /// Every copy has answered. These gateways have yet to say how far the logs had come, in case one is old.
     Positions(Vec<GatewayId>),
     /// Every copy has answered, but these have lost data and too few have not. Only a token that

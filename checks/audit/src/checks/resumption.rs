@@ -258,7 +258,7 @@ impl<'a> Chance<'a> {
                 && !self.conditions.was_damaged(gateway, last_served - self.run.lease(), self.until)
         };
         self.run.restarts_count
-            && (!self.run.is_strict || self.can_stand_in(copy))
+            && self.can_stand_in(copy)
             && 2 * self.run.gateways.iter().filter(vouches).count() >= self.run.gateways.len()
             && self.conditions.was_running(copy, self.from, self.until)
             && !self.conditions.faults.iter().any(slept)

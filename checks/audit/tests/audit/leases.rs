@@ -188,7 +188,6 @@ fn on_a_strict_line_a_restarting_copy_counts_while_every_gateway_can_tell_it_the
     let restarting = || {
         let mut story = resumes_at(6000);
         story.fault(400..450, FaultKind::Down("c".into())).status("c", 500, State::CatchingUp);
-        story.0.run.as_mut().unwrap().is_strict = true;
         story
     };
     restarting().breaks(&[G4]);
@@ -200,7 +199,6 @@ fn a_restarting_copy_counts_after_a_token_if_a_copy_other_than_the_survivor_has_
     let after_a_token_for = |survivor: &str| {
         let mut story = resumes_at(6000);
         story.fault(400..450, FaultKind::Down("c".into())).status("c", 500, State::CatchingUp);
-        story.0.run.as_mut().unwrap().is_strict = true;
         let survivor = survivor.into();
         story.fault(0..1000, FaultKind::Token { survivor, without: vec![], reseed: false });
         story
@@ -338,9 +336,8 @@ fn a_starting_gateway_is_owed_output_by_any_majority_that_reaches_it() {
 
 #[test]
 fn gateways_that_have_all_rebooted_are_owed_output_beside_a_dead_copy() {
-    let rebooted = |absent: &[&str], is_strict| {
+    let rebooted = |absent: &[&str]| {
         let mut story = Story::watched(9000);
-        story.0.run.as_mut().unwrap().is_strict = is_strict;
         story.drive("a", 1, 0..9000);
         for gateway in ["g3", "g4", "g5"] {
             story.0.run.as_mut().unwrap().gateways.push(gateway.into());
@@ -352,9 +349,8 @@ fn gateways_that_have_all_rebooted_are_owed_output_beside_a_dead_copy() {
         }
         story
     };
-    rebooted(&["c"], true).breaks(&[G4]);
-    rebooted(&["c"], false).breaks(&[G4]);
-    rebooted(&[], true).breaks(&[G4]);
+    rebooted(&["c"]).breaks(&[G4]);
+    rebooted(&[]).breaks(&[G4]);
 }
 
 #[test]

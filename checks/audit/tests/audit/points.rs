@@ -110,11 +110,11 @@ fn a_survivor_may_lack_saved_writes_and_show_unsaved_ones() {
 }
 
 #[test]
-fn a_provisional_copy_may_be_stale_only_after_a_disk_was_rolled_back() {
+fn one_disk_that_was_rolled_back_excuses_no_stale_value() {
     let mut story = two_saved_writes();
     story.restart("b", 250..300).read("b", 400..401, &[OLD]).but(|r| r.state = State::Provisional);
     story.breaks(&[G5]);
-    story.fault(260..270, FaultKind::DiskRolledBack("b".into())).is_excused(G5);
+    story.fault(260..270, FaultKind::DiskRolledBack("b".into())).breaks(&[G5]);
 }
 
 #[test]

@@ -40,7 +40,6 @@ impl Story {
             lease_ms: 1500,
             action_deadline_ms: 5000,
             restarts_count: true,
-            is_strict: false,
             voters: Vec::new(),
         }));
         COPIES.iter().for_each(|copy| _ = story.status(copy, 0, State::Serving));

@@ -28,7 +28,7 @@ pub const NAMED: &[(&str, &str)] = &named! {
     "stuck-drive" "rolling-restart" "restarting-standby" "new-holder" "revisions" "change-copies"
     "one-way-cuts" "lost-gateways" "deaf-copy" "flapping-copy" "dead-gateway" "two-of-four"
     "stalled-disks" "full-disk" "lost-copy-disk" "lost-gateway-disk" "unconfirmed-rollback"
-    "blackout" "old-image" "provisional" "strict" "dead-machine" "arbiter" "two-tokens" "two-networks" "two-congested-networks" "reseed" "restarted-survivor"
+    "blackout" "old-image" "strict" "dead-machine" "arbiter" "two-tokens" "two-networks" "two-congested-networks" "reseed" "restarted-survivor"
     "actions" "clocks" "control-state"
     "lost-writers" "lost-machines" "drained-machines" "pair-networks" "congested-pairs"
 };

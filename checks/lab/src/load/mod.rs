@@ -24,7 +24,6 @@ use baton_admin::client::{CopyClient, State};
 use baton_admin::init::PlantOptions;
 use baton_admin::manifest::{Manifest, Process, ProcessId};
 use baton_audit::{Fault, FaultKind, Record, Run, Time, Voters};
-use baton_model::Restart;
 use fastrand::Rng;
 use futures_util::future::join_all;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -266,7 +265,6 @@ fn begin_run(manifest: &Manifest, line: &str, options: &PlantOptions) -> Run {
         lease_ms: timing.lease.as_millis() as u64,
         action_deadline_ms: timing.action_deadline.as_millis() as u64,
         restarts_count: options.catch_up_rate.is_none_or(|rate| rate >= BRISK_CATCH_UP),
-        is_strict: options.restart == Restart::Strict,
         voters: Vec::new(),
     }
 }

@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use baton_audit::{Call, Fault, FaultKind, Name, Records, Report, Run, State, Time};
 use baton_lease::Terms;
-use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, NodeId, PointId, PointKind, Restart};
+use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, NodeId, PointId, PointKind};
 
 use self::calls::Exchange;
 pub use self::calls::{Answer, CallId};
@@ -177,27 +177,10 @@ impl Judge {
         }
     }
 
-    /// Returns whether this takes the run beyond the guarantees' assumptions: a Provisional copy is
-    /// only as good as the disks that it rests on.
-    pub fn state_seen(&mut self, t: Time, copy: CopyId, state: State) -> bool {
+    pub fn state_seen(&mut self, t: Time, copy: CopyId, state: State) {
         self.records.statuses.push((self.call(copy, t, t), state));
         if state == State::Serving {
             self.disk_mended(copy.into());
-        }
-        let rests_on_old_disk = state == State::Provisional && self.has_a_copy_with_an_old_disk();
-        if rests_on_old_disk {
-            self.misled_since = self.misled_since.min(t);
-        }
-        rests_on_old_disk && self.leave_assumptions(t)
-    }
-
-    /// Such a view gives up what an unnoticed old disk lacks, even before any copy says that it is Provisional.
-    pub fn provisional_view_opened(&mut self, t: Time, leader: CopyId, state: State) {
-        if self.has_a_copy_with_an_old_disk() {
-            // The audit knows of it only by such a sighting.
-            let sightings = [State::Provisional, state].map(|it| (self.call(leader, t, t), it));
-            self.records.statuses.extend(sightings);
-            self.misled_since = self.misled_since.min(t);
         }
     }
 
@@ -331,7 +314,6 @@ impl Judge {
             lease_ms: timing.lease.as_millis() as u64,
             action_deadline_ms: timing.action_deadline.as_millis() as u64,
             restarts_count: self.restarts_count(),
-            is_strict: self.line.restart == Restart::Strict,
             voters: std::mem::take(&mut self.voters),
         });
         let report = self.records.judge();

@@ -33,7 +33,6 @@ enum Strike {
     Network,
     Clock,
     Survivor,
-    Provisional,
     Reseed,
 }
 
@@ -62,15 +61,11 @@ pub fn run(seed: u64, is_traced: bool) -> Vec<Call> {
     swarm.plant.calls(0).to_vec()
 }
 
-/// The same with survivors, reseeds and provisional elections. Those may give up saved writes, so this asks only
+/// The same with survivors and reseeds. Those may give up saved writes, so this asks only
 /// that the copies come to one state, which has every write of its own branch and has judged every survivor's.
 pub fn run_with_tokens(seed: u64, is_traced: bool) {
     let mut swarm = swarm(seed, is_traced);
-    swarm.strikes.extend([
-        Strike::Kill,
-        Strike::Survivor,
-        [Strike::Provisional, Strike::Reseed][seed as usize / 4 % 2],
-    ]);
+    swarm.strikes.extend([Strike::Kill, Strike::Survivor, Strike::Reseed]);
     swarm.plant.judges[0].excuse();
     swarm.storm();
     swarm.calm();
@@ -213,7 +208,6 @@ impl Swarm {
                 let value = (Register(self.rng.u32(..CONTENDED * 2)), -f64::from(self.tokens));
                 self.plant.write_alone(copy, self.tokens, &[value]);
             }
-            Strike::Provisional => self.plant.relax(other, Trust::Provisional),
             Strike::Reseed => {
                 self.tokens += 1;
                 self.plant.relax(other, Trust::Reseed(self.tokens));

@@ -74,7 +74,6 @@ paths! {
     DiskFailing: "a copy's disk refuses a write",
     CaughtUpFromWitnesses: "a copy is Serving by its witnesses",
     CaughtUpCold: "a copy is Serving by a cold start",
-    CaughtUpProvisional: "a copy is Provisional",
     Reseeded: "a copy starts from a survivor's points",
     ActionRun: "a gateway accepts an action, and has not yet said so",
     ActionCut: "a gateway ends an action early",

@@ -107,7 +107,6 @@ impl Path {
             PointEvent::DiskFailing(_) => Self::DiskFailing,
             PointEvent::CaughtUp(Basis::Witnesses) => Self::CaughtUpFromWitnesses,
             PointEvent::CaughtUp(Basis::ColdStart) => Self::CaughtUpCold,
-            PointEvent::CaughtUp(Basis::BareMajority) => Self::CaughtUpProvisional,
             PointEvent::CaughtUp(Basis::Reseed) => Self::Reseeded,
             PointEvent::Leading(_) => Self::ViewOpened,
             PointEvent::Resigned(_) => Self::ViewEnded,

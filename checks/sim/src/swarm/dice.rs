@@ -29,6 +29,12 @@ impl Dice {
         choices[self.0.usize(..choices.len())]
     }
 
+    /// Throws once for nothing, so that the seeds which once failed keep the throws that follow.
+    pub fn skip(&mut self) -> &mut Self {
+        self.0.u64(..);
+        self
+    }
+
     /// `count` of the choices, in any order.
     pub fn some<T: Copy>(&mut self, choices: &[T], count: usize) -> Vec<T> {
         let mut choices = choices.to_vec();

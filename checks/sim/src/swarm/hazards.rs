@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use baton_audit::Time;
-use baton_model::{CopyId, GatewayId, Restart};
+use baton_model::{CopyId, GatewayId};
 
 use super::dice::Dice;
 use super::healthy_rate;
@@ -195,9 +195,7 @@ impl Hazards {
         if self.drawn.contains(&Hazard::Noise) {
             setup.noise_percent = NOISE_PERCENT;
         }
-        if self.drawn.contains(&Hazard::DeadCopies) {
-            setup.restart = Restart::Strict;
-        }
+
         setup.has_logic =
             self.drawn.contains(&Hazard::Logic) || self.drawn.contains(&Hazard::Forces);
         setup.has_programs = self.drawn.contains(&Hazard::Programs);

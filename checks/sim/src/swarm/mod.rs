@@ -12,7 +12,7 @@ mod strikes;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use baton_model::{Restart, Takeover};
+use baton_model::Takeover;
 
 use self::clients::Clients;
 use self::dice::Dice;
@@ -64,8 +64,7 @@ fn draw_setup(dice: &mut Dice) -> Setup {
         copies: dice.pick(&[3, 3, 3, 4, 5, 5]),
         gateways: dice.pick(&[1, 1, 2, 2, 2, 3, 4]),
         takeover: dice.pick(&[Takeover::Fence, Takeover::Wait]),
-        restart: dice.pick(&[Restart::Provisional, Restart::Provisional, Restart::Strict]),
-        catch_up_rate: dice.one_in(3).then(|| dice.pick(&rates)),
+        catch_up_rate: dice.skip().one_in(3).then(|| dice.pick(&rates)),
         recipe_points: if is_large { 600 } else { dice.pick(&[2, 3, SHORT_RECIPE]) },
         sync_time: ms(dice.pick(&[1, 5, 40])),
         encodes: dice.one_in(8),

@@ -29,7 +29,7 @@ const AMBUSHES: &[&[Path]] = {
         &[PointSaveBegun, LabelSaveBegun],
         &[PointsSynced],
         &[WriteSaved, ViewOpened, ViewEnded, WrittenAgain],
-        &[CaughtUpFromWitnesses, CaughtUpCold, CaughtUpProvisional, DiskFoundOld, DiskFoundEmpty],
+        &[CaughtUpFromWitnesses, CaughtUpCold, DiskFoundOld, DiskFoundEmpty],
         &[ActionRun],
     ]
 };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_audit::{State, Time};
 use baton_lease::Terms;
-use baton_model::{CopyId, GatewayId, NodeId, Outcome, PointId, PointKind, Restart};
+use baton_model::{CopyId, GatewayId, NodeId, Outcome, PointId, PointKind};
 use baton_points::{Quality, Reading, Waiting};
 
 use super::dice::Dice;
@@ -34,7 +34,7 @@ pub(super) fn require(world: &mut World, dead: Option<GatewayId>, dice: &mut Dic
     if !are_in_sync(world, &majority) {
         // They owe no write. The audit judges their output meanwhile.
         world.run_for(A_TAKEOVER);
-    } else if is_owed(world, &majority, &living) {
+    } else if is_owed(world, &majority) {
         works(world, &majority, &living)
             .map_err(|what| format!("stuck with {majority:?}: {what}"))?;
         world.reach(Path::ProgressWithFaults, majority[0].into());
@@ -112,22 +112,16 @@ fn heal(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) {
     }
 }
 
-/// A copy that is catching up counts where enough of the others serve, whatever its disk holds, or where
-/// it may become Provisional. A stand-in saves no write, and the audit owes the output that one allows.
-fn is_owed(world: &World, copies: &[CopyId], gateways: &[GatewayId]) -> bool {
+/// A copy that is catching up counts where enough of the others serve, whatever its disk holds.
+/// A stand-in saves no write, and the audit owes the output that one allows.
+fn is_owed(world: &World, copies: &[CopyId]) -> bool {
     let is_sound = |node: NodeId| world.judge.damage_of(node).is_none();
-    let is_vouched_for = |&copy: &CopyId| {
-        let forgetful = gateways.iter().filter(|&&gateway| world.has_forgotten(gateway, copy));
-        2 * (gateways.len() - forgetful.count()) >= world.line.gateways.len()
-    };
-    let mut starting = copies.iter().filter(|&&copy| world.state_of(copy) == State::CatchingUp);
-    let may_settle = world.line.restart == Restart::Provisional && starting.all(is_vouched_for);
+
     let caught_up = copies.iter().filter(|&&copy| world.state_of(copy) != State::CatchingUp);
     let serving = copies.iter().filter(|&&copy| world.state_of(copy) == State::Serving);
     let meet_every_majority = serving.count() + copies.len() > world.roster().copies.len();
     meet_every_majority
-        || copies.iter().all(|&copy| is_sound(copy.into()))
-            && (caught_up.count() == copies.len() || may_settle)
+        || copies.iter().all(|&copy| is_sound(copy.into())) && caught_up.count() == copies.len()
 }
 
 /// One that is out of sync replaces no other.

@@ -41,7 +41,6 @@ impl World {
         let has_working_disk = !(host.faults.disk_is_stalled || host.faults.disk_is_full);
         let standing = match driver.elector().status(now).readiness {
             Readiness::Voting => Standing::Serving,
-            Readiness::Provisional(_) => Standing::Provisional,
             // One sync must not excuse a whole takeover.
             Readiness::SavingCeiling if has_working_disk => before,
             _ => Standing::CatchingUp,
@@ -151,13 +150,7 @@ impl World {
         }
         let state = self.state_of(copy);
         trace!(self, Story, Some(copy.into()), "is {state:?}");
-        self.see_state(self.now, copy, state);
-    }
-
-    pub(super) fn see_state(&mut self, t: Time, copy: CopyId, state: State) {
-        if self.judge.state_seen(t, copy, state) {
-            self.reach(Path::BeyondAssumptions, copy.into());
-        }
+        self.judge.state_seen(self.now, copy, state);
     }
 
     fn perform_for_driver(&mut self, copy: CopyId, decided: Time, effect: DriverEffect) {
@@ -281,12 +274,6 @@ impl World {
                 self.enqueue(at, Plane::Lease, Input::Notice(notice));
             }
             Effect::Event(event) => {
-                if let baton_points::Event::Leading(view) = event
-                    && view.is_provisional()
-                {
-                    let copy = view.leader();
-                    self.judge.provisional_view_opened(self.now, copy, self.state_of(copy));
-                }
                 trace!(self, Story, Some(node), "{event:?}");
                 if event == baton_points::Event::Opened {
                     self.see_points_standing(at);
@@ -350,7 +337,6 @@ impl World {
 pub(super) fn state(standing: Standing) -> State {
     match standing {
         Standing::CatchingUp => State::CatchingUp,
-        Standing::Provisional => State::Provisional,
         Standing::Serving => State::Serving,
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_audit::Time;
-use baton_model::{CopyId, Epoch, GatewayId, NodeId};
+use baton_model::{Epoch, GatewayId, NodeId};
 
 use super::host::HostFaults;
 use super::{World, trace};
@@ -168,12 +168,6 @@ impl World {
             host.disk.interrupt(host.faults.disk_is_full, &mut self.rng);
             self.judge.node_stopped(self.now, host.node);
         }
-    }
-
-    /// Whether a gateway has lost its disk, and has yet to save that it has heard a copy caught up.
-    pub(crate) fn has_forgotten(&self, gateway: GatewayId, copy: CopyId) -> bool {
-        let disk = &self.hosts[self.position(gateway)].disk;
-        disk.was_damaged && !disk.positions.witnessed.contains(copy)
     }
 
     /// Whether this is a copy whose disk is behind what every gateway has on its own.

@@ -241,12 +241,10 @@ impl World {
         let said = if status.surviving { State::Survivor } else { state(status.standing) };
         trace!(self, Messages, Some(copy.into()), "shows {readings:?}");
         self.judge.read(self.now, copy, said, settled, &readings);
-        if said == State::Provisional {
-            self.see_state(self.now, copy, said);
-        }
+
         // The audit takes a read's state for the whole copy's, but its lease side may lag behind.
         if said != self.state_of(copy) {
-            self.see_state(self.now + Duration::from_nanos(1), copy, self.state_of(copy));
+            self.judge.state_seen(self.now + Duration::from_nanos(1), copy, self.state_of(copy));
         }
         Some(readings)
     }

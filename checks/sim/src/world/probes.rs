@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::{CopyId, NodeId, PointId};
-use baton_points::{Book, Error, Notice, Reading, Request, Standing};
+use baton_points::{Book, Error, Notice, Reading, Request};
 
 use super::World;
 use crate::Plane;
@@ -70,10 +70,7 @@ impl World {
         let NodeId::Copy(copy) = self.hosts[at].node else { return };
         let points: Vec<_> = self.line.catalog.ids().collect();
         let Some((replica, now)) = self.hosts[at].replica(self.now) else { return };
-        // A Provisional copy is only as good as the disks that it rests on.
-        let is_excused = self.judge.has_a_copy_with_an_old_disk()
-            && replica.status(now).standing == Standing::Provisional;
-        if let (Ok(readings), false) = (replica.read(now, &points), is_excused) {
+        if let Ok(readings) = replica.read(now, &points) {
             self.judge.scrutinise_readings(self.now, copy, readings);
         }
     }

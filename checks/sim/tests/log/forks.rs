@@ -1,4 +1,4 @@
-//! Reseeds and provisional restarts. They may give up saved writes, but only aloud, and must leave one history.
+//! Reseeds. They may give up saved writes, but only aloud, and must leave one history.
 
 use baton_log::{Event, Trust};
 use baton_model::CopyId;
@@ -116,9 +116,9 @@ fn a_reseed_at_a_copy_that_was_put_back_and_is_still_ahead_elects() {
 }
 
 #[test]
-fn a_copy_that_returns_to_an_idle_provisional_line_does_not_keep_a_state_of_its_own() {
+fn a_copy_that_returns_to_an_idle_reseeded_line_does_not_keep_a_state_of_its_own() {
     let (mut plant, [a, b, _]) = line_without_its_last_writes(Damage::Old);
-    elect(&mut plant, b, Trust::Provisional);
+    elect(&mut plant, b, Trust::Reseed(1));
     plant.mend_links();
     plant.run_for(SETTLE);
     let saved = save(&mut plant, b, 2);
@@ -127,17 +127,17 @@ fn a_copy_that_returns_to_an_idle_provisional_line_does_not_keep_a_state_of_its_
 }
 
 #[test]
-fn a_copy_that_returns_to_a_provisional_line_with_a_shorter_fork_raises_an_alarm() {
+fn a_copy_that_returns_to_a_reseeded_line_with_a_shorter_fork_raises_an_alarm() {
     let (mut plant, [a, b, _]) = line_without_its_last_writes(Damage::Old);
-    elect(&mut plant, b, Trust::Provisional);
+    elect(&mut plant, b, Trust::Reseed(1));
     (0..9).for_each(|_| _ = save(&mut plant, b, 2));
     expect_fork_given_up(&mut plant, a);
 }
 
 #[test]
-fn a_follower_of_a_provisional_line_takes_no_snapshot_from_a_longer_fork() {
+fn a_follower_of_a_reseeded_line_takes_no_snapshot_from_a_longer_fork() {
     let (mut plant, [a, b, c]) = line_without_its_last_writes(Damage::Old);
-    elect(&mut plant, b, Trust::Provisional);
+    elect(&mut plant, b, Trust::Reseed(1));
     let saved = save(&mut plant, c, 2);
     plant.mend_links();
     plant.cut(b, a);
@@ -152,7 +152,7 @@ fn a_follower_of_a_provisional_line_takes_no_snapshot_from_a_longer_fork() {
 #[test]
 fn a_copy_that_was_further_on_a_fork_is_not_taken_to_know_of_later_commits() {
     let (mut plant, [a, b, c]) = line_without_its_last_writes(Damage::Old);
-    elect(&mut plant, b, Trust::Provisional);
+    elect(&mut plant, b, Trust::Reseed(1));
     save(&mut plant, b, 2);
     expect_fork_given_up(&mut plant, a);
     plant.kill(a, false);
@@ -170,7 +170,7 @@ fn a_copy_that_was_further_on_a_fork_is_not_taken_to_know_of_later_commits() {
 #[test]
 fn a_follower_of_a_branch_that_has_yet_to_open_takes_no_entries_from_the_old_one() {
     let (mut plant, [a, b, c]) = line_without_its_last_writes(Damage::Old);
-    plant.relax(b, Trust::Provisional);
+    plant.relax(b, Trust::Reseed(1));
     while plant.leader(0).is_none() {
         plant.run_for(ms(1) / 100);
     }
@@ -189,11 +189,11 @@ fn a_follower_of_a_branch_that_has_yet_to_open_takes_no_entries_from_the_old_one
 #[test]
 fn a_copy_that_returns_two_branches_later_raises_an_alarm() {
     let (mut plant, [a, b, c]) = line_without_its_last_writes(Damage::Old);
-    elect(&mut plant, b, Trust::Provisional);
+    elect(&mut plant, b, Trust::Reseed(1));
     (0..9).for_each(|_| _ = save(&mut plant, b, 2));
     plant.kill(c, false);
     plant.start(c);
     plant.run_for(SETTLE);
-    elect(&mut plant, b, Trust::Provisional);
+    elect(&mut plant, b, Trust::Reseed(2));
     expect_fork_given_up(&mut plant, a);
 }

@@ -32,7 +32,7 @@ fn the_checker_rejects_a_confirmed_read_of_an_older_value() {
 }
 
 #[test]
-fn copies_come_to_one_state_after_random_reseeds_provisional_elections_and_survivors() {
+fn copies_come_to_one_state_after_random_reseeds_and_survivors() {
     for seed in 0..100 {
         println!("seed {seed}");
         baton_sim::log::run_with_tokens(seed, false);

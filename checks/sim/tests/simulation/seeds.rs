@@ -75,20 +75,6 @@ fn a_successor_that_goes_deaf_as_it_is_elected_is_replaced_in_time_on_a_line_tha
 }
 
 #[test]
-fn no_copy_shows_a_part_of_a_write_in_the_storms_that_showed_one() {
-    baton_known::still_fails("a-copy-can-show-part-of-a-write", "shows a part of write", || {
-        run_all([11_004_000, 11_025_908].into_iter(), Hazard::ALL);
-    });
-}
-
-#[test]
-fn control_keeps_the_logs_order_in_the_storm_in_which_it_did_not() {
-    baton_known::still_fails("control-can-differ-from-the-log", "out of order", || {
-        run_all([11_036_421].into_iter(), Hazard::ALL);
-    });
-}
-
-#[test]
 fn no_valve_bumps_in_the_storm_in_which_one_did() {
     baton_known::still_fails("a-storm-can-bump-a-valve", "bump: epoch", || {
         run_all([11_026_170].into_iter(), Hazard::ALL);

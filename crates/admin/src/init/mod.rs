@@ -16,7 +16,7 @@ use baton_files::provision;
 use baton_model::{ConfigError, Line, PointId, Sockets};
 use rayon::prelude::*;
 
-pub use baton_model::{Restart, Takeover};
+pub use baton_model::Takeover;
 pub use options::{Copies, PlantOptions};
 pub use placement::Hosts;
 pub(crate) use shares::{copy_line_files, folders_of_hosts, move_to_share, rename, write_lists};
@@ -199,7 +199,6 @@ fn generate(options: &PlantOptions, hosts: &Hosts, place: placement::Place) -> R
         sensor_rate: options.sensor_rate,
         catch_up_rate: options.catch_up_rate,
         takeover: options.takeover,
-        restart: options.restart,
         timing: options.timing(),
         opcua: options.opcua,
         mqtt: options.mqtt.clone(),

@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use baton_model::{Restart, Takeover, Timing};
+use baton_model::{Takeover, Timing};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, FromArgMatches, ValueEnum, value_parser};
 use serde::de::DeserializeOwned;
@@ -48,10 +48,7 @@ pub struct PlantOptions {
     #[arg(long, value_parser = one_of::<Takeover>(["wait", "fence"]))]
     #[arg(default_value = word(Takeover::default()))]
     pub takeover: Takeover,
-    /// Whether a bare majority may resume after a blackout
-    #[arg(long, value_parser = one_of::<Restart>(["provisional", "strict"]))]
-    #[arg(default_value = word(Restart::default()))]
-    pub restart: Restart,
+
     /// How long a voter's promise lasts
     #[arg(long, value_name = "MS", default_value_t = millis(Timing::default().lease))]
     pub lease_ms: u64,

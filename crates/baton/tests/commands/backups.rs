@@ -3,7 +3,6 @@
 use std::time::Duration;
 use std::{fs, thread};
 
-use baton_admin::client::State;
 use baton_admin::files::read_json;
 use baton_admin::manifest::Manifest;
 use serde_json::Value;
@@ -35,32 +34,6 @@ fn a_copy_without_a_majority_gives_no_backup_and_the_last_good_one_is_left_alone
     assert_eq!(fs::read(plant.site.path("backup.json")).unwrap(), good);
     plant.site.fails("restore backup.json", "may be old");
     assert_eq!(plant.site.json(&format!("get {RECIPE}"))["points"][RECIPE]["quality"], "stale");
-}
-
-#[test]
-fn no_backup_rests_on_a_provisional_copys_disk() {
-    let plant = Plant::start("--restart provisional");
-    save(&plant, "a", 10.0);
-    assert_eq!(backed_up(&plant.site, ""), 10.0);
-    let good = fs::read(plant.site.path("backup.json")).unwrap();
-
-    // At first a serves on, but b and c may have saved what it lacks, and b's disk may be old.
-    plant.kill(&["c"]);
-    for copy in ["b", "a"] {
-        plant.kill(&[copy]);
-        plant.restart(&[copy]);
-        eventually(|| match block_on(plant.client(copy).read_confirmed(&[])) {
-            Ok(read) if read.state == State::Provisional => Ok(()),
-            other => Err(format!("{copy} to be provisional: {other:?}")),
-        });
-        plant.site.fails("backup backup.json", "may lack a saved write");
-        assert_eq!(fs::read(plant.site.path("backup.json")).unwrap(), good);
-        assert_eq!(plant.site.value(RECIPE), 10.0);
-    }
-
-    plant.restart(&["c"]);
-    plant.site.wait_for_health("healthy");
-    assert_eq!(backed_up(&plant.site, ""), 10.0);
 }
 
 #[test]

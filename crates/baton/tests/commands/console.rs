@@ -262,7 +262,7 @@ fn a_copy_turns_away_watchers_beyond_its_budget_until_one_leaves() {
 
 #[test]
 fn the_system_raises_alarms_of_its_own() {
-    let plant = Plant::start("--restart provisional");
+    let plant = Plant::start("");
     let raises = |wanted: &[&str]| {
         eventually(|| {
             let seen = block_on(plant.client("a").get::<Overview>("/v1/overview"));
@@ -275,7 +275,13 @@ fn the_system_raises_alarms_of_its_own() {
     std::thread::sleep(Duration::from_millis(300));
     plant.supervisor.resume(&id("g1")).unwrap();
     raises(&["SYS-LATE-CYCLE"]);
-    plant.kill(&["a", "b", "c"]);
-    plant.restart(&["a", "b"]);
+    plant.kill(&["b", "c"]);
+    raises(&["SYS-REDUNDANCY"]);
+    eventually(|| {
+        let grant = plant
+            .site
+            .output("arbiter grant plant --line line-01 --survivor a --yes --duration 3s");
+        grant.status.success().then_some(()).ok_or(format!("a token: {grant:?}"))
+    });
     raises(&["SYS-PROVISIONAL", "SYS-REDUNDANCY"]);
 }

@@ -25,12 +25,7 @@ fn a_viewer_subscribes_to_all_fifty_thousand_points_within_its_rate() {
 
 #[test]
 fn a_good_write_survives_a_blackout_and_none_is_good_without_a_majority() {
-    Plant::start("--opcua --restart provisional").play(STORIES, "good_means_saved");
-}
-
-#[test]
-fn by_default_a_good_write_is_shown_again_once_every_copy_is_back() {
-    play("good_outlasts_a_blackout");
+    Plant::start("--opcua").play(STORIES, "good_means_saved");
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use baton_admin::client::State;
 use baton_audit::LogEvent;
 
 use crate::harness::{Plant, Relayed, block_on, eventually, text};
@@ -115,24 +114,6 @@ fn a_request_that_a_proxy_delivers_after_its_command_gave_up_changes_nothing() {
     assert_eq!(plant.site.status()["holder"], holder);
     let mut log = [plant.log("g1"), plant.log("g2")].into_iter().flatten();
     assert!(!log.any(|event| matches!(event, LogEvent::Action { .. })));
-}
-
-#[test]
-fn an_order_is_saved_through_a_copy_whose_majority_needs_a_provisional_one() {
-    let plant = Plant::start("--restart provisional");
-    plant.kill(&["b", "c"]);
-    plant.restart(&["b"]);
-    eventually(|| match block_on(plant.client("b").status()) {
-        Ok(status) if status.state == State::Provisional => Ok(()),
-        other => Err(format!("{other:?}")),
-    });
-    let mut manifest = plant.site.manifest();
-    manifest.processes.retain(|process| process.id != "b");
-    manifest.save(&plant.site.path("without-b")).unwrap();
-    eventually(|| {
-        let output = plant.site.output("set R01-FIC101.MAN=4 --plant without-b");
-        output.status.success().then_some(()).ok_or(text(output.stderr))
-    });
 }
 
 #[test]

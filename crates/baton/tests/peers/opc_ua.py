@@ -172,24 +172,13 @@ async def good_means_saved():
     session = await connected("a")
     await point(session).write_value(42.5)
     order("kill", *COPIES)
-    order("restart", "b", "c")
-    await eventually(lambda: plant.state("b") == "provisional")
-    assert plant.value("b") == 42.5
-
-    session = await connected("b")
-    assert await status(point(session)) == "UncertainSubNormal"
-    await shows(session.get_node(SERVICE_LEVEL), 150)
-    order("kill", "c")
-    assert await outcome(point(session).write_value(43.0)) == "BadTimeout"
-
-
-async def good_outlasts_a_blackout():
-    session = await connected("a")
-    await point(session).write_value(42.5)
-    order("kill", *COPIES)
     order("restart", *COPIES)
     await eventually(lambda: plant.state("b") == "serving")
     assert plant.value("b") == 42.5
+
+    session = await connected("b")
+    order("kill", "a", "c")
+    assert await outcome(point(session).write_value(43.0)) == "BadTimeout"
 
 
 async def quality():

@@ -316,11 +316,6 @@ impl Detector {
         has_stopped.then(|| dark_for.saturating_sub(self.timing.lease))
     }
 
-    /// Whether every gateway in reach has gone without a command for longer than a takeover usually takes.
-    pub fn is_output_overdue(&self, now: LocalTime) -> bool {
-        self.ready(now).all(|heard| heard.report.idle.is_none_or(|idle| idle >= figures::OVERDUE))
-    }
-
     /// Whether some gateway in reach has missed a cycle, so lately that a takeover may be under way.
     pub fn has_just_missed_output(&self, now: LocalTime) -> bool {
         let missed = self.timing.cycle * 3 / 2..Duration::from_secs(2);

@@ -137,13 +137,11 @@ impl Elector {
         if self.floors.open.is_empty() {
             return;
         }
-        let promised = self.role.voter().map(Voter::promised).or(self.ceiling_to_guess_by(now));
+        let promised = self.role.voter().map(Voter::promised);
         let Some(promised) = promised.map(|it| it.max(self.floors.backed)) else { return };
         // While the log saves nothing, a gateway that keeps restarting must not use up the epochs that its siblings need.
         let room = promised.next_era().next_era();
-        if self.is_line_dark(now)
-            || self.role.voter().is_some() && self.ceiling.covers(room, &mut self.out)
-        {
+        if self.is_line_dark(now) || self.ceiling.covers(room, &mut self.out) {
             for ((_, by_way_of), question) in std::mem::take(&mut self.floors.open) {
                 let answer = self.answer(now, question, promised);
                 self.out.send(by_way_of, Message::Floor(answer.into()));

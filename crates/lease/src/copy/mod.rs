@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use baton_model::{
     BootId, CopyId, Epoch, GatewayId, Gateways, Line, LocalTime, LoggedCeiling, NodeId, Now,
-    Restart, SanityLimit, Stamp,
+    SanityLimit, Stamp,
 };
 use baton_wire::{LinkTable, QueueWatch};
 
@@ -71,13 +71,11 @@ const OUT_OF_TOUCH_CYCLES: u32 = 25;
 /// [`Self::handle_timeout`]. So a copy that was paused reads all that it missed before it acts.
 pub struct Elector {
     me: CopyId,
-    restart: Restart,
     out: Outbox,
     sanity_limit: SanityLimit,
     rng: fastrand::Rng,
     role: Role,
     is_caught_up: bool,
-    is_provisional: bool,
     log_has_leader: bool,
     stand_in: StandIn,
     rivals: Rivals,
@@ -117,13 +115,11 @@ impl Elector {
             LinkTable::with_heartbeats(now.local + heartbeats::STAGGER * me.0.into(), others);
         Self {
             me,
-            restart: line.restart,
             sanity_limit: SanityLimit::new(Epoch::NONE, now.local),
             role: Role::start(now, false, &out),
             out,
             rng: fastrand::Rng::with_seed(boot.0),
             is_caught_up: false,
-            is_provisional: false,
             log_has_leader: false,
             stand_in: StandIn::No,
             rivals: Rivals::default(),
@@ -534,7 +530,7 @@ impl Elector {
         message: Message,
     ) {
         match message {
-            Message::PreVote(PreVote { attempt, .. }) => self.back_early(now, from, attempt),
+            Message::PreVote(PreVote { attempt, .. }) => self.back_early(from, attempt),
             Message::Claim(epoch, ..) => {
                 let out = &mut self.out;
                 // If it has to rise, it is saved by the time of our vote.
@@ -627,8 +623,8 @@ impl Elector {
     }
 
     /// Answers a pre-vote, though we cannot vote yet.
-    fn back_early(&mut self, now: LocalTime, from: CopyId, attempt: Stamp) {
-        let Some(promised) = self.expected_promise(now) else { return };
+    fn back_early(&mut self, from: CopyId, attempt: Stamp) {
+        let promised = self.detector.newest_fence();
         let (bound, stands_in, tenure) =
             (Gateways::default(), !self.is_caught_up, self.out.lives.ours);
         self.out.send(from, Message::PreVoteReply { attempt, promised, bound, stands_in, tenure });

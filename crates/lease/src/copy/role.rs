@@ -1,11 +1,10 @@
 //! What a copy is to its line. Each role owns the data that has a meaning only in it.
 //!
 //! ```text
-//!              a provisional log                 the rest confirm
-//!   Starting ------------> Voting, unconfirmed ------------------> Voting
-//!      |  ^                        |                               | ^
-//!      |  '------- its points no longer count as caught up --------' |
-//!      '------- enough voters, every gateway, or the log ------------'
+//!            enough voters, every gateway, or the log
+//!   Starting ----------------------------------------> Voting
+//!      ^                                                 |
+//!      '---- its points no longer count as caught up ----'
 //! ```
 //!
 //! Only a voter has an [`Office`]. A token stands apart from all of this: a survivor may be in any role.
@@ -44,8 +43,6 @@ pub(super) struct Starting {
 #[derive(Debug)]
 pub(super) struct Member {
     pub voter: Voter,
-    /// Present while it votes on the word of a bare majority of disks, and goes on asking.
-    pub unconfirmed: Option<Recall>,
     pub office: Office,
     pub turn: Turn,
     pub handover: Option<Handover>,
@@ -64,17 +61,9 @@ impl Role {
         }))
     }
 
-    /// Moves on to voting. An unconfirmed voter keeps the promises and grants that it has made.
-    pub fn advance(&mut self, is_certain: bool) -> &mut Voter {
-        let newcomer = Self::Voting(Box::new(Member::new()));
-        let (recall, mut member) = match std::mem::replace(self, newcomer) {
-            Self::Starting(starting) => (starting.recall, Box::new(Member::new())),
-            Self::Voting(mut member) => {
-                (member.unconfirmed.take().expect("it had something left to learn"), member)
-            }
-        };
-        member.unconfirmed = (!is_certain).then_some(recall);
-        *self = Self::Voting(member);
+    /// Moves on to voting.
+    pub fn advance(&mut self) -> &mut Voter {
+        *self = Self::Voting(Box::new(Member::new()));
         &mut self.member_mut().expect("it has just become a voter").voter
     }
 
@@ -113,17 +102,11 @@ impl Role {
 
     /// Our questions about the newest epoch, until we are certain of it.
     pub fn recall(&self) -> Option<&Recall> {
-        match self {
-            Self::Starting(starting) => Some(&starting.recall),
-            Self::Voting(member) => member.unconfirmed.as_ref(),
-        }
+        self.starting().map(|starting| &starting.recall)
     }
 
     pub fn recall_mut(&mut self) -> Option<&mut Recall> {
-        match self {
-            Self::Starting(starting) => Some(&mut starting.recall),
-            Self::Voting(member) => member.unconfirmed.as_mut(),
-        }
+        self.starting_mut().map(|starting| &mut starting.recall)
     }
 }
 
@@ -131,7 +114,6 @@ impl Member {
     fn new() -> Self {
         Self {
             voter: Voter::new(),
-            unconfirmed: None,
             office: Office::Standby,
             turn: Turn::default(),
             handover: None,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Epoch, LocalTime, Now, Restart};
+use baton_model::{Epoch, LocalTime, Now};
 
 use super::Elector;
 use super::quoted::Quoted;
@@ -15,16 +15,16 @@ use crate::{Closure, Event, Message, figures};
 
 impl Elector {
     /// Whether the copy's points have caught up, so that it may vote. If they no longer have, it
-    /// starts again as if from a crash. A provisional log may lack the last ceiling.
-    pub fn handle_caught_up(&mut self, now: Now, is_caught_up: bool, is_provisional: bool) {
+    /// starts again as if from a crash.
+    pub fn handle_caught_up(&mut self, now: Now, is_caught_up: bool) {
         if !is_caught_up {
             self.start_again(now);
         }
-        (self.is_caught_up, self.is_provisional) = (is_caught_up, is_provisional);
+        self.is_caught_up = is_caught_up;
         self.out.wake_at(now.local);
     }
 
-    /// The copy's disk has turned out to be old, so a provisional vote that rested on it is void.
+    /// The copy's disk has turned out to be old, so a stand-in's vote, which rested on it, is void.
     pub fn handle_old_disk(&mut self, now: Now) {
         if self.role.recall().is_some() || !self.is_caught_up {
             self.start_again(now);
@@ -64,9 +64,9 @@ impl Elector {
         if is_silent && !(self.gateways_word(true).is_some() && self.is_line_dark(now.local)) {
             return;
         }
-        let Some((promised, is_certain)) = self.learned(now) else { return };
+        let Some(promised) = self.learned(now) else { return };
         let early_request = self.role.starting_mut().and_then(|it| it.early_request.take());
-        let voter = self.role.advance(is_certain);
+        let voter = self.role.advance();
         voter.recall(promised.max(self.signed_before));
         if voter.promised() != Epoch::NONE {
             voter.quoted = Quoted::forgotten_until(now.local);
@@ -99,33 +99,8 @@ impl Elector {
             |it: &Recall| it.silence_left(now) < span && it.asked_for(now) < self.out.timing.lease;
         self.role.recall().is_some_and(is_near)
             && (self.is_caught_up || self.would_stand_in(now.local))
-            && self.role.voter().is_none()
-            && (self.witnesses().is_some_and(Witnesses::have_all_answered)
-                || self.restart == Restart::Provisional)
+            && self.witnesses().is_some_and(Witnesses::have_all_answered)
             && self.is_line_dark(now.local)
-    }
-
-    /// What we expect to take as promised, for such a candidate to claim above. Without the gateways' word
-    /// that is the ceiling, which must then be raised, so we wait until it is plain that we are needed.
-    pub(super) fn expected_promise(&self, now: LocalTime) -> Option<Epoch> {
-        if self.expects_to_guess() {
-            let ceiling = self.ceiling.bound().unwrap_or(self.ceiling.saved());
-            self.detector.is_output_overdue(now).then_some(ceiling)
-        } else {
-            Some(self.detector.newest_fence())
-        }
-    }
-
-    /// What a provisional line's copy tells a starting gateway before it can vote. The ceiling bounds what it promised as
-    /// well now as then, and the election during its silence can meet the floor.
-    pub(super) fn ceiling_to_guess_by(&self, now: LocalTime) -> Option<Epoch> {
-        let is_sound = self.is_caught_up || self.would_stand_in(now);
-        self.ceiling.bound().filter(|_| is_sound && self.expects_to_guess())
-    }
-
-    /// A gateway that has obeyed nobody since it started may answer us, but has no word to give.
-    fn expects_to_guess(&self) -> bool {
-        self.restart == Restart::Provisional && self.gateways_word(false).is_none()
     }
 
     fn witnesses(&self) -> Option<&Witnesses> {
@@ -140,8 +115,8 @@ impl Elector {
         self.detector.served(now, |_| true).is_empty()
     }
 
-    /// The epoch to take as promised, if we may vote now, and whether that is certain.
-    fn learned(&self, now: Now) -> Option<(Epoch, bool)> {
+    /// The epoch to take as promised, if we may vote now.
+    fn learned(&self, now: Now) -> Option<Epoch> {
         let recall =
             self.role.recall().filter(|_| self.is_caught_up || self.would_stand_in(now.local))?;
         let is_vote_wanted = self.role.starting().is_some_and(|it| it.is_vote_wanted);
@@ -149,11 +124,7 @@ impl Elector {
         // One of these was in every majority that we were in.
         let live = recall.sources(|it| it != Memory::Starting);
         let by_voters = self.out.roster.voters.are_witnesses(live).then(|| recall.newest());
-        match (by_gateways.or(by_voters), self.role.voter()) {
-            (Some(epoch), _) => Some((epoch, true)),
-            (None, Some(_)) => (!self.is_provisional).then(|| (recall.newest(), true)),
-            (None, None) => Some((self.by_ceiling(now, recall)?, !self.is_provisional)),
-        }
+        by_gateways.or(by_voters).or_else(|| self.by_ceiling(now, recall))
     }
 
     /// The ceiling is the last resort, since nobody can then have our vote until the log has raised it.

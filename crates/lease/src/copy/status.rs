@@ -49,8 +49,6 @@ pub enum Readiness {
     Recalling(Copies),
     /// It waits for the log to save a higher ceiling.
     SavingCeiling,
-    /// It votes on the word of a bare majority of disks, until these copies confirm it.
-    Provisional(Copies),
     /// It votes.
     Voting,
 }
@@ -138,11 +136,7 @@ impl Elector {
                 self.standing_in_for(now.local).map_or(Readiness::CatchingUp, Readiness::StandingIn)
             }
             _ if self.ceiling.is_unsaved() => Readiness::SavingCeiling,
-            Role::Voting(member) => member
-                .unconfirmed
-                .as_ref()
-                .map(unheard)
-                .map_or(Readiness::Voting, Readiness::Provisional),
+            Role::Voting(_) => Readiness::Voting,
         }
     }
 }

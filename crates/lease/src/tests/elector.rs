@@ -1,4 +1,4 @@
-use baton_model::{Gateways, LoggedCeiling, Restart};
+use baton_model::{Gateways, LoggedCeiling};
 
 use super::*;
 use crate::message::{Case, PreVote};
@@ -20,7 +20,7 @@ impl Copy {
     fn starting_on(line: &Line, logged: Epoch) -> Self {
         let mut elector = Elector::new(line, A, OURS, seal_of(A), at(0));
         elector.handle_ceiling(at(0), current(logged));
-        elector.handle_caught_up(at(0), true, line.restart == Restart::Provisional);
+        elector.handle_caught_up(at(0), true);
         Self { elector, now: at(1_500), logged, unsynced: None }
     }
 
@@ -139,20 +139,6 @@ fn a_promise_above_the_ceiling_waits_for_the_log() {
 }
 
 #[test]
-fn a_provisional_voter_keeps_its_promises_when_it_is_confirmed() {
-    let line = Line { restart: Restart::Provisional, ..line() };
-    let mut copy = Copy::starting_on(&line, Epoch::NONE);
-    copy.now = at(2_000);
-    copy.hear(B, answer(Memory::Live(epoch(5, B))));
-    copy.sync();
-    assert_eq!(copy.readiness(), Readiness::Provisional([C].into_iter().collect()));
-    assert!(copy.promises(epoch(9, B)));
-    copy.hear(C, answer(Memory::Live(epoch(5, B))));
-    assert_eq!(copy.readiness(), Readiness::Voting);
-    assert!(!copy.promises(epoch(8, C)));
-}
-
-#[test]
 fn beside_one_other_copy_it_votes_only_above_the_ceiling_and_once_that_is_raised() {
     let mut copy = Copy::starting(epoch(70_000, A));
     copy.now = at(9_000);
@@ -242,7 +228,7 @@ fn votes_if_they_know_of(
 #[test]
 fn a_voter_whose_points_turn_out_to_be_old_starts_again() {
     let mut copy = Copy::voting(Epoch::NONE);
-    copy.elector.handle_caught_up(copy.now, false, false);
+    copy.elector.handle_caught_up(copy.now, false);
     assert_eq!(copy.readiness(), Readiness::Silent(ms(1_500)));
     assert!(!copy.promises(epoch(6, C)));
 }
@@ -259,8 +245,8 @@ fn a_voter_that_starts_again_does_not_forget_what_it_has_signed() {
     );
     let vote = copy.hear(C, Message::Renew { lease, sent, case });
     assert!(matches!(vote, Some(Message::Vote { .. })));
-    copy.elector.handle_caught_up(copy.now, false, false);
-    copy.elector.handle_caught_up(copy.now, true, false);
+    copy.elector.handle_caught_up(copy.now, false);
+    copy.elector.handle_caught_up(copy.now, true);
     copy.now = at(3_000);
     for witness in [B, C] {
         copy.hear(witness, answer(Memory::Live(epoch(5, B))));

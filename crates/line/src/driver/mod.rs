@@ -271,12 +271,7 @@ impl Driver {
     pub fn handle_notice(&mut self, now: Now, notice: Notice) {
         match notice {
             Notice::Standing(standing) => {
-                let is_provisional = standing == Standing::Provisional;
-                self.elector.handle_caught_up(
-                    now,
-                    standing != Standing::CatchingUp,
-                    is_provisional,
-                );
+                self.elector.handle_caught_up(now, standing == Standing::Serving)
             }
             Notice::OldDisk => self.elector.handle_old_disk(now),
             Notice::Ceiling(ceiling) => self.elector.handle_ceiling(now, ceiling),

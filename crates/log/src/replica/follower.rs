@@ -450,7 +450,7 @@ impl Canvass {
             let above = match trust {
                 Trust::Strict => promised,
                 Trust::Reseed(number) if number > promised.reseed() => View::of_reseed(number),
-                Trust::Provisional | Trust::Reseed(_) => promised.next_branch(),
+                Trust::Reseed(_) => promised.next_branch(),
             };
             return Some((above, trust));
         }

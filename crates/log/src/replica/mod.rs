@@ -464,13 +464,6 @@ impl Replica {
         }
     }
 
-    /// Whether the view that we have joined may rest on our old disk. Our next life then finds that still marked.
-    pub fn set_view_in_doubt(&mut self, is_in_doubt: bool) {
-        if self.node.has_joined() {
-            self.node.label.loss = is_in_doubt.then_some(Loss::Old);
-        }
-    }
-
     /// Takes a write as the survivor of the token of this number. Its [`Effect::Kept`] comes when our own disk has it, or else an error.
     /// It is merged as soon as there is a leader.
     pub fn write_alone(

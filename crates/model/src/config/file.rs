@@ -9,7 +9,7 @@ use toml::Spanned;
 
 use crate::modbus::{Format, Order, Parity, Table};
 use crate::strict::{self, Pair};
-use crate::{ClientCertificates, Command, Mode, Priority, Restart, Takeover};
+use crate::{ClientCertificates, Command, Mode, Priority, Takeover};
 
 pub type Name = Spanned<String>;
 /// Such as `"TT201 > 95"`.
@@ -63,7 +63,7 @@ tables! {
     File {
         name: Name,
         #[serde(default)] takeover: Takeover,
-        #[serde(default)] restart: Restart,
+        restart: Option<Spanned<String>>,
         catch_up_rate: Option<NonZeroU32>,
         display_rate: Option<NonZeroU32>,
         #[serde(default)] timing: Timing,

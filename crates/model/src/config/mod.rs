@@ -25,6 +25,7 @@ mod nodes;
 mod paired_devices;
 mod pairs;
 mod programs;
+mod restart;
 mod review;
 mod scope;
 mod serial;
@@ -94,9 +95,11 @@ fn parse_or_review(
     text: &str,
     read: sources::Reader<'_>,
 ) -> Result<Line, ConfigError> {
-    parse(file_name, text, (|_| None, None), read).map_err(|first| {
+    let line = parse(file_name, text, (|_| None, None), read).map_err(|first| {
         review::all(file_name, text, |file| resolve(file, None, read).map(drop)).unwrap_or(first)
-    })
+    })?;
+    restart::check(text).map_err(|mistake| mistake.locate(file_name, text))?;
+    Ok(line)
 }
 
 fn parse(
@@ -127,7 +130,6 @@ fn resolve(file: &file::File, seated: Option<&Nodes>, read: sources::Reader<'_>)
         revision: RevisionId::OF_A_FILE,
         timing: timing::resolve(&file.timing)?,
         takeover: file.takeover,
-        restart: file.restart,
         catch_up_rate: file.catch_up_rate.map(u32::from),
         display_rate: file.display_rate.map_or(Line::USUAL_DISPLAY_RATE, u32::from),
         membership: Default::default(),

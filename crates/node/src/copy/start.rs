@@ -24,10 +24,10 @@ pub enum Start {
 impl Start {
     pub fn note_lease(&mut self, readiness: &Readiness) {
         match readiness {
-            Readiness::Voting | Readiness::Provisional(_) if *self == Self::Lease => {
+            Readiness::Voting if *self == Self::Lease => {
                 *self = Self::Points;
             }
-            Readiness::Voting | Readiness::Provisional(_) | Readiness::SavingCeiling => {}
+            Readiness::Voting | Readiness::SavingCeiling => {}
             _ => *self = Self::Lease,
         }
     }
@@ -35,8 +35,6 @@ impl Start {
     /// `age` is how long ago the points were level with a majority.
     pub fn note_points(&mut self, now: LocalTime, standing: Standing, age: Duration) {
         *self = match (*self, standing) {
-            // A provisional copy marks its answers as unconfirmed, and fetches nothing by itself.
-            (Self::Points | Self::Level(_), Standing::Provisional) => Self::Over,
             (Self::Points, Standing::Serving) => Self::Level(now),
             (Self::Level(since), Standing::Serving) if age < now - since => Self::Over,
             (unchanged, _) => unchanged,

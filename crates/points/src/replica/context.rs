@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use baton_log::{Cell, Options, Spent};
 use baton_model::{
-    BootId, CopyId, Halts, KeyId, Line, LocalTime, LogPosition, Now, PointId, PointKind, Restart,
-    Roster, Setting, Writer,
+    BootId, CopyId, Halts, KeyId, Line, LocalTime, LogPosition, Now, PointId, PointKind, Roster,
+    Setting, Writer,
 };
 
 use super::chores::Chores;
@@ -44,8 +44,7 @@ pub(super) struct Context {
 impl Context {
     pub fn new(line: Arc<Line>, me: CopyId, boot: BootId, recovered: Recovered, now: Now) -> Self {
         let roster = line.roster();
-        // A provisional line resumes with any majority, and a removal would only take some of those away.
-        let removes_after = (line.restart == Restart::Strict).then_some(OUT_OF_SYNC_AFTER);
+        let removes_after = Some(OUT_OF_SYNC_AFTER);
         let log =
             baton_log::Replica::new(Options { roster, removes_after }, me, boot, recovered, now);
         Self {

@@ -154,8 +154,8 @@ impl OwnDisk {
         self.own_words.note(now, from, its, is_caught_up);
     }
 
-    /// Takes the positions that another node remembers. Returns whether they show our disk to have been old.
-    pub fn remember(&mut self, cx: &mut Context, theirs: &[Position]) -> bool {
+    /// Takes the positions that another node remembers. They may show our disk to have been old.
+    pub fn remember(&mut self, cx: &mut Context, theirs: &[Position]) {
         self.own_words.remember(cx.now.local, &mut self.remembered, theirs);
         let log @ baton_log::Status { first_view, .. } = cx.log.status();
         let earlier =
@@ -170,7 +170,6 @@ impl OwnDisk {
             cx.log.handle_old_disk(cx.now);
             announce_loss(cx, Loss::Old);
         }
-        is_old
     }
 }
 

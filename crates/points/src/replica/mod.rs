@@ -12,7 +12,6 @@
 //! | [`revisions`] | the change from one revision of the line to the next |
 //! | [`start`], [`opening`] | how far a start has come |
 //! | [`disk`], [`reports`] | our saves, and what the other nodes remember of them |
-//! | [`salvage`] | saved values that a provisional start gave up |
 //! | [`survivor`], [`reseeds`], [`refills`] | what a token allows, and what follows from it |
 //! | [`link`], [`peers`] | the way to the others, and what they say of themselves |
 
@@ -40,7 +39,6 @@ mod reports;
 mod reseeds;
 mod revisions;
 mod routes;
-mod salvage;
 mod shown;
 mod start;
 mod streams;
@@ -71,7 +69,6 @@ use self::opening::Opening;
 use self::refills::Refills;
 use self::reports::Reports;
 use self::reseeds::Reseed;
-use self::salvage::Salvage;
 use self::shown::Shown;
 use self::start::Start;
 use self::streams::Streams;
@@ -105,7 +102,6 @@ pub struct Replica {
     reports: Reports,
     survivor: Survivor,
     reseed: Reseed,
-    salvage: Salvage,
     refills: Refills,
     /// The save after which readers have all that was committed when we joined.
     catching_up_to: Option<SaveNumber>,
@@ -141,7 +137,6 @@ impl Replica {
             reports: Reports::new(cx.roster(), now.local),
             survivor: Survivor::default(),
             reseed: Reseed::default(),
-            salvage: Salvage::default(),
             refills: Refills::default(),
             catching_up_to: None,
             condition: Condition { has_lost_data: loss.is_some(), ..Condition::default() },
@@ -316,15 +311,6 @@ impl Replica {
     /// Whether a majority that has caught up hears us, so that a survey can end.
     pub fn is_in_touch(&self, now: Now) -> bool {
         self.freshness.is_in_touch(&self.cx, now.local)
-    }
-
-    /// Whether the majority that it hears is none without its provisional copies, whose disks may be old.
-    pub fn rests_on_provisional(&self, now: Now) -> bool {
-        let peers = self.cx.peers.in_reach(now.local).map(|it| (it.0, it.1.standing));
-        let standings = peers.chain([(self.cx.me, self.cx.standing)]);
-        let serving = standings.clone().filter(|it| it.1 == Standing::Serving).map(|it| it.0);
-        standings.clone().any(|it| it.1 == Standing::Provisional)
-            && !self.cx.roster().voters.is_majority(serving.collect())
     }
 
     /// Somebody is about to read, so what this copy holds goes to its disk at the next poll, and not at the next tick.

@@ -91,8 +91,7 @@ if cx.is_caught_up() && (cx.is_surviving() || self.has_sensors(cx, eras, streams
             }
             Stage::Filling(_) | Stage::Open => return,
         };
-        // A provisional copy marks its answers as unconfirmed, and may have nobody to ask.
-        if is_level || cx.standing == Standing::Provisional {
+        if is_level {
             self.stage = Stage::Open;
             cx.effects.report(Event::Opened);
         }

@@ -15,7 +15,6 @@ pub(super) struct Peers {
     peers: Vec<Peer>,
 
     started: LocalTime,
-    arrived_at: LocalTime,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,7 +30,7 @@ struct Peer {
 impl Peers {
     pub fn new(now: LocalTime) -> Self {
         let peers = vec![Default::default(); Roster::MOST_COPIES];
-        Self { peers, started: now, arrived_at: now }
+        Self { peers, started: now }
     }
 
     pub fn meet(&mut self, now: LocalTime, copy: CopyId) {
@@ -40,20 +39,13 @@ impl Peers {
 
     pub fn hear(&mut self, now: LocalTime, from: CopyId, is_for_us: bool) {
         let peer = &mut self.peers[from.index()];
-        if is_for_us && peer.heard_at.is_none_or(|at| now - at >= OUT_OF_REACH) {
-            self.arrived_at = now;
-        }
+
         (peer.spoke_at, peer.heard_at) = (Some(now), peer.heard_at.max(is_for_us.then_some(now)));
     }
 
     /// Whether the life of that copy which we know has addressed this life of ours.
     pub fn knows_us(&self, copy: CopyId) -> bool {
         self.peers[copy.index()].heard_at.is_some()
-    }
-
-    /// When a copy last came into reach.
-    pub fn last_arrival(&self) -> LocalTime {
-        self.arrived_at
     }
 
     /// Whether a peer has had so long to answer. A life that has never addressed ours may be long dead, and its

@@ -144,12 +144,7 @@ impl Reports {
     }
 
     pub fn gateways_vouch(&self) -> bool {
-        2 * self.silent_gateways().len() <= self.answers.len()
-    }
-
-    /// Those that have not answered, or cannot tell whether our disk is old.
-    pub fn silent_gateways(&self) -> Vec<GatewayId> {
-        self.gateways_where(|answer| answer != Some(true))
+        2 * self.gateways_where(|answer| answer != Some(true)).len() <= self.answers.len()
     }
 
     pub fn unanswered_gateways(&self) -> Vec<GatewayId> {

@@ -88,7 +88,6 @@ impl Replica {
         self.renumber();
         self.shown.revise(&self.cx, &transition);
         self.writes.dated.renumber(ids);
-        self.salvage.renumber(ids);
         self.control.revise(&mut self.cx);
         self.survivor.renumber(&mut self.cx, ids);
         self.halts.revise(&mut self.cx, &transition);

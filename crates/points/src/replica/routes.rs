@@ -77,7 +77,7 @@ impl Replica {
                     &remembered,
                     condition.standing > Standing::CatchingUp,
                 );
-                self.remember(&remembered);
+                self.disk.remember(cx, &remembered);
             }
             Part::Receipt { stream, receipt } => {
                 self.streams.take_receipt(cx, from, stream, receipt)
@@ -97,9 +97,7 @@ impl Replica {
         let cx = &mut self.cx;
         cx.link.drop_settled(cx.roster(), from, &message);
         let has_snapshot = message.has_snapshot();
-        if has_snapshot {
-            self.salvage.note_values(cx);
-        }
+
         if message.is_survey() {
             self.freshness.join_survey(cx, from);
         }
@@ -119,21 +117,11 @@ impl Replica {
                 Part::Page { stream, delivery } => self.take_page(stream, &delivery),
                 Part::Newest { stream, mark } => self.take_newest(stream, mark),
                 Part::Remembered { positions, vouches, landmarks } => {
-                    self.remember(&positions);
+                    self.disk.remember(&mut self.cx, &positions);
                     self.reports.note_answer(self.cx.now.local, from, vouches, landmarks);
                 }
                 Part::Unheard => self.reports.note_unheard(self.cx.now.local, from),
                 _ => self.cx.effects.report(Event::Misfit(from.into())),
-            }
-        }
-    }
-
-    /// Serving does not rest on our own disk, but Provisional does.
-    fn remember(&mut self, positions: &[crate::Position]) {
-        if self.disk.remember(&mut self.cx, positions) {
-            self.start.note_old_disk();
-            if self.cx.standing == Standing::Provisional {
-                self.fall();
             }
         }
     }
@@ -185,9 +173,7 @@ impl Replica {
         self.freshness.tick(cx);
         self.actions.tick(cx);
         self.start.tick(cx, reports);
-        if matches!(self.reseed, Reseed::NotAllowed) {
-            self.start.relax(cx);
-        }
+
         self.reseed.tick(cx, reports);
         self.refills.tick(cx);
         reports.tick(cx, (&self.eras, &self.disk));
@@ -241,7 +227,6 @@ impl Replica {
             let log = self.perform_all(effects);
             self.disk.advance(&self.cx, &log);
             self.freshness.advance(&self.cx, &log);
-            self.salvage.advance(&mut self.cx);
             self.advance_start(&log);
             if !self.cx.log.has_input() {
                 break;
@@ -318,7 +303,6 @@ impl Replica {
             baton_log::Event::Ended(view) => Event::Resigned(view),
             baton_log::Event::Serving => return,
             baton_log::Event::Forked => {
-                self.salvage.note_fork();
                 self.fall();
                 Event::MissedReseed
             }
@@ -406,14 +390,15 @@ impl Replica {
 impl Replica {
     fn advance_start(&mut self, log: &baton_log::Status) {
         self.ceiling.advance(&mut self.cx, log);
-        let has_joined = log.is_serving && self.disk.has_joined() && self.salvage.is_done();
+        let has_joined = log.is_serving && self.disk.has_joined();
         if self.cx.standing < Standing::Serving && has_joined {
             let save =
                 *self.catching_up_to.get_or_insert(self.shown.last_save().unwrap_or_default());
             // If we may not rise yet, more may have been saved by the time that we may.
             let has_shown_all =
                 self.catching_up_to.take_if(|_| self.disk.has_synced(save)).is_some();
-            if has_shown_all && self.start.rise(&mut self.cx, log.joined) {
+            if has_shown_all {
+                self.start.rise(&mut self.cx, log.joined);
                 self.streams.open(&self.eras);
                 self.opening.note_progress(self.cx.now.local);
                 self.freshness.survey(&mut self.cx);
@@ -421,7 +406,6 @@ impl Replica {
             }
         }
         let Self { cx, eras, disk, opening, .. } = self;
-        cx.log.set_view_in_doubt(self.start.doubts(cx, log.joined));
         opening.advance(cx, eras, &mut self.freshness, &self.streams);
         self.reports.advance(cx, (eras, disk), log.promised.reseed());
         let condition = Condition {
@@ -429,7 +413,7 @@ impl Replica {
             public_standing: opening.public_standing(cx),
             has_joined,
             has_lost_data: log.loss.is_some(),
-            would_guess: self.start.would_guess,
+            ..Condition::default()
         };
         if mem::replace(&mut self.condition, condition) != condition {
             self.cx.others().for_each(|peer| self.send_heartbeat(peer, true));

@@ -1,13 +1,12 @@
 //! Where a survivor's writes, and those that a reseed gave up, stand against later ones.
 
-use baton_model::Restart;
 use baton_points::{Event, Request, Standing, Waiting};
 
 use super::clients::*;
 use super::*;
 
-fn line(copies: u8, restart: Restart) -> Story {
-    let mut story = Story::serving(Setup { restart, ..small(copies) });
+fn line(copies: u8) -> Story {
+    let mut story = Story::serving(small(copies));
     story.plane = None;
     story
 }
@@ -63,14 +62,17 @@ impl Story {
 
 #[test]
 fn a_survivors_write_gives_way_to_one_saved_as_soon_as_the_majority_is_back() {
-    let mut story = line(3, Restart::Provisional);
+    let mut story = line(3);
+    story.part(&[C], &[A, B]);
+    story.wait(UNTIL_OUT_OF_SYNC);
     story.inject_at(&[A, B], Fault::PowerCut);
+    story.reconnect();
     story.survive(C, false);
     story.write_as_survivor(C);
     story.inject_at(&[C, G1, G2], Fault::PowerCut);
     story.start(&[A, B, G1]);
-    story.expect(A, Standing::Provisional);
-    story.expect(B, Standing::Provisional);
+    story.expect(A, Standing::Serving);
+    story.expect(B, Standing::Serving);
     let saved = story.save(A);
     story.start_all();
     story.end_with_all_on(saved);
@@ -78,7 +80,7 @@ fn a_survivors_write_gives_way_to_one_saved_as_soon_as_the_majority_is_back() {
 
 #[test]
 fn a_survivors_write_gives_way_to_one_saved_by_a_majority_that_never_heard_of_its_token() {
-    let mut story = line(3, Restart::Strict);
+    let mut story = line(3);
     story.part(&[A, B], &[C, G1, G2]);
     story.survive(C, false);
     for _ in 0..20 {
@@ -91,7 +93,7 @@ fn a_survivors_write_gives_way_to_one_saved_by_a_majority_that_never_heard_of_it
 
 #[test]
 fn a_survivors_write_replaces_a_saved_one_that_only_control_had_told_it_of() {
-    let mut story = line(3, Restart::Strict);
+    let mut story = line(3);
     assert_eq!(story.holder_at(G1), Some(A));
     story.part(&[C], &[A, B]);
     story.save(A);
@@ -108,7 +110,7 @@ fn a_survivors_write_replaces_a_saved_one_that_only_control_had_told_it_of() {
 
 #[test]
 fn a_second_survivors_write_replaces_the_firsts_that_it_never_saw() {
-    let mut story = line(3, Restart::Strict);
+    let mut story = line(3);
     story.inject(Fault::PowerCut(A));
     story.part(&[B], &[C]);
     story.survive(C, false);
@@ -127,12 +129,13 @@ fn a_second_survivors_write_replaces_the_firsts_that_it_never_saw() {
 
 #[test]
 fn a_write_saved_after_a_reseed_and_a_blackout_outranks_those_that_were_given_up() {
-    let mut story = line(3, Restart::Provisional);
+    let mut story = line(3);
     story.reseed_from_c_while_a_is_down();
+    story.wait(UNTIL_OUT_OF_SYNC);
     story.blackout();
     story.start(&[B, C, G1]);
-    story.expect(B, Standing::Provisional);
-    story.expect(C, Standing::Provisional);
+    story.expect(B, Standing::Serving);
+    story.expect(C, Standing::Serving);
     let saved = story.save(C);
     story.start_all();
     story.end_with_all_on(saved);
@@ -141,7 +144,7 @@ fn a_write_saved_after_a_reseed_and_a_blackout_outranks_those_that_were_given_up
 #[test]
 fn a_write_that_a_reseed_gave_up_does_not_come_back_with_a_copy_that_was_down() {
     for has_blackout in [false, true] {
-        let mut story = line(3, Restart::Strict);
+        let mut story = line(3);
         story.reseed_from_c_while_a_is_down();
         if has_blackout {
             story.blackout();
@@ -153,7 +156,7 @@ fn a_write_that_a_reseed_gave_up_does_not_come_back_with_a_copy_that_was_down() 
 
 #[test]
 fn a_given_up_write_does_not_come_back_with_a_copy_that_was_only_cut_off_and_then_drives() {
-    let mut story = line(3, Restart::Strict);
+    let mut story = line(3);
     story.lose_all_but_c(|story| drop(story.part(&[A], &[B, C, G1, G2])));
     story.reseed_from_c();
     story.reconnect();
@@ -166,7 +169,7 @@ fn a_given_up_write_does_not_come_back_with_a_copy_that_was_only_cut_off_and_the
 
 #[test]
 fn a_given_up_write_does_not_come_back_with_a_backup_from_before_the_reseed() {
-    let mut story = line(3, Restart::Strict);
+    let mut story = line(3);
     story.lose_all_but_c(|story| {
         story.back_up(A);
         story.inject(Fault::PowerCut(A));
@@ -180,7 +183,7 @@ fn a_given_up_write_does_not_come_back_with_a_backup_from_before_the_reseed() {
 
 #[test]
 fn a_given_up_write_does_not_come_back_with_an_earlier_survivor() {
-    let mut story = line(3, Restart::Strict);
+    let mut story = line(3);
     story.part(&[A], &[B, C]);
     story.part(&[B], &[C]);
     story.survive(A, false);
@@ -197,7 +200,7 @@ fn a_given_up_write_does_not_come_back_with_an_earlier_survivor() {
 #[test]
 fn a_later_survivor_keeps_its_writes_although_its_disk_knew_nothing_of_the_reseed() {
     for (has_lost_its_disk, restarts) in [(false, false), (true, false), (true, true)] {
-        let mut story = line(3, Restart::Strict);
+        let mut story = line(3);
         story.reseed_from_c_while_a_is_down();
         if has_lost_its_disk {
             story.start_all();
@@ -219,7 +222,7 @@ fn a_later_survivor_keeps_its_writes_although_its_disk_knew_nothing_of_the_resee
 
 #[test]
 fn a_reseeding_token_that_no_majority_hears_of_gives_nothing_up() {
-    let mut story = line(3, Restart::Strict);
+    let mut story = line(3);
     story.part(&[A, B], &[C, G1, G2]);
     story.survive(C, true);
     story.wait(3_000);
@@ -233,7 +236,7 @@ fn a_write_saved_while_a_copy_returns_is_kept_however_far_the_reseed_had_come() 
     for (copies, after_ms) in
         [3, 4, 5].into_iter().flat_map(|n| [0, 3, 100, 2_000].map(|ms| (n, ms)))
     {
-        let mut story = line(copies, Restart::Strict);
+        let mut story = line(copies);
         let all = story.copies();
         let (away, rest) = all.split_at((all.len() - 1) / 2);
         let (seed, lost) = (rest[0], &rest[1..]);
@@ -258,7 +261,7 @@ fn a_write_saved_while_a_copy_returns_is_kept_however_far_the_reseed_had_come() 
 
 #[test]
 fn a_second_reseed_from_the_copy_that_missed_the_first_costs_no_later_write() {
-    let mut story = line(3, Restart::Strict);
+    let mut story = line(3);
     story.reseed_from_c_while_a_is_down();
     story.save(C);
     story.blackout();
@@ -271,7 +274,7 @@ fn a_second_reseed_from_the_copy_that_missed_the_first_costs_no_later_write() {
 
 #[test]
 fn a_reseed_that_is_only_begun_at_the_copy_that_missed_the_first_costs_no_write() {
-    let mut story = line(3, Restart::Strict);
+    let mut story = line(3);
     story.reseed_from_c_while_a_is_down();
     let saved = story.save(C);
     story.part(&[B, C], &[A, G1, G2]);
@@ -330,12 +333,12 @@ impl Story {
 
 #[test]
 fn a_second_survivors_write_replaces_the_firsts_even_if_it_has_missed_a_saved_one() {
-    line(3, Restart::Strict).end_with_two_survivors(|story| story.restart(&[G1, G2]));
+    line(3).end_with_two_survivors(|story| story.restart(&[G1, G2]));
 }
 
 #[test]
 fn a_second_survivors_write_wins_if_it_has_restarted_and_one_gateway_has_lost_its_disk() {
-    line(3, Restart::Strict).end_with_two_survivors(|story| {
+    line(3).end_with_two_survivors(|story| {
         story.restart(&[B, G2]);
         story.restart_with(G1, Damage::Empty);
         story.wait(3_000);
@@ -344,7 +347,7 @@ fn a_second_survivors_write_wins_if_it_has_restarted_and_one_gateway_has_lost_it
 
 #[test]
 fn a_second_survivors_write_wins_if_the_first_has_taken_thousands_of_writes() {
-    let mut story = line(3, Restart::Strict);
+    let mut story = line(3);
     story.inject(Fault::PowerCut(A));
     story.part(&[B], &[C]);
     story.survive(C, false);
@@ -366,12 +369,12 @@ fn a_second_survivors_write_wins_if_the_first_has_taken_thousands_of_writes() {
 
 #[test]
 fn a_second_survivors_write_replaces_the_firsts_even_if_every_gateway_has_lost_its_disk() {
-    line(3, Restart::Strict).end_with_two_survivors(Story::restart_b_beside_empty_gateways);
+    line(3).end_with_two_survivors(Story::restart_b_beside_empty_gateways);
 }
 
 /// C has asked for a token, and the arbiter has signed it. A and C could still save a write, but not drive.
 fn with_a_token_for_c() -> (Story, Token) {
-    let mut story = line(3, Restart::Strict);
+    let mut story = line(3);
     story.part(&[B], &[A, C]);
     story.plane = Some(Plane::Lease);
     story.part(&[A], &[C, G1, G2]);
@@ -475,7 +478,7 @@ fn the_second_survivors_write_never_comes_back_once_it_has_been_replaced() {
 
 #[test]
 fn a_first_survivors_write_replaces_a_saved_one_that_it_saw_though_the_seconds_gave_way_to_that() {
-    let mut story = line(3, Restart::Strict);
+    let mut story = line(3);
     story.part(&[B], &[A, C]);
     let saved = story.save(C);
     story.part(&[A], &[C, G1, G2]);
@@ -497,7 +500,7 @@ fn a_first_survivors_write_replaces_a_saved_one_that_it_saw_though_the_seconds_g
 /// B takes writes as a survivor. Behind a cut, A and C then save a write to this point, and C takes one as a
 /// survivor, whose value is returned. Neither survivor has met a majority since.
 fn two_survivors_in_order(writes: usize, point: usize, is_record_lost: bool) -> (Story, f64) {
-    let mut story = line(3, Restart::Strict);
+    let mut story = line(3);
     let apart = story.part(&[A, C], &[B, G1, G2]);
     story.wait(2_000);
     if is_record_lost {
@@ -554,7 +557,7 @@ fn a_first_survivor_does_not_replace_later_writes_if_tokens_were_numbered_afresh
 #[test]
 fn a_reseed_that_a_thief_made_up_does_not_outrank_a_later_one_from_an_empty_disk() {
     for emptied in [&[A, B][..], &[A, B, G1], &[A, G1, G2], &[B, G1, G2]] {
-        let mut story = line(3, Restart::Strict);
+        let mut story = line(3);
         story.lose_disks_after_a_thiefs_reseed(emptied);
         story.reseed_without_c();
         let saved = story.save(A);
@@ -567,7 +570,7 @@ fn a_reseed_that_a_thief_made_up_does_not_outrank_a_later_one_from_an_empty_disk
 #[test]
 fn if_no_node_that_runs_could_remember_a_reseed_the_next_waits_for_the_absent_copy() {
     for is_replaced in [false, true] {
-        let mut story = line(3, Restart::Strict);
+        let mut story = line(3);
         story.lose_disks_after_a_thiefs_reseed(&[A, B, G1, G2]);
         story.survive(A, true);
         assert_eq!(story.expect_stuck(B), Waiting::Copies(ids(&[C])));
@@ -587,7 +590,7 @@ fn if_no_node_that_runs_could_remember_a_reseed_the_next_waits_for_the_absent_co
 /// A reseed after the loss of every disk can tell how far counters have leapt only by the count of tokens.
 #[test]
 fn to_replace_a_disk_after_a_reseed_and_a_token_makes_no_counter_leap() {
-    let mut story = line(3, Restart::Strict);
+    let mut story = line(3);
     story.reseed_from_c_while_a_is_down();
     story.save(C);
     story.inject(Fault::PowerCut(B));

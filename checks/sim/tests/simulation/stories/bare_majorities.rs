@@ -9,8 +9,8 @@ use super::clients::*;
 use super::*;
 
 /// C is cut off, and an image is taken of B's disk.
-fn with_an_image_of_b(restart: Restart) -> Story {
-    let mut story = Story::driven(Setup { restart, ..Setup::default() });
+fn with_an_image_of_b() -> Story {
+    let mut story = Story::driven(Setup::default());
     story.part(&[C], &[A, B, G1, G2]);
     story.wait(2_000);
     story.back_up(B);
@@ -19,7 +19,7 @@ fn with_an_image_of_b(restart: Restart) -> Story {
 
 /// The same by default, and no gateway hears how far B's log goes from now on.
 fn with_an_image_that_nobody_knows() -> Story {
-    let mut story = with_an_image_of_b(Restart::default());
+    let mut story = with_an_image_of_b();
     story.plane = Some(Plane::Points);
     story.cut(&[A, B], &[G1, G2]);
     story.plane = None;
@@ -80,9 +80,9 @@ fn an_old_image_that_nobody_notices_lets_no_dose_run_twice() {
 }
 
 #[test]
-fn on_a_provisional_line_the_gateways_hear_at_once_that_a_dose_has_made_an_image_old() {
+fn a_dose_just_before_a_blackout_is_not_run_again_on_an_image() {
     for phase in (0..100).step_by(20) {
-        let mut story = with_an_image_of_b(Restart::Provisional);
+        let mut story = with_an_image_of_b();
         story.wait(10_000 + phase);
         assert_eq!(story.ask_for_batch_7(A), Answer::Acted(Some(Outcome::Running)));
         story.wait(25);
@@ -91,40 +91,6 @@ fn on_a_provisional_line_the_gateways_hear_at_once_that_a_dose_has_made_an_image
         story.wait(2_000);
         assert_eq!(story.doses_run(), 1, "{phase} ms into a tick");
     }
-}
-
-#[test]
-fn a_dead_copys_straggler_does_not_keep_a_provisional_majority_waiting() {
-    for delay in [1_200, 1_450] {
-        let mut story = Story::driven(Setup { restart: Restart::Provisional, ..Setup::default() });
-        let held = story.clog(&[C], &[A, B]);
-        story.wait(300);
-        story.blackout();
-        story.start(&[A, B, G1, G2]);
-        story.wait(delay);
-        story.heal(held);
-        // As soon as without it: after the lease for which a starting copy is silent.
-        story.within(1_650 - delay, |story| {
-            [A, B].iter().all(|&node| story.status(node).standing == Standing::Provisional)
-        });
-        story.wait(1_000);
-        story.end();
-    }
-}
-
-#[test]
-fn a_provisional_line_still_waits_for_a_copy_that_starts_along_with_its_majority() {
-    let mut story = Story::driven(Setup { restart: Restart::Provisional, ..Setup::default() });
-    story.blackout();
-    story.start(&[A, G1, G2]);
-    story.wait(5_000);
-    let deaf = story.cut(&[A, B], &[C]);
-    story.start(&[C, B]);
-    story.wait(300);
-    assert_eq!(story.status(A).standing, Standing::CatchingUp);
-    story.heal(deaf);
-    story.expect_all(Standing::Serving);
-    story.end();
 }
 
 #[test]
@@ -202,20 +168,5 @@ fn a_new_plant_waits_for_its_last_copy() {
     assert_eq!(story.expect_stuck(B), Waiting::Copies(vec![copy(A)]));
     story.heal(a_is_down);
     story.within(4_000, |story| story.holder_at(G1).is_some());
-    story.end();
-}
-
-#[test]
-fn a_provisional_line_does_not_wait_for_ever_for_a_copy_that_is_heard_and_deaf() {
-    let mut story = Story::serving(provisional(small(3)));
-    story.cut(&[C], &[B]);
-    story.kill(&[A]);
-    let apart = story.part(&[A], &[C]);
-    story.start(&[A]);
-    story.wait(200);
-    story.cut(&[A], &[B]);
-    story.heal(apart);
-    story.wait(5_000);
-    story.save(A);
     story.end();
 }

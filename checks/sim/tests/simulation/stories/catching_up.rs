@@ -1,6 +1,5 @@
 //! Copies that start, and have to catch up.
 
-use baton_model::Restart;
 use baton_points::{Error, Quality, Standing, Waiting};
 
 use super::clients::*;
@@ -150,8 +149,8 @@ fn a_blackout_loses_no_saved_write() {
 }
 
 /// After a blackout, C does not come back. Returns the value that was saved before it.
-fn one_copy_short(restart: Restart) -> (Story, f64) {
-    let mut story = Story::serving(Setup { restart, ..small(3) });
+fn one_copy_short() -> (Story, f64) {
+    let mut story = Story::serving(small(3));
     let value = story.save(A);
     story.blackout();
     story.start(&[A, B, G1, G2]);
@@ -159,37 +158,11 @@ fn one_copy_short(restart: Restart) -> (Story, f64) {
 }
 
 #[test]
-fn a_bare_majority_is_provisional_after_a_lease_and_serving_when_the_rest_return() {
-    let (mut story, first) = one_copy_short(Restart::Provisional);
-    assert!(story.expect(A, Standing::Provisional) >= story.world.line().timing.lease);
-    story.expect(B, Standing::Provisional);
-    story.let_heartbeats_cross();
-    assert_eq!(story.shown(B), (first, Quality::Unconfirmed));
-    let second = story.save(B);
-    assert_eq!(story.status(A).waiting, Some(Waiting::Copies(ids(&[C]))));
-
-    story.start(&[C]);
-    story.expect_all(Standing::Serving);
-    assert_eq!(story.shown(C), (second, Quality::Good));
-    story.end();
-}
-
-#[test]
 fn a_strict_line_waits_for_the_missing_copy() {
-    let (mut story, _) = one_copy_short(Restart::Strict);
+    let (mut story, _) = one_copy_short();
     assert_eq!(story.expect_stuck(A), Waiting::Copies(ids(&[C])));
     story.start(&[C]);
     story.expect_all(Standing::Serving);
-    story.end();
-}
-
-#[test]
-fn provisional_needs_half_the_gateways() {
-    let (mut story, _) = one_copy_short(Restart::Provisional);
-    story.kill(&[G1, G2]);
-    assert_eq!(story.expect_stuck(A), Waiting::Gateways(vec![gateway(G1), gateway(G2)]));
-    story.start(&[G2]);
-    story.expect(A, Standing::Provisional);
     story.end();
 }
 

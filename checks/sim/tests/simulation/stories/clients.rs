@@ -188,7 +188,7 @@ impl Story {
         while self.world.now() < limit {
             assert_eq!(self.read(node, point), Err(Error::CatchingUp));
             let caught_up = [Path::CaughtUpFromWitnesses, Path::CaughtUpCold];
-            let traps = [&caught_up[..], &[Path::CaughtUpProvisional, Path::Reseeded]].concat();
+            let traps = [&caught_up[..], &[Path::Reseeded]].concat();
             self.world.run_to(self.world.now() + ms(1), &traps);
         }
         self.status(node).waiting.unwrap()

@@ -3,7 +3,7 @@
 //!
 //! `BATON_SEEDS=0..20000 cargo test -p baton-sim dense_faults` runs more of them.
 
-use baton_model::{PointId, Restart};
+use baton_model::PointId;
 use baton_points::Standing;
 use baton_sim::Answer;
 use fastrand::Rng;
@@ -42,7 +42,6 @@ impl Run {
         let setup = Setup {
             displayed_sensors: if dice.bool() { 0 } else { 38 },
             changes_per_scan: 1,
-            restart: if dice.bool() { Restart::Strict } else { Restart::Provisional },
             catch_up_rate: (dice.u8(..4) == 0).then_some(200),
             sync_time: ms(dice.choice([1, 30]).unwrap()),
             recipe_points: 2,
@@ -98,11 +97,9 @@ impl Run {
     }
 
     fn damage_disk(&mut self, node: NodeId) {
-        // A Provisional copy is only as good as its disk, and nobody may notice that one is old.
-        let may_be_old = self.story.world.line().restart == Restart::Strict;
         let damage = match self.dice.u8(..4) {
-            0 | 1 if may_be_old => Damage::Old,
-            2 if may_be_old => Damage::Corrupt,
+            0 | 1 => Damage::Old,
+            2 => Damage::Corrupt,
             _ => Damage::Empty,
         };
         if self.story.world.may_damage(node) {

@@ -33,7 +33,6 @@ impl Run {
             copies: dice.choice([3, 3, 4, 5]).unwrap(),
             gateways: dice.u8(1..=4),
             takeover: dice.choice([Takeover::Fence, Takeover::Wait]).unwrap(),
-            restart: dice.choice(RESTARTS).unwrap(),
             has_logic: dice.bool(),
             ..Setup::default()
         };
@@ -98,19 +97,10 @@ impl Run {
         self.story.inject(stop(node));
         let damage =
             self.dice.choice([None, None, Some(Damage::Empty), Some(Damage::Old)]).unwrap();
-        if let Some(damage) = damage.filter(|&damage| self.may_damage(node, damage)) {
+        if let Some(damage) = damage.filter(|_| self.story.world.may_damage(node)) {
             self.story.world.damage(node, damage);
         }
         self.start(vec![node]);
-    }
-
-    /// A provisional line may take an old copy for sound.
-    fn may_damage(&self, node: NodeId, damage: Damage) -> bool {
-        let may_mislead = match node {
-            NodeId::Copy(_) => self.story.world.line().restart == Restart::Provisional,
-            NodeId::Gateway(_) => false,
-        };
-        self.story.world.may_damage(node) && !(may_mislead && damage == Damage::Old)
     }
 
     /// Whichever gateways the survivor does not hear are switched off first, if they are no more than half.

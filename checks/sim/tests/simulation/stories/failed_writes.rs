@@ -1,7 +1,6 @@
 //! A write whose client was told that it failed does not take effect long afterwards.
 
-use baton_model::Restart;
-use baton_points::{Error, Standing};
+use baton_points::Error;
 use baton_sim::{Answer, CallId};
 
 use super::clients::small;
@@ -219,7 +218,7 @@ impl Story {
 fn stays_failed_when_the_cut_heals(writers: &[NodeId], prepare: impl Fn(&mut Story, u64) + Sync) {
     let landed = over_seeds(10 * writers.len() as u64, |seed| {
         let (phase, writer) = (seed % 10, writers[seed as usize / 10]);
-        let mut story = Story::steady(Setup { restart: Restart::Provisional, ..small(3) }, 0);
+        let mut story = Story::steady(small(3), 0);
         prepare(&mut story, phase * 10 + 1);
         let has_landed = story.lands_after_a_cut(writer, 5_000 + phase * 37);
         story.end();
@@ -243,15 +242,6 @@ fn a_failed_write_stays_failed_when_its_writer_or_its_helper_takes_the_line_afte
         story.restart_after(B, phase);
         story.inject(Fault::PowerCut(C));
         story.wait(2_000);
-    });
-}
-
-#[test]
-fn a_failed_write_stays_failed_after_a_cut_on_a_provisional_line() {
-    stays_failed_when_the_cut_heals(&[A, B], |story, phase| {
-        story.inject(Fault::PowerCut(C));
-        story.restart_after(B, phase);
-        assert_eq!(story.status(B).standing, Standing::Provisional);
     });
 }
 

@@ -15,12 +15,16 @@ struct Blackout {
 impl Blackout {
     /// The token is for gateways that have just started, and leaves some out.
     fn after_a_token(setup: Setup, left_out: &[NodeId]) -> Self {
+        Self::after_a_cut_of(2_500, setup, left_out)
+    }
+
+    fn after_a_cut_of(millis: u64, setup: Setup, left_out: &[NodeId]) -> Self {
         let mut story = Story::driven(setup);
         let nodes = story.nodes();
         story.part(&[A, B], &nodes[2..]);
         story.part(left_out, &[C]);
         story.restart(&story.gateways());
-        story.wait(2_500);
+        story.wait(millis);
         // Nobody else can know that this image is old.
         story.back_up(C);
         let token = story.token_for(C, ms(60_000));
@@ -67,7 +71,7 @@ fn a_gateway_with_no_sibling_in_reach_is_driven_above_a_token_whatever_its_disk_
 #[test]
 fn a_sibling_that_the_token_left_out_does_not_mislead_a_gateway_while_the_survivor_is_away() {
     for (gateways, damage) in [2, 4].into_iter().flat_map(|it| DISKS.map(|disk| (it, disk))) {
-        let mut line = Blackout::after_a_token(provisional(with(gateways)), &[G2]);
+        let mut line = Blackout::after_a_cut_of(UNTIL_OUT_OF_SYNC, with(gateways), &[G2]);
         line.damage(G1, damage);
         // They vouch for the copies' disks, and tell nobody an epoch.
         let others = line.story.gateways().split_off(1);

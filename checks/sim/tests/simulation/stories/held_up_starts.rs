@@ -33,46 +33,23 @@ fn a_restarted_copy_lends_its_vote_though_it_hears_a_third_whose_disk_hangs() {
 /// B's log waits for a gateway's word, which cannot reach it.
 #[test]
 fn a_restarted_copy_lends_its_vote_though_it_hears_a_third_that_cannot_begin() {
-    for restart in RESTARTS {
-        let mut story = Story::steady(Setup { restart, ..Setup::default() }, 0);
-        story.part(&[B], &[A, G1, G2]);
-        story.restart_with(B, Damage::Empty);
-        story.wait(2_000);
-        story.restart(&[C]);
-        let dark = story.darkest(&[G1, G2]);
-        assert!(dark < ms(2_000), "{restart:?}: {dark:?}");
-    }
-}
-
-/// With G4 dead nobody can merely lend its vote, so a bare majority must elect.
-fn provisional_line_with_stragglers(copies: u8) -> Story {
-    let setup = provisional(Setup { copies, gateways: 4, ..Setup::default() });
-    let mut story = Story::steady(setup, 0);
-    story.kill(&[G4]);
-    story.lay_up_stragglers();
-    story.wait(6_000);
-    story
-}
-
-#[test]
-fn stragglers_to_a_copys_last_life_do_not_make_it_wait_for_a_dead_holder() {
-    let mut story = provisional_line_with_stragglers(3);
-    let holder = story.owner();
-    let standby = story.next_after(holder);
-    story.restart(&[standby]);
-    let unheard = story.cut(&[standby], &[story.next_after(standby)]);
-    let disk = story.inject(Fault::DiskStall(standby));
-    story.wait(50);
-    story.kill(&[holder]);
-    story.heal([disk, unheard].concat());
-    let dark = story.darkest(&[G1, G2, G3]);
+    let mut story = Story::steady(Setup::default(), 0);
+    story.part(&[B], &[A, G1, G2]);
+    story.restart_with(B, Damage::Empty);
+    story.wait(2_000);
+    story.restart(&[C]);
+    let dark = story.darkest(&[G1, G2]);
     assert!(dark < ms(2_000), "{dark:?}");
 }
 
 #[test]
 fn stragglers_from_the_last_lives_of_restarted_copies_do_not_put_off_their_election() {
-    let mut story = provisional_line_with_stragglers(5);
-    story.kill(&[C]);
+    let mut story = Story::steady(Setup { copies: 5, gateways: 4, ..Setup::default() }, 0);
+    story.go_without(C);
+    // With G4 dead nobody can merely lend its vote.
+    story.kill(&[G4]);
+    story.lay_up_stragglers();
+    story.wait(6_000);
     story.restart(&[A, D, E]);
     let dark = story.darkest(&[G1, G2, G3]);
     assert!(dark < ms(2_000), "{dark:?}");

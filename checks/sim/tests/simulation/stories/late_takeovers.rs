@@ -1,7 +1,5 @@
 //! Takeovers that have little of their 2 s to spare. These stories read the gateways' logs, and excuse nothing.
 
-use baton_lease::Event;
-
 use super::*;
 
 const G4_LIMIT: Duration = ms(2_000);
@@ -180,14 +178,11 @@ fn a_standby_whose_disk_hangs_still_votes_after_a_thousand_takeovers() {
 }
 
 /// The holder has died, just after a standby restarted.
-fn death_beside_a_restart(restart: Restart, dead: &[NodeId], seed: u64) -> Story {
+fn death_beside_a_restart(seed: u64) -> Story {
     let more_loops = LOOPS_OF_A_REAL_STATE;
-    let setup = Setup { gateways: 4, more_loops, restart, ..Setup::default() };
+    let setup = Setup { gateways: 4, more_loops, ..Setup::default() };
     let mut story = line(Conditions::congested(HEALTHY_RATE), setup, seed);
-    if !dead.is_empty() {
-        story.kill(dead);
-        story.wait(3_000);
-    }
+
     let holder = story.owner();
     story.restart(&[story.next_after(holder)]);
     story.wait(seed % 100);
@@ -195,15 +190,10 @@ fn death_beside_a_restart(restart: Restart, dead: &[NodeId], seed: u64) -> Story
     story
 }
 
-/// Any `dead` gateways are the last ones.
-fn holder_dies_beside_a_restart(restart: Restart, dead: &[NodeId], seed: u64) -> Duration {
-    death_beside_a_restart(restart, dead, seed).darkest_of(&[G1, G2, G3, G4][..4 - dead.len()])
-}
-
 /// The wait for the gateways' word leaves a third of the 2 s, which a long spell of loss can use up.
 #[test]
 fn output_is_back_in_time_beside_a_restarting_standby_on_a_congested_network() {
-    let late = late_of(300, |seed| holder_dies_beside_a_restart(Restart::Strict, &[], seed));
+    let late = late_of(300, |seed| death_beside_a_restart(seed).darkest_of(&[G1, G2, G3, G4]));
     assert!(late.len() <= 1, "{late:?}");
 }
 
@@ -256,46 +246,9 @@ fn a_long_spell_of_loss_as_a_standby_restarts_does_not_make_a_takeover_late() {
     assert!(story.gap() < G4_LIMIT, "it is late");
 }
 
-/// The standby's silence leaves a fifth of the 2 s, which a long spell of loss uses up once in 400 runs.
-/// One more run is given such a spell, so that no draws can hide it.
-// Limit: loss-after-a-waited-lease
-#[test]
-fn a_spell_after_a_restarting_standbys_silence_can_make_output_late() {
-    let late = late_of(120, |seed| holder_dies_beside_a_restart(Restart::Provisional, &[G4], seed));
-    assert!(late.len() <= 2, "{late:?} are more than spells of loss explain");
-
-    let mut story = death_beside_a_restart(Restart::Provisional, &[G4], 0);
-    story.forget();
-    story.until(Path::Leased);
-    let spell = story.cut(&story.copies(), &[G1]);
-    story.wait(550);
-    story.heal(spell);
-    story.wait(1_000);
-    let wait = story.longest_wait_at(G1);
-    assert!(!late.is_empty() || wait >= G4_LIMIT, "the limit is gone");
-    assert!(wait < G4_LIMIT + ms(1_000), "it stayed dark: {wait:?}");
-}
-
-/// B cannot have every gateway's word, so it needs a view and a higher ceiling before its silence ends.
-#[test]
-fn a_dead_holder_that_a_starting_copy_has_heard_does_not_put_off_a_provisional_election() {
-    let mut story = Story::steady(provisional(Setup { gateways: 4, ..Setup::default() }), 0);
-    story.kill(&[G4]);
-    story.wait(3_000);
-    story.restart(&[B]);
-    let unheard = story.cut(&[B], &[C]);
-    let disk = story.inject(Fault::DiskStall(B));
-    story.wait(50);
-    story.inject(Fault::PowerCut(A));
-    story.heal(unheard);
-    story.heal(disk);
-    story.within(800, |story| story.status(B).view.is_provisional());
-    assert!(story.darkest(&[G1, G2, G3]) < G4_LIMIT);
-}
-
 /// After a blackout only A votes, C has an empty disk, and the gateways wait for a majority. Then B starts.
 fn majority_returns_to_waiting_gateways(network: Conditions, drift: i32, seed: u64) -> Duration {
-    let setup = provisional(Setup { gateways: 3, encodes: false, ..Setup::default() });
+    let setup = Setup { gateways: 3, encodes: false, ..Setup::default() };
     let mut story = Story::steady(setup, seed);
     story.blackout();
     story.world.damage(C, Damage::Empty);
@@ -325,11 +278,12 @@ fn gateways_that_wait_for_a_majority_are_driven_within_two_seconds_of_its_return
 
 /// No blackout: the gateways run throughout. Every copy dies, A comes back, and later B does.
 fn majority_returns_to_running_gateways(network: Conditions, drift: i32, seed: u64) -> Duration {
-    let setup = provisional(Setup { gateways: 3, encodes: false, ..Setup::default() });
+    let setup = Setup { gateways: 3, encodes: false, ..Setup::default() };
     let mut story = Story::steady(setup, seed);
+    story.go_without(C);
     story.inject(Fault::Network(network));
     story.inject(Fault::ClockRate(B, drift));
-    story.kill(&[A, B, C]);
+    story.kill(&[A, B]);
     story.start(&[A]);
     story.wait(4_000 + seed * 37 % 100);
     story.start(&[B]);
@@ -352,59 +306,11 @@ fn gateways_that_never_stopped_are_driven_within_two_seconds_of_a_majoritys_retu
     }
 }
 
-/// A steady line on a distant network, which may be provisional. One copy's clock is 10% slow.
-fn distant_line(slow: NodeId) -> Story {
-    let mut story = Story::steady(provisional(Setup { gateways: 3, ..Setup::default() }), 0);
-    story.inject(Fault::Network(DISTANT));
-    story.inject(Fault::ClockRate(slow, -10));
-    story.wait(2_000);
-    story
-}
-
-/// The silence of a copy on such a clock, in milliseconds.
-const SLOW_SILENCE: u64 = 1_667;
-
-/// A copy starts, and completes a majority. The only election must be over before it can vote.
-#[track_caller]
-fn assert_elected_during_the_silence(mut story: Story, gateways: &[NodeId]) {
-    story.forget();
-    story.wait(SLOW_SILENCE);
-    let before = story.reports(|event| matches!(event, Event::Elected(..))).len();
-    story.wait(2_000);
-    assert_eq!([before, story.reports(|event| matches!(event, Event::Elected(..))).len()], [1, 1]);
-    assert!(gateways.iter().all(|&gateway| story.longest_wait_at(gateway) < G4_LIMIT));
-    story.end();
-}
-
-/// G3 answers B, but has obeyed nobody since it started. So B will take its ceiling as promised.
-#[test]
-fn a_starting_copy_names_its_ceiling_early_beside_a_gateway_that_cannot_bear_witness() {
-    let mut story = distant_line(B);
-    story.kill(&[B, C]);
-    story.wait(1_500);
-    story.respawn(G3);
-    story.wait(3_000);
-    story.start(&[B]);
-    assert_elected_during_the_silence(story, &[G1, G2, G3]);
-}
-
-/// The story of seed 1834. The claimant has lost its other voter, and A's ceiling is above its epoch.
-#[test]
-fn a_starting_copy_names_its_ceiling_to_a_claimant_that_was_elected_before_it_started() {
-    let mut story = distant_line(A);
-    story.kill(&[A, G3]);
-    let claimant = story.until(Path::ElectedHolderFailed);
-    story.kill(&[if claimant == B { C } else { B }]);
-    story.wait(1);
-    story.start(&[A]);
-    assert_elected_during_the_silence(story, &[G1, G2]);
-}
-
 /// B's first answer is lost, and A's pre-votes are overdue and seldom repeated. Sometimes A has just begun afresh.
 #[test]
 fn a_starting_copy_repeats_its_backing() {
     let is_elected_soon = over_seeds(8, |phase| {
-        let mut story = Story::steady(provisional(Setup::default()), 0);
+        let mut story = Story::steady(Setup::default(), 0);
         story.kill(&[B, C]);
         story.wait(8_000 + phase * 100);
         story.start(&[B]);
@@ -424,7 +330,8 @@ fn a_starting_copy_repeats_its_backing() {
 /// Their questions are lost from just before B can answer them.
 #[test]
 fn a_new_voter_answers_waiting_gateways_without_being_asked_again() {
-    let mut story = Story::steady(provisional(Setup { gateways: 3, ..Setup::default() }), 0);
+    let mut story = Story::steady(Setup { gateways: 3, ..Setup::default() }, 0);
+    story.go_without(C);
     story.blackout();
     story.start(&[A, G1, G2, G3]);
     story.wait(4_000);
@@ -441,7 +348,7 @@ fn a_new_voter_answers_waiting_gateways_without_being_asked_again() {
 /// grant for them, and they come while C still waits for B's vote.
 fn renewals_come_late(restarts: u32, each_ms: u64) {
     for takeover in [Takeover::Fence, Takeover::Wait] {
-        let setup = Setup { takeover, restart: Restart::Provisional, ..Setup::default() };
+        let setup = Setup { takeover, ..Setup::default() };
         let mut story = Story::steady(setup, 0);
         let held_up = story.clog(&[A], &[C]);
         story.wait(400);
@@ -463,7 +370,7 @@ fn renewals_come_late(restarts: u32, each_ms: u64) {
 
 #[test]
 fn a_dead_holders_late_renewal_for_a_gateways_last_life_does_not_hold_up_its_successor() {
-    renewals_come_late(1, 1_300);
+    renewals_come_late(1, 3_000);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Copies that return with an empty, corrupt or old disk.
 
-use baton_points::{Error, Loss, Notice, Quality, Standing, Waiting};
+use baton_points::{Error, Loss, Notice, Standing, Waiting};
 use baton_sim::Answer;
 
 use super::clients::*;
@@ -18,67 +18,41 @@ fn saved_without_c(story: &mut Story) -> [f64; 2] {
 
 #[test]
 fn an_empty_disk_waits_for_the_only_copy_with_the_last_write() {
-    for restart in RESTARTS {
-        let mut story = Story::serving(Setup { restart, ..small(3) });
-        let [_, last] = saved_without_c(&mut story);
-        story.kill(&[A]);
-        story.reconnect();
-        story.restart_with(B, Damage::Empty);
-        assert_eq!(story.expect_stuck(B), Waiting::Copies(ids(&[A])));
+    let mut story = Story::serving(small(3));
+    let [_, last] = saved_without_c(&mut story);
+    story.kill(&[A]);
+    story.reconnect();
+    story.restart_with(B, Damage::Empty);
+    assert_eq!(story.expect_stuck(B), Waiting::Copies(ids(&[A])));
 
-        // By now the disk is no longer empty, but it still says that it was.
-        story.restart(&[B]);
-        assert_eq!(story.expect_stuck(B), Waiting::Copies(ids(&[A])));
-        assert_eq!(story.status(B).loss, Some(Loss::Empty));
+    // By now the disk is no longer empty, but it still says that it was.
+    story.restart(&[B]);
+    assert_eq!(story.expect_stuck(B), Waiting::Copies(ids(&[A])));
+    assert_eq!(story.status(B).loss, Some(Loss::Empty));
 
-        story.start(&[A]);
-        story.expect(B, Standing::Serving);
-        assert_eq!((story.shown(B).0, story.status(B).loss), (last, None));
-        story.end();
-    }
+    story.start(&[A]);
+    story.expect(B, Standing::Serving);
+    assert_eq!((story.shown(B).0, story.status(B).loss), (last, None));
+    story.end();
 }
 
 #[test]
 fn a_gateway_finds_out_an_old_disk() {
-    for restart in RESTARTS {
-        let mut story = Story::serving(Setup { restart, ..small(3) });
-        story.part(&[C], &[G1, G2]);
-        saved_without_c(&mut story);
-        story.kill(&[A]);
-        story.reconnect();
-        story.restart_with(B, Damage::Old);
-        assert_eq!(story.expect_stuck(B), Waiting::Copies(ids(&[A])));
-        assert_eq!(story.status(B).loss, Some(Loss::Old));
-        assert!(story.notices(B).contains(&Notice::OldDisk));
-        story.end();
-    }
-}
-
-#[test]
-fn a_provisional_copy_steps_back_when_its_disk_is_found_old_late() {
-    let mut story = Story::serving(provisional(small(3)));
-    let [first, _] = saved_without_c(&mut story);
-    let last = (3..20).map(|_| story.save(A)).last().unwrap();
-    story.wait(200);
+    let mut story = Story::serving(small(3));
+    story.part(&[C], &[G1, G2]);
+    saved_without_c(&mut story);
     story.kill(&[A]);
     story.reconnect();
-    story.part(&[G1], &[B, C]);
-    story.restart_with(G2, Damage::Old);
     story.restart_with(B, Damage::Old);
-    story.the_moment(10_000, |story| story.status(B).standing == Standing::Provisional);
-    assert_eq!(story.shown(B), (first, Quality::Unconfirmed));
-
-    story.reconnect();
-    story.expect(B, Standing::CatchingUp);
-    story.start(&[A]);
-    story.expect(B, Standing::Serving);
-    assert_eq!(story.shown(B).0, last);
+    assert_eq!(story.expect_stuck(B), Waiting::Copies(ids(&[A])));
+    assert_eq!(story.status(B).loss, Some(Loss::Old));
+    assert!(story.notices(B).contains(&Notice::OldDisk));
     story.end();
 }
 
 #[test]
 fn a_strict_line_survives_an_old_disk_that_nobody_notices() {
-    let mut story = Story::serving(Setup { restart: Restart::Strict, ..small(3) });
+    let mut story = Story::serving(small(3));
     let [_, last] = saved_without_c(&mut story);
     story.blackout();
     story.reconnect();
@@ -91,7 +65,7 @@ fn a_strict_line_survives_an_old_disk_that_nobody_notices() {
 
 #[test]
 fn a_recovered_disk_is_not_taken_for_an_old_one() {
-    let mut story = Story::serving(provisional(small(3)));
+    let mut story = Story::serving(small(3));
     for _ in 1..20 {
         story.save(A);
     }
@@ -100,7 +74,8 @@ fn a_recovered_disk_is_not_taken_for_an_old_one() {
     story.expect(B, Standing::Serving);
     story.kill(&[A]);
     story.restart(&[B]);
-    story.expect(B, Standing::Provisional);
+    story.wait(3_000);
+    assert_eq!(story.status(B).loss, None);
     story.end();
 }
 
@@ -160,7 +135,7 @@ fn an_acknowledgement_stops_counting_when_its_sender_restarts() {
 
 #[test]
 fn a_snapshot_stops_counting_when_another_copy_restarts() {
-    let mut story = Story::serving(Setup { restart: Restart::Strict, ..small(3) });
+    let mut story = Story::serving(small(3));
     // C starts, and hears from A alone.
     story.part(&[A, C], &[B]);
     story.kill(&[C]);

@@ -255,9 +255,11 @@ fn a_round_trip_of_two_and_a_half_cycles_loses_none() {
 
 #[test]
 fn a_setpoint_that_was_lost_with_its_survivor_gives_way_to_the_saved_one() {
-    let mut story = Story::driven(provisional(Setup::default()));
+    let mut story = Story::driven(Setup::default());
     let saved = story.write_at(A);
     story.wait(500);
+    story.part(&[C], &[A, B]);
+    story.wait(UNTIL_OUT_OF_SYNC);
     let down = story.kill(&[A, B]);
     story.make_survivor(C);
     let unsaved = story.write_at(C);

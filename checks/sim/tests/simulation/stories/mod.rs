@@ -118,7 +118,7 @@ use std::time::Duration;
 
 use baton_audit::Time;
 use baton_lease::Token;
-use baton_model::{CopyId, Epoch, GatewayId, NodeId, Restart, Takeover};
+use baton_model::{CopyId, Epoch, GatewayId, NodeId, Takeover};
 use baton_sim::{
     Conditions, Damage, Detail, Fault, FaultId, Links, Path, Plane, Setup, VALVE, World, ms,
 };
@@ -139,13 +139,8 @@ const QUIET: Conditions = Conditions { latency: ms(1), jitter: ms(0), ..Conditio
 const SETPOINT: f32 = 60.0;
 const AT_REST: [f32; 3] = [37.0, 0.0, 0.0];
 
-/// For what must hold whether or not a bare majority may resume.
-const RESTARTS: [Restart; 2] = [Restart::Strict, Restart::Provisional];
-
-/// The same line, on which a bare majority may resume.
-fn provisional(setup: Setup) -> Setup {
-    Setup { restart: Restart::Provisional, ..setup }
-}
+/// After so many milliseconds, the log has gone on without a silent copy.
+const UNTIL_OUT_OF_SYNC: u64 = 32_000;
 
 /// How a node goes down: its process alone, or its whole machine.
 type Stop = fn(NodeId) -> Fault;
@@ -247,6 +242,12 @@ impl Story {
 
     fn kill(&mut self, nodes: &[NodeId]) -> Vec<FaultId> {
         self.inject_at(nodes, Fault::Kill)
+    }
+
+    /// Kills a copy for so long that the others no longer wait for it when they restart.
+    fn go_without(&mut self, node: NodeId) {
+        self.kill(&[node]);
+        self.wait(UNTIL_OUT_OF_SYNC);
     }
 
     fn cut(&mut self, from: &[NodeId], to: &[NodeId]) -> Vec<FaultId> {

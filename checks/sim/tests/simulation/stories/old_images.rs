@@ -1,5 +1,4 @@
 //! After a blackout, only the gateways' disks know that a copy's is an old image.
-//! These lines are provisional, and rely on that. [`super::bare_majorities`] has the default.
 
 use baton_points::{Loss, Standing, Waiting};
 
@@ -8,7 +7,7 @@ use super::*;
 /// C is cut off, and an image is taken of B's disk. A and B save a write, and `later` everything
 /// loses power. All but A come back, some with damage to their disks.
 fn blackout_after_a_write(later: u64, damage: &[(NodeId, Damage)]) -> (Story, Vec<FaultId>) {
-    let mut story = Story::driven(provisional(Setup { gateways: 4, ..Setup::default() }));
+    let mut story = Story::driven(Setup { gateways: 4, ..Setup::default() });
     let nodes = story.nodes();
     story.part(&[C], &[A, B, G1, G2, G3, G4]);
     story.wait(3_000);
@@ -44,16 +43,6 @@ fn a_blackout_does_not_hide_an_old_image() {
 }
 
 #[test]
-fn the_same_majority_with_sound_disks_restarts_unaided() {
-    for later in [0, 5, 1_000] {
-        let (mut story, _) = blackout_after_a_write(later, &[]);
-        assert_eq!(standings(&mut story), [Standing::Provisional; 2]);
-        assert!(story.holder().is_some());
-        story.end();
-    }
-}
-
-#[test]
 fn gateways_that_have_lost_their_disks_do_not_vouch_for_an_old_image() {
     let blank = [G1, G2, G3, G4].map(|node| (node, Damage::Empty));
     let (mut story, a_is_down) =
@@ -62,8 +51,7 @@ fn gateways_that_have_lost_their_disks_do_not_vouch_for_an_old_image() {
     // What they have heard from the starting copies, and saved, makes them no wiser.
     story.restart(&[B, C, G1, G2, G3, G4]);
     story.wait(8_000);
-    let all = story.gateways().into_iter().map(gateway).collect();
-    assert_eq!(story.world.status(copy(B)).unwrap().waiting, Some(Waiting::Gateways(all)));
+    assert_eq!(story.world.status(copy(B)).unwrap().waiting, Some(Waiting::Copies(vec![copy(A)])));
     story.heal(a_is_down);
     story.wait(5_000);
     assert_eq!(standings(&mut story), [Standing::Serving; 2]);
@@ -72,7 +60,7 @@ fn gateways_that_have_lost_their_disks_do_not_vouch_for_an_old_image() {
 
 #[test]
 fn gateways_with_new_disks_vouch_again_once_they_have_heard_the_copies_serve() {
-    let mut story = Story::driven(provisional(Setup::default()));
+    let mut story = Story::driven(Setup::default());
     for node in story.gateways() {
         story.restart_with(node, Damage::Empty);
         story.wait(3_000);
@@ -80,17 +68,8 @@ fn gateways_with_new_disks_vouch_again_once_they_have_heard_the_copies_serve() {
     story.inject(Fault::PowerCut(A));
     story.restart(&[B, C, G1, G2]);
     story.wait(8_000);
-    assert_eq!(standings(&mut story), [Standing::Provisional; 2]);
-    story.end();
-}
-
-#[test]
-fn a_new_plant_starts_a_copy_short() {
-    let mut story = Story::cold(provisional(Setup::default()));
-    story.kill(&[A]);
-    story.wait(8_000);
-    assert_eq!(standings(&mut story), [Standing::Provisional; 2]);
-    assert!(story.holder().is_some());
+    // A copy offers to stand in only if they do.
+    assert!(story.notices(B).contains(&baton_points::Notice::HeldUp));
     story.end();
 }
 

@@ -85,24 +85,22 @@ fn a_write_that_only_its_lost_writer_knew_to_be_saved_is_shown_when_the_writer_r
 
 #[test]
 fn a_copy_with_a_lost_or_old_disk_does_not_serve_without_the_only_copy_that_has_a_saved_write() {
-    for restart in RESTARTS {
-        for damage in [Damage::Empty, Damage::Old] {
-            let mut story = Story::driven(Setup { restart, ..Setup::default() });
-            story.plane = Some(Plane::Points);
-            let behind = story.part(&[A, B], &[C]);
-            let write = story.write_at(A);
-            story.wait(500);
-            assert!(story.is_saved(write));
-            let dead = story.inject(Fault::Kill(A));
-            story.restart_with(B, damage);
-            story.heal(behind);
-            story.wait(5_000);
-            assert_eq!(story.shown_at(B), None);
-            story.heal(dead);
-            story.wait(2_000);
-            assert_eq!(story.shown_at(B), Some(write.value()));
-            story.end();
-        }
+    for damage in [Damage::Empty, Damage::Old] {
+        let mut story = Story::driven(Setup::default());
+        story.plane = Some(Plane::Points);
+        let behind = story.part(&[A, B], &[C]);
+        let write = story.write_at(A);
+        story.wait(500);
+        assert!(story.is_saved(write));
+        let dead = story.inject(Fault::Kill(A));
+        story.restart_with(B, damage);
+        story.heal(behind);
+        story.wait(5_000);
+        assert_eq!(story.shown_at(B), None);
+        story.heal(dead);
+        story.wait(2_000);
+        assert_eq!(story.shown_at(B), Some(write.value()));
+        story.end();
     }
 }
 

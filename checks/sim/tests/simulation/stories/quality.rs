@@ -1,6 +1,6 @@
 //! A point that reads `good` is current. A written one shows every write that was saved over a second ago.
 
-use baton_model::{PointId, PointKind, Restart};
+use baton_model::{PointId, PointKind};
 use baton_points::{Quality, Reading};
 
 use super::clients::*;
@@ -22,7 +22,7 @@ impl Story {
 #[test]
 fn a_peer_that_is_catching_up_does_not_make_an_old_value_good() {
     for damage in [None, Some(Damage::Empty)] {
-        let mut story = Story::serving(Setup { restart: Restart::Strict, ..small(3) });
+        let mut story = Story::serving(small(3));
         story.part(&[C], &[A, B]);
         story.wait(2_000);
         let saved = story.save(A);

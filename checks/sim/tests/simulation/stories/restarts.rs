@@ -21,13 +21,6 @@ fn with_a_voter_that_restarts_at_once(setup: Setup) -> Story {
 }
 
 #[test]
-fn a_voter_that_restarts_at_once_still_keeps_its_promise() {
-    let story = with_a_voter_that_restarts_at_once(provisional(Setup::default()));
-    assert!(story.holder_at(G2).is_some_and(|holder| holder != A));
-    story.end();
-}
-
-#[test]
 fn a_voter_takes_the_logs_ceiling_when_neither_the_holder_nor_one_gateway_can_tell_it_the_epoch() {
     let story = with_a_voter_that_restarts_at_once(Setup::default());
     assert!(story.holder_at(G2).is_some_and(|holder| holder != A));

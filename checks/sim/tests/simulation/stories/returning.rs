@@ -1,14 +1,10 @@
 //! Nodes return, with or without their disks.
 
 use baton_lease::Readiness;
-use baton_model::Takeover::{Fence, Wait};
+use baton_model::Takeover::Fence;
 use baton_points::Waiting;
 
 use super::*;
-
-fn set_of(nodes: &[NodeId]) -> baton_model::Copies {
-    nodes.iter().copied().map(copy).collect()
-}
 
 #[test]
 fn a_restarted_voter_keeps_the_promise_that_it_has_forgotten() {
@@ -52,22 +48,20 @@ fn a_blackout_forgets_no_epoch_even_if_every_gateway_does() {
 
 #[test]
 fn copies_that_have_lost_most_ceilings_with_their_logs_are_restarted_above_them_by_a_reseed() {
-    for restart in RESTARTS {
-        let mut story = Story::of_line(Setup { restart, ..Setup::default() });
-        let down = story.kill(&[A, B, C]);
-        [A, B].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
-        story.heal(down);
-        story.wait(3_000);
-        assert_eq!(story.status(C).waiting, Some(Waiting::Reseed(vec![copy(A), copy(B)])));
+    let mut story = Story::of_line(Setup::default());
+    let down = story.kill(&[A, B, C]);
+    [A, B].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
+    story.heal(down);
+    story.wait(3_000);
+    assert_eq!(story.status(C).waiting, Some(Waiting::Reseed(vec![copy(A), copy(B)])));
 
-        let terms = story.world.petition(copy(C), ms(60_000), true).unwrap();
-        let token = story.world.grant(terms);
-        story.world.present(copy(C), token);
-        story.wait(3_000);
-        assert!(story.holder().is_some() && !story.epoch().is_token());
-        assert_eq!(story.epoch().generation(), 1);
-        story.end();
-    }
+    let terms = story.world.petition(copy(C), ms(60_000), true).unwrap();
+    let token = story.world.grant(terms);
+    story.world.present(copy(C), token);
+    story.wait(3_000);
+    assert!(story.holder().is_some() && !story.epoch().is_token());
+    assert_eq!(story.epoch().generation(), 1);
+    story.end();
 }
 
 #[test]
@@ -83,34 +77,13 @@ fn by_default_a_bare_majority_does_not_vote_after_a_blackout() {
 }
 
 #[test]
-fn a_bare_majority_votes_provisionally_and_is_confirmed_without_a_gap() {
-    for takeover in [Wait, Fence] {
-        let mut story = Story::of_line(provisional(Setup { takeover, ..Setup::default() }));
-        let dead = story.kill(&[C]);
-        story.restart(&[A, B, G1, G2]);
-        story.wait(3_000);
-        assert_eq!(story.readiness(A), Readiness::Provisional(set_of(&[C])));
-        let holder = story.holder().unwrap();
-
-        story.forget();
-        story.heal(dead);
-        story.wait(3_000);
-        assert_eq!((story.readiness(A), story.holder()), (Readiness::Voting, Some(holder)));
-        assert!(story.gap() < ms(120), "{:?}", story.gap());
-        story.end();
-    }
-}
-
-#[test]
 fn an_empty_disk_never_counts_toward_a_bare_majority() {
-    for restart in RESTARTS {
-        let mut story = Story::of_line(Setup { restart, ..Setup::default() });
-        story.kill(&[C]);
-        story.restart_with(B, Damage::Empty);
-        story.wait(10_000);
-        assert_eq!(story.holder(), None);
-        story.end();
-    }
+    let mut story = Story::of_line(Setup::default());
+    story.kill(&[C]);
+    story.restart_with(B, Damage::Empty);
+    story.wait(10_000);
+    assert_eq!(story.holder(), None);
+    story.end();
 }
 
 #[test]

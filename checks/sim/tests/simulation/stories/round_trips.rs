@@ -67,25 +67,12 @@ fn an_election_does_not_wait_for_the_lease_of_a_gateway_that_went_deaf_with_the_
     }
 }
 
-#[test]
-fn a_restarting_standby_backs_a_claim_early_beside_a_dead_gateway_too() {
-    for phase in (0..100).step_by(20) {
-        let mut story = slow_line(provisional(Setup::default()), phase);
-        story.kill(&[G2]);
-        story.wait(3_000);
-        story.restart(&[B]);
-        story.inject(Fault::PowerCut(A));
-        let dark = story.darkest(&[G1]);
-        assert!(dark < ms(1_800), "{dark:?} in phase {phase}");
-    }
-}
-
 /// E hears too few voters to do without its ceiling, which it takes as promised at some point of B's
 /// takeover. B may have a majority without it, or not.
 #[test]
 fn a_claimant_is_not_put_off_by_a_starting_copy_that_takes_its_ceiling_as_promised() {
     for (head_start, is_needed) in (0..1_200).step_by(60).flat_map(|it| [(it, false), (it, true)]) {
-        let setup = provisional(Setup { copies: 5, ..Setup::default() });
+        let setup = Setup { copies: 5, ..Setup::default() };
         let mut story = on_the_lease_plane(slow_line(setup, 0));
         story.part(&[E], &[A, D]);
         story.restart(&[E]);

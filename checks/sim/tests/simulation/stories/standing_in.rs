@@ -259,37 +259,33 @@ fn a_stand_in_does_not_resume_a_line_on_settings_that_went_out_of_date_while_it_
 
 #[test]
 fn a_takeover_beside_a_restart_waits_for_no_disk() {
-    for restart in RESTARTS {
-        let (mut story, _) = one_dead_and_one_restarted(Setup { restart, ..Setup::default() });
-        story.inject_at(&[B, C], Fault::DiskStall);
-        story.wait(3_000);
-        assert!(story.gap() < ms(2_000), "{restart:?}: {:?}", story.gap());
-        story.end();
-    }
+    let (mut story, _) = one_dead_and_one_restarted(Setup::default());
+    story.inject_at(&[B, C], Fault::DiskStall);
+    story.wait(3_000);
+    assert!(story.gap() < ms(2_000), "{:?}", story.gap());
+    story.end();
 }
 
 #[test]
 fn a_takeover_waits_for_no_disk_if_the_holder_dies_when_the_standby_has_only_its_sync_left() {
-    for restart in RESTARTS {
-        for hung in [&[C][..], &[B, C], &[A, B, C]] {
-            for dies_after in (100..3_200).step_by(300) {
-                let mut story = Story::steady(Setup { restart, ..Setup::default() }, 0);
-                story.forget();
-                story.wait(1_000);
-                story.restart(&[C]);
-                let disks_hang = story.inject_at(hung, Fault::DiskStall);
-                story.wait(dies_after);
-                let a_is_down = story.inject(Fault::PowerCut(A));
-                story.wait(3_000);
-                let gap = story.gap();
-                assert!(gap < ms(2_000), "{restart:?}, {hung:?}, at {dies_after} ms: {gap:?}");
-                assert_eq!((story.holder(), story.world.read(copy(C))), (Some(B), None));
+    for hung in [&[C][..], &[B, C], &[A, B, C]] {
+        for dies_after in (100..3_200).step_by(300) {
+            let mut story = Story::steady(Setup::default(), 0);
+            story.forget();
+            story.wait(1_000);
+            story.restart(&[C]);
+            let disks_hang = story.inject_at(hung, Fault::DiskStall);
+            story.wait(dies_after);
+            let a_is_down = story.inject(Fault::PowerCut(A));
+            story.wait(3_000);
+            let gap = story.gap();
+            assert!(gap < ms(2_000), "{hung:?}, at {dies_after} ms: {gap:?}");
+            assert_eq!((story.holder(), story.world.read(copy(C))), (Some(B), None));
 
-                story.heal([disks_hang, a_is_down].concat());
-                story.expect_all(Standing::Serving);
-                story.save(C);
-                story.end();
-            }
+            story.heal([disks_hang, a_is_down].concat());
+            story.expect_all(Standing::Serving);
+            story.save(C);
+            story.end();
         }
     }
 }

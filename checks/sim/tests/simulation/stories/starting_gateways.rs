@@ -240,32 +240,6 @@ fn a_fence_whose_backer_has_restarted_takes_no_token_to_a_forgotten_era() {
     assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
 }
 
-/// A is away while the others' ceilings rise, so only the backer's covers the claim whose fence is held up.
-/// A is then the first copy back. If it voted on the gateways' word, it would ask the backer to do so too.
-#[test]
-fn no_token_goes_to_a_forgotten_era_if_a_fences_backer_and_the_only_other_copy_both_restart() {
-    let mut story = Story::driven(provisional(Setup { gateways: 1, ..Setup::default() }));
-    story.back_up(G1);
-    story.kill(&[A, B, C]);
-    story.start(&[B, C]);
-    story.wait(5_000);
-    story.kill(&[B, C]);
-    story.start(&[B, C]);
-    let claimant = story.until(Path::FenceSent);
-    let backer = if claimant == B { C } else { B };
-    let late = story.clog(&[claimant], &[G1]);
-    story.part(&[claimant], &[A, backer]);
-    story.kill(&[backer]);
-    story.start(&[A]);
-    story.wait(4_000);
-    story.start(&[backer]);
-    story.within(4_000, |story| story.holder_at(G1).is_some());
-    story.part(&[A, backer], &[G1]);
-    story.heal(late);
-    let token = after_a_snapshot_has_hidden(claimant, &mut story);
-    assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
-}
-
 /// C knows no more than that backer. If it named its ceiling, the next epoch would have to wait for the disks.
 #[test]
 fn a_copy_that_started_on_the_gateways_word_makes_no_later_start_wait_for_a_disk() {
@@ -790,10 +764,10 @@ fn a_starting_gateway_is_driven_in_time_if_a_copy_is_dead_and_its_sibling_is_los
 }
 
 #[test]
-fn a_provisional_majority_that_is_completed_late_after_a_blackout_drives_within_two_seconds() {
-    let setup =
-        Setup { gateways: 4, restart: baton_model::Restart::Provisional, ..Setup::default() };
+fn a_bare_majority_that_is_completed_late_after_a_blackout_drives_within_two_seconds() {
+    let setup = Setup { gateways: 4, ..Setup::default() };
     let mut story = Story::driven(setup);
+    story.go_without(C);
     story.blackout();
     story.start(&[A, G1, G2, G3, G4]);
     story.wait(3_000);
@@ -805,7 +779,7 @@ fn a_provisional_majority_that_is_completed_late_after_a_blackout_drives_within_
 }
 
 #[test]
-fn a_late_provisional_majority_on_slow_clocks_that_is_set_to_wait_drives_within_two_seconds() {
+fn a_late_bare_majority_on_slow_clocks_that_is_set_to_wait_drives_within_two_seconds() {
     assert_eq!(late_on_slow_clocks(0), []);
 }
 
@@ -819,12 +793,11 @@ fn it_does_not_wait_for_the_gateways_next_scan() {
 
 /// The slowest clock takes 1.67 s over the silence, and nobody's lease is left to wait for.
 fn late_on_slow_clocks(first_seed: u64) -> Vec<Duration> {
-    let (restart, takeover) = (baton_model::Restart::Provisional, Takeover::Wait);
+    let takeover = Takeover::Wait;
     let mut took = over_seeds(20, |seed| {
-        let mut story = Story::steady(
-            Setup { gateways: 4, restart, takeover, ..Setup::default() },
-            first_seed + seed,
-        );
+        let mut story =
+            Story::steady(Setup { gateways: 4, takeover, ..Setup::default() }, first_seed + seed);
+        story.go_without(C);
         story.blackout();
         story.start(&[A, B]);
         story.inject_at(&story.nodes(), |node| Fault::ClockRate(node, -10));

@@ -46,12 +46,13 @@ fn a_write_that_was_never_answered_does_not_replace_a_later_one_after_a_blackout
 #[test]
 fn an_unanswered_write_does_not_replace_a_later_one_if_the_others_restart_between_them() {
     for (first, second) in PAIRS {
-        let setup = Setup { restart: baton_model::Restart::Provisional, ..small(3) };
+        let setup = small(3);
         let mut story = Story::serving(setup);
         story.die_with_a_write(first);
+        story.wait(UNTIL_OUT_OF_SYNC);
         story.restart(&[second, C]);
-        story.expect(second, Standing::Provisional);
-        story.expect(C, Standing::Provisional);
+        story.expect(second, Standing::Serving);
+        story.expect(C, Standing::Serving);
         let again = story.save(second);
         story.blackout();
         story.start_all();

@@ -35,9 +35,7 @@ pub fn report_points(event: &points::Event, line: &Line, metrics: &Metrics) {
         DiskFailing(ref error) => error!("the point log takes no writes: {error}"),
         DiskRecovered => info!("the point log takes writes again"),
         CaughtUp(basis) => info!(?basis, "caught up"),
-        MissedReseed => warn!(
-            "the line was reseeded or started provisionally without this copy, which sets its log aside"
-        ),
+        MissedReseed => warn!("the line was reseeded without this copy, which sets its log aside"),
         Opened => info!("the sensors have been fetched"),
         WritingAgain(writes) => info!(writes, "saving what was written to the survivor"),
         Conflict { point, unsaved, saved, unsaved_wins } => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::time::Instant;
 
 use baton_api::{CopyState, Link, LogStatus, Neighbour, State, Status, Wait};
-use baton_lease::{GatewayView, Readiness};
+use baton_lease::GatewayView;
 use baton_model::{GatewayId, NodeId, Now};
 use baton_points::{self as points, Standing};
 use baton_wire::LinkState;
@@ -38,12 +38,10 @@ impl PointThread {
     /// A copy that says it is serving must also be able to vote, or an operator who restarts the
     /// copies one after another would take the line's majority away.
     pub fn fitness(&self, points: &points::Status) -> State {
-        let is_sure = !matches!(self.view.lease.readiness, Readiness::Provisional(_));
         let has_started = self.start == Start::Over;
         match points.standing {
             _ if points.surviving => State::Survivor,
-            Standing::Serving if has_started && is_sure => State::Serving,
-            Standing::Serving | Standing::Provisional if has_started => State::Provisional,
+            Standing::Serving if has_started => State::Serving,
             _ => State::CatchingUp,
         }
     }

@@ -91,7 +91,7 @@ fn standing(Overview { status, copies, .. }: &Overview) -> Option<SystemAlarm> {
         return Some(alarm("SURVIVOR", Priority::High, text, remedy));
     }
     copies.values().any(|&state| state == State::Provisional).then(|| {
-        let text = "The line is provisional: a saved write may be missing";
+        let text = "A token has ended with no majority back: a saved write may be missing";
         alarm("PROVISIONAL", Priority::Medium, text, "start the missing copies, to confirm it")
     })
 }

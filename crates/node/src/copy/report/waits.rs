@@ -271,13 +271,7 @@ fn for_points(
             ),
             end_the_wait_for_copies(line, status, points, lease),
         ),
-        Waiting::Gateways(gateways) => wait(
-            format!(
-                "it needs {} to confirm that its disk is not old",
-                names(line, gateways.iter().copied())
-            ),
-            "start or reconnect the missing copies, or those gateways unless they have lost their disks",
-        ),
+
         Waiting::Positions(gateways) => wait(
             format!(
                 "it needs a gateway to say whether any copy's disk is old, and lacks {}",
@@ -316,7 +310,7 @@ fn for_vote(
             ),
             "start or reconnect the missing copies now, or if there are none, check the disks",
         )),
-        Readiness::Recalling(copies) | Readiness::Provisional(copies) => Some(wait(
+        Readiness::Recalling(copies) => Some(wait(
             format!("it needs {} to say what the newest epoch is", names(line, copies.iter())),
             end_the_wait_for_copies(line, status, points, lease),
         )),

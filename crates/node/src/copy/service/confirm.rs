@@ -36,18 +36,11 @@ impl Service {
         wait_for(answer).await.map_err(|_| unconfirmed())?;
         let save = self.look(|thread, _| thread.replica.save_to_show());
         self.await_own_disk().await;
-        self.look(|thread, now| {
-            let words = if save.is_some_and(|save| !thread.replica.has_saved(save)) {
-                "this copy's disk has not taken the newest writes, so its values may be old"
-            } else if thread.state(now) == State::Serving
-                && thread.replica.rests_on_provisional(now)
-            {
-                // A provisional copy's answer says itself that it is in doubt.
-                "this copy's majority needs a provisional one, so it may lack a saved write"
-            } else {
-                return Ok(true);
-            };
-            Err(Refusal::Unavailable(words.into()))
-        })
+        if self.look(|thread, _| save.is_some_and(|save| !thread.replica.has_saved(save))) {
+            let words =
+                "this copy's disk has not taken the newest writes, so its values may be old";
+            return Err(Refusal::Unavailable(words.into()));
+        }
+        Ok(true)
     }
 }

@@ -162,7 +162,6 @@ fn tenures(thread: &PointThread, now: Now) -> Vec<Tenure> {
 fn state_of_peer(standing: Standing, votes: bool) -> State {
     match standing {
         Standing::Serving if votes => State::Serving,
-        Standing::Provisional if votes => State::Provisional,
         _ => State::CatchingUp,
     }
 }

@@ -20,7 +20,6 @@ const A: usize = 0;
 const B: usize = 1;
 const C: usize = 2;
 const G1: GatewayId = GatewayId(0);
-const G2: GatewayId = GatewayId(1);
 const POINT: PointId = PointId(0);
 const OTHER: PointId = PointId(1);
 

@@ -1,6 +1,6 @@
 //! From a start to serving, on any disk and under any file.
 
-use baton_model::{ActionId, ActuatorId, Owner, Restart, Stamp};
+use baton_model::{ActionId, ActuatorId, Owner, Stamp};
 
 use super::*;
 
@@ -90,31 +90,6 @@ fn the_catch_up_rate_counts_from_when_a_peer_first_appears() {
         trio.run(millis);
         assert_eq!(trio.status(C).standing == Standing::Serving, serves);
     }
-}
-
-#[test]
-fn a_bare_majority_is_provisional_once_half_of_the_gateways_vouch_and_until_a_disk_is_found_old() {
-    let mut trio = Trio::serving();
-    trio.save(A, 7.0);
-    let beyond = Position { view: trio.status(A).view, index: 1_000 };
-    trio.copies[C].is_cut_off = true;
-    trio.restart_all_on(Line { restart: Restart::Provisional, ..baton_model::example(3) });
-    assert_eq!(trio.status(A).waiting, Some(Waiting::Gateways(vec![G1, G2])));
-    [A, B].into_iter().for_each(|at| trio.vouch(at, Position::default()));
-    trio.run(3_000);
-    assert_eq!(trio.status(A).standing, Standing::Provisional);
-    let asks = |it: &Part| matches!(it, Part::Report { wants_answer: true, .. });
-    assert_eq!([G1, G2].map(|it| trio.told(A, it, 1_100).iter().any(asks)), [false, true]);
-    trio.vouch(A, beyond);
-    trio.run(3);
-    assert_eq!(trio.status(A).standing, Standing::CatchingUp);
-    assert!(trio.has_reported(A, Event::DiskLost(Loss::Old)));
-
-    trio.run(1_000);
-    trio.restart(A);
-    trio.vouch(A, beyond);
-    trio.run(5_000);
-    assert_eq!(trio.status(A).standing, Standing::CatchingUp, "the old disk passes for sound");
 }
 
 #[test]

@@ -62,9 +62,9 @@ fn a_relieved_writers_state_does_not_pass_for_exact_on_clocks_beyond_their_margi
 
 #[test]
 fn a_new_holder_does_not_wait_for_a_partner_whose_floor_is_above_its_epoch() {
-    let (takeover, restart) = (Takeover::Wait, baton_model::Restart::Provisional);
+    let takeover = Takeover::Wait;
     let network = Conditions { latency: ms(30), ..QUIET };
-    let mut story = Story::of_pairs(Setup { takeover, restart, ..one_pair() }, network, 0);
+    let mut story = Story::of_pairs(Setup { takeover, ..one_pair() }, network, 0);
     story.kill(&[C]);
     let dead = story.kill(&[A, D, story.writer(G1)]);
     story.inject_at(&[A, D], |it| Fault::ClockRate(it, -7));
