@@ -137,11 +137,11 @@ pub struct RecordLine {
     pub line: u64,
     /// When, by the clock of the holder of the time.
     pub unix_ms: Option<u64>,
-    /// `begun`, `parameter`, `revision`, `state`, `cause`, `phase`, `input`, `report`, `output`, `asked`, `withdrawn`, `answered`, `order`, `alarm` or `full`.
+    /// `begun`, `parameter`, `revision`, `state`, `cause`, `phase`, `input`, `report`, `output`, `asked`, `withdrawn`, `answered`, `order`, `alarm`, `upset` or `full`.
     pub kind: String,
     /// The step in which it happened.
     pub step: Option<String>,
-    /// The recipe, parameter, phase, variable, prompt, order or alarm that it is about.
+    /// The recipe, parameter, phase, variable, prompt, order, alarm or equipment that it is about.
     pub name: Option<String>,
     /// A quantity, an answer, or the number of a batch or a revision.
     pub value: Option<f64>,

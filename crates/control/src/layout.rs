@@ -52,6 +52,8 @@ pub struct Slot {
     initial: [u8; 8],
     /// Whether this section's blocks write it. No other section then has a slot for it.
     pub is_kept: bool,
+    /// Whether its block is shown each write, and not only the last before a step.
+    pub shows_each: bool,
 }
 
 /// What a slot holds.
@@ -339,6 +341,13 @@ impl<'a> Layout<'a> {
         slot
     }
 
+    /// The same, for one whose every write counts: see [`Scan::writes`](scan::Scan::writes).
+    pub fn slot_showing_each(&mut self, point: PointId) -> Slot {
+        let slot = Slot { shows_each: true, ..self.slot(point) };
+        self.settings[slot.index as usize].1 = slot;
+        slot
+    }
+
     /// One of a block's own computed points, other than a loop's output.
     pub fn kept(&mut self, point: PointId) -> Cell<Option<f32>> {
         let Source::Kept(cell) = self.source(point) else { unreachable!("it is computed") };
@@ -351,6 +360,7 @@ impl<'a> Layout<'a> {
             moved: self.cell(),
             initial: self.line.catalog.initial(point).to_ne_bytes(),
             is_kept,
+            shows_each: false,
         };
         self.words = slot.provenance().0 + 1;
         self.settings.push((point, slot));

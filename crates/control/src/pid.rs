@@ -113,6 +113,11 @@ impl Pid {
         self.memory.integral += by * share;
     }
 
+    /// Moves the bias of a controller with no integral action toward an output. `left` gives what remains of a distance.
+    pub(crate) fn move_bias(&mut self, toward: f64, left: impl FnOnce(f64) -> f64) {
+        self.memory.integral = toward + left(self.memory.integral - toward);
+    }
+
     /// The output, `elapsed_s` after the last one, between the low and the high limit.
     pub fn step(
         &mut self,

@@ -74,6 +74,14 @@ pub struct Written {
     pub since: Turn,
 }
 
+/// One of several writes of a point that a step takes.
+#[derive(Clone, Copy, Debug)]
+pub struct Taken {
+    pub turn: Turn,
+    pub value: f64,
+    pub is_timely: bool,
+}
+
 pub struct Scan<'a> {
     pub section: &'a Section,
     pub step: &'a Step,
@@ -149,9 +157,29 @@ impl Scan<'_> {
         slot.value(&self.next.state)
     }
 
+    /// Each write of it that this step takes, in order. Only a slot that [shows each](Slot::shows_each) has more than one.
+    pub fn writes(&self, slot: Slot) -> impl Iterator<Item = Taken> {
+        let last = self.write(slot).map(|it| Taken {
+            turn: it.turn,
+            value: self.setting(slot),
+            is_timely: it.issued.is_some(),
+        });
+        let offers =
+            self.step.offers.iter().filter(move |it| last.is_some() && it.index == slot.index);
+        let hidden = offers.flat_map(|it| &it.hidden).map(|it| Taken {
+            turn: (it.position, it.serial),
+            value: it.value,
+            is_timely: self.section.issued(self, it.issued()).is_some(),
+        });
+        hidden.chain(last)
+    }
+
     /// The value that it had at one of this step's turns, if that is known.
     pub fn setting_at(&self, slot: Slot, turn: Turn) -> Option<f64> {
-        self.write(slot).is_none_or(|it| it.since <= turn).then(|| self.setting(slot))
+        if !self.is_written(slot) {
+            return Some(self.setting(slot));
+        }
+        self.writes(slot).filter(|it| it.turn <= turn).last().map(|it| it.value)
     }
 
     /// Where an actuator stands.

@@ -522,7 +522,7 @@ impl Section {
     }
 
     /// When an order of this date was given, if it is in time.
-    fn issued(&self, scan: &Scan<'_>, date: Option<Issued>) -> Option<Millis> {
+    pub(crate) fn issued(&self, scan: &Scan<'_>, date: Option<Issued>) -> Option<Millis> {
         let age = match self.is_paired {
             // The state that was lost may have carried it out, and no restart has made its date void.
             true if scan.is_start && !scan.step.sample.is_new => return None,

@@ -18,6 +18,8 @@ use crate::{AlarmState, Section, State};
 
 /// How many writes of one value in a row are remembered, before the last.
 const MOST_REPEATS: usize = 8;
+/// And how many of any value, for a point whose every write counts.
+const MOST_HIDDEN: usize = 32;
 
 /// A setting for a section to take.
 #[derive(Clone, Debug, PartialEq)]
@@ -34,6 +36,8 @@ pub struct Offer {
     pub is_age_final: bool,
     /// The first write that it only repeats, if the section has missed that one too.
     pub(crate) repeats: Option<Turn>,
+    /// The clients' writes that it has replaced before the section could take them, if the point's block is shown those.
+    pub(crate) hidden: Vec<Setting>,
     /// Its [reckoned](Issued::reckoned) dates.
     pub(crate) reckoned: Vec<Issued>,
 }
@@ -70,6 +74,8 @@ pub struct Settings {
     saved: Vec<Option<Box<Setting>>>,
     /// For the orders that only repeat those before them, the turns of these.
     repeated: BTreeMap<u32, Vec<Turn>>,
+    /// The last writes by clients of each point whose every write counts.
+    each: BTreeMap<u32, Vec<Setting>>,
     /// The reckoned dates of those last writes.
     reckoned: BTreeMap<u32, Vec<Issued>>,
     /// The indices of the last entries that may be halts.
@@ -94,6 +100,7 @@ impl Offer {
             is_age_final: false,
             reckoned: Vec::new(),
             repeats: None,
+            hidden: Vec::new(),
         })
     }
 }
@@ -106,6 +113,7 @@ impl Settings {
             is_used: section.settings.iter().map(|it| it.0.index()).collect(),
             saved: vec![None; section.settings.len()],
             repeated: BTreeMap::new(),
+            each: BTreeMap::new(),
             reckoned: BTreeMap::new(),
             halts: BTreeSet::new(),
             alone: None,
@@ -119,6 +127,7 @@ impl Settings {
         self.through = writes.through;
         for (index, setting) in self.used(section, catalog, writes) {
             self.note_repeat(index, setting);
+            self.note_each(section, index, setting);
             self.saved[index as usize] = Some(setting.into());
             let point = section.settings[index as usize].0;
             if setting.writer != Writer::Control && section.pins.may_halt(point, setting.value) {
@@ -136,6 +145,7 @@ impl Settings {
     pub fn update_alone(&mut self, section: &Section, catalog: &Catalog, writes: &Writes) {
         for (index, setting) in self.used(section, catalog, writes) {
             self.note_repeat(index, setting);
+            self.note_each(section, index, setting);
             let (_, alone) = self.alone.get_or_insert_default();
             _ = if setting.position <= self.through {
                 alone.remove(&index)
@@ -191,6 +201,22 @@ impl Settings {
             let is_missed = |turn: &Turn| turn.0 > taken.0 || turn.1 > taken.1;
             let repeats =
                 self.repeated.get(&slot.index).into_iter().flatten().copied().find(is_missed);
+            let is_hidden = |it: &&Setting| {
+                let is_new = if it.serial == Serial::default() {
+                    it.position > taken.0
+                } else {
+                    it.serial > taken.1
+                };
+                is_new && (it.position, it.serial) < (setting.position, setting.serial)
+            };
+            let hidden = self
+                .each
+                .get(&slot.index)
+                .into_iter()
+                .flatten()
+                .filter(is_hidden)
+                .copied()
+                .collect();
             let reckoned =
                 self.reckoned.get(&slot.index).filter(|_| setting.position <= self.through);
             let reckoned = reckoned.cloned().unwrap_or_default();
@@ -201,6 +227,7 @@ impl Settings {
                 age: None,
                 is_age_final: false,
                 repeats,
+                hidden,
                 reckoned,
             })
         };
@@ -346,6 +373,14 @@ impl Settings {
 
     fn value(&self, slot: Slot) -> f64 {
         self.latest(slot.index).map_or(slot.initial(), |it| it.value)
+    }
+
+    fn note_each(&mut self, section: &Section, index: u32, setting: Setting) {
+        if section.settings[index as usize].1.shows_each && setting.writer != Writer::Control {
+            let each = self.each.entry(index).or_default();
+            each.push(setting);
+            each.drain(..each.len().saturating_sub(MOST_HIDDEN));
+        }
     }
 
     fn note_repeat(&mut self, index: u32, next: Setting) {

@@ -40,9 +40,14 @@ pub async fn write(
     writer: Writer<'_>,
     request: WriteRequest,
 ) -> Result<WriteResponse> {
-    let writes = operations(request.nodes_to_write, MAX_BATCH)?.into_iter();
-    let mut wanted: Vec<_> = writes.map(|write| to_write(tree, write)).collect();
+    let writes = operations(request.nodes_to_write, MAX_BATCH)?;
+    let names = Vec::from_iter(writes.iter().map(|it| match tree.find(&it.node_id) {
+        Some(Node::Point(point)) => &*tree.adapter.catalog.point(point).name,
+        _ => "",
+    }));
+    let mut wanted: Vec<_> = writes.into_iter().map(|write| to_write(tree, write)).collect();
     refuse_contradictions(&mut wanted);
+    refuse_partial_starts(&names, &mut wanted);
     let batch: Vec<_> = wanted.iter().flatten().cloned().collect();
     let patience = patience(request.request_header.timeout_hint);
     let saved = match batch.is_empty() {
@@ -77,6 +82,17 @@ fn refuse_contradictions(wanted: &mut [Result<(String, f64)>]) {
     }
     for write in wanted {
         if write.as_ref().is_ok_and(|(name, _)| disputed.contains(name)) {
+            *write = Err(StatusCode::BadInvalidArgument);
+        }
+    }
+}
+
+/// A batch must not start on a parameter's old value because its new one was refused.
+fn refuse_partial_starts(names: &[&str], wanted: &mut [Result<(String, f64)>]) {
+    let refused = names.iter().zip(&*wanted).filter(|it| it.1.is_err());
+    let recipes: HashSet<_> = refused.filter_map(|it| Some(it.0.split_once('.')?.0)).collect();
+    for (name, write) in names.iter().zip(wanted).filter(|it| it.1.is_ok()) {
+        if name.strip_suffix(".START").is_some_and(|it| recipes.contains(it)) {
             *write = Err(StatusCode::BadInvalidArgument);
         }
     }
@@ -130,5 +146,19 @@ async fn submit(
             copy.submit(write).await.or(Err(error))
         }
         settled => settled,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_start_is_refused_with_a_parameter_of_its_own_recipe() {
+        let names = ["K-A.Kg", "K-A.START", "K-A.Time", "L-A.START"];
+        let mut wanted = names.map(|it| Ok((it.into(), 1.0)));
+        wanted[0] = Err(StatusCode::BadOutOfRange);
+        refuse_partial_starts(&names, &mut wanted);
+        assert_eq!(wanted.map(|it| it.is_ok()), [false, false, true, true]);
     }
 }

@@ -113,3 +113,36 @@ fn a_batch_is_resumed_to_its_weight_after_a_blackout_and_after_a_revision_that_i
     assert!(site.ok("batch record --csv").contains(r#","'=1+1, ""so""; How many"#));
     site.fails("batch record 2", "no record of a batch 2");
 }
+
+#[test]
+fn the_first_of_two_operators_wins_and_a_survivor_ends_a_batch_but_resumes_none() {
+    let plant = charging();
+    let site = &plant.site;
+    site.ok("batch abort");
+    site.ok("batch follow --to-the-end");
+    let names = ["ann", "bob"];
+    let clients =
+        [0, 1].map(|at| plant.client_as(["a", "b"][at], &format!("{} --role operator", names[at])));
+    let start = async |at: usize| {
+        let parameters = [("Urea".into(), 300.0 + at as f64)].into();
+        clients[at]
+            .order_batch("K1", 2, &BatchOrder::Start { recipe: "UF".into(), parameters })
+            .await
+    };
+    let at_once: [_; 2] = block_on(async { tokio::join!(start(0), start(1)) }).into();
+    shows(&plant, "batch record", "parameter Urea");
+    let record = site.ok("batch record");
+    let first = usize::from(record.contains("start by bob"));
+    assert!(record.contains(&format!("parameter Urea 30{first}")), "{record}");
+    assert!(!at_once[1 - first].as_ref().is_ok_and(|it| it.is_taken));
+    let refusal = block_on(start(1 - first)).unwrap_err().to_string();
+    assert!(refusal.contains(&format!("{} has started it", names[first])), "{refusal}");
+
+    site.ok("batch hold");
+    shows(&plant, "batch record", "state held");
+    plant.kill(&["b", "c"]);
+    let grant = "arbiter grant plant --survivor a --yes";
+    eventually(|| site.output(grant).status.success().then_some(()).ok_or("a token".into()));
+    site.fails("batch resume", "no batch starts or resumes under a token");
+    assert!(site.ok("batch abort").contains("not saved"));
+}

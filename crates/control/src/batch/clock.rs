@@ -62,9 +62,11 @@ impl Clock {
         scan.set(self.unseen, scan.get(self.unseen).saturating_add(passed));
     }
 
-    /// How far it has gone for a scan of the work. Logic may divide by that, so a step's first has the `usual` time.
-    pub fn worked(&self, scan: &Scan<'_>, usual: Millis) -> Millis {
-        Some(scan.get(self.unseen)).filter(|&it| it != 0).unwrap_or(usual)
+    /// How far it has gone for a scan of the work. Logic may divide by that, so a step's first has a cycle.
+    pub fn worked(&self, scan: &Scan<'_>) -> Millis {
+        Some(scan.get(self.unseen))
+            .filter(|&it| it != 0)
+            .unwrap_or(scan.timing.cycle.as_millis() as Millis)
     }
 
     pub fn after(&self, scan: &Scan<'_>, elapsed: Millis) -> Millis {

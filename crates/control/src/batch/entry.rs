@@ -37,6 +37,8 @@ pub enum Entry {
     Alarm { alarm: String, state: u8 },
     /// The batch has so many lines that it gets no more alarms, and no more reports on request.
     Full,
+    /// Some of its equipment was forced, bypassed, tripped, lost or set by hand, or is back to normal.
+    Upset { subject: String, text: String, value: Option<f64> },
 }
 
 /// What an operator can tell a batch. Disks hold these by number.

@@ -1,6 +1,6 @@
 //! What a phase moves, and whether that is doing what it was told.
 
-use baton_model::{ActuatorId, Binding, Command, Line, Mode, Phase, PointId};
+use baton_model::{ActuatorId, Binding, Command, Line, Mode, Phase, PointId, ROUNDING};
 
 use crate::MotorState;
 use crate::layout::Layout;
@@ -34,6 +34,8 @@ struct Ordered {
     actuators: Box<[Cell<f32>]>,
     /// A motor's `.STATE` and `.TRIP`, or a loop's `.ACTUAL` and `.MODE`.
     points: Option<[PointId; 2]>,
+    /// A loop's `.OUT`.
+    output: Option<PointId>,
     /// Whether the phase reads what it is doing, and so deals with that itself.
     is_watched: bool,
     /// Or at least whether it has tripped.
@@ -55,15 +57,32 @@ impl Equipment {
             let is_trip_watched =
                 order.kind == Kind::Command && points.is_some_and(|it| reads(it[1]));
             let actuators = layout.outputs(order.output.actuators(line));
-            Ordered { order, position, name, actuators, points, is_watched, is_trip_watched }
+            let output = if let Output::Loop(at) = order.output {
+                Some(line.loops[at].points.output)
+            } else {
+                None
+            };
+            Ordered {
+                order,
+                output,
+                position,
+                name,
+                actuators,
+                points,
+                is_watched,
+                is_trip_watched,
+            }
         });
         Self { valves: valves.collect(), ordered: ordered.collect() }
     }
 
-    /// The position of an external by which the phase has set something going whose device is out of reach.
-    pub fn lost(&self, scan: &Scan<'_>) -> Option<usize> {
+    /// The position of an external by which the phase has set something going, or has just `assigned` to, whose device is out of reach.
+    pub fn lost(&self, scan: &Scan<'_>, assigned: &[Option<f64>]) -> Option<usize> {
         let is_lost = |it: &&Ordered| {
-            it.is_relied_on(scan) && it.actuators.iter().any(|&it| scan.upset(it).is_lost)
+            let order = assigned[it.position].or(scan.get(it.order.planned).map(f64::from));
+            let starts = !it.is_watched && order.is_some_and(|value| !it.order.is_halt(value));
+            (starts || it.is_relied_on(scan))
+                && it.actuators.iter().any(|&it| scan.upset(it).is_lost)
         };
         self.ordered.iter().find(is_lost).map(|it| it.position)
     }
@@ -82,7 +101,7 @@ impl Equipment {
         Some(format!("{} is not doing what it was told", overruled.name))
     }
 
-    /// Whether a motor that was told to run had yet to start after the last step, or an interlock held the one loop that the phase moves.
+    /// Whether a motor that was told to run was off after the last step, or an interlock held the one loop that the phase moves.
     pub fn was_held_up(&self, scan: &Scan<'_>) -> bool {
         self.ordered.iter().filter(|it| it.is_relied_on(scan)).any(|it| {
             let doing = it.points.and_then(|it| scan.section.read(scan.before, it[0]));
@@ -92,10 +111,11 @@ impl Equipment {
                 Output::Motor(_) => {
                     scan.get(it.order.standing).map(|it| Command::of(it.into()))
                         == Some(Command::Run)
-                        && Command::of(scan.setting(it.order.slot)) == Command::Run
+                        && (!it.is_trip_watched
+                            || Command::of(scan.setting(it.order.slot)) == Command::Run)
                         && matches!(
                             doing.and_then(MotorState::of),
-                            Some(MotorState::Stopped | MotorState::Blocked)
+                            Some(MotorState::Stopped | MotorState::Blocked | MotorState::Tripped)
                         )
                 }
                 _ => is_alone && doing.map(Mode::of) == Some(Mode::Tracking),
@@ -154,7 +174,14 @@ impl Ordered {
             Kind::Command | Kind::Mode | Kind::Followed => {
                 scan.get(self.order.standing) != Some(scan.setting(self.order.slot) as f32)
             }
-            Kind::Manual => self.order.is_taken_over(scan),
+            Kind::Manual => {
+                let output = self.output.and_then(|it| scan.section.read(scan.before, it));
+                let is_elsewhere = output
+                    .zip(scan.get(self.order.standing))
+                    .is_some_and(|(is, told)| (is as f32 - told).abs() > ROUNDING);
+                self.order.is_taken_over(scan)
+                    || is_elsewhere && second(scan.before).map(Mode::of) == Some(Mode::Manual)
+            }
             Kind::Setpoint => {
                 let [was, is] = [scan.before, &scan.next.state].map(|it| second(it).map(Mode::of));
                 is == Some(Mode::Manual) && was != is

@@ -17,8 +17,8 @@ const STAND_INS: [f64; 3] = [-1e9, 1.0, 1e9];
 impl PhaseBlock {
     /// Notes for how long its outputs have worked since the last step. Call it before anything changes its state.
     pub fn keep_time(&self, scan: &mut Scan<'_>, was_safe: bool) {
-        let is_cut =
-            !was_safe && self.equipment.was_found_shut(scan) || self.equipment.was_held_up(scan);
+        let is_cut = !was_safe && self.equipment.was_found_shut(scan)
+            || scan.get(self.state) == Running && self.equipment.was_held_up(scan);
         if scan.get(self.routine.memory.has_run) {
             self.clock.count(scan, if is_cut { 1 } else { scan.time_before_safe(was_safe) });
         }
@@ -27,16 +27,18 @@ impl PhaseBlock {
 
     /// Runs it once in this state. It says nothing if it has missed the scan, and may yet go on.
     pub fn run(&self, scan: &mut Scan<'_>, state: BatchState) -> Result<Option<Said>, Stop> {
-        let lacking = self.lacking(scan, state);
-        let lacked_s = self.lacks_input.run(scan, lacking.is_some());
-        let outcome = match lacking.zip(lacked_s) {
-            Some((_, lacked_s)) if lacked_s < GRACE_S && self.coasts(scan, state, lacked_s) => {
-                Ok(None)
-            }
-            Some((position, _)) => Err(Stop::BadInput(position as u32)),
-            None => self.scan(scan, state).map(Some),
+        let outcome = match self.lacking(scan, state) {
+            Some(position) => Err(Stop::BadInput(position as u32)),
+            None => self.scan(scan, state),
         };
-        // Its outputs are put to rest only once, so that an operator can run them.
+        let outcome = match self.lacks_input.run(scan, matches!(outcome, Err(Stop::BadInput(_)))) {
+            Some(lacked_s) if lacked_s < GRACE_S && self.coasts(scan, state, lacked_s) => Ok(None),
+            _ => outcome.map(Some),
+        };
+        if outcome.is_err() {
+            self.equipment.shut_valves(scan, |_, _| false);
+        }
+        // Its other outputs are put to rest only once, so that an operator can run them.
         let is_news = !scan.get(self.cannot_run) || self.has_changed_state(scan);
         if outcome.is_err() && is_news {
             self.routine.orders().for_each(|(_, it)| it.let_go(scan));
@@ -71,8 +73,7 @@ impl PhaseBlock {
     fn lacking(&self, scan: &Scan<'_>, state: BatchState) -> Option<usize> {
         let mut lacking = self.routine.lacking(scan);
         match state {
-            Running | Stopping => lacking.next().or_else(|| self.equipment.lost(scan)),
-            Starting | Restarting => lacking.next(),
+            Starting | Running | Stopping | Restarting => lacking.next(),
             _ => lacking.find(|&at| self.routine.memory.code.externals()[at].is_read),
         }
     }
@@ -108,9 +109,9 @@ impl PhaseBlock {
         let mut elapsed_ms = scan.time_before_safe(true);
         if is_in_a_hold {
             self.clock.hold_timers(scan, elapsed_ms, self.equipment.is_at_rest(scan));
-        } else {
+        } else if state != Starting {
             self.clock.put_back(scan);
-            elapsed_ms = self.clock.worked(scan, elapsed_ms);
+            elapsed_ms = self.clock.worked(scan);
         }
         let (moment, budget) = (self.moment(scan, elapsed_ms), self.routine.budget);
         let is_diverted = scan.get(self.is_diverted);
@@ -120,6 +121,10 @@ impl PhaseBlock {
         let before = self.variables_for(scan, state);
         let Finished { run, mut assigned, instructions } =
             self.routine.run(scan, (&before, moment, budget), |_| 0.0)?;
+        if let (Running | Stopping, Some(position)) = (state, self.equipment.lost(scan, &assigned))
+        {
+            return Err(Stop::BadInput(position as u32));
+        }
 
         // What the logic would also assign if it were running is no order for a hold, a stop or an abort.
         let tried = |kept: Vec<u64>| {

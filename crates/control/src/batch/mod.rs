@@ -13,6 +13,9 @@ mod phase;
 mod recall;
 mod recipe;
 mod sequence;
+mod upsets;
+
+use std::collections::BTreeSet;
 
 use baton_model::{Append, BatchPoints, BatchState, BatchUnit, Phase, PointId};
 
@@ -21,6 +24,7 @@ use self::orders::Orders;
 use self::outbox::Outbox;
 use self::phase::PhaseBlock;
 use self::recipe::RecipeBlock;
+use self::upsets::Subject;
 use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
 use crate::owners::{Output, followers_of};
@@ -41,6 +45,7 @@ pub(crate) struct BatchBlock {
     /// Those of the unit, and any others that its phases move.
     actuators: Box<[Cell<f32>]>,
     alarms: Box<[WatchedAlarm]>,
+    subjects: Box<[Subject]>,
     shown: Box<[(PointId, Cell<Option<f32>>)]>,
     /// Where its number, its state and its cause are shown.
     summary: [Cell<Option<f32>>; 3],
@@ -59,6 +64,8 @@ pub(crate) struct BatchBlock {
     /// How many steps have begun. A revision may have taken some of them away.
     steps_begun: Cell<u64>,
     is_stranded: Cell<bool>,
+    /// Whether it began with a parameter that its recipe now lacks.
+    has_lost_a_parameter: Cell<bool>,
     /// `Stopping` or `Aborting`, once it has been. It goes back to that after a hold.
     ending: Cell<BatchState>,
     bytes: Cell<u64>,
@@ -82,8 +89,10 @@ impl BatchBlock {
             config.phases.iter().flat_map(Phase::targets).filter_map(|it| Output::of(line, it));
         let moved = outputs.flat_map(|it| it.actuators(line));
         let followers = followers_of(line, config.computed_points());
+        let actuators = BTreeSet::from_iter(moved.chain(followers).chain(config.actuators.clone()));
         Self {
-            actuators: layout.outputs(moved.chain(followers).chain(config.actuators.clone())),
+            subjects: Subject::all(layout, config, &actuators),
+            actuators: layout.outputs(actuators),
             book: BatchUnit::book_of(&config.name),
             running_revision: line.revision.number,
             orders: Orders::new(layout, config.points),
@@ -105,6 +114,7 @@ impl BatchBlock {
             entered_at: layout.cell(),
             steps_begun: layout.cell(),
             is_stranded: layout.cell(),
+            has_lost_a_parameter: layout.added_cell(),
             ending: layout.added_cell(),
             bytes: layout.cell(),
             is_full: layout.cell(),
@@ -118,6 +128,7 @@ impl BatchBlock {
         self.take_record(scan);
         self.hold_if_upset(scan);
         self.take_orders(scan);
+        self.take_back_starts(scan);
         self.note_surroundings(scan);
         self.run_steps(scan);
         self.compute_points(scan);
@@ -163,6 +174,7 @@ impl BatchBlock {
         {
             self.enter(scan, &Entry::Revision(self.running_revision));
         }
+        self.note_upsets(scan);
         for alarm in &self.alarms {
             let state = AlarmState::of_values(alarm.slots.map(|it| scan.setting(it))) as u8;
             if scan.get(alarm.entered) != WatchedAlarm::word(state) && self.has_spare_room(scan) {

@@ -5,7 +5,7 @@ use baton_model::{BatchPoints, HoldCause, LogPosition, fingerprint_of_bytes};
 
 use super::{BatchBlock, Entry, Order};
 use crate::layout::{Layout, Slot};
-use crate::scan::{self, Scan};
+use crate::scan::{Scan, Turn};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Orders {
@@ -21,7 +21,7 @@ impl Orders {
     pub fn new(layout: &mut Layout<'_>, it: BatchPoints) -> Self {
         let [hold, stop, abort, restart, prompt, answer] =
             [it.hold, it.stop, it.abort, it.restart, it.prompt, it.answer]
-                .map(|it| layout.slot(it));
+                .map(|it| layout.slot_showing_each(it));
         Self { hold, stop, abort, restart, prompt, answer }
     }
 }
@@ -30,30 +30,38 @@ impl BatchBlock {
     /// To start, to restart and to answer must be timely, and need room in the record. The others need neither.
     pub(super) fn take_orders(&self, scan: &mut Scan<'_>) {
         let Orders { hold, stop, abort, restart, .. } = self.orders;
-        let names_it = |slot| scan.setting(slot) == scan.get(self.number) as f64;
-        let is_to_hold = names_it(hold) && scan.is_written(hold);
+        let number = scan.get(self.number) as f64;
+        let is_given = |slot| scan.writes(slot).any(|it| it.value == number);
+        let names_it = |slot| scan.setting(slot) == number || is_given(slot);
+        let is_to_hold = is_given(hold);
+        let order = |order, slot| {
+            (order, scan.writes(slot).filter(|it| it.value == number).last().map(|it| it.turn))
+        };
+        let [hold_order, stop_order, abort_order] =
+            [order(Order::Hold, hold), order(Order::Stop, stop), order(Order::Abort, abort)];
+        let restarted = self.asks(scan, restart, scan.get(self.entered_at)).next();
         // An upset may have held it while it ended. It then waits to be told again.
         let ending = scan.get(self.ending);
-        let is_repeated = |slot| scan.is_written(slot) && !scan.is_start;
+        let is_repeated = |slot| is_given(slot) && !scan.is_start;
         let is_to_abort = names_it(abort) && (ending != Aborting || is_repeated(abort));
         let is_to_stop =
             names_it(stop) && (ending == Idle || ending == Stopping && is_repeated(stop));
         match scan.get(self.state) {
             Idle | Stopped | Aborted | Complete => self.take_start(scan),
             Aborting => {}
-            _ if is_to_abort => self.obey(scan, (Order::Abort, abort), Aborting),
+            _ if is_to_abort => self.obey(scan, abort_order, Aborting),
             Stopping => self.take_answer(scan),
-            _ if is_to_stop => self.obey(scan, (Order::Stop, stop), Stopping),
+            _ if is_to_stop => self.obey(scan, stop_order, Stopping),
             Running | Restarting if is_to_hold => {
-                self.enter_order(scan, (Order::Hold, hold));
+                self.enter_order(scan, hold_order);
                 self.hold(scan, HoldCause::Ordered, "an operator held it");
             }
             Held if !is_to_hold
-                && self.is_asked(scan, restart, scan.get(self.entered_at))
+                && restarted.is_some()
                 && scan.get(self.digest) == self.recipes_digest(scan)
                 && self.is_intact(scan) =>
             {
-                self.obey(scan, (Order::Restart, restart), Restarting);
+                self.obey(scan, (Order::Restart, restarted), Restarting);
                 if ending != Idle {
                     self.enter_state(scan, ending);
                 }
@@ -150,13 +158,15 @@ impl BatchBlock {
 
     fn take_start(&self, scan: &mut Scan<'_>) {
         let next = scan.get(self.number).saturating_add(1);
-        let Some(it) = self.recipes.iter().find(|it| self.is_asked(scan, it.start, next)) else {
-            return;
-        };
-        let Some(parameters) = it.next_parameters(scan) else { return };
+        let starts = self
+            .recipes
+            .iter()
+            .filter_map(|it| Some((self.asks(scan, it.start, next).next()?, it)));
+        let Some((turn, it)) = starts.min_by_key(|it| it.0) else { return };
+        let Some(parameters) = it.next_parameters(scan, turn) else { return };
         let (recipe, digest) = (it.config.name.clone(), it.config.digest);
         self.enter(scan, &Entry::Begun { number: next as u32, recipe, digest, parameters });
-        self.obey(scan, (Order::Start, it.start), Running);
+        self.obey(scan, (Order::Start, Some(turn)), Running);
         // These count however old they are, so none may lie in wait for a batch.
         for slot in [self.orders.stop, self.orders.abort] {
             if scan.setting(slot) >= next as f64 && !scan.is_written(slot) {
@@ -166,42 +176,63 @@ impl BatchBlock {
         self.take_orders(scan);
     }
 
+    /// A start that has not been carried out never will be, and its point says so.
+    pub(super) fn take_back_starts(&self, scan: &mut Scan<'_>) {
+        for it in &self.recipes {
+            if scan.is_written(it.start) && !scan.is_start && scan.setting(it.start) != 0.0 {
+                match scan.get(it.is_chosen) {
+                    true => scan.reply(it.start, scan.get(self.number) as f64),
+                    false => scan.put_back(it.start),
+                }
+            }
+        }
+    }
+
+    /// Of two answers to one question, the first counts.
     fn take_answer(&self, scan: &mut Scan<'_>) {
-        let (slot, value) = (self.orders.prompt, scan.setting(self.orders.answer));
         for phase in &self.phases {
             let Some(at) = phase.question(scan) else { continue };
-            let (asked, (_, (min, max))) = (&phase.prompts[at], phase.prompt(scan, at));
-            if self.is_asked(scan, slot, scan.get(asked.asked_at)) && (min..=max).contains(&value) {
+            let asked = &phase.prompts[at];
+            let answer =
+                self.asks(scan, self.orders.prompt, scan.get(asked.asked_at)).find_map(|turn| {
+                    let (_, (min, max)) = phase.prompt(scan, at);
+                    Some((
+                        turn,
+                        scan.setting_at(self.orders.answer, turn)
+                            .filter(|it| (min..=max).contains(it))?,
+                    ))
+                });
+            if let Some((turn, value)) = answer {
                 let (phase, prompt) = (phase.name.clone(), asked.config.name.clone());
                 self.enter(
                     scan,
-                    &Entry::Answered { phase, prompt, value, index: index_of(scan, slot) },
+                    &Entry::Answered { phase, prompt, value, index: index_of(Some(turn)) },
                 );
                 asked.answer(scan, value);
             }
         }
     }
 
-    /// Whether a timely order has just named this batch or line, and there is room to take it.
-    fn is_asked(&self, scan: &Scan<'_>, slot: Slot, named: u64) -> bool {
-        scan.order(slot, 0) == scan::Order::Timely
-            && scan.setting(slot) == named as f64
-            && self.outbox.has_room(&scan.next.state)
+    /// The turns of the timely orders that have just named this batch or line, if there is room to take one.
+    fn asks(&self, scan: &Scan<'_>, slot: Slot, named: u64) -> impl Iterator<Item = Turn> {
+        let has_room = self.outbox.has_room(&scan.next.state);
+        scan.writes(slot)
+            .filter(move |it| has_room && it.is_timely && it.value == named as f64)
+            .map(|it| it.turn)
     }
 
-    fn obey(&self, scan: &mut Scan<'_>, order: (Order, Slot), state: BatchState) {
+    fn obey(&self, scan: &mut Scan<'_>, order: (Order, Option<Turn>), state: BatchState) {
         self.begin_steps_to_end(scan);
         self.enter_order(scan, order);
         self.enter_state(scan, state);
     }
 
-    fn enter_order(&self, scan: &mut Scan<'_>, (order, slot): (Order, Slot)) {
-        self.enter(scan, &Entry::Order { order, index: index_of(scan, slot) });
+    fn enter_order(&self, scan: &mut Scan<'_>, (order, turn): (Order, Option<Turn>)) {
+        self.enter(scan, &Entry::Order { order, index: index_of(turn) });
     }
 }
 
-/// That of the log's entry which has just written a point, or 0.
-fn index_of(scan: &Scan<'_>, slot: Slot) -> u64 {
-    let position = scan.write(slot).map(|it| it.turn.0).filter(|&it| it != LogPosition::UNSAVED);
-    position.unwrap_or_default().index
+/// That of the log's entry which has had this turn, or 0.
+fn index_of(turn: Option<Turn>) -> u64 {
+    turn.map(|it| it.0).filter(|&it| it != LogPosition::UNSAVED).unwrap_or_default().index
 }

@@ -55,6 +55,7 @@ impl BatchBlock {
         let states = || recipe.steps.iter().map(|&it| scan.get(it));
         let active = || self.phases.iter().filter(|it| scan.get(it.state).is_active());
         states().filter(|&it| it != BatchState::Idle).count() as u64 == scan.get(self.steps_begun)
+            && !scan.get(self.has_lost_a_parameter)
             && states().filter(|it| it.is_active()).count() == active().count()
             && active().all(|it| !it.is_reshaped(scan) && self.step_of(scan, it).is_some())
     }
@@ -65,6 +66,10 @@ impl BatchBlock {
                 self.forget(scan, line);
                 let chosen = self.recipes.iter().find(|it| it.config.name == *recipe);
                 chosen.into_iter().for_each(|it| it.begin(scan, Some(parameters)));
+                scan.set(
+                    self.has_lost_a_parameter,
+                    chosen.is_some_and(|it| !it.has_all(parameters)),
+                );
                 scan.set(self.number, number.into());
                 scan.set(self.digest, digest);
             }
@@ -97,6 +102,12 @@ impl BatchBlock {
             Entry::Alarm { ref alarm, state } => {
                 let alarm = self.alarms.iter().find(|it| it.name == *alarm);
                 alarm.into_iter().for_each(|it| scan.set(it.entered, WatchedAlarm::word(state)));
+            }
+            Entry::Upset { ref subject, ref text, value } => {
+                self.subjects
+                    .iter()
+                    .filter(|it| it.name == *subject)
+                    .for_each(|it| it.note(scan, text, value));
             }
             Entry::Full => scan.set(self.is_full, true),
             _ => {}
@@ -171,6 +182,7 @@ impl BatchBlock {
         }
         [self.is_full, self.is_stranded].into_iter().for_each(|it| scan.set(it, false));
         self.alarms.iter().for_each(|it| scan.set(it.entered, 0));
+        self.subjects.iter().for_each(|it| it.forget(scan));
         self.recipes.iter().for_each(|it| it.begin(scan, None));
         self.phases.iter().for_each(|it| it.enter(scan, BatchState::Idle));
         [self.state, self.ending].into_iter().for_each(|it| scan.set(it, BatchState::Idle));

@@ -5,7 +5,7 @@ use baton_model::{BatchState, PointId, Recipe};
 use super::Values;
 use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
-use crate::scan::Scan;
+use crate::scan::{Scan, Turn};
 use crate::state::Cell;
 
 #[derive(Debug)]
@@ -34,26 +34,30 @@ struct Parameter {
 impl RecipeBlock {
     pub fn new(layout: &mut Layout<'_>, config: &Recipe) -> Self {
         let parameters = config.parameters.iter().cloned().map(|(name, point)| {
-            let (next, _named) = (layout.slot(point), layout.name(Scope::Batch(point)));
+            let (next, _named) =
+                (layout.slot_showing_each(point), layout.name(Scope::Batch(point)));
             Parameter { name, point, next, is_given: layout.cell(), given: layout.cell() }
         });
         Self {
             parameters: parameters.collect(),
             config: config.clone(),
-            start: layout.slot(config.start),
+            start: layout.slot_showing_each(config.start),
             is_chosen: layout.cell_of(Scope::Batch(config.start)),
             steps: config.steps.iter().map(|it| layout.cell_of(Scope::Batch(it.state))).collect(),
             shown: config.steps.iter().map(|it| layout.kept(it.state)).collect(),
         }
     }
 
-    /// The values that its parameters had when its start was saved, unless a later write has hidden one.
-    pub fn next_parameters(&self, scan: &Scan<'_>) -> Option<Values> {
-        let started = scan.write(self.start)?.turn;
+    /// The values that its parameters had when a start was saved, if those are known.
+    pub fn next_parameters(&self, scan: &Scan<'_>, started: Turn) -> Option<Values> {
         self.parameters
             .iter()
             .map(|it| Some((it.name.clone(), scan.setting_at(it.next, started)?)))
             .collect()
+    }
+
+    pub fn has_all(&self, given: &Values) -> bool {
+        given.iter().all(|(name, _)| self.parameters.iter().any(|it| it.name == *name))
     }
 
     /// The batch's own value of a parameter.

@@ -7,7 +7,7 @@ mod reach;
 
 use baton_model::{ActuatorId, BlockId, Command, Mode, PointId};
 
-pub use self::reach::{Output, downstream_of, driven, followers_of};
+pub use self::reach::{Output, downstream_of, driven, followers_of, upstream_of};
 use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
 use crate::scan::Scan;

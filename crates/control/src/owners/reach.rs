@@ -54,9 +54,7 @@ impl Output {
         let motors =
             (0..line.motors.len()).filter(|&at| ours.contains(&line.motors[at].actuator.0));
         let loops = (0..line.loops.len()).filter(|&at| line.loops[at].gateway == gateway);
-        let upstream = line.calculations.iter().map(|it| (vec![it.point], it.input_points()));
-        let followed =
-            spread(line.actuators.iter().filter_map(|it| it.follows), upstream.collect());
+        let followed = upstream_of(line, line.actuators.iter().filter_map(|it| it.follows));
         (valves.map(Self::Valve).chain(motors.map(Self::Motor)).chain(loops.map(Self::Loop)))
             .chain(written.filter(|it| followed.contains(it)).map(Self::Followed))
             .collect()
@@ -86,6 +84,11 @@ pub fn followers_of(line: &Line, points: impl IntoIterator<Item = PointId>) -> V
     all.filter(|(_, it)| it.follows.is_some_and(|it| reached.contains(&it)))
         .map(|it| it.0)
         .collect()
+}
+
+/// These points, and all that calculations work them out from.
+pub fn upstream_of(line: &Line, points: impl IntoIterator<Item = PointId>) -> BTreeSet<PointId> {
+    spread(points, calculations(line).map(|(inputs, point)| (point, inputs)).collect())
 }
 
 /// These points, and all that calculations, programs and phases work out from them.

@@ -5,7 +5,7 @@
 //! stay for good. So a controller starts only when an operator has changed its mode or moved its output. After
 //! anything else it keeps its bias, and glides back to it from wherever the output was left.
 
-use baton_model::Loop;
+use baton_model::{Loop, ROUNDING, Select};
 
 use crate::State;
 use crate::carry::Scope;
@@ -28,8 +28,8 @@ pub struct Demand {
     pub was_paused: bool,
     /// What its rivals leave of its output's range.
     pub room: (f64, f64),
-    /// How far the output of the selector that it feeds was above its own.
-    pub passed_over_by: f64,
+    /// How far the output of the selector that it feeds was above its own, if it feeds one.
+    pub passed_over_by: Option<f64>,
 }
 
 #[derive(Debug)]
@@ -41,6 +41,8 @@ pub struct Controller {
     derivative: Option<Derivative>,
     feedforward: Option<Feedforward>,
     sampler: Option<Sampler>,
+    /// How the selector that it feeds chooses, if it feeds one.
+    select: Option<Select>,
 
     /// When it last started from an output, while its memory still fits the output.
     in_step_since: Cell<Millis>,
@@ -105,6 +107,13 @@ impl Controller {
                 seen_at: layout.cell(),
                 measurement: layout.cell(),
             }),
+            select: config
+                .target
+                .loops()
+                .iter()
+                .flat_map(|&at| &layout.line.loops[at].rivals)
+                .find(|it| it.1 == points.output)
+                .map(|it| it.0),
             in_step_since: layout.cell(),
             has_bias: layout.cell(),
             integral: layout.busy_cell(true),
@@ -152,19 +161,33 @@ impl Controller {
         let (disturbance, shift) = self.disturbance(scan, is_in_step || keeps_bias);
         let (measurement, elapsed_s) = self.sample(scan, demand.measurement, tuning);
         let demand = &Demand { measurement, ..*demand };
+        // An override waits its proportional term away from the valve. With no integral action, its bias has to see to that.
+        let waits_beside_the_valve = self.integral_s.is_none() && demand.passed_over_by.is_some();
         let (mut pid, mut offset) = if is_in_step {
             self.resume(scan, demand, shift)
         } else {
-            let pid = Pid::start(tuning, demand.setpoint, demand.measurement, demand.last_output);
+            let mut pid =
+                Pid::start(tuning, demand.setpoint, demand.measurement, demand.last_output);
+            if waits_beside_the_valve && !keeps_bias {
+                pid.move_bias(demand.last_output, |_| 0.0);
+            }
             let offset = pid.memory().integral - (scan.get(self.integral).0 + shift);
             (pid, if keeps_bias { offset } else { 0.0 })
         };
+        let passed_over_by = demand.passed_over_by.unwrap_or_default();
+        let wants_more = tuning.gain * (demand.setpoint - measurement) > 0.0;
+        let is_content = wants_more == (self.select == Some(Select::Low));
+        if waits_beside_the_valve && (is_content || passed_over_by.abs() > ROUNDING.into()) {
+            pid.move_bias(demand.last_output + passed_over_by + offset, |it| {
+                glide(it, scan.elapsed_s)
+            });
+        }
         pid.retune(tuning, limits);
         pid.set_stuck(demand.stuck);
         let retuned = pid.memory().integral;
         let own = pid.step(demand.setpoint, measurement, elapsed_s, limits);
         let output = own.max(demand.room.0).min(demand.room.1);
-        pid.follow(output - own + demand.passed_over_by, elapsed_s);
+        pid.follow(output - own + passed_over_by, elapsed_s);
 
         let Memory { integral, slope, .. } = pid.memory();
         if ![own, integral, offset, slope].iter().all(|number| number.abs() < Fixed::LARGEST) {

@@ -340,7 +340,7 @@ impl LoopBlock {
             measurement: scan.raw(self.measurement).ok_or(Fault)?,
             last_output,
             room: self.limits.room(scan).ok_or(Fault)?,
-            passed_over_by: passed_over_by.unwrap_or_default(),
+            passed_over_by,
             stuck: self.stuck_downstream(scan),
             was_paused: self.paused.since(scan.before).is_some(),
         };

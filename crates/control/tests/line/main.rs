@@ -14,6 +14,7 @@ mod memory;
 mod motors;
 mod orders;
 mod outages;
+mod owners;
 mod programs;
 mod reactor;
 mod revisions;

@@ -1,13 +1,13 @@
 //! Batches. All that is shown comes from their saved records, so any copy can answer, and an order is a write.
 
 mod record;
+mod rivals;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_api::{
-    self as api, Batch, BatchOrder, BatchReceipt, BatchRecord, RecipeParameter, WriteRequest,
+    self as api, Batch, BatchOrder, BatchReceipt, BatchRecord, RecipeParameter, State, WriteRequest,
 };
 use baton_model::{BatchState, BatchUnit, Line, PointId, Recipe};
 use baton_points::Book;
@@ -61,34 +61,77 @@ impl Service {
         self.check_limits(&terms, || is_stop)?;
         self.require(caller, Role::Operator)?;
         let line = self.line();
-        let values = values_for(line, unit_named(line, unit)?, number, order)?;
+        let config = unit_named(line, unit)?;
+        let values = values_for(line, config, number, order)?;
         let receipt = || {
             let its = self.batch_record(unit, number)?;
             let is_taken = its.as_ref().is_some_and(|it| is_taken(it, order, caller.name()));
-            Ok::<_, Refusal>(BatchReceipt { is_taken, batch: its.map(|it| it.batch) })
+            self.with_unsaved_halt(
+                config,
+                order,
+                BatchReceipt { is_taken, batch: its.map(|it| it.batch) },
+            )
         };
         let verdict = || {
             let last =
                 record::batches(&*self.book_of(unit)?).next().map(|it| it.summary(line, unit));
-            check(last.as_ref(), number, order)
+            check(last.as_ref(), number, order).or_else(|refusal| {
+                let forestalled =
+                    self.batch_record(unit, number)?.and_then(|it| rivals::winner(&it, order));
+                Err(forestalled.map_or(refusal, Refusal::Conflict))
+            })
         };
         // Its caller may have seen later lines at another copy.
         if verdict().is_err() {
             self.confirm(&[]).await?;
         }
+        let asked_at = Instant::now();
         // A batch that is shown held may have been restarted this instant.
-        if !receipt()?.is_taken || *order == (BatchOrder::Hold {}) {
+        while !receipt()?.is_taken || *order == (BatchOrder::Hold {}) {
             verdict()?;
-            let points =
-                values.into_iter().map(|(id, it)| (line.catalog.point(id).name.into(), it));
-            let request = WriteRequest { points: points.collect(), conditions: BTreeMap::new() };
-            self.write(caller, request, Terms { key: None, ..terms }).await?;
+            let conditions = self.await_turn(config, number, order).await?;
+            if !is_stop && receipt()?.is_taken {
+                break;
+            }
+            verdict()?;
+            let points = values.iter().map(|&(id, it)| (line.catalog.point(id).name.into(), it));
+            let request = WriteRequest { points: points.collect(), conditions };
+            match self.write(caller, request, Terms { key: None, ..terms.clone() }).await {
+                Err(Refusal::Changed(_)) if asked_at.elapsed() < PATIENCE * 2 => {
+                    tokio::time::sleep(LOOK_EVERY).await
+                }
+                Err(refusal) => return Err(refusal),
+                Ok(_) => break,
+            }
         }
         let began = Instant::now();
         while !receipt()?.is_taken && began.elapsed() < PATIENCE {
             tokio::time::sleep(LOOK_EVERY).await;
         }
         receipt()
+    }
+
+    /// A survivor saves no record, so only control's own points show that a hold, a stop or an abort has been taken.
+    fn with_unsaved_halt(
+        &self,
+        unit: &BatchUnit,
+        order: &BatchOrder,
+        mut receipt: BatchReceipt,
+    ) -> Result<BatchReceipt, Refusal> {
+        let (state, live) = self.sample_at_once(&[unit.points.number, unit.points.state])?;
+        if let Some(batch) = receipt
+            .batch
+            .as_mut()
+            .filter(|it| state == State::Survivor && live[0].latest() == Some(it.number.into()))
+            && let Some(live) = live[1].latest().map(|it| BatchState::of(it).to_string())
+            && live != batch.state
+            && has_halted(order, &live)
+        {
+            (batch.state, batch.why) =
+                (live, Some("that is not saved until a majority is back".into()));
+            receipt.is_taken = true;
+        }
+        Ok(receipt)
     }
 
     /// For each unit to which a write gives an order: its book of signatures, and the caller's name.
@@ -140,24 +183,34 @@ fn is_taken(record: &BatchRecord, order: &BatchOrder, caller: &str) -> bool {
                 && parameters.iter().all(|(name, it)| batch.parameters.get(name) == Some(it))
                 && lines().find(|it| it.kind == "order").is_some_and(is_callers)
         }
-        BatchOrder::Hold {} => ["holding", "held"].contains(&&*batch.state),
-        BatchOrder::Stop {} => ["stopping", "stopped"].contains(&&*batch.state),
-        BatchOrder::Abort {} => ["aborting", "aborted"].contains(&&*batch.state),
+        BatchOrder::Hold {} | BatchOrder::Stop {} | BatchOrder::Abort {} => {
+            has_halted(order, &batch.state)
+        }
         BatchOrder::Restart { line } => {
             let mut states =
                 lines().filter(|it| it.kind == "state").skip_while(|it| it.line != *line);
             states.nth(1).is_some_and(|it| it.text.as_deref() == Some("restarting"))
         }
-        BatchOrder::Answer { line, value } => {
-            let mut since = lines().skip_while(|it| it.line != *line);
-            let step = since.next().filter(|it| it.kind == "asked").map(|it| &it.step);
-            let next = since
-                .find(|it| Some(&it.step) == step && !["report", "output"].contains(&&*it.kind));
-            next.is_some_and(|it| {
-                it.kind == "answered" && it.value == Some(*value) && is_callers(it)
-            })
-        }
+        BatchOrder::Answer { line, value } => answer_to(&record.lines, *line)
+            .is_some_and(|it| it.value == Some(*value) && is_callers(it)),
     }
+}
+
+/// The answer to the question that was asked at this line.
+fn answer_to(lines: &[api::RecordLine], line: u64) -> Option<&api::RecordLine> {
+    let mut since = lines.iter().skip_while(|it| it.line != line);
+    let step = &since.next().filter(|it| it.kind == "asked")?.step;
+    let next = since.find(|it| it.step == *step && !["report", "output"].contains(&&*it.kind));
+    next.filter(|it| it.kind == "answered")
+}
+
+fn has_halted(order: &BatchOrder, state: &str) -> bool {
+    matches!(
+        (order, state),
+        (BatchOrder::Hold {}, "holding" | "held")
+            | (BatchOrder::Stop {}, "stopping" | "stopped")
+            | (BatchOrder::Abort {}, "aborting" | "aborted")
+    )
 }
 
 /// Refuses what control would ignore.

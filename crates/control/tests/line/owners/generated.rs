@@ -1,0 +1,265 @@
+//! Random phases and recipes, through random orders, forces, outages, lost saves, blackouts and removals.
+//!
+//! `BATON_SEEDS=1000..9000` runs other seeds.
+
+use std::fmt::Write;
+
+use baton_model::BatchState::*;
+use baton_model::HoldCause;
+use fastrand::Rng;
+
+use super::*;
+
+/// The ways to feed: the actuator, and the statements that turn it on and off.
+const FEEDS: [(&str, &str, &str); 7] = [
+    ("K-FEED", "FEED := TRUE;", "FEED := FALSE;"),
+    ("D-PUMP", "Pump := TRUE;", "Pump := FALSE;"),
+    ("D-PUMP", "Put(TRUE, TRUE, Pump);", "Put(TRUE, FALSE, Pump);"),
+    ("K-FV", "Mode := 1;", "Mode := 0; Man := 0.0;"),
+    ("K-FV", "Mode := 0; Man := 60.0;", "Man := 0.0;"),
+    ("K-XV", "OPEN := TRUE;", "OPEN := FALSE;"),
+    ("K-YV", "On := TRUE;", "On := FALSE;"),
+];
+const ACTUATORS: [&str; 5] = ["K-FEED", "D-PUMP", "K-FV", "K-XV", "K-YV"];
+const PHASES: usize = 3;
+const DOSE_S: f64 = 4.0;
+const CYCLE_S: f64 = 0.1;
+
+/// A phase that feeds for [`DOSE_S`].
+#[derive(Debug)]
+struct Doser {
+    feed: usize,
+    /// Whether it gives its order only once, and whether it keeps time by a timer or by a sum.
+    is_staged: bool,
+    has_timer: bool,
+    /// The state in which it also feeds for half a second, as if to flush.
+    flushes_in: Option<BatchState>,
+}
+
+impl Doser {
+    fn draw(dice: &mut Rng) -> Self {
+        let feed = dice.usize(..FEEDS.len());
+        let flushes_in = dice.choice([Holding, Stopping, Aborting]).filter(|_| dice.bool());
+        Self { feed, is_staged: feed != 0 && dice.bool(), has_timer: dice.bool(), flushes_in }
+    }
+
+    fn source(&self, number: usize) -> String {
+        let (_, on, off) = FEEDS[self.feed];
+        let count = match self.has_timer {
+            true => {
+                "IF NOT Once THEN Before := Fed; END_IF; T(TRUE, T#1h); Fed := Before + TIME_TO_REAL(T.ET) / 1000.0;"
+            }
+            false => "Fed := Fed + TIME_TO_REAL(CYCLE_TIME()) / 1000.0;",
+        };
+        let when = if self.is_staged { "NOT Once" } else { "TRUE" };
+        let flush = self.flushes_in.map_or(String::new(), |it| {
+            format!("U(State = {it}, T#500ms); IF State = {it} THEN {on} Done := U.Q; END_IF;")
+        });
+        let passes = if self.feed == 2 { "Put(FALSE, FALSE, Pump);" } else { "" };
+        format!(
+            "PROGRAM P{number} {EXTERNALS} VAR_OUTPUT Fed : REAL; On : BOOL; END_VAR VAR Once : BOOL; N, Before : REAL; T, U : TON; END_VAR
+            N := (KG + Far) / (ODD - 1.0); {passes} {flush}
+            IF State = Running THEN
+                {count} Done := Fed >= {DOSE_S:.1};
+                IF Done THEN {off} ELSIF {when} THEN {on} END_IF;
+                Once := TRUE;
+            END_IF; END_PROGRAM\n"
+        )
+    }
+}
+
+/// What the running step's feed has really done.
+#[derive(Debug, Default)]
+struct Tally {
+    cycles: u32,
+    /// How often it has come on. Each may put a count out by a cycle.
+    starts: u32,
+    was_on: bool,
+}
+
+struct Story {
+    rig: Rig,
+    dice: Rng,
+    dosers: Vec<Doser>,
+    tallies: [Tally; PHASES],
+    /// Each phase's, after the last scan.
+    states: [BatchState; PHASES],
+    /// For how many cycles the phases have been unable to run, and each actuator has been on with no owner.
+    blind: u32,
+    unowned: [u32; ACTUATORS.len()],
+    log: String,
+    judged_doses: u32,
+}
+
+impl Story {
+    fn new(seed: u64) -> Self {
+        let mut dice = Rng::with_seed(seed);
+        let dosers = Vec::from_iter((0..PHASES).map(|_| Doser::draw(&mut dice)));
+        let steps = (0..dice.u8(1..5))
+            .map(|it| format!("{{ name = 'S{it}', phase = 'P{}' }},", dice.usize(..PHASES)));
+        let text = format!(
+            "{}calculations = [{{ name = 'ANY', value = 'MAX(P0.On, P1.On, P2.On)', span = [0, 1] }}]
+            phases = [{}]\nrecipes = [{{ name = 'R', steps = [{}] }}]",
+            UNIT.replace("\"YV\",", "'YV', follows = 'ANY',"),
+            String::from_iter((0..PHASES).map(|it| format!("{{ name = 'P{it}', file = 'k.st' }},"))),
+            String::from_iter(steps),
+        );
+        let put = "FUNCTION Put : BOOL VAR_INPUT Now, Value : BOOL; END_VAR VAR_IN_OUT It : BOOL; END_VAR IF Now THEN It := Value; END_IF; END_FUNCTION ";
+        let source =
+            dosers.iter().enumerate().fold(String::from(put), |all, (at, it)| all + &it.source(at));
+        let log = format!("seed {seed}: {dosers:?}\n");
+        let (tallies, states, blind, unowned, judged_doses) = Default::default();
+        Self {
+            rig: Rig::of(parse(&text, source)),
+            dice,
+            dosers,
+            tallies,
+            states,
+            blind,
+            unowned,
+            log,
+            judged_doses,
+        }
+    }
+
+    fn act(&mut self) {
+        let (deed, cycles, number) =
+            (self.dice.u8(..34), self.dice.u32(1..40), self.rig.get("K-BATCH.NUMBER"));
+        let actuator = ACTUATORS[self.dice.usize(..ACTUATORS.len())];
+        writeln!(
+            self.log,
+            "{:?} {:?}: deed {deed}, {cycles} cycles, {actuator}",
+            state(&self.rig),
+            self.states
+        )
+        .unwrap();
+        match deed {
+            0..3 => self.rig.set("K-BATCH.HOLD", number),
+            3 => self.rig.set(["K-BATCH.STOP", "K-BATCH.ABORT"][self.dice.usize(..2)], number),
+            4 => self.rig.set("D-PUMP.CMD", 0.0),
+            5 => self.rig.take_over(),
+            6..8 => self
+                .lasting(cycles, |it, is_so| it.force("K-KG", if is_so { f32::NAN } else { 50.0 })),
+            8 => self.lasting(cycles, |it, is_so| it.set("K-ODD", is_so.into())),
+            9 => self.lasting(cycles, |it, is_so| it.set("K-ODD", 2.0 * f64::from(is_so))),
+            10 => self.lasting(cycles, |it, is_so| it.lose(actuator, is_so)),
+            11 => {
+                self.lasting(cycles, |it, is_so| it.remote_age = it.line.timing.hold * is_so.into())
+            }
+            12 => self.lasting(cycles * 3, |it, is_so| it.loses_saves = is_so),
+            13 => self.coast(cycles * 2),
+            14 => {
+                self.coast(cycles);
+                self.rig.restart();
+            }
+            15 => {
+                self.count();
+                self.rig.impose(actuator, 0.0, f64::from(cycles) * CYCLE_S);
+                self.judge();
+            }
+            _ if state(&self.rig).is_active() => {
+                self.rig.set("D-PUMP.TRIP", 0.0);
+                resume(&mut self.rig);
+            }
+            _ => self.rig.set("K-R.START", number + 1.0),
+        }
+        let then = self.dice.u32(1..25);
+        self.run(then);
+    }
+
+    /// Something else may happen meanwhile.
+    fn lasting(&mut self, cycles: u32, set: impl Fn(&mut Rig, bool)) {
+        set(&mut self.rig, true);
+        self.run(cycles);
+        if self.dice.u8(..3) == 0 {
+            self.act();
+        }
+        set(&mut self.rig, false);
+    }
+
+    fn coast(&mut self, cycles: u32) {
+        let before_safe = (self.rig.line.timing.hold.as_secs_f64() / CYCLE_S).round() as u32;
+        (0..cycles.min(before_safe)).for_each(|_| self.count());
+        self.rig.coast(f64::from(cycles) * CYCLE_S);
+    }
+
+    fn run(&mut self, cycles: u32) {
+        for _ in 0..cycles {
+            self.count();
+            self.rig.run(CYCLE_S);
+            self.judge();
+        }
+    }
+
+    /// A cycle passes with the outputs as they are.
+    fn count(&mut self) {
+        for ((tally, doser), state) in self.tallies.iter_mut().zip(&self.dosers).zip(self.states) {
+            let is_on = state == Running && self.rig.output(FEEDS[doser.feed].0) > 0.0;
+            tally.cycles += u32::from(is_on);
+            tally.starts += u32::from(is_on && !tally.was_on);
+            tally.was_on = is_on;
+        }
+    }
+
+    fn judge(&mut self) {
+        let is_blind = self.rig.get("K-KG").is_nan() || self.rig.get("K-ODD") == 1.0;
+        self.blind = if is_blind { self.blind + 1 } else { 0 };
+        let states =
+            std::array::from_fn(|at| BatchState::of(self.rig.get(&format!("K-P{at}.STATE"))));
+        for (at, was) in std::mem::replace(&mut self.states, states).into_iter().enumerate() {
+            match (was, states[at]) {
+                (Running, Complete) => self.judge_dose(at),
+                (_, Starting) => self.tallies[at] = Tally::default(),
+                _ => {}
+            }
+        }
+        for (actuator, unowned) in ACTUATORS.iter().zip(&mut self.unowned) {
+            let owns = |(it, state): (&Doser, _)| {
+                FEEDS[it.feed].0 == *actuator && (state == Running || it.flushes_in == Some(state))
+            };
+            let is_owned = self.dosers.iter().zip(states).any(owns)
+                && f64::from(self.blind) * CYCLE_S <= baton_control::GRACE_S;
+            *unowned = if self.rig.output(actuator) > 0.0 && !is_owned { *unowned + 1 } else { 0 };
+            // What a state's last scan has assigned stands until the next.
+            assert!(*unowned <= 1, "{}{actuator} is on while the phases are {states:?}", self.log);
+        }
+    }
+
+    /// A blackout forgets what was fed since the last report. The batch must then have held, and said so.
+    fn judge_dose(&mut self, at: usize) {
+        let lines = record(&self.rig);
+        let mut lines = lines.iter().rev().take_while(|it| !matches!(it.1, Entry::Step { .. }));
+        if lines.any(|it| matches!(it.1, Entry::Cause { cause: HoldCause::MemoryLost, .. })) {
+            return;
+        }
+        let (Tally { cycles, starts, .. }, recorded) =
+            (&self.tallies[at], self.rig.get(&format!("K-P{at}.Fed")));
+        let (fed, slack) = (f64::from(*cycles) * CYCLE_S, (f64::from(*starts) + 1.5) * CYCLE_S);
+        assert!(
+            (fed - recorded).abs() <= slack,
+            "{}P{at} fed for {fed:.1} s in {starts} parts, and says {recorded:.1}",
+            self.log
+        );
+        self.judged_doses += 1;
+    }
+
+    fn remove_the_phases(&mut self) {
+        self.rig.revise(parse(UNIT, String::new()));
+        self.rig.run(CYCLE_S);
+        assert_eq!(ACTUATORS.map(|it| self.rig.output(it)), [0.0; 5], "{}with no phases", self.log);
+    }
+}
+
+#[test]
+fn whatever_is_on_has_a_living_owner_and_each_complete_step_has_fed_what_it_says() {
+    let range = std::env::var("BATON_SEEDS").unwrap_or("0..200".into());
+    let (first, end) = range.split_once("..").expect("BATON_SEEDS is FIRST..END");
+    let (seeds, mut doses) = (first.parse::<u64>().unwrap()..end.parse().unwrap(), 0);
+    for seed in seeds.clone() {
+        let mut story = Story::new(seed);
+        (0..80).for_each(|_| story.act());
+        story.remove_the_phases();
+        doses += story.judged_doses as usize;
+    }
+    assert!(doses >= 5 * seeds.count(), "only {doses} doses were judged");
+}

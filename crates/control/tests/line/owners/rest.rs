@@ -1,0 +1,260 @@
+//! What has lost its owner goes to rest, and what a hold or an abort orders is reached.
+
+use baton_model::BatchState::*;
+use baton_model::{HoldCause, Mode};
+
+use super::*;
+
+const BY_LOOP: &str = "IF State = Running THEN Mode := 1; ELSE Mode := 0; Man := 0.0; END_IF;";
+const IN_AUTO: (&str, &str) = ("mode = \"manual\"", "mode = 'auto'");
+const TWO_STEPS: (&str, &str) = ("{ name = \"P\" }", "{ name = 'P' }, { name = 'Q' }");
+
+#[test]
+fn what_a_phase_keeps_going_in_every_state_outlasts_a_hold_but_no_abort() {
+    for (body, actuator) in [
+        ("Pump := TRUE;", "D-PUMP"),
+        ("Sp := 40.0; Mode := 1;", "K-FV"),
+        ("Out := Out + 0.1; Man := Out;", "K-FV"),
+        ("OPEN := TRUE;", "K-XV"),
+    ] {
+        let mut rig = started(body, &[]);
+        give(&mut rig, "K-BATCH.HOLD", 1.0, 1.0);
+        assert!(rig.output(actuator) > 0.0, "{body}");
+        give(&mut rig, "K-BATCH.ABORT", 1.0, 0.1);
+        assert_eq!((state(&rig), rig.output(actuator)), (Aborted, 0.0), "{body}");
+    }
+}
+
+#[test]
+fn a_complete_step_leaves_its_motors_and_loops_to_the_operator_and_so_does_a_held_one_once_they_rest()
+ {
+    let mut rig =
+        started("IF State = Running THEN Pump := TRUE; Man := 30.0; Done := TRUE; END_IF;", &[]);
+    rig.restart();
+    rig.run(1.0);
+    assert_eq!((state(&rig), rig.output("D-PUMP"), rig.output("K-FV")), (Complete, 100.0, 30.0));
+
+    let mut rig = started("IF State = Running THEN Pump := TRUE; Man := 30.0; END_IF;", &[]);
+    give(&mut rig, "K-BATCH.HOLD", 1.0, 1.0);
+    rig.set_together(&[("D-PUMP.CMD", 1.0), ("K-FIC.MAN", 20.0)], 0.0);
+    rig.run(1.0);
+    assert_eq!((rig.output("D-PUMP"), rig.output("K-FV")), (100.0, 20.0));
+}
+
+#[test]
+fn a_loop_stays_as_the_logic_for_an_abort_has_chosen() {
+    for (chosen, mode) in [("Sp := 60.0;", Mode::Auto), ("Mode := 0; Man := 70.0;", Mode::Manual)] {
+        let mut rig = started(
+            &format!("CASE State OF Running: Mode := 1; Aborting: {chosen} END_CASE;"),
+            &[],
+        );
+        give(&mut rig, "K-BATCH.ABORT", 1.0, 5.0);
+        assert!(rig.modes("K-FIC").0 == mode && rig.output("K-FV") >= 70.0, "{chosen}");
+    }
+}
+
+#[test]
+fn a_holds_order_to_a_loop_outlasts_a_blackout_an_outage_and_a_force() {
+    let mut rig = started(BY_LOOP, &[]);
+    rig.restart();
+    rig.run(3.0);
+    assert_eq!((state(&rig), rig.output("K-FV")), (Held, 0.0));
+
+    let mut rig = started(BY_LOOP, &[]);
+    rig.lose("K-FV", true);
+    give(&mut rig, "K-BATCH.HOLD", 1.0, 9.0);
+    rig.lose("K-FV", false);
+    rig.find("K-FV", 54.0);
+    rig.run(0.2);
+    assert_eq!(rig.output("K-FV"), 0.0);
+
+    let mut rig = started(BY_LOOP, &[]);
+    rig.impose("K-FV", 80.0, 2.0);
+    give(&mut rig, "K-BATCH.ABORT", 1.0, 1.0);
+    assert_eq!(rig.output("K-FV"), 80.0);
+    rig.run(2.0);
+    assert_eq!(rig.output("K-FV"), 0.0);
+}
+
+#[test]
+fn an_output_that_is_assigned_in_every_state_counts_once_the_loop_is_in_manual() {
+    let mut rig = started("Man := 5.0; Mode := BOOL_TO_INT(State = Running);", &[]);
+    give(&mut rig, "K-BATCH.HOLD", 1.0, 1.0);
+    assert_eq!(rig.output("K-FV"), 5.0);
+}
+
+#[test]
+fn a_cascade_rests_at_a_hold_and_controls_again_at_a_resume() {
+    let inner = "{ name = 'IN', pv = 'FT', actuator = 'FV', setpoint = 0, gain = 1, integral_s = 1 }, { name = 'FIC', pv = 'FT', cascade = 'IN'";
+    let edits = [(r#"{ name = "FIC", pv = "FT", actuator = "FV""#, inner)];
+    let mut rig = started("IF State = Running THEN Mode := 1; END_IF;", &edits);
+    assert!(rig.output("K-FV") > 0.0);
+    give(&mut rig, "K-BATCH.HOLD", 1.0, 0.2);
+    rig.force("K-FT", 0.0);
+    rig.run(5.0);
+    assert_eq!(rig.output("K-FV"), 0.0);
+    resume(&mut rig);
+    rig.run(2.0);
+    assert!(rig.output("K-FV") > 0.0);
+}
+
+#[test]
+fn a_hold_that_cannot_run_gives_its_setpoint_or_else_rests_the_loop_until_the_resume() {
+    let body = "IF State = Running THEN Sp := 40.0; ELSE Sp := 12.0; END_IF;";
+    let mut rig = started(body, &[IN_AUTO]);
+    rig.force("K-KG", f32::NAN);
+    rig.run(3.0);
+    assert_eq!(
+        (state(&rig), rig.get("K-FIC.SP"), rig.modes("K-FIC").0),
+        (Holding, 12.0, Mode::Auto)
+    );
+
+    let mut rig = started(body, &[IN_AUTO]);
+    give(&mut rig, "K-ODD", 1.0, 1.0);
+    assert_eq!(rig.output("K-FV"), 0.0);
+    rig.set("K-ODD", 0.0);
+    resume(&mut rig);
+    rig.run(2.0);
+    assert!(rig.modes("K-FIC").0 == Mode::Auto && rig.output("K-FV") > 0.0);
+}
+
+#[test]
+fn a_hold_a_stop_or_an_abort_in_any_scan_between_two_steps_runs_some_steps_logic_for_it() {
+    let body = "CASE State OF Running: Sp := 90.0; Done := NOTE = 0.0; NOTE := 1.0; Holding, Stopping, Aborting: Sp := 25.0; END_CASE;";
+    for order in ["K-BATCH.HOLD", "K-BATCH.STOP", "K-BATCH.ABORT"] {
+        for scans in 0..6 {
+            let mut rig = Rig::of(line(body, &[TWO_STEPS]));
+            rig.set("K-R.START", 1.0);
+            while rig.get("K-FIC.SP") != 90.0 {
+                rig.run(0.1);
+            }
+            rig.run(f64::from(scans) / 10.0);
+            give(&mut rig, order, 1.0, 1.0);
+            assert_eq!(rig.get("K-FIC.SP"), 25.0, "{order} after {scans}");
+            resume(&mut rig);
+            rig.run(1.0);
+            assert_eq!(rig.get("K-FIC.SP") == 90.0, order.ends_with("HOLD"));
+        }
+    }
+}
+
+#[test]
+fn a_batch_that_ends_doses_no_more_after_a_blackout_until_it_is_told_again() {
+    let body = "IF State = Stopping OR State = Aborting THEN T(TRUE, T#4s); Done := T.Q; FEED := NOT Done; END_IF;";
+    for (order, end) in [("K-BATCH.STOP", Stopped), ("K-BATCH.ABORT", Aborted)] {
+        for resumes in [false, true] {
+            let mut rig = started(body, &[]);
+            give(&mut rig, order, 1.0, 2.0);
+            for _ in 0..2 {
+                rig.restart();
+                rig.run(1.0);
+                assert_eq!((state(&rig), rig.output("K-FEED")), (Held, 0.0));
+                assert_eq!(rig.get("K-BATCH.CAUSE"), f64::from(HoldCause::MemoryLost as u8));
+            }
+            if resumes {
+                resume(&mut rig)
+            } else {
+                rig.set(order, 1.0)
+            }
+            rig.run(5.0);
+            assert_eq!(state(&rig), end);
+        }
+    }
+}
+
+#[test]
+fn the_outputs_of_a_phase_that_cannot_run_are_bad_but_never_keep_it_from_running() {
+    let mut rig = started("Out := KG;", &[]);
+    rig.force("K-KG", f32::NAN);
+    rig.run(0.1);
+    assert!(rig.get("K-P.Out").is_nan());
+
+    let source = r#"PROGRAM P VAR_EXTERNAL KG : REAL; Own AT "P.Out" : REAL; END_VAR VAR_OUTPUT Out : REAL; END_VAR
+        Out := KG; IF State = Running THEN Done := Own > 90.0; END_IF; END_PROGRAM"#;
+    let mut rig = Rig::of(parse(&[UNIT, RECIPE].concat(), source.into()));
+    give(&mut rig, "K-R.START", 1.0, 1.0);
+    for reading in [f32::NAN, 95.0] {
+        rig.force("K-KG", reading);
+        rig.run(1.0);
+    }
+    assert_eq!(state(&rig), Complete);
+}
+
+fn as_program(keys: &str) -> String {
+    format!("programs = [{{ name = 'P', file = 'k.st'{keys} }}]")
+}
+
+#[test]
+fn a_program_that_latches_waits_after_the_safe_state_of_a_valve_that_follows_it() {
+    let edits = [(RECIPE, &*as_program(", latch = true")), ("\"YV\",", "'YV', follows = 'P.On',")];
+    let mut rig = Rig::of(line("On := TRUE;", &edits));
+    assert_eq!(rig.output("K-YV"), 100.0);
+    rig.coast(6.0);
+    rig.run(3.0);
+    assert_eq!((rig.output("K-YV"), rig.get("K-P-FAULT.CODE")), (0.0, 2.0));
+}
+
+#[test]
+fn a_program_that_faults_or_is_removed_leaves_nothing_on() {
+    let outputs = |rig: &Rig| ["D-PUMP", "K-FV", "K-XV"].map(|it| rig.output(it));
+    for end in [
+        |rig: &mut Rig| rig.set("K-ODD", 1.0),
+        |rig: &mut Rig| rig.revise(parse(UNIT, String::new())),
+    ] {
+        let mut rig = Rig::of(line(
+            "Pump := TRUE; Man := 100.0; OPEN := TRUE;",
+            &[(RECIPE, &as_program(""))],
+        ));
+        assert_eq!(outputs(&rig), [100.0; 3]);
+        end(&mut rig);
+        rig.run(0.1);
+        assert_eq!(outputs(&rig), [0.0; 3]);
+    }
+}
+
+const MOTOR: &str = r#"motors = [{ actuator = "PUMP", interlocks = ["K-ODD = 2"] }]"#;
+
+#[test]
+fn a_forced_pump_whose_block_is_removed_stops_when_the_force_ends() {
+    let mut rig = Rig::of(parse(UNIT, String::new()));
+    rig.impose("D-PUMP", 100.0, 2.0);
+    rig.run(0.5);
+    rig.revise(parse(&UNIT.replace(MOTOR, ""), String::new()));
+    rig.run(3.0);
+    assert_eq!(rig.output("D-PUMP"), 0.0);
+}
+
+#[test]
+fn a_running_pump_whose_coil_becomes_a_spare_stops() {
+    let rack = "[[modbus]]\nname = 'rack'\ngateway = 'g1'\naddress = '127.0.0.9'\noutputs = [{ tag = 'D-PUMP', table = 'coil', address = 0 }]";
+    let text = [&UNIT[..UNIT.find("motors").unwrap()], "motors = [{ actuator = 'PUMP' }]\n", rack]
+        .concat();
+    let mut rig = Rig::of(parse(&text, String::new()));
+    give(&mut rig, "D-PUMP.CMD", 1.0, 0.5);
+    rig.revise(parse(&text.replace("motors", "#").replace("PUMP", "SPARE"), String::new()));
+    rig.run(0.3);
+    rig.find("D-SPARE", 100.0);
+    rig.run(0.1);
+    assert_eq!(rig.output("D-SPARE"), 0.0);
+}
+
+#[test]
+fn a_batch_goes_on_into_protocol_15_and_its_pump_stops_at_a_hold_under_either() {
+    let body =
+        "IF State = Running THEN T(TRUE, T#1h); Out := TIME_TO_REAL(T.ET); Pump := TRUE; END_IF;";
+    for is_finished in [false, true] {
+        let mut rig = Rig::of(Line { protocol: 14, ..line(body, &[]) });
+        give(&mut rig, "K-R.START", 1.0, 1.0);
+        let before = rig.get("K-P.Out");
+        if is_finished {
+            rig.revise(line(body, &[]));
+        }
+        rig.run(1.0);
+        assert_eq!(
+            (state(&rig), rig.output("D-PUMP"), rig.get("K-P.Out")),
+            (Running, 100.0, before + 1_000.0)
+        );
+        give(&mut rig, "K-BATCH.HOLD", 1.0, 0.1);
+        assert_eq!(rig.output("D-PUMP"), 0.0);
+    }
+}
