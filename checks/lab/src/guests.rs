@@ -73,7 +73,7 @@ impl Rig {
         // The last step's faults may only just have been healed.
         let proposal = loop {
             match async {
-                Running::of(&client).await?.propose(&self.dir, &manifest, file, "lab").await
+                Running::of(&client).await?.propose(&self.dir, &manifest, file, "lab", false).await
             }
             .await
             {

@@ -19,8 +19,8 @@ pub(crate) async fn revise(dir: &Path, manifest: &Manifest, line: &LineClient) -
         file = LineFile::load(&path)?;
     }
     await_nodes(line, running.revision.number(), |_| ()).await?;
-    let proposal = running.propose(dir, manifest, &file, "lab").await?;
-    proposal.apply(line, &plants_key(dir)?).await?;
+    let proposal = running.propose(dir, manifest, &file, "lab", false).await?;
+    proposal.apply(line, &plants_key(dir)?, false).await?;
     Ok(proposal.number())
 }
 

@@ -194,6 +194,9 @@ pub struct Identity {
 pub struct TokensInForce {
     /// A digest of them all, which is the same at copies that accept the same.
     pub fingerprint: String,
+    /// For an engineer: their list, if the plant's key has signed it. The next is made from that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub list: Option<crate::SignedRevision>,
 }
 
 /// All that a line has.

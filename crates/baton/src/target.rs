@@ -70,6 +70,7 @@ impl CredentialsTarget {
             Some(line) => vec![find_line(credentials.manifest(), Some(&line))?],
             None => credentials.manifest().lines(),
         };
+        crate::block_on(credentials.catch_up_with_tokens(&lines))?;
         let lines = lines.into_iter().map(String::from).collect();
         Ok((credentials, lines))
     }

@@ -3,6 +3,7 @@
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use baton_model::{Fate, NodeId};
@@ -97,10 +98,12 @@ fn on_point_thread(format: Diagnostics, main: impl Future<Output = Result<()>>) 
 /// Waits until a revision has taken the node off its line, and it has had time to tell the others that it has heard.
 fn removal(node: &Node) -> impl Future<Output = ()> + use<> {
     let (mut fate, cycle) = (node.fate.subscribe(), node.line.timing.cycle);
+    // A gateway's successor is admitted only on its word, which a busy host must not cut short.
+    let least = Duration::from_secs(matches!(node.id, NodeId::Gateway(_)).into());
     async move {
         _ = fate.wait_for(|it| matches!(it, Fate::Dismissed | Fate::Forgotten)).await;
         tracing::info!("this node has been taken off its line, and stops");
-        tokio::time::sleep(cycle * 3).await;
+        tokio::time::sleep(least.max(cycle * 3)).await;
     }
 }
 

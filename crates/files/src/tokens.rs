@@ -1,6 +1,6 @@
 //! The file of a line's bearer tokens. It holds only their digests and public keys, and so no secret.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::time::SystemTime;
 
@@ -36,12 +36,16 @@ pub struct Grant {
 }
 
 /// A line's tokens as its file has them: with a number that rises at each change, and the plant's signature.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct TokenList {
     /// That of a line's first list is zero.
     pub number: u64,
+    /// The numbers of the latest lists that it was made from.
+    pub follows: BTreeSet<u64>,
     /// Whom it admits.
     pub tokens: ApiTokens,
+    /// The names of those that were made for this line alone.
+    pub local: BTreeSet<String>,
     /// As it travels. Nobody has checked the signature yet.
     pub signed: Option<Signed>,
     /// The line that it is for.
@@ -51,6 +55,9 @@ pub struct TokenList {
 /// Nothing else that a plant or its arbiter signs begins with this.
 const HEADING: &str = "# Token list ";
 const SIGNATURE: &str = "# Signed ";
+const FOLLOWS: &str = "# Follows ";
+const LOCAL: &str = "# For this line alone: ";
+const MOST_FOLLOWED: usize = 100;
 
 /// A SHA-256.
 pub type Digest = [u8; 32];
@@ -105,14 +112,32 @@ impl ApiTokens {
 }
 
 impl TokenList {
+    /// Whether it may take the place of another. One that was made without knowing of that could undo a revocation.
+    pub fn replaces(&self, other: &Self) -> bool {
+        let knows_of_it = self.follows.contains(&other.number)
+            || self.follows.first().is_none_or(|&first| other.number < first);
+        self.number == other.number || self.number > other.number && knows_of_it
+    }
+
+    /// Makes it the next list, which follows these `others` too. Its number is the time, if that is late enough.
+    pub fn advance(&mut self, others: &[Self], unix_ms: u64) {
+        self.follows.insert(self.number);
+        self.follows.extend(others.iter().flat_map(|it| it.follows.iter().chain([&it.number])));
+        self.follows = self.follows.iter().rev().take(MOST_FOLLOWED).copied().collect();
+        self.number = self.follows.iter().map(|it| it.saturating_add(1)).fold(unix_ms, u64::max);
+    }
+
     /// The text of the file. Without the plant's key, it counts only where it is put.
-    pub fn text(
-        tokens: &ApiTokens,
-        number: u64,
-        line: Identity,
-        key: Option<&ArbiterKey>,
-    ) -> String {
-        let text = format!("{HEADING}{number} of {}\n{}", String::from(line), tokens.to_text());
+    pub fn text(&self, line: Identity, key: Option<&ArbiterKey>) -> String {
+        let follows = Vec::from_iter(self.follows.iter().map(u64::to_string)).join(" ");
+        let local = self.tokens.0.keys().filter(|it| self.local.contains(*it));
+        let text = format!(
+            "{HEADING}{} of {}\n{FOLLOWS}{follows}\n{LOCAL}{}\n{}",
+            self.number,
+            String::from(line),
+            Vec::from_iter(local.cloned()).join(" "),
+            self.tokens.to_text()
+        );
         let signature =
             key.map(|it| format!("{SIGNATURE}{}\n", hex::encode(it.sign(text.as_bytes()))));
         signature.unwrap_or_default() + &text
@@ -124,7 +149,14 @@ impl TokenList {
         let signed =
             parts.and_then(|(by, text)| Some([&*hex::decode(by).ok()?, text.as_bytes()].concat()));
         let heading = text.lines().find_map(|it| it.strip_prefix(HEADING)?.split_once(" of "));
+        let words_after = |start| {
+            text.lines()
+                .filter_map(move |it| it.strip_prefix(start))
+                .flat_map(str::split_whitespace)
+        };
         Ok(Self {
+            follows: words_after(FOLLOWS).flat_map(str::parse).collect(),
+            local: words_after(LOCAL).map(String::from).collect(),
             number: heading.and_then(|it| it.0.parse().ok()).unwrap_or(0),
             tokens: ApiTokens::from_text(text)?,
             signed: signed.map(Signed),

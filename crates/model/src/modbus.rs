@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::place::{Bus, Parity, Place};
 pub use crate::sensors::{Run, Sensors};
+pub use crate::shared_devices::Claim;
 use crate::{Line, NodeId, PointId, Sockets};
 
 /// The most that the protocol lets one request write. It can read two more.

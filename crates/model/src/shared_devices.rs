@@ -3,8 +3,11 @@
 //! Each line has a holder of its own, and neither one's fence stops the other. Even a line that only
 //! reads would feed the watchdog that guards the other's outputs.
 
+mod claims;
+
 use std::net::IpAddr;
 
+pub use self::claims::Claim;
 use crate::modbus::{Device, Place};
 use crate::{GatewayId, Line};
 
@@ -48,18 +51,8 @@ impl Line {
         gateway: GatewayId,
         other: &Self,
     ) -> Result<(), SharedDevice> {
-        let mut all_theirs = other.roster().gateway_ids().flat_map(|it| other.reached_from(it));
-        let clash = all_theirs.find_map(|theirs| {
-            let ours = self.reached_from(gateway).find(|ours| ours.clashes_with(theirs))?;
-            Some((ours.device, theirs.device))
-        });
-        let Some((ours, theirs)) = clash else { return Ok(()) };
-        Err(SharedDevice {
-            ours: format!("{} of {}", ours.name, self.name),
-            theirs: format!("{} of {}", theirs.name, other.name),
-            address: ours.address.clone(),
-            unit_id: ours.unit_id,
-        })
+        let ours = Vec::from_iter(self.reached_from(gateway));
+        check_apart((&self.name, &ours), (&other.name, &Vec::from_iter(other.reached())))
     }
 
     /// A device of another of our gateways that may be this one.
@@ -82,10 +75,32 @@ impl Line {
         self.reached_from(ours).find(is_shared).map(|it| it.device)
     }
 
+    fn reached(&self) -> impl Iterator<Item = Reached<'_>> {
+        self.roster().gateway_ids().flat_map(|it| self.reached_from(it))
+    }
+
     fn reached_from(&self, gateway: GatewayId) -> impl Iterator<Item = Reached<'_>> {
         let gateway = &self.gateways[gateway.index()];
         gateway.devices.iter().map(|device| Reached { device, from: gateway.lease.first().ip() })
     }
+}
+
+/// Each is a line's name, and some of its devices.
+fn check_apart(
+    (our_line, ours): (&str, &[Reached<'_>]),
+    (their_line, theirs): (&str, &[Reached<'_>]),
+) -> Result<(), SharedDevice> {
+    let clash = theirs.iter().find_map(|&theirs| {
+        let ours = ours.iter().find(|ours| ours.clashes_with(theirs))?;
+        Some((ours.device, theirs.device))
+    });
+    let Some((ours, theirs)) = clash else { return Ok(()) };
+    Err(SharedDevice {
+        ours: format!("{} of {our_line}", ours.name),
+        theirs: format!("{} of {their_line}", theirs.name),
+        address: ours.address.clone(),
+        unit_id: ours.unit_id,
+    })
 }
 
 impl Reached<'_> {

@@ -30,7 +30,7 @@ mod queue;
 mod revisions;
 mod transport;
 
-pub use node::{Diagnostics, Live, Node, NodeOptions};
+pub use node::{Diagnostics, HAS_LEFT, Live, Node, NodeOptions};
 
 /// What this crate decodes, for `checks/formats` to describe.
 #[derive(serde::Deserialize)]

@@ -3,9 +3,12 @@
 //! Nothing here remembers how far it has come. The revision is one entry of the line's log, and the nodes do the
 //! rest by themselves, so a command that was cut short is simply run again.
 
+mod letting_go;
 mod nodes;
+mod other_lines;
 mod progress;
 mod stopped;
+mod untold;
 mod upgrade;
 
 use std::fs::File;
@@ -16,13 +19,17 @@ use anyhow::{Context, Result, bail, ensure};
 use baton_api::{SignedRevision, WhatRuns};
 use baton_files::disk::RevisionFile;
 use baton_files::layout::{LineDir, PlantDir};
-use baton_files::load;
-use baton_model::{Applied, Deed, Identity, Line, PointKind, Revision, Settlement, Signed};
+use baton_model::modbus::Claim;
+use baton_model::{Applied, Deed, Identity, Line, PointKind, Revision, Settlement, Signed, Step};
 pub use baton_wire::ArbiterKey;
 
+use self::letting_go::{GivenUp, Words};
 pub use self::nodes::NodeChange;
+pub use self::other_lines::Taker;
+pub(crate) use self::progress::silent;
 pub use self::progress::{await_health, await_nodes};
 pub use self::stopped::propose_while_stopped;
+pub(crate) use self::stopped::{is_locked, newest_on_disk};
 pub use self::upgrade::{finish_upgrade, unready_nodes};
 use crate::client::{CopyClient, LineClient, State};
 use crate::credentials::Credentials;
@@ -61,8 +68,9 @@ pub struct Proposal {
     deed: Deed,
     /// Edits of the plant's own files that were never applied.
     drafts: Vec<(LineDir, LineFile)>,
-    /// The gateways that would not hear that they are to stop or to restart.
-    untold: std::collections::BTreeSet<String>,
+    /// The gateways that must hear that they are to stop, to restart or to let go.
+    concerned: std::collections::BTreeSet<String>,
+    given_up_before: Option<GivenUp>,
 }
 
 impl Running {
@@ -95,7 +103,7 @@ impl Running {
             heard: statuses
                 .iter()
                 .flat_map(|it| it.peers.iter().chain(&it.gateways))
-                .filter(|it| nodes::is_heard(it))
+                .filter(|it| untold::is_heard(it))
                 .map(|it| it.name.clone())
                 .collect(),
             is_driven: statuses.iter().any(|it| !it.driven.is_empty()),
@@ -111,6 +119,7 @@ impl Running {
             || self.revision.steps_to(&file.text, &file.line, true).is_ok_and(|it| it.is_empty());
         self.revision.has_files(&file.text, &file.line)
             && !self.do_files_differ
+            && self.newest.as_ref().is_none_or(|it| it.claims.is_empty())
             && (!self.revision.lists_its_nodes() || is_finished())
     }
 
@@ -120,7 +129,11 @@ impl Running {
         let before = &newest
             .context("the line runs its file, so there is no revision to take back")?
             .replaces;
-        Ok(LineFile { text: before.text().into(), line: before.line()?, saved: Vec::new() })
+        Ok(LineFile {
+            text: before.text().into(),
+            line: before.line_as_written()?,
+            saved: Vec::new(),
+        })
     }
 
     /// Reads the points that control uses, and works out what `file` would do.
@@ -130,10 +143,13 @@ impl Running {
         manifest: &Manifest,
         file: &LineFile,
         author: &str,
+        are_isolated: bool,
     ) -> Result<Proposal> {
         let revision = self.revision.clone();
         let old = tokio::task::spawn_blocking(move || revision.line()).await??;
-        check_devices(dir, &file.line)?;
+        let (line, claims) = (&*file.line.name, &file.line.claims_beyond(&old));
+        Taker { dir, line, claims, are_isolated }.ask_the_others().await?;
+        let words = Words::of(&LineClient::new(manifest, line)).await;
         if file.line.members().iter().any(|it| !old.members().contains(it)) {
             Credentials::open_in_turn(dir)?.check_newcomers(&file.line)?;
         }
@@ -142,34 +158,71 @@ impl Running {
         }
         let (file, author) = (file.clone(), author.to_owned());
         let dirs = dirs_of(dir, manifest, &file.line.name);
-        tokio::task::spawn_blocking(move || self.proposal(&file, author, dirs)).await?
+        let has_neighbours = manifest.lines().len() > 1;
+        let propose = move || self.proposal(&file, author, dirs, &words, has_neighbours);
+        tokio::task::spawn_blocking(propose).await?
     }
 
-    fn proposal(self, file: &LineFile, author: String, dirs: Vec<LineDir>) -> Result<Proposal> {
+    fn proposal(
+        self,
+        file: &LineFile,
+        author: String,
+        dirs: Vec<LineDir>,
+        words: &Words,
+        has_neighbours: bool,
+    ) -> Result<Proposal> {
         let serving = Vec::from_iter(self.serving.iter().map(String::as_str));
-        let (next, plan) = Plan::of_revision(&self.revision, file, &self.present, &serving)?;
-        let (next, untold) = (next.above(self.logged), self.untold(file)?);
-        let applied = applied_now(&next, author, plan.summary());
+        let (mut next, mut plan) =
+            Plan::of_revision(&self.revision, file, &self.present, &serving)?;
+        let (concerned, claims) = self.foresee(file, words)?;
+        if let Some((step, claims)) = claims.filter(|_| has_neighbours) {
+            if plan.steps.is_empty() {
+                plan.steps.push(Step::Text(Vec::new()).to_string());
+            }
+            plan.steps.insert(step, claiming(&claims));
+            let number = next.number();
+            next = next.above(number);
+        }
+        let next = next.above(self.logged);
+        let (applied, given_up_before) =
+            (applied_now(&next, author, plan.summary()), self.given_up()?);
         let mut deed = Deed::new(self.identity, self.newest, [self.revision, next], applied);
         for value in &plan.values {
             if let Fate::Settled(to) = value.fate {
                 deed.settled.push(Settlement { point: value.point.clone(), from: value.now, to });
             }
         }
-        Ok(Proposal { untold, ..Proposal::in_place_of(dirs, plan, deed) })
+        Ok(Proposal { concerned, given_up_before, ..Proposal::in_place_of(dirs, plan, deed) })
     }
 
-    /// Makes the plant's files and lists say which nodes the line now has. Returns those that it has listed.
-    pub fn write_nodes(&self, dir: &Path) -> Result<Vec<String>> {
-        if !self.revision.lists_its_nodes() {
-            return Ok(Vec::new());
+    /// Waits until the gateways have let go of the outputs that its last text took from them.
+    pub async fn await_letting_go(&self, line: &LineClient, are_isolated: bool) -> Result<()> {
+        match self.given_up()? {
+            Some(given_up) => given_up.await_word(line, are_isolated).await,
+            None => Ok(()),
         }
+    }
+
+    /// The next revision, with the same files and nodes. A rollback still takes back the last edit.
+    fn repeated(self, author: String, summary: String) -> Deed {
+        let next = self.revision.clone().above(self.logged.max(self.revision.number()));
+        let applied = applied_now(&next, author, summary);
+        let earlier = self.newest.as_ref().filter(|it| it.revision == self.revision);
+        let earlier = earlier.map_or(self.revision, |it| it.replaces.clone());
+        Deed::new(self.identity, self.newest, [earlier, next], applied)
+    }
+
+    /// Makes the plant's files and lists say what the line now runs. Returns the nodes that it has listed.
+    pub fn write_nodes(&self, dir: &Path) -> Result<Vec<String>> {
         let file = LineFile {
             text: self.revision.text().into(),
             line: self.revision.line()?,
             saved: Vec::new(),
         };
         self.write_files(dir, &Manifest::load(dir)?, &file)?;
+        if !self.revision.lists_its_nodes() {
+            return Ok(Vec::new());
+        }
         Credentials::open_in_turn(dir)?.follow_nodes(&file.line.name)
     }
 
@@ -193,7 +246,7 @@ impl Proposal {
             stale.push(revision);
         }
         stale.into_iter().for_each(|it| deed.supersede(it));
-        Self { plan, deed, drafts, untold: Default::default() }
+        Self { plan, deed, drafts, concerned: Default::default(), given_up_before: None }
     }
 
     /// The number that it would have.
@@ -210,9 +263,24 @@ impl Proposal {
         self.drafts.iter().map(keep).collect()
     }
 
-    /// Signs it, and has it saved in the line's log.
-    pub async fn apply(&self, line: &LineClient, key: &ArbiterKey) -> Result<()> {
+    /// Signs it, and has it saved in the line's log, once the revision before it has taken full effect.
+    pub async fn apply(
+        &self,
+        line: &LineClient,
+        key: &ArbiterKey,
+        are_isolated: bool,
+    ) -> Result<()> {
+        if let Some(earlier) = &self.given_up_before {
+            earlier.await_word(line, are_isolated).await.context("nothing was changed")?;
+        }
         save(line, &self.deed, key).await
+    }
+
+    /// Waits until the gateways have let go of the outputs that it takes from them.
+    pub async fn await_letting_go(&self, line: &LineClient, are_isolated: bool) -> Result<()> {
+        let deed = self.deed.clone();
+        let given_up = tokio::task::spawn_blocking(move || GivenUp::by(&deed)).await??;
+        given_up.await_word(line, are_isolated).await
     }
 
     /// Makes the plant's own files say what the line now runs, for `baton check` and for the next edit.
@@ -254,9 +322,9 @@ fn applied_now(revision: &Revision, author: String, summary: String) -> Applied 
     Applied { number: revision.number(), author, unix_ms, summary }
 }
 
-fn check_devices(dir: &Path, new: &Line) -> Result<()> {
-    let line_dir = PlantDir::new(dir).line(&new.name);
-    new.roster().gateway_ids().try_for_each(|it| load::check_devices(&line_dir, new, it))
+/// What the revision that saves these claims does.
+fn claiming(claims: &[Claim]) -> String {
+    format!("claim {} before the other lines", other_lines::names(claims))
 }
 
 /// Of the points that `old` has: all but the sensors that neither revision's control reads.

@@ -1,15 +1,18 @@
-//! Takes a running line through the revisions that change its nodes.
+//! Takes a running line through the revisions that change its nodes, or that claim a device and then take it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use baton_api::Neighbour;
+use anyhow::{Context, Result, bail, ensure};
+use baton_model::modbus::Claim;
 use baton_model::{Deed, Fate, Line, NodeId, Step};
 use tokio::time::sleep;
 
-use super::{ArbiterKey, Proposal, Running, await_nodes};
+use super::letting_go::Unsettled;
+use super::progress::silent;
+use super::untold::{check_told, concerned, is_heard};
+use super::{ArbiterKey, Proposal, Running, Taker, Words, await_nodes};
 use crate::client::{LineClient, State};
 use crate::credentials::Credentials;
 use crate::init::LineFile;
@@ -18,7 +21,7 @@ use crate::manifest::Manifest;
 const LOOK_EVERY: Duration = Duration::from_millis(150);
 /// For one step. It outlasts a restart, a takeover, and the lease for which both sets of voters must drive.
 const PATIENCE: Duration = Duration::from_secs(20);
-/// For a gateway that has lost its devices to leave their outputs safe, before it is stopped.
+/// For a gateway to end a life, or to leave outputs safe where it cannot yet say that it has.
 const RETREATING: Duration = Duration::from_secs(1);
 
 /// One line on its way to a file with other nodes.
@@ -42,6 +45,7 @@ pub struct NodeChange<'a> {
 /// How far one look at a line has taken it.
 enum Progress {
     Saved(Step),
+    Claimed,
     /// It waits for these nodes to be started, or for none if it is done.
     Awaits(Vec<String>),
 }
@@ -75,7 +79,10 @@ impl<'a> NodeChange<'a> {
         let mut since = Instant::now();
         loop {
             let progress = match Running::of(&self.line).await {
-                Ok(running) => match running.check_introduced(self.dir, self.are_isolated).await {
+                Ok(running) => match running
+                    .check_lists_may_follow(self.dir, &self.line, self.are_isolated)
+                    .await
+                {
                     Ok(()) => {
                         self.catch_up_with(&running)?;
                         self.take_step(running).await
@@ -87,8 +94,15 @@ impl<'a> NodeChange<'a> {
             match progress {
                 Ok(Progress::Awaits(nodes)) => return Ok(nodes),
                 Ok(Progress::Saved(step)) => (_, since) = (tell(&step), Instant::now()),
+                Ok(Progress::Claimed) => since = Instant::now(),
+                Err(error) if error.is::<Unsettled>() => return Err(error),
                 Err(_) if since.elapsed() < PATIENCE => sleep(LOOK_EVERY).await,
-                Err(error) => return Err(error).with_context(|| format!("the change of the nodes of {} is not finished; see `baton status`, and run this again", self.line.name())),
+                Err(error) => return Err(error).with_context(|| {
+                    format!(
+                        "the change of {} is not finished; see `baton status`, and run this again",
+                        self.line.name()
+                    )
+                }),
             }
         }
     }
@@ -129,24 +143,41 @@ impl<'a> NodeChange<'a> {
         }
         self.line.choose_copy().await;
         await_nodes(&self.line, self.number, |_| ()).await?;
+        running.await_letting_go(&self.line, self.are_isolated).await?;
         let Some(step) = step else { return Ok(Progress::Awaits(Vec::new())) };
-        if matches!(step, Step::Dismiss(_))
-            && running.revision.has_files(&self.file.text, &self.file.line)
-        {
+        let (line, words) = (running.revision.line()?, Words::of(&self.line).await);
+        if matches!(step, Step::Dismiss(_)) && !words.tell_of_leftovers() {
             sleep(RETREATING).await;
         }
-        let line = running.revision.line()?;
         let mut dismissed = line.membership.dismissed.iter().map(|&it| line.name_of(it));
         if let Some(name) = dismissed.find(|&it| running.heard.contains(it)) {
-            anyhow::bail!("{name} has been told to stop, and runs on");
+            bail!("{name} has been told to stop, and runs on");
         }
-        let heard = running.heard.clone();
-        let deed = self.sent.take().map_or_else(|| self.deed_for(running, &step), Ok)?;
-        let next = deed.revision.line()?;
-        let deed = self.sent.insert(deed);
+        let file = (&*self.file.text, &self.file.line);
+        let next =
+            running.revision.after(&step, file, running.logged, |_| Default::default())?.line()?;
         if !self.are_isolated {
-            check_told(&line.name, &unheard(&line, &next, &heard))?;
+            let concerned = concerned(&line, &next, &running.heard, &words);
+            check_told(&line.name, &silent(&self.line, concerned).await)?;
         }
+        let claims = next.claims_beyond(&line);
+        if matches!(step, Step::Text(_)) && !claims.is_empty() && self.has_neighbours()? {
+            if running.newest.as_ref().is_none_or(|it| it.claims != claims) {
+                return self.claim(running, super::claiming(&claims), claims).await;
+            }
+            let taker = Taker {
+                dir: self.dir,
+                line: &line.name,
+                claims: &claims,
+                are_isolated: self.are_isolated,
+            };
+            if let Err(refusal) = taker.ask_the_others().await {
+                self.claim(running, "give up the claim".into(), Vec::new()).await?;
+                bail!(Unsettled(format!("{refusal:#}")));
+            }
+        }
+        let deed = self.sent.take().map_or_else(|| self.deed_for(running, &step), Ok)?;
+        let deed = self.sent.insert(deed);
         let restarts =
             line.roster().node_ids().filter(|&it| line.fate_in(&next, it) == Fate::Restarts);
         let has_restarts = restarts.clone().next().is_some();
@@ -160,21 +191,45 @@ impl<'a> NodeChange<'a> {
         Ok(Progress::Saved(step))
     }
 
+    /// It waits for any `baton line add` in this directory, which asks the lines before it lists its own.
+    fn has_neighbours(&self) -> Result<bool> {
+        Ok(Credentials::open_in_turn(self.dir)?.manifest().lines().len() > 1)
+    }
+
+    async fn claim(
+        &mut self,
+        running: Running,
+        summary: String,
+        claims: Vec<Claim>,
+    ) -> Result<Progress> {
+        let mut deed = running.repeated(self.author()?, summary);
+        deed.claims = claims;
+        super::save(&self.line, self.sent.get_or_insert(deed), self.key).await?;
+        Ok(Progress::Claimed)
+    }
+
+    fn author(&self) -> Result<String> {
+        Ok(self.agreed.deed.history.last().context("a deed names its author")?.author.clone())
+    }
+
     /// A copy gets its vote, and a gateway its devices, only once it runs.
     fn needed_for(&self, step: Option<&Step>, running: &Running) -> Result<BTreeSet<String>> {
+        let (line, written) = (running.revision.line()?, running.revision.line_as_written()?);
+        let moved = moved_gateways(&written, &line);
         Ok(match step {
+            // The voters change only while a gateway is driven.
+            Some(Step::Joint(_) | Step::Final) if !running.is_driven && !moved.is_empty() => moved,
             Some(Step::Joint(names)) => {
-                let line = running.revision.line()?;
                 let votes = |name| matches!(line.node_named(name), Some(NodeId::Copy(it)) if line.roster().voters.new.contains(it));
                 names.iter().filter(|it| !votes(it)).cloned().collect()
             }
             Some(Step::Text(partners)) => {
-                let written = running.revision.line_as_written()?;
                 let names = self.file.line.each_gateway().map(|it| &it.name);
-                names
-                    .filter(|it| written.node_named(it).is_none() && !partners.contains(it))
-                    .cloned()
-                    .collect()
+                let new =
+                    names.filter(|it| written.node_named(it).is_none() && !partners.contains(it));
+                // One that never had an output cannot leave it safe.
+                let giving_up = line.given_up_in(&self.file.line).into_keys();
+                new.cloned().chain(giving_up.filter(|it| moved.contains(it))).collect()
             }
             Some(_) => BTreeSet::new(),
             None => self.starting.clone(),
@@ -213,8 +268,7 @@ impl<'a> NodeChange<'a> {
         let agreed = &self.agreed.deed;
         let (had_the_text, has_the_text) =
             (running.revision.has_files(file.0, file.1), next.has_files(file.0, file.1));
-        let author = agreed.history.last().context("a deed names its author")?.author.clone();
-        let mut applied = super::applied_now(&next, author, self.agreed.plan.summary());
+        let mut applied = super::applied_now(&next, self.author()?, self.agreed.plan.summary());
         if had_the_text || !has_the_text {
             applied.summary = step.to_string();
         }
@@ -235,79 +289,11 @@ impl<'a> NodeChange<'a> {
     }
 }
 
-impl Running {
-    /// A further gateway gets its key only once an older one knows of it. A starting copy takes the word of every
-    /// gateway that it and they know of, and that must not leave out one which may have obeyed a later epoch.
-    pub async fn check_introduced(&self, dir: &Path, are_isolated: bool) -> Result<()> {
-        let deed = self.newest.as_ref().filter(|_| self.revision.lists_its_nodes());
-        let Some(deed) = deed.filter(|_| !are_isolated) else { return Ok(()) };
-        let (line, manifest) = (self.revision.line()?, Manifest::load(dir)?);
-        let is_listed = |name| manifest.nodes().any(|it| it.line == line.name && it.id == name);
-        let (older, unlisted): (Vec<_>, Vec<_>) =
-            gateways_of(&line).partition(|&it| is_listed(line.name_of(it)));
-        if older.is_empty() || unlisted.is_empty() {
-            return Ok(());
-        }
-        // A successor needs no introduction, since its seat gives no word to anyone who has missed it.
-        let before = deed.replaces.line()?.roster();
-        let further = unlisted.into_iter().filter(|&it| !before.has(it));
-        let joined = further.filter_map(|it| line.membership.joined(it)).max();
-        let runs = self.copy.revisions().await?.nodes;
-        let older = BTreeSet::from_iter(older.into_iter().map(|it| line.name_of(it).to_owned()));
-        let is_known = older.iter().any(|it| runs.get(it).copied().flatten() >= joined);
-        if is_known { Ok(()) } else { check_told(&line.name, &older) }
-    }
-
-    /// The gateways that would not hear that a file makes them stop or restart.
-    pub(super) fn untold(&self, file: &LineFile) -> Result<BTreeSet<String>> {
-        let steps = self.revision.steps_to(&file.text, &file.line, self.is_driven)?;
-        let (mut untold, mut revision) = (BTreeSet::new(), self.revision.clone());
-        if steps.iter().all(|it| *it == Step::Text(Vec::new())) {
-            return Ok(untold);
-        }
-        let (mut heard, mut line) = (self.heard.clone(), revision.line()?);
-        for step in &steps {
-            revision = revision.after(step, (&file.text, &file.line), 0, |_| Default::default())?;
-            let before = std::mem::replace(&mut line, revision.line()?);
-            untold.extend(unheard(&before, &line, &heard));
-
-            heard.extend(step.newcomers().iter().cloned());
-        }
-        Ok(untold)
-    }
-}
-
-impl Proposal {
-    /// Checks that every gateway which is to stop or to restart would hear of that.
-    pub fn check_gateways_are_heard(&self, line: &str) -> Result<()> {
-        check_told(line, &self.untold)
-    }
-}
-
-/// Those that have not been told to stop.
-fn gateways_of(line: &Line) -> impl Iterator<Item = NodeId> {
-    let all = line.roster().gateway_ids().map(NodeId::from);
-    all.filter(|it| !line.membership.dismissed.contains(it))
-}
-
-fn unheard(line: &Line, next: &Line, heard: &BTreeSet<String>) -> BTreeSet<String> {
-    let would_all_miss_one = !next.roster().gateways.without(line.roster().gateways).is_empty()
-        && !gateways_of(line).any(|it| heard.contains(line.name_of(it)));
-    let told =
-        gateways_of(line).filter(|&it| would_all_miss_one || line.fate_in(next, it) != Fate::Stays);
-    told.map(|it| line.name_of(it).to_owned()).filter(|it| !heard.contains(it)).collect()
-}
-
-fn check_told(line: &str, unheard: &BTreeSet<String>) -> Result<()> {
-    let names = Vec::from_iter(unheard.iter().cloned()).join(", ");
-    ensure!(
-        unheard.is_empty(),
-        "{line} does not hear {names}, which would go on as if the gateways had not changed. Bring it back, or switch it off and say so with --isolated"
-    );
-    Ok(())
-}
-
-/// A link counts as up for a whole lease, but every running node speaks three times a second.
-pub(super) fn is_heard(node: &Neighbour) -> bool {
-    node.silent_ms.is_some_and(|it| it < 400)
+/// The gateways that a line has at another address than its text says.
+fn moved_gateways(written: &Line, line: &Line) -> BTreeSet<String> {
+    let moved = line.each_gateway().filter(|new| {
+        line.member_named(&new.name).is_some()
+            && written.each_gateway().any(|old| old.name == new.name && old.lease != new.lease)
+    });
+    moved.map(|it| it.name.clone()).collect()
 }

@@ -1,6 +1,6 @@
 //! From a signed revision to a line that runs it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -11,10 +11,12 @@ use crate::client::LineClient;
 use crate::manifest::Manifest;
 use crate::survey::{Health, health_of};
 
-const LOOK_EVERY: Duration = Duration::from_millis(40);
+pub(super) const LOOK_EVERY: Duration = Duration::from_millis(40);
 /// It outlasts an election, a takeover and a node's restart.
-const PATIENCE: Duration = Duration::from_secs(15);
+pub(super) const PATIENCE: Duration = Duration::from_secs(15);
 const PATIENCE_FOR_A_MAJORITY: Duration = Duration::from_secs(4);
+/// Every running node speaks three times a second.
+const PATIENCE_FOR_A_WORD: Duration = Duration::from_millis(1500);
 const PATIENCE_FOR_HEALTH: Duration = Duration::from_secs(3);
 
 /// Any copy takes a repeat for what it is.
@@ -73,6 +75,25 @@ pub async fn await_nodes(
         }
         sleep(LOOK_EVERY).await;
     }
+}
+
+/// Those of these nodes that say nothing from now on. What a copy has heard before may have been last words.
+pub(crate) async fn silent(line: &LineClient, mut nodes: BTreeSet<String>) -> BTreeSet<String> {
+    let began = Instant::now();
+    while !nodes.is_empty() {
+        let waited = began.elapsed();
+        for status in line.statuses().await.into_iter().flatten() {
+            let others = status.peers.iter().chain(&status.gateways);
+            let heard = others
+                .filter(|it| it.silent_ms.is_some_and(|ms| u128::from(ms) < waited.as_millis()));
+            heard.map(|it| &it.name).chain([&status.copy]).for_each(|it| _ = nodes.remove(it));
+        }
+        if waited > PATIENCE_FOR_A_WORD {
+            break;
+        }
+        sleep(LOOK_EVERY).await;
+    }
+    nodes
 }
 
 /// Waits a while for a line to be healthy, and says whether it is.

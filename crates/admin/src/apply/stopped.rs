@@ -1,12 +1,14 @@
 //! Gives a stopped line its next revision. That reaches the nodes beside their file, and not through the log.
 
+use std::fs::{File, TryLockError};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use baton_files::disk::RevisionFile;
+use baton_files::layout::PlantDir;
+use baton_files::load;
 use baton_model::{Deed, Line};
 
-use super::{Proposal, applied_now, check_devices, dirs_of};
+use super::{Proposal, Taker, applied_now, dirs_of};
 use crate::client::LineClient;
 use crate::init::LineFile;
 use crate::manifest::Manifest;
@@ -19,22 +21,23 @@ pub async fn propose_while_stopped(
     line: &LineClient,
     file: &LineFile,
     author: &str,
+    are_isolated: bool,
 ) -> Result<Proposal> {
-    let running = Vec::from_iter(line.statuses().await.into_iter().flatten().map(|it| it.copy));
+    let copies = line.statuses().await.into_iter().flatten().map(|it| it.copy);
+    let gateways = manifest.gateways(line.name()).filter(|it| is_locked(&it.data));
+    let running = Vec::from_iter(copies.chain(gateways.map(|it| it.id.clone())));
     ensure!(
         running.is_empty(),
         "it is still running on {}; stop all its nodes, or leave out `--stopped`",
         running.join(", ")
     );
     let dirs = dirs_of(dir, manifest, line.name());
-    let disks = manifest.nodes().filter(|it| it.line == line.name()).map(|it| &*it.data);
-    let places = dirs.iter().map(|it| it.path()).chain(disks);
-    let deeds = places.filter_map(|it| RevisionFile::new(it).load()?.deed());
-    let last = deeds.max_by_key(|it| it.revision.number()).context(
+    let last = newest_on_disk(dir, manifest, line.name()).context(
         "this directory has no revision of it; if it never had one, edit its own line.toml and start it",
     )?;
     let (old, replaces) = (last.revision.line()?, last.revision.clone());
-    check_devices(dir, &file.line)?;
+    let claims = &file.line.claims_beyond(&old);
+    Taker { dir, line: line.name(), claims, are_isolated }.ask_the_others().await?;
     let next = replaces.next_while_stopped(&file.text, &file.line)?;
     // The trial changes over between two cycles, so it needs one timing.
     let old = Line { timing: file.line.timing, ..old };
@@ -43,4 +46,18 @@ pub async fn propose_while_stopped(
     let applied = applied_now(&next, author.into(), plan.summary());
     let deed = Deed::new(last.identity, Some(last), [replaces, next], applied);
     Ok(Proposal::in_place_of(dirs, plan, deed))
+}
+
+/// The newest of a line's revisions in the plant's directory, its shares, and any disks of its nodes that are here.
+pub(crate) fn newest_on_disk(dir: &Path, manifest: &Manifest, line: &str) -> Option<Deed> {
+    let dirs = dirs_of(dir, manifest, line);
+    let disks = manifest.nodes().filter(|it| it.line == line).map(|it| &*it.data);
+    let places = dirs.iter().map(|it| it.path()).chain(disks);
+    let deeds = places.filter_map(|it| load::deed_in(&PlantDir::new(dir).line(line), it));
+    deeds.max_by_key(|it| it.revision.number())
+}
+
+/// A node locks its data directory, and `baton up` the plant's.
+pub(crate) fn is_locked(dir: &Path) -> bool {
+    File::open(dir).is_ok_and(|it| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock)))
 }

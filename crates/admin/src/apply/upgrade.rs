@@ -3,22 +3,26 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use baton_api::Revisions;
 use baton_model::{Deed, Release};
 
-use super::{ArbiterKey, Running, applied_now, await_nodes, lock, save, write_files};
+use super::progress::silent;
+use super::{ArbiterKey, Running, await_nodes, lock, save, write_files};
 use crate::client::LineClient;
 use crate::init::LineFile;
 use crate::manifest::Manifest;
 
 /// Each node that keeps a line from this release's protocol, with the reason.
-pub fn unready_nodes(line: &Revisions) -> Vec<String> {
-    let reasons = line.nodes.keys().filter_map(|node| match line.releases.get(node) {
+pub async fn unready_nodes(line: &LineClient) -> Result<Vec<String>> {
+    let copy = line.current_copy().await?;
+    let silent = silent(line, copy.revisions().await?.nodes.into_keys().collect()).await;
+    let known = copy.revisions().await?;
+    let release = |node| known.releases.get(node).filter(|_| !silent.contains(node));
+    let reasons = known.nodes.keys().filter_map(|node| match release(node) {
         Some(it) if it.protocol >= Release::THIS.newest => None,
         Some(it) => Some(format!("{node} runs {}", it.version)),
         None => Some(format!("{node} is not heard")),
     });
-    reasons.collect()
+    Ok(reasons.collect())
 }
 
 /// Has a line use this release's protocol, if it does not yet, and waits for its nodes.
@@ -36,7 +40,7 @@ pub async fn finish_upgrade(
     let (deed, signed) = match newest.filter(|it| it.0.protocol >= Release::THIS.newest) {
         Some(finished) => finished,
         None => {
-            let unready = unready_nodes(&running.copy.revisions().await?);
+            let unready = unready_nodes(line).await?;
             ensure!(unready.is_empty(), "{}", unready.join(", "));
             let deed = running.with_this_protocol(&file, author)?;
             save(line, &deed, key).await?;
@@ -54,13 +58,8 @@ impl Running {
             self.is(file),
             "its nodes run different files, or are being changed; `baton apply` its file first"
         );
-        let next = self.revision.next(&file.text, &file.line)?.above(self.logged);
-        let summary = format!("finished the upgrade to {}", Release::THIS);
-        let applied = applied_now(&next, author.into(), summary);
-        // A rollback still takes back the last edit.
-        let earlier = self.newest.as_ref().filter(|it| it.revision == self.revision);
-        let earlier = earlier.map_or(self.revision, |it| it.replaces.clone());
-        let mut deed = Deed::new(self.identity, self.newest, [earlier, next], applied);
+        let mut deed =
+            self.repeated(author.into(), format!("finished the upgrade to {}", Release::THIS));
         deed.protocol = Release::THIS.newest;
         Ok(deed)
     }

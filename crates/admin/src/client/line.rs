@@ -12,7 +12,7 @@ use super::{Catalog, CopyClient, Error, State, Status};
 use crate::manifest::Manifest;
 
 /// A copy answers for its status from memory, so one that takes this long is frozen or cut off.
-const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A client of one line. It stays with a copy for as long as that copy answers.
 #[derive(Debug)]

@@ -44,6 +44,13 @@ impl Credentials {
         self.distribute()
     }
 
+    /// The certificate by which a client can trust every copy, if any speaks TLS. The one that is listed with a copy
+    /// lacks the addresses of those that came later.
+    pub fn widest_authority(&self) -> Option<String> {
+        let listed = self.manifest.processes.iter().find_map(|it| it.authority.clone())?;
+        Some(self.authority_pem().unwrap_or(listed))
+    }
+
     /// What a rotation that began now would do.
     pub(super) fn succession(&self, extent: Extent) -> Result<Succession> {
         if extent == Extent::Lines || !self.is_authority() {

@@ -6,10 +6,10 @@ use std::net::TcpStream;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use baton_files::RELOAD_EVERY;
 use baton_files::tokens::TokenList;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
 use super::{Credentials, POLL};
@@ -44,14 +44,14 @@ impl Credentials {
     }
 
     async fn deliver_tokens(&self, lines: &[&str], patience: Duration) -> Result<Vec<String>> {
-        let bearers = [vec![self.manifest.token.clone()], self.former_tokens()?].concat();
+        let bearers = self.bearers()?;
         let deliver = async |line: &&str| {
             let list = self.token_list(line)?;
             let ask = async |copy: &Process| {
-                let has_them = self.comes_to_accept(copy, &list, &bearers, patience).await;
-                (!has_them).then(|| format!("{} ({})", copy.process_id(), copy.address))
+                let has_them = self.comes_to_accept(copy, &list, &bearers, patience).await?;
+                anyhow::Ok((!has_them).then(|| format!("{} ({})", copy.process_id(), copy.address)))
             };
-            anyhow::Ok(join_all(self.manifest.copies(line).map(ask)).await)
+            try_join_all(self.manifest.copies(line).map(ask)).await
         };
         let behind = try_join_all(lines.iter().map(deliver)).await?.concat();
         let behind = Vec::from_iter(behind.into_iter().flatten());
@@ -67,7 +67,7 @@ impl Credentials {
         list: &TokenList,
         bearers: &[String],
         patience: Duration,
-    ) -> bool {
+    ) -> Result<bool> {
         let clients = Vec::from_iter(
             bearers.iter().map(|it| CopyClient::new(copy, it).with_timeout(patience)),
         );
@@ -85,10 +85,18 @@ impl Credentials {
                 }
             }
             match clients[0].get::<TokensInForce>("/v1/tokens").await {
-                Ok(theirs) if theirs.fingerprint == wanted => return true,
+                Ok(theirs) if theirs.fingerprint == wanted => return Ok(true),
+                Ok(theirs)
+                    if self.verified(&copy.line, &theirs).is_some_and(|it| !list.replaces(&it)) =>
+                {
+                    bail!(
+                        "the tokens of {} have been changed from another directory, so this change may not count: run it again",
+                        copy.line
+                    )
+                }
                 // It will read them when it runs.
-                Err(Error::NotSent(_)) if reads_our_files && is_stopped(copy) => return true,
-                _ if Instant::now() >= deadline => return false,
+                Err(Error::NotSent(_)) if reads_our_files && is_stopped(copy) => return Ok(true),
+                _ if Instant::now() >= deadline => return Ok(false),
                 _ => sleep(POLL).await,
             }
         }
@@ -96,8 +104,12 @@ impl Credentials {
 
     /// Only a token that a copy still accepts can bring it the list that revokes that token.
     pub(super) fn note_former_token(&self) -> Result<()> {
-        let all = [vec![self.manifest.token.clone()], self.former_tokens()?].concat();
-        files::write_json(&self.former_tokens_path(), &all)
+        files::write_json(&self.former_tokens_path(), &self.bearers()?)
+    }
+
+    /// The manifest's token, and those before it that a copy may still have.
+    pub(super) fn bearers(&self) -> Result<Vec<String>> {
+        Ok([vec![self.manifest.token.clone()], self.former_tokens()?].concat())
     }
 
     fn former_tokens(&self) -> Result<Vec<String>> {

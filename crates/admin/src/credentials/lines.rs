@@ -7,29 +7,37 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use baton_files::disk::read_text;
 use baton_files::layout::PlantDir;
+use baton_files::load;
 use baton_model::Line;
 use baton_wire::PublicKeys;
 use rayon::prelude::*;
 
 use super::certificates::certify_authority;
 use super::{Credentials, Grant, certify};
+use crate::apply::Taker;
 use crate::init::{self, LineFile};
 use crate::manifest::Process;
 
 impl Credentials {
-    /// Adds all of these lines or none. Each accepts the tokens that are good on every other line.
-    pub fn add_lines(&mut self, lines: &[LineFile], binary: &Path) -> Result<()> {
+    /// Adds all of these lines or none. Each accepts the tokens that were made for the whole plant.
+    pub async fn add_lines(
+        &mut self,
+        lines: &[LineFile],
+        binary: &Path,
+        are_isolated: bool,
+    ) -> Result<()> {
         self.dir = self.dir.canonicalize()?;
-        let others =
-            self.manifest.lines().into_par_iter().map(|it| Line::load(self.line_dir(it).config()));
-        let others = others.collect::<Result<Vec<_>, _>>()?;
-        init::check_apart(others.iter().chain(lines.iter().map(|it| &it.line)))?;
-        for LineFile { line: Line { name, .. }, .. } in lines {
+        self.check_ports(&self.manifest.lines(), lines.iter().map(|it| &it.line))?;
+        for LineFile { line: line @ Line { name, .. }, .. } in lines {
+            Taker { dir: &self.dir, line: name, claims: &line.claims(), are_isolated }
+                .ask_the_others()
+                .await?;
             ensure!(
                 self.paths_of(name).is_empty(),
                 "files of an earlier {name} are left in the plant: run `baton line remove {name}` first"
             );
         }
+        self.catch_up_with_tokens(&self.manifest.lines()).await?;
         let before = self.manifest.clone();
         // No list names them yet, so none of their disks has been used.
         self.write_lines(lines, &std::path::absolute(binary)?).inspect_err(|_| {
@@ -42,12 +50,30 @@ impl Credentials {
         init::write_lists(&self.dir, &self.manifest)
     }
 
-    /// The tokens that every line accepts, other than adapters'.
+    /// Checks that new lines fit together, and beside the ports of `others`. Only those themselves know their devices.
+    pub(super) fn check_ports<'a>(
+        &self,
+        others: &[&str],
+        new: impl Iterator<Item = &'a Line>,
+    ) -> Result<()> {
+        let ports_of = |name: &&str| {
+            let mut line = load::line_unverified(&self.line_dir(name))?;
+            line.gateways.iter_mut().for_each(|it| it.devices.retain(|it| it.is_simulated));
+            Ok(line)
+        };
+        let others = others.par_iter().map(ports_of).collect::<Result<Vec<_>>>()?;
+        let new: Vec<&Line> = new.collect();
+        init::check_apart(others.iter().chain(new))
+    }
+
+    /// The tokens that were made for the whole plant, and that every line still accepts.
     pub fn common_tokens(&self) -> Result<BTreeMap<String, Grant>> {
-        let lines = self.manifest.lines().into_iter().map(|line| self.tokens(line));
-        let mut lines = lines.collect::<Result<Vec<_>>>()?;
-        let mut common = lines.pop().unwrap_or_default();
-        common.retain(|name, grant| lines.iter().all(|tokens| tokens.get(name) == Some(grant)));
+        let lists = self.manifest.lines().into_iter().map(|line| self.token_list(line));
+        let lists = lists.collect::<Result<Vec<_>>>()?;
+        let mut common = lists.first().map(|it| it.tokens.0.clone()).unwrap_or_default();
+        common.retain(|name, grant| {
+            lists.iter().all(|it| it.tokens.0.get(name) == Some(grant) && !it.local.contains(name))
+        });
         for (_, _, name) in self.manifest.nodes().flat_map(|copy| self.adapters_beside(copy)) {
             common.remove(&name);
         }
@@ -89,8 +115,13 @@ impl Credentials {
         if has_tls {
             let key = plant.authority_key();
             ensure!(key.exists(), "new copies need certificates: put {} back first", key.display());
-            let known = BTreeSet::from_iter(old.iter().flat_map(Process::all_addresses));
-            if !new.iter().flat_map(Process::all_addresses).all(|it| known.contains(&it)) {
+            // An address that came with a gateway may not be among them.
+            let of_copies = |all: &[Process]| {
+                BTreeSet::from_iter(
+                    all.iter().filter(|it| it.http.is_some()).flat_map(Process::all_addresses),
+                )
+            };
+            if !of_copies(new).is_subset(&of_copies(old)) {
                 certify_authority(&self.dir, &[old, &*new].concat())?;
             }
         }

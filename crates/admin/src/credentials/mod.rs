@@ -4,6 +4,7 @@
 //! network, under the signature of the plant's key, so a stolen token cannot be used to make another.
 
 mod adapters;
+mod catching_up;
 mod certificates;
 mod console_link;
 mod delivery;
@@ -29,7 +30,9 @@ pub use baton_files::tokens::{Grant, Role};
 pub use certificates::Succession;
 pub(crate) use certificates::certify;
 pub use reissue::Reissued;
+pub(crate) use removal::REMOVED;
 pub use rotation::{Extent, Step, plants_key};
+pub use tokens::Reach;
 
 use crate::files;
 use crate::init::is_split;
@@ -111,6 +114,7 @@ impl Credentials {
 
     fn distribute(&self) -> Result<()> {
         let Some(command) = &self.distribute else { return Ok(()) };
+        self.put_idle_shares_aside()?;
         let status = Command::new("sh").args(["-c", command]).status()?;
         ensure!(status.success(), "`{command}` failed ({status}): the hosts may lack the change");
         Ok(())

@@ -34,7 +34,7 @@ impl Credentials {
     pub fn check_newcomers(&self, line: &Line) -> Result<()> {
         ensure!(
             self.unfinished_rotations(&[&line.name])?.is_empty(),
-            "its keys are half replaced: finish `baton rotate` before you change its nodes"
+            "its keys are half replaced: run `baton rotate` again first, which finishes that even if a node is dead"
         );
         let plant = PlantDir::new(&self.dir);
         let has_tls = self.manifest.processes.iter().any(|it| it.authority.is_some());
@@ -49,10 +49,9 @@ impl Credentials {
             it.line != line.name && ours.iter().any(|new| new.address == it.address)
         };
         let mut near =
-            Vec::from_iter(self.manifest.processes.iter().filter(is_near).map(|it| &it.line));
+            Vec::from_iter(self.manifest.processes.iter().filter(is_near).map(|it| &*it.line));
         near.dedup();
-        let others = near.into_iter().map(|it| Line::load(self.line_dir(it).config()));
-        init::check_apart(others.collect::<Result<Vec<_>, _>>()?.iter().chain([line]))
+        self.check_ports(&near, [line].into_iter())
     }
 
     /// The edition and the public key of a node that is about to join. Its secret is kept until it has.

@@ -1,28 +1,36 @@
 //! Takes a line out of a plant, which may be running. If that is cut short, it is simply done again.
 
-use std::fs::{self, File, TryLockError};
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use baton_files::disk::OutputsFile;
 use baton_files::layout::PlantDir;
-use baton_model::Line;
+use baton_model::{Line, Timing};
+use serde::de::IgnoredAny;
 use tokio::time::sleep;
 
 use super::{Credentials, POLL};
+use crate::apply::{Running, is_locked, newest_on_disk};
 use crate::client::LineClient;
 use crate::init::{self, is_split};
 use crate::manifest::{Kind, Process, ProcessId};
 
+/// The folder, in the plant's, of all that has left it.
+pub const REMOVED: &str = "removed";
+
 /// For a supervisor to notice, and a holder to give up looking for a successor.
 const STOPPING: Duration = Duration::from_secs(8);
 /// For a gateway to write the safe state, once its hold has ended.
-const RETREATING: Duration = Duration::from_secs(2);
+const RETREATING: Duration = Duration::from_secs(15);
 
 impl Credentials {
     /// The copies go first, so that the gateways put the actuators in their safe state. Nothing is
     /// deleted: returns the folder to which the line's keys, disks and logs have been moved.
-    pub async fn remove_line(&mut self, name: &str) -> Result<PathBuf> {
+    ///
+    /// Unless its devices `are_isolated`, it fails where a gateway on this machine has not seen them take the safe state.
+    pub async fn remove_line(&mut self, name: &str, are_isolated: bool) -> Result<PathBuf> {
         self.check_removable(name)?;
         let statuses = LineClient::new(&self.manifest, name).statuses().await;
         ensure!(
@@ -30,20 +38,74 @@ impl Credentials {
             "{name} is running, and not under a `baton up` here; nothing was changed: stop its copies, \
              and after `hold_ms` its gateways"
         );
+        self.check_seen_safe(name, |it| !are_isolated && !is_locked(&it.data))
+            .context("nothing was changed")?;
+        let timing = self.timing_of(name).await.unwrap_or_default();
         self.unlist(name, |it| matches!(it.kind, Kind::Copy | Kind::Adapter(_))).await?;
-        if self.manifest.gateways(name).any(|it| is_locked(&it.data)) {
-            let timing =
-                Line::load(self.line_dir(name).config()).map(|it| it.timing).unwrap_or_default();
-            sleep(timing.on_another_clock(timing.hold) + RETREATING).await;
+        let deadline = Instant::now() + timing.on_another_clock(timing.hold) + RETREATING;
+        while self.not_seen_safe(name).any(|it| is_locked(&it.data)) && Instant::now() < deadline {
+            sleep(POLL).await;
         }
+        self.check_seen_safe(name, |_| !are_isolated)?;
         self.unlist(name, |_| true).await?;
 
-        let places = (1..).map(|nth| self.dir.join("removed").join(format!("{name}.{nth}")));
-        let place = { places }.find(|it| !it.exists()).context("there is no end to the numbers")?;
+        let place = self.place_aside(name)?;
         for path in self.paths_of(name) {
             init::rename(&path, &place.join(path.strip_prefix(&self.dir)?))?;
         }
         Ok(place)
+    }
+
+    /// It only limits a wait.
+    async fn timing_of(&self, name: &str) -> Result<Timing> {
+        let running =
+            Running::of(&LineClient::new(&self.manifest, name)).await.map(|it| it.revision);
+        let revision = running
+            .ok()
+            .or_else(|| Some(newest_on_disk(&self.dir, &self.manifest, name)?.revision));
+        Ok(revision
+            .map_or_else(|| Line::load(self.line_dir(name).config()), |it| it.line())?
+            .timing)
+    }
+
+    /// The gateways with a disk here that run, or have driven devices, and have not seen the safe state since. A pair
+    /// leaves that to the devices' watchdogs.
+    fn not_seen_safe<'a>(&'a self, line: &'a str) -> impl Iterator<Item = &'a Process> {
+        self.manifest.sections(line).filter(|it| it.len() == 1).flatten().filter(|it| {
+            let outputs = OutputsFile::new(&it.data);
+            !outputs.are_safe() && (is_locked(&it.data) || !outputs.load::<IgnoredAny>().is_empty())
+        })
+    }
+
+    fn check_seen_safe(&self, line: &str, counts: impl Fn(&&Process) -> bool) -> Result<()> {
+        let gateways = Vec::from_iter(self.not_seen_safe(line).filter(counts).map(|it| &*it.id));
+        ensure!(
+            gateways.is_empty(),
+            "{} of {line} has not seen its devices take the safe state. See that it runs and reaches them, and \
+             run this again; or make them safe yourself, and say so with --isolated",
+            gateways.join(", ")
+        );
+        Ok(())
+    }
+
+    /// A machine that has left the plant may be dead or stolen, and must be sent nothing.
+    pub(super) fn put_idle_shares_aside(&self) -> Result<()> {
+        let is_idle = |share: &PathBuf| {
+            self.manifest
+                .processes
+                .iter()
+                .all(|it| init::share_dir(&self.dir, it.address) != *share)
+        };
+        for share in init::folders_of_hosts(&self.dir).0.into_iter().filter(is_idle) {
+            let host = share.file_name().unwrap_or_default().display();
+            init::rename(&share, &self.place_aside(&format!("host-{host}"))?)?;
+        }
+        Ok(())
+    }
+
+    fn place_aside(&self, name: &str) -> Result<PathBuf> {
+        let mut places = (1..).map(|nth| self.dir.join(REMOVED).join(format!("{name}.{nth}")));
+        places.find(|it| !it.exists()).context("there is no end to the numbers")
     }
 
     /// Checks that the plant has this line or what is left of one, and another.
@@ -96,9 +158,4 @@ impl Credentials {
         }
         Ok(())
     }
-}
-
-/// A node locks its data directory, and `baton up` the plant's.
-fn is_locked(dir: &Path) -> bool {
-    File::open(dir).is_ok_and(|it| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock)))
 }

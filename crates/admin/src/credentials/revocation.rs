@@ -78,7 +78,7 @@ impl Credentials {
         self.dir.join("next-token.json")
     }
 
-    fn unconfirmed(&self) -> Result<Unconfirmed> {
+    pub(super) fn unconfirmed(&self) -> Result<Unconfirmed> {
         let path = self.unconfirmed_path();
         let listed = path.exists().then(|| files::read_json(&path, "a list of revocations"));
         Ok(listed.transpose()?.unwrap_or_default())

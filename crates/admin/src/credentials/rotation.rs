@@ -16,12 +16,16 @@ use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use super::{Credentials, POLL, Succession};
+use crate::apply::{Running, silent};
 use crate::client::{LineClient, Link};
 use crate::files;
 use crate::manifest::{Manifest, Process};
 
 /// Longer than any lease, so that none that an old key signed is still in use.
 const LEASES_RUN_OUT: Duration = Duration::from_secs(3);
+
+/// A node that is only starting has been heard by then.
+const RESTARTING: Duration = Duration::from_secs(10);
 
 /// What a rotation replaces, beside its lines' secrets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +49,14 @@ pub enum Step {
     Retire,
 }
 
+/// The nodes that must take a step before the next.
+#[derive(Clone, Copy)]
+struct Awaited {
+    patience: Duration,
+    /// Otherwise it is those that are heard, so long as the line has a majority.
+    are_all: bool,
+}
+
 impl Step {
     fn after(Editions { used, also }: Editions) -> Self {
         match also {
@@ -60,7 +72,8 @@ impl Credentials {
     /// nodes to take each step.
     ///
     /// A rotation that was interrupted is finished first. Its keys may have been stolen since, so
-    /// they are then replaced like any others.
+    /// they are then replaced like any others. It is finished even without the nodes that are silent,
+    /// since a dead one cannot be replaced until then.
     pub async fn rotate(
         &mut self,
         lines: &[&str],
@@ -74,16 +87,20 @@ impl Credentials {
         let all = Vec::from_iter(BTreeSet::from_iter([lines, &unfinished].concat()));
         // A step that was cut short may have reached only some shares.
         all.iter().try_for_each(|line| self.publish_keys(line, &self.public_keys(line)?))?;
-        self.distribute()?;
-        self.wait_for_nodes(&all, patience).await?;
-        self.take_remaining_steps(&unfinished, Succession::None, patience, &tell).await?;
+        let (the_living, everybody) =
+            (Awaited { patience, are_all: false }, Awaited { patience, are_all: true });
+        if !unfinished.is_empty() {
+            self.bring_keys(&unfinished, the_living).await?;
+            self.take_remaining_steps(&unfinished, Succession::None, the_living, &tell).await?;
+        }
+        self.bring_keys(&all, everybody).await?;
 
         let [arbiter, plant] = self.signers_paths();
         let replaced = [plant.1].into_iter().chain(arbiter.0.exists().then_some(arbiter.1));
         for next in replaced.filter(|_| extent != Extent::Lines) {
             files::write_private(&next, provision::new_arbiter_key().to_text().as_bytes())?;
         }
-        self.take_remaining_steps(lines, succession, patience, &tell).await?;
+        self.take_remaining_steps(lines, succession, everybody, &tell).await?;
         self.replace_adapters_tokens(lines).await?;
         if succession == Succession::Prepared {
             self.prepare_succession()?;
@@ -110,7 +127,7 @@ impl Credentials {
         &mut self,
         lines: &[&str],
         succession: Succession,
-        patience: Duration,
+        awaited: Awaited,
         tell: impl Fn(Step),
     ) -> Result<()> {
         let next = |&line| Ok((line, Step::after(self.public_keys(line)?.editions())));
@@ -134,8 +151,7 @@ impl Credentials {
                     due.iter().try_for_each(|line| self.retire(line))?;
                 }
             }
-            self.distribute()?;
-            self.wait_for_nodes(&due, patience).await?;
+            self.bring_keys(&due, awaited).await?;
         }
         Ok(())
     }
@@ -230,19 +246,27 @@ impl Credentials {
         Ok(())
     }
 
-    async fn wait_for_nodes(&self, lines: &[&str], patience: Duration) -> Result<()> {
-        let deadline = Instant::now() + patience;
+    async fn bring_keys(
+        &self,
+        lines: &[&str],
+        Awaited { patience, are_all }: Awaited,
+    ) -> Result<()> {
+        // A dead host fails that, and the nodes themselves say whether it has reached the others.
+        self.distribute().or_else(|error| if are_all { Err(error) } else { Ok(()) })?;
+        let began = Instant::now();
         let wait = async |line: &&str| {
             let (client, wanted) = (LineClient::new(&self.manifest, line), self.public_keys(line)?);
             loop {
                 let behind = self.nodes_without(&client, wanted.editions()).await;
-                if behind.is_empty() {
+                let may_leave_some = !are_all && began.elapsed() >= patience.min(RESTARTING);
+                if behind.is_empty() || may_leave_some && can_do_without(&client, &behind).await {
                     return Ok(());
                 }
                 ensure!(
-                    Instant::now() < deadline,
+                    began.elapsed() < patience || !are_all && !may_leave_some,
                     "on {line}, {} must be running with the files that are here; nothing is \
-                     broken, so see to that and run this again",
+                     broken, so see to that and run this again. If one is dead for good, run this again \
+                     and then `baton replace`",
                     behind.join(", ")
                 );
                 sleep(POLL).await;
@@ -263,6 +287,12 @@ impl Credentials {
         }
         behind
     }
+}
+
+/// Whether a majority serves, and these nodes are all silent.
+async fn can_do_without(line: &LineClient, nodes: &[String]) -> bool {
+    silent(line, nodes.iter().cloned().collect()).await.len() == nodes.len()
+        && Running::of(line).await.is_ok()
 }
 
 /// The key that signs a plant's revisions and its lists of tokens. A plant that has had none of its own uses its arbiter's.

@@ -16,6 +16,15 @@ const LONGEST_NAME: usize = 64;
 /// So many, with the longest names, still make a list that copies pass on.
 const MOST_TOKENS: usize = 750;
 
+/// What a token is made for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    /// Some lines, and never another.
+    Lines,
+    /// Any line that is added later too.
+    Plant,
+}
+
 impl Credentials {
     /// The tokens that a line accepts, by name.
     pub fn tokens(&self, line: &str) -> Result<BTreeMap<String, Grant>> {
@@ -30,7 +39,7 @@ impl Credentials {
     /// nowhere, so this is its only showing.
     pub fn add_token(
         &mut self,
-        lines: &[&str],
+        (lines, reach): (&[&str], Reach),
         name: &str,
         role: Role,
         rate: Option<NonZeroU32>,
@@ -57,17 +66,36 @@ impl Credentials {
         let token = provision::new_api_token();
         let mut grant = Grant::new(&token, role, rate);
         grant.expires = expires;
-        self.set_grant(lines, name, Some(&grant))?;
+        for line in lines {
+            let mut list = self.token_list(line)?;
+            list.tokens.0.insert(name.into(), grant.clone());
+            list.local.extend((reach == Reach::Lines).then(|| name.into()));
+            self.publish_list(line, list, &[])?;
+        }
         Ok(token)
     }
 
-    /// Its number is the time, so that a plant's directory that was put back from a backup can still change them.
     pub(super) fn publish_tokens(&self, line: &str, tokens: BTreeMap<String, Grant>) -> Result<()> {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let number = now.max(self.token_list(line)?.number.saturating_add(1));
+        self.publish_list(
+            line,
+            TokenList { tokens: ApiTokens(tokens), ..self.token_list(line)? },
+            &[],
+        )
+    }
+
+    /// It follows itself as it was, and the `others`.
+    pub(super) fn publish_list(
+        &self,
+        line: &str,
+        mut list: TokenList,
+        others: &[TokenList],
+    ) -> Result<()> {
+        list.advance(
+            others,
+            SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        );
         let (identity, key) = (self.public_keys(line)?.line_identity(), plants_key(&self.dir).ok());
-        let text = TokenList::text(&ApiTokens(tokens), number, identity, key.as_ref());
-        self.publish(line, LineDir::api_tokens, &text)
+        self.publish(line, LineDir::api_tokens, &list.text(identity, key.as_ref()))
     }
 
     pub(super) fn set_grant(

@@ -113,15 +113,16 @@ pub(crate) fn copy_line_files(from: &LineDir, to: &LineDir) -> Result<()> {
 pub fn install_first_disks(share: &Manifest, source: &Path) -> Result<()> {
     let otherwise = "after its first start, and on a replaced host, start without --first-start";
     // A line may have been added to a share whose others have run.
-    let is_new =
-        |line: &str| share.nodes().any(|it| it.line == line && first_disk(source, it).is_dir());
+    // `rsync --remove-source-files` leaves their folders behind, and those travel again.
+    let has_disk =
+        |it| fs::read_dir(first_disk(source, it)).is_ok_and(|mut files| files.next().is_some());
+    let is_new = |line: &str| share.nodes().any(|it| it.line == line && has_disk(it));
     let has_new = share.lines().into_iter().any(is_new);
     let nodes = Vec::from_iter(share.nodes().filter(|it| !has_new || is_new(&it.line)));
     for process in &nodes {
         let id = process.process_id();
         ensure!(!process.data.exists(), "{id} has a disk already: {otherwise}");
-        let there = first_disk(source, process).is_dir();
-        ensure!(there, "{} holds no new disk for {id}: {otherwise}", source.display());
+        ensure!(has_disk(process), "{} holds no new disk for {id}: {otherwise}", source.display());
     }
     for process in &nodes {
         rename(&first_disk(source, process), &process.data)
@@ -134,6 +135,7 @@ pub fn install_first_disks(share: &Manifest, source: &Path) -> Result<()> {
         }
         fs::File::open(&process.data)?.sync_all()?;
     }
+    share.nodes().for_each(|it| drop(fs::remove_dir(first_disk(source, it))));
     // It is empty unless its owner has put something else there.
     drop(fs::remove_dir(source));
     Ok(())

@@ -4,6 +4,7 @@ mod nodes;
 mod rollout;
 mod stopped;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -51,7 +52,7 @@ pub struct Manner {
     /// End as soon as new nodes must be started. Start them, and run the command again
     #[arg(long)]
     no_wait: bool,
-    /// Every gateway that should hear of this change, and is out of reach, has been switched off
+    /// Every gateway or device that this change concerns, and that is out of reach, has been switched off
     #[arg(long)]
     isolated: bool,
     #[command(flatten)]
@@ -82,6 +83,14 @@ struct Job {
     /// The number of the revision that it runs.
     running: u64,
     work: Work,
+    outcome: Cell<Option<Outcome>>,
+}
+
+/// The revision that a line was left with, and whether that ends its change.
+#[derive(Clone, Copy)]
+struct Outcome {
+    number: u64,
+    is_finished: bool,
 }
 
 enum Work {
@@ -124,18 +133,24 @@ pub async fn change(
         let work = match found.is(&file) {
             true => Work::Finish(found.into()),
             false => Work::Apply(
-                found.propose(dir, manifest, &file, &author).await.context(name.clone())?.into(),
+                found
+                    .propose(dir, manifest, &file, &author, manner.isolated)
+                    .await
+                    .context(name.clone())?
+                    .into(),
             ),
         };
-        anyhow::Ok(Job { line, file, running, work })
+        anyhow::Ok(Job { line, file, running, work, outcome: Cell::default() })
     };
     let jobs: Vec<_> = stream::iter(names).map(job).buffered(LINES_AT_ONCE).try_collect().await?;
     if !manner.format.json {
         print::line(plans(&jobs))?;
     }
     if let Some(key) = key {
-        for (job, proposal) in jobs.iter().filter_map(Job::of_nodes).filter(|_| !manner.isolated) {
-            proposal.check_gateways_are_heard(job.line.name())?;
+        for job in jobs.iter().filter(|_| !manner.isolated) {
+            if let Work::Apply(proposal) = &job.work {
+                proposal.check_gateways_are_heard(&job.line).await?;
+            }
         }
         let is_done = jobs.iter().all(|it| matches!(it.work, Work::Finish(_)));
         if manner.format.json && !manner.yes {
@@ -181,19 +196,28 @@ impl Manner {
     fn report(&self, jobs: &[Job]) -> Result<ExitCode> {
         if self.format.json {
             let lines = BTreeMap::from_iter(jobs.iter().map(|it| (it.line.name(), it.report())));
-            self.format.report(&json!({ "applied": !self.dry_run, "lines": lines }), "")?;
+            let applied = jobs.iter().all(Job::is_finished);
+            self.format.report(&json!({ "applied": applied, "lines": lines }), "")?;
         }
         Ok(ExitCode::SUCCESS)
     }
 }
 
 impl Job {
-    /// That of the revision which has its file.
+    /// That of the revision which it has reached, or else which is to have its file.
     fn number(&self) -> u64 {
-        if let Work::Apply(proposal) = &self.work { proposal.number() } else { self.running }
+        match (self.outcome.get(), &self.work) {
+            (Some(outcome), _) => outcome.number,
+            (None, Work::Apply(proposal)) => proposal.number(),
+            (None, Work::Finish(_)) => self.running,
+        }
     }
 
-    /// With its proposal, if that changes the line's nodes.
+    fn is_finished(&self) -> bool {
+        self.outcome.get().is_some_and(|it| it.is_finished)
+    }
+
+    /// With its proposal, if that takes several revisions.
     fn of_nodes(&self) -> Option<(&Self, &Proposal)> {
         match &self.work {
             Work::Apply(it) if !it.plan.steps.is_empty() => Some((self, it)),
@@ -203,7 +227,7 @@ impl Job {
 
     fn report(&self) -> serde_json::Value {
         let plan = if let Work::Apply(proposal) = &self.work { Some(&proposal.plan) } else { None };
-        json!({ "revision": self.number(), "plan": plan })
+        json!({ "revision": self.number(), "finished": self.is_finished(), "plan": plan })
     }
 }
 

@@ -6,10 +6,10 @@ use std::process::ExitCode;
 use anyhow::Result;
 use baton_admin::init::{self, is_split};
 use baton_admin::manifest::{Manifest, Process};
-use baton_files::disk::{DataDir, RevisionFile};
+use baton_files::disk::DataDir;
 use baton_files::layout::{LineDir, PlantDir};
 use baton_files::load;
-use baton_model::{Line, NodeId, Revision, read_text};
+use baton_model::{Line, NodeId, Revision};
 use baton_node::gateway::check_log_owner;
 use serde::Serialize;
 
@@ -138,8 +138,9 @@ fn check_directory(dir: &LineDir, is_needed: impl Fn(&str) -> bool) -> Result<Li
             check_log_owner(&own.log(), &line, gateway)?;
         }
     }
-    if let Some(newest) = RevisionFile::new(dir.path()).load().and_then(|it| it.deed()) {
-        load::check_applied(dir, &Revision::first(&read_text(&dir.config())?, &line), &newest)?;
+    if let Some(newest) = load::deed_in(dir, dir.path()) {
+        let file = init::LineFile::load(&dir.config())?;
+        load::check_applied(dir, &Revision::first(&file.text, &file.line), &newest)?;
     }
     Ok(line)
 }

@@ -35,6 +35,9 @@ enum Step {
         /// Start those lines with the settings, modes and trips of these backups, one for each line
         #[arg(long, value_name = "FILE", num_args = 1..)]
         backup: Vec<PathBuf>,
+        /// No line or gateway that is out of reach drives any of their devices
+        #[arg(long)]
+        isolated: bool,
     },
     /// Stop a line with its actuators in their safe state, and move its files aside
     Remove {
@@ -43,6 +46,9 @@ enum Step {
         /// Do not ask
         #[arg(long)]
         yes: bool,
+        /// Any device that is not seen to take the safe state has been made safe by hand
+        #[arg(long)]
+        isolated: bool,
     },
 }
 
@@ -50,8 +56,8 @@ pub fn run(Args { step, plant, format }: Args) -> Result<ExitCode> {
     let dir = plant_dir(plant.as_deref());
     let plant = Credentials::open(dir, None)?;
     match step {
-        Step::Add { files, backup } => add(plant, dir, &files, &backup, format),
-        Step::Remove { line, yes } => remove(plant, &line, yes, format),
+        Step::Add { files, backup, isolated } => add(plant, dir, &files, &backup, isolated, format),
+        Step::Remove { line, yes, isolated } => remove(plant, &line, yes, isolated, format),
     }?;
     Ok(ExitCode::SUCCESS)
 }
@@ -61,6 +67,7 @@ fn add(
     dir: &Path,
     files: &[PathBuf],
     backups: &[PathBuf],
+    are_isolated: bool,
     format: Format,
 ) -> Result<()> {
     let known = plant.manifest().lines();
@@ -71,6 +78,14 @@ fn add(
     };
     let (old, mut new): (Vec<_>, Vec<_>) =
         lines.into_iter().partition(|it| known.contains(&&*it.line.name));
+    if let Some(file) =
+        old.iter().find(|it| plant.manifest().copies(&it.line.name).next().is_none())
+    {
+        let name = &file.line.name;
+        anyhow::bail!(
+            "the removal of {name} is not finished: run `baton line remove {name}` first"
+        );
+    }
     for file in old.iter().filter(|it| it.check_against(dir).is_err()) {
         let name = &file.line.name;
         anyhow::ensure!(
@@ -86,7 +101,7 @@ fn add(
         return Ok(format.report(&json!({ "added": names }), "The plant has these lines already.")?);
     }
     super::init::prepare(&mut new, backups)?;
-    plant.add_lines(&new, &env::current_exe()?)?;
+    block_on(plant.add_lines(&new, &env::current_exe()?, are_isolated))?;
 
     let tokens = Vec::from_iter(plant.common_tokens()?.into_keys());
     let processes = plant.manifest().processes.iter().filter(|it| names.contains(&it.line));
@@ -100,12 +115,18 @@ fn add(
     Ok(format.report(&json!({ "added": names, "tokens": tokens, "hosts": hosts }), text)?)
 }
 
-fn remove(mut plant: Credentials, line: &str, yes: bool, format: Format) -> Result<()> {
+fn remove(
+    mut plant: Credentials,
+    line: &str,
+    yes: bool,
+    are_isolated: bool,
+    format: Format,
+) -> Result<()> {
     let name = find_line(plant.manifest(), Some(line)).unwrap_or(line).to_owned();
     plant.check_removable(&name)?;
     let question = format!("Stop controlling {name}, and take it out of the plant?");
     print::confirm(yes, &question, "nothing was removed")?;
-    let place = block_on(plant.remove_line(&name))?;
+    let place = block_on(plant.remove_line(&name, are_isolated))?;
     let text = format!("Removed {name}. Its keys, disks and logs are in {}.", place.display());
     Ok(format.report(&json!({ "removed": name, "files": place }), text)?)
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use baton_admin::credentials::{Credentials, Role};
+use baton_admin::credentials::{Credentials, Reach, Role};
 use baton_admin::files;
 use baton_admin::manifest::{Manifest, Process};
 use serde_json::{Value, json};
@@ -36,7 +36,7 @@ pub fn run(Args { out, name, every, target, format }: Args) -> Result<ExitCode> 
     let manifest = credentials.manifest().clone();
     let copies: Vec<_> = lines.iter().flat_map(|line| manifest.copies(line)).collect();
     let every = format!("{}ms", every.as_millis());
-    if let Some(authority) = copies.iter().find_map(|copy| copy.authority.as_ref()) {
+    if let Some(authority) = credentials.widest_authority() {
         files::write_public(&out.join("authority.pem"), authority.as_bytes())?;
     }
     let config = json!({
@@ -74,7 +74,8 @@ fn provide_tokens(
         return Ok(());
     }
     for line in lacking {
-        let token = credentials.add_token(&[line], name, Role::Viewer, None, None)?;
+        let token =
+            credentials.add_token((&[line], Reach::Lines), name, Role::Viewer, None, None)?;
         files::write_private(&out.join(token_file(line)), token.as_bytes())?;
     }
     super::token::spread(credentials, &Vec::from_iter(lines.iter().map(String::as_str)))

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use baton_admin::credentials::{Credentials, Role};
+use baton_admin::credentials::{Credentials, Reach, Role};
 use serde_json::json;
 
 use crate::block_on;
@@ -51,12 +51,13 @@ enum Command {
 }
 
 pub fn run(Args { command, target, format }: Args) -> Result<ExitCode> {
+    let reach = if target.is_whole_plant() { Reach::Plant } else { Reach::Lines };
     let (mut credentials, lines) = target.open()?;
     let lines: Vec<_> = lines.iter().map(String::as_str).collect();
     match command {
         Command::List => return list(&credentials, &lines, format),
         Command::Add { name, role, rate, expires_in: expires } => {
-            let token = credentials.add_token(&lines, &name, role, rate, expires)?;
+            let token = credentials.add_token((&lines, reach), &name, role, rate, expires)?;
             let expires = expires.map(date);
             let report = json!({ "name": name, "role": role, "token": token, "expires": expires });
             // The token is shown even if some host is out of reach, since there is no second chance.

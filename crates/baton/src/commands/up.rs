@@ -16,9 +16,10 @@ use anyhow::{Context, Result, bail, ensure};
 use baton_admin::client::LineClient;
 use baton_admin::credentials::Credentials;
 use baton_admin::init::PlantOptions;
-use baton_admin::manifest::{Manifest, ProcessId};
+use baton_admin::manifest::{Manifest, Process, ProcessId};
 use baton_admin::supervisor::{Exit, Supervisor};
 use baton_admin::{init, ready};
+use baton_node::HAS_LEFT;
 use baton_os::output::Spool;
 use futures_util::FutureExt;
 use futures_util::future::FusedFuture;
@@ -32,6 +33,9 @@ use crate::block_on;
 use crate::plant_flags::PlantFlags;
 use crate::print::{self, GOOD, styled};
 use crate::target::DEFAULT_PLANT;
+
+/// The folder for what the processes print.
+const OUTPUT: &str = "output";
 
 /// How long a start may take before we say what it is waiting for.
 const SLOW_START: Duration = Duration::from_secs(20);
@@ -122,7 +126,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         init::install_first_disks(&manifest, disks)?;
     }
 
-    let mut supervisor = Supervisor::new(manifest, &dir.join("output"));
+    let mut supervisor = Supervisor::new(manifest, &dir.join(OUTPUT));
     let outcome =
         block_on(run_until_stopped(&mut supervisor, Follower::new(binary), &args, &output));
     supervisor.stop_all(GRACE);
@@ -156,9 +160,12 @@ async fn run_until_stopped(
 
     let manifest = &supervisor.manifest().clone();
     output.say(format!("Starting {}.", summary(manifest)));
+    // A plant that has never run controls nothing yet, so its owner had better hear of a mistake at once.
+    let false_start = args.dir.join(OUTPUT).join(".false-start");
+    let is_new = !args.dir.join(OUTPUT).exists() || fs::remove_file(&false_start).is_ok();
+    let mut is_on_trial = is_new && !args.respawn && !manifest.is_share();
     supervisor.start_all()?;
     let started = Instant::now();
-    let mut starting = true;
     let mut announcement = pin!(announce(manifest.clone(), &args.dir, output).fuse());
     let mut looks = interval(LOOK_EVERY);
     let mut respawns = BTreeMap::<ProcessId, Instant>::new();
@@ -167,20 +174,24 @@ async fn run_until_stopped(
         tokio::select! {
             _ = interrupt.recv() => return Ok(()),
             _ = terminate.recv() => return Ok(()),
-            () = &mut announcement => starting = manifest.is_share(),
+            () = &mut announcement => is_on_trial = false,
             _ = child_ended.recv() => for exit in supervisor.reap() {
                 let is_adapter = supervisor.manifest().adapters().any(|it| it.process_id() == exit.id);
-                let never_started = !is_adapter && starting && started.elapsed() < FAILED_START;
-                if never_started && exit.status.code().is_some_and(|code| code != 0) {
+                let has_failed = !is_adapter && exit.status.code().is_some_and(|code| code != 0);
+                let runs = |it: &Process| supervisor.pid(&it.process_id()).is_some();
+                let is_hopeless = !args.respawn && !supervisor.manifest().nodes().any(runs);
+                if has_failed && started.elapsed() < FAILED_START && (is_on_trial || is_hopeless) {
+                    is_on_trial.then(|| fs::write(&false_start, "")).transpose()?;
                     bail!("{} could not start: {}", exit.id, exit_message(supervisor, &exit.id));
                 }
-                let respawn = args.respawn || is_adapter || exit.may_be_a_fence(supervisor.manifest());
+                let has_left = has_failed && exit_message(supervisor, &exit.id).ends_with(HAS_LEFT);
+                let respawn = args.respawn && !has_left || is_adapter || exit.may_be_a_fence(supervisor.manifest());
                 output.warn(describe_exit(supervisor, &exit, respawn));
                 respawns.extend(respawn.then(|| (exit.id, Instant::now() + RESPAWN_DELAY)));
             },
             _ = looks.tick() => if follower.look(&args.dir, supervisor, output) {
                 // A newcomer that cannot start must not stop the others.
-                starting = false;
+                is_on_trial = false;
                 respawns.retain(|id, _| supervisor.manifest().process(id).is_some());
                 if !announcement.is_terminated() {
                     announcement.set(announce(supervisor.manifest().clone(), &args.dir, output).fuse());

@@ -1,5 +1,7 @@
 //! Copies and gateways that are added, removed and moved while their line runs.
 
+mod changes;
+
 use std::fs;
 use std::process::Stdio;
 use std::time::Duration;

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use baton_admin::credentials::{Credentials, Role};
+use baton_admin::credentials::{Credentials, Reach, Role};
 
 use crate::harness::Plant;
 
@@ -43,7 +43,9 @@ fn viewers_who_never_finish_their_requests_do_not_keep_out_an_operators_large_on
 fn play_with_viewers(count: usize, story: &str) {
     let plant = Plant::start("--opcua");
     let mut credentials = Credentials::open(&plant.site.path("plant"), None).unwrap();
-    let mut add = |name: &str| credentials.add_token(&["line-01"], name, Role::Viewer, None, None);
+    let mut add = |name: &str| {
+        credentials.add_token((&["line-01"], Reach::Plant), name, Role::Viewer, None, None)
+    };
     let tokens = Vec::from_iter((0..count).map(|number| add(&format!("viewer{number}")).unwrap()));
     drop(credentials);
     fs::write(plant.site.path("tokens"), tokens.join("\n")).unwrap();

@@ -94,7 +94,8 @@ fn a_rotation_ends_a_list_that_the_old_key_has_numbered_beyond_reach() {
     let mut list = TokenList::from_signed(signed_list(site, "line-01").signed().unwrap()).unwrap();
     list.tokens.0.insert("eve".into(), Grant::new("eve", Role::Engineer, None));
     let key = plants_key(&site.path("plant")).unwrap();
-    let text = TokenList::text(&list.tokens, u64::MAX, list.line.unwrap(), Some(&key));
+    let text = TokenList { number: u64::MAX, tokens: list.tokens, ..TokenList::default() }
+        .text(list.line.unwrap(), Some(&key));
     let signed = TokenList::from_text(&text).unwrap().signed.unwrap();
     block_on(plant.client("a").give_tokens(&(&signed).into())).unwrap();
     eventually(|| (accepted(site, "eve") == [true; 3]).then_some(()).ok_or("her token".into()));

@@ -84,8 +84,11 @@ async fn me(Extension(caller): Extension<Caller>) -> Json<Identity> {
     get, path = "/v1/tokens",
     responses((status = OK, body = TokensInForce, description = "Their fingerprint.")),
 )]
-async fn tokens(State(service): State<Service>) -> Json<TokensInForce> {
-    Json(TokensInForce { fingerprint: service.access().fingerprint() })
+async fn tokens(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+) -> Json<TokensInForce> {
+    Json(service.tokens_in_force(&caller))
 }
 
 /// Takes a signed list of the line's tokens, unless it has a later one, and passes it on. It answers in every state.
@@ -99,7 +102,7 @@ async fn take_tokens(
     JsonBody(list): JsonBody<baton_api::SignedRevision>,
 ) -> Answer<TokensInForce> {
     service.take_tokens(&caller, &list).await?;
-    Ok(tokens(State(service)).await)
+    Ok(Json(service.tokens_in_force(&caller)))
 }
 
 /// The line's points, loops and actuators.

@@ -2,23 +2,45 @@
 //! the two cannot disagree.
 
 mod edits;
+mod neighbours;
 
-use std::fs;
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use baton_model::{Declined, GatewayId, Line, NodeId, Release, Signed, has_device_at};
+use baton_model::{Declined, Deed, Line, NodeId, Release, Signed};
 use baton_wire::{Keyring, NodeKey, PublicKeys};
 
 pub use self::edits::check_applied;
+pub use self::neighbours::check_devices;
 use crate::disk::{RevisionFile, read_secret, read_text};
 use crate::layout::LineDir;
 use crate::tls;
 use crate::tokens::ApiTokens;
 
-/// The line in `dir`, provided that its file still fits what `baton init` made of it. Once its nodes have changed,
-/// only the revision beside that file says what it is.
+/// The line in `dir`: the revision beside its file, or else that file, provided that it still fits what `baton init` made of it.
 pub fn line(dir: &LineDir) -> Result<Line> {
-    with_identity(dir, Line::load(dir.config())?)
+    with_identity(dir, file(dir)?.1)
+}
+
+/// The text of a line's file, and what it says. Once there is a revision beside it, not even a mistake in it counts.
+pub fn file(dir: &LineDir) -> Result<(String, Line)> {
+    let path = dir.config();
+    let read =
+        baton_model::read_text(&path).and_then(|text| Ok((Line::parse_at(&path, &text)?, text)));
+    match read {
+        Ok((line, text)) => Ok((text, line)),
+        Err(mistake) => {
+            let revision = deed_in(dir, dir.path()).ok_or(mistake)?.revision;
+            Ok((revision.text().into(), revision.line()?))
+        }
+    }
+}
+
+/// The revision that `folder` has of the line in `dir`. An earlier line of that name may have left one of its own there.
+pub fn deed_in(dir: &LineDir, folder: &Path) -> Option<Deed> {
+    let deed = RevisionFile::new(folder).load()?.deed()?;
+    let is_foreign = public_keys(dir).is_ok_and(|it| Some(it.line_identity()) != deed.identity);
+    (!is_foreign).then_some(deed)
 }
 
 /// The same for a line whose file has been read.
@@ -32,7 +54,7 @@ pub fn with_identity(dir: &LineDir, line: Line) -> Result<Line> {
     let line = Line { identity, predates_identities, protocol, ..line };
     let is_signed = |it: &Signed| it.is_signed(|text, by| keys.verify_any_plant_key(text, by));
     let deed = RevisionFile::new(dir.path()).load().filter(is_signed).and_then(|it| it.deed());
-    match deed.filter(|it| it.revision.lists_its_nodes()) {
+    match deed.filter(|it| it.identity == identity) {
         Some(deed) => Ok(deed.line_at_a_start(&line)?),
         None => edits::check(dir, &line, &keys).map(|()| line),
     }
@@ -40,9 +62,8 @@ pub fn with_identity(dir: &LineDir, line: Line) -> Result<Line> {
 
 /// The line in `dir` with the nodes that it has now, for a program that is no node and needs no keys.
 pub fn line_unverified(dir: &LineDir) -> Result<Line> {
-    let deed = RevisionFile::new(dir.path()).load().and_then(|it| it.deed());
-    let revision = deed.map(|it| it.revision).filter(|it| it.lists_its_nodes());
-    Ok(revision.map_or_else(|| Line::load(dir.config()), |it| it.line())?)
+    let deed = deed_in(dir, dir.path());
+    Ok(deed.map_or_else(|| Line::load(dir.config()), |it| it.revision.line())?)
 }
 
 /// Checks all else that a node reads of its plant's directory when it starts.
@@ -61,25 +82,6 @@ pub fn check_node(dir: &LineDir, line: &Line, node: NodeId) -> Result<()> {
         path.display()
     );
     path.exists().then(|| read_secret(&path, tls::server)).transpose().map(drop)
-}
-
-/// Checks that none of the other lines in the plant's directory has a device of this gateway's. A
-/// host's share has only some of them, and `baton check` compares them all.
-pub fn check_devices(dir: &LineDir, line: &Line, gateway: GatewayId) -> Result<()> {
-    let ours = &line.gateways[gateway.index()].devices;
-    if ours.is_empty() {
-        return Ok(());
-    }
-    let places = Vec::from_iter(ours.iter().flat_map(|it| it.places()));
-    let may_clash = |text: &str| has_device_at(text, &places);
-    let lines = fs::read_dir(dir.plant().lines()).into_iter().flatten().flatten();
-    let paths =
-        lines.map(|it| LineDir::new(it.path()).config()).filter(|path| *path != dir.config());
-    let near = paths.filter(|path| baton_model::read_text(path).is_ok_and(|text| may_clash(&text)));
-    // No node starts on a file that does not parse.
-    let others = near.filter_map(|path| Line::load(path).ok());
-    let mut others = others.filter(|other| other.name != line.name);
-    Ok(others.try_for_each(|other| line.check_devices_apart(gateway, &other))?)
 }
 
 /// A node's keys. One that is running reads them again whenever they change.

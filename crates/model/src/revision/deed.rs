@@ -8,6 +8,7 @@ use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
 
+use crate::modbus::Claim;
 use crate::{Declined, Identity, Line, Release, Revision, RevisionId};
 
 /// No token of the arbiter's begins with this.
@@ -33,6 +34,9 @@ pub struct Deed {
     /// That to which the line's last upgrade was finished, or zero. Like the revision's nodes, it follows the rest.
     #[serde(skip)]
     pub protocol: u8,
+    /// The devices that the next revision is to take, which no other line may meanwhile. They come last, and no node needs them.
+    #[serde(skip)]
+    pub claims: Vec<Claim>,
 }
 
 /// A deed with the parts that follow it.
@@ -79,7 +83,16 @@ impl Deed {
         history.push(applied);
         history.drain(..history.len().saturating_sub(MOST_REMEMBERED));
         files.extend([replaces.digest(), revision.digest()]);
-        Self { identity, revision, replaces, settled: Vec::new(), history, files, protocol }
+        Self {
+            identity,
+            revision,
+            replaces,
+            settled: Vec::new(),
+            history,
+            files,
+            protocol,
+            claims: Vec::new(),
+        }
     }
 
     /// Makes it replace files that were found on a disk, though the line may never have run them. They are
@@ -112,6 +125,10 @@ impl Deed {
     /// The line that it makes of the `present` one.
     pub fn line(&self, present: &Line) -> Result<Line, Declined> {
         let line = self.line_at_a_start(present)?;
+        // The commands of release 0.2.0 could drop a gateway so.
+        if !line.membership.has_changed() && line.roster() != present.roster() {
+            return Err(Declined::UnlistedNodes);
+        }
         Some(line).filter(|it| it.has_the_frame_of(present)).ok_or(Declined::Frame)
     }
 
@@ -132,8 +149,12 @@ impl Deed {
 
     /// Packs it, and has that signed.
     pub fn signed(&self, sign: impl FnOnce(&[u8]) -> [u8; 64]) -> Signed {
-        let plain = postcard::to_stdvec(&(self, &self.revision.nodes, self.protocol))
-            .expect("a deed is plain data");
+        let stored = (self, &self.revision.nodes, self.protocol);
+        let plain = match self.claims.is_empty() {
+            true => postcard::to_stdvec(&stored),
+            false => postcard::to_stdvec(&(stored, &self.claims)),
+        };
+        let plain = plain.expect("a deed is plain data");
         let text = [PURPOSE, &compress_to_vec(&plain, Signed::DEFLATE_LEVEL)].concat();
         Signed([&sign(&text), &*text].concat())
     }
@@ -154,9 +175,9 @@ impl Signed {
         let packed = self.0.split_first_chunk::<64>()?.1.strip_prefix(PURPOSE)?;
         let plain = decompress_to_vec_with_limit(packed, LARGEST_UNPACKED).ok()?;
         // Earlier deeds end sooner, and zeros stand for what they lack.
-        let (mut deed, nodes, protocol): StoredDeed =
-            postcard::from_bytes(&[&*plain, &[0; 2]].concat()).ok()?;
-        (deed.revision.nodes, deed.protocol) = (nodes, protocol);
+        let ((mut deed, nodes, protocol), claims): (StoredDeed, _) =
+            postcard::from_bytes(&[&*plain, &[0; 3]].concat()).ok()?;
+        (deed.revision.nodes, deed.protocol, deed.claims) = (nodes, protocol, claims);
         Some(deed)
     }
 }

@@ -26,6 +26,9 @@ pub struct Membership {
     pub(crate) founders: Option<Members>,
     /// For the latest of those that have left.
     pub farewells: Vec<super::Farewell>,
+    /// Whether a change of the nodes has steps left. It follows from the rest, and the revision's text.
+    #[serde(skip)]
+    pub is_half_changed: bool,
 }
 
 /// How a node joined a running line.
@@ -191,10 +194,22 @@ impl Nodes {
         self.present().find(|it| it.1.name == name).map(|it| it.0)
     }
 
+    fn are_just_those_of(&self, file: &Line) -> bool {
+        let Roster { copies, voters, .. } = self.roster();
+        let written = Vec::from_iter(file.roster().node_ids().map(|it| Place::of(file, it)));
+        [voters.old, voters.new] == [copies; 2]
+            && self.membership.dismissed.is_empty()
+            && self.present().count() == written.len()
+            && self.present().all(|(_, place)| written.iter().any(|it| it.is(place)))
+    }
+
     /// Puts them in place of a file's own, while there is nothing behind its gateways yet.
     pub fn seat_in(&self, line: &mut Line) {
-        (line.copies, line.gateways, line.membership) =
-            (Vec::new(), Vec::new(), self.membership.clone());
+        line.membership = Membership {
+            is_half_changed: !self.are_just_those_of(line),
+            ..self.membership.clone()
+        };
+        (line.copies, line.gateways) = (Vec::new(), Vec::new());
         for (node, place) in self.places.clone() {
             let Place { name, host, partner_of, ports: [lease, points, quiet], http, opcua } =
                 place;

@@ -85,9 +85,10 @@ impl Revision {
         key_of: impl Fn(&str) -> (u32, [[u8; 32]; 2]),
     ) -> Result<Self, Refusal> {
         let mut next = Self { number: self.number.max(above).saturating_add(1), ..self.clone() };
-        if let Step::Text(newcomers) = step {
+        if let Step::Text(_) = step {
             (next.text, next.sources) = (text.into(), line.sources.clone());
-            if newcomers.is_empty() && self.nodes.is_none() {
+            // Only a text with the very same nodes says all that there is to say of them.
+            if self.nodes.is_none() && refusal::check_same_nodes(&self.line()?, line).is_ok() {
                 return Ok(next);
             }
         }

@@ -24,6 +24,10 @@ pub enum Declined {
     #[error("it has another name or another timing than this node")]
     Frame,
     #[error(
+        "it changes the nodes without the steps for that; use the `baton apply` of this release"
+    )]
+    UnlistedNodes,
+    #[error(
         "the line has finished its upgrade to protocol {0}, and release {release} speaks none after {newest}; install the release that its other nodes run",
         release = Release::THIS,
         newest = Release::THIS.newest

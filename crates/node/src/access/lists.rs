@@ -82,7 +82,7 @@ impl TokenLists {
         Some((in_force.number, in_force.signed.clone()?))
     }
 
-    /// Puts a list in force at once, unless there is a later one, and begins to save that. Nothing, if it is not this line's.
+    /// Puts a list in force at once, if it [replaces](TokenList::replaces) ours, and begins to save that. Nothing, if it is not this line's.
     pub fn offer(self: &Arc<Self>, signed: Signed) -> Option<JoinHandle<()>> {
         let ours = self.clone();
         self.take(signed).map(|()| tokio::task::spawn_blocking(move || ours.keep()))
@@ -92,8 +92,9 @@ impl TokenLists {
         let list = TokenList::from_signed(Some(signed).filter(|it| self.is_the_plants(it))?)?;
         (list.line == self.line).then(|| {
             self.change(|known| {
-                known.signed =
-                    known.signed.take().into_iter().chain([list]).max_by_key(|it| it.number)
+                if known.signed.as_ref().is_none_or(|it| list.replaces(it)) {
+                    known.signed = Some(list);
+                }
             })
         })
     }
@@ -110,7 +111,8 @@ impl TokenLists {
         let mut known = lock(&self.known);
         change(&mut known);
         // The file wins a tie, so an edit by hand counts.
-        if let Some(latest) = known.signed.iter().chain(&known.own).max_by_key(|it| it.number) {
+        let own = known.own.as_ref().filter(|own| known.signed.iter().all(|it| own.replaces(it)));
+        if let Some(latest) = own.or(known.signed.as_ref()) {
             self.in_force.store(self.in_force.load().followed_by(latest).into());
         }
     }

@@ -214,7 +214,8 @@ impl Devices {
         };
         let are_safe = self.is_retreating
             && !is_any_lost
-            && line.safe_state(line.section_of(self.me)).into_iter().all(is_safe);
+            && (self.simulated.is_some()
+                || line.safe_state(line.section_of(self.me)).into_iter().all(is_safe));
         if self.doubted.is_none() && self.is_marked_safe.replace(are_safe) != Some(are_safe) {
             _ = self.notes.send(Note::AreSafe(are_safe));
         }

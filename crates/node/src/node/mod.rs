@@ -16,7 +16,7 @@ use baton_files::layout::{LineDir, NodeDir};
 use baton_files::load;
 use baton_lease::Notary;
 use baton_line::Courier;
-use baton_model::{Digests, Fate, Line, NodeId, Revision, Signed, read_text};
+use baton_model::{Digests, Fate, Line, NodeId, Revision, Signed};
 use baton_os::systemd::Heartbeat;
 use baton_wire::Keyring;
 use tokio::sync::watch;
@@ -26,6 +26,9 @@ use self::housekeeping::Housekeeping;
 pub use self::housekeeping::Live;
 use self::keys::KeyringNotary;
 pub use self::options::{Diagnostics, NodeOptions};
+
+/// How a node ends its complaint if it is no longer one of its line's, so that no supervisor need try it again.
+pub const HAS_LEFT: &str = "start only what the plant's processes.json now lists";
 
 /// A node that has its configuration and its keys.
 pub struct Node {
@@ -68,22 +71,26 @@ impl Node {
             let dir = options.dir.display();
             format!("{dir} is not a node's directory; `baton init` makes PLANT/lines/LINE/NODE")
         })?;
-        let (path, text) = (line_dir.config(), read_text(&line_dir.config())?);
-        let line = load::with_identity(&line_dir, Line::parse_at(&path, &text)?)?;
+        let (text, line) = load::file(&line_dir)?;
+        let file = Arc::new(Revision::first(&text, &line));
+        let line = load::with_identity(&line_dir, line)?;
         let Some(id) = line.member_named(&name) else {
             let names = line.roster().node_ids().map(|node| line.name_of(node));
             let names = Vec::from_iter(names.filter(|it| line.member_named(it).is_some()));
-            bail!("{} has no node {name}; its nodes are {}", line.name, names.join(", "));
+            bail!(
+                "{} has no node {name}; its nodes are {}; {HAS_LEFT}",
+                line.name,
+                names.join(", ")
+            );
         };
         load::check_node(&line_dir, &line, id)?;
         let (dir, housekeeping) = (line_dir.node(&name), Housekeeping::start()?);
-        let file = Arc::new(Revision::first(&text, &line));
         let (data, keys) = (data_path(&dir, options), load::keys(&line_dir, &line, id)?);
         let joined = options.joined.or(line.membership.joined(id));
         let (mut line, applied) = revision::at_start((&file, line), &line_dir, &data, &keys)?;
         anyhow::ensure!(
             line.member_named(&name) == Some(id) && line.membership.joined(id) == joined,
-            "this {name} is no node of {} in revision {}; start only what processes.json now lists",
+            "this {name} is no node of {} in revision {}; {HAS_LEFT}",
             line.name,
             line.revision.number
         );
@@ -99,7 +106,7 @@ impl Node {
         let departure = Departure::new((&line, id), &data, key_watch.live.clone(), fate.clone());
         anyhow::ensure!(
             !departure.is_on_disk(),
-            "this {name} was replaced or removed while it was away from {}; start only what the plant's processes.json now lists",
+            "this {name} was replaced or removed while it was away from {}; {HAS_LEFT}",
             line.name
         );
         Ok(Self {

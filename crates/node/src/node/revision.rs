@@ -22,6 +22,8 @@ pub fn at_start(
     // Our own was checked when it was taken up. It comes last, and so wins a tie.
     let found = shared.into_iter().chain(RevisionFile::new(data).load());
     let deeds = found.filter_map(|it| Some((it.deed()?, it)));
+    // An earlier line of this name may have left one, with any number.
+    let deeds = deeds.filter(|it| it.0.identity == line.identity);
     if let Some((deed, signed)) = deeds.max_by_key(|it| it.0.revision.number()) {
         match deed.line_at_a_start(&line) {
             Ok(line) => {

@@ -10,7 +10,7 @@ use baton_admin::manifest::{Manifest, ProcessId};
 use futures_util::future::try_join_all;
 
 use super::rollout::Rollout;
-use super::{Job, keep_drafts};
+use super::{Job, Outcome, keep_drafts};
 use crate::print;
 
 /// Time to copy a share to its host, and start it.
@@ -19,27 +19,29 @@ const PATIENCE: Duration = Duration::from_mins(10);
 impl Rollout<'_> {
     pub(super) async fn change_nodes(&self, jobs: &[(&Job, &Proposal)]) -> Result<()> {
         let mut changes = Vec::new();
-        for &(Job { line, file, .. }, proposal) in jobs {
+        for &(job @ Job { line, file, .. }, proposal) in jobs {
             keep_drafts(line.name(), proposal)?;
             let mut change = NodeChange::new(self.dir, self.manifest, file, proposal, &self.key);
             change.are_isolated = self.are_isolated;
-            changes.push((line.name(), change, Vec::new()));
+            changes.push((job, change, Vec::new()));
         }
         while !changes.is_empty() {
             let deadline = Instant::now() + PATIENCE;
-            let each = changes.iter_mut().map(|(name, change, awaited)| async move {
+            let each = changes.iter_mut().map(|(job, change, awaited)| async move {
+                let name = job.line.name();
                 let absent = change.await_start(awaited, deadline).await.join(", ");
                 ensure!(absent.is_empty(), "{name} runs on, and still waits for {absent}: start them and run this again, or give up with `baton rollback`");
                 *awaited = change.advance(|step| print::remark(format!("{name}: {step}"))).await?;
+                job.outcome.set(Some(Outcome { number: change.number, is_finished: false }));
                 Ok(())
             });
             try_join_all(each).await?;
-            for (name, change, _) in changes.extract_if(.., |it| it.2.is_empty()) {
-                self.tell_of(name, change.number)?;
+            for (job, change, _) in changes.extract_if(.., |it| it.2.is_empty()) {
+                self.finish(job, change.number)?;
             }
-            let awaited = changes
-                .iter()
-                .flat_map(|(line, _, nodes)| nodes.iter().map(|it| ProcessId::new(line, it)));
+            let awaited = changes.iter().flat_map(|(job, _, nodes)| {
+                nodes.iter().map(|it| ProcessId::new(job.line.name(), it))
+            });
             self.ask_for(&Vec::from_iter(awaited))?;
             if !self.waits {
                 break;

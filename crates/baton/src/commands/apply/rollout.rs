@@ -10,7 +10,7 @@ use baton_admin::manifest::Manifest;
 use futures_util::{StreamExt, stream};
 use tokio::time::sleep;
 
-use super::{Job, LINES_AT_ONCE, Work, keep_drafts};
+use super::{Job, LINES_AT_ONCE, Outcome, Work, keep_drafts};
 use crate::print::{self, Format};
 
 /// For so long the first line is watched. Gateways report on their devices once a second.
@@ -86,15 +86,14 @@ impl Rollout<'_> {
         let (name, number) = (line.name(), job.number());
         let written = match &job.work {
             Work::Apply(proposal) => {
-                // An output that moves in two revisions must have left before it arrives.
                 await_nodes(line, job.running, |_| ()).await?;
                 keep_drafts(name, proposal)?;
-                proposal.apply(line, &self.key).await?;
+                proposal.apply(line, &self.key, self.are_isolated).await?;
                 print::remark(format!("{name}: revision {number} is saved"));
                 proposal.write_files(self.dir, self.manifest, file, &self.key)
             }
             Work::Finish(running) => {
-                running.check_introduced(self.dir, self.are_isolated).await?;
+                running.check_lists_may_follow(self.dir, line, self.are_isolated).await?;
                 running
                     .write_files(self.dir, self.manifest, file)
                     .and_then(|()| running.write_nodes(self.dir).map(drop))
@@ -106,17 +105,22 @@ impl Rollout<'_> {
         let tell =
             |done: &[String]| print::remark(format!("{name}: taken up by {}", done.join(", ")));
         let absent = await_nodes(line, number, tell).await?;
+        match &job.work {
+            Work::Apply(proposal) => proposal.await_letting_go(line, self.are_isolated).await?,
+            Work::Finish(running) => running.await_letting_go(line, self.are_isolated).await?,
+        }
         if !absent.is_empty() {
             print::warning(format!("{name}: {} will take it up on returning", absent.join(", ")));
         }
         // A gateway says that it has changed over with the scan, and before its command.
         sleep(file.line.timing.cycle).await;
-        self.tell_of(name, number)
+        self.finish(job, number)
     }
 
-    pub(super) fn tell_of(&self, name: &str, number: u64) -> Result<()> {
+    pub(super) fn finish(&self, job: &Job, number: u64) -> Result<()> {
+        job.outcome.set(Some(Outcome { number, is_finished: true }));
         if !self.format.json {
-            print::line(format!("{name} runs revision {number}."))?;
+            print::line(format!("{} runs revision {number}.", job.line.name()))?;
         }
         Ok(())
     }

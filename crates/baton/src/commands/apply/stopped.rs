@@ -10,7 +10,7 @@ use baton_admin::init::{LineFile, is_split};
 use baton_admin::manifest::Manifest;
 use futures_util::future::try_join_all;
 
-use super::{Job, Manner, Work, keep_drafts, plans};
+use super::{Job, Manner, Outcome, Work, keep_drafts, plans};
 use crate::print;
 
 pub async fn change(
@@ -25,12 +25,15 @@ pub async fn change(
         files.iter().map(|it| apply::lock(dir, &it.line.name)).collect::<Result<Vec<_>>>()?;
     let job = async |file: LineFile| {
         let line = LineClient::new(manifest, &file.line.name);
-        let proposal = apply::propose_while_stopped(dir, manifest, &line, &file, &author).await;
+        let proposal =
+            apply::propose_while_stopped(dir, manifest, &line, &file, &author, manner.isolated)
+                .await;
         let proposal = proposal.context(file.line.name.clone())?;
         anyhow::Ok(Job {
             line,
             file,
             running: proposal.number() - 1,
+            outcome: Default::default(),
             work: Work::Apply(proposal.into()),
         })
     };
@@ -42,12 +45,13 @@ pub async fn change(
     print::remark("A stopped line tells no saved value or reading, so this plan knows of none.");
     let Some(key) = key else { return manner.report(&jobs) };
     print::confirm(manner.yes, "Apply this?", "nothing was changed")?;
-    for Job { line, file, work, .. } in &jobs {
+    for Job { line, file, work, outcome, .. } in &jobs {
         let Work::Apply(proposal) = work else { unreachable!("each has a proposal") };
         keep_drafts(line.name(), proposal)?;
         proposal.write_files(dir, manifest, file, &key)?;
         let first = if is_split(dir) { " Copy the shares to their hosts first." } else { "" };
         let (name, number) = (line.name(), proposal.number());
+        outcome.set(Some(Outcome { number, is_finished: true }));
         print::remark(format!(
             "{name} runs revision {number} once all its nodes have started again.{first}"
         ));

@@ -5,7 +5,7 @@ mod migrate;
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use baton_admin::apply::{finish_upgrade, plants_key, unready_nodes};
 use baton_admin::client::LineClient;
 use baton_api::Revisions;
@@ -67,8 +67,13 @@ async fn finish(Finish { status, yes, author }: Finish) -> Result<ExitCode> {
     let ((lines, code), author) = (of_each_line(&status.target).await?, author.name()?);
     ensure!(code == ExitCode::SUCCESS, "nothing was changed; `--line` finishes one line alone");
     let due = Vec::from_iter(lines.iter().filter(|it| it.1.protocol < Release::THIS.newest));
-    for (name, line) in &due {
-        let unready = unready_nodes(line);
+    lines.iter().try_for_each(|(name, line)| check_can_finish(name, line))?;
+    let ask = async |&(name, _): &(&String, _)| {
+        anyhow::Ok((name.clone(), unready_nodes(&LineClient::new(&manifest, name)).await?))
+    };
+    let answers: Vec<_> = stream::iter(&due).map(ask).buffered(LINES_AT_ONCE).collect().await;
+    for answer in answers {
+        let (name, unready) = answer?;
         ensure!(
             unready.is_empty(),
             "on {name}, {}, so nothing was changed; every node must be running {} first",
@@ -91,6 +96,17 @@ async fn finish(Finish { status, yes, author }: Finish) -> Result<ExitCode> {
         ends.into_iter().collect::<Result<()>>()?;
     }
     status.show().await
+}
+
+fn check_can_finish(name: &str, line: &Revisions) -> Result<()> {
+    match line.releases.values().find(|it| it.protocol > line.protocol.max(Release::THIS.newest)) {
+        None => Ok(()),
+        Some(later) => bail!(
+            "{name} has nodes of {}, and this program is {}, so nothing was changed; run that release's `baton upgrade finish`",
+            later.version,
+            Release::THIS
+        ),
+    }
 }
 
 impl Status {
@@ -129,4 +145,21 @@ fn nodes_by_release(line: &Revisions) -> String {
     }
     let each = groups.iter().map(|(release, nodes)| format!("{release}: {}", nodes.join(" ")));
     Vec::from_iter(each).join("; ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_program_older_than_the_nodes_cannot_finish_their_upgrade() {
+        let can_finish = |used: u8, spoken: u8| {
+            let releases = json!({ "a": { "version": "9.0.0", "protocol": spoken } });
+            let line = json!({ "running": 1, "nodes": {}, "applied": [], "protocol": used, "releases": releases });
+            check_can_finish("north", &serde_json::from_value(line).unwrap()).is_ok()
+        };
+        let Release { oldest, newest, .. } = Release::THIS;
+        assert!(can_finish(oldest, newest) && can_finish(newest + 1, newest + 1));
+        assert!(!can_finish(newest, newest + 1));
+    }
 }

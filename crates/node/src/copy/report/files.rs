@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_api::Leftovers;
+use baton_api::{Leftovers, Wait};
 use baton_model::{Line, LocalTime, NodeId};
 
 use crate::transport::Running;
@@ -62,4 +62,14 @@ impl Files {
         };
         self.theirs.get(&node).is_some_and(|&theirs| theirs != ours)
     }
+}
+
+pub fn wait_for_change_of_nodes(line: &Line) -> Option<Wait> {
+    let idle = line.roster().copies.without(line.roster().voters.new);
+    let idle =
+        String::from_iter(idle.iter().map(|it| format!(", and {} has no vote", line.name_of(it))));
+    line.membership.is_half_changed.then(|| Wait {
+        reason: format!("a change of the line's nodes is not finished{idle}"),
+        remedy: "start any new nodes, and run its `baton apply` or `baton replace` again".into(),
+    })
 }

@@ -89,6 +89,7 @@ impl PointThread {
         let drive = DriveTroubles { is_stuck, is_uncounted };
         status.waiting = waits::all(line, &status, &points, &self.view.lease, drive);
         status.waiting.extend(self.unanswered_pings(now.local, &status));
+        status.waiting.extend(super::files::wait_for_change_of_nodes(line));
         status.networks = self.networks(&status, now.local);
         status.machines = self.machines(&status, &points, now);
         let drains = Vec::from_iter(super::machines::drains(&status).map(|(_, wait)| wait));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_api::SignedRevision;
+use baton_api::{SignedRevision, TokensInForce};
 
 use super::{Refusal, Service};
 use crate::access::{Caller, Role};
@@ -11,6 +11,13 @@ use crate::access::{Caller, Role};
 const LONGEST_WAIT_FOR_DISK: Duration = Duration::from_millis(500);
 
 impl Service {
+    /// Only an engineer is shown the list itself.
+    pub fn tokens_in_force(&self, caller: &Caller) -> TokensInForce {
+        let stock = self.access().lists.stock().filter(|_| caller.role() >= Role::Engineer);
+        let list = stock.map(|(_, signed)| SignedRevision::from(&*signed));
+        TokensInForce { fingerprint: self.access().fingerprint(), list }
+    }
+
     /// Puts it in force, unless this copy has a later one. The other copies then fetch it.
     pub async fn take_tokens(&self, caller: &Caller, list: &SignedRevision) -> Result<(), Refusal> {
         self.require(caller, Role::Engineer)?;

@@ -1,0 +1,157 @@
+//! A gateway has let go of an output only once it has said so. Silence proves nothing, and nor does any wait.
+//!
+//! No revision follows another until the gateways have let go of what that one took from them, or a person has said that
+//! they are isolated. So a line can be writing nothing but what its last two texts have.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+use anyhow::{Result, bail};
+use baton_api::{Leftovers, Revisions};
+use baton_model::modbus::Claim;
+use baton_model::{GatewayId, Line};
+use futures_util::future::join_all;
+use tokio::time::sleep;
+
+use super::Running;
+use super::progress::{LOOK_EVERY, PATIENCE};
+use crate::client::{CopyClient, LineClient, STATUS_TIMEOUT};
+
+/// What a line's gateways have last said, as each copy that answers has it.
+pub(super) struct Words(Vec<Revisions>);
+
+/// What keeps a section from having let go.
+#[derive(Debug, PartialEq)]
+enum Hindrance {
+    Unheard,
+    Behind,
+    Owes(BTreeSet<String>),
+    HasAbandoned(BTreeSet<String>),
+}
+
+impl Words {
+    pub async fn of(line: &LineClient) -> Self {
+        let ask = async |it: &CopyClient| it.clone().with_timeout(STATUS_TIMEOUT).revisions().await;
+        Self(join_all(line.copies().iter().map(ask)).await.into_iter().flatten().collect())
+    }
+
+    /// The latest of a section. Within a revision, what it owes only shrinks.
+    pub fn last_of(&self, section: &str) -> Option<&Leftovers> {
+        let all = self.0.iter().filter_map(|it| it.leftovers.get(section));
+        all.max_by_key(|it| (it.revision, Reverse(it.owed.len())))
+    }
+
+    /// The revision that a node runs, if any copy hears it.
+    fn revision_of(&self, node: &str) -> Option<u64> {
+        self.0.iter().filter_map(|it| *it.nodes.get(node)?).max()
+    }
+
+    /// Until a line's upgrade is finished, its gateways tell only which revision they run.
+    pub fn tell_of_leftovers(&self) -> bool {
+        self.0.iter().all(|it| it.protocol >= Leftovers::SINCE_PROTOCOL)
+    }
+
+    /// `last` is the last revision in which the section had the outputs.
+    fn hindrance(&self, line: &Line, section: GatewayId, last: u64) -> Option<Hindrance> {
+        let names = line.partner(section).into_iter().chain([section]).map(|it| line.name_of(it));
+        let runs = names.filter_map(|it| self.revision_of(it)).max();
+        match (self.last_of(line.name_of(section)).filter(|it| it.revision > last), runs) {
+            (Some(it), _) if !it.abandoned.is_empty() => {
+                Some(Hindrance::HasAbandoned(it.abandoned.clone()))
+            }
+            (Some(it), _) if it.owed.is_empty() => None,
+            (_, None) => Some(Hindrance::Unheard),
+            (Some(it), _) => Some(Hindrance::Owes(it.owed.clone())),
+            (None, Some(runs)) if runs > last && !self.tell_of_leftovers() => None,
+            (None, _) => Some(Hindrance::Behind),
+        }
+    }
+}
+
+/// What a line's last text took from its gateways.
+pub(super) struct GivenUp {
+    line: Line,
+    /// The revision before that text.
+    last: u64,
+    pub sections: BTreeMap<String, Vec<Claim>>,
+}
+
+impl Running {
+    pub(super) fn given_up(&self) -> Result<Option<GivenUp>> {
+        let deed = self.newest.as_ref().filter(|it| it.revision == self.revision);
+        deed.map(GivenUp::by).transpose()
+    }
+}
+
+impl GivenUp {
+    pub fn by(deed: &baton_model::Deed) -> Result<Self> {
+        let line = deed.revision.line()?;
+        let sections = deed.replaces.line()?.given_up_in(&line);
+        Ok(Self { line, last: deed.replaces.number(), sections })
+    }
+
+    /// Waits until each gateway has said that those outputs are safe, and that it writes them no more. If gateways
+    /// and devices that are out of reach `are_isolated`, it waits only for what may yet come.
+    pub async fn await_word(&self, client: &LineClient, are_isolated: bool) -> Result<()> {
+        let (line, began) = (&self.line, Instant::now());
+        // One that has been told to stop had let go before.
+        let is_due = |&it: &GatewayId| {
+            self.sections.contains_key(line.name_of(it))
+                && line.member_named(line.name_of(it)).is_some()
+        };
+        for section in line.sections().filter(is_due) {
+            while let Some(hindrance) = Words::of(client).await.hindrance(line, section, self.last)
+            {
+                let is_late = began.elapsed() > PATIENCE;
+                match hindrance {
+                    Hindrance::Unheard | Hindrance::HasAbandoned(_) if are_isolated => break,
+                    Hindrance::Owes(_) if are_isolated && is_late => break,
+                    Hindrance::Unheard | Hindrance::Behind | Hindrance::Owes(_) if !is_late => {
+                        sleep(LOOK_EVERY).await
+                    }
+                    _ => bail!(Unsettled(hindrance.explain(&line.name, line.name_of(section)))),
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// What only a person can settle, so that a command need not try again.
+#[derive(Debug)]
+pub(super) struct Unsettled(pub String);
+
+impl std::fmt::Display for Unsettled {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl Hindrance {
+    fn explain(self, line: &str, gateway: &str) -> String {
+        let list = |devices: BTreeSet<String>| Vec::from_iter(devices).join(", ");
+        let trouble = match self {
+            Self::Unheard => {
+                "is not heard, and may still be writing them. Bring it back and run this again, or \
+                switch it off, make them safe yourself, and say so with --isolated"
+                    .into()
+            }
+            Self::Behind => {
+                "has yet to take that up. See `baton status`, and run this again".into()
+            }
+            Self::Owes(devices) => format!(
+                "cannot give them their safe values on {}. Mend that and run this again, or make them safe \
+                 yourself and say so with --isolated",
+                list(devices)
+            ),
+            Self::HasAbandoned(devices) => format!(
+                "has given up on {}, where they may still be on. Make them safe yourself, and say so with --isolated",
+                list(devices)
+            ),
+        };
+        format!(
+            "{line} has saved a revision that takes outputs from {gateway}, but {gateway} {trouble}"
+        )
+    }
+}

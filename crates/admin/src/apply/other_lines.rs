@@ -1,0 +1,171 @@
+//! A line takes a device only once every other line has said that it neither has it nor is about to.
+//!
+//! The plant's directory cannot say that: it may be one of several, or hold an edit that was never applied. A line
+//! saves its [claims](baton_model::Deed::claims) before it asks, so of two that want one device, at least one sees the other.
+
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use baton_api::Directory;
+use baton_files::layout::PlantDir;
+use baton_model::modbus::Claim;
+use baton_model::{Line, Revision, has_device_at};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::time::sleep;
+
+use super::Running;
+use super::progress::LOOK_EVERY;
+use super::stopped::{is_locked, newest_on_disk};
+use crate::client::{LINES_AT_ONCE, LineClient};
+use crate::credentials::REMOVED;
+use crate::manifest::Manifest;
+
+/// It outlasts an election, and the withdrawal of a claim.
+const PATIENCE: Duration = Duration::from_secs(4);
+
+/// A line that is to have more devices.
+pub struct Taker<'a> {
+    /// The plant's directory.
+    pub dir: &'a Path,
+    /// The line's name.
+    pub line: &'a str,
+    /// The devices that it does not have yet.
+    pub claims: &'a [Claim],
+    /// Whether a person has said that any gateway which is out of reach is switched off.
+    pub are_isolated: bool,
+}
+
+impl Taker<'_> {
+    /// Checks that no other line of the plant has any of them.
+    pub async fn ask_the_others(&self) -> Result<()> {
+        if self.claims.is_empty() {
+            return Ok(());
+        }
+        let manifest = &Manifest::load(self.dir)?;
+        let each = stream::iter(manifest.lines()).map(|other| self.ask(manifest, other));
+        each.buffer_unordered(LINES_AT_ONCE).try_collect().await
+    }
+
+    async fn ask(&self, manifest: &Manifest, other: &str) -> Result<()> {
+        let (client, began) = (LineClient::new(manifest, other), Instant::now());
+        loop {
+            let is_late = began.elapsed() > PATIENCE;
+            match Running::of(&client).await {
+                Ok(running) => {
+                    self.check_knows_every_line(manifest, &running).await?;
+                    if other == self.line {
+                        return Ok(());
+                    }
+                    let claimed = self.check_claims_of(other, &running);
+                    // Of two that see each other's claims, the first by name waits for the other to withdraw.
+                    if claimed.is_ok() || other < self.line || is_late {
+                        claimed?;
+                        return self.check_running(&client, &running).await;
+                    }
+                }
+                Err(_) if other == self.line => return Ok(()),
+                Err(_)
+                    if is_stopped_here(self.dir, manifest, other)
+                        || is_late && self.are_isolated =>
+                {
+                    return self.check_disks(manifest, other);
+                }
+                Err(_) => ensure!(
+                    !is_late,
+                    "{other} has no majority that could say whether it drives {}; nothing was changed. Bring it \
+                     back, or make sure that it does not and say so with --isolated",
+                    names(self.claims)
+                ),
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    async fn check_knows_every_line(&self, manifest: &Manifest, running: &Running) -> Result<()> {
+        let Directory { lines, .. } = running.copy.get("/v1/plant").await?;
+        // A host's share may be older than a removal.
+        let was_removed = |name: &str| fs::exists(self.dir.join(REMOVED).join(format!("{name}.1")));
+        for name in lines.keys().filter(|it| !self.are_isolated && *it != self.line) {
+            ensure!(
+                manifest.lines().contains(&&**name) || was_removed(name)?,
+                "the plant has a line {name}, which this directory lacks, and which may drive {}; nothing was \
+                 changed. Use the directory in which it was added, or if it is gone, say so with --isolated",
+                names(self.claims)
+            );
+        }
+        Ok(())
+    }
+
+    fn check_claims_of(&self, other: &str, running: &Running) -> Result<()> {
+        let theirs = running.newest.as_ref().map_or(&[][..], |it| &it.claims);
+        self.check_apart(other, theirs).with_context(|| {
+            format!("{other} is being given the same device; if that was cut short, apply its present file to give it up")
+        })
+    }
+
+    async fn check_running(&self, client: &LineClient, running: &Running) -> Result<()> {
+        let other = client.name();
+        self.check_revision(other, &running.revision)?;
+        let Some(deed) = &running.newest else { return self.check_file(other) };
+        self.check_revision(other, &deed.revision)?;
+        if self.may_be_in(deed.replaces.text())
+            && let Some(mut given_up) = running.given_up()?
+        {
+            given_up.sections.retain(|_, claims| self.check_apart(other, claims).is_err());
+            given_up.await_word(client, self.are_isolated).await?;
+        }
+        Ok(())
+    }
+
+    fn check_disks(&self, manifest: &Manifest, other: &str) -> Result<()> {
+        match newest_on_disk(self.dir, manifest, other) {
+            Some(deed) => self.check_revision(other, &deed.revision),
+            None => self.check_file(other),
+        }
+    }
+
+    /// The gateways of a line that has had no revision may have started on a later file than its copies.
+    fn check_file(&self, other: &str) -> Result<()> {
+        let path = PlantDir::new(self.dir).line(other).config();
+        let is_near = baton_model::read_text(&path).is_ok_and(|it| self.may_be_in(&it));
+        // No node starts on a file that does not parse.
+        let line = is_near.then(|| Line::load(path).ok()).flatten();
+        line.map_or(Ok(()), |it| self.check_apart(other, &it.claims()))
+    }
+
+    fn check_revision(&self, other: &str, revision: &Revision) -> Result<()> {
+        match self.may_be_in(revision.text()) {
+            true => self.check_apart(other, &revision.line()?.claims()),
+            false => Ok(()),
+        }
+    }
+
+    fn check_apart(&self, other: &str, theirs: &[Claim]) -> Result<()> {
+        Ok(Claim::check_apart((self.line, self.claims), (other, theirs))?)
+    }
+
+    fn may_be_in(&self, text: &str) -> bool {
+        has_device_at(text, &Vec::from_iter(self.claims.iter().flat_map(Claim::places)))
+    }
+}
+
+pub(super) fn names(claims: &[Claim]) -> String {
+    match claims {
+        [first, _, _, _, ..] => format!("{} and {} more devices", first.name, claims.len() - 1),
+        few => Vec::from_iter(few.iter().map(|it| &*it.name)).join(", "),
+    }
+}
+
+/// Whether every node of a line has its disk in this very directory, and none is using it.
+fn is_stopped_here(dir: &Path, manifest: &Manifest, line: &str) -> bool {
+    let Ok(dir) = dir.canonicalize() else { return false };
+    let mut nodes = manifest.nodes().filter(|it| it.line == line);
+    nodes.all(|it| {
+        it.address.is_loopback()
+            && it.data.starts_with(&dir)
+            && it.data.exists()
+            && !is_locked(&it.data)
+    })
+}

@@ -1,0 +1,84 @@
+//! A device passes to another gateway or line only once its writer has let go.
+
+use super::*;
+
+const CLASH: &str = "two holders would drive it";
+
+#[test]
+fn a_skid_that_one_directory_gave_to_a_line_is_refused_to_another_until_it_is_free() {
+    let mut works = Works::start(&[north(), south()]);
+    works.copy_the_directory();
+    works.apply("plant", &north().with(0, "g1")).unwrap();
+    assert_refused(works.apply("other", &south().with(0, "g1")), CLASH);
+    let west = works.file(&Layout::new("west", 21).with(0, "g1"));
+    assert_refused(works.run(&format!("line add --plant other {west}")), CLASH);
+
+    works.apply("other", &north()).unwrap();
+    works.apply("plant", &south().with(0, "g1")).unwrap();
+    works.wait_until_open(0);
+}
+
+#[test]
+fn an_edit_that_was_never_applied_frees_no_skid() {
+    let mut works = Works::start(&[north(), south().with(0, "g1")]);
+    let draft = works.site.path(&works.file(&south()));
+    fs::copy(draft, works.site.path("plant/lines/south/line.toml")).unwrap();
+    assert_refused(works.apply("plant", &north().with(0, "g1")), CLASH);
+
+    for copy in ["a", "b"] {
+        works.supervisor.kill(&ProcessId::new("south", copy)).unwrap();
+    }
+    assert_refused(works.apply("plant", &north().with(0, "g1")), "south has no majority");
+}
+
+#[test]
+fn of_two_lines_that_are_given_one_skid_at_once_at_most_one_gets_it() {
+    let mut works = Works::start(&[north(), south()]);
+    works.copy_the_directory();
+    for skid in 0..SKIDS {
+        let commands = [("plant", north()), ("other", south())]
+            .map(|(dir, line)| format!("apply {dir} {} --yes", works.file(&line.with(skid, "g1"))));
+        let have_succeeded = thread::scope(|scope| {
+            let both = commands
+                .each_ref()
+                .map(|it| scope.spawn(|| works.site.output(it).status.success()));
+            both.map(|it| it.join().unwrap())
+        });
+        assert_ne!(have_succeeded, [true; 2]);
+        // The loser has left no claim behind.
+        let winner = if have_succeeded[1] { south() } else { north() };
+        works.apply("plant", &winner.with(skid, "g1")).unwrap();
+        works.wait_until_open(skid);
+        assert_eq!(works.take_writers(skid).len(), 1);
+    }
+}
+
+#[test]
+fn a_directory_that_lacks_a_line_gives_no_line_a_device() {
+    let mut works = Works::start(&[north()]);
+    works.copy_the_directory();
+    works.run(&format!("line add {}", works.file(&south().with(0, "g1")))).unwrap();
+    assert_refused(
+        works.apply("other", &north().with(0, "g1")),
+        "south, which this directory lacks",
+    );
+}
+
+#[test]
+fn a_gateway_that_has_only_just_fallen_silent_neither_loses_a_skid_nor_moves() {
+    let mut works = Works::start(&[north().with(0, "g1")]);
+    let mut moved = north().with(0, "g1");
+    moved.gateways[0].1 = 30;
+    works.with_frozen("north", "g1", |works| {
+        for layout in [moved, north()] {
+            assert_refused(works.apply("plant", &layout), "does not hear g1");
+        }
+    });
+    works.supervisor.kill(&ProcessId::new("north", "g1")).unwrap();
+    works.apply("plant --isolated", &north()).unwrap();
+    assert_refused(works.apply("plant", &north().with(0, "g2")), "g1 is not heard");
+
+    works.supervisor.start(&ProcessId::new("north", "g1")).unwrap();
+    works.apply("plant", &north().with(0, "g2")).unwrap();
+    works.wait_until_open(0);
+}

@@ -1,0 +1,50 @@
+//! A command that removes outputs succeeds only once they have been seen safe.
+
+use baton_rack::scripted::Reply;
+
+use super::*;
+
+#[test]
+fn a_gateway_is_not_stopped_until_its_silent_rack_has_taken_the_safe_value() {
+    let mut works = Works::start(&[north().with(0, "g2")]);
+    works.wait_until_open(0);
+    let rack = works.racks[0].clone();
+    rack.reply(|_| Reply::Ignore);
+    thread::spawn(move || (thread::sleep(Duration::from_secs(5)), rack.mend()));
+    works.apply("plant", &north().without("g2")).unwrap();
+    assert_eq!(works.valve(0), 0);
+}
+
+#[test]
+fn a_rack_that_never_answers_is_removed_only_on_a_persons_word() {
+    let hasty = Layout { more: "[timing]\nhold_ms = 3000", ..north() };
+    let mut works = Works::start(&[hasty.with(0, "g1")]);
+    works.wait_until_open(0);
+    works.racks[0].reply(|_| Reply::Ignore);
+    for _ in 0..2 {
+        assert_refused(works.apply("plant", &hasty), "on skid0");
+    }
+    works.apply("plant --isolated", &hasty).unwrap();
+}
+
+#[test]
+fn a_line_is_removed_only_once_its_valve_is_shut_whatever_the_directory_says_of_its_hold() {
+    let works = Works::made(&[north(), south().with(0, "g1")]);
+    let (site, _up) = (&works.site, works.site.spawn("up"));
+    site.ok("status --wait 1m");
+    works.wait_until_open(0);
+    works.copy_the_directory();
+    let patient = Layout { more: "[timing]\nhold_ms = 12000", ..south().with(0, "g1") };
+    site.ok(&format!("apply other {} --yes", works.file(&patient)));
+    site.ok("line remove south --yes");
+    assert_eq!(works.valve(0), 0);
+}
+
+#[test]
+fn a_line_whose_gateway_died_with_its_valve_open_is_removed_only_on_a_persons_word() {
+    let works = Works::start(&[north(), south().with(0, "g1")]);
+    works.wait_until_open(0);
+    works.supervisor.stop_all(Duration::ZERO);
+    works.site.fails("line remove south --yes", "g1 of south has not seen its devices");
+    works.site.ok("line remove south --yes --isolated");
+}

@@ -1,0 +1,67 @@
+//! A revocation is for good, and a token reaches only the lines that it was made for.
+
+use baton_admin::client::{CopyClient, Error};
+use baton_admin::credentials::{Credentials, Reach, Role};
+
+use super::*;
+use crate::harness::block_on;
+
+impl Works {
+    /// How many of a line's copies take a token.
+    fn takers(&self, line: &str, token: &str) -> usize {
+        let takes = |copy: &&_| match block_on(CopyClient::new(*copy, token.trim()).status()) {
+            Err(Error::Refused { status: 401, .. }) => false,
+            answer => answer.map(|_| true).unwrap(),
+        };
+        self.supervisor.manifest().copies(line).filter(takes).count()
+    }
+
+    /// The directory `other` is from before the token's revocation.
+    fn with_a_revoked_token() -> (Self, String) {
+        let works = Self::start(&[north()]);
+        let leaver = works.site.ok("token add leaver --role operator");
+        works.copy_the_directory();
+        works.site.ok("token revoke leaver");
+        (works, leaver)
+    }
+}
+
+#[test]
+fn an_old_directory_adds_a_token_and_undoes_nothing_that_was_done_since() {
+    let (works, leaver) = Works::with_a_revoked_token();
+    let ann = works.site.ok("token add ann --role viewer");
+    let bob = works.site.ok("token add bob --role viewer --plant other");
+    assert_eq!([leaver, ann, bob].map(|it| works.takers("north", &it)), [0, 3, 3]);
+}
+
+#[test]
+fn a_list_that_knows_nothing_of_a_revocation_counts_neither_as_a_request_nor_as_a_file() {
+    let (mut works, leaver) = Works::with_a_revoked_token();
+    let mut stale = Credentials::open(&works.site.path("other"), None).unwrap();
+    stale.add_token((&["north"], Reach::Plant), "bob", Role::Viewer, None, None).unwrap();
+    let refusal = block_on(stale.spread(&["north"])).unwrap_err();
+    assert!(refusal.to_string().contains("changed from another directory"), "{refusal}");
+
+    let [from, to] =
+        ["other", "plant"].map(|it| works.site.path(&format!("{it}/lines/north/api-tokens.toml")));
+    fs::copy(from, to).unwrap();
+    works.restart();
+    assert_eq!(works.takers("north", &leaver), 0);
+}
+
+#[test]
+fn a_later_line_takes_only_the_tokens_that_were_made_for_the_whole_plant() {
+    let mut works = Works::start(&[north()]);
+    let contractor = works.site.ok("token add contractor --role operator --line north");
+    let ann = works.site.ok("token add ann --role operator");
+    works.site.ok("monitor watch");
+    works.run(&format!("line add {}", works.file(&south()))).unwrap();
+    works.site.ok("status --wait 1m");
+    works.site.ok("monitor watch");
+    let [of_north, of_south] = ["north", "south"]
+        .map(|it| fs::read_to_string(works.site.path(&format!("watch/tokens/{it}"))).unwrap());
+    assert_eq!(
+        [contractor, of_north, ann, of_south].map(|it| works.takers("south", &it)),
+        [0, 0, 3, 3]
+    );
+}
