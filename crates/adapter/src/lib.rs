@@ -11,7 +11,7 @@ mod watchdog;
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -21,7 +21,7 @@ use baton_api::{
     AdapterSettings, CREDENTIALS_FILE, CatalogPoint, CopyState,
 };
 use tokio::sync::watch;
-use tokio::time::{Interval, MissedTickBehavior};
+use tokio::time::{Interval, MissedTickBehavior, timeout};
 
 pub use self::catalog::Catalog;
 use self::copy_clock::CopyClock;
@@ -30,7 +30,7 @@ pub use self::program::{Options, Program};
 /// A copy answers a report from memory, so one that takes this long is frozen.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
 
-/// An adapter that has met its copy. It is replaced if anything but the copy's state changes.
+/// An adapter that has met its copy. It is replaced if its settings change, or the meaning of any number.
 pub struct Adapter {
     /// Its own directory, which may be read-only.
     pub dir: PathBuf,
@@ -38,8 +38,7 @@ pub struct Adapter {
     pub state: PathBuf,
     /// What the line's file asks of it.
     pub settings: AdapterSettings,
-    /// The line's points. A history gets them in its feed, and has none here.
-    pub catalog: Catalog,
+    catalog: watch::Sender<Arc<Catalog>>,
     link: Link,
     stopping: watch::Sender<bool>,
 }
@@ -64,7 +63,21 @@ impl Adapter {
     ) -> Self {
         let (link, stopping) =
             (Link::new(AdapterKind::Opcua, 0, credentials), watch::Sender::new(false));
+        let catalog = watch::Sender::new(catalog.into());
         Self { dir: dir.into(), state: dir.into(), settings, catalog, link, stopping }
+    }
+
+    /// The line's points. A history gets them in its feed, and has none here.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.catalog.borrow().clone()
+    }
+
+    /// Waits for the catalog of this revision, whose values must not be shown before it.
+    pub async fn catalog_of(&self, revision: u64) -> Result<Arc<Catalog>, Error> {
+        let mut catalogs = self.catalog.subscribe();
+        let found = timeout(STALLED_AFTER, catalogs.wait_for(|it| it.revision >= revision)).await;
+        let found = found.ok().and_then(Result::ok).map(|it| it.clone());
+        found.ok_or_else(|| Error::NoAnswer("the copy has not given its new catalog".into()))
     }
 
     /// The copy, with the adapter's own token.

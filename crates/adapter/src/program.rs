@@ -158,11 +158,13 @@ async fn meet(options: &Options, link: Link) -> Option<(Arc<Adapter>, u32)> {
         let ask = async { anyhow::Ok((link.report().await?, link.points().await?)) };
         match ask.await {
             Ok((answer, points)) => {
+                let mut catalog = Catalog::new(points);
+                catalog.revision = answer.revision;
                 let adapter = Adapter {
                     dir: options.dir.clone(),
                     state: options.state.clone().unwrap_or_else(|| options.dir.clone()),
                     settings: answer.settings,
-                    catalog: Catalog::new(points),
+                    catalog: watch::Sender::new(catalog.into()),
                     link,
                     stopping: watch::Sender::new(false),
                 };
@@ -189,11 +191,12 @@ async fn keep_reporting(adapter: &Adapter, mut edition: u32) {
         ticks.tick().await;
         match adapter.link.report().await {
             Ok(answer) if answer.settings != adapter.settings => return,
-            Ok(answer) if answer.catalog != edition => match adapter.link.points().await {
-                Ok(points) if points != adapter.catalog.points => return,
-                Ok(_) => edition = answer.catalog,
-                Err(_) => {}
-            },
+            Ok(answer) if answer.catalog != edition => {
+                let Ok(points) = adapter.link.points().await else { continue };
+                let Some(next) = adapter.catalog().revised(points, answer.revision) else { return };
+                adapter.catalog.send_replace(next.into());
+                edition = answer.catalog;
+            }
             Err(_)
                 if read_credentials(&adapter.dir)
                     .is_ok_and(|now| now != adapter.link.credentials) =>

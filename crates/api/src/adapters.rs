@@ -117,6 +117,9 @@ pub struct AdapterAnswer {
     pub settings: AdapterSettings,
     /// A number that is new whenever its catalog may be.
     pub catalog: u32,
+    /// The revision that it runs. An earlier release does not say.
+    #[serde(default)]
+    pub revision: u64,
     /// Its clock, in microseconds. An earlier release does not say.
     pub clock_us: Option<u64>,
 }

@@ -358,6 +358,9 @@ pub struct Readings {
     pub state: State,
     /// The points asked for, by name.
     pub points: BTreeMap<String, Reading>,
+    /// The revision whose catalog describes them.
+    #[serde(default)]
+    pub revision: u64,
 }
 
 /// One event of a watch.
@@ -367,6 +370,9 @@ pub struct WatchEvent {
     pub state: State,
     /// The points whose value or quality has changed, by name.
     pub points: BTreeMap<String, Reading>,
+    /// The revision whose catalog describes them.
+    #[serde(default)]
+    pub revision: u64,
     /// How long after the watch's first event it was sent. If more time has passed at the client, it is that far behind.
     pub sent_ms: u64,
 }
@@ -456,6 +462,20 @@ pub struct WriteRequest {
     #[schema(example = json!({}))]
     #[serde(rename = "if", default, deserialize_with = "baton_model::strict::distinct_keys")]
     pub conditions: BTreeMap<String, Option<String>>,
+    /// Nothing changes unless each of these points takes its new value in this unit, or, if it has none, by this name.
+    #[schema(example = json!({}))]
+    #[serde(
+        rename = "as",
+        default,
+        deserialize_with = "baton_model::strict::distinct_keys",
+        skip_serializing_if = "BTreeMap::is_empty"
+    )]
+    pub meanings: BTreeMap<String, String>,
+}
+
+/// What a [write](WriteRequest::meanings) says of a value, for a point with this unit and these states.
+pub fn meaning_of<'a>(value: f64, unit: &'a str, states: &'a BTreeMap<i32, String>) -> &'a str {
+    states.get(&(value as i32)).filter(|_| unit.is_empty()).map_or(unit, String::as_str)
 }
 
 /// The answer to a write.

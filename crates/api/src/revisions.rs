@@ -87,6 +87,23 @@ pub struct WhatRuns {
     pub dormant: BTreeMap<String, f64>,
 }
 
+/// All that control remembers, on which a plan tries a revision.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ControlState {
+    /// The copy's. Only that release can read the states.
+    pub release: String,
+    /// The line's.
+    pub protocol: u8,
+    /// The number of the one that the states are of.
+    pub revision: u64,
+    /// By gateway, the state of each section that the copy drives, as it differs from a blank one.
+    pub sections: BTreeMap<String, baton_control::Patch>,
+    /// The forces and bypasses.
+    pub forces: Vec<baton_model::Force>,
+    /// The record of each unit's present or last batch.
+    pub books: baton_model::OpenBooks,
+}
+
 impl From<Applied> for AppliedRevision {
     fn from(Applied { number, author, unix_ms, summary }: Applied) -> Self {
         Self { number, author, unix_ms, summary }

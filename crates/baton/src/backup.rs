@@ -13,9 +13,6 @@ use serde::{Deserialize, Serialize};
 use crate::points;
 use crate::print::{Format, count};
 
-/// This many of the longest names fit in a request, and one request is answered at one moment.
-pub const POINTS_AT_ONCE: usize = 75_000;
-
 /// How often a larger line is read again, before we give up hope of finding it at rest.
 const REREADS: usize = 5;
 
@@ -95,8 +92,9 @@ pub fn purpose(point: &CatalogPoint) -> Option<Purpose> {
 /// The copy's state, and the settings that control uses, leaving out any that are only last known. `copy` is the line's
 /// [current one](baton_admin::client::LineClient::current_copy).
 pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<(State, BTreeMap<String, f64>)> {
-    let read = async || Ok(points::read_in_parts(copy, names, POINTS_AT_ONCE).await?);
-    let readings = if names.len() > POINTS_AT_ONCE { at_rest(read).await? } else { read().await? };
+    let read = async || Ok(points::read(copy, names).await?);
+    let readings =
+        if names.len() > points::POINTS_PER_READ { at_rest(read).await? } else { read().await? };
     let used = |(name, it): (_, Reading)| Some((name, it.unsaved.or(it.value)?));
     Ok((readings.state, readings.points.into_iter().filter_map(used).collect()))
 }

@@ -10,8 +10,8 @@ use wildmatch::WildMatch;
 
 use crate::print::{self, DOUBTFUL, styled};
 
-/// Keeps each request small, so that a look at every point does not hold up other clients.
-pub const POINTS_PER_READ: usize = 2_000;
+/// This many of the longest names fit in a request, and one request is answered at one moment.
+pub const POINTS_PER_READ: usize = 75_000;
 
 /// The points that match any of `patterns`, each once. Every pattern must match something.
 pub fn select<'a>(catalog: &'a Catalog, patterns: &[String]) -> Result<Vec<&'a CatalogPoint>> {
@@ -51,18 +51,10 @@ pub fn no_such_point(catalog: &Catalog, wanted: &str) -> anyhow::Error {
 
 /// Reads from one copy, since what another shows has not been confirmed with it.
 pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<Readings, Error> {
-    read_in_parts(copy, names, POINTS_PER_READ).await
-}
-
-/// The same, so many points at each moment.
-pub async fn read_in_parts(
-    copy: &CopyClient,
-    names: &[&str],
-    at_once: usize,
-) -> Result<Readings, Error> {
-    let mut all = Readings { state: State::Serving, points: Default::default() };
-    for names in names.chunks(at_once) {
-        let Readings { state, points } = copy.read(names).await?;
+    let mut all = Readings { state: State::Serving, points: Default::default(), revision: 0 };
+    for names in names.chunks(POINTS_PER_READ) {
+        let Readings { state, points, revision } = copy.read(names).await?;
+        all.revision = revision;
         all.points.extend(points);
         if state != State::Serving {
             all.state = state;
@@ -90,7 +82,8 @@ pub fn value(reading: &Reading, point @ CatalogPoint { unit, .. }: &CatalogPoint
     if let Some((_, name)) = point.names().find(|&(number, _)| f64::from(number) == value) {
         return format!("{value} ({name})");
     }
-    let decimals = if value.abs() < 1.0 { 5 } else { 3 };
+    let zeros = if value == 0.0 { 0 } else { -value.abs().log10() as usize };
+    let decimals = if value.abs() < 1.0 { (zeros + 4).max(5) } else { 3 };
     let digits = format!("{value:.decimals$}");
     format!("{} {unit}", digits.trim_end_matches('0').trim_end_matches('.')).trim_end().into()
 }
@@ -115,5 +108,21 @@ pub fn age(reading: &Reading) -> String {
         Some(ms @ ..120_000) => format!("{} s", ms / 1_000),
         Some(ms @ ..7_200_000) => format!("{} min", ms / 60_000),
         Some(ms) => format!("{} h", ms / 3_600_000),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    #[test]
+    fn a_small_value_keeps_four_digits() {
+        let point = json!({"name": "P", "kind": "written", "unit": "mbar", "min": 0, "max": 1});
+        let shown = |value: f64| {
+            let reading = from_value(json!({"value": value, "quality": "good"})).unwrap();
+            super::value(&reading, &from_value(point.clone()).unwrap())
+        };
+        let texts = ["0.000004 mbar", "-0.0001235 mbar", "0.5 mbar", "0 mbar"];
+        assert_eq!([4e-6, -0.000_123_456, 0.5, 0.0].map(shown), texts);
     }
 }

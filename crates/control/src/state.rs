@@ -98,7 +98,9 @@ impl State {
         Self(vec![0; words])
     }
 
-    pub(crate) fn blanked(&self) -> Self {
+    /// A blank one of the same section.
+    #[must_use]
+    pub fn blanked(&self) -> Self {
         Self::blank(self.0.len())
     }
 

@@ -21,7 +21,7 @@ pub struct Force {
     pub id: u32,
     /// The section that carries it out.
     pub gateway: GatewayId,
-    /// The name of what it is put on.
+    /// The name of what it is put on, as it was when it was given. See [`Line::subject_of`].
     pub subject: String,
     /// What control knows that by.
     pub key: ForceKey,
@@ -142,6 +142,19 @@ impl Line {
         (self.forceable_sensor(name))
             .or_else(|| self.forceable_actuator(name))
             .or_else(|| self.bypassable(name))
+    }
+
+    /// What a force is on in this revision, and its name. An interlock's changes with its place in its list.
+    pub fn subject_of(&self, force: &Force) -> Option<(String, Forceable<'_>)> {
+        let found = |name: String| {
+            let subject = self.forceable(&name)?;
+            ((subject.gateway, subject.key) == (force.gateway, force.key))
+                .then_some((name, subject))
+        };
+        found(force.subject.clone()).or_else(|| {
+            let block = force.subject.rsplit_once('.')?.0;
+            self.interlocks().map(|it| it.0).filter(|it| it.starts_with(block)).find_map(found)
+        })
     }
 
     /// Every condition that can be bypassed, with its name: `P101.INTERLOCK2` is the second in that block's list.

@@ -1,5 +1,6 @@
-//! All that is read of a node and never changes.
+//! All that is read of a node and changes only with a revision.
 
+use baton_adapter::Catalog;
 use baton_api::{Kind, Role};
 use baton_model::PointId;
 use opcua::server::address_space::AccessLevel;
@@ -18,8 +19,8 @@ const NO_UNIT_ID: i32 = -1;
 
 /// The attribute as a user with `role` sees it, if the node has it. A point's value is not one.
 pub fn of(tree: &Tree, role: Option<Role>, node: Node, attribute: AttributeId) -> Option<Variant> {
-    let is_written = |point| tree.adapter.catalog.point(point).kind == Kind::Written;
-    let may_write = |point| is_written(point) && role >= tree.adapter.catalog.point(point).role;
+    let is_written = |point| tree.catalog.point(point).kind == Kind::Written;
+    let may_write = |point| is_written(point) && role >= tree.catalog.point(point).role;
     Some(match attribute {
         AttributeId::NodeId => tree.id(node).into(),
         AttributeId::NodeClass => (node.class() as i32).into(),
@@ -29,7 +30,7 @@ pub fn of(tree: &Tree, role: Option<Role>, node: Node, attribute: AttributeId) -
         AttributeId::WriteMask | AttributeId::UserWriteMask => 0_u32.into(),
         AttributeId::EventNotifier if node.class() == NodeClass::Object => 0_u8.into(),
         _ if node.class() != NodeClass::Variable => return None,
-        AttributeId::Value => property(tree, node)?,
+        AttributeId::Value => property(&tree.catalog, node)?,
         AttributeId::DataType => NodeId::from(data_type(node)).into(),
         AttributeId::ValueRank if matches!(node, Node::Names(_)) => ONE_DIMENSION.into(),
         AttributeId::ValueRank => SCALAR.into(),
@@ -44,7 +45,7 @@ pub fn of(tree: &Tree, role: Option<Role>, node: Node, attribute: AttributeId) -
 
 fn description(tree: &Tree, node: Node) -> &str {
     let Node::Point(point) = node else { return "" };
-    let point = tree.adapter.catalog.point(point);
+    let point = tree.catalog.point(point);
     match point.kind {
         _ if !point.description.is_empty() => &point.description,
         Kind::Actuator => "actuator",
@@ -54,8 +55,7 @@ fn description(tree: &Tree, node: Node) -> &str {
     }
 }
 
-fn property(tree: &Tree, node: Node) -> Option<Variant> {
-    let catalog = &tree.adapter.catalog;
+pub fn property(catalog: &Catalog, node: Node) -> Option<Variant> {
     match node {
         Node::Range(point) => {
             let (low, high) = (catalog.point(point).min, catalog.point(point).max);

@@ -96,12 +96,16 @@ async fn keep_watching(
     loop {
         sleep(TICK).await;
         if let Err(error) = watch(&adapter, &user, &mut wanted, &latest).await {
-            lock(&latest).failure = Some(status_of_error(&error));
+            lock(&latest).failure = Some(match error {
+                // A revision has removed one of the points, and its catalog is on the way.
+                Error::Refused { status: 422, .. } => StatusCode::BadOutOfService,
+                error => status_of_error(&error),
+            });
         }
     }
 }
 
-/// Returns when other points are wanted, but never before it has brought these once.
+/// Returns when other points are wanted, but never before it has brought these once, or when one of them comes back.
 async fn watch(
     adapter: &Adapter,
     user: &User,
@@ -110,16 +114,23 @@ async fn watch(
 ) -> Result<(), Error> {
     let (round, points) = wanted.borrow_and_update().clone();
     let may_end = Instant::now() + KEPT_PER_POINT * points.len() as u32;
-    let points = points.into_iter().map(|id| adapter.catalog.point(id).name.clone()).collect();
-    let request = WatchRequest { points, every_ms: Some(TICK.as_millis() as u64) };
+    let mut catalog = adapter.catalog();
+    let names =
+        points.iter().filter(|&&id| catalog.has(id)).map(|&id| catalog.point(id).name.clone());
+    let request = WatchRequest { points: names.collect(), every_ms: Some(TICK.as_millis() as u64) };
     let mut watch = user.patiently(|| user.copy.watch(&request)).await?;
     let mut news = watch.next().await?;
     *lock(latest) = Latest::new(round);
     loop {
+        let before = std::mem::replace(&mut catalog, adapter.catalog_of(news.revision).await?);
+        if !Arc::ptr_eq(&before, &catalog)
+            && points.iter().any(|&id| before.has(id) != catalog.has(id))
+        {
+            return Ok(());
+        }
         let now = DateTime::now();
-        let shown = |(name, reading): (String, _)| {
-            Some((adapter.catalog.find(&name)?, Shown::new(&reading, now)))
-        };
+        let shown =
+            |(name, reading): (String, _)| Some((catalog.find(&name)?, Shown::new(&reading, now)));
         lock(latest).note(news.points.into_iter().filter_map(shown), watch.is_behind());
         tokio::select! {
             next = watch.next() => news = next?,

@@ -12,10 +12,10 @@ use opcua::core::{RequestMessage, ResponseMessage};
 use opcua::crypto::verify_signature_data;
 use opcua::server::ServerHandle;
 use opcua::types::{
-    ActivateSessionRequest, AnonymousIdentityToken, CloseSessionRequest, CreateSessionRequest,
-    EndpointDescription, ExtensionObject, FindServersRequest, FindServersResponse,
-    GetEndpointsRequest, GetEndpointsResponse, NodeId, RequestHeader, ResponseHeader,
-    SignatureData, StatusCode, UAString, UserNameIdentityToken,
+    ActivateSessionRequest, AnonymousIdentityToken, ApplicationDescription, CloseSessionRequest,
+    CreateSessionRequest, EndpointDescription, ExtensionObject, FindServersRequest,
+    FindServersResponse, GetEndpointsRequest, GetEndpointsResponse, NodeId, RequestHeader,
+    ResponseHeader, SignatureData, StatusCode, UAString, UserNameIdentityToken,
 };
 use tokio::sync::Semaphore;
 
@@ -91,6 +91,9 @@ impl Handshake {
 
     pub fn find_servers(&self, request: &FindServersRequest) -> ResponseMessage {
         let mut servers = settings::applications(&self.adapter.settings);
+        if let Some((ours, url)) = servers.first_mut().zip(url_in(&request.endpoint_url)) {
+            put_first(ours, url);
+        }
         servers.retain(|ours| is_wanted(&request.server_uris, &ours.application_uri));
         let response_header = ResponseHeader::new_good(&request.request_header);
         FindServersResponse { response_header, servers: Some(servers) }.into()
@@ -208,9 +211,8 @@ impl Handshake {
 
     /// Under the very URL that the client used, since some look for it letter by letter.
     fn endpoints(&self, asked: &UAString) -> Vec<EndpointDescription> {
-        let is_ours = asked.as_ref().starts_with("opc.tcp://");
-        let common = EndpointDescription {
-            endpoint_url: if is_ours { asked.clone() } else { self.config.url().into() },
+        let mut common = EndpointDescription {
+            endpoint_url: url_in(asked).cloned().unwrap_or_else(|| self.config.url().into()),
             server: settings::application(
                 &self.adapter.settings,
                 &self.adapter.settings.copy,
@@ -219,7 +221,23 @@ impl Handshake {
             server_certificate: self.certificates.identity.certificate.as_byte_string(),
             ..Default::default()
         };
+        url_in(asked).into_iter().for_each(|url| put_first(&mut common.server, url));
         settings::endpoints(self.config, &common).collect()
+    }
+}
+
+/// The address by which a client has reached us, which may be a forwarded port.
+fn url_in(asked: &UAString) -> Option<&UAString> {
+    Some(asked).filter(|it| it.as_ref().starts_with("opc.tcp://"))
+}
+
+fn put_first(server: &mut ApplicationDescription, url: &UAString) {
+    let urls = server.discovery_urls.get_or_insert_default();
+    if !urls
+        .iter()
+        .any(|it| it.as_ref().trim_end_matches('/') == url.as_ref().trim_end_matches('/'))
+    {
+        urls.insert(0, url.clone());
     }
 }
 

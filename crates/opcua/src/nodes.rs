@@ -1,10 +1,10 @@
 //! The library's services on our nodes: browse and read.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
-use baton_adapter::Adapter;
+use baton_adapter::{Adapter, lock};
 use baton_api::Role;
 use baton_model::PointId;
 use opcua::nodes::{DefaultTypeTree, TypeTree};
@@ -28,7 +28,7 @@ use crate::values::{self, Shown};
 pub const MOST_REFERENCES: usize = 65_535;
 
 pub struct Nodes {
-    pub tree: Tree,
+    tree: Mutex<Arc<Tree>>,
     users: Arc<Users>,
 }
 
@@ -42,18 +42,32 @@ impl Nodes {
     pub fn new(context: &ServerContext, adapter: Arc<Adapter>, users: Arc<Users>) -> Self {
         let uri = namespace_uri(&adapter);
         let namespace = context.type_tree.write().namespaces_mut().add_namespace(&uri);
-        let tree = Tree::new(adapter, namespace);
+        let tree = Mutex::new(Tree::new(adapter, namespace).into());
         Self { tree, users }
+    }
+
+    /// That of the newest catalog.
+    pub fn tree(&self) -> Arc<Tree> {
+        let mut tree = lock(&self.tree);
+        if !Arc::ptr_eq(&tree.catalog, &tree.adapter.catalog()) {
+            *tree = Tree::new(tree.adapter.clone(), tree.namespace).into();
+        }
+        tree.clone()
     }
 
     /// What the copy shows this user of each point, all at one moment.
     async fn read_points(&self, user: &User, points: &[PointId]) -> Result<Vec<Shown>, StatusCode> {
-        let name = |&id| self.tree.adapter.catalog.point(id).name.as_str();
+        let tree = self.tree();
+        let name = |&id| tree.catalog.point(id).name.as_str();
         let names = Vec::from_iter(points.iter().map(name).collect::<BTreeSet<_>>());
         if names.is_empty() {
             return Ok(Vec::new());
         }
-        let (answer, now) = (user.patiently(|| user.copy.read(&names)).await, DateTime::now());
+        let read = async {
+            let readings = user.patiently(|| user.copy.read(&names)).await?;
+            tree.adapter.catalog_of(readings.revision).await.map(|_| readings)
+        };
+        let (answer, now) = (read.await, DateTime::now());
         let readings = match answer.map_err(|error| values::status_of_error(&error)) {
             Ok(readings) => readings.points,
             Err(StatusCode::BadOutOfService) => Default::default(),
@@ -65,14 +79,16 @@ impl Nodes {
         };
         Ok(points.iter().map(shown).collect())
     }
+}
 
+impl Tree {
     fn asked(&self, role: Option<Role>, wanted: &ParsedReadValueId) -> Result<Asked, StatusCode> {
-        let node = self.tree.find(&wanted.node_id).ok_or(StatusCode::BadNodeIdUnknown)?;
+        let node = self.find(&wanted.node_id).ok_or(StatusCode::BadNodeIdUnknown)?;
         match (node, wanted.attribute_id) {
             _ if wanted.index_range != NumericRange::None => Err(StatusCode::BadIndexRangeNoData),
             (_, AttributeId::Value) if role.is_none() => Err(StatusCode::BadUserAccessDenied),
             (Node::Point(point), AttributeId::Value) => Ok(Asked::Live(point)),
-            (_, attribute) => attributes::of(&self.tree, role, node, attribute)
+            (_, attribute) => attributes::of(self, role, node, attribute)
                 .map(|value| Asked::Fixed(DataValue::value_only(value)))
                 .ok_or(StatusCode::BadAttributeIdInvalid),
         }
@@ -80,7 +96,7 @@ impl Nodes {
 
     fn browse_one(&self, browsing: &mut BrowseNode, node: Node, types: &dyn TypeTree, room: usize) {
         let done = browsing.take_continuation_point::<usize>().map_or(0, |done| *done);
-        for (at, reference) in self.tree.references(node).enumerate().skip(done) {
+        for (at, reference) in self.references(node).enumerate().skip(done) {
             let Reference { kind, is_forward, target } = reference;
             let goes_our_way =
                 if is_forward { browsing.allows_forward() } else { browsing.allows_inverse() };
@@ -90,7 +106,7 @@ impl Nodes {
             {
                 continue;
             }
-            let described = self.tree.describe(target).into_ref_desc(is_forward, kind);
+            let described = self.describe(target).into_ref_desc(is_forward, kind);
             if browsing.result_len() >= room
                 || matches!(browsing.add(types, described), AddReferenceResult::Full(_))
             {
@@ -106,11 +122,9 @@ impl Nodes {
                 || kind == step.reference_type_id
                 || step.include_subtypes && types.is_subtype_of(&kind, &step.reference_type_id)
         };
-        let mut references = self.tree.references_towards(from, name.1);
+        let mut references = self.references_towards(from, name.1);
         let found = references.find(|Reference { kind, is_forward, target }| {
-            *is_forward != step.is_inverse
-                && self.tree.name(*target) == name
-                && fits((*kind).into())
+            *is_forward != step.is_inverse && self.name(*target) == name && fits((*kind).into())
         });
         found.map(|reference| reference.target)
     }
@@ -119,7 +133,7 @@ impl Nodes {
 #[async_trait]
 impl NodeManager for Nodes {
     fn owns_node(&self, id: &NodeId) -> bool {
-        id.namespace == self.tree.namespace
+        id.namespace == lock(&self.tree).namespace
     }
 
     fn name(&self) -> &str {
@@ -128,8 +142,8 @@ impl NodeManager for Nodes {
 
     fn namespaces_for_user(&self, _: &RequestContext) -> Vec<NamespaceMetadata> {
         vec![NamespaceMetadata {
-            namespace_uri: namespace_uri(&self.tree.adapter),
-            namespace_index: self.tree.namespace,
+            namespace_uri: namespace_uri(&self.tree().adapter),
+            namespace_index: self.tree().namespace,
             ..NamespaceMetadata::default()
         }]
     }
@@ -141,11 +155,11 @@ impl NodeManager for Nodes {
         context: &RequestContext,
         nodes: &mut [BrowseNode],
     ) -> Result<(), StatusCode> {
-        let room = MOST_REFERENCES / nodes.len().max(1);
+        let (tree, room) = (self.tree(), MOST_REFERENCES / nodes.len().max(1));
         for browsing in nodes {
-            if let Some(node) = self.tree.find(browsing.node_id()) {
+            if let Some(node) = tree.find(browsing.node_id()) {
                 browsing.set_status(StatusCode::Good);
-                self.browse_one(browsing, node, &*context.type_tree.read(), room);
+                tree.browse_one(browsing, node, &*context.type_tree.read(), room);
                 // A filter that lets nothing through still goes over every point of a folder.
                 yield_now().await;
             }
@@ -158,14 +172,14 @@ impl NodeManager for Nodes {
         context: &RequestContext,
         paths: &mut [&mut BrowsePathItem],
     ) -> Result<(), StatusCode> {
-        let types = context.type_tree.read();
+        let (tree, types) = (self.tree(), context.type_tree.read());
         for path in paths.iter_mut().filter(|path| path.unmatched_browse_name().is_none()) {
-            let Some(start) = self.tree.find(path.node_id()) else { continue };
+            let Some(start) = tree.find(path.node_id()) else { continue };
             let steps = path.path();
             if let Some(end) =
-                steps.iter().try_fold(start, |at, step| self.follow(at, step, &*types))
+                steps.iter().try_fold(start, |at, step| tree.follow(at, step, &*types))
             {
-                path.add_element(self.tree.id(end), steps.len(), None);
+                path.add_element(tree.id(end), steps.len(), None);
             }
         }
         Ok(())
@@ -179,11 +193,11 @@ impl NodeManager for Nodes {
         reads: &mut [&mut ReadNode],
     ) -> Result<(), StatusCode> {
         // An anonymous session may read names and types, as it may browse them.
-        let user = self.users.of(&context.token)?;
+        let (tree, user) = (self.tree(), self.users.of(&context.token)?);
         let role = user.as_ref().map(|user| user.role);
         let (mut points, mut live) = (Vec::new(), Vec::new());
         for read in reads {
-            match self.asked(role, read.node()) {
+            match tree.asked(role, read.node()) {
                 Ok(Asked::Live(point)) => {
                     points.push(point);
                     live.push(read);

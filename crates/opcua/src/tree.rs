@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use baton_adapter::Adapter;
+use baton_adapter::{Adapter, Catalog};
 use baton_model::PointId;
 use opcua::server::node_manager::NodeMetadata;
 use opcua::types::{
@@ -44,8 +44,10 @@ pub struct Reference {
     pub target: Node,
 }
 
+/// That of one revision.
 pub struct Tree {
     pub adapter: Arc<Adapter>,
+    pub catalog: Arc<Catalog>,
     pub namespace: u16,
     /// Sorted, and so are the points in each.
     folders: Vec<(String, Vec<PointId>)>,
@@ -53,15 +55,13 @@ pub struct Tree {
 
 impl Tree {
     pub fn new(adapter: Arc<Adapter>, namespace: u16) -> Self {
-        let name = |id| adapter.catalog.point(id).name.as_str();
+        let catalog = adapter.catalog();
+        let name = |id| catalog.point(id).name.as_str();
         let mut folders = BTreeMap::<_, Vec<_>>::new();
-        adapter
-            .catalog
-            .ids()
-            .for_each(|id| folders.entry(folder_of(name(id))).or_default().push(id));
+        catalog.ids().for_each(|id| folders.entry(folder_of(name(id))).or_default().push(id));
         folders.values_mut().for_each(|points| points.sort_by_cached_key(|&id| name(id)));
         let folders = folders.into_iter().map(|(name, points)| (name.into(), points)).collect();
-        Self { adapter, namespace, folders }
+        Self { adapter, catalog, namespace, folders }
     }
 
     /// The node with this id, if it is ours or is the folder in which ours hang.
@@ -70,7 +70,7 @@ impl Tree {
             Identifier::String(text) if id.namespace == self.namespace => text.as_ref(),
             _ => return (*id == ObjectId::ObjectsFolder).then_some(Node::Objects),
         };
-        let point = |name| self.adapter.catalog.find(name);
+        let point = |name| self.catalog.find(name);
         match text.split_once('/') {
             None => point(text).map(Node::Point),
             Some(("", "")) => Some(Node::Line),
@@ -103,7 +103,7 @@ impl Tree {
         match node {
             Node::Line => (self.namespace, &self.adapter.settings.line),
             Node::Folder(at) => (self.namespace, &self.folders[at].0),
-            Node::Point(point) => (self.namespace, &self.adapter.catalog.point(point).name),
+            Node::Point(point) => (self.namespace, &self.catalog.point(point).name),
             Node::Objects => (0, "Objects"),
             Node::Range(_) => (0, "EURange"),
             Node::Units(_) => (0, "EngineeringUnits"),
@@ -138,7 +138,7 @@ impl Tree {
     pub fn references_towards(&self, node: Node, name: &str) -> impl Iterator<Item = Reference> {
         let children = match node {
             Node::Line => [self.folder_named(name), None, None],
-            Node::Folder(_) => [self.adapter.catalog.find(name).map(Node::Point), None, None],
+            Node::Folder(_) => [self.catalog.find(name).map(Node::Point), None, None],
             _ => [0, 1, 2].map(|at| self.child(node, at)),
         };
         let is_ours = move |&child: &Node| self.parent(child) == Some(node);
@@ -195,7 +195,7 @@ impl Tree {
     }
 
     fn names_of(&self, point: PointId) -> Option<Node> {
-        self.adapter.catalog.point(point).names().next().map(|_| Node::Names(point))
+        self.catalog.point(point).names().next().map(|_| Node::Names(point))
     }
 
     fn folder_named(&self, name: &str) -> Option<Node> {

@@ -76,8 +76,13 @@ pub fn to_write(point: &CatalogPoint, write: &ParsedWriteValue) -> Result<f64, S
     if write.index_range != NumericRange::None || !write.value.status().is_good() {
         return Err(StatusCode::BadWriteNotSupported);
     }
-    let number =
-        write.value.value.as_ref().filter(|value| value.is_numeric()).and_then(Variant::as_f64);
+    let number = match write.value.value {
+        // A client that has only a Float means the decimal that it shows, and not the nearest binary fraction.
+        Some(Variant::Float(number)) if number.fract() != 0.0 => {
+            Some(baton_model::as_shown(number))
+        }
+        ref other => other.as_ref().filter(|value| value.is_numeric()).and_then(Variant::as_f64),
+    };
     let number = number.ok_or(StatusCode::BadTypeMismatch)?;
     point.domain().admit(number).or(Err(StatusCode::BadOutOfRange))
 }
@@ -98,8 +103,8 @@ pub fn status_of_error(error: &Error) -> StatusCode {
     match error {
         Error::Refused { status: 401 | 403, .. } => StatusCode::BadUserAccessDenied,
         Error::Refused { status: 429, .. } => StatusCode::BadServerTooBusy,
-        // It came too late, or a newer write has overtaken it.
-        Error::Refused { status: 408 | 409, .. } => StatusCode::BadOutOfService,
+        // It came too late, or a newer write or a revision has overtaken it.
+        Error::Refused { status: 408 | 409 | 412, .. } => StatusCode::BadOutOfService,
         Error::Refused { status: ..500, .. } => StatusCode::BadInvalidArgument,
         _ => StatusCode::BadOutOfService,
     }
@@ -108,6 +113,36 @@ pub fn status_of_error(error: &Error) -> StatusCode {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_float_fits_a_span_that_ends_at_the_decimal_which_it_stands_for() {
+        let (name, description, unit, choices, states) = Default::default();
+        let point = CatalogPoint {
+            name,
+            description,
+            kind: Kind::Written,
+            unit,
+            min: 0.7,
+            max: 1.1,
+            whole: false,
+            choices,
+            states,
+            steers_program: false,
+            role: None,
+        };
+        let taken = |number: f32| {
+            let write = opcua::types::WriteValue {
+                attribute_id: AttributeId::Value as u32,
+                value: DataValue::value_only(number),
+                ..Default::default()
+            };
+            to_write(&point, &ParsedWriteValue::parse(write).unwrap())
+        };
+        assert_eq!(
+            [0.7, 1.1, 1.100_001].map(taken),
+            [Ok(0.7), Ok(1.1), Err(StatusCode::BadOutOfRange)]
+        );
+    }
 
     #[test]
     fn a_refusal_that_changed_nothing_is_told_from_one_that_may_have() {

@@ -52,7 +52,7 @@ pub async fn write(
     let patience = patience(request.request_header.timeout_hint);
     let saved = match batch.is_empty() {
         true => None,
-        false => save(&tree.adapter, writer, patience, &batch).await,
+        false => save(tree, writer, patience, &batch).await,
     };
     let status = saved.unwrap_or(StatusCode::BadOutOfService);
     Ok(WriteResponse {
@@ -109,7 +109,7 @@ fn to_write(tree: &Tree, write: WriteValue) -> Result<(String, f64)> {
     let write = ParsedWriteValue::parse(write)?;
     match tree.find(&write.node_id) {
         Some(Node::Point(point)) => {
-            let point = tree.adapter.catalog.point(point);
+            let point = tree.catalog.point(point);
             Ok((point.name.clone(), values::to_write(point, &write)?))
         }
         None if write.node_id.namespace != 0 => Err(StatusCode::BadNodeIdUnknown),
@@ -119,7 +119,7 @@ fn to_write(tree: &Tree, write: WriteValue) -> Result<(String, f64)> {
 
 /// Gives nothing if the copy was not asked.
 async fn save(
-    adapter: &Adapter,
+    Tree { adapter, catalog, .. }: &Tree,
     Writer { user, from, since }: Writer<'_>,
     patience: Duration,
     batch: &[(String, f64)],
@@ -130,7 +130,11 @@ async fn save(
     let [sent, deadline] = [likeliest, deadline].map(|moment| adapter.on_copys_clock(moment));
     let timing = ClientTiming { sent: sent?, deadline: deadline? };
     let copy = adapter.relay(user.copy.clone(), from).with_timing(timing);
-    Some(values::status_of_write(&submit(adapter, &copy, &Write::new(batch)).await))
+    // A copy that names no revision is of a release that takes no meanings.
+    let described =
+        |name: &str| Some(catalog.point(catalog.find(name)?)).filter(|_| catalog.revision > 0);
+    let write = Write::new(batch).meant_as(described);
+    Some(values::status_of_write(&submit(adapter, &copy, &write).await))
 }
 
 /// Asks once more if the outcome is open. Even after the deadline, the key shows a write that has been saved.

@@ -1,5 +1,6 @@
 //! What an edge node says: its birth, its data and its death. There is no I/O here.
 
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use baton_adapter::Catalog;
@@ -27,7 +28,9 @@ pub(crate) struct Message {
 pub(crate) struct EdgeNode<'a> {
     settings: &'a AdapterSettings,
     group: &'a str,
-    catalog: &'a Catalog,
+    pub catalog: Arc<Catalog>,
+    /// The revision that `latest` is of.
+    pub revision: u64,
     birth_number: u8,
     sequence: u8,
     /// What the copy last said of each point, and what hosts were last told.
@@ -44,21 +47,22 @@ struct Told {
 }
 
 impl<'a> EdgeNode<'a> {
-    pub fn new(settings: &'a AdapterSettings, group: &'a str, catalog: &'a Catalog) -> Self {
+    pub fn new(settings: &'a AdapterSettings, group: &'a str, catalog: Arc<Catalog>) -> Self {
         Self {
             settings,
             group,
-            catalog,
+            revision: 0,
             birth_number: 0,
             sequence: 0,
-            latest: vec![Told { value: None, quality: BAD }; catalog.ids().len()],
+            latest: vec![Told { value: None, quality: BAD }; catalog.places()],
+            catalog,
             told: Vec::new(),
             is_behind: false,
         }
     }
 
     pub fn note(&mut self, news: &Readings, is_behind: bool) {
-        self.is_behind = is_behind;
+        (self.is_behind, self.revision) = (is_behind, news.revision);
         for (name, reading) in &news.points {
             if let Some(id) = self.catalog.find(name) {
                 self.latest[id.index()] = Told::of(reading);
@@ -95,7 +99,7 @@ impl<'a> EdgeNode<'a> {
 
     /// Every point's name, alias, unit and value.
     pub fn birth(&mut self, epoch: u64) -> Message {
-        let (now, catalog) = (millis_now(), self.catalog);
+        let (now, catalog) = (millis_now(), self.catalog.clone());
         let holder = metric::Value::StringValue(self.settings.copy.clone());
         let own = [
             self.birth_number(now),
@@ -104,8 +108,9 @@ impl<'a> EdgeNode<'a> {
             named(EPOCH, DataType::Int64, metric::Value::LongValue(epoch), now),
         ];
         self.told = self.latest.iter().map(|told| told.stale_if(self.is_behind)).collect();
-        let points = catalog.ids().zip(self.told.clone()).map(|(id, told)| {
-            let point = catalog.point(id);
+        let all_told = self.told.clone();
+        let points = catalog.ids().map(|id| {
+            let (point, told) = (catalog.point(id), all_told[id.index()]);
             let mut metric = told.to_metric(id, now, told.quality != GOOD);
             metric.set_name(point.name.clone()).set_datatype(DataType::Double);
             if !point.unit.is_empty() {
@@ -121,8 +126,8 @@ impl<'a> EdgeNode<'a> {
     /// The points whose value or quality has changed, if any has.
     pub fn data(&mut self) -> Option<Message> {
         let now = millis_now();
-        let pairs = self.catalog.ids().zip(self.told.iter_mut().zip(&self.latest));
-        let changes = pairs.filter_map(|(id, (told, &latest))| {
+        let changes = self.catalog.ids().filter_map(|id| {
+            let (told, latest) = (self.told.get_mut(id.index())?, self.latest[id.index()]);
             let before = std::mem::replace(told, latest.stale_if(self.is_behind));
             // A host takes a metric without a quality to be good, or to be as it was.
             let needs_quality = before.quality != GOOD || told.quality != GOOD;

@@ -42,7 +42,6 @@ const UNREAD: &str = "the copy's points cannot be read";
 /// Publishes whenever the copy holds the lease, until the adapter is stopped.
 pub async fn serve(adapter: Arc<Adapter>) -> Result<()> {
     let config = adapter.settings.mqtt.as_ref().context("the line's file has no [mqtt]")?;
-    let mut node = EdgeNode::new(&adapter.settings, &config.group, &adapter.catalog);
     let mut numbers = BirthNumbers::open(&adapter.settings, &adapter.state);
     let mut stopping = pin!(adapter.stopping());
     adapter.report(None);
@@ -52,6 +51,7 @@ pub async fn serve(adapter: Arc<Adapter>) -> Result<()> {
             () = &mut stopping => return Ok(()),
             dialled = dial_as_holder(&adapter, config) => dialled,
         };
+        let mut node = EdgeNode::new(&adapter.settings, &config.group, adapter.catalog());
         let session =
             async { publish(&adapter, config, &mut node, dialled?, numbers.take()).await };
         if let Err(error) = session.await {
@@ -98,14 +98,14 @@ async fn publish(
     result.and(broker.sign_out(node.death()).await)
 }
 
-/// Returns when the lease is gone, or the adapter is stopped.
+/// Returns when the lease is gone, the line has other points, or the adapter is stopped.
 async fn keep_publishing(
     adapter: &Adapter,
     config: &Mqtt,
     node: &mut EdgeNode<'_>,
     broker: &mut Connection,
 ) -> Result<()> {
-    let points = adapter.catalog.ids().map(|id| adapter.catalog.point(id).name.clone()).collect();
+    let points = node.catalog.ids().map(|id| node.catalog.point(id).name.clone()).collect();
     let every_ms = Some(config.interval.min(SLOWEST_WATCH).as_millis() as u64);
     let mut watch =
         adapter.copy().watch(&WatchRequest { points, every_ms }).await.context(UNREAD)?;
@@ -126,6 +126,15 @@ async fn keep_publishing(
         let (now, Some(epoch)) = (Instant::now(), held_epoch(adapter.copy_state())) else {
             return Ok(());
         };
+        let catalog = adapter.catalog();
+        if !Arc::ptr_eq(&catalog, &node.catalog) && catalog.ids().ne(node.catalog.ids()) {
+            return Ok(());
+        }
+        node.catalog = catalog;
+        // A new revision's values may be in units that hosts have yet to be told.
+        if node.revision > node.catalog.revision {
+            continue;
+        }
         // If we have been held up, newer values are waiting to be read.
         if !broker.has_room() || watch.is_behind() && !node.is_behind {
             continue;

@@ -170,6 +170,11 @@ impl CopyClient {
         self.get("/v1/revisions/running").await
     }
 
+    /// What control remembers, as far as this copy drives.
+    pub async fn control_state(&self) -> Result<crate::ControlState, Error> {
+        self.get("/v1/revisions/state").await
+    }
+
     /// Has a revision saved. It is safe to repeat.
     pub async fn apply(&self, revision: &crate::SignedRevision) -> Result<crate::Revisions, Error> {
         self.call(Method::POST, "/v1/revisions", revision).await

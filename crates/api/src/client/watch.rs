@@ -41,15 +41,15 @@ impl Watch {
     /// grown old in a queue are merged with those behind them. Nothing is lost if this is given up.
     pub async fn next(&mut self) -> Result<Readings, Error> {
         loop {
-            let WatchEvent { state, points, sent_ms } = self.next_event().await?;
+            let WatchEvent { state, points, sent_ms, revision } = self.next_event().await?;
             let now = Instant::now();
             self.lag.hear(now, Duration::from_millis(sent_ms), std::mem::take(&mut self.waited));
             let (news, since) = match self.merged.take() {
                 Some((Readings { points: mut older, .. }, since)) => {
                     older.extend(points);
-                    (Readings { state, points: older }, since)
+                    (Readings { state, points: older, revision }, since)
                 }
-                None => (Readings { state, points }, now),
+                None => (Readings { state, points, revision }, now),
             };
             if self.lag.at(now) <= LONGEST_LAG / 2 || now >= since + CATCH_UP {
                 return Ok(news);

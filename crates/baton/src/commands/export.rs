@@ -32,9 +32,7 @@ pub fn run(Args { file, target, format }: Args) -> Result<ExitCode> {
         let line = target.connect().await?;
         let catalog = line.catalog().await?;
         let names = backup::names_in(&catalog);
-        let read = async |copy: &CopyClient| {
-            points::read_in_parts(copy, &names, backup::POINTS_AT_ONCE).await
-        };
+        let read = async |copy: &CopyClient| points::read(copy, &names).await;
         // The best copy is asked first, and with none that is sure of its values any will do.
         drop(line.current_copy().await);
         let readings = line.any(read).await?.points.into_iter();

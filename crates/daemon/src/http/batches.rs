@@ -12,10 +12,11 @@ use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::Served;
 use super::fresh::FreshBody;
 use super::terms::DeadlineHeader;
 
-pub fn documented() -> OpenApiRouter<Service> {
+pub fn documented() -> OpenApiRouter<Served> {
     OpenApiRouter::new().routes(routes!(batch_units)).routes(routes!(batch_record, order_batch))
 }
 

@@ -24,6 +24,7 @@ use baton_os::{clock, tcp};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
+use super::Served;
 use super::connections::Connection;
 use super::problem::{parse, read_body};
 
@@ -40,10 +41,10 @@ const LONGEST_WAIT_FOR_HANG_UP: Duration = Duration::from_millis(200);
 /// A JSON body that arrived just now, from a client that is still there, and what its headers ask for.
 pub struct FreshBody<T>(pub T, pub Terms);
 
-impl<T: DeserializeOwned> FromRequest<Service> for FreshBody<T> {
+impl<T: DeserializeOwned> FromRequest<Served> for FreshBody<T> {
     type Rejection = Problem;
 
-    async fn from_request(request: Request, service: &Service) -> Result<Self, Problem> {
+    async fn from_request(request: Request, Served(service): &Served) -> Result<Self, Problem> {
         let connection = request.extensions().get::<Arc<Connection>>().cloned();
         let connection = connection.expect("the listener tracks every connection");
         Self::read(request, service, &connection).await

@@ -10,7 +10,9 @@ use baton_node::copy::Service;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub fn documented() -> OpenApiRouter<Service> {
+use super::Served;
+
+pub fn documented() -> OpenApiRouter<Served> {
     OpenApiRouter::new().routes(routes!(graphics)).routes(routes!(graphic))
 }
 

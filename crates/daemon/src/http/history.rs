@@ -17,13 +17,14 @@ use serde::Serialize;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::Served;
 use super::Uncompressed;
 use super::problem::JsonBody;
 
 /// An answer of this length costs its token as much as another request.
 const BYTES_PER_REQUEST: u64 = 64 << 10;
 
-pub fn documented() -> OpenApiRouter<Service> {
+pub fn documented() -> OpenApiRouter<Served> {
     OpenApiRouter::new().routes(routes!(history)).routes(routes!(mend)).routes(routes!(feed))
 }
 

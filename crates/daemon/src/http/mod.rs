@@ -24,6 +24,7 @@ mod terms;
 mod turns;
 mod writes;
 
+use axum::extract::FromRef;
 use axum::http::{Extensions, HeaderMap, Method, StatusCode, Uri};
 use axum::{Router, middleware};
 use baton_api::Problem;
@@ -37,15 +38,25 @@ pub use self::listener::Listener;
 #[derive(Clone, Copy)]
 struct Uncompressed;
 
+/// The copy, as the router holds it. Each request gets a handle on the revision that it runs by then.
+#[derive(Clone)]
+struct Served(Service);
+
+impl FromRef<Served> for Service {
+    fn from_ref(served: &Served) -> Self {
+        served.0.latest()
+    }
+}
+
 /// Each layer is cloned and boxed for every request, so there are as few as will do.
 fn router(service: Service) -> Router {
     Router::from(routes::documented())
         .fallback(no_such_path)
         .method_not_allowed_fallback(no_such_method)
-        .layer(middleware::from_fn_with_state(service.clone(), guard::authorize))
+        .layer(middleware::from_fn_with_state(Served(service.clone()), guard::authorize))
         .layer(compress_large_answers())
         .merge(sign_in::route().method_not_allowed_fallback(no_such_method))
-        .with_state(service)
+        .with_state(Served(service))
         .merge(console::files().method_not_allowed_fallback(no_such_method))
 }
 

@@ -20,10 +20,11 @@ use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::Served;
 use super::connections::Connection;
 use super::problem::JsonBody;
 
-pub fn documented() -> OpenApiRouter<Service> {
+pub fn documented() -> OpenApiRouter<Served> {
     OpenApiRouter::new()
         .routes(routes!(watch))
         .routes(routes!(plant))
@@ -63,7 +64,7 @@ async fn watch(
     responses((status = OK, body = Directory, description = "The lines.")),
 )]
 async fn plant(State(service): State<Service>) -> Result<Json<Directory>, Problem> {
-    let directory = service.directory().read().await;
+    let directory = service.directory().read(service.line()).await;
     let directory = directory
         .map_err(|error| Problem::new(StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")))?;
     Ok(Json(directory))

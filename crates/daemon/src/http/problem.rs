@@ -7,16 +7,18 @@ use axum::http::StatusCode;
 pub use baton_api::PROBLEM_JSON;
 use baton_api::Problem;
 use baton_node::access::Caller;
-use baton_node::copy::{Service, TurnedAway};
+use baton_node::copy::TurnedAway;
 use serde::de::DeserializeOwned;
+
+use super::Served;
 
 /// A request's body, taken as JSON whatever its `Content-Type`, so that a plain `curl -d` works.
 pub struct JsonBody<T>(pub T);
 
-impl<T: DeserializeOwned> FromRequest<Service> for JsonBody<T> {
+impl<T: DeserializeOwned> FromRequest<Served> for JsonBody<T> {
     type Rejection = Problem;
 
-    async fn from_request(request: Request, service: &Service) -> Result<Self, Problem> {
+    async fn from_request(request: Request, Served(service): &Served) -> Result<Self, Problem> {
         let caller = request.extensions().get::<Caller>().cloned();
         let bytes = read_body(request, service).await?;
         // A body can come long after the head that showed the token.

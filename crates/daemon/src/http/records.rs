@@ -13,13 +13,14 @@ use baton_node::copy::Service;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::Served;
 use super::fresh::FreshBody;
 use super::problem::JsonBody;
 use super::terms::DeadlineHeader;
 
 type Standing = Result<Json<Vec<StandingForce>>, Problem>;
 
-pub fn documented() -> OpenApiRouter<Service> {
+pub fn documented() -> OpenApiRouter<Served> {
     OpenApiRouter::new()
         .routes(routes!(records))
         .routes(routes!(acknowledge))

@@ -2,19 +2,23 @@
 
 use axum::extract::State;
 use axum::{Extension, Json};
-use baton_api::{Problem, Revisions, SignedRevision, WhatRuns};
+use baton_api::{ControlState, Problem, Revisions, SignedRevision, WhatRuns};
 use baton_node::access::Caller;
 use baton_node::copy::Service;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::Served;
 use super::problem::JsonBody;
 
 /// In requests. Each of these unpacks the line's files.
 const COST: usize = 10;
 
-pub fn documented() -> OpenApiRouter<Service> {
-    OpenApiRouter::new().routes(routes!(revisions, apply)).routes(routes!(what_runs))
+pub fn documented() -> OpenApiRouter<Served> {
+    OpenApiRouter::new()
+        .routes(routes!(revisions, apply))
+        .routes(routes!(what_runs))
+        .routes(routes!(control_state))
 }
 
 /// Who has applied what, and which revision each node runs. It answers in every state.
@@ -55,4 +59,17 @@ async fn what_runs(
 ) -> Result<Json<WhatRuns>, Problem> {
     caller.charge(COST);
     Ok(Json(service.what_runs(&caller)?))
+}
+
+/// What control remembers, on which `baton apply` tries a revision. Ask the holder. It takes an engineer.
+#[utoipa::path(
+    get, path = "/v1/revisions/state",
+    responses((status = OK, body = Object, description = "The state of each section that this copy drives.")),
+)]
+async fn control_state(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+) -> Result<Json<ControlState>, Problem> {
+    caller.charge(COST);
+    Ok(Json(service.control_state(&caller).await?))
 }

@@ -19,6 +19,7 @@ use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::Served;
 use super::fresh::FreshBody;
 use super::problem::{JsonBody, PROBLEM_JSON};
 use super::terms::{DeadlineHeader, KeyHeader};
@@ -34,7 +35,7 @@ type Answer<T> = Result<Json<T>, Problem>;
 )]
 struct Preamble;
 
-pub fn documented() -> OpenApiRouter<Service> {
+pub fn documented() -> OpenApiRouter<Served> {
     OpenApiRouter::with_openapi(Preamble::openapi())
         .routes(routes!(status))
         .routes(routes!(me))

@@ -10,6 +10,7 @@ use baton_api::Problem;
 use baton_node::copy::{Service, TurnedAway};
 use serde::Deserialize;
 
+use super::Served;
 use super::guard::PAUSE;
 use super::problem::JsonBody;
 
@@ -20,7 +21,7 @@ struct Code {
     code: String,
 }
 
-pub fn route() -> Router<Service> {
+pub fn route() -> Router<Served> {
     Router::new()
         .route("/sign-in", post(sign_in).get(list).layer(DefaultBodyLimit::max(LONGEST_BODY)))
 }

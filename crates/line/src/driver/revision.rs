@@ -1,11 +1,11 @@
 //! A driver takes up a later revision. It has two at most: the newest, and the one before for the sections whose
 //! gateways have yet to [change over](super::task).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use baton_control::{Carry, Journal, Section, Settings};
-use baton_model::{CopyId, Epoch, GatewayId, Halts, Now, Transition, Writes};
+use baton_control::{Carry, Journal, Section, Settings, State};
+use baton_model::{CopyId, Epoch, GatewayId, Halts, Line, Now, OpenBooks, Transition, Writes};
 use baton_points::Request;
 
 use super::chains::Chains;
@@ -59,6 +59,15 @@ impl Driver {
     /// Keeps a revision until the point plane's [notice](baton_points::Notice::Revised) of it.
     pub fn handle_revision(&mut self, revision: DriverRevision) {
         self.prepared.push_back(revision);
+    }
+
+    /// What the plan of the next revision starts from: this one, the state of each section that we drive under it,
+    /// and the batches' records.
+    pub fn memory(&self) -> (Arc<Line>, BTreeMap<GatewayId, Arc<State>>, OpenBooks) {
+        let tasks = self.line.roster().gateway_seats().zip(&self.tasks);
+        let current = tasks.filter(|(_, task)| task.successor.is_none());
+        let states = current.filter_map(|(section, task)| Some((section, task.committed()?.1)));
+        (self.line.clone(), states.collect(), self.books.clone())
     }
 
     /// `writes` are all the new revision's settings.

@@ -5,6 +5,7 @@
 
 mod deed;
 mod farewell;
+mod keeping;
 mod nodes;
 mod refusal;
 mod renumbering;
@@ -12,6 +13,7 @@ mod seats;
 mod spelling;
 mod steps;
 mod succession;
+mod terminals;
 mod transition;
 
 use serde::{Deserialize, Serialize};
@@ -19,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::deed::StoredDeed;
 pub use self::deed::{Applied, Deed, Settlement, Signed};
 pub use self::farewell::Farewell;
+pub use self::keeping::Keeping;
 pub(crate) use self::nodes::Nodes;
 pub use self::nodes::{Admission, Fate, Membership};
 pub use self::refusal::Refusal;
@@ -26,6 +29,7 @@ pub use self::renumbering::Renumbering;
 use self::seats::Seats;
 pub use self::steps::Step;
 pub use self::succession::{Declined, Succession};
+pub use self::terminals::{Terminal, Whereabouts};
 pub use self::transition::Transition;
 use crate::fingerprint::fingerprint;
 use crate::{ConfigError, Line, Sources, config};
@@ -82,7 +86,10 @@ impl Revision {
 
     /// The same for a line that is stopped, whose timing can change too.
     pub fn next_while_stopped(&self, text: &str, line: &Line) -> Result<Self, Refusal> {
-        self.next_from(&Line { timing: line.timing, ..self.line()? }, text, line)
+        let old = Line { timing: line.timing, ..self.line()? };
+        // Nobody can say what is saved.
+        Keeping(&old, line).check_choices(|_, _| true)?;
+        self.next_from(&old, text, line)
     }
 
     fn next_from(&self, old: &Line, text: &str, line: &Line) -> Result<Self, Refusal> {

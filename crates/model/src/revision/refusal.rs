@@ -42,6 +42,20 @@ pub enum Refusal {
          the others back, or stop the line and add `--stopped`"
     )]
     Timing,
+    #[error(
+        "{point} can hold {choice} as the number {number}, which would no longer stand for it; nothing was \
+         changed: add new members at the end, or keep the numbers, as in `{choice} := {number}`"
+    )]
+    Choice { point: String, choice: String, number: i32 },
+    #[error(
+        "the batch in {unit} was started with {parameter}, which would be removed, renamed or given another \
+         unit; nothing was changed: let the batch finish, or stop it, and apply again"
+    )]
+    Parameter { unit: String, parameter: String },
+    #[error(
+        "{0} is forced, and would have another unit; nothing was changed: release it, and apply again"
+    )]
+    Forced(String),
 }
 
 pub fn check(old: &Line, new: &Line) -> Result<(), Refusal> {

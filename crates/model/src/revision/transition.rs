@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
-use crate::modbus::{Channel, Place};
+use super::terminals::terminals;
 use crate::{ActuatorId, GatewayId, Line, NodeId, PointId, Renumbering};
 
 /// Two revisions of a line, and how their ids correspond.
@@ -17,7 +17,7 @@ pub struct Transition {
     pub ids: Renumbering,
     /// And the other way.
     pub back: Renumbering,
-    /// By their new ids, the points that another gateway's blocks now keep.
+    /// By their new ids, the points that another gateway's blocks now keep, or that have another unit.
     moved: BTreeSet<PointId>,
 }
 
@@ -41,7 +41,11 @@ impl Transition {
         let has_moved = |&(point, keeper): &(_, _)| {
             back.point(point).and_then(|it| keepers.get(&it)).is_some_and(|&was| was != keeper)
         };
-        let moved = new.keepers().filter(has_moved).map(|it| it.0).collect();
+        let has_another_unit = |&point: &_| {
+            back.point(point).is_some_and(|was| old.catalog.unit(was) != new.catalog.unit(point))
+        };
+        let moved = new.keepers().filter(has_moved).map(|it| it.0);
+        let moved = moved.chain(new.catalog.ids().filter(has_another_unit)).collect();
         Self { old: old.into(), new: new.into(), ids, back, moved }
     }
 
@@ -52,20 +56,21 @@ impl Transition {
         }
     }
 
-    /// The new id of a measured or computed point, if its values go on coming from where they did.
+    /// The new id of a measured or computed point, if its values go on coming from where they did, in the same unit.
     pub fn streamed(&self, point: PointId) -> Option<PointId> {
         self.ids.point(point).filter(|it| !self.moved.contains(it))
     }
 
     /// By its old position in a section, the new one of each actuator that stays on its terminal.
     pub fn positions(&self, section: GatewayId) -> Vec<Option<usize>> {
-        let [old, new] = [&self.old, &self.new].map(|line| terminals(line, section));
+        let [old, new] =
+            [&self.old, &self.new].map(|line| BTreeMap::from_iter(terminals(line, section)));
         let [from, to] = [&self.old, &self.new].map(|it| &it.gateways[section.index()].actuators);
-        let position = |(was, id)| {
-            let id = self.ids.actuator(ActuatorId(id)).filter(|it| to.contains(&it.0))?;
-            Some(usize::from(id.0 - to.start)).filter(|now| old.get(&was) == new.get(now))
+        let position = |was| {
+            let id = self.ids.actuator(was).filter(|it| to.contains(&it.0))?;
+            Some(usize::from(id.0 - to.start)).filter(|_| old.get(&was) == new.get(&id))
         };
-        from.clone().enumerate().map(position).collect()
+        from.clone().map(ActuatorId).map(position).collect()
     }
 }
 
@@ -73,12 +78,4 @@ impl fmt::Debug for Transition {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "revision {} to {}", self.old.revision.number, self.new.revision.number)
     }
-}
-
-/// By position.
-fn terminals(line: &Line, section: GatewayId) -> BTreeMap<usize, (&Place, u8, &Channel)> {
-    let outputs = line.gateways[section.index()].devices.iter().flat_map(|device| {
-        device.outputs.iter().map(|(at, channel)| (*at, (&device.address, device.unit_id, channel)))
-    });
-    outputs.collect()
 }

@@ -2,7 +2,7 @@
 
 use std::os::fd::AsFd;
 
-use baton_lease::{self as lease, Elector};
+use baton_lease as lease;
 use baton_line::{Courier, Driver, DriverEffect, DriverRevision, HolderHistory, Message};
 use baton_model::{BootId, GatewayId, LocalTime, Now, Stamp, Writes};
 use baton_os::clock::{SystemClock, time_of_day};
@@ -15,7 +15,7 @@ use crate::revisions::{Offer, run_courier};
 use crate::transport::{Silences, Transport};
 
 /// An operator's order, to be run on the drive thread.
-pub type Order = Box<dyn FnOnce(&mut Elector, Now) -> Reply + Send>;
+pub type Order = Box<dyn FnOnce(&mut Driver, Now) -> Reply + Send>;
 
 /// Passes on an order's result. It is run on the point thread, because waking a task takes a lock.
 pub type Reply = Box<dyn FnOnce() + Send>;
@@ -149,7 +149,7 @@ impl DriveThread {
                     self.transport.handle_revised(revision.transition.new.clone());
                     self.driver.handle_revision(revision);
                 }
-                ToDrive::Order(order) => replies.push(order(self.driver.elector_mut(), now)),
+                ToDrive::Order(order) => replies.push(order(&mut self.driver, now)),
             }
         }
         replies

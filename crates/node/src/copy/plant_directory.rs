@@ -1,11 +1,12 @@
 //! Where a copy learns of the plant's other lines. Only the console needs that.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use baton_api::Directory;
 use baton_files::disk::read_text;
-use baton_model::Network;
+use baton_model::{Line, Network};
 
 use crate::node::Node;
 
@@ -13,34 +14,30 @@ use crate::node::Node;
 #[derive(Clone)]
 pub struct DirectoryFile {
     path: PathBuf,
-    /// What a copy can say without the file.
-    own_line: Directory,
+    scheme: &'static str,
 }
 
 impl DirectoryFile {
     pub fn of(node: &Node) -> Self {
         let scheme = if node.dir.certificate().exists() { "https" } else { "http" };
-        let copies = node
-            .line
-            .copies
-            .iter()
-            .map(|copy| (copy.name.clone(), format!("{scheme}://{}", copy.http.first())));
-        let root = |socket| format!("{scheme}://{socket}");
-        let second_roots = node.line.each_copy().filter_map(|copy| {
-            Some((root(copy.http.first()), root(copy.http.on(Network::Second)?)))
-        });
-        let lines = [(node.line.name.clone(), copies.collect())].into();
-        let own_line = Directory { lines, second_roots: second_roots.collect() };
-        Self { path: node.line_dir.plant().directory(), own_line }
+        Self { path: node.line_dir.plant().directory(), scheme }
     }
 
-    /// Reads it on another thread, since the disk may be stalled.
-    pub async fn read(&self) -> Result<Directory> {
-        let Self { path, own_line } = self.clone();
+    /// Reads it on another thread, since the disk may be stalled. Our own `line` may be newer than the file.
+    pub async fn read(&self, line: &Line) -> Result<Directory> {
+        let path = self.path.clone();
         let read = move || match path.exists() {
             true => read_text(&path, |text| serde_json::from_str(text)),
-            false => Ok(own_line),
+            false => Ok(Directory { lines: BTreeMap::new(), second_roots: BTreeMap::new() }),
         };
-        tokio::task::spawn_blocking(read).await?
+        let mut directory: Directory = tokio::task::spawn_blocking(read).await??;
+        let root = |socket| format!("{}://{socket}", self.scheme);
+        let copies = line.each_copy().map(|copy| (copy.name.clone(), root(copy.http.first())));
+        let listed = directory.lines.insert(line.name.clone(), copies.collect());
+        listed.iter().flatten().for_each(|(_, root)| _ = directory.second_roots.remove(root));
+        directory.second_roots.extend(line.each_copy().filter_map(|copy| {
+            Some((root(copy.http.first()), root(copy.http.on(Network::Second)?)))
+        }));
+        Ok(directory)
     }
 }

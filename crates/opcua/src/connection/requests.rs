@@ -116,7 +116,7 @@ impl Connection<'_> {
         size: usize,
     ) -> Result<()> {
         let (services, share, now) = (self.services, self.place.share(), Instant::now());
-        let (tree, sessions) = (&services.nodes.tree, &services.handshake.sessions);
+        let (tree, sessions) = (&*services.nodes.tree(), &services.handshake.sessions);
         let (caller, token) = (raw.caller, &request.request_header().authentication_token);
         let session = lock(sessions).find(token, self.place.channel_id(), now)?;
         let weight = share.spend(|| weights::of(&request, size, tree, &services.library))?;
@@ -140,7 +140,7 @@ impl Connection<'_> {
                 let (nodes, from, since) = (services.nodes.clone(), self.place.from, raw.sent);
                 self.writes.spawn(async move {
                     let writer = Writer { user: &user, from, since };
-                    (caller, writes::write(&nodes.tree, writer, *request).await, room)
+                    (caller, writes::write(&nodes.tree(), writer, *request).await, room)
                 });
                 Ok(())
             }

@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 
 use baton_model::PointId;
 use opcua::types::{
-    DataChangeFilter, DataValue, MonitoredItemNotification, MonitoringMode, MonitoringParameters,
-    ParsedDataChangeFilter, StatusCode, TimestampsToReturn,
+    DataChangeFilter, DataValue, DeadbandType, MonitoredItemNotification, MonitoringMode,
+    MonitoringParameters, ParsedDataChangeFilter, StatusCode, TimestampsToReturn,
 };
 
 use super::{has_come, revise_interval};
 use crate::transport::Result;
+use crate::tree::Node;
 
 const LONGEST_QUEUE: u32 = 100;
 
@@ -25,6 +26,8 @@ pub enum Source {
         id: PointId,
         round: u64,
     },
+    /// One of a point's, which a revision may change.
+    Property(Node),
     ServiceLevel,
     /// The server's time, by itself or within its status.
     Clock,
@@ -41,6 +44,8 @@ pub struct Settings {
     pub queue_size: usize,
     discards_oldest: bool,
     filter: Option<ParsedDataChangeFilter>,
+    /// A percent deadband as it was asked for, and the span that `filter` takes it of.
+    relative: Option<Box<(DataChangeFilter, (f64, f64))>>,
     timestamps: TimestampsToReturn,
 }
 
@@ -69,6 +74,8 @@ impl Settings {
             None if asked.filter.is_null() || source == Source::Events => None,
             None => return Err(StatusCode::BadFilterNotAllowed),
         };
+        let relative = asked.filter.inner_as::<DataChangeFilter>();
+        let relative = relative.filter(|it| it.deadband_type == DeadbandType::Percent as u32);
         let follows_subscription = asked.sampling_interval < 0.0;
         Ok(Self {
             handle: asked.client_handle,
@@ -79,6 +86,7 @@ impl Settings {
             queue_size: asked.queue_size.clamp(1, LONGEST_QUEUE) as usize,
             discards_oldest: asked.discard_oldest,
             filter,
+            relative: relative.cloned().zip(span).map(Box::new),
             timestamps,
         })
     }
@@ -140,6 +148,14 @@ impl Item {
         self.queue.shrink_to(self.settings.queue_size);
         if is_renamed {
             self.repeat();
+        }
+    }
+
+    /// Keeps a percent deadband to its point's present span.
+    pub fn follow_span(&mut self, span: (f64, f64)) {
+        let Settings { relative: Some(relative), filter, .. } = &mut self.settings else { return };
+        if std::mem::replace(&mut relative.1, span) != span {
+            *filter = ParsedDataChangeFilter::parse(relative.0.clone(), Some(span)).ok();
         }
     }
 

@@ -49,7 +49,7 @@ impl Subscriptions {
         let interval = self.get(&session, subscription, now)?.timing.interval;
         let asked = operations(request.items_to_create, MOST_NODES)?.into_iter().map(|asked| {
             let source = source_of(tree, &asked.item_to_monitor);
-            let of = (source, span_of(&tree.adapter.catalog, source));
+            let of = (source, span_of(&tree.catalog, source));
             let settings = Settings::revise(&asked.requested_parameters, timestamps, interval, of);
             (settings.map(|it| Item::new(source, asked.monitoring_mode, it)), asked.item_to_monitor)
         });
@@ -112,12 +112,12 @@ impl Subscriptions {
         request: ModifyMonitoredItemsRequest,
         now: Instant,
     ) -> Result<ModifyMonitoredItemsResponse> {
-        let (adapter, mut room) = (self.adapter.clone(), self.room(session));
+        let (catalog, mut room) = (self.adapter.catalog(), self.room(session));
         let subscription = self.get(session, request.subscription_id, now)?;
         let (timestamps, interval) = (request.timestamps_to_return, subscription.timing.interval);
         let mut modify = |asked: MonitoredItemModifyRequest| {
             let source = subscription.item(asked.monitored_item_id)?.source;
-            let of = (source, span_of(&adapter.catalog, source));
+            let of = (source, span_of(&catalog, source));
             let settings = Settings::revise(&asked.requested_parameters, timestamps, interval, of)?;
             modify_item(subscription, asked.monitored_item_id, settings, &mut room, now)
         };
@@ -219,6 +219,7 @@ fn source_of(tree: &Tree, ReadValueId { node_id, attribute_id, .. }: &ReadValueI
     }
     match (tree.find(node_id), node_id.as_variable_id()) {
         (Some(Node::Point(id)), _) => Source::Point { id, round: 0 },
+        (Some(node @ (Node::Range(_) | Node::Names(_))), _) => Source::Property(node),
         (_, Ok(Server_ServiceLevel)) => Source::ServiceLevel,
         (_, Ok(Server_ServerStatus | Server_ServerStatus_CurrentTime)) => Source::Clock,
         _ => Source::Fixed,

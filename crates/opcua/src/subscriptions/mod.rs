@@ -15,7 +15,7 @@ mod usage;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use baton_adapter::{Adapter, lock};
+use baton_adapter::{Adapter, Catalog, lock};
 use opcua::types::{
     DataValue, DateTime, ServerStatusDataType, StatusCode, TimestampsToReturn, Variant,
 };
@@ -25,13 +25,14 @@ pub use self::audience::MOST_SUBSCRIPTIONS;
 use self::item::{Item, Source};
 pub use self::item_services::NewItems;
 use self::usage::Usage;
-use crate::TICK;
 use crate::feeds::{Feed, Latest};
 use crate::quotas::{ItemClaim, KEPT_CHANGES};
 use crate::sessions::Session;
 use crate::shares::{pause_after, timed};
 use crate::transport::messages;
 use crate::users::{self, User};
+use crate::values::Shown;
+use crate::{TICK, attributes};
 
 /// For sampling, publishing, and between keep-alives.
 const LONGEST_INTERVAL: Duration = Duration::from_secs(3600);
@@ -135,7 +136,7 @@ impl Subscriptions {
             self.subscribers.iter_mut().filter(|it| !users::are_same(&it.user, &session.user));
         let mut others: Vec<_> = others.map(|other| &mut other.audience).collect();
         let mut theirs: Vec<_> = others.iter().map(|other| other.usage().items).collect();
-        let claim = ItemClaim::new(self.adapter.catalog.ids().len(), ours + items, &theirs);
+        let claim = ItemClaim::new(self.adapter.catalog().places(), ours + items, &theirs);
         while let Some(at) = claim.who_gives_way(&theirs).filter(|_| claim.items > ours) {
             others[at].give_way();
             theirs[at] = others[at].usage().items;
@@ -150,7 +151,7 @@ impl Subscriptions {
         let others = self.subscribers.iter().filter(|it| !users::are_same(&it.user, &session.user));
         let others = others.map(|other| other.audience.usage());
         let limit = match session.user {
-            Some(_) => Usage::limit(self.adapter.catalog.ids().len(), others),
+            Some(_) => Usage::limit(self.adapter.catalog().places(), others),
             None => usage::ANONYMOUS,
         };
         limit.beyond(self.audience(session).usage())
@@ -161,7 +162,9 @@ impl Subscriber {
     fn sample(&mut self, adapter: &Arc<Adapter>, service_level: u8, now: Instant) {
         self.follow_items(adapter);
         let latest = self.feed.as_ref().map(|feed| lock(&feed.latest));
-        let news = News { latest: latest.as_deref(), service_level, now, time: DateTime::now() };
+        let catalog = &adapter.catalog();
+        let news =
+            News { catalog, latest: latest.as_deref(), service_level, now, time: DateTime::now() };
         self.audience.sample(now, |item| news.refresh(item));
     }
 
@@ -180,6 +183,7 @@ impl Subscriber {
 
 /// All that changes, at one sample.
 struct News<'a> {
+    catalog: &'a Catalog,
     latest: Option<&'a Latest>,
     service_level: u8,
     now: Instant,
@@ -189,7 +193,16 @@ struct News<'a> {
 impl News<'_> {
     fn refresh(&self, item: &mut Item) {
         let newest = match item.source {
+            Source::Point { id, .. } if !self.catalog.has(id) => {
+                let gone = Shown::nothing(StatusCode::BadNodeIdUnknown, self.time);
+                gone.to_data_value(self.time, TimestampsToReturn::Both)
+            }
+            Source::Property(node) => {
+                DataValue { value: attributes::property(self.catalog, node), ..item.newest.clone() }
+            }
             Source::Point { id, round } => {
+                let point = self.catalog.point(id);
+                item.follow_span((point.min, point.max));
                 let shown = self.latest.and_then(|it| it.since(round, id, self.now, self.time));
                 let Some(shown) = shown else { return };
                 shown.to_data_value(self.time, TimestampsToReturn::Both)

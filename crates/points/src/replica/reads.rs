@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use baton_log::Cell;
+use baton_log::{Cell, Version};
 use baton_model::{LocalTime, LogPosition, Now, PointId};
 
 use super::Replica;
@@ -20,6 +20,8 @@ const STALE_AFTER: Duration = Duration::from_secs(1);
 
 /// A measured or computed value is stale once its source has missed this many cycles.
 const STALE_CYCLES: u32 = 10;
+
+const ABOVE_ERAS: u64 = u64::MAX << 32;
 
 impl Replica {
     /// Reads points, all at one moment. An id that the catalog lacks has no value.
@@ -143,6 +145,16 @@ impl Replica {
         (is_saved, age < self.cx.line.timing.cycle * STALE_CYCLES)
     }
 
+    /// A stream's versions are its own, and a revision may move a point to another stream. So once the line has had
+    /// one, its number comes first, above any era.
+    fn across_revisions(&self, version @ Version(era, _, tick, _): Version) -> Version {
+        let line = &self.cx.line;
+        match line.protocol >= 15 && line.revision.is_applied() {
+            true => Version(ABOVE_ERAS.saturating_add(line.revision.number), 0, era, tick),
+            false => version,
+        }
+    }
+
     fn read_streamed(&self, now: Now, point: PointId, best: Quality) -> Reading {
         let sample = self.streams.get(now.local, point);
         let Some((stream, Sample { version, value, age, is_hearsay })) = sample else {
@@ -152,7 +164,7 @@ impl Replica {
         let (is_saved, is_live) = self.judge_sample(stream, version.0, age);
         let mut reading = Reading { age: Some(age), ..Reading::NONE };
         let quality = if is_saved && !is_hearsay {
-            (reading.value, reading.version) = (value, Some(version));
+            (reading.value, reading.version) = (value, Some(self.across_revisions(version)));
             if is_live { best } else { Quality::Stale }
         } else if is_live && !is_hearsay {
             reading.unsaved = value;

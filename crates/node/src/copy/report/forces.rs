@@ -33,7 +33,7 @@ impl PointThread {
     /// The points that show a force, each with what control reads in its place if it is a sensor.
     pub fn marks(&self) -> Vec<(PointId, Option<f64>)> {
         let open = self.replica.forces().iter().filter(|it| it.phase.is_open());
-        let found = open.filter_map(|it| Some((self.line.forceable(&it.subject)?, it.value)));
+        let found = open.filter_map(|it| Some((self.line.subject_of(it)?.1, it.value)));
         let marks = found.flat_map(|(subject, value)| {
             let forced = matches!(subject.kind, ForceKind::Sensor(_)).then(|| as_shown(value));
             subject.shown_by.into_iter().map(move |point| (point, forced))
@@ -42,9 +42,14 @@ impl PointThread {
     }
 }
 
+/// What its subject is called now, or was if it has gone.
+pub fn name_of(line: &Line, force: &Force) -> String {
+    line.subject_of(force).map_or_else(|| force.subject.clone(), |it| it.0)
+}
+
 /// What its subject is: "forced to 80%".
-pub fn describe(line: &Line, Force { subject, value, .. }: &Force) -> String {
-    match line.forceable(subject).map(|it| it.kind) {
+pub fn describe(line: &Line, force @ Force { value, .. }: &Force) -> String {
+    match line.subject_of(force).map(|it| it.1.kind) {
         Some(ForceKind::Interlock(condition)) => format!("bypassed ({})", condition.text),
         Some(ForceKind::Sensor(id)) => {
             format!("forced to {value} {}", line.catalog.unit(id)).trim_end().into()

@@ -38,7 +38,13 @@ impl Service {
         };
         let (copy_state, clock_us) = (thread.copy_state(now), Some(clock.as_micros() as u64));
         let catalog = self.0.life.wrapping_add(line.revision.number as u32);
-        Ok(AdapterAnswer { copy_state, settings, catalog, clock_us })
+        Ok(AdapterAnswer {
+            copy_state,
+            settings,
+            catalog,
+            revision: line.revision.number,
+            clock_us,
+        })
     }
 
     /// The address in a [`RELAYED_HEADER`](baton_api::RELAYED_HEADER), if our own adapter vouches for it.

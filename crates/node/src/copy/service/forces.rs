@@ -12,7 +12,7 @@ use crate::access::{Caller, Role};
 use crate::copy::change_log::{Change, Outcome};
 use crate::copy::point_thread::PointThread;
 use crate::copy::records::{Remark, unix_ms};
-use crate::copy::report::forces::{describe, ending};
+use crate::copy::report::forces::{describe, ending, name_of};
 
 /// For control's word, which a takeover may hold up, and for a turn among others who change the table.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -62,8 +62,10 @@ impl Service {
         let work = async {
             // A copy that has yet to hear of the force must not say that there is none.
             self.latest().confirm(&[]).await?;
-            self.edit_forces(terms, |_, _, table| {
-                let at = table.iter().position(|it| it.subject == subject && it.phase.is_open());
+            self.edit_forces(terms, |thread, _, table| {
+                let is_meant =
+                    |it: &Force| name_of(&thread.line, it) == subject && it.phase.is_open();
+                let at = table.iter().position(is_meant);
                 let none =
                     || Refusal::Conflict(format!("{subject:.80} is neither forced nor bypassed"));
                 table.remove(at.ok_or_else(none)?);
@@ -193,7 +195,7 @@ fn fit(line: &Line, kind: ForceKind<'_>, value: Option<f64>) -> Result<f32, Stri
 }
 
 fn admit(table: &mut Vec<Force>, force: Force) -> Result<(), Refusal> {
-    table.retain(|it| it.subject != force.subject || !it.phase.is_open());
+    table.retain(|it| it.key != force.key || !it.phase.is_open());
     let beside = table.iter().filter(|it| it.gateway == force.gateway && it.phase.is_open());
     let (here, all) = (Force::MOST_IN_A_SECTION, Force::MOST);
     if beside.count() >= here || table.len() >= all {
@@ -206,9 +208,9 @@ fn admit(table: &mut Vec<Force>, force: Force) -> Result<(), Refusal> {
 }
 
 fn standing(line: &Line, force: &Force) -> StandingForce {
-    let kind = line.forceable(&force.subject).map(|it| it.kind);
+    let kind = line.subject_of(force).map(|it| it.1.kind);
     StandingForce {
-        subject: force.subject.clone(),
+        subject: name_of(line, force),
         value: (!matches!(kind, Some(ForceKind::Interlock(_)))).then(|| as_shown(force.value)),
         text: describe(line, force),
         who: force.who.clone(),

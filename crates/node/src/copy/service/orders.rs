@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use baton_api::{Link, State, Status, TokenDelivery, TokenRequest};
 use baton_lease::{Elector, HandoverError, TokenError};
+use baton_line::Driver;
 use baton_model::{CopyId, Epoch, NodeId, Now};
 use baton_os::threads::Timer;
 use tokio::sync::oneshot;
@@ -130,9 +131,17 @@ impl Service {
         timer: &mut Timer,
         order: impl FnOnce(&mut Elector, Now) -> T + Send + 'static,
     ) -> Result<T, Refusal> {
+        self.ask_driver(timer, |driver, now| order(driver.elector_mut(), now)).await
+    }
+
+    pub(super) async fn ask_driver<T: Send + 'static>(
+        &self,
+        timer: &mut Timer,
+        order: impl FnOnce(&mut Driver, Now) -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
         let (waiter, answer) = oneshot::channel();
-        let order: Order = Box::new(move |elector, now| {
-            let result = order(elector, now);
+        let order: Order = Box::new(move |driver, now| {
+            let result = order(driver, now);
             Box::new(move || drop(waiter.send(result)))
         });
         self.change(|thread, _| thread.to_drive.send(ToDrive::Order(order)));
@@ -156,7 +165,7 @@ impl Service {
     }
 }
 
-fn new_timer() -> Result<Timer, Refusal> {
+pub(super) fn new_timer() -> Result<Timer, Refusal> {
     Timer::new().map_err(|error| Refusal::Busy(format!("{error}; nothing was done, try again")))
 }
 

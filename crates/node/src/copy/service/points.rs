@@ -29,12 +29,14 @@ impl Service {
         }
         service.await_outputs(&ids).await;
         self.await_last_look().await;
+        // The log has values that came with a revision a moment before the copy runs that.
+        self.await_revision(Instant::now() + LONGEST_WAIT_FOR_DISK).await;
         self.await_own_disk().await;
         if !service.is_latest() {
             service = self.latest();
             (names, ids) = service.find_each(names)?;
         }
-        Ok(by_name(names, service.sample_at_once(&ids)?))
+        Ok(service.by_name(names, service.sample_at_once(&ids)?))
     }
 
     /// What this copy would drive on as a survivor, whatever its state.
@@ -43,10 +45,19 @@ impl Service {
             return Err(Refusal::Invalid("last-known values cannot be confirmed".into()));
         }
         let (names, ids) = self.latest().find_each(request.points)?;
-        Ok(by_name(
+        Ok(self.latest().by_name(
             names,
             self.look(|thread, now| (thread.state(now), thread.replica.last_known(&ids))),
         ))
+    }
+
+    fn by_name(
+        &self,
+        names: Vec<String>,
+        (state, readings): (State, Vec<points::Reading>),
+    ) -> Readings {
+        let points = names.into_iter().zip(readings.into_iter().map(Reading::from)).collect();
+        Readings { state, points, revision: self.line().revision.number }
     }
 
     fn find_each(&self, mut names: Vec<String>) -> Result<(Vec<String>, Vec<PointId>), Refusal> {
@@ -243,11 +254,6 @@ impl Service {
 /// The copy's state, unless it is one in which clients get no answers.
 pub(super) fn open_state(thread: &PointThread, now: Now) -> Result<State, Error> {
     Some(thread.state(now)).filter(|&state| state != State::CatchingUp).ok_or(Error::CatchingUp)
-}
-
-fn by_name(names: Vec<String>, (state, readings): (State, Vec<points::Reading>)) -> Readings {
-    let readings = readings.into_iter().map(Reading::from);
-    Readings { state, points: names.into_iter().zip(readings).collect() }
 }
 
 pub(super) type Answer<T> = oneshot::Receiver<Result<T, Error>>;

@@ -20,7 +20,7 @@ use crate::copy::records::alarms::Remembered;
 use crate::copy::records::archive::Archive;
 use crate::copy::records::{Outbox, Remark, numbered, unix_ms};
 use crate::copy::report::failures::BadSensors;
-use crate::copy::report::forces::ending;
+use crate::copy::report::forces::{ending, name_of};
 use crate::copy::report::system_alarms::{self, STOPPED_AFTER_MS};
 use crate::copy::report::tallies::Tallies;
 
@@ -224,11 +224,11 @@ impl Service {
     }
 
     async fn enter_end(&self, id: u32, phase: ForcePhase) -> Result<(), super::Refusal> {
-        self.edit_forces(&Terms::default(), |_, _, table| {
+        self.edit_forces(&Terms::default(), |thread, _, table| {
             let at = table.iter().position(|it| it.id == id);
             let force = table.remove(at.ok_or(super::Refusal::Late)?);
             let text = format!("ended: {}", ending(phase).unwrap_or_default());
-            Ok(Remark::new(RecordKind::Force, force.subject, text))
+            Ok(Remark::new(RecordKind::Force, name_of(&thread.line, &force), text))
         })
         .await
     }
@@ -237,11 +237,10 @@ impl Service {
 /// For its first moments it stays in the table, so that its client can learn why it has ended.
 fn phase_after(line: &Line, force: &Force, age: Duration) -> ForcePhase {
     let span = line.timing.on_another_clock(Duration::from_millis(force.span_ms.into()));
-    let subject = line.forceable(&force.subject).map(|it| (it.gateway, it.key));
     match force.phase {
         _ if age < LOOK_EVERY / 2 => ForcePhase::Asked,
         phase if !phase.is_open() => phase,
-        _ if subject != Some((force.gateway, force.key)) => ForcePhase::Revised,
+        _ if line.subject_of(force).is_none() => ForcePhase::Revised,
         _ if age > span + LOOK_EVERY => ForcePhase::Expired,
         phase => phase,
     }

@@ -1,15 +1,17 @@
 //! Revisions: which one the line runs, and applying the next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, MutexGuard};
 use std::time::{Duration, Instant};
 
 use baton_api::{
-    AppliedRevision, Link, NodeRelease, Revisions, SignedRevision, State, Status, WhatRuns,
+    AppliedRevision, ControlState, Link, NodeRelease, Revisions, SignedRevision, State, Status,
+    WhatRuns,
 };
-use baton_model::{Deed, Line, PointId, Release, Signed};
-use baton_points::Error;
+use baton_model::{Deed, Keeping, Line, Now, PointId, PointKind, Release, Settlement, Signed};
+use baton_points::{Error, LONGEST_WAIT, Version};
 
+use super::orders::new_timer;
 use super::points::{enlist, open_state, wait_for};
 use super::{Refusal, Service};
 use crate::access::{Caller, Role, engineers_points};
@@ -100,6 +102,24 @@ impl Service {
         found.map_err(|error| self.refusal(error))
     }
 
+    /// All that control remembers, as far as this copy drives.
+    pub async fn control_state(&self, caller: &Caller) -> Result<ControlState, Refusal> {
+        self.require(caller, Role::Engineer)?;
+        let (line, states, books) =
+            self.ask_driver(&mut new_timer()?, |driver, _| driver.memory()).await?;
+        let whole = |(section, state): (_, Arc<baton_control::State>)| {
+            (line.name_of(section).to_owned(), state.since(&state.blanked()))
+        };
+        Ok(ControlState {
+            release: Release::THIS.to_string(),
+            protocol: line.protocol,
+            revision: line.revision.number,
+            sections: states.into_iter().map(whole).collect(),
+            forces: self.lock().replica.forces().to_vec(),
+            books,
+        })
+    }
+
     /// Saves a revision in the log. The nodes then change over by themselves.
     pub async fn apply(
         &self,
@@ -150,16 +170,26 @@ impl Service {
             .map_err(|why| Refusal::Invalid(format!("this line cannot run the revision: {why}")))?;
         self.look(|thread, now| check_voters(thread, &line, now))?;
         let service = self.latest();
-        let answer = self.change(|thread, now| {
-            if open_state(thread, now)? != State::Serving || thread.replica.status(now).cut_off {
-                return Err(Error::TooLate);
+        let began = Instant::now();
+        let result = loop {
+            self.look(|thread, now| check_in_use(thread, &line, now))?;
+            let answer = self.change(|thread, now| {
+                if open_state(thread, now)? != State::Serving || thread.replica.status(now).cut_off
+                {
+                    return Err(Error::TooLate);
+                }
+                let values = with_renewed(thread, &line, &settled);
+                let ticket = thread.replica.handle_apply(now, signed.clone(), &line, &values)?;
+                Ok(enlist(ticket, &mut thread.writes))
+            });
+            let is_as_planned = answer.is_ok();
+            match wait_for(answer).await {
+                // A write has got in first, and it may be of a value that the plan does not rest on.
+                Err(Error::Condition(_)) if is_as_planned && began.elapsed() < LONGEST_WAIT => {}
+                result => break result,
             }
-            Ok(enlist(
-                thread.replica.handle_apply(now, signed, &line, &settled)?,
-                &mut thread.writes,
-            ))
-        });
-        wait_for(answer).await.map_err(|error| match error {
+        };
+        result.map_err(|error| match error {
             Error::Revised => Refusal::Conflict(
                 "another revision was applied first, and this one has changed nothing; look at `baton revisions`, and apply again".into(),
             ),
@@ -172,8 +202,29 @@ impl Service {
     }
 }
 
+/// The plan has checked this too, but an engineer may have looked at that for minutes.
+fn check_in_use(thread: &PointThread, next: &Line, now: Now) -> Result<(), Refusal> {
+    let value = |point| match thread.line.catalog.kind(point) {
+        PointKind::Written => saved(thread, point),
+        _ => thread.replica.read(now, &[point]).ok()?.pop()?.latest(),
+    };
+    let verdict = Keeping(&thread.line, next).check(value, thread.replica.forces());
+    verdict.map_err(|why| Refusal::Conflict(why.to_string()))
+}
+
+/// All the values that are saved with a revision.
+fn with_renewed(thread: &PointThread, next: &Line, settled: &[Settlement]) -> Vec<Settlement> {
+    let planned = BTreeSet::from_iter(settled.iter().map(|it| &it.point));
+    let renewed = Keeping(&thread.line, next).renewed(|point| saved(thread, point)).into_iter();
+    renewed.filter(|it| !planned.contains(&it.point)).chain(settled.iter().cloned()).collect()
+}
+
+fn saved(PointThread { replica, .. }: &PointThread, point: PointId) -> Option<f64> {
+    (replica.saved_version(point) != Version::INITIAL).then(|| replica.saved_value(point))
+}
+
 /// The voters change only through a joint revision, and that lasts until both the lease and the log have changed.
-fn check_voters(thread: &PointThread, next: &Line, now: baton_model::Now) -> Result<(), Refusal> {
+fn check_voters(thread: &PointThread, next: &Line, now: Now) -> Result<(), Refusal> {
     let (ours, theirs) = (thread.line.roster().voters, next.roster().voters);
     let have_changed = thread.view.lease.changed_voters == Some(ours.number)
         && thread.replica.has_changed_voters(ours.number);

@@ -155,7 +155,9 @@ impl Watcher {
             let beat = *self.beat.borrow();
             let must_speak = beat - self.spoke_at >= LONGEST_SILENCE;
             // By multiples, so that watchers with one period look in the same wake-up.
-            let points = if beat / self.period > self.looked_at / self.period {
+            let is_due = beat / self.period > self.looked_at / self.period;
+            // The log has values that came with a revision a moment before the copy runs that.
+            let points = if is_due && !self.service.lock().replica.awaits_revision() {
                 self.looked_at = beat;
                 &self.points[..]
             } else if must_speak {
@@ -193,6 +195,11 @@ impl Watcher {
             let is_news = given.replace(shown) != Some(shown);
             is_news.then(|| (service.line().name_of_readable(id), reading.into()))
         });
-        WatchEvent { state, points: news.collect(), sent_ms }
+        WatchEvent {
+            state,
+            points: news.collect(),
+            sent_ms,
+            revision: service.line().revision.number,
+        }
     }
 }

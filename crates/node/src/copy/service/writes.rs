@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use baton_api::{MAX_BATCH, RecordKind, State, WriteAnswer, WriteRequest};
+use baton_api::{MAX_BATCH, RecordKind, State, WriteAnswer, WriteRequest, meaning_of};
 use baton_model::{Now, PointId, PointKind, Stamp};
 use baton_points::{self as points, Error, LONGEST_WAIT, Ledger, Version, Write};
 
@@ -59,7 +59,7 @@ impl Service {
         };
         let work = async {
             match service.check_and_save(caller, batch, &request, &terms).await {
-                Err(refusal @ Refusal::Invalid(_)) => {
+                Err(refusal @ (Refusal::Invalid(_) | Refusal::Changed(_))) => {
                     self.first_answer_or(refusal, caller, &request, &terms).await
                 }
                 result => result,
@@ -113,6 +113,7 @@ impl Service {
         let (began, timeliness, mut deadline) = (Instant::now(), terms.check_deadline(), None);
         let ledger = ledger_of(caller);
         let result = loop {
+            self.check_meanings(request)?;
             let values = batch.iter().map(|&(point, value)| Ok((point, self.fit(point, value)?)));
             let note = Remark::new(RecordKind::Write, "", "").by(caller).note(ledger);
             let mut write = Write {
@@ -194,6 +195,27 @@ impl Service {
         }
         let refusal = |misfit| Refusal::Invalid(format!("{} {misfit}", catalog.point(point).name));
         catalog.domain(point).admit(value).map_err(refusal)
+    }
+
+    fn check_meanings(&self, request: &WriteRequest) -> Result<(), Refusal> {
+        let values = request.points.iter();
+        let meant =
+            values.filter_map(|(name, value)| Some((name, value, request.meanings.get(name)?)));
+        let meant = Vec::from_iter(meant);
+        if meant.len() < request.meanings.len() {
+            return Err(Refusal::Invalid("`as` may name only points that are written".into()));
+        }
+        for (name, value, meant) in meant {
+            let point = self.find(name)?;
+            let states = self.names_of_codes(point);
+            let meaning = meaning_of(value, self.line().catalog.unit(point), &states);
+            if meaning != meant {
+                return Err(Refusal::Changed(format!(
+                    "{name} would take {value} as `{meaning}`, and not as `{meant:.80}`; nothing was changed, look at the point again"
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn conditions(&self, request: &WriteRequest) -> Result<Vec<(PointId, Version)>, Refusal> {

@@ -95,7 +95,8 @@ impl Service {
             }
             verdict()?;
             let points = values.iter().map(|&(id, it)| (line.catalog.point(id).name.into(), it));
-            let request = WriteRequest { points: points.collect(), conditions };
+            let request =
+                WriteRequest { points: points.collect(), conditions, meanings: BTreeMap::new() };
             match self.write(caller, request, Terms { key: None, ..terms.clone() }).await {
                 Err(Refusal::Changed(_)) if asked_at.elapsed() < PATIENCE * 2 => {
                     tokio::time::sleep(LOOK_EVERY).await

@@ -1,0 +1,75 @@
+//! No number comes to mean something else unnoticed.
+
+use std::time::Duration;
+
+use serde_json::json;
+
+use super::{APPLY, Skid};
+use crate::harness::block_on;
+
+#[test]
+fn what_a_batch_a_program_or_a_force_relies_on_changes_only_once_it_is_out_of_use() {
+    let skid = Skid::start();
+    let site = skid.site();
+    site.ok("set T-GLUE.START=1 T-GLUE.Kg=500 T-MIX.Feed=2");
+    site.ok("force set T-FT 40 --for 1h");
+    skid.wait_for("T-V", 100.0);
+    for (from, to, subject, remedy) in [
+        ("Acid, Base", "Water, Acid, Base", "T-MIX.Feed", "set T-MIX.Feed=0"),
+        ("L/min", "m3/h", "T-FT is forced", "force release T-FT"),
+        ("\"Kg\"", "\"AcidKg\"", "T-GLUE.Kg", "set T-BATCH.ABORT=1"),
+    ] {
+        skid.edit(from, to);
+        site.fails(APPLY, subject);
+        site.ok(remedy);
+        skid.wait_for_cycles(10);
+        site.ok(APPLY);
+    }
+}
+
+#[test]
+fn a_write_that_was_meant_in_the_old_unit_is_refused() {
+    let skid = Skid::start();
+    let seen = block_on(skid.plant.client("a").write(&[("T-COOK", 100.0)])).unwrap();
+    skid.revise("°F", "°C");
+    let points = json!({"T-COOK": 110});
+    assert_eq!(skid.write(json!({"points": points, "if": seen.versions})), 412);
+    assert_eq!(skid.write(json!({"points": points, "as": {"T-COOK": "°F"}})), 412);
+    assert_eq!(skid.site().value("T-COOK"), 100.0);
+    assert_eq!(skid.write(json!({"points": points, "as": {"T-COOK": "°C"}})), 200);
+
+    skid.revise("Acid, Base", "Water, Acid, Base");
+    let base = |number| json!({"points": {"T-MIX.Feed": number}, "as": {"T-MIX.Feed": "Base"}});
+    assert_eq!([2, 3].map(|it| skid.write(base(it))), [412, 200]);
+}
+
+#[test]
+fn a_rollback_brings_back_no_value_that_did_not_fit_a_stopped_revision() {
+    let skid = Skid::start();
+    skid.revise("setpoint = 50", "setpoint = 40");
+    skid.site().ok("set T-FIC.SP=90");
+    skid.plant.supervisor.stop_all(Duration::ZERO);
+    skid.edit("gain = 1", "gain = 1, setpoint_limits = [0, 60]");
+    skid.site().ok(&format!("{APPLY} --stopped"));
+    skid.edit("Acid, Base", "Base, Acid");
+    skid.site().fails(&format!("{APPLY} --stopped"), "T-MIX.Feed");
+    skid.plant.supervisor.start_all().unwrap();
+    skid.site().wait_for_health("healthy");
+    skid.site().ok("rollback --yes");
+    assert_eq!(skid.site().value("T-FIC.SP"), 60.0);
+}
+
+#[test]
+fn a_bypass_stays_with_its_interlock_when_another_is_put_before_it() {
+    let skid = Skid::start();
+    skid.site().ok("force bypass T-P1.INTERLOCK1 --for 1h");
+    skid.site().ok("set T-P1.TRIP=0 T-P1.CMD=1");
+    skid.wait_for("T-P1", 100.0);
+    skid.revise("[\"TEMP", "[\"LEVEL < 5\", \"TEMP");
+    // The table of forces is looked over once a second.
+    skid.wait_for_cycles(25);
+    assert_eq!(skid.site().value("T-P1"), 100.0);
+    skid.site().fails("force release T-P1.INTERLOCK1", "neither forced nor bypassed");
+    skid.site().ok("force release T-P1.INTERLOCK2");
+    skid.wait_for("T-P1", 0.0);
+}

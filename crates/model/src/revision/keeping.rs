@@ -1,0 +1,142 @@
+//! What a revision keeps of what is in use: saved values, batches and forces.
+//!
+//! A tag that stays keeps its number. Where that would come to mean something else, the revision is refused, or the
+//! number is saved anew so that no client can miss the change.
+
+use std::collections::BTreeMap;
+
+use baton_logic::{Kind, Role, Variable};
+
+use super::{Refusal, Settlement};
+use crate::{BatchState, BatchUnit, Force, ForceKind, Given, Line, PointId, PointKind, Recipe};
+
+type Members<'a> = &'a [(String, i32)];
+
+/// Two revisions of a line, the earlier first.
+#[derive(Clone, Copy)]
+pub struct Keeping<'a>(pub &'a Line, pub &'a Line);
+
+impl Keeping<'_> {
+    /// Refuses what cannot be carried. `value` has, by old id, each saved value and each good computed one.
+    pub fn check(
+        self,
+        value: impl Fn(PointId) -> Option<f64>,
+        forces: &[Force],
+    ) -> Result<(), Refusal> {
+        self.check_choices(|point, choice| value(point) == Some(choice.into()))?;
+        forces.iter().filter(|it| it.phase.is_open()).try_for_each(|it| self.check_force(it))?;
+        let units = self.0.batch_units.iter();
+        let mut batches = units.filter_map(|unit| Some((unit, unit.recipe_in_use(&value)?)));
+        batches.try_for_each(|(unit, recipe)| self.check_parameters(unit, recipe))
+    }
+
+    /// The values that must be saved again with the revision, though they read the same before and after it.
+    /// `saved` has, by old id, what the log holds for each point that has been written.
+    ///
+    /// One in another unit needs a new version, to fail the conditions of those who read it in the old. One that
+    /// only reads as fitting, since a stopped line was narrowed, would come back under a wider span.
+    pub fn renewed(self, saved: impl Fn(PointId) -> Option<f64>) -> Vec<Settlement> {
+        let (old, new) = (&self.0.catalog, &self.1.catalog);
+        let renewed = |was| {
+            let point = old.point(was).name;
+            let id = new.find(point).filter(|&it| new.kind(it) == PointKind::Written)?;
+            let from = old.as_used(was, saved(was).unwrap_or(old.initial(was)));
+            let is_due = match saved(was) {
+                Some(held) => old.unit(was) != new.unit(id) || new.as_used(id, held) != from,
+                None => old.unit(was) != new.unit(id) && new.initial(id) == from,
+            };
+            let to = new.domain(id).admit(from).ok().filter(|_| is_due)?;
+            Some(Settlement { point: point.into(), from, to })
+        };
+        old.range_of(PointKind::Written).map(PointId).filter_map(renewed).collect()
+    }
+
+    /// A saved choice is a number. It cannot be converted, since the log and each gateway change over at their own
+    /// moments, and a program would act on the wrong member in between.
+    pub(super) fn check_choices(
+        self,
+        may_be_saved: impl Fn(PointId, i32) -> bool,
+    ) -> Result<(), Refusal> {
+        let now = choices(self.1);
+        for (was, members) in choices(self.0) {
+            let point = self.0.catalog.name(was);
+            let Some(now) = self.1.catalog.find(&point).and_then(|it| now.get(&it)) else {
+                continue;
+            };
+            let is_known = |name: &str| members.iter().any(|it| it.0.eq_ignore_ascii_case(name));
+            // A member that has only been renamed is the same choice.
+            let is_renumbered = |(name, number): &(String, i32)| {
+                now.iter().any(|it| match it.0.eq_ignore_ascii_case(name) {
+                    true => it.1 != *number,
+                    false => it.1 == *number && is_known(&it.0) && !members.contains(it),
+                })
+            };
+            let mut saved = members.iter().filter(|it| may_be_saved(was, it.1));
+            if let Some((choice, number)) = saved.find(|it| is_renumbered(it)).cloned() {
+                return Err(Refusal::Choice { point, choice, number });
+            }
+        }
+        Ok(())
+    }
+
+    fn check_force(self, force: &Force) -> Result<(), Refusal> {
+        let unit = |line: &Line| match line.subject_of(force)?.1.kind {
+            ForceKind::Sensor(id) => Some(line.catalog.unit(id).to_owned()),
+            ForceKind::Actuator(_) | ForceKind::Interlock(_) => None,
+        };
+        match unit(self.0).zip(unit(self.1)) {
+            Some((was, now)) if was != now => Err(Refusal::Forced(force.subject.clone())),
+            _ => Ok(()),
+        }
+    }
+
+    /// A batch whose recipe goes altogether is held until that is back.
+    fn check_parameters(self, unit: &BatchUnit, was: &Recipe) -> Result<(), Refusal> {
+        let units = self.1.batch_units.iter().filter(|it| it.name == unit.name);
+        let Some(now) = units.flat_map(|it| &it.recipes).find(|it| it.name == was.name) else {
+            return Ok(());
+        };
+        let (old, new) = (&self.0.catalog, &self.1.catalog);
+        let stays = |(name, point): &(String, PointId)| {
+            now.parameters.iter().any(|it| it.0 == *name && new.unit(it.1) == old.unit(*point))
+        };
+        let lost = was.parameters.iter().find(|it| !stays(it));
+        lost.map_or(Ok(()), |it| {
+            Err(Refusal::Parameter { unit: unit.name.clone(), parameter: old.name(it.1) })
+        })?;
+        // Its own values are not those that are saved for the next batch.
+        self.check_choices(|point, _| was.parameters.iter().any(|it| it.1 == point))
+    }
+}
+
+impl BatchUnit {
+    /// That of the batch which it is making, going by its computed points.
+    pub fn recipe_in_use(&self, value: impl Fn(PointId) -> Option<f64>) -> Option<&Recipe> {
+        let state = |point| BatchState::of(value(point).unwrap_or_default());
+        let has_begun =
+            |it: &&Recipe| it.steps.iter().any(|it| state(it.state) != BatchState::Idle);
+        self.recipes.iter().find(has_begun).filter(|_| state(self.points.state).is_active())
+    }
+}
+
+/// The written points that stand for an enumeration: programs' inputs, and the parameters that steps give to phases'.
+fn choices(line: &Line) -> BTreeMap<PointId, Members<'_>> {
+    let inputs = line.programs.iter().flat_map(|it| it.variables());
+    let inputs = inputs.filter(|it| line.catalog.kind(it.1) == PointKind::Written);
+    let mut all = BTreeMap::from_iter(inputs.filter_map(members));
+    for unit in &line.batch_units {
+        let inputs = unit.phases.iter().flat_map(|it| it.variables(Role::Input));
+        let inputs = BTreeMap::from_iter(inputs.filter_map(members));
+        for (input, given) in unit.recipes.iter().flat_map(|it| &it.steps).flat_map(|it| &it.with) {
+            if let (Given::Parameter(point), Some(members)) = (*given, inputs.get(input)) {
+                all.insert(point, members);
+            }
+        }
+    }
+    all
+}
+
+fn members((variable, point): (&Variable, PointId)) -> Option<(PointId, Members<'_>)> {
+    let Kind::Enumeration(members) = &variable.kind else { return None };
+    Some((point, &members.0))
+}
