@@ -10,7 +10,7 @@ use std::time::Duration;
 use baton_control::batch::Entry;
 use baton_control::{Aged, Readback, Sample, Section, Settings, State, Step};
 use baton_model::{
-    BatchUnit, Binding, BootId, GatewayId, Halts, Io, Issued, Line, LocalTime, LogPosition,
+    BatchUnit, Binding, BootId, Forces, GatewayId, Halts, Io, Issued, Line, LocalTime, LogPosition,
     OpenBooks, PointId, PointKind, Setting, Stamp, Writer, Writes, as_shown,
 };
 use baton_plant::Simulator;
@@ -26,6 +26,7 @@ pub struct Trial<'a> {
     halts: Halts,
     saved: HashMap<PointId, Setting>,
     books: OpenBooks,
+    forces: Forces,
     cycles: u32,
     writes: u64,
     /// How often control has started from nothing, and in which cycle it last did.
@@ -40,6 +41,9 @@ struct Part {
     section: Section,
     settings: Settings,
     state: State,
+    /// How often the actuators have been read back, and where a revision has just had some found.
+    upsets: u32,
+    found: Option<Readback>,
 }
 
 impl<'a> Trial<'a> {
@@ -54,6 +58,8 @@ impl<'a> Trial<'a> {
                 settings: Settings::new(&section),
                 state: section.blank(),
                 section,
+                upsets: 1,
+                found: None,
             }
         };
         let (values, forced, saved) = Default::default();
@@ -65,6 +71,7 @@ impl<'a> Trial<'a> {
             halts: Halts::new(line),
             saved,
             books: OpenBooks::default(),
+            forces: Forces::default(),
             cycles: 0,
             writes: 0,
             life: 1,
@@ -143,8 +150,8 @@ impl<'a> Trial<'a> {
             self.parts[at].process.scan(&mut readings);
             self.values.extend(readings.into_iter().map(|(id, reading)| (id, as_shown(reading))));
             let step = self.step(&self.parts[at]);
-            let Part { process, section, settings, state, .. } = &mut self.parts[at];
-            *state = section.step(state, &step).state;
+            let Part { process, section, settings, state, found, .. } = &mut self.parts[at];
+            (*state, *found) = (section.step(state, &step).state, None);
             process.write(&state.outputs(section.actuators()));
             let shown = section.shown(state).into_iter();
             self.values.extend(shown.map(|it| (it.point, it.value.map_or(f64::NAN, as_shown))));
@@ -179,7 +186,10 @@ impl<'a> Trial<'a> {
         Stamp::new(BootId(self.life), LocalTime::default() + self.time())
     }
 
-    fn step(&self, Part { gateway, process, section, settings, state }: &Part) -> Step {
+    fn step(
+        &self,
+        Part { gateway, process, section, settings, state, upsets, found }: &Part,
+    ) -> Step {
         let read = |id| self.read(Binding::Point(id)).map(|value| value as f32);
         let inputs = self.line.gateways[gateway.index()].inputs.iter();
         let safe = (0..section.actuators() as u16).filter(|_| self.life > 1).collect();
@@ -190,8 +200,8 @@ impl<'a> Trial<'a> {
                 number: (self.cycles - self.born + 1).into(),
                 inputs: inputs.map(|&id| read(id).unwrap_or(f32::NAN)).collect(),
                 lost: Vec::new(),
-                upsets: 1,
-                readback: (self.cycles == self.born).then_some(readback),
+                upsets: *upsets,
+                readback: (self.cycles == self.born).then_some(readback).or_else(|| found.clone()),
                 is_new: self.life == 1,
             },
             sample_age: Duration::ZERO,
@@ -207,7 +217,7 @@ impl<'a> Trial<'a> {
             unsettled: Vec::new(),
             placed: Vec::new(),
             keys: Vec::new(),
-            forces: Default::default(),
+            forces: self.forces.clone(),
         }
     }
 }

@@ -39,12 +39,8 @@ fn present(line: &Line, trial: &Trial) -> Present {
         .catalog
         .ids()
         .filter(|&id| line.catalog.kind(id) != PointKind::Written || trial.is_saved(id));
-    Present(
-        ids.filter_map(|id| {
-            Some((line.catalog.point(id).name.into(), trial.read(Binding::Point(id))?))
-        })
-        .collect(),
-    )
+    let value = |id| Some((line.catalog.point(id).name.into(), trial.read(Binding::Point(id))?));
+    Present { values: ids.filter_map(value).collect(), control: trial.control_state() }
 }
 
 /// Plans a revision, makes it, and checks that the outputs and the values are as the plan said.

@@ -1,9 +1,9 @@
 //! The blocks that one gateway's scans run, as one function from state to state.
 
 mod forces;
-mod likeness;
 mod readout;
 mod relief;
+mod transplant;
 
 use std::collections::BTreeMap;
 use std::marker::PhantomData;

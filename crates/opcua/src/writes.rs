@@ -42,7 +42,7 @@ pub async fn write(
 ) -> Result<WriteResponse> {
     let writes = operations(request.nodes_to_write, MAX_BATCH)?;
     let names = Vec::from_iter(writes.iter().map(|it| match tree.find(&it.node_id) {
-        Some(Node::Point(point)) => &*tree.adapter.catalog.point(point).name,
+        Some(Node::Point(point)) => &*tree.catalog.point(point).name,
         _ => "",
     }));
     let mut wanted: Vec<_> = writes.into_iter().map(|write| to_write(tree, write)).collect();

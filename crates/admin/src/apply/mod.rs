@@ -99,7 +99,7 @@ impl Running {
             newest,
             signed,
             identity,
-            present: Present(dormant),
+            present: Present { values: dormant, ..Present::default() },
             heard: statuses
                 .iter()
                 .flat_map(|it| it.peers.iter().chain(&it.gateways))
@@ -154,8 +154,11 @@ impl Running {
             Credentials::open_in_turn(dir)?.check_newcomers(&file.line)?;
         }
         for names in used_points(&old, &file.line).chunks(POINTS_PER_READ) {
-            self.present.0.extend(Present::of(&old, self.copy.read(names).await?.points).0);
+            self.present.note(&old, self.copy.read(names).await?.points);
         }
+        self.present
+            .ask_the_holder(&LineClient::new(manifest, &old.name), self.revision.number())
+            .await;
         let (file, author) = (file.clone(), author.to_owned());
         let dirs = dirs_of(dir, manifest, &file.line.name);
         let has_neighbours = manifest.lines().len() > 1;

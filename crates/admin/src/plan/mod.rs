@@ -1,6 +1,6 @@
 //! What a revision would do to a running line.
 //!
-//! It has no rules of control of its own. It tries both revisions side by side on a likeness of the line,
+//! It has no rules of control of its own. It tries both revisions side by side on the holder's own state,
 //! with the steps and the carrying of state that a node would use.
 
 mod addresses;
@@ -11,7 +11,7 @@ mod text;
 mod values;
 
 use baton_control::Reset;
-use baton_model::{Line, Refusal, Renumbering, Revision, Step};
+use baton_model::{Keeping, Line, Refusal, Renumbering, Revision, Step};
 use serde::Serialize;
 
 pub use self::addresses::Leaving;
@@ -66,6 +66,14 @@ impl Plan {
         check_serving(&old, &new, serving)?;
         let steps =
             if said.len() == 1 && old.membership == new.membership { Vec::new() } else { said };
+        Keeping(&old, &new).check(|id| present.value(&old, id), &present.control.forces)?;
+        // A state is laid out as the line's protocol has it.
+        let protocol = if present.control.sections.is_empty() {
+            old.protocol
+        } else {
+            present.control.protocol
+        };
+        let [old, new] = [old, new].map(|it| Line { protocol, ..it });
         let plan = Self::between((running.text(), &old), (next.text(), &new), present);
         Ok((next, Self { steps, ..plan }))
     }
@@ -74,10 +82,11 @@ impl Plan {
     pub fn between(old: (&str, &Line), new: (&str, &Line), present: &Present) -> Self {
         let (changes, old, new) = (changes::between(old, new), old.1, new.1);
         let ids = Renumbering::between(old, new);
-        let mut twin = Trial::like(old, &present.positions(old), |id| present.value(old, id));
+        let mut twin = Trial::resumed(old, &present.control, |id| present.value(old, id));
         twin.cycle();
         let settled = values::settled(old, new, present);
-        let mut revised = twin.revised(new, &settled);
+        let mut revised =
+            twin.revised(new, &[values::returning(old, new, present), settled.clone()].concat());
         revised.freeze(|id| present.value(new, id));
         for _ in 0..CYCLES {
             twin.cycle();
@@ -99,7 +108,7 @@ impl Plan {
     pub fn settled(&self) -> impl Iterator<Item = (&str, f64)> {
         self.values.iter().filter_map(|it| match it.fate {
             Fate::Settled(value) => Some((&*it.point, value)),
-            Fate::Takes(_) | Fate::Overrides(_) => None,
+            Fate::Takes(_) | Fate::Overrides(_) | Fate::Keeps(_) => None,
         })
     }
 }

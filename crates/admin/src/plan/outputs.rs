@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use baton_control::Trip;
 use baton_model::{
-    ActuatorId, BatchState, BatchUnit, Binding, Command, Line, Motor, Phase, Program, ROUNDING,
+    ActuatorId, BatchUnit, Binding, Command, Keeping, Line, Motor, Phase, Program, ROUNDING,
+    Whereabouts,
 };
 use serde::Serialize;
 
@@ -38,17 +39,23 @@ pub enum Doubt {
     Unstarted(String),
     /// This unit is making a batch whose recipe changes or goes.
     Batch(String),
+    /// This actuator is new to an address that the line has not written, and goes on from whatever is found there.
+    Unfound(String),
+    /// No copy has given the state of this gateway's blocks.
+    NoState(String),
 }
 
-/// An actuator that goes is put in its safe state. A new one is listed unless it would be in its own.
+/// An actuator that goes is put in its safe state, unless another takes its terminal over. A new one is listed unless it would be in its own.
 pub fn moves((old, twin): (&Line, &Trial), (new, revised): (&Line, &Trial)) -> Vec<Move> {
     let at = |line: &Line, trial: &Trial, tag: &str| {
         trial.read(Binding::Actuator(line.actuator_named(tag)?))
     };
     let gone = old.actuators.iter().filter(|it| new.actuator_named(&it.name).is_none());
+    let vacated = Keeping(old, new).vacated();
+    let heirs = |tag| revised.read(Binding::Actuator(vacated.get(&old.actuator_named(tag)?)?.1?));
     let moves = new.actuators.iter().chain(gone).filter_map(|it| {
         let (from, safe) = (at(old, twin, &it.name), it.fallback().map(f64::from));
-        let to = at(new, revised, &it.name).or(safe)?;
+        let to = at(new, revised, &it.name).or_else(|| heirs(&it.name)).or(safe)?;
         let is_elsewhere = from.or(safe).is_none_or(|from| (to - from).abs() > ROUNDING.into());
         is_elsewhere.then(|| Move { actuator: it.name.clone(), from, to })
     });
@@ -59,7 +66,10 @@ pub fn doubts(old: &Line, new: &Line, present: &Present, values: &[Value]) -> Ve
     let inputs =
         new.gateways.iter().flat_map(|it| &it.inputs).map(|&id| (id, new.catalog.point(id).name));
     let unread = inputs.filter(|&(id, tag)| {
-        old.catalog.find(tag).map(|was| old.channel_of(was)) != Some(new.channel_of(id))
+        old.catalog
+            .find(tag)
+            .map(|was| (old.channel_of(was), old.catalog.unit(was), old.catalog.span(was)))
+            != Some((new.channel_of(id), new.catalog.unit(id), new.catalog.span(id)))
             || present.value(new, id).is_none()
     });
     let moved = BTreeSet::from_iter(
@@ -75,6 +85,11 @@ pub fn doubts(old: &Line, new: &Line, present: &Present, values: &[Value]) -> Ve
         Binding::Actuator(ActuatorId(id)) => new.actuators[usize::from(id)].name.clone(),
     };
     let unstarted = unstarted(old, new, present).map(|it| Doubt::Unstarted(it.name.clone()));
+    let unfound =
+        Keeping(old, new).found(|_| 0.0).into_iter().filter(|it| it.1 == Whereabouts::Unknown);
+    let sections = old.sections().filter(|&it| !old.actuators_of(it).is_empty());
+    let unknown =
+        sections.map(|it| old.name_of(it)).filter(|&it| !present.control.sections.contains_key(it));
     (unread.map(|(_, tag)| Doubt::Reading(tag.into())))
         .chain(changed.map(|it| Doubt::Program(it.name.clone(), it.targets().map(tag).collect())))
         .chain(
@@ -83,6 +98,8 @@ pub fn doubts(old: &Line, new: &Line, present: &Present, values: &[Value]) -> Ve
                 .filter_map(|was| of_trip(was, new, Trip::of(present.value(old, was.trip)?)?)),
         )
         .chain(unstarted)
+        .chain(unfound.map(|it| Doubt::Unfound(tag(Binding::Actuator(it.0)))))
+        .chain(unknown.map(|it| Doubt::NoState(it.into())))
         .chain(
             changed_phases(old, new)
                 .map(|(name, it)| Doubt::Program(name, it.targets().map(tag).collect())),
@@ -122,15 +139,11 @@ fn changed_phases<'a>(old: &'a Line, new: &'a Line) -> impl Iterator<Item = (Str
 }
 
 fn of_batch((old, was): (&Line, &BatchUnit), new: &Line, present: &Present) -> Option<Doubt> {
-    let state = |point| BatchState::of(present.value(old, point).unwrap_or_default());
-    let running = was
-        .recipes
-        .iter()
-        .find(|it| it.steps.iter().any(|it| state(it.state) != BatchState::Idle))?;
+    let running = was.recipe_in_use(|point| present.value(old, point))?;
     let mut recipes =
         new.batch_units.iter().filter(|it| it.name == was.name).flat_map(|it| &it.recipes);
     let stays = recipes.any(|it| (&it.name, it.digest) == (&running.name, running.digest));
-    (state(was.points.state).is_active() && !stays).then(|| Doubt::Batch(was.name.clone()))
+    (!stays).then(|| Doubt::Batch(was.name.clone()))
 }
 
 fn of_trip(was: &Motor, new: &Line, trip: Trip) -> Option<Doubt> {

@@ -1,20 +1,25 @@
-//! What a client can read of a running line.
+//! What a running line has said of itself.
 
 use std::collections::BTreeMap;
 
-use baton_control::MotorState;
-use baton_model::{Line, PointId, PointKind, Target};
+use baton_api::ControlState;
+use baton_model::{Line, PointId, PointKind, Release};
 
-use crate::client::{Quality, Reading};
+use crate::client::{LineClient, Quality, Reading};
 
-/// By tag: each good reading or computed value, and each value that has been saved. A written point
-/// that has only the file's value is left out.
+/// The state on which a revision is tried. The default is that of a line which does not run.
 #[derive(Clone, Debug, Default)]
-pub struct Present(pub BTreeMap<String, f64>);
+pub struct Present {
+    /// By tag: each good reading or computed value, and each value that has been saved, even for a point that has
+    /// gone since. A written point that has only the file's value is left out.
+    pub values: BTreeMap<String, f64>,
+    /// What its holder remembers.
+    pub control: ControlState,
+}
 
 impl Present {
-    /// From the readings of a line's points.
-    pub fn of(line: &Line, readings: impl IntoIterator<Item = (String, Reading)>) -> Self {
+    /// Takes the readings of some of a line's points.
+    pub fn note(&mut self, line: &Line, readings: impl IntoIterator<Item = (String, Reading)>) {
         let value = |(tag, reading): (String, Reading)| {
             let counts = match line.catalog.kind(line.catalog.find(&tag)?) {
                 PointKind::Written => {
@@ -24,31 +29,20 @@ impl Present {
             };
             Some((tag, reading.latest().filter(|_| counts)?))
         };
-        Self(readings.into_iter().filter_map(value).collect())
+        self.values.extend(readings.into_iter().filter_map(value));
+    }
+
+    /// Takes the state of control under this revision, if a copy of our release drives the line.
+    pub async fn ask_the_holder(&mut self, line: &LineClient, revision: u64) {
+        let statuses = line.statuses().await.into_iter().flatten();
+        let holder = statuses.max_by_key(|it| it.epoch).and_then(|it| it.holder);
+        let Some(holder) = holder.and_then(|it| line.copy(&it).ok()) else { return };
+        let fits =
+            |it: &ControlState| it.release == Release::THIS.to_string() && it.revision == revision;
+        self.control = holder.control_state().await.ok().filter(fits).unwrap_or_default();
     }
 
     pub(super) fn value(&self, line: &Line, id: PointId) -> Option<f64> {
-        self.0.get(line.catalog.point(id).name).copied()
-    }
-
-    /// Where loops, motors and programs have put their actuators. One cycle places the others.
-    pub(super) fn positions(&self, line: &Line) -> Vec<f32> {
-        let mut all = Vec::from_iter(line.actuators.iter().map(|it| it.rest));
-        for block in &line.loops {
-            if let (Target::Legs(legs), Some(output)) =
-                (&block.target, self.value(line, block.points.output))
-            {
-                legs.iter().for_each(|leg| all[leg.actuator.index()] = leg.position(output) as f32);
-            }
-        }
-        for motor in &line.motors {
-            let state = self.value(line, motor.state).and_then(MotorState::of);
-            let is_on = matches!(state, Some(MotorState::Running | MotorState::Starting));
-            all[motor.actuator.index()] = if is_on == motor.fails_open { 0.0 } else { 100.0 };
-        }
-        for &(id, point) in line.programs.iter().flat_map(|it| &it.positions) {
-            all[id.index()] = self.value(line, point).map_or(all[id.index()], |it| it as f32);
-        }
-        all
+        self.values.get(line.catalog.point(id).name).copied()
     }
 }

@@ -60,11 +60,17 @@ fn reset(reset: &Reset) -> (&String, String) {
     }
 }
 
-fn value(Value { point, now, fate }: &Value) -> (&String, String) {
+fn value(Value { point, now, fate, units }: &Value) -> (&String, String) {
+    let shown = |value: &f64, side: usize| match units {
+        Some(units) => format!("{value} {}", units[side]).trim_end().to_owned(),
+        None => value.to_string(),
+    };
+    let (now, then) = (shown(now, 0), |value| shown(value, 1));
     let words = match fate {
-        Fate::Takes(file) => format!("{now} becomes the file's {file}"),
-        Fate::Overrides(file) => format!("stays {now}, although the file says {file}"),
-        Fate::Settled(value) => format!("{now} no longer fits, and becomes {value}"),
+        Fate::Takes(file) => format!("{now} becomes the file's {}", then(file)),
+        Fate::Overrides(file) => format!("stays {now}, although the file says {}", then(file)),
+        Fate::Settled(value) => format!("{now} no longer fits, and becomes {}", then(value)),
+        Fate::Keeps(value) => format!("{now} IS NOT CONVERTED, and becomes {}", then(value)),
     };
     (point, words)
 }
@@ -90,6 +96,10 @@ fn doubt(doubt: &Doubt) -> (&String, String) {
             tag,
             "its batch will be held, and cannot go on if a step that has begun has changed".into(),
         ),
+        Doubt::Unfound(tag) => (tag, "goes on from what is found at its new address".into()),
+        Doubt::NoState(gateway) => {
+            (gateway, "the state of its blocks is not known, so other outputs may move".into())
+        }
         Doubt::LostTrip(tag) => {
             (tag, "is tripped or locked out, which no motor of another tag inherits".into())
         }

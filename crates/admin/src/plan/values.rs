@@ -19,6 +19,9 @@ pub struct Value {
     /// What becomes of that.
     #[serde(flatten)]
     pub fate: Fate,
+    /// Its unit before and after, if they differ. No number is converted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub units: Option<[String; 2]>,
 }
 
 /// What becomes of a written point's value.
@@ -31,6 +34,8 @@ pub enum Fate {
     Overrides(f64),
     /// It no longer fits, and this one is saved in its place.
     Settled(f64),
+    /// It keeps this number, in another unit.
+    Keeps(f64),
 }
 
 /// A quantity comes to the nearer end of its span, and a code to the file's value. But the code next to
@@ -50,6 +55,11 @@ pub fn settled(old: &Line, new: &Line, present: &Present) -> Vec<(PointId, f64)>
     misfits.filter_map(settle).collect()
 }
 
+/// The saved values of the points that come back from an earlier revision.
+pub fn returning(old: &Line, new: &Line, present: &Present) -> Vec<(PointId, f64)> {
+    in_both(old, new, present).filter(|it| it.0.is_none()).map(|(_, id, now)| (id, now)).collect()
+}
+
 pub fn fates(
     old: &Line,
     new: &Line,
@@ -62,8 +72,13 @@ pub fn fates(
     unlisted.extend(unstarted(old, new, present).map(|it| it.command));
     let value = |(was, id, now)| {
         let file = new.catalog.initial(id);
+        let before = old.catalog.find(new.catalog.point(id).name).map(|it| old.catalog.unit(it));
+        let units = before.map(|it| [it, new.catalog.unit(id)]).filter(|it| it[0] != it[1]);
         let fate = match settled.binary_search_by_key(&id, |it| it.0) {
             Ok(at) => Fate::Settled(settled[at].1),
+            _ if units.is_some() && (file == now || present.value(new, id).is_some()) => {
+                Fate::Keeps(now)
+            }
             _ if Some(file) == was || file == now || unlisted.contains(&id) => {
                 return None;
             }
@@ -75,7 +90,12 @@ pub fn fates(
             }
             _ => Fate::Overrides(file),
         };
-        Some(Value { point: new.catalog.point(id).name.into(), now, fate })
+        Some(Value {
+            point: new.catalog.point(id).name.into(),
+            now,
+            fate,
+            units: units.map(|it| it.map(String::from)),
+        })
     };
     in_both(old, new, present).filter_map(value).collect()
 }

@@ -1,31 +1,57 @@
-//! A trial that starts from a running line's values, and one that goes on under another revision.
+//! A trial that starts from a running line's state, and one that goes on under another revision.
 
-use baton_control::Carry;
-use baton_model::{Io, Line, PointId, PointKind, Renumbering, Writer, Writes};
+use std::collections::BTreeMap;
 
-use super::Trial;
+use baton_api::ControlState;
+use baton_control::{Carry, Readback};
+use baton_model::{
+    ActuatorId, Binding, Io, Keeping, Line, PointId, PointKind, Release, Renumbering, Whereabouts,
+    Writer, Writes,
+};
+
+use super::{Part, Trial};
 
 impl<'a> Trial<'a> {
-    /// As like a running line as its points' values and its actuators' positions can make it. The sensors keep their readings.
-    pub(crate) fn like(
+    /// Goes on from a running line's state, and its points' values. The sensors keep their readings. A section of
+    /// which there is no state starts from nothing.
+    pub(crate) fn resumed(
         line: &'a Line,
-        positions: &[f32],
+        control: &ControlState,
         value: impl Fn(PointId) -> Option<f64>,
     ) -> Self {
-        let mut trial = Self::new(line);
-        for part in &mut trial.parts {
-            let ids = &line.gateways[part.gateway.index()].actuators;
-            let outputs = &positions[ids.start.into()..ids.end.into()];
-            part.process.write(outputs);
-            part.state = part.section.likeness(outputs, &value);
-        }
+        let (books, forces) = (control.books.clone(), control.forces.as_slice().into());
+        let mut trial = Self { books, forces, ..Self::new(line) };
         let known = line.catalog.ids().filter_map(|id| Some((id, value(id)?)));
         let (saved, others): (Vec<_>, _) =
             known.partition(|&(id, _)| line.catalog.kind(id) == PointKind::Written);
         trial.values.extend(others);
         trial.tell(&Writes::of_entry(trial.position(), Writer::Client(None), saved));
         trial.freeze(value);
-        trial
+        for at in 0..trial.parts.len() {
+            let step = trial.step(&trial.parts[at]);
+            let Part { gateway, process, section, state, .. } = &mut trial.parts[at];
+            *state =
+                match control.sections.get(line.name_of(*gateway)).and_then(|it| state.patched(it))
+                {
+                    Some(running) => section.transplanted(running, &step.sample),
+                    None => section.step(state, &step).state,
+                };
+            process.write(&state.outputs(section.actuators()));
+        }
+        Self { cycles: 1, ..trial }
+    }
+
+    /// What a holder would say of it.
+    pub fn control_state(&self) -> ControlState {
+        let names = self.parts.iter().map(|it| self.line.name_of(it.gateway).to_owned());
+        ControlState {
+            release: Release::THIS.to_string(),
+            protocol: self.line.protocol,
+            revision: self.line.revision.number,
+            sections: names.zip(self.snapshots()).collect(),
+            forces: self.forces.to_vec(),
+            books: self.books.clone(),
+        }
     }
 
     /// Holds every sensor that control reads at this reading.
@@ -38,15 +64,25 @@ impl<'a> Trial<'a> {
     pub fn revised<'b>(&self, line: &'b Line, settled: &[(PointId, f64)]) -> Trial<'b> {
         let (ids, &Self { cycles, writes, life, born, .. }) =
             (Renumbering::between(self.line, line), self);
-        let mut next =
-            Trial { cycles, writes, life, born, books: self.books.clone(), ..Trial::new(line) };
+        let mut next = Trial {
+            cycles,
+            writes,
+            life,
+            born,
+            books: self.books.clone(),
+            forces: self.forces.clone(),
+            ..Trial::new(line)
+        };
+        let position = |id| self.read(Binding::Actuator(id)).unwrap_or_default() as f32;
+        let found = Keeping(self.line, line).found(position);
         for old in &self.parts {
             let carry = Carry::between(self.line, line, &ids, old.gateway);
             let part =
                 next.parts.iter_mut().find(|it| Some(it.gateway) == ids.gateway(old.gateway));
             if let Some((carry, part)) = carry.zip(part) {
                 part.state = carry.apply(&old.state);
-                part.process.write(&part.state.outputs(part.section.actuators()));
+                part.upsets = old.upsets + 1;
+                part.read_back(line, &found);
             }
         }
         let renumber = |(&id, &value)| Some((ids.point(id)?, value));
@@ -62,5 +98,21 @@ impl<'a> Trial<'a> {
     /// Whether anyone, control included, has written this point.
     pub fn is_saved(&self, id: PointId) -> bool {
         self.saved.contains_key(&id)
+    }
+}
+
+impl Part {
+    /// As a gateway does for the actuators that are new to their terminals. One that nothing has written is taken
+    /// to be at rest.
+    fn read_back(&mut self, line: &Line, found: &BTreeMap<ActuatorId, Whereabouts>) {
+        let ids = line.gateways[self.gateway.index()].actuators.clone().map(ActuatorId);
+        let outputs = Vec::from_iter(ids.map(|id| match found.get(&id) {
+            None => f32::NAN,
+            Some(Whereabouts::At(position)) => position.clamp(0.0, 100.0),
+            Some(Whereabouts::Unreadable) => line.actuators[id.index()].when_retired(),
+            Some(Whereabouts::Unknown) => line.actuators[id.index()].rest,
+        }));
+        self.process.write(&self.state.outputs(self.section.actuators()));
+        self.found = Some(Readback { outputs, safe: Vec::new(), latches: None });
     }
 }

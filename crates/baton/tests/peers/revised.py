@@ -48,12 +48,11 @@ async def opc_ua() -> None:
 
     await revise(KG + ", { name = 'SPARE', span = [0, 1] }")
     await eventually(is_there)
-    await (await session.create_subscription(100, shown)).subscribe_data_change([weight, spare])
-    await eventually(lambda: len(shown) == 2)
+    await (await session.create_subscription(100, shown)).subscribe_data_change([weight, spare, span])
+    await eventually(lambda: len(shown) == 3)
     await revise(KG.replace("1000", "2000"))
     plant.http("a", "/v1/write", {"points": {"X-W": 1500}})
-    await eventually(lambda: shown["X-W"].Value.Value == 1500)
-    assert (await span.read_value()).High == 2000
+    await eventually(lambda: shown["X-W"].Value.Value == 1500 and shown["X-W/EURange"].Value.Value.High == 2000)
     await eventually(lambda: shown["X-SPARE"].StatusCode.name == "BadNodeIdUnknown")
 
     forwarded = ua.FindServersParameters(EndpointUrl="opc.tcp://localhost:14840")

@@ -36,6 +36,11 @@ const CARRIED: &[ObjectId] = &[
     ObjectId::AttributeOperand_Encoding_DefaultBinary,
     ObjectId::SimpleAttributeOperand_Encoding_DefaultBinary,
     ObjectId::ReadRawModifiedDetails_Encoding_DefaultBinary,
+    // The first values of monitored items are decoded too.
+    ObjectId::Range_Encoding_DefaultBinary,
+    ObjectId::EUInformation_Encoding_DefaultBinary,
+    ObjectId::EnumValueType_Encoding_DefaultBinary,
+    ObjectId::ServerStatusDataType_Encoding_DefaultBinary,
 ];
 
 thread_local! {

@@ -31,7 +31,8 @@ fn what_a_batch_a_program_or_a_force_relies_on_changes_only_once_it_is_out_of_us
 fn a_write_that_was_meant_in_the_old_unit_is_refused() {
     let skid = Skid::start();
     let seen = block_on(skid.plant.client("a").write(&[("T-COOK", 100.0)])).unwrap();
-    skid.revise("°F", "°C");
+    let plan = skid.revise("°F", "°C");
+    assert!(plan.contains("T-COOK: 100 °F IS NOT CONVERTED, and becomes 100 °C"), "{plan}");
     let points = json!({"T-COOK": 110});
     assert_eq!(skid.write(json!({"points": points, "if": seen.versions})), 412);
     assert_eq!(skid.write(json!({"points": points, "as": {"T-COOK": "°F"}})), 412);

@@ -1,6 +1,7 @@
 //! A revision does what its plan says, no number changes its meaning unnoticed, and everything follows it.
 
 mod following;
+mod forecasts;
 mod meanings;
 
 use std::fs;
@@ -21,7 +22,7 @@ const FILES: [(&str, &str); 3] = [
 /// The line of `line.toml`, with its rack.
 struct Skid {
     plant: Plant,
-    _rack: Rack,
+    rack: Rack,
 }
 
 impl Skid {
@@ -35,7 +36,7 @@ impl Skid {
             fs::write(site.path(name), (1..=7).fold(text, placed)).unwrap();
         }
         site.ok("init plant --from line.toml");
-        Self { plant: Plant::run(site), _rack: rack }
+        Self { plant: Plant::run(site), rack }
     }
 
     fn site(&self) -> &Site {

@@ -96,7 +96,7 @@ impl Service {
             verdict()?;
             let points = values.iter().map(|&(id, it)| (line.catalog.point(id).name.into(), it));
             let request =
-                WriteRequest { points: points.collect(), conditions, meanings: BTreeMap::new() };
+                WriteRequest { points: points.collect(), conditions, meanings: Default::default() };
             match self.write(caller, request, Terms { key: None, ..terms.clone() }).await {
                 Err(Refusal::Changed(_)) if asked_at.elapsed() < PATIENCE * 2 => {
                     tokio::time::sleep(LOOK_EVERY).await

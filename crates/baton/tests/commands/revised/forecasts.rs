@@ -1,0 +1,106 @@
+//! Random edits of a line that is at work. The plan's moves must be those at the rack.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_admin::init::LineFile;
+use fastrand::Rng;
+
+use super::{APPLY, FILES, Skid};
+
+/// Each is made in whichever direction it can be.
+const EDITS: [&[[&str; 2]]; 13] = [
+    &[["LEVEL > 95", "LEVEL > 50"]],
+    &[["HAND", "KNOB"]],
+    &[["HAND", "KNOB"]],
+    &[["address = 0, raw = [0, 10000]", "address = 0, raw = [0, 5000]"]],
+    &[
+        ["P1\", table = \"holding\", address = 1", "P1\", table = \"holding\", address = 2"],
+        ["2\", table = \"holding\", address = 2", "2\", table = \"holding\", address = 1"],
+    ],
+    &[["Amount = 60000", "Amount = 70000"]],
+    &[["[\"TEMP", "[\"LEVEL < 5\", \"TEMP"]],
+    &[["TEMP > 80", "TEMP > 85"]],
+    &[["P2", "Q2"]],
+    &[["address = 7,", "address = 9,"]],
+    &[["ACIDV := Feed = Acid", "ACIDV := Feed <> Nothing"]],
+    &[["initial = 60", "initial = 97"]],
+    &[["gain = 1", "gain = 3"]],
+];
+
+/// What operators do in between. Some are refused, by what the line then is.
+const WORK: [&str; 14] = [
+    "force bypass T-P1.INTERLOCK1 --for 1h",
+    "set T-P1.TRIP=0 T-P1.CMD=1",
+    "set T-P2.TRIP=0 T-P2.CMD=1",
+    "set T-FIC.MAN=80",
+    "set T-HAND=60",
+    "set T-GLUE.START=1",
+    "set T-MIX.Feed=2",
+    "set T-Q2.TRIP=0 T-Q2.CMD=1",
+    "set T-FIC.MAN=30",
+    "set T-KNOB=20",
+    "set T-TEMP=82",
+    "force set T-STEAM 45 --for 1h",
+    "force set T-FV 70 --for 1h",
+    "batch resume",
+];
+
+impl Skid {
+    /// Where the rack has each actuator, going by the map that the line runs.
+    fn terminals(&self) -> BTreeMap<String, f64> {
+        let line = LineFile::load(&self.site().path("plant/lines/line-01/line.toml")).unwrap().line;
+        let outputs = line.gateways[0].devices[0].outputs.iter();
+        BTreeMap::from_iter(outputs.map(|(at, channel)| {
+            let word = f64::from(self.rack.state().value(channel.address));
+            (line.actuators[*at].name.clone(), (word * 100.0 / channel.raw[1]).round())
+        }))
+    }
+
+    fn assert_as_forecast(&self, command: &str) {
+        self.wait_for_cycles(8);
+        let before = self.terminals();
+        let report = self.site().json(command);
+        let plan = &report["lines"]["line-01"]["plan"];
+        self.wait_for_cycles(8);
+        for (tag, found) in self.terminals() {
+            let moved = plan["moves"].as_array().unwrap().iter().find(|it| it["actuator"] == tag);
+            let said = moved.and_then(|it| it["to"].as_f64()).or(before.get(&tag).copied());
+            assert_eq!(found, said.unwrap_or_default().round(), "{tag}, from {before:?}: {plan}");
+        }
+    }
+
+    fn toggle(&self, edit: &[[&str; 2]]) {
+        let is_forward = FILES.iter().any(|it| self.text(it.0).contains(edit[0][0]));
+        for &[one, other] in edit {
+            if is_forward { self.edit(one, other) } else { self.edit(other, one) }
+        }
+    }
+}
+
+#[test]
+fn a_plan_foresees_the_moves_that_come_of_a_bypass_a_returning_value_new_wiring_and_a_batch() {
+    let skid = Skid::start();
+    WORK[..6].iter().for_each(|it| drop(skid.site().ok(it)));
+    for edit in &EDITS[..6] {
+        skid.toggle(edit);
+        skid.assert_as_forecast(APPLY);
+    }
+}
+
+/// `BATON_SEED` chooses other edits.
+#[test]
+fn random_edits_of_a_line_at_work_move_just_what_their_plans_say() {
+    let seed = std::env::var("BATON_SEED").map_or(1, |it| it.parse().unwrap());
+    let (skid, mut random) = (Skid::start(), Rng::with_seed(seed));
+    for _ in 0..5 {
+        WORK.iter().filter(|_| random.bool()).for_each(|it| drop(skid.site().output(it)));
+        random.choose_multiple(&EDITS[2..], 2).into_iter().for_each(|it| skid.toggle(it));
+        EDITS[..1].iter().filter(|_| random.bool()).for_each(|it| skid.toggle(it));
+        skid.assert_as_forecast(APPLY);
+    }
+    skid.plant.supervisor.stop_all(Duration::ZERO);
+    skid.plant.supervisor.start_all().unwrap();
+    skid.site().wait_for_health("healthy");
+    skid.assert_as_forecast("rollback --yes");
+}
