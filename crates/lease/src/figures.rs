@@ -100,6 +100,8 @@ pub fn holders_patience(
 /// One link alone fails far more often than most together, so it must for this long. Two need half.
 /// Any longer, and a takeover that then waits out a lease would miss its 2 s.
 pub const LONE_LINK_CYCLES: u32 = 7;
+/// The same, if the holder may be renewing a lease all the while that a takeover must then wait out.
+pub const OUTWAITING_CYCLES: u32 = 3;
 
 /// Where a takeover waits out the lease, a mistaken one costs cycles and haste gains nothing.
 pub fn patience_when_waiting(timing: &Timing) -> Duration {

@@ -23,13 +23,12 @@ impl Message {
             | Self::AtHome
             | Self::Look
             | Self::Present
+            | Self::Statement(_)
             | Self::Yield
             | Self::Drain(_)
             | Self::LongEcho(..) => true,
             Self::Memory { memory, .. } => memory.epoch().is_none_or(|it| roster.could_draw(it)),
-            Self::AskFloor(question) => {
-                has(roster, question.gateway) && question.lacks.iter().all(is_seat)
-            }
+            Self::AskFloor(it) => has(roster, it.gateway) && it.lacks.iter().all(is_seat),
             Self::Floor(answer) => {
                 let Recollection { gateway, copy, promised, token, lapsed, .. } = answer.body;
                 has(roster, gateway)
@@ -95,6 +94,7 @@ impl Message {
             | Self::AtHome
             | Self::Look
             | Self::Present
+            | Self::Statement(_)
             | Self::Yield
             | Self::Drain(_)
             | Self::LongEcho(..) => Epoch::NONE,

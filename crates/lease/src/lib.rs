@@ -37,10 +37,12 @@ mod tests;
 mod token;
 
 pub use certificate::{Certificate, Lease, LeaseId, Notary, Quote, Signature, Signer};
-pub use copy::{Cause, Elector, GatewayView, HandoverError, QuotedSince, Readiness, Status};
+pub use copy::{
+    Accounts, Cause, Elector, GatewayView, HandoverError, QuotedSince, Readiness, Status,
+};
 pub use effect::{Closure, Effect, Event};
 pub use gateway::{Admission, Audience, Gate, Proof, Rejection};
 pub use lives::Tenure;
 pub use message::{Complaint, Message, Report, Start};
-pub use pair::{Obeyed, PairReport, StateId, Turn};
+pub use pair::{Obeyed, PairReport, StateId, Statement, Turn};
 pub use token::{Petition, Tally, Terms, Token, TokenError};

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::figures;
 use crate::floor::{FloorAnswer, FloorQuestion};
 use crate::grants::{Release, Remainder};
-use crate::{Certificate, Lease, LeaseId, PairReport, Quote, Signature, Tenure, Token, TokenError};
+use crate::{
+    Certificate, Lease, LeaseId, PairReport, Quote, Signature, Statement, Tenure, Token, TokenError,
+};
 
 /// A message between two nodes of a line.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -130,6 +132,9 @@ pub enum Message {
     Look,
     /// It is, and has a lease.
     Present,
+
+    /// A paired gateway tells what it can do with its devices.
+    Statement(Statement),
 }
 
 /// Why a copy is invited to take the line.

@@ -3,10 +3,10 @@
 //! Leases keep epochs apart, and quote both partners. Within an epoch it is the holder that chooses which of
 //! them writes, in [turns](Turn), and no voter has a say in that.
 
-use baton_model::{Duty, Epoch, Stamp, Unreached};
+use baton_model::{Account, Duty, Epoch, RevisionId, Stamp, Timing, Unreached};
 use serde::{Deserialize, Serialize};
 
-use crate::LeaseId;
+use crate::{GatewayView, LeaseId};
 
 /// A stretch of an epoch in which one gateway of a pair may write. A later one has a higher number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,7 +39,7 @@ pub struct PairReport {
     pub obeyed: Option<Obeyed>,
     /// The newest state that it keeps in case it is made the writer.
     pub cached: Option<StateId>,
-    /// The devices that it cannot use.
+    /// The sum of its [`Statement`].
     pub unreached: Unreached,
     /// How much of a permit its writes need, in milliseconds.
     pub write_ms: u16,
@@ -57,6 +57,41 @@ pub struct PairReport {
     pub is_drained: bool,
     /// Whether no life of it has ever been driven.
     pub is_new: bool,
+}
+
+/// A paired gateway's account of its devices, as it tells it to the copies and to its partner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    /// When it was sent.
+    pub stamp: Stamp,
+    /// It rises whenever the account changes.
+    pub edition: u64,
+    /// The revision whose devices those are.
+    pub revision: RevisionId,
+    /// Whether it is the writer.
+    pub is_writer: bool,
+    /// What it can do with each device.
+    pub account: Account,
+}
+
+impl Statement {
+    /// The protocol that brought it.
+    pub const PROTOCOL: u8 = 15;
+
+    /// Whether `other` has overtaken it.
+    pub fn is_behind(&self, other: &Self) -> bool {
+        self.stamp.boot() == other.stamp.boot() && self.edition < other.edition
+    }
+}
+
+impl GatewayView {
+    /// For [a section's writer](Self::of_writer): whether it has a partner, and neither has obeyed a command for a lease.
+    pub fn shows_a_dark_pair(&self, timing: &Timing) -> bool {
+        let ago = |it: Obeyed| Some(self.age + self.report.quote.stamp.since(it.at)?);
+        self.report
+            .pair
+            .is_some_and(|it| it.obeyed.and_then(ago).is_none_or(|it| it >= timing.lease))
+    }
 }
 
 /// A command that was obeyed.

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Deadline, Epoch, PointId};
+use crate::{Account, Deadline, Epoch, PointId};
 
 /// Two outputs this close, in percent, are the same but for a device's rounding.
 pub const ROUNDING: f32 = 0.5;
+/// Some devices are slow to show a write. One that has not shown it after so long has undone it.
+pub const SHOWN_WITHIN: Duration = Duration::from_secs(1);
 /// An output this close to its safe value stands at it: one step of a converter of ten bits. It is
 /// finer than [`ROUNDING`], since a pump that barely turns has not stopped.
 const SAFE_WITHIN: f32 = 0.1;
@@ -78,11 +80,14 @@ pub trait Io {
         true
     }
 
-    /// The devices that it cannot use: now, and not as of the last scan.
+    /// What it can do with each device: now, and not as of the last scan.
     /// A paired gateway's drive thread is woken when this changes, and when a command has settled.
-    fn unreached(&self) -> Unreached {
-        Unreached::default()
+    fn account(&self) -> Account {
+        Account::default()
     }
+
+    /// Says until when a paired gateway may have the only connection of a device. It then hangs up, whatever becomes of this thread.
+    fn keep_connections(&mut self, _until: Deadline) {}
 
     /// How much of its permit a command needs: until its last request has lately left, and a timeout.
     fn write_time(&self) -> Duration {
@@ -101,26 +106,6 @@ pub trait Io {
 
     /// Names the epoch and the turn of the writes that follow, for a device that can refuse lower ones.
     fn set_turn(&mut self, _epoch: Epoch, _turn: u32) {}
-}
-
-/// How many devices failed their last request, have yet to answer one, or take none of their outputs.
-/// Less is better, and each kind outweighs any number of the next.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Unreached {
-    /// Those that are written.
-    pub written: u16,
-    /// Of the rest, those with a sensor that control reads.
-    pub used: u16,
-    /// Those whose sensors are only displayed.
-    pub shown: u16,
-}
-
-impl Unreached {
-    /// The same, as far as control is concerned.
-    #[must_use]
-    pub fn for_control(self) -> Self {
-        Self { shown: 0, ..self }
-    }
 }
 
 /// What a paired gateway does with its devices. Whatever it is, it writes only under a permit,

@@ -4,6 +4,7 @@ pub mod bounded;
 pub mod modbus;
 pub mod strict;
 
+mod account;
 mod action;
 mod adapters;
 mod blocks;
@@ -44,6 +45,7 @@ mod time;
 mod timing;
 pub mod words;
 
+pub use account::{Access, Account, Proof, Unreached};
 pub use action::{Action, ActionId, Cut, Outcome};
 pub use adapters::{Broker, ClientCertificates, Mqtt, OpcUa, Retention};
 pub use blocks::{
@@ -66,7 +68,7 @@ pub use founding::{Founding, Member};
 pub use graphic::{Drawing, Graphic};
 pub use halts::Halts;
 pub use ids::{ActuatorId, BootId, CopyId, GatewayId, NodeId, PointId};
-pub use io::{DeviceFault, Duty, Finding, Found, Io, Move, ROUNDING, Unreached, stands_safe};
+pub use io::{DeviceFault, Duty, Finding, Found, Io, Move, ROUNDING, SHOWN_WITHIN, stands_safe};
 pub use line::{Actuator, CopyConfig, GatewayConfig, Line, Takeover};
 pub use network::{Network, Sockets};
 pub use owner::{Foreign, Identity, Owner};

@@ -40,6 +40,11 @@ impl Timing {
         self.least_on_another_clock(self.lease)
     }
 
+    /// For how long after the holder's last word a paired gateway keeps the only connection of a device.
+    pub fn connection_kept_for(&self) -> Duration {
+        (self.lease / 2).max(self.max_input_age)
+    }
+
     /// The usual timeout of a device that a pair writes. A switch waits it out, and loses no cycle.
     pub fn paired_timeout(&self) -> Duration {
         self.cycle * 2 / 5

@@ -181,7 +181,10 @@ impl World {
         let (at, node) = (self.position(gateway), gateway.into());
         self.perform_for_partner(gateway, &effect);
         match effect {
-            GatewayEffect::Duty(_) | GatewayEffect::Turn(_) | GatewayEffect::LimitRetreats(_) => {}
+            GatewayEffect::Duty(_)
+            | GatewayEffect::Turn(_)
+            | GatewayEffect::LimitRetreats(_)
+            | GatewayEffect::KeepConnections(_) => {}
             GatewayEffect::Send(to, message) => {
                 if let Message::Lease(baton_lease::Message::Vote { .. }) = message {
                     self.reach(Path::Cosigned, node);

@@ -9,7 +9,7 @@ use baton_model::{CopyId, GatewayId, Stamp};
 use super::host::Host;
 use super::{World, trace};
 use crate::Plane;
-use crate::field::Mover;
+use crate::field::{Device, Mover};
 use crate::thread::Input;
 
 impl World {
@@ -28,6 +28,26 @@ impl World {
         for gateway in line.pairs().flatten().filter(|&it| line.host_of(it) == line.host_of(copy)) {
             self.ask(copy, Plane::Lease, Input::AskToDrain(gateway));
         }
+    }
+
+    /// Has a device answer a paired gateway's reads and refuse its writes, or relent.
+    pub fn refuse_writes(&mut self, gateway: GatewayId, device: Device, refuses: bool) {
+        self.field(gateway).devices.habits.refuses_writes[device as usize] = refuses;
+    }
+
+    /// From now on a device takes only one connection, which this writer has.
+    pub fn allow_one_connection(&mut self, writer: GatewayId, device: Device) {
+        for gateway in self.line.partner(writer).into_iter().chain([writer]) {
+            let habits = &mut self.field(gateway).devices.habits;
+            habits.has_one_connection[device as usize] = true;
+            habits.is_connected[device as usize] = gateway == writer;
+        }
+    }
+
+    /// How many commands a device has taken from either gateway of a pair.
+    pub fn commands_taken(&mut self, gateway: GatewayId, device: Device) -> u64 {
+        let both = self.line.partner(gateway).into_iter().chain([gateway]);
+        both.map(|it| self.field(it).devices.habits.commands_taken[device as usize]).sum()
     }
 
     pub(super) fn perform_for_partner(&mut self, gateway: GatewayId, effect: &GatewayEffect) {
@@ -58,8 +78,14 @@ impl World {
                 // As real I/O does when the write has ended.
                 self.wake_after(at, Plane::Lease, Duration::ZERO);
             }
+            GatewayEffect::KeepConnections(until) => {
+                self.field(gateway).devices.habits.connects_until = until
+            }
             _ => {}
         }
+        let ours = self.field(gateway).devices.habits.is_connected;
+        let theirs = self.field(partner).devices.connect(their_time, ours);
+        self.field(gateway).devices.connect(Some(now), theirs);
     }
 
     /// What has happened to the devices behind a gateway has happened behind its partner.

@@ -5,6 +5,7 @@
 //! that, as does an output that is seen to have stopped. Then nothing but a read-back brings it back.
 //! Nothing else in the link decides this.
 
+mod lag;
 mod shared;
 mod succession;
 
@@ -13,15 +14,13 @@ use std::time::Duration;
 
 use baton_model::modbus::{Channel, Device, FEED_WITHIN_CYCLES};
 use baton_model::words::rounded;
-use baton_model::{Actuator, Deadline, Move, ROUNDING, stands_safe};
+use baton_model::{Actuator, Deadline, Move, ROUNDING, SHOWN_WITHIN, stands_safe};
 use baton_os::clock::{moment, since};
 
 use super::by_position::ByPosition;
 use super::evidence::{Evidence, Stuck};
 use super::mailbox::Output;
 
-/// Some devices are slow to show a write. One that has not shown it after so long has undone it.
-const SHOWN_WITHIN: Duration = Duration::from_secs(1);
 /// An open dose may read this far from its value, in percent, but by no more than this share of it.
 /// That is room for a device that keeps whole percents or six bits, or that measures what it gives.
 const DOSE_WITHIN: f32 = 2.0;
@@ -63,6 +62,9 @@ pub struct Knowledge {
     pub outputs: ByPosition<Output>,
     /// The values of failed writes, which may have been applied all the same.
     attempted: BTreeMap<usize, f32>,
+    replaced: lag::Replaced,
+    /// It may until it has been seen to show a move at once, and again after any reading that lags.
+    pub may_lag: bool,
     /// The outputs that have been read as running since they were last safe. Only these can be seen
     /// at once to have stopped.
     seen_running: BTreeSet<usize>,
@@ -101,6 +103,8 @@ impl Knowledge {
             seen_at: moment(),
             outputs: ByPosition::default(),
             attempted: BTreeMap::new(),
+            replaced: lag::Replaced::new(),
+            may_lag: true,
             seen_running: BTreeSet::new(),
             has_left_rest: BTreeMap::new(),
             astray: BTreeSet::new(),
@@ -202,7 +206,7 @@ impl Knowledge {
         self.astray.remove(&position);
         let Some(output) = self.outputs.get(position) else { return };
         let Move { value, latest, .. } = output.last_move;
-        let modulates = self.modulates(position);
+        let (modulates, lags) = (self.modulates(position), self.lags(position, found));
         let (is_running, is_started) = (self.is_running(position), self.is_started(position));
         if is_started {
             let is_at_rest = self.is_at_rest(position, value, found);
@@ -219,7 +223,7 @@ impl Knowledge {
         if !(is_running && self.is_off(position, found)) {
             self.seen_running.extend(is_running.then_some(position));
             self.astray.extend((!self.explains(position, value, found)).then_some(position));
-        } else if self.seen_running.contains(&position) || since(latest) > SHOWN_WITHIN {
+        } else if self.seen_running.contains(&position) && !lags || since(latest) > SHOWN_WITHIN {
             self.doubt();
         }
     }
@@ -305,6 +309,7 @@ impl Knowledge {
         if before.is_some_and(|before| before.value == value) {
             return;
         }
+        before.into_iter().for_each(|before| self.note_replaced(position, before.value));
         // What was only ever read at rest, or was rounded to it, is not known to have run at all.
         let Wiring { rest, modulates, .. } = self.wiring[position];
         let has_not_run = |before: &Move<_>| {
@@ -345,7 +350,11 @@ impl Knowledge {
     /// Takes every output as the device has it, from a read-back that began at `began`.
     pub fn note_read_back(&mut self, readings: &[(usize, Option<f32>)], began: Deadline) {
         let was_starved = since(self.seen_at) > self.quickest_watchdog;
+        let lagging = if was_starved { Vec::new() } else { self.lagging(readings) };
         let believed = |&(at, reading): &(usize, Option<f32>)| {
+            if let Some(value) = self.value(at).filter(|_| lagging.contains(&at)) {
+                return (at, reading, self.rounded(at, value));
+            }
             let believed = reading.filter(|&it| self.is_believed(at, it));
             (at, reading, believed.unwrap_or_else(|| self.presumed(at, reading, was_starved)))
         };
@@ -364,6 +373,7 @@ impl Knowledge {
                 let value = self.safe(at).filter(|_| self.is_safe(at, found)).unwrap_or(found);
                 self.note_move(at, value, self.seen_at);
                 self.note_upset(at);
+                self.replaced.remove(&at);
             }
             self.date_move(at, reading);
             self.note_standing(at, reading);
@@ -371,7 +381,7 @@ impl Knowledge {
                 self.note_stray(at, value);
             }
             let is_presumed = reading != Some(found);
-            if is_presumed {
+            if is_presumed && !lagging.contains(&at) {
                 self.astray.insert(at)
             } else {
                 self.astray.remove(&at)

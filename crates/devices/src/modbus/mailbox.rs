@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use baton_model::modbus::{Device, Sensors, Table};
-use baton_model::{Deadline, DeviceFault, Duty, Epoch, Move, PointId};
+use baton_model::{Access, Deadline, DeviceFault, Duty, Epoch, Move, PointId, Proof};
 use baton_os::clock::{moment, since};
 use baton_os::threads::Waker;
 use tokio::sync::Notify;
@@ -42,6 +42,9 @@ pub struct Pairing {
     pub turn: (Epoch, u32),
     /// By when the write that ends a dose must itself have ended.
     pub retreats_until: Deadline,
+    /// Until when it may have a device's only connection, and until when the writer before it may.
+    pub connects_until: Deadline,
+    pub partner_connects_until: Deadline,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -76,7 +79,16 @@ impl Pairing {
 
     pub fn of_a_spare() -> Self {
         let (duty, turn) = (Duty::Spare, (Epoch::NONE, 0));
-        Self { duty, calls: 0, dismissals: 0, turn, retreats_until: moment() }
+        let [retreats_until, connects_until, partner_connects_until] = [moment(); 3];
+        Self {
+            duty,
+            calls: 0,
+            dismissals: 0,
+            turn,
+            retreats_until,
+            connects_until,
+            partner_connects_until,
+        }
     }
 }
 
@@ -107,6 +119,8 @@ pub struct Report {
     pub fault: Option<DeviceFault>,
     /// Whether it answered its last request.
     pub is_reached: bool,
+    /// Only that of a paired gateway's device is kept up.
+    pub access: Access,
     /// The last of a paired gateway's calls for which it has been read, or has failed its second try.
     pub call: u64,
     pub outputs_read_at: Option<Deadline>,
@@ -178,6 +192,17 @@ impl Inputs {
     }
 }
 
+/// The access to a device whose requests have all fared alike.
+pub fn for_every_request(device: &Device, inputs: &[Inputs], proof: Proof) -> Access {
+    let if_any = |has_any: bool| if has_any { proof } else { Proof::Proven };
+    Access {
+        writes: if_any(device.is_written()),
+        reads: if_any(device.is_written() || inputs.iter().any(|it| it.is_used)),
+        displays: if_any(inputs.iter().any(|it| !it.is_used)),
+        may_lag: false,
+    }
+}
+
 pub struct Mailbox {
     orders: ArcSwap<Orders>,
     report: ArcSwap<Report>,
@@ -199,12 +224,15 @@ pub struct Writing(Arc<Mailbox>);
 
 impl Mailbox {
     pub fn new(device: &Device, used: &[PointId], drive_waker: Waker) -> Self {
+        let inputs = Inputs::all_of(device, used);
+        let first = if device.has_one_connection { Proof::Untried } else { Proof::Failed };
         let unheard = Report {
             read_backs: 0,
             outputs: ByPosition::default(),
             lost: device.outputs.iter().map(|&(position, _)| position).collect(),
             fault: Some(DeviceFault::Silent),
             is_reached: false,
+            access: for_every_request(device, &inputs, first),
             call: 0,
             outputs_read_at: None,
             command_takes: Duration::ZERO,
@@ -213,7 +241,7 @@ impl Mailbox {
         Self {
             orders: ArcSwap::default(),
             report: ArcSwap::from_pointee(unheard),
-            inputs: Inputs::all_of(device, used),
+            inputs,
             is_writing: AtomicBool::new(false),
             taken: AtomicU64::new(0),
             news: Notify::new(),

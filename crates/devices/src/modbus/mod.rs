@@ -33,10 +33,10 @@ use anyhow::{Result, ensure};
 use arc_swap::ArcSwap;
 use baton_model::modbus::Device;
 use baton_model::{
-    Deadline, DeviceFault, Duty, Epoch, Finding, GatewayId, Io, Leg, Line, Loop, Move, PointId,
-    Target, Timing, Unreached,
+    Account, Deadline, DeviceFault, Duty, Epoch, Finding, GatewayId, Io, Leg, Line, Loop, Move,
+    PointId, Target, Timing,
 };
-use baton_os::clock::{left_until, moment, since};
+use baton_os::clock::{deadline_in, left_until, moment, since};
 use baton_os::threads::{self, Waker, Wakeups};
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -411,8 +411,9 @@ impl Io for Modbus {
         if before == Duty::Spare {
             self.devices.iter_mut().for_each(Remote::note_call);
         }
+        let passed_on_by = deadline_in(self.timing.connection_kept_for() + self.timing.cycle * 2);
         self.change_pairing(|pairing| {
-            pairing.duty = duty;
+            (pairing.duty, pairing.partner_connects_until) = (duty, passed_on_by);
             pairing.calls += u64::from(before == Duty::Spare || duty == Duty::Called);
             pairing.dismissals += u64::from(before == Duty::Writer);
         });
@@ -423,17 +424,16 @@ impl Io for Modbus {
         self.devices.iter().all(|it| it.is_fresh(&it.mailbox.report(), self.timing.max_input_age))
     }
 
-    fn unreached(&self) -> Unreached {
-        let mut unreached = Unreached::default();
-        for device in self.devices.iter().filter(|device| !device.is_of_use()) {
-            let count = match device.is_needed() {
-                true if device.config.is_written() => &mut unreached.written,
-                true => &mut unreached.used,
-                false => &mut unreached.shown,
-            };
-            *count = count.saturating_add(1);
+    fn account(&self) -> Account {
+        self.devices.iter().map(Remote::access).collect()
+    }
+
+    fn keep_connections(&mut self, until: Deadline) {
+        self.pairing.iter_mut().for_each(|pairing| pairing.connects_until = until);
+        for device in self.devices.iter_mut().filter(|it| it.config.has_one_connection) {
+            device.orders.pairing = self.pairing;
+            device.mailbox.order(&device.orders);
         }
-        unreached
     }
 
     fn write_time(&self) -> Duration {

@@ -82,6 +82,19 @@ impl Refusals {
         of(&self.writes, output).max(of(&self.commands, output))
     }
 
+    /// Whether it refuses writes of a holding register that is no output.
+    pub fn refuses_register(&self, address: u16) -> bool {
+        self.writes.get(&(Table::Holding, address)).is_some_and(|&count| count >= REFUSED)
+    }
+
+    pub fn refuses_to_read<T>(&self, block: &Block<'_, T>) -> bool {
+        worst(&self.reads, block) >= REFUSED
+    }
+
+    pub fn refuses_any_read(&self) -> bool {
+        !self.reads.is_empty()
+    }
+
     pub fn is_refused(&self, output: &Channel) -> bool {
         self.failures(output) >= REFUSED
     }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::modbus::{Device, Sensors};
-use baton_model::{Deadline, DeviceFault, Finding, Found, PointId, Renumbering};
+use baton_model::{
+    Access, Deadline, DeviceFault, Duty, Finding, Found, PointId, Proof, Renumbering,
+};
 use baton_os::clock::{deadline_in, moment, since};
 
 use super::mailbox::{Mailbox, Orders, Output, Report};
@@ -62,10 +64,15 @@ impl Remote {
         self.config.is_written() || self.mailbox.inputs.iter().any(|block| block.is_used)
     }
 
-    /// A device may answer one gateway of a pair only with refusals.
-    pub fn is_of_use(&self) -> bool {
-        let report = self.mailbox.report();
-        report.is_reached && report.lost.len() < self.config.outputs.len().max(1)
+    /// No write is proven beyond its turn, though the link may have yet to hear that this is over.
+    pub fn access(&self) -> Access {
+        let access = self.mailbox.report().access;
+        let is_untried = self.config.is_written()
+            && self.orders.pairing.is_some_and(|it| it.duty != Duty::Writer);
+        Access {
+            writes: if is_untried { access.writes.max(Proof::Untried) } else { access.writes },
+            ..access
+        }
     }
 
     /// Whether a gateway that has been called need wait for it no longer: each output is found, or else lost.

@@ -6,6 +6,7 @@ mod options;
 mod outputs;
 mod paired;
 mod serial;
+mod slow_to_show;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

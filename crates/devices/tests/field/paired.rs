@@ -1,10 +1,12 @@
 //! A gateway with a partner, told by hand what a holder would have it do.
 
+mod accounts;
+
 use std::io::Write;
 use std::net::{IpAddr, TcpStream};
 use std::thread::sleep;
 
-use baton_model::{Duty, Epoch, Unreached};
+use baton_model::{Access, Duty, Epoch, Proof, Unreached};
 use baton_rack::Request;
 
 use super::*;
@@ -31,7 +33,8 @@ fn pair_at(rack: Rack, keys: &str) -> (Rack, [Gateway; 2]) {
 
 fn partners(rack: &Rack, device: &str) -> [Gateway; 2] {
     let partner = "'127.0.0.5' }, { name = 'g1b', address = '127.0.0.6', partner_of = 'g1' }";
-    let text = text_of_line(rack, 1, &[device]).replace("'127.0.0.5' }", partner);
+    let text = text_of_line(rack, device.matches("T-S").count(), &[device])
+        .replace("'127.0.0.5' }", partner);
     let line = Line::parse("line.toml", &text).unwrap();
     [0, 1].map(|id| Gateway::start_as(line.clone(), GatewayId(id)))
 }
@@ -53,7 +56,12 @@ impl Gateway {
         self.idle_until(|_| left.next().is_none());
     }
 
+    fn access(&self) -> Access {
+        Access { may_lag: false, ..self.io.account().iter().next().unwrap() }
+    }
+
     fn call(&mut self) {
+        self.io.keep_connections(deadline_in(PATIENCE * 3));
         self.io.set_duty(Duty::Called);
         self.idle_until(|it| it.io.is_fresh());
         self.scan();
@@ -101,12 +109,12 @@ fn an_uncalled_spare_reads_one_register_now_and_then_from_its_own_address_and_te
         assert_eq!((*function, *count, origin.from), (3, 1, IpAddr::from([127, 0, 0, 6])));
     }
     assert_eq!(
-        (spare.readings.len(), spare.io.unreached().written, spare.io.faults()),
+        (spare.readings.len(), spare.io.account().unreached().written, spare.io.faults()),
         (0, 0, vec![])
     );
 
     rack.reply(|_| Reply::Ignore);
-    spare.idle_until(|it| it.io.unreached().written == 1 && !it.io.faults().is_empty());
+    spare.idle_until(|it| it.io.account().unreached().written == 1 && !it.io.faults().is_empty());
 }
 
 #[test]
@@ -253,13 +261,13 @@ fn a_command_to_a_silent_device_settles() {
     writer.call();
     rack.reply(|_| Reply::Ignore);
     (0..2).for_each(|_| writer.command(RUNNING));
-    assert_eq!(writer.io.unreached().written, 1);
+    assert_eq!(writer.io.account().unreached().written, 1);
 }
 
 #[test]
 fn a_spare_leaves_a_device_with_one_connection_alone_until_it_is_called() {
     let (rack, [_, mut spare]) = pair("one_connection = true");
-    spare.idle_until(|it| it.io.unreached().written == 0);
+    spare.idle_until(|it| it.io.account().unreached().written == 0);
     assert!(rack.state().requests.is_empty());
     spare.call();
     assert_eq!(spare.found.len(), 3);
@@ -270,6 +278,8 @@ fn a_writer_that_gets_no_commands_gives_up_a_devices_one_connection() {
     let (rack, [mut old, mut new]) = pair("one_connection = true");
     old.call();
     old.command(RUNNING);
+    old.io.keep_connections(deadline_in(old.line.timing.connection_kept_for()));
+    new.io.keep_connections(deadline_in(PATIENCE));
     new.io.set_duty(Duty::Called);
     new.idle_until(|it| {
         old.scan();
@@ -286,7 +296,7 @@ fn a_spare_that_was_once_kept_from_a_devices_one_connection_can_still_take_over(
     new.call();
     new.idle_for(5);
     new.stand_down();
-    new.idle_until(|it| it.io.unreached().written == 0);
+    new.idle_until(|it| it.io.account().unreached().written == 0);
     old.stand_down();
     old.idle_for(15);
     rack.set(Holding, 0, &[2000]);
@@ -300,7 +310,7 @@ fn a_device_that_refuses_a_writers_heartbeat_counts_as_out_of_its_reach() {
     writer.call();
     rack.reply(|it| if it.written.is_empty() { Reply::Serve } else { Reply::Refuse(1) });
     let began = Instant::now();
-    while writer.io.unreached().written == 0 {
+    while writer.io.account().unreached().written == 0 {
         assert!(began.elapsed() < PATIENCE);
         writer.command(RUNNING);
         writer.idle_for(1);
@@ -313,7 +323,7 @@ fn a_called_spare_does_not_wait_for_a_device_that_is_only_displayed() {
     let [_, mut spare] = partners(&rack, METER);
     spare.io.set_duty(Duty::Called);
     assert!(spare.io.is_fresh());
-    assert_eq!(spare.io.unreached(), Unreached { shown: 1, ..Unreached::default() });
+    assert_eq!(spare.io.account().unreached(), Unreached { shown: 1, ..Unreached::default() });
 }
 
 #[test]
@@ -321,7 +331,7 @@ fn a_device_that_is_never_written_misses_no_commands_though_its_timeout_outlasts
     let rack = Rack::at("127.0.0.1");
     let [mut writer, _] = partners(&rack, METER);
     writer.call();
-    writer.idle_until(|it| it.io.unreached().shown == 0);
+    writer.idle_until(|it| it.io.account().unreached().shown == 0);
     writer.scan();
     writer.command(RUNNING);
     assert_eq!(writer.io.cut_short(), 0);
@@ -338,7 +348,7 @@ fn a_command_that_one_lost_request_has_broken_off_is_asked_for_again() {
         false => Reply::Serve,
     });
     writer.command(RUNNING);
-    writer.idle_until(|it| it.io.unreached().written == 0);
+    writer.idle_until(|it| it.io.account().unreached().written == 0);
     assert_eq!(writer.io.cut_short(), 1);
 }
 
@@ -347,7 +357,7 @@ fn a_write_that_waits_in_a_stalled_device_is_carried_out_before_any_of_the_next_
     const ON_ITS_WAY: Duration = Duration::from_millis(30);
     // The next writer has the older connection, so the device turns to it first when it wakes.
     let (rack, [mut old, mut new]) = pair_at(Rack::in_turn(), "");
-    new.idle_until(|it| it.io.unreached().written == 0);
+    new.idle_until(|it| it.io.account().unreached().written == 0);
     old.call();
     old.command(RUNNING);
     new.call();

@@ -304,8 +304,8 @@ impl Campaign {
                 // reaches them all the time to come forward, and then ask only to do better.
                 let is_enough = needed_for
                     >= figures::detection_cycle(out.timing.cycle) * figures::BETTER_COPY_CYCLES
-                    && reach.len() - unanswered.len()
-                        > reach.without(self.suspicion.unserved).len();
+                    && detector.worth(reach.without(unanswered))
+                        > detector.worth(reach.without(self.suspicion.unserved));
                 let unproven = self.links.unproven(now, needed_for, detector, &out.timing);
                 let is_heard = !reach.is_empty()
                     && (unanswered.is_empty() || is_enough)

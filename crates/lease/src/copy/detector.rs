@@ -12,6 +12,7 @@ use baton_model::{
 };
 
 use super::Cause;
+use super::accounts::Accounts;
 use super::departures::Departures;
 use crate::figures;
 use crate::{Quote, Report};
@@ -26,6 +27,7 @@ pub(super) struct Detector {
     /// The last that we heard of the life before each of those.
     earlier_lives: Vec<Option<Heard>>,
     pub departures: Departures,
+    pub accounts: Accounts,
     newest_fence: Epoch,
     /// The newest epoch that any gateway has been seen to obey, and when that was first seen.
     newest_obeyed: Epoch,
@@ -116,6 +118,7 @@ impl Detector {
             partners: line.roster().gateway_seats().map(|id| line.partner(id)).collect(),
             earlier_lives: vec![None; line.gateways.len()],
             departures: Departures::default(),
+            accounts: Accounts::default(),
             newest_fence: Epoch::NONE,
             newest_obeyed: Epoch::NONE,
             newest_obeyed_since: LocalTime::default(),
@@ -253,14 +256,23 @@ impl Detector {
     fn is_covered(&self, now: LocalTime, heard: &Heard) -> bool {
         let partner = self.partners[heard.report.quote.gateway.index()];
         let Some(partner) = partner.and_then(|it| self.last_heard(it)) else { return false };
-        let Some((ours, theirs)) = heard.report.pair.zip(partner.report.pair) else { return false };
+        let Some(theirs) = partner.report.pair else { return false };
         let hears_the_holder = now - partner.at < self.timing.cycle * figures::MISSED_CYCLES
             && self.shows_service(&partner.report)
             && partner.lateness_after(Duration::ZERO) < heard.lateness_after(Duration::ZERO) / 4;
         let writes_or_soon_will =
             theirs.duty == Duty::Writer || heard.lateness_after(self.timing.lease).is_zero();
-        let does_as_well = theirs.unreached.for_control() <= ours.unreached.for_control();
-        hears_the_holder && does_as_well && writes_or_soon_will
+        let [ours, its] = self.accounts.of([&heard.report, &partner.report]);
+        hears_the_holder && its.does_as_well_as(&ours) && writes_or_soon_will
+    }
+
+    /// What it is worth to drive these gateways: how many sections they command, and only then how many they are.
+    pub fn worth(&self, gateways: Gateways) -> (usize, usize) {
+        let is_second = |it: &GatewayId| {
+            let partner = self.partners.get(it.index()).copied().flatten();
+            partner.is_some_and(|partner| partner < *it && gateways.contains(partner))
+        };
+        (gateways.iter().filter(|it| !is_second(it)).count(), gateways.len())
     }
 
     /// The gateways heard lately, those that are still starting included.
@@ -449,8 +461,11 @@ impl Detector {
         let each = self.ready(now).map(|it| lateness(it, least).min(most_from_one));
         let most_are_unserved = each.sum::<Duration>() >= patience * gateways;
         let unserved = unserved_for(least, patience / 2);
-        let span = figures::detection_cycle(cycle) * figures::LONE_LINK_CYCLES
-            / if is_early { 2 } else { 1 };
+        let cycles = match self.must_outwait_a_partner(now) && self.is_quiet(now) {
+            true => figures::OUTWAITING_CYCLES,
+            false => figures::LONE_LINK_CYCLES,
+        };
+        let span = figures::detection_cycle(cycle) * cycles / if is_early { 2 } else { 1 };
         // One gateway also complains while its commands come, if loss has cost it a renewal.
         let commanded = self.those(now, |it| it.uncommanded_for.is_some_and(|idle| idle < span));
         let lost = unserved_for(span, patience).without(commanded);
@@ -470,6 +485,12 @@ impl Detector {
         // make it seem that a successor would do better.
         let are_others_passing = is_one_lost && lately != reach && !self.is_quiet(now);
         Some(Suspicion::proven(suspect, if are_others_passing { lost } else { unserved }, cause))
+    }
+
+    /// Whether we hear only one gateway of some pair. The holder may hear the other, which we could not fence.
+    fn must_outwait_a_partner(&self, now: LocalTime) -> bool {
+        let heard = Gateways::from_iter(self.audible(now).map(|it| it.report.quote.gateway));
+        heard.iter().filter_map(|it| self.partners[it.index()]).any(|it| !heard.contains(it))
     }
 
     fn those(&self, now: LocalTime, test: impl Fn(&Heard) -> bool) -> Gateways {

@@ -1,5 +1,6 @@
 //! A copy's side of the lease plane.
 
+mod accounts;
 mod aging;
 mod campaign;
 mod ceiling;
@@ -38,6 +39,7 @@ use baton_model::{
 };
 use baton_wire::{LinkTable, QueueWatch};
 
+pub use self::accounts::Accounts;
 use self::aging::Aging;
 use self::campaign::Campaign;
 use self::ceiling::Ceiling;
@@ -208,6 +210,7 @@ impl Elector {
             (NodeId::Gateway(gateway), Message::HiddenFence(quote)) if quote.gateway == gateway => {
                 self.detector.departures.hear_hidden_fence(quote);
             }
+            (NodeId::Gateway(of), Message::Statement(it)) => self.detector.accounts.hear(of, it),
             (NodeId::Gateway(gateway), Message::WouldCosign(epoch)) => {
                 self.handle_would_cosign(gateway, epoch);
             }
@@ -467,7 +470,7 @@ impl Elector {
         let may_do_better = self.is_caught_up
             && self.is_in_touch(now)
             && !self.role.member().and_then(|it| it.turn.suspecting_since).is_some_and(has_tried);
-        self.rivals.outdo(now, from, &self.out.timing)
+        self.rivals.outdo(now, from, &self.detector, &self.out.timing)
             || pre_vote.out_of_touch && may_do_better
             || pre_vote.suspect.is_token()
                 && !self.is_caught_up

@@ -5,16 +5,17 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{CopyId, LocalTime, Timing};
+use baton_model::{CopyId, Gateways, LocalTime, Timing};
 
+use super::detector::Detector;
 use crate::message::PreVote;
 use crate::outbox::Outbox;
 use crate::{Message, figures};
 
 #[derive(Debug, Default)]
 pub(super) struct Rivals {
-    /// How many gateways each said that it reaches, and when it last asked for anything.
-    heard: BTreeMap<CopyId, (usize, LocalTime)>,
+    /// The gateways that each said that it reaches, and when it last asked for anything.
+    heard: BTreeMap<CopyId, (Gateways, LocalTime)>,
     /// The last pre-vote of each that has yet to claim. Overdue ones are seldom repeated, so our answers are.
     waiting: BTreeMap<CopyId, PreVote>,
     next_answer: LocalTime,
@@ -26,7 +27,7 @@ impl Rivals {
         self.backing_since = self.backing_since.or(may_back.then_some(now));
         match message {
             &Message::PreVote(pre_vote) => {
-                self.heard.insert(from, (pre_vote.reach.len(), now));
+                self.heard.insert(from, (pre_vote.reach, now));
                 self.waiting.insert(from, pre_vote);
             }
             Message::Claim(..) | Message::Renew { .. } => {
@@ -44,10 +45,19 @@ impl Rivals {
     }
 
     /// Whether another reaches more gateways than this one, and has yet to have its chance.
-    pub fn outdo(&self, now: LocalTime, candidate: CopyId, timing: &Timing) -> bool {
+    pub fn outdo(
+        &self,
+        now: LocalTime,
+        candidate: CopyId,
+        detector: &Detector,
+        timing: &Timing,
+    ) -> bool {
         let span = figures::detection_cycle(timing.cycle) * figures::BETTER_COPY_CYCLES;
-        let reach = self.heard.get(&candidate).map(|&(reach, _)| reach);
+        let reach = self.heard.get(&candidate).map(|&(reach, _)| detector.worth(reach));
         self.backing_since.is_none_or(|since| now - since < span)
-            && self.heard.values().any(|&(other, at)| Some(other) > reach && now - at < span)
+            && self
+                .heard
+                .values()
+                .any(|&(other, at)| Some(detector.worth(other)) > reach && now - at < span)
     }
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use baton_model::{Copies, CopyId, Epoch, GatewayId, Line, NodeId, Now};
 
-use super::Elector;
 use super::role::Role;
+use super::{Accounts, Elector};
 use crate::recall::Recall;
 use crate::{Report, TokenError};
 
@@ -34,6 +34,8 @@ pub struct Status {
     pub narrow: Vec<NodeId>,
     /// The last word from each gateway, by id.
     pub gateways: Vec<Option<GatewayView>>,
+    /// What those with partners have said of their devices.
+    pub accounts: Accounts,
 }
 
 /// Whether a copy can vote, or what it waits for.
@@ -84,6 +86,11 @@ impl Elector {
         self.out.roster.gateway_seats().map(move |gateway| self.gateway_view(now, gateway))
     }
 
+    /// What the paired gateways have said of their devices.
+    pub fn accounts(&self) -> &Accounts {
+        &self.detector.accounts
+    }
+
     /// How the line looks from here.
     pub fn status(&self, now: Now) -> Status {
         let held = self.held_epoch(now);
@@ -106,6 +113,7 @@ impl Elector {
             blocked,
             narrow: self.out.links.narrow().collect(),
             gateways: self.gateway_views(now).collect(),
+            accounts: self.accounts().clone(),
         }
     }
 

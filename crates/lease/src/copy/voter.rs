@@ -105,7 +105,8 @@ impl Voter {
     ) -> bool {
         let has_time = self.claimant.is_some_and(|it| it.is_left_to_it(now, detector, &out.timing));
         let is_outdone = self.last_renewal.is_some_and(|renewal| {
-            renewal.epoch == self.promised && renewal.case.reach.len() < reach.len()
+            renewal.epoch == self.promised
+                && detector.worth(renewal.case.reach) < detector.worth(reach)
         });
         has_time && !is_outdone && self.promised.owner() != rival
     }
@@ -133,11 +134,12 @@ impl Voter {
                     < figures::detection_cycle(out.timing.cycle) * figures::BETTER_COPY_CYCLES
             });
         let anyone_will_do = pre_vote.overdue && !has_just_signed;
+        let its_worth = detector.worth(pre_vote.reach);
         let we_reach_more =
-            detector.reach(now.local).len() > pre_vote.reach.len() && !anyone_will_do;
+            detector.worth(detector.reach(now.local)) > its_worth && !anyone_will_do;
         let holder_does_as_well = self.last_renewal(now.local, out).is_some_and(|renewal| {
             now.local - renewal.at < figures::renewal_is_believed_for(&out.timing)
-                && renewal.case.serving.without(pre_vote.unserved).len() >= pre_vote.reach.len()
+                && detector.worth(renewal.case.serving.without(pre_vote.unserved)) >= its_worth
         });
         let is_taken =
             self.knows_takeover_under_way(now.local, (from, pre_vote.reach), detector, out);

@@ -87,6 +87,8 @@ pub enum GatewayEffect {
     Turn(Turn),
     /// Its retreats must have ended by this time.
     LimitRetreats(LocalTime),
+    /// It may have the only connection of a device until this time.
+    KeepConnections(LocalTime),
 }
 
 /// A copy asks after an action. With the holder's epoch, that is an order to run it.
@@ -247,6 +249,7 @@ impl Gateway {
         }
         self.pair.iter_mut().for_each(Pair::note_scan);
         self.claim_the_sensors(now.local);
+        self.repeat_the_account(now.local);
         self.round_trip.is_measured_narrow = self.gate.network_is_narrow();
         self.round_trip.is_quick_and_lossy = self.gate.link_is_quick_and_lossy();
         self.round_trip.note_scan(*self.scanned.insert(self.gate.handle_scan(now)));
@@ -296,6 +299,9 @@ impl Gateway {
             }
             (NodeId::Copy(copy), Message::Heartbeat(it)) => self.handle_heartbeat(now, copy, *it),
             (NodeId::Copy(copy), Message::Check(sent)) => self.handle_check(now.local, copy, sent),
+            (NodeId::Gateway(partner), Message::Lease(lease::Message::Statement(it))) => {
+                self.hear_statement(now.local, partner, it)
+            }
             (_, Message::Lease(message)) => self.handle_lease(now, from, message),
             (NodeId::Copy(_), Message::WantHistory) => self.history_keeper.tell_soon(),
             (NodeId::Copy(copy), Message::Want(id, scan))
@@ -490,6 +496,7 @@ impl Gateway {
         let (is_alone, was_writer) = (self.is_alone_under(&command), self.is_writer());
         let lease = command.proof.certificate.body.id();
         let Command { cause, computed, .. } = command;
+        self.keep_connections(now);
         // A command that has not seen the safe state would start again what that has stopped.
         let computed = computed.filter(|computed| computed.upsets == self.actuators.upsets());
         let next = computed.and_then(|computed| {

@@ -110,6 +110,7 @@ impl Gateway {
         self.actuators.latches.iter_mut().for_each(|it| renumber(it, &positions, &transition.ids));
         self.history_keeper.renumber(&transition.ids);
         self.transfers.revise();
+        self.pair.iter_mut().for_each(|pair| pair.accounting.revise());
         if self.pair.is_none() {
             self.actuators.renew_safe_state(now);
         }

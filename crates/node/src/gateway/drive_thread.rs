@@ -171,9 +171,9 @@ impl DriveThread {
         // A write that has failed is settled, and its receipt must say that the device is lost.
         let is_settled = self.io.is_settled();
         if self.node.line.partner(self.me).is_some() {
-            let (is_fresh, unreached) = (self.io.is_fresh(), self.io.unreached());
+            let (is_fresh, account) = (self.io.is_fresh(), self.io.account());
             life.gateway
-                .handle_reach(now, Reach { is_fresh, unreached, write_time: self.io.write_time() });
+                .handle_reach(now, Reach { is_fresh, account, write_time: self.io.write_time() });
         }
         life.gateway.handle_settled(now, is_settled);
         life.gateway.handle_moves(now, |position| {
@@ -214,6 +214,9 @@ impl DriveThread {
                 GatewayEffect::Turn(turn) => self.io.set_turn(turn.epoch, turn.number),
                 GatewayEffect::LimitRetreats(until) => {
                     self.io.limit_retreats(self.clock.deadline(until))
+                }
+                GatewayEffect::KeepConnections(until) => {
+                    self.io.keep_connections(self.clock.deadline(until))
                 }
                 GatewayEffect::Send(to, message) => self.transport.send(now.local, to, &message),
                 GatewayEffect::SaveFence(fence) => self.fence_saver.save(fence),

@@ -1,5 +1,6 @@
 //! Devices that take time to answer, and come and go.
 
+mod habits;
 mod requests;
 mod shared;
 mod ticks;
@@ -58,6 +59,7 @@ pub(crate) struct Devices {
     pub permit: Option<LocalTime>,
     /// Whether a write is in flight and unanswered. The holder's later ones never leave.
     pub is_stalled: bool,
+    pub habits: habits::Habits,
     safe: Vec<Option<f32>>,
     /// By device, as are the other pairs.
     is_lost: [bool; 2],
@@ -99,6 +101,7 @@ impl Devices {
             is_ticking: false,
             permit: None,
             is_stalled: false,
+            habits: habits::Habits::default(),
             safe: actuators.iter().map(|actuator| actuator.safe).collect(),
             is_lost: [false; 2],
             is_known_lost: [false; 2],
@@ -121,7 +124,9 @@ impl Devices {
         self.is_lost[device as usize]
     }
 
-    pub fn set_lost(&mut self, is_lost: [bool; 2]) {
+    pub fn set_lost(&mut self, is_cut_off: [bool; 2]) {
+        self.habits.is_cut_off = is_cut_off;
+        let is_lost = Device::BOTH.map(|it| is_cut_off[it as usize] || self.is_shut_out(it));
         self.is_lost = is_lost;
         self.was_away = [0, 1].map(|device| self.was_away[device] || is_lost[device]);
     }

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use baton_line::Reach;
-use baton_model::{Duty, LocalTime, Unreached};
+use baton_model::{Access, Duty, LocalTime, Proof};
 
 use super::{Device, Devices, Mover};
 use crate::ms;
@@ -20,7 +20,8 @@ const RETRY: Duration = ms(10);
 const LONGEST_PAUSE: Duration = ms(240);
 
 pub(super) struct Shared {
-    duty: Duty,
+    pub duty: Duty,
+    pub duty_since: LocalTime,
     fresh_at: LocalTime,
     written_at: LocalTime,
     /// When a write to a device that is out of reach times out.
@@ -29,6 +30,8 @@ pub(super) struct Shared {
     fails_at: [Option<LocalTime>; 2],
     /// By device: when the second try ends, after a command has failed.
     retried_at: [Option<LocalTime>; 2],
+    /// By device: what has come of the last write of this turn that it answered.
+    writes: [Proof; 2],
     cut_short: u64,
     retreats_until: LocalTime,
     /// Whether its watchdog has been fed since the partner's was last told.
@@ -40,11 +43,13 @@ impl Default for Shared {
         let never = LocalTime::default();
         Self {
             duty: Duty::Spare,
+            duty_since: never,
             fresh_at: never,
             written_at: never,
             busy_until: never,
             fails_at: [None; 2],
             retried_at: [None; 2],
+            writes: [Proof::Untried; 2],
             cut_short: 0,
             retreats_until: never,
             is_fed: [false; 2],
@@ -55,8 +60,15 @@ impl Default for Shared {
 impl Devices {
     pub fn set_duty(&mut self, now: LocalTime, duty: Duty) {
         let Some(shared) = &mut self.shared else { return };
+        shared.duty_since = now;
+        if duty != Duty::Writer {
+            shared.writes = [Proof::Untried; 2];
+        }
         if std::mem::replace(&mut shared.duty, duty) == Duty::Spare || duty == Duty::Called {
             shared.fresh_at = now + POLL;
+            for (fails_at, is_lost) in shared.fails_at.iter_mut().zip(self.is_lost) {
+                *fails_at = fails_at.or(is_lost.then_some(now + TIMEOUT));
+            }
         }
     }
 
@@ -69,14 +81,20 @@ impl Devices {
     }
 
     pub fn reach(&self, now: LocalTime) -> Option<Reach> {
-        let Shared { duty, fresh_at, fails_at, .. } = self.shared.as_ref()?;
-        let has_failed = |&(at, is_lost): &(&Option<LocalTime>, bool)| {
-            at.is_some_and(|at| now >= at && (is_lost || now < at + RETRY))
+        let Shared { duty, fresh_at, fails_at, writes, .. } = self.shared.as_ref()?;
+        let access = |device: usize| {
+            let has_failed = |at| now >= at && (self.is_lost[device] || now < at + RETRY);
+            let reads = Proof::of([fails_at[device].is_some_and(has_failed)].into_iter());
+            Access { writes: writes[device].max(reads), reads, ..Access::default() }
         };
-        let written = fails_at.iter().zip(self.is_lost).filter(has_failed).count() as u16;
         Some(Reach {
-            is_fresh: *duty != Duty::Spare && now >= *fresh_at,
-            unreached: Unreached { written, ..Unreached::default() },
+            is_fresh: *duty != Duty::Spare
+                && now >= *fresh_at
+                && fails_at.iter().flatten().all(|&at| now >= at),
+            account: Device::BOTH
+                .into_iter()
+                .map(|it| self.excuse(now, it).unwrap_or_else(|| access(it as usize)))
+                .collect(),
             write_time: TIMEOUT,
         })
     }
@@ -137,7 +155,8 @@ impl Devices {
             shared.retried_at[at] = (now < fails_at).then_some(fails_at + RETRY);
             shared.busy_until = shared.busy_until.max(fails_at);
         } else {
-            (shared.written_at, shared.is_fed[at]) = (now, true);
+            (shared.written_at, shared.is_fed[at], shared.writes[at]) = (now, true, Proof::Proven);
+            self.habits.commands_taken[at] += 1;
             self.feed_watchdog(device);
         }
     }

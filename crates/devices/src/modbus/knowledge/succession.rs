@@ -12,6 +12,7 @@ impl Knowledge {
             wiring: std::mem::take(&mut self.wiring),
             outputs: places.keys(old.outputs.iter().copied()),
             attempted: places.keys(old.attempted),
+            replaced: places.keys(old.replaced),
             seen_running: places.of(old.seen_running),
             has_left_rest: places.keys(old.has_left_rest),
             astray: places.of(old.astray),

@@ -5,6 +5,7 @@
 //! safe state, goes before everything else. While one cannot be delivered the device hears nothing
 //! that could feed its watchdog, so that the watchdog does what the gateway could not.
 
+mod access;
 mod paired;
 mod polling;
 mod requests;
@@ -17,8 +18,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use baton_model::modbus::Device;
-use baton_model::{Actuator, Deadline, DeviceFault, Timing};
-use baton_os::clock::{left_until, moment, since};
+use baton_model::{Actuator, Deadline, DeviceFault, SHOWN_WITHIN, Timing};
+use baton_os::clock::{deadline_in, left_until, moment, since};
 
 use super::channels;
 use super::connection::{Connection, is_from_bridge};
@@ -69,6 +70,8 @@ pub struct Link {
     /// When the device last took a write of outputs, and how many commands it has been given.
     written_at: Deadline,
     commands: usize,
+    /// Until when the device may show its outputs as they were before the last writes of an earlier life.
+    may_lag_until: Option<Deadline>,
     /// The outputs that have yet to be read in this survey, and `commands` at its last step.
     unread: BTreeSet<usize>,
     surveyed_after: usize,
@@ -113,6 +116,7 @@ impl Link {
             has_commanded: false,
             written_at: moment(),
             commands: 0,
+            may_lag_until: Some(deadline_in(SHOWN_WITHIN)),
             unread: BTreeSet::new(),
             surveyed_after: 0,
             dropping_since: None,
@@ -133,7 +137,7 @@ impl Link {
         let mut tried_for = Round::default();
         loop {
             while self.mailbox.orders().round() == tried_for && !self.mailbox.is_relieved() {
-                self.mailbox.news.notified().await;
+                self.await_news(&mut connection, None).await;
             }
             if self.mailbox.is_relieved() {
                 let Some(heir) = self.mailbox.take_heir() else { return };
@@ -171,11 +175,13 @@ impl Link {
 
     async fn make_round(&mut self, connection: &mut Connection) -> Result<()> {
         self.take_retreats();
-        if self.is_out_of_turn() || self.leaves_the_device_alone() {
+        self.pair.has_left = self.leaves_the_device_alone();
+        if self.is_out_of_turn() || self.pair.has_left {
             return self.make_round_out_of_turn(connection).await;
         }
         if self.knowledge.is_sure() {
             self.poll(connection).await?;
+            self.look_for_an_earlier_lifes_writes(connection).await?;
             if !std::mem::take(&mut self.has_commanded) {
                 self.tend_outputs(connection).await?;
             }
@@ -239,14 +245,43 @@ impl Link {
                 return Ok(());
             }
             let looks = self.knowledge.looks_due().filter(|_| is_sure).map(|(_, wait)| wait);
-            match looks.chain(round).min() {
-                Some(wait) => tokio::select! {
-                    () = self.mailbox.news.notified() => {}
-                    () = connection.timer.sleep(wait) => {}
-                },
-                None => self.mailbox.news.notified().await,
-            }
+            let wait = looks.chain(round).min();
+            self.await_news(connection, wait).await;
         }
+    }
+
+    /// Waits for so long at most. A drive thread that hangs sends none, so a pair's link hangs up by its own timer.
+    async fn await_news(&mut self, connection: &mut Connection, longest: Option<Duration>) {
+        let kept_for = self.keeps_the_only_connection_for();
+        if self.leaves_the_device_alone() && !self.pair.has_left {
+            self.leave_the_device(connection).await;
+            return self.report();
+        }
+        match longest.into_iter().chain(kept_for).min() {
+            Some(wait) => tokio::select! {
+                () = self.mailbox.news.notified() => {}
+                () = connection.timer.sleep(wait) => {}
+            },
+            None => self.mailbox.news.notified().await,
+        }
+    }
+
+    /// The first read-back may not have shown them yet, and control would then undo them.
+    async fn look_for_an_earlier_lifes_writes(
+        &mut self,
+        connection: &mut Connection,
+    ) -> Result<()> {
+        let Some(until) = self.may_lag_until.filter(|_| self.commands == 0) else { return Ok(()) };
+        self.may_lag_until.take_if(|_| left_until(until).is_zero());
+        let stands = |&(at, found): &(usize, Option<f32>), knowledge: &Knowledge| {
+            found.is_none_or(|found| knowledge.stands_as_put(at, found))
+        };
+        let mut found = self.read_outputs(connection).await?;
+        found.retain(|(at, _)| !self.mailbox.orders().retreats.contains_key(at));
+        if !found.iter().all(|it| stands(it, &self.knowledge)) {
+            self.knowledge.doubt();
+        }
+        Ok(())
     }
 
     async fn read_back(&mut self, connection: &mut Connection) -> Result<()> {
@@ -333,8 +368,9 @@ impl Link {
     }
 
     fn lost(&self) -> BTreeSet<usize> {
-        let is_reached =
-            matches!(self.reach, Reach::Good | Reach::Retrying) && !self.misses_commands;
+        let is_reached = matches!(self.reach, Reach::Good | Reach::Retrying)
+            && !self.misses_commands
+            && !self.is_called_in_vain();
         let outputs = self.device.outputs.iter();
         let lost = outputs.filter(|(at, channel)| {
             !is_reached || self.refusals.is_refused(channel) || self.knowledge.ignores_its_stop(*at)
@@ -366,14 +402,16 @@ impl Link {
         let is_reached = matches!(self.reach, Reach::Good | Reach::Refusing)
             && !self.is_cut_off
             && !has_just_failed;
-        let concerns_the_pair =
-            (is_reached, call) != (before.is_reached, before.call) && self.pairing().is_some();
+        let access = self.pairing().map_or(before.access, |it| self.access(it, is_reached, &lost));
+        let concerns_the_pair = self.pairing().is_some()
+            && (is_reached, call, access) != (before.is_reached, before.call, before.access);
         self.mailbox.file(Report {
             read_backs,
             outputs,
             lost,
             fault,
             is_reached,
+            access,
             call,
             outputs_read_at,
             command_takes,

@@ -33,7 +33,11 @@ pub(super) struct Memory {
     /// The positions of the doses that it may have opened, and has not seen to end.
     pub doses: BTreeSet<usize>,
     /// The turn of its last command, and how often it had been dismissed by then.
-    turn: Option<((Epoch, u32), u64)>,
+    pub turn: Option<((Epoch, u32), u64)>,
+    /// How often it had been dismissed when it last carried out a whole command.
+    pub written_in: Option<u64>,
+    /// Whether it has left the device's only connection to its partner.
+    pub has_left: bool,
     stage: Stage,
     /// The outputs that it has found running since it was called.
     ran: BTreeSet<usize>,
@@ -78,11 +82,27 @@ impl Link {
 
     /// A writer that is cut off from the copies is never dismissed, and must not keep its partner out.
     pub(super) fn leaves_the_device_alone(&self) -> bool {
-        let last_command = self.mailbox.orders().command.as_ref().map(|it| since(it.given_at));
-        let is_forsaken = self.pairing().is_some()
-            && last_command > Some(self.timing.lease)
-            && self.owed.is_empty();
-        self.device.has_one_connection && (self.is_idle() || is_forsaken)
+        self.pairing().is_some()
+            && self.device.has_one_connection
+            && self.owed.is_empty()
+            && (self.is_idle() || self.keeps_the_only_connection_for().is_none())
+    }
+
+    pub(super) fn keeps_the_only_connection_for(&self) -> Option<Duration> {
+        let until = self.pairing().filter(|_| self.device.has_one_connection)?.connects_until;
+        Some(left_until(until)).filter(|left| !left.is_zero())
+    }
+
+    /// Whether it scans with no holder's call, and so must do without the device.
+    pub(super) fn is_called_in_vain(&self) -> bool {
+        self.pair.has_left && self.pairing().is_some_and(|it| it.duty == Duty::Called)
+    }
+
+    pub(super) async fn leave_the_device(&mut self, connection: &mut Connection) {
+        connection.close().await;
+        self.knowledge.leave_to_another();
+        self.refusals.forget_reads();
+        (self.reach, self.pair.has_left) = (Reach::Good, true);
     }
 
     fn is_idle(&self) -> bool {
@@ -98,32 +118,31 @@ impl Link {
             (self.misses_commands, self.dropping_since, self.voided) = (false, None, None);
             self.refusals.forget_writes();
         }
-        if self.is_idle() || self.leaves_the_device_alone() {
-            return self.probe(connection).await;
+        if self.pair.has_left {
+            self.leave_the_device(connection).await;
+            return Ok(());
+        }
+        // One value shows that a sound device is still there. After a failure, only every request shows that it is back.
+        let is_sound = !self.is_down && !self.refusals.refuses_any_read();
+        if self.is_idle() {
+            self.knowledge.leave_to_another();
+            if is_sound {
+                return self.read_one_value(connection).await.map(|()| self.reach = Reach::Good);
+            }
         }
         let began = moment();
-        self.follow_the_partner(connection).await?;
+        let is_followed = self.follow_the_partner(connection).await?;
         self.write_retreats(connection).await?;
-        if self.pairing().is_some_and(|pairing| pairing.duty == Duty::Spare) {
+        if is_sound && self.pairing().is_some_and(|pairing| pairing.duty == Duty::Spare) {
             return Ok(());
         }
         self.poll_some(connection, |block| block.is_used).await?;
-        self.end_round(true);
-        self.poll_some(connection, |block| !block.is_used).await?;
-        self.poll_took = since(began);
-        Ok(())
-    }
-
-    /// Shows that the device could be taken over.
-    async fn probe(&mut self, connection: &mut Connection) -> Result<()> {
-        self.knowledge.leave_to_another();
-        self.refusals.forget_reads();
-        if self.leaves_the_device_alone() {
-            connection.close().await;
-        } else {
-            self.read_one_value(connection).await?;
+        if is_followed && self.reach == Reach::Good {
+            self.end_round(true);
         }
-        self.reach = Reach::Good;
+        self.poll_some(connection, |block| !block.is_used).await?;
+        self.reach = if is_followed { Reach::Good } else { Reach::Refusing };
+        self.poll_took = since(began);
         Ok(())
     }
 
@@ -139,21 +158,20 @@ impl Link {
         Ok(())
     }
 
-    /// Only the first look is a read-back, since each would void a command that is on its way.
-    async fn follow_the_partner(&mut self, connection: &mut Connection) -> Result<()> {
+    /// Only the first look is a read-back, since each would void a command that is on its way. Returns whether it can be relied on.
+    async fn follow_the_partner(&mut self, connection: &mut Connection) -> Result<bool> {
         let device = self.device.clone();
         let positions = device.outputs.iter().map(|&(at, _)| at);
         if self.knowledge.is_sure() {
             let found = self.read_outputs(connection).await?;
             self.pair.ran.extend(self.knowledge.follow(&found));
-            return Ok(());
+            return Ok(true);
         }
         // What this link last knew of them says nothing of where control wants them.
         positions.for_each(|at| self.knowledge.note_upset(at));
         self.pair.ran.clear();
         self.read_back(connection).await?;
-        self.reach = if self.knowledge.end_read_back() { Reach::Good } else { Reach::Refusing };
-        Ok(())
+        Ok(self.knowledge.end_read_back())
     }
 
     /// Does what goes before a command's own requests, and says whether to make them.

@@ -15,7 +15,8 @@ impl Link {
             knowledge.doubt();
         }
         // An address that was refused may be the very thing that has been put right.
-        let has_the_same_map = self.device.heartbeat == device.heartbeat
+        let has_the_same_map = (self.device.heartbeat, self.device.turn)
+            == (device.heartbeat, device.turn)
             && self.device.inputs.iter().map(|it| it.1).eq(device.inputs.iter().map(|it| it.1))
             && self.device.outputs.iter().map(|it| &it.1).eq(device.outputs.iter().map(|it| &it.1));
         let pair = self.pair.renumbered(&places);

@@ -91,7 +91,7 @@ impl Link {
             result?;
         }
         (self.has_commanded, self.dropping_since, self.misses_commands) = (true, None, false);
-        self.voided = None;
+        (self.voided, self.pair.written_in) = (None, self.pair.turn.map(|(_, it)| it));
         Ok(())
     }
 

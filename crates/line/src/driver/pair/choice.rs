@@ -36,14 +36,12 @@ impl Pair {
             self.scanned_at = now;
         }
         let Some((ours, spare)) = ours.zip(self.able_spare(cx, writer)) else {
-            return self.reach.lose_the_lead(now);
+            return self.reach.lose_the_lead();
         };
-        self.reach.compare(now, &ours.pair, &spare.pair);
+        self.reach.compare(now, cx.elector.accounts(), [&ours, &spare]);
         let has_proven = self.reach.proven_at.is_some_and(|at| now >= at);
-        let [we_lack, it_lacks] = [ours, spare].map(|it| it.pair.unreached.for_control());
-        let does_as_well = it_lacks <= we_lack && !spare.pair.is_leaving;
+        let does_as_well = self.reach.spare_does_as_well() && !spare.pair.is_leaving;
         let is_willing = !spare.pair.is_drained || ours.pair.is_leaving;
-        // Displays are worth no dose.
         let is_planned = does_as_well && is_willing && (ours.pair.is_yielding || has_proven);
         let has_scanned = self.has_scanned(cx, 1 - writer, &spare);
         let is_waiting = is_planned
@@ -55,16 +53,17 @@ impl Pair {
         }
         // A writer that lives must first hand us its state.
         let has_state = task.has_state(cx.epoch);
+        let is_urgent = self.reach.is_urgent();
         let reason = [
             self.has_failed(now, writer),
             Reason::of(self.is_stuck(cx, writer, &ours, has_state), true),
-            Reason::of(it_lacks < we_lack, has_state && has_proven),
+            Reason::of(self.reach.proven_at.is_some(), has_state && has_proven && is_urgent),
             Reason::of(is_planned, is_waiting && has_state && ours.pair.has_given_way),
         ];
         let reason = reason.into_iter().fold(Reason::None, Ord::max);
         let is_free = cx.lease_for(self.partners[1 - writer].id) > self.kept_lease;
         if reason == Reason::ToSwitch && has_scanned && is_free && !self.lets_another_copy_try(cx) {
-            self.reach.note_switch(now, ours.pair.unreached);
+            self.reach.note_switch(now, cx.timing);
             self.switch(now, writer);
         } else if reason != Reason::None {
             self.partners[1 - writer].awaits_heartbeat |= now >= self.called_until;
@@ -97,18 +96,12 @@ impl Pair {
 
     /// Control hears of lost actuators only once the spare has failed too, or is down.
     pub(super) fn spare_may_reach_more(&self, cx: &Context<'_>, writer: usize) -> bool {
-        let Some((ours, spare)) =
-            cx.heard(self.partners[writer].id).zip(self.able_spare(cx, writer))
-        else {
-            return false;
-        };
+        let Some(ours) = cx.heard(self.partners[writer].id) else { return false };
         let is_driven = ours.pair.obeyed.is_some_and(|it| {
             let ago = ours.report.quote.stamp.since(it.at).unwrap_or_default();
             it.state.epoch == cx.epoch && ago < cx.timing.lease
         });
-        spare.pair.unreached.written < ours.pair.unreached.written
-            && is_driven
-            && !self.reach.is_in_doubt()
+        self.reach.may_save_outputs() && is_driven
     }
 
     /// The spare, if it hears us and could be commanded.

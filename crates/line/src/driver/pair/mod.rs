@@ -7,7 +7,7 @@
 //! | [`permits`] | when the next writer may begin. Only this bears on safety |
 //! | [`inheritance`] | which gateway a new epoch begins with, and whether its state is the last |
 //! | [`watch`] | whether a gateway has failed |
-//! | [`reach`] | whether the spare reaches more devices |
+//! | [`reach`] | whether the spare could do more with the devices |
 //! | [`choice`] | when to call the spare, and when to switch |
 //! | [`cache`] | which state the spare keeps |
 //! | [`outputs`] | whether a new writer finds the actuators where its partner put them |
@@ -26,7 +26,7 @@ use baton_lease::{Elector, GatewayView, LeaseId, PairReport, Proof, Report, Turn
 use baton_model::{Action, BootId, Duty, Epoch, GatewayId, Line, LocalTime, Now, Stamp, Timing};
 
 use self::cache::Cache;
-use self::outputs::Outputs;
+use self::outputs::{Outputs, Stop};
 use self::permits::Permits;
 use self::reach::Reach;
 use self::watch::Watch;
@@ -99,6 +99,7 @@ struct Context<'a> {
     epoch: Epoch,
     /// When we made that epoch known.
     claimed_at: Option<LocalTime>,
+    line: &'a Line,
     timing: &'a Timing,
     elector: &'a Elector,
 }
@@ -136,6 +137,20 @@ impl Context<'_> {
     /// The lease under which a gateway would be commanded now.
     fn lease_for(&self, gateway: GatewayId) -> Option<LeaseId> {
         Some(self.elector.permit(self.now.local, gateway)?.body.id())
+    }
+
+    /// What a stop of each actuator looks like, by the word of the gateway that wrote last.
+    fn stops(&self, gateway: GatewayId) -> Vec<Stop> {
+        let actuators = self.line.actuators_of(self.line.section_of(gateway)).iter();
+        let mut stops = Vec::from_iter(
+            actuators.map(|it| Stop { at: it.fallback().unwrap_or(0.0), may_lag: false }),
+        );
+        let stated = self.heard(gateway).and_then(|it| self.elector.accounts().behind(&it.report));
+        let each = stated.into_iter().flat_map(|it| it.account.iter());
+        for (access, device) in each.zip(&self.line.behind(gateway).devices) {
+            device.outputs.iter().for_each(|&(at, _)| stops[at].may_lag = access.may_lag);
+        }
+        stops
     }
 
     fn stamp(&self) -> Stamp {
@@ -262,6 +277,10 @@ impl Pair {
         let Some((mut scan, came)) = self.partners[writer].scan.take() else { return };
         self.scanned_at = self.scanned_at.max(came);
         let is_called = scan.report.pair.is_some_and(|it| it.duty == Duty::Called);
+        let statement = cx.elector.accounts().behind(&scan.report).filter(|_| is_called);
+        if statement.is_some_and(|it| self.reach.awaits_a_connection(cx.now.local, &it.account)) {
+            return;
+        }
         scan.state.take_if(|&mut state| Some(state) <= self.outdated);
         // It has yet to hear that its last turn is over, and to look where its partner has put the outputs.
         if !is_called && scan.state.is_none() {
@@ -281,12 +300,9 @@ impl Pair {
         if let Some(readback) = scan.sample.readback.as_mut().filter(|_| goes_on) {
             let last = task.relieved_at(scan.sample.taken.boot());
             let read_at = watch.earliest(scan.sample.taken.earlier_by(scan.input_lag), cx.timing);
-            self.outputs.explain(
-                cx.now.local,
-                readback,
-                (read_at.unwrap_or_default(), last),
-                cx.timing,
-            );
+            let (read, stops) =
+                ((read_at.unwrap_or_default(), last), cx.stops(self.partners[1 - writer].id));
+            self.outputs.explain(cx.now.local, readback, read, &stops, cx.timing);
         }
         // A heartbeat may have answered it.
         scan.awaits_command |= is_called;
@@ -316,7 +332,7 @@ impl Pair {
         if let Some(outputs) = task.outputs_of(id) {
             self.unobeyed_since.get_or_insert((now, id));
             self.outputs.forget(|id| task.has_dropped(id));
-            self.outputs.note_sent(id, outputs);
+            self.outputs.note_sent(cx.stamp(), id, outputs);
         }
         let is_clear = spare.is_some_and(|it| it.pair.turn == self.turn && !it.pair.is_dosing);
         let (turn, sent) = (self.turn.number, cx.stamp());
@@ -446,10 +462,12 @@ impl Driver {
         };
         pair.partner(from).watch.hear_receipt(now.local, now.local - took, report.quote.stamp);
         let obeyed = report.pair.and_then(|it| it.obeyed).map(|it| it.state);
-        // A writer that has lost more devices than the spare has not written all that it obeyed.
-        let has_written = |it: PairReport| it.unreached.written <= pair.reach.spares.written;
-        let written = obeyed.filter(|_| report.pair.is_some_and(has_written));
-        written.into_iter().for_each(|state| pair.outputs.note_written(now.local, state));
+        // A writer that has lost outputs which the spare has not, has not written all that it obeyed.
+        let spare = self.line.partner(from).and_then(|it| self.elector.gateway_view(now, it));
+        let [ours, its] =
+            self.elector.accounts().of([&report, &spare.map_or(report, |it| it.report)]);
+        let written = obeyed.filter(|_| ours.worse_than(&its, |it| it.writes).next().is_none());
+        written.into_iter().for_each(|state| pair.outputs.note_receipt(now.local, sent, state));
         if from == self.tasks[section].writer {
             let was_late = report.pair.is_some_and(|it| pair.permits.was_late(it.too_late));
             self.tasks[section].repeat_if_lost(now.local - took, obeyed, was_late);
@@ -498,7 +516,15 @@ impl Driver {
         let task = &self.tasks[section.index()];
         if let Some(pair) = &mut self.pairs[section.index()] {
             let (epoch, timing, elector) = (command.id().epoch, &self.line.timing, &self.elector);
-            let cx = Context { now, boot: self.boot, epoch, claimed_at: None, timing, elector };
+            let cx = Context {
+                now,
+                boot: self.boot,
+                epoch,
+                claimed_at: None,
+                line: &self.line,
+                timing,
+                elector,
+            };
             let id = command.id();
             command.computed.iter_mut().for_each(|it| it.permit = pair.permit(&cx, id, task));
             pair.unanswered_since = None;
@@ -527,7 +553,8 @@ impl Driver {
     ) {
         let claimed_at = (self.claim.epoch == epoch).then_some(self.claim.announced_at);
         let (timing, elector) = (&self.line.timing, &self.elector);
-        let cx = Context { now, boot: self.boot, epoch, claimed_at, timing, elector };
+        let cx =
+            Context { now, boot: self.boot, epoch, claimed_at, line: &self.line, timing, elector };
         let mut effects = Vec::new();
         for (pair, task) in self.pairs.iter_mut().zip(&mut self.tasks) {
             if let Some(pair) = pair.as_mut().filter(|pair| pair.turn.epoch <= epoch) {

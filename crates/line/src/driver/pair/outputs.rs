@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_control::Readback;
-use baton_model::{LocalTime, ROUNDING, Timing};
+use baton_model::{LocalTime, ROUNDING, SHOWN_WITHIN, Stamp, Timing, stands_safe};
 
 use crate::StateId;
 
@@ -24,28 +24,49 @@ pub(super) struct Outputs {
     /// When we last heard of a finished write.
     written_at: Option<LocalTime>,
     written: Option<StateId>,
+    /// When an earlier holder's last command was written. We know nothing of those before it.
+    inherited_at: Option<LocalTime>,
 }
 
 #[derive(Debug)]
 struct Sent {
     id: StateId,
     outputs: Vec<f32>,
+    /// Our stamps on its first sending and its last.
+    stamps: [Stamp; 2],
     /// When we heard that a later command had been written.
     replaced_at: Option<LocalTime>,
 }
 
+/// Where a watchdog or a reset puts an actuator, and whether its device may only be slow to show that it has left that place.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Stop {
+    pub at: f32,
+    pub may_lag: bool,
+}
+
 impl Outputs {
     pub fn last_written_at(written_at: Option<LocalTime>) -> Self {
-        Self { written_at, ..Self::default() }
+        Self { written_at, inherited_at: written_at, ..Self::default() }
     }
 
-    pub fn note_sent(&mut self, id: StateId, outputs: impl FnOnce() -> Vec<f32>) {
+    pub fn note_sent(&mut self, stamp: Stamp, id: StateId, outputs: impl FnOnce() -> Vec<f32>) {
         if self.sent.back().is_none_or(|last| last.id < id) {
             if self.sent.len() == MOST_KEPT {
                 self.sent.remove(MOST_KEPT / 2);
             }
-            self.sent.push_back(Sent { id, outputs: outputs(), replaced_at: None });
+            self.sent.push_back(Sent {
+                id,
+                outputs: outputs(),
+                stamps: [stamp; 2],
+                replaced_at: None,
+            });
         }
+        self.sent
+            .back_mut()
+            .filter(|it| it.id == id)
+            .into_iter()
+            .for_each(|it| it.stamps[1] = stamp);
     }
 
     /// A dropped command moved nothing. If it had seen a watchdog's work, it would explain that to a state that has not.
@@ -63,15 +84,17 @@ impl Outputs {
         }
     }
 
-    pub fn note_written(&mut self, now: LocalTime, id: StateId) {
-        if self.written >= Some(id) || self.sent.iter().all(|it| it.id != id) {
+    /// A writer that has obeyed `id` answers what we `sent`. Only its answer to that command waits until the writes have ended.
+    pub fn note_receipt(&mut self, now: LocalTime, sent: Stamp, id: StateId) {
+        let is_answered = |it: &Sent| it.id == id && it.stamps.contains(&sent);
+        if self.written >= Some(id) || !self.sent.iter().any(is_answered) {
             return;
         }
         (self.written, self.written_at) = (Some(id), Some(now));
         for earlier in self.sent.iter_mut().take_while(|it| it.id < id) {
             earlier.replaced_at.get_or_insert(now);
         }
-        let is_old = |it: &mut Sent| it.replaced_at.is_some_and(|at| now - at > LONGEST_SWITCH / 2);
+        let is_old = |it: &mut Sent| it.replaced_at.is_some_and(|at| now - at > LONGEST_SWITCH);
         while self.sent.pop_front_if(is_old).is_some() {}
     }
 
@@ -82,25 +105,97 @@ impl Outputs {
         now: LocalTime,
         found: &mut Readback,
         (read_at, last): (LocalTime, Option<StateId>),
+        stops: &[Stop],
         timing: &Timing,
     ) {
         if self.written_at.is_none_or(|at| now - at >= LONGEST_SWITCH.min(timing.hold)) {
             return;
         }
-        // Some devices are slow to show a write.
-        let since = read_at - timing.cycle;
         let sent = self.sent.iter().filter(|it| Some(it.id) <= last);
-        let possible = sent.filter(|it| it.replaced_at.is_none_or(|at| at >= since));
+        let possible =
+            |since| sent.clone().filter(move |it| it.replaced_at.is_none_or(|at| at >= since));
         for (position, output) in found.outputs.iter_mut().enumerate() {
-            let mut given = possible.clone().filter_map(|it| it.outputs.get(position));
-            if given.any(|given| (given - *output).abs() <= ROUNDING) {
+            let stop = stops.get(position).filter(|it| stands_safe(*output, it.at));
+            let lag = if stop.is_none_or(|it| it.may_lag) { SHOWN_WITHIN } else { Duration::ZERO };
+            let since = read_at - timing.cycle - lag;
+            let mut given = possible(since).filter_map(|it| it.outputs.get(position));
+            if given.any(|given| (given - *output).abs() <= ROUNDING)
+                || stop.is_none() && self.inherited_at.is_some_and(|at| at >= since)
+            {
                 *output = f32::NAN;
             }
         }
         let has_moved =
             |&at: &u16| found.outputs.get(usize::from(at)).is_some_and(|it| !it.is_nan());
-        if possible.count() == 0 || !found.safe.iter().any(has_moved) {
+        if possible(read_at - timing.cycle).count() == 0 || !found.safe.iter().any(has_moved) {
             found.safe.clear();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_model::{BootId, Epoch};
+
+    use super::*;
+
+    fn at(cycle: u64) -> LocalTime {
+        LocalTime::default() + Duration::from_millis(10_000 + cycle * 100)
+    }
+
+    fn id(cycle: u64) -> StateId {
+        StateId { epoch: Epoch(8), cycle }
+    }
+
+    /// A valve stands at 80 in the first cycle, and at 10 in the rest. Each later receipt answers what was sent so long after its command.
+    fn shut(cycles: u64, later: Duration) -> Outputs {
+        let mut outputs = Outputs::default();
+        for cycle in 0..=cycles {
+            let sent = Stamp::new(BootId(1), at(cycle));
+            let (value, later) = if cycle == 0 { (80.0, Duration::ZERO) } else { (10.0, later) };
+            outputs.note_sent(sent, id(cycle), || vec![value]);
+            outputs.note_receipt(at(cycle), sent.later_by(later), id(cycle));
+        }
+        outputs
+    }
+
+    fn is_explained(outputs: &Outputs, cycle: u64, value: f32) -> bool {
+        is_explained_with(Stop { at: 0.0, may_lag: true }, outputs, cycle, value)
+    }
+
+    fn is_explained_with(stop: Stop, outputs: &Outputs, cycle: u64, value: f32) -> bool {
+        let line = baton_model::example(3);
+        let mut found = Readback { outputs: vec![value], safe: Vec::new(), latches: None };
+        outputs.explain(at(cycle), &mut found, (at(cycle), Some(id(cycle))), &[stop], &line.timing);
+        found.outputs[0].is_nan()
+    }
+
+    #[test]
+    fn a_position_that_a_device_is_slow_to_leave_is_no_move_of_its_own() {
+        assert_eq!(
+            [10, 14].map(|it| is_explained(&shut(it, Duration::ZERO), it, 80.0)),
+            [true, false]
+        );
+    }
+
+    #[test]
+    fn a_stop_just_after_a_start_is_believed_of_a_device_that_shows_writes_at_once() {
+        let explained = |may_lag| {
+            is_explained_with(Stop { at: 80.0, may_lag }, &shut(5, Duration::ZERO), 5, 80.0)
+        };
+        assert_eq!([true, false].map(explained), [true, false]);
+    }
+
+    #[test]
+    fn only_the_receipt_of_a_command_shows_that_it_was_written() {
+        assert!(is_explained(&shut(14, Duration::from_millis(20)), 14, 80.0));
+    }
+
+    #[test]
+    fn a_new_holder_takes_only_a_stop_for_the_work_of_a_device_that_may_lag() {
+        let outputs = Outputs::last_written_at(Some(at(0)));
+        let explained =
+            [(5, 80.0), (5, 0.0), (14, 80.0)].map(|it| is_explained(&outputs, it.0, it.1));
+        assert_eq!(explained, [true, false, false]);
     }
 }

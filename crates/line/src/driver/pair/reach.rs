@@ -1,67 +1,87 @@
-//! Whether the spare reaches more devices than the writer, and surely enough for a switch.
-//!
-//! Each gateway learns of a device in its own time, and only the writer tries its writes. So the spare also
-//! seems to lead for a moment when a device comes back, and after each switch if one fails whoever writes.
+//! Whether the spare could do more with the devices than the writer, and how soon that is worth a switch.
 
 use std::time::Duration;
 
-use baton_lease::PairReport;
-use baton_model::{LocalTime, Unreached};
+use baton_lease::Accounts;
+use baton_model::{Account, LocalTime, Proof, Timing};
 
-/// A lead that is in doubt must last so long, and twice as long after each switch that did not help.
-const PROOF: Duration = Duration::from_millis(500);
-const MOST_DOUBLINGS: u32 = 10;
-/// Doubt ends when there has been no lead for so long.
-const SETTLED_AFTER: Duration = Duration::from_secs(1);
+use super::Heard;
+
+/// Each gateway learns of a device in its own time. So unless control has just lost something, the spare must lead for so long.
+const CATCHING_UP: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub(super) struct Reach {
-    /// What the spare last said that it lacks.
-    pub spares: Unreached,
-    /// Since when the spare has led without a break.
-    leads_since: Option<LocalTime>,
-    doubted_until: Option<LocalTime>,
-    /// How many switches there have been since the doubt began.
-    switches: u32,
-    /// When the present lead will have lasted long enough.
+    writers: Account,
+    spares: Account,
+    /// If not, only their sums are true.
+    are_stated: bool,
+    /// Since when the spare has led without a break, and when the writer's first loss in that time showed.
+    lead: Option<(LocalTime, Option<LocalTime>)>,
+    /// The devices whose only connections the last writer has yet to pass on, and until when that is waited for.
+    awaited: (Vec<usize>, LocalTime),
+    /// When the lead will have lasted long enough.
     pub proven_at: Option<LocalTime>,
 }
 
 impl Reach {
-    pub fn compare(&mut self, now: LocalTime, writer: &PairReport, spare: &PairReport) {
-        let has_gained = spare.unreached < std::mem::replace(&mut self.spares, spare.unreached);
-        if spare.unreached >= writer.unreached {
-            return self.lose_the_lead(now);
-        }
-        if has_gained || self.doubted_until.is_some() {
-            self.doubted_until = Some(now + SETTLED_AFTER);
-        }
-        let needed = match self.doubted_until {
-            Some(_) => PROOF * (1 << self.switches.saturating_sub(1).min(MOST_DOUBLINGS)),
-            // A switch would cut the dose, so the writer gets the second try that a single gateway has.
-            // One that works is quick, and a whole timeout more would leave the switch too little of its cycle.
-            None if writer.is_dosing => Duration::from_millis(writer.write_ms.into()) / 2,
-            None => Duration::ZERO,
+    /// Takes the reports of the writer and the spare.
+    pub fn compare(&mut self, now: LocalTime, accounts: &Accounts, both: [&Heard; 2]) {
+        let (writer, reports) = (both[0].pair, both.map(|it| &it.report));
+        let ([writers, spares], is_stated) =
+            (accounts.of(reports), accounts.stated(reports).is_some());
+        let sum = |it: &Account| (it.unreached().written, it.unreached().used);
+        let has_lost = match std::mem::replace(&mut self.are_stated, is_stated) && is_stated {
+            true => writers.lack()[..2] > self.writers.lack()[..2],
+            false => sum(&writers) > sum(&self.writers),
         };
-        self.proven_at = Some(*self.leads_since.get_or_insert(now) + needed);
-    }
-
-    pub fn lose_the_lead(&mut self, now: LocalTime) {
-        (self.leads_since, self.proven_at) = (None, None);
-        if self.doubted_until.take_if(|until| now >= *until).is_some() {
-            self.switches = 0;
+        (self.writers, self.spares) = (writers, spares);
+        if !self.spares.is_better_than(&self.writers) {
+            return self.lose_the_lead();
         }
+        let (since, lost_at) = self.lead.get_or_insert((now, None));
+        *lost_at = lost_at.or(has_lost.then_some(now));
+        // A switch would cut the dose, so the writer gets the second try that a single gateway has.
+        // One that works is quick, and a whole timeout more would leave the switch too little of its cycle.
+        let second_try = Duration::from_millis(writer.write_ms.into()) / 2;
+        let after_a_loss = lost_at.map(|at| at + second_try * writer.is_dosing.into());
+        self.proven_at = after_a_loss.or(Some(*since + CATCHING_UP));
     }
 
-    /// The writer, which lacked these, becomes the spare.
-    pub fn note_switch(&mut self, now: LocalTime, writers: Unreached) {
-        if self.proven_at.is_some() {
-            (self.switches, self.doubted_until) = (self.switches + 1, Some(now + SETTLED_AFTER));
-        }
-        (self.spares, self.leads_since, self.proven_at) = (writers, None, None);
+    pub fn lose_the_lead(&mut self) {
+        (self.lead, self.proven_at) = (None, None);
     }
 
-    pub fn is_in_doubt(&self) -> bool {
-        self.doubted_until.is_some()
+    /// Whether a new writer with this account is about to get a device. Control would otherwise take that
+    /// for lost, and go on from wherever it is found.
+    pub fn awaits_a_connection(&self, now: LocalTime, account: &Account) -> bool {
+        now < self.awaited.1 && account.unread().any(|it| self.awaited.0.contains(&it))
+    }
+
+    pub fn note_switch(&mut self, now: LocalTime, timing: &Timing) {
+        let had = Vec::from_iter(self.writers.iter().map(|it| !it.reads.has_failed()));
+        let awaited = self.spares.unread().filter(|&at| had.get(at) == Some(&true));
+        self.awaited = (awaited.collect(), now + timing.connection_kept_for() + timing.cycle * 2);
+        std::mem::swap(&mut self.writers, &mut self.spares);
+        self.lose_the_lead();
+    }
+
+    pub fn spare_does_as_well(&self) -> bool {
+        self.spares.does_as_well_as(&self.writers)
+    }
+
+    /// Whether the lead is worth cutting a dose. Displays are not, nor is one more try at what has failed both gateways.
+    pub fn is_urgent(&self) -> bool {
+        let mut both = self.writers.iter().zip(self.spares.iter());
+        let reads_more =
+            both.any(|(ours, its)| ours.reads.has_failed() && its.reads == Proof::Proven);
+        self.lead.is_some_and(|(_, lost_at)| lost_at.is_some() || reads_more)
+            && !self.writers.does_as_well_as(&self.spares)
+    }
+
+    /// Whether the writer has just lost outputs that the spare has not.
+    pub fn may_save_outputs(&self) -> bool {
+        self.lead.is_some_and(|(_, lost_at)| lost_at.is_some())
+            && self.writers.worse_than(&self.spares, |it| it.writes).next().is_some()
     }
 }

@@ -1,14 +1,16 @@
 //! What a gateway with a partner does differently: it writes only under a [permit](crate::Permit), and stands
 //! down when the holder begins another turn.
 
+mod accounting;
 mod doses;
 mod showing;
 
 use std::time::Duration;
 
 use baton_lease::{LeaseId, Obeyed, PairReport, Rejection, Turn};
-use baton_model::{CopyId, Cut, Duty, Epoch, GatewayId, LocalTime, Now, Stamp, Unreached};
+use baton_model::{Account, CopyId, Cut, Duty, Epoch, GatewayId, LocalTime, Now, Stamp};
 
+use self::accounting::Accounting;
 use self::doses::Doses;
 use self::showing::Showing;
 use super::history::HistoryKeeper;
@@ -20,12 +22,12 @@ use crate::{Command, Heartbeat, Message, Permit, Spare, StateId};
 pub const LONGEST_LEAVE: Duration = Duration::from_secs(60);
 
 /// What a paired gateway's [`Io`](baton_model::Io) says of its devices just now.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Reach {
     /// Whether each has been read, or has failed, since the gateway was called.
     pub is_fresh: bool,
-    /// Those that it cannot use.
-    pub unreached: Unreached,
+    /// What it can do with each.
+    pub account: Account,
     /// How much of its permit a command needs.
     pub write_time: Duration,
 }
@@ -50,6 +52,7 @@ pub(super) struct Pair {
     receipt: Option<(CopyId, Stamp)>,
     too_late: u8,
     reach: Reach,
+    pub accounting: Accounting,
     /// Whether our last scan is from before the devices answered a call.
     lacks_readings: bool,
     is_yielding: bool,
@@ -76,6 +79,7 @@ impl Pair {
             receipt: None,
             too_late: 0,
             reach: Reach::default(),
+            accounting: Accounting::default(),
             lacks_readings: true,
             is_yielding: false,
             is_drained: false,
@@ -120,10 +124,8 @@ impl Gateway {
     /// Takes the I/O's word on its devices. With a partner, call this before every other input, and when it changes.
     pub fn handle_reach(&mut self, now: Now, reach: Reach) {
         let Some(pair) = &mut self.pair else { return };
-        let is_news = std::mem::replace(&mut pair.reach, reach).unreached != reach.unreached;
-        if is_news && self.gate.report(now.local).idle.is_some() {
-            self.send_beacon(now.local, self.fence(now.local).owner().into());
-        }
+        pair.reach = reach;
+        self.update_the_account(now.local);
     }
 
     /// Prepares to shut down. A pair's writer asks to be replaced.
@@ -156,7 +158,7 @@ impl Gateway {
 
     pub(super) fn pair_report(&self) -> Option<PairReport> {
         let pair = self.pair.as_ref()?;
-        let Reach { unreached, write_time, .. } = pair.reach;
+        let (unreached, write_time) = (pair.accounting.account.unreached(), pair.reach.write_time);
         Some(PairReport {
             duty: pair.duty,
             turn: pair.shown_turn,
@@ -177,6 +179,17 @@ impl Gateway {
 
     pub(super) fn handle_check(&mut self, now: LocalTime, from: CopyId, sent: Stamp) {
         self.send(from, Message::Receipt(sent, self.report(now)));
+        if from == self.fence(now).owner() {
+            self.keep_connections(now);
+        }
+    }
+
+    /// The holder has shown that it wants us at the devices. Without that, their only connections are left to the partner.
+    pub(super) fn keep_connections(&mut self, now: LocalTime) {
+        if self.pair.is_some() {
+            let until = now + self.line.timing.connection_kept_for();
+            self.effects.push_back(GatewayEffect::KeepConnections(until));
+        }
     }
 
     pub(super) fn is_writer(&self) -> bool {
@@ -222,6 +235,9 @@ impl Gateway {
         pair.receipt = heartbeat.wants_receipt.then_some((from, sent)).or(pair.receipt);
         if pair.is_writer() {
             self.stand_down(now.local, turn);
+        }
+        if is_called {
+            self.keep_connections(now.local);
         }
         self.take_up(if is_called { Duty::Called } else { Duty::Spare });
         // The partner is being driven, so control has a past.
@@ -322,6 +338,7 @@ impl Gateway {
         if let Some(pair) = &mut self.pair {
             (pair.permit_ends, pair.is_yielding) = (now, false);
             pair.doses.end_turn();
+            pair.accounting.end_turn(now);
         }
     }
 

@@ -92,7 +92,7 @@ impl Scene<'_> {
             ],
             NodeId::Gateway(id) => [
                 self.pair_report(id)
-                    .filter(|_| !self.thread.is_spare(id, self.now))
+                    .filter(|_| !self.thread.is_relieved(id, self.now))
                     .and(Some(Job::Writes)),
                 self.pair_report(id).filter(|it| it.is_dosing).and(Some(Job::Doses)),
             ],

@@ -1,7 +1,7 @@
 //! What would keep a pair's spare from taking over, in plain words.
 
 use baton_api::Wait;
-use baton_lease::GatewayView;
+use baton_lease::{Accounts, GatewayView, Statement};
 use baton_model::{Duty, GatewayId, Line, Now};
 
 use crate::copy::point_thread::PointThread;
@@ -15,13 +15,32 @@ impl PointThread {
         })
     }
 
+    /// The same, but a drained gateway is needed until its partner has written to every device that it could itself.
+    pub fn is_relieved(&self, gateway: GatewayId, now: Now) -> bool {
+        let both = self.gateway(gateway, now).zip(self.writer(self.line.section_of(gateway), now));
+        let is_needed = |(ours, writer): (GatewayView, GatewayView)| {
+            let accounts = self.view.lease.accounts.stated([&ours.report, &writer.report]);
+            ours.report.pair.is_some_and(|it| it.is_drained)
+                && self.line.protocol >= Statement::PROTOCOL
+                && !accounts.is_some_and(|[ours, its]| its.has_replaced(ours))
+        };
+        self.is_spare(gateway, now) && !both.is_some_and(is_needed)
+    }
+
+    /// Whether it has a partner, and neither has had a command for a lease. Each may hear the holder all the same.
+    pub fn is_of_a_dark_pair(&self, gateway: GatewayId, now: Now) -> bool {
+        let writer = self.writer(self.line.section_of(gateway), now);
+        writer.is_some_and(|it| it.shows_a_dark_pair(&self.line.timing))
+    }
+
     /// The section of each driven pair whose spare could not take over, with why, and what to do.
     pub fn spares_in_trouble(&self, now: Now) -> impl Iterator<Item = (GatewayId, Wait)> {
         let line = &self.line;
         line.pairs().filter_map(move |[section, _]| {
             let writer = self.writer(section, now).filter(|it| it.age < line.timing.lease)?;
             let spare = line.partner(writer.report.quote.gateway)?;
-            let (trouble, remedy) = trouble(line, &writer, self.gateway(spare, now))?;
+            let (trouble, remedy) =
+                trouble(line, &self.view.lease.accounts, &writer, self.gateway(spare, now))?;
             let (spare, writer) = (line.name_of(spare), line.name_of(writer.report.quote.gateway));
             let reason = format!("{spare} could not take over from {writer}: {trouble}");
             Some((section, Wait { reason, remedy: remedy.into() }))
@@ -31,25 +50,44 @@ impl PointThread {
 
 fn trouble(
     line: &Line,
+    accounts: &Accounts,
     writer: &GatewayView,
     spare: Option<GatewayView>,
-) -> Option<(&'static str, &'static str)> {
-    let ours = writer.report.pair.filter(|_| writer.report.is_controlled)?;
+) -> Option<(String, &'static str)> {
+    writer.report.pair.filter(|_| writer.report.is_controlled)?;
     let Some(report) = spare.filter(|it| it.age < line.timing.lease).map(|it| it.report) else {
-        return Some(("it is silent", "start or reconnect it, and leave its partner running"));
+        return Some((
+            "it is silent".into(),
+            "start or reconnect it, and leave its partner running",
+        ));
     };
     let theirs = report.pair?;
     if theirs.is_leaving {
-        Some(("it is stopping", "start it again, and leave its partner running"))
+        Some(("it is stopping".into(), "start it again, and leave its partner running"))
     } else if report.idle.is_none() {
         Some((
-            "it does not hear the holder",
+            "it does not hear the holder".into(),
             "if this lasts, check its link to the holder, both ways",
         ))
-    } else if theirs.unreached > ours.unreached {
-        let remedy = "check its link to the devices, and that each takes two connections";
-        Some(("it reaches fewer devices", remedy))
     } else {
-        None
+        let [ours, its] = accounts.of([&writer.report, &report]);
+        let mut unread =
+            its.worse_than(&ours, |it| it.reads).chain(its.worse_than(&ours, |it| it.displays));
+        let (device, trouble, remedy) = match unread.next() {
+            Some(device) => (
+                device,
+                "it reaches fewer devices",
+                "check its link to the devices, and that each takes two connections",
+            ),
+            None => (
+                its.worse_than(&ours, |it| it.writes).next()?,
+                "its last writes failed",
+                "see that each device lets it write, and then restart it",
+            ),
+        };
+        let is_named = accounts.stated([&writer.report, &report]).is_some()
+            && accounts.behind(&report).is_some_and(|it| it.revision == line.revision);
+        let device = line.behind(report.quote.gateway).devices.get(device).filter(|_| is_named);
+        Some((device.map_or(trouble.into(), |it| format!("{trouble} (see {})", it.name)), remedy))
     }
 }

@@ -138,7 +138,10 @@ impl PointThread {
         self.gateway(gateway, now).is_some_and(|GatewayView { report, age }| {
             let is_recent = |idle| idle + age < self.line.timing.lease;
             let obeys = report.quote.fence == self.view.lease.epoch;
-            obeys && report.is_controlled && report.idle.is_some_and(is_recent)
+            obeys
+                && report.is_controlled
+                && report.idle.is_some_and(is_recent)
+                && !self.is_of_a_dark_pair(gateway, now)
         })
     }
 

@@ -574,6 +574,7 @@ mod tests {
             actions: 0,
         };
         let mut lease = lease::Status {
+            accounts: lease::Accounts::default(),
             readiness,
             epoch: Epoch(status.epoch),
             holder: None,

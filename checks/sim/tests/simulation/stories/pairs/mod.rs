@@ -1,5 +1,6 @@
 //! Gateways in pairs, judged at their devices.
 
+mod devices;
 mod doses;
 mod drains;
 mod half_failures;

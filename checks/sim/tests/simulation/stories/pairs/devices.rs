@@ -1,0 +1,205 @@
+//! A device that fails costs only itself: switching ends, at the better gateway.
+
+use baton_model::Outcome;
+use baton_sim::Device;
+
+use super::*;
+
+const RACKS: [Device; 2] = [Device::Valves, Device::Pump];
+
+/// How a rack serves one gateway.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Service {
+    Sound,
+    Silent,
+    RefusesWrites,
+}
+
+impl Story {
+    fn serve(&mut self, at: NodeId, rack: Device, service: Service) {
+        match service {
+            Service::Sound => {}
+            Service::Silent => drop(self.inject(Fault::DeviceLost(gateway(at), rack))),
+            Service::RefusesWrites => self.world.refuse_writes(gateway(at), rack, true),
+        }
+    }
+
+    fn turns_ended(&self) -> usize {
+        self.count(|it| matches!(it, Record::StoodDown { .. }))
+    }
+
+    /// Waits, and gives the longest that each rack went without a command meanwhile, in milliseconds.
+    fn gaps_at_racks(&mut self, millis: u64) -> [u64; 2] {
+        let (mut last, mut gaps) =
+            (RACKS.map(|it| (self.world.commands_taken(gateway(G1), it), 0)), [0; 2]);
+        for waited in (50..=millis).step_by(50) {
+            self.wait(50);
+            for (at, rack) in RACKS.into_iter().enumerate() {
+                gaps[at] = gaps[at].max(waited - last[at].1);
+                let taken = self.world.commands_taken(gateway(G1), rack);
+                if taken != last[at].0 {
+                    last[at] = (taken, waited);
+                }
+            }
+        }
+        gaps
+    }
+}
+
+/// Each of the two racks serves each of the two gateways in each way.
+fn whatever_the_racks_do(has_one_connection: bool) {
+    over_seeds(81, |case| {
+        let all = [Service::Sound, Service::Silent, Service::RefusesWrites];
+        let services = [[1, 3], [9, 27]].map(|digits| digits.map(|it| all[case as usize / it % 3]));
+        let mut story = doses::one_pair(case % 3);
+        if has_one_connection {
+            story.world.allow_one_connection(gateway(story.writer(G1)), RACKS[0]);
+        }
+        story.wait(2_000);
+        for (at, services) in [story.writer(G1), story.spare(G1)].into_iter().zip(services) {
+            RACKS.into_iter().zip(services).for_each(|(rack, it)| story.serve(at, rack, it));
+        }
+        let gaps = story.gaps_at_racks(4_000);
+        for rack in (0..2).filter(|&rack| services.iter().all(|it| it[rack] == Service::Sound)) {
+            assert!(gaps[rack] < 2_000, "{services:?}: {gaps:?}");
+        }
+        // A writer may be replaced for one rack before it knows that the other's only connection has failed.
+        let most = 2 + usize::from(has_one_connection);
+        let (turns, gaps) = (story.turns_ended(), story.gaps_at_racks(8_000));
+        assert!(
+            turns <= most && story.turns_ended() == turns,
+            "{services:?}: {turns} switches, and on"
+        );
+        let best = services.map(|it| it.iter().filter(|&&it| it == Service::Sound).count());
+        let commanded = gaps.iter().filter(|&&gap| gap <= 200).count();
+        assert_eq!(commanded, best[0].max(best[1]), "{services:?}: {gaps:?}");
+    });
+}
+
+#[test]
+fn whatever_two_racks_do_to_two_gateways_switching_ends_at_the_better_one() {
+    whatever_the_racks_do(false);
+}
+
+#[test]
+fn switching_ends_at_the_better_gateway_though_a_rack_takes_one_connection() {
+    whatever_the_racks_do(true);
+}
+
+#[test]
+fn whatever_befalls_the_writer_and_another_rack_a_sound_one_is_commanded_within_two_seconds() {
+    use Blow::{WriterCutOff, WriterDeaf, WriterFrozen, WriterKilled, WriterMute};
+    for blow in [WriterKilled, WriterFrozen, WriterCutOff, WriterDeaf, WriterMute] {
+        over_seeds(6, |case| {
+            let service =
+                [Service::Sound, Service::Silent, Service::RefusesWrites][case as usize % 3];
+            let mut story = doses::one_pair(case);
+            let both = [story.writer(G1), story.spare(G1)];
+            if case >= 3 {
+                story.world.allow_one_connection(gateway(both[0]), RACKS[0]);
+            }
+            story.wait(1_000);
+            story.deal(blow);
+            both.into_iter().for_each(|at| story.serve(at, RACKS[1], service));
+            let gaps = story.gaps_at_racks(6_000);
+            assert!(gaps[0] < 2_000, "{blow:?} {case}: {gaps:?}");
+        });
+    }
+}
+
+#[test]
+fn a_writer_whose_link_flaps_gives_up_the_only_connection() {
+    over_seeds(4, |seed| {
+        let mut story = doses::one_pair(seed);
+        let writer = story.writer(G1);
+        story.world.allow_one_connection(gateway(writer), RACKS[0]);
+        story.wait(1_000);
+        for _ in 0..50 {
+            let cut = story.part(&[writer], &story.all_but(&[writer]));
+            story.wait(150);
+            story.heal(cut);
+            story.wait(50);
+        }
+        assert!(story.gap_at_devices() < ms(2_000), "{seed}: {:?}", story.gap_at_devices());
+    });
+}
+
+fn pair_with_a_refusing_rack() -> (Story, [NodeId; 2]) {
+    let mut story = doses::one_pair(0);
+    let both = [story.writer(G1), story.spare(G1)];
+    both.into_iter().for_each(|at| story.serve(at, Device::Valves, Service::RefusesWrites));
+    story.wait(5_000);
+    assert_eq!(story.turns_ended(), 1);
+    (story, [both[1], both[0]])
+}
+
+#[test]
+fn a_rack_that_refuses_both_gateways_is_seldom_tried_again_and_never_during_a_dose() {
+    let (mut story, _) = pair_with_a_refusing_rack();
+    for number in 1..=20 {
+        story.begin_paired_dose(number, 2_500);
+        assert_eq!(story.paired_verdict(A, number, 2_500), Outcome::Done);
+        story.wait(400);
+    }
+    assert_eq!(story.turns_ended(), 3);
+}
+
+#[test]
+fn a_rack_that_refuses_both_gateways_puts_off_no_switch_for_another() {
+    let (mut story, [writer, _]) = pair_with_a_refusing_rack();
+    story.serve(writer, Device::Pump, Service::Silent);
+    assert!(story.gaps_at_racks(2_000)[1] <= 300);
+}
+
+#[test]
+fn a_refusal_that_the_writer_has_seen_end_no_longer_counts_against_the_spare() {
+    let (mut story, both @ [writer, _]) = pair_with_a_refusing_rack();
+    both.into_iter().for_each(|at| story.world.refuse_writes(gateway(at), Device::Valves, false));
+    story.wait(1_000);
+    story.serve(writer, Device::Pump, Service::Silent);
+    assert!(story.gaps_at_racks(2_000).iter().all(|&gap| gap <= 300));
+}
+
+#[test]
+fn a_writer_does_not_yield_to_a_spare_that_has_lost_another_rack_than_it_has() {
+    let mut story = doses::one_pair(0);
+    let writer = story.writer(G1);
+    story.serve(story.spare(G1), Device::Pump, Service::Silent);
+    story.wait(2_000);
+    story.serve(writer, Device::Valves, Service::Silent);
+    story.wait(2_000);
+    story.world.ask_to_yield(copy(A), gateway(writer));
+    assert!(story.gaps_at_racks(3_000)[1] <= 200);
+}
+
+#[test]
+fn a_copy_that_reaches_more_sections_takes_over_from_one_that_reaches_as_many_gateways() {
+    over_seeds(4, |seed| {
+        let mut story = Story::of_pairs(paired(), Conditions::HEALTHY, seed);
+        story.kill(&[story.spare(G2)]);
+        story.part(&story.machine_of(B), &story.machine_of(C));
+        story.wait(4_000);
+        story.part(&[A], &[story.writer(G2)]);
+        story.wait(10_000);
+        assert!(story.gap_at_devices() < ms(2_000), "{seed}: {:?}", story.gap_at_devices());
+        story.end();
+    });
+}
+
+#[test]
+fn a_pair_whose_gateways_only_hear_the_holder_is_dark() {
+    let mut story = doses::one_pair(0);
+    let views = story.world.lease_status(copy(A)).unwrap().gateways;
+    let [writer, spare] =
+        [story.writer(G1), story.spare(G1)].map(|it| views[gateway(it).index()].unwrap());
+    let is_dark = |views: [_; 2]| {
+        let last =
+            baton_lease::GatewayView::of_writer(&views.map(Some), story.world.line(), gateway(G1));
+        last.unwrap().shows_a_dark_pair(&story.world.line().timing)
+    };
+    assert!(spare.report.is_controlled);
+    assert_eq!(
+        [[writer, spare], [spare, writer], [spare, spare]].map(is_dark),
+        [false, false, true]
+    );
+}

@@ -1,0 +1,56 @@
+//! What a paired gateway can do with the device, as far as its requests have shown.
+
+use std::collections::BTreeSet;
+
+use baton_model::{Access, Duty, Proof};
+use baton_os::clock::left_until;
+
+use super::{Link, Reach};
+use crate::modbus::mailbox::{Pairing, for_every_request};
+
+impl Link {
+    /// `lost` are the outputs that commands do not reach.
+    pub(super) fn access(
+        &self,
+        pairing: Pairing,
+        is_reached: bool,
+        lost: &BTreeSet<usize>,
+    ) -> Access {
+        let (inputs, may_lag) = (&self.mailbox.inputs, self.knowledge.may_lag);
+        if self.pair.has_left || !is_reached {
+            let is_untried = self.pair.has_left || self.may_be_kept_out(pairing);
+            let proof = if is_untried { Proof::Untried } else { Proof::Failed };
+            return Access { may_lag, ..for_every_request(&self.device, inputs, proof) };
+        }
+        let refused = |is_used| {
+            let blocks = inputs.iter().filter(move |it| it.is_used == is_used);
+            blocks.map(|it| self.refusals.refuses_to_read(&it.request()))
+        };
+        let read_back = self.device.is_written().then_some(self.refusals.is_unreadable);
+        Access {
+            writes: self.proof_of_writes(pairing, lost),
+            reads: Proof::of(refused(true).chain(read_back)),
+            displays: Proof::of(refused(false)),
+            may_lag,
+        }
+    }
+
+    /// Whether the partner may have the only connection, or the device have yet to notice that ours has gone.
+    fn may_be_kept_out(&self, pairing: Pairing) -> bool {
+        self.device.has_one_connection
+            && (pairing.duty != Duty::Writer
+                || !left_until(pairing.partner_connects_until).is_zero()
+                || self.reach != Reach::Silent && !self.is_cut_off)
+    }
+
+    fn proof_of_writes(&self, pairing: Pairing, lost: &BTreeSet<usize>) -> Proof {
+        let mut registers = self.device.heartbeat.into_iter().chain(self.device.turn);
+        if registers.any(|address| self.refusals.refuses_register(address)) {
+            return Proof::Failed;
+        }
+        let is_untried =
+            self.device.is_written() && self.pair.written_in != Some(pairing.dismissals);
+        let outputs = Proof::of(self.device.outputs.iter().map(|(at, _)| lost.contains(at)));
+        outputs.max(if is_untried { Proof::Untried } else { Proof::Proven })
+    }
+}

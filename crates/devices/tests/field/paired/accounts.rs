@@ -1,0 +1,120 @@
+//! A paired gateway knows what it can do with each device, and has a device's only connection only while it is wanted.
+
+use Proof::{Failed, FailedInPart, Proven, Untried};
+
+use super::*;
+
+fn mute_sensors(request: &Request) -> Reply {
+    if request.table == Input { Reply::Ignore } else { Reply::Serve }
+}
+
+#[test]
+fn writes_are_proven_only_by_a_command_of_the_present_turn() {
+    let (_, [mut gateway, _]) = pair("");
+    for _ in 0..2 {
+        gateway.call();
+        assert_eq!(gateway.access(), Access { writes: Untried, ..Access::default() });
+        gateway.io.set_duty(Duty::Writer);
+        gateway.idle_for(2);
+        assert_eq!(gateway.access().writes, Untried);
+        gateway.until("it has written", |it| it.access().writes == Proven);
+        gateway.stand_down();
+        assert_eq!(gateway.access().writes, Untried);
+    }
+}
+
+#[test]
+fn a_device_that_gives_its_outputs_and_no_sensor_is_lost_and_stays_so_for_a_spare() {
+    let (rack, [_, mut spare]) = pair("");
+    spare.idle_until(|it| it.access().reads == Proven);
+    rack.reply(mute_sensors);
+    spare.call();
+    assert_eq!(spare.io.faults(), [("d1".into(), DeviceFault::Silent)]);
+    spare.stand_down();
+    for _ in 0..15 {
+        spare.idle_for(1);
+        assert_eq!(spare.access().reads, Failed);
+    }
+    rack.reply(|_| Reply::Serve);
+    spare.idle_until(|it| it.access().reads == Proven);
+}
+
+#[test]
+fn a_device_whose_mute_display_keeps_commands_from_it_has_a_fault() {
+    let rack =
+        Rack::at("127.0.0.1").with(|it| if it.first == 500 { Reply::Ignore } else { Reply::Serve });
+    let display = "inputs = [{ tag = 'T-S02', table = 'input', address = 500 }, ";
+    let device =
+        format!("heartbeat = 100\ntimeout_ms = 400\n{}", SKID.replace("inputs = [", display));
+    let [mut gateway, _] = partners(&rack, &device);
+    gateway.call();
+    gateway.idle_for(15);
+    for _ in 0..10 {
+        gateway.idle_for(1);
+        assert_eq!(gateway.io.faults(), [("d1".into(), DeviceFault::Silent)]);
+    }
+}
+
+#[test]
+fn a_refusal_of_some_outputs_or_sensors_counts_against_the_gateway() {
+    let (rack, [mut writer, _]) = pair("");
+    writer.call();
+    writer.command([40.0, 0.0, 0.0]);
+    rack.reply(|it| if it.table == Input { Reply::Refuse(4) } else { Reply::Serve });
+    writer.until("reads fail", |it| {
+        it.access() == Access { reads: FailedInPart, ..Access::default() }
+    });
+    rack.reply(|it| if it.function == 15 { Reply::Refuse(4) } else { Reply::Serve });
+    writer.until("writes fail", |it| {
+        it.access() == Access { writes: FailedInPart, ..Access::default() }
+    });
+}
+
+#[test]
+fn a_refused_heartbeat_shows_by_the_time_that_its_command_has_settled() {
+    let (rack, [mut writer, _]) = pair("");
+    writer.call();
+    rack.reply(|it| if it.written.is_empty() { Reply::Serve } else { Reply::Refuse(1) });
+    while writes(&rack).is_empty() {
+        writer.command(RUNNING);
+    }
+    assert_eq!(writer.access().writes, Failed);
+}
+
+#[test]
+fn a_gateway_that_no_holder_has_called_leaves_the_only_connection_alone() {
+    let (rack, [mut gateway, _]) = pair("one_connection = true");
+    gateway.io.set_duty(Duty::Called);
+    gateway.idle_until(|it| it.io.is_fresh());
+    assert_eq!((rack.state().requests.len(), gateway.access().reads), (0, Untried));
+}
+
+#[test]
+fn a_writer_that_hangs_gives_up_the_only_connection_even_to_a_device_that_it_only_reads() {
+    let rack = Rack::bridge();
+    let [mut old, mut new] =
+        partners(&rack, &format!("one_connection = true\n{}", METER.replace("60000", "400")));
+    old.call();
+    old.io.set_duty(Duty::Writer);
+    old.idle_until(|it| it.access().displays == Proven);
+    new.call();
+    new.idle_for(10);
+    assert_eq!(new.access().displays, Untried);
+    old.io.keep_connections(deadline_in(TIMEOUT));
+    old.scan();
+    new.idle_until(|it| it.access().displays == Proven);
+}
+
+#[test]
+fn a_device_may_lag_until_it_has_shown_a_move_at_once() {
+    let (_, [mut writer, _]) = pair("");
+    let may_lag = |it: &Gateway| it.io.account().iter().any(|it| it.may_lag);
+    writer.call();
+    assert!(may_lag(&writer));
+    let began = Instant::now();
+    while may_lag(&writer) {
+        assert!(began.elapsed() < PATIENCE);
+        writer.wanted[VALVE] = writer.wanted[VALVE] % 90.0 + 5.0;
+        writer.cycle();
+    }
+}

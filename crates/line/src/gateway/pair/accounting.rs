@@ -1,0 +1,203 @@
+//! What a paired gateway says of its devices, and to whom.
+//!
+//! A spare cannot try a write, nor a device's only connection. So what failed in its last turn goes on counting
+//! against it, or the two would take turns at a device that fails them both. That ends when the writer sees the
+//! device change, and otherwise after a time that grows with each turn in vain.
+
+use std::time::Duration;
+
+use baton_lease::{self as lease, Statement};
+use baton_model::{Access, Account, GatewayId, LocalTime, NodeId, Proof};
+
+use crate::Message;
+use crate::gateway::Gateway;
+
+/// For how many seconds a failure counts, after so many turns in a row that have ended with it.
+const COUNTS_FOR_S: [u64; 7] = [0, 1, 4, 15, 60, 240, 960];
+/// One that no read can show to be over begins so far up that list.
+const UNTRIED_FROM: usize = 3;
+/// A device that has served a writer for so long has not failed for being written.
+const SOUND_AFTER: Duration = Duration::from_secs(2);
+/// An account is told when it changes, again with so many scans, and then with every so manyth.
+const REPEATS: u32 = 3;
+const TOLD_EVERY_SCANS: u32 = 10;
+
+#[derive(Debug, Default)]
+pub(in crate::gateway) struct Accounting {
+    devices: Vec<Device>,
+    /// What the I/O finds, with the failures that still count.
+    pub account: Account,
+    /// How often that has changed, and the scans since it last did.
+    edition: u64,
+    scans: u32,
+    /// The last statement of the partner's.
+    partners: Option<Statement>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Device {
+    found: Access,
+    ours: Course,
+    partners: Course,
+    /// How many turns in a row have ended with its failure.
+    turns_in_vain: usize,
+    /// The last of those failures, and when its turn ended.
+    failure: Option<(Access, LocalTime)>,
+}
+
+/// How a device has lately served one gateway.
+#[derive(Clone, Copy, Debug, Default)]
+struct Course {
+    access: Access,
+    is_writer: bool,
+    since: LocalTime,
+}
+
+impl Course {
+    /// Returns whether a writer has thereby seen the device itself change: it is mended, or has failed after it was sound.
+    fn follow(&mut self, now: LocalTime, access: Access, is_writer: bool) -> bool {
+        let access = Access { may_lag: false, ..access };
+        let is_undecided = access.writes.max(access.reads) == Proof::Untried;
+        if is_writer == self.is_writer && (access == self.access || is_undecided) {
+            return false;
+        }
+        let Self { access: was, is_writer: was_writer, since } =
+            std::mem::replace(self, Self { access, is_writer, since: now });
+        let changes = [(was.writes, access.writes), (was.reads, access.reads)];
+        was_writer
+            && is_writer
+            && changes.into_iter().any(|(was, is)| match was {
+                Proof::Proven => is.has_failed() && now - since >= SOUND_AFTER,
+                _ => was.has_failed() && access.writes.max(access.reads) == Proof::Proven,
+            })
+    }
+}
+
+impl Device {
+    fn forgive(&mut self) {
+        (self.turns_in_vain, self.failure) = (0, None);
+    }
+
+    fn access(&self, now: LocalTime) -> Access {
+        let found = self.found;
+        let Some((failed, at)) = self.failure else { return found };
+        let answers_again =
+            failed.reads.is_worse_than(found.reads) && found.reads != Proof::Untried;
+        let step = self.turns_in_vain - 1 + if answers_again { 0 } else { UNTRIED_FROM };
+        if now - at >= Duration::from_secs(COUNTS_FOR_S[step.min(COUNTS_FOR_S.len() - 1)]) {
+            return found;
+        }
+        Access {
+            writes: found.writes.max(failed.writes),
+            reads: found.reads.max(failed.reads),
+            displays: found.displays.max(failed.displays),
+            ..found
+        }
+    }
+}
+
+impl Accounting {
+    /// Takes what the I/O has `found`, and returns whether the account has changed.
+    pub fn update(&mut self, now: LocalTime, found: &Account, is_writer: bool) -> bool {
+        self.devices.resize(found.iter().count(), Device::default());
+        for (device, access) in self.devices.iter_mut().zip(found.iter()) {
+            if device.ours.follow(now, access, is_writer) {
+                device.forgive();
+            }
+            device.found = access;
+            device.failure.take_if(|_| is_writer);
+        }
+        let account = self.devices.iter().map(|it| it.access(now)).collect();
+        let is_news = self.account != account;
+        if is_news {
+            (self.account, self.edition, self.scans) = (account, self.edition + 1, 0);
+        }
+        is_news
+    }
+
+    pub fn end_turn(&mut self, now: LocalTime) {
+        for device in self.devices.iter_mut().filter(|it| it.found.has_failed()) {
+            device.turns_in_vain += 1;
+            device.failure = Some((device.found, now));
+        }
+    }
+
+    /// A revision may have other devices, or have put right what failed.
+    pub fn revise(&mut self) {
+        *self = Self { edition: self.edition, ..Self::default() };
+    }
+
+    fn hear_partner(&mut self, now: LocalTime, theirs: Statement) {
+        if self.partners.as_ref().is_some_and(|last| theirs.is_behind(last)) {
+            return;
+        }
+        for (device, access) in self.devices.iter_mut().zip(theirs.account.iter()) {
+            if device.partners.follow(now, access, theirs.is_writer) {
+                device.forgive();
+            }
+        }
+        self.partners = Some(theirs);
+    }
+}
+
+impl Gateway {
+    pub(in crate::gateway) fn hear_statement(
+        &mut self,
+        now: LocalTime,
+        from: GatewayId,
+        theirs: Statement,
+    ) {
+        let Some(pair) = self.pair.as_mut().filter(|it| it.partner == from) else { return };
+        if theirs.revision == self.line.revision {
+            pair.accounting.hear_partner(now, theirs);
+            self.update_the_account(now);
+        }
+    }
+
+    pub(super) fn update_the_account(&mut self, now: LocalTime) {
+        let Some(pair) = &mut self.pair else { return };
+        let (before, is_writer) = (pair.accounting.account.unreached(), pair.is_writer());
+        let unread = pair.accounting.account.unread().count();
+        if !pair.accounting.update(now, &pair.reach.account, is_writer) {
+            return;
+        }
+        // The holder waits for a scan of the device that the partner has just let go of.
+        if !is_writer && pair.accounting.account.unread().count() < unread {
+            pair.lacks_readings = true;
+        }
+        let has_another_sum = pair.accounting.account.unreached() != before;
+        if self.gate.report(now).idle.is_some() {
+            self.tell_the_account(now);
+            if has_another_sum {
+                self.send_beacon(now, self.fence(now).owner().into());
+            }
+        }
+    }
+
+    /// Call it with each scan.
+    pub(in crate::gateway) fn repeat_the_account(&mut self, now: LocalTime) {
+        let Some(pair) = self.pair.as_mut().filter(|_| self.gate.report(now).ready) else { return };
+        let scans = &mut pair.accounting.scans;
+        *scans = scans.wrapping_add(1);
+        if *scans <= REPEATS || scans.is_multiple_of(TOLD_EVERY_SCANS) {
+            self.tell_the_account(now);
+        }
+    }
+
+    fn tell_the_account(&mut self, now: LocalTime) {
+        let Some(pair) = self.pair.as_ref().filter(|_| self.line.protocol >= Statement::PROTOCOL)
+        else {
+            return;
+        };
+        let statement = Statement {
+            stamp: self.gate.report(now).quote.stamp,
+            edition: pair.accounting.edition,
+            revision: self.line.revision,
+            is_writer: pair.is_writer(),
+            account: pair.accounting.account.clone(),
+        };
+        for to in self.gate.roster().copy_ids().map(NodeId::from).chain([pair.partner.into()]) {
+            self.send(to, Message::Lease(lease::Message::Statement(statement.clone())));
+        }
+    }
+}
