@@ -135,6 +135,16 @@ impl Equipment {
             && !self.ordered.iter().any(|it| it.order.owns(scan))
     }
 
+    /// The phase has ceased to run. As when a program stops, that ends the forces on its valves and on what it owns.
+    pub fn end_forces(&self, scan: &mut Scan<'_>) {
+        self.valves.iter().for_each(|it| scan.claim(it.actuator));
+        for it in &self.ordered {
+            if it.order.owns(scan) {
+                it.actuators.iter().for_each(|&it| scan.claim(it));
+            }
+        }
+    }
+
     /// The phase misses a scan. Its valves shut, but for those that `stay`. Returns whether any has shut.
     pub fn shut_valves(
         &self,

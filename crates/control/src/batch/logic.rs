@@ -25,6 +25,25 @@ impl PhaseBlock {
         scan.set(self.routine.memory.has_run, false);
     }
 
+    /// No hold starts a motor that an operator has stopped.
+    pub fn note_stops(&self, scan: &mut Scan<'_>) {
+        for (_, order) in self.routine.orders() {
+            if order.kind == Kind::Command && order.is_taken_over(scan) {
+                scan.set(order.is_stopped_by_hand, order.is_halt(scan.setting(order.slot)));
+            }
+        }
+    }
+
+    /// If a revision takes it away in mid-work, no logic is left to undo its setpoints, so those loops rest.
+    pub fn guide_loops(&self, scan: &mut Scan<'_>) {
+        let [was_running, is_running] =
+            [scan.before, &scan.next.state].map(|it| it.get(self.state) == Running);
+        for (_, order) in self.routine.orders().filter(|it| it.1.kind == Kind::Setpoint) {
+            scan.grip(order.output).is_guided |= is_running && scan.get(order.standing).is_some();
+            scan.grip(order.output).was_running |= was_running;
+        }
+    }
+
     /// Runs it once in this state. It says nothing if it has missed the scan, and may yet go on.
     pub fn run(&self, scan: &mut Scan<'_>, state: BatchState) -> Result<Option<Said>, Stop> {
         let outcome = match self.lacking(scan, state) {
@@ -37,6 +56,9 @@ impl PhaseBlock {
         };
         if outcome.is_err() {
             self.equipment.shut_valves(scan, |_, _| false);
+        }
+        if outcome.is_err() && !scan.get(self.cannot_run) {
+            self.equipment.end_forces(scan);
         }
         // Its other outputs are put to rest only once, so that an operator can run them.
         let is_news = !scan.get(self.cannot_run) || self.has_changed_state(scan);
@@ -159,6 +181,9 @@ impl PhaseBlock {
                         said.is_done,
                     );
                     assigned[at] = plan(scan, order, state, assigned[at]);
+                    if matches!(state, Holding | Held) && scan.get(order.is_stopped_by_hand) {
+                        scan.set(order.last, assigned[at].map(|it| it as f32));
+                    }
                 }
                 // Nothing moves until the record says how things stood before.
                 _ => _ = assigned[at].take_if(|_| moves && state == Starting),

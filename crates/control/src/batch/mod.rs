@@ -125,12 +125,14 @@ impl BatchBlock {
     pub fn run(&self, scan: &mut Scan<'_>) {
         let was_safe = self.was_safe(scan);
         self.phases.iter().for_each(|it| it.keep_time(scan, was_safe));
+        self.phases.iter().for_each(|it| it.note_stops(scan));
         self.take_record(scan);
         self.hold_if_upset(scan);
         self.take_orders(scan);
         self.take_back_starts(scan);
         self.note_surroundings(scan);
         self.run_steps(scan);
+        self.phases.iter().for_each(|it| it.guide_loops(scan));
         self.compute_points(scan);
     }
 

@@ -157,7 +157,10 @@ impl PhaseBlock {
 
     /// Whatever it next assigns to a motor or a mode is a new order.
     pub fn forget_orders(&self, scan: &mut Scan<'_>) {
-        self.routine.orders().for_each(|(_, it)| scan.set(it.last, None));
+        for (_, order) in self.routine.orders() {
+            scan.set(order.last, None);
+            scan.set(order.is_stopped_by_hand, false);
+        }
     }
 
     /// Its work will not be taken up again.

@@ -27,11 +27,16 @@ impl BatchBlock {
                 phase.routine.orders().for_each(|(_, it)| it.let_go_in_doubt(scan));
             }
         }
-        self.hold_anew(
-            scan,
-            HoldCause::MemoryLost,
-            "control lost its memory, and has recalled the batch from its record",
-        );
+        let mut why =
+            String::from("control lost its memory, and has recalled the batch from its record");
+        if self
+            .phases
+            .iter()
+            .any(|it| scan.get(it.state).is_active() && it.routine.memory.code.keeps_time())
+        {
+            why += ". Its timers start again, and what it had timed since its last report is not counted";
+        }
+        self.hold_anew(scan, HoldCause::MemoryLost, &why);
     }
 
     /// A revision that takes a step or a variable away takes its words too. When it is put back, the record has them.

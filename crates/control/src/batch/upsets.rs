@@ -69,6 +69,10 @@ impl Subject {
         let read = read
             .chain(loops.iter().flat_map(|it| it.inputs()))
             .chain(conditions.flat_map(|it| it.points()).copied());
+        let (prefix, inputs) =
+            (format!("{}-", unit.name), line.gateways.iter().flat_map(|it| &it.inputs));
+        let read = read
+            .chain(inputs.copied().filter(|&it| line.catalog.point(it).name.starts_with(&prefix)));
         let mut all = Vec::from_iter(sensors_behind(line, read).map(|it| (it, Sort::Sensor)));
         all.extend(actuators.iter().map(|id| {
             (name_of(id).into(), Sort::Actuator(layout.has(*id).then(|| layout.output(*id))))

@@ -27,6 +27,9 @@ pub struct Grip {
     /// It cannot say what this loop's setpoint should be. The loop rests until some logic `wakes` it.
     pub is_blind: bool,
     pub wakes: bool,
+    /// A running phase has given this loop its setpoint. One that `was_running` after the last step is still there to say what comes next.
+    pub is_guided: bool,
+    pub was_running: bool,
 }
 
 /// All that logic could own in one section, under this revision or the last.
@@ -59,6 +62,7 @@ enum Rest {
         mode: Slot,
         manual: Slot,
         is_owned: Cell<bool>,
+        is_guided: Cell<bool>,
         wakes_in: Cell<Option<f32>>,
     },
 }
@@ -122,7 +126,14 @@ impl Rest {
                 let (is_owned, _named) =
                     (word(points.mode), layout.name(Scope::Point(points.mode)));
                 let (mode, manual) = (layout.slot(points.mode), layout.slot(points.manual));
-                Self::Loop { number, mode, manual, is_owned, wakes_in: layout.added_cell() }
+                Self::Loop {
+                    number,
+                    mode,
+                    manual,
+                    is_owned,
+                    is_guided: layout.added_cell(),
+                    wakes_in: layout.added_cell(),
+                }
             }
         })
     }
@@ -144,7 +155,7 @@ impl Rest {
                     scan.reply(point, value);
                 }
             }
-            Self::Loop { number, mode, manual, is_owned, wakes_in } => {
+            Self::Loop { number, mode, manual, is_owned, is_guided, wakes_in } => {
                 let is_taken =
                     scan.asked(mode).is_some() || scan.is_written(mode) || scan.is_written(manual);
                 let woken = scan.get(wakes_in).filter(|_| !is_taken);
@@ -155,7 +166,9 @@ impl Rest {
                 let controls = Mode::of(target) != Mode::Manual;
                 let grip = Grip { is_left: grip.is_left || grip.is_steered && controls, ..grip };
                 let is_lost = grip.has_lost_its_owner(scan, is_owned);
-                if is_lost || grip.is_blind && controls {
+                let is_blind = grip.is_blind || scan.get(is_guided) && !grip.was_running;
+                scan.set(is_guided, grip.is_guided);
+                if is_lost || is_blind && controls {
                     scan.set(wakes_in, Some(target as f32).filter(|_| !is_lost));
                     scan.ask(mode, Mode::Manual.value());
                     scan.rested_loops.push(number);

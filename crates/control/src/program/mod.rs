@@ -36,6 +36,8 @@ pub struct ProgramBlock {
     moved: Box<[Cell<f32>]>,
     /// Those that it assigns to or that follow its outputs, and where each goes when it stops.
     valves: Box<[(Cell<f32>, f32)]>,
+    /// If it latches: the motors whose `.STATE` it does not read, each with its external's position and its actuator.
+    unwatched: Box<[(usize, Order, Cell<f32>)]>,
     stop: Halt,
 
     clock: Clock,
@@ -71,8 +73,17 @@ impl ProgramBlock {
         let valves = valves
             .filter_map(|id| Some((layout.output(id), line.actuators[id.index()].safe?)))
             .collect();
+        let routine = Routine::new(layout, memory, &config.bindings, config.budget);
+        let unwatched =
+            routine.orders().filter(|_| config.latches).filter_map(|(position, order)| {
+                let Output::Motor(at) = order.output else { return None };
+                let is_watched =
+                    config.bindings.iter().any(|it| it.point() == Some(line.motors[at].state));
+                (!is_watched).then(|| (position, order, layout.output(line.motors[at].actuator)))
+            });
         Self {
-            routine: Routine::new(layout, memory, &config.bindings, config.budget),
+            unwatched: unwatched.collect(),
+            routine,
             latches: config.latches,
             inputs: inputs.into(),
             shown: shown.into(),
@@ -164,7 +175,9 @@ impl ProgramBlock {
             let value = scan.setting(slot);
             variable.write(&mut scan.next.state, value);
         }
-        if let Some(position) = self.routine.lacking(scan).next() {
+        // A sequence must not go on as if a pump that is out of reach had done its work.
+        let lost = self.unwatched.iter().filter(|it| it.1.owns(scan) && scan.upset(it.2).is_lost);
+        if let Some(position) = self.routine.lacking(scan).chain(lost.map(|it| it.0)).next() {
             return Err(Stop::BadInput(position as u32));
         }
         let kept = self.routine.memory.load(&scan.next.state);

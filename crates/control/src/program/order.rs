@@ -20,6 +20,8 @@ pub struct Order {
     pub standing: Cell<Option<f32>>,
     /// What a phase is to give when it next gets to work.
     pub planned: Cell<Option<f32>>,
+    /// Whether an operator has stopped the motor since a phase began or was resumed.
+    pub is_stopped_by_hand: Cell<bool>,
     /// The points by which an operator takes the output over.
     controls: [PointId; 2],
     /// The value that stops a motor, puts a loop in manual, or sends that to its safe state.
@@ -68,6 +70,7 @@ impl Order {
             last,
             standing,
             planned,
+            is_stopped_by_hand: layout.added_cell(),
             controls,
             halt,
         }

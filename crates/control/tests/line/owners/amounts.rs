@@ -125,3 +125,20 @@ fn an_override_with_no_integral_action_takes_over_only_at_its_setpoint() {
     rig.run(1.0);
     assert!(rig.output("K-FV") <= 60.0);
 }
+
+#[test]
+fn the_kettle_asks_before_it_goes_on_with_a_ph_that_has_passed_its_target() {
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/resin-kettle/kettle.toml");
+    let mut kettle = Line::load(file).unwrap();
+    // The rig has no pairs.
+    kettle.gateways.truncate(1);
+    let mut rig = Rig::of(kettle);
+    rig.set("K1-UF.START", 1.0);
+    assert!((0..600).any(|_| (rig.run(0.1), rig.output("K1-CAUSTIC") > 0.0).1));
+    rig.force("K1-PH", 10.1);
+    rig.run(3.0);
+    let is_asked =
+        |it| matches!(Entry::of(it), Some(Entry::Asked { phase, .. }) if phase == "ADJUST");
+    assert!(rig.books["batch/K1"].iter().any(is_asked));
+    assert_eq!(BatchState::of(rig.get("K1-UF-REACT.STATE")), BatchState::Idle);
+}

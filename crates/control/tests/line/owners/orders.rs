@@ -81,3 +81,27 @@ fn a_question_has_the_words_and_the_range_that_the_phase_has_assigned() {
         assert_eq!(rig.get("K-P.Out"), taken);
     }
 }
+
+#[test]
+fn a_start_or_a_resume_that_is_not_recorded_in_time_does_not_lie_in_wait() {
+    let mut rig = Rig::of(line("FEED := State = Running;", &[]));
+    for order in [|rig: &mut Rig| rig.set("K-R.START", 1.0), resume] {
+        rig.loses_saves = true;
+        order(&mut rig);
+        rig.run(9.0);
+        rig.loses_saves = false;
+        rig.run(2.0);
+        assert_eq!((state(&rig), rig.output("K-FEED")), (Held, 0.0));
+    }
+}
+
+#[test]
+fn a_batch_whose_parameter_was_renamed_while_the_line_was_down_is_not_resumed() {
+    let (old, mut rig) = (started("", &[]), Rig::of(line("", &[("\"Kg\"", "'Mass'")])));
+    rig.books = old.books.clone();
+    rig.start_on_the_disks_of(&old, |_| true);
+    rig.run(1.0);
+    resume(&mut rig);
+    rig.run(1.0);
+    assert_eq!(state(&rig), Held);
+}

@@ -258,3 +258,58 @@ fn a_batch_goes_on_into_protocol_15_and_its_pump_stops_at_a_hold_under_either() 
         assert_eq!(rig.output("D-PUMP"), 0.0);
     }
 }
+
+#[test]
+fn a_hold_starts_no_pump_that_an_operator_has_stopped() {
+    for (stops, expected) in [(false, 100.0), (true, 0.0)] {
+        let mut rig = started("IF State = Running OR State = Held THEN Pump := TRUE; END_IF;", &[]);
+        if stops {
+            give(&mut rig, "D-PUMP.CMD", 0.0, 1.0);
+        }
+        give(&mut rig, "K-BATCH.HOLD", 1.0, 1.0);
+        assert_eq!(rig.output("D-PUMP"), expected);
+        resume(&mut rig);
+        rig.run(1.0);
+        assert_eq!(rig.output("D-PUMP"), 100.0);
+    }
+}
+
+#[test]
+fn a_loop_rests_if_the_phase_that_feeds_by_its_setpoint_is_removed() {
+    let mut rig = started("Sp := SEL(State = Running, 0.0, 40.0);", &[IN_AUTO]);
+    rig.revise(parse(&UNIT.replace(IN_AUTO.0, IN_AUTO.1), String::new()));
+    rig.run(1.0);
+    assert_eq!(rig.output("K-FV"), 0.0);
+}
+
+#[test]
+fn an_order_to_a_device_that_is_out_of_reach_can_be_withdrawn_but_not_given() {
+    let mut rig = Rig::of(parse(UNIT, String::new()));
+    give(&mut rig, "K-FIC.MAN", 95.0, 0.1);
+    rig.lose("K-FV", true);
+    rig.run(1.0);
+    for output in [0.0, 50.0] {
+        give(&mut rig, "K-FIC.MAN", output, 0.1);
+        assert_eq!(rig.output("K-FV"), 0.0);
+    }
+}
+
+#[test]
+fn a_program_that_latches_stops_when_the_pump_that_it_runs_is_out_of_reach() {
+    let mut rig =
+        Rig::of(line("Pump := TRUE; FEED := TRUE;", &[(RECIPE, &as_program(", latch = true"))]));
+    rig.lose("D-PUMP", true);
+    rig.run(3.0);
+    assert_eq!((rig.output("K-FEED"), rig.get("K-P-FAULT.ACTIVE")), (0.0, 1.0));
+}
+
+#[test]
+fn a_force_on_a_feed_ends_when_its_phase_ceases_to_run_and_can_then_be_given_again() {
+    let mut rig = started("FEED := State = Running;", &[]);
+    rig.impose("K-FEED", 30.0, 60.0);
+    give(&mut rig, "K-ODD", 1.0, 1.0);
+    assert_eq!(rig.output("K-FEED"), 0.0);
+    rig.impose("K-FEED", 30.0, 60.0);
+    rig.run(1.0);
+    assert_eq!(rig.output("K-FEED"), 30.0);
+}
