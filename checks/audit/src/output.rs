@@ -10,7 +10,7 @@ use serde::Serialize;
 use crate::conditions::Conditions;
 use crate::coverage::early_ends;
 use crate::{
-    Cycles, EarlyEnd, Fault, FaultKind, GatewayLog, LogEvent, Name, Records, Section, Time,
+    Closure, Cycles, EarlyEnd, Fault, FaultKind, GatewayLog, LogEvent, Name, Records, Section, Time,
 };
 
 /// A gap this long has lost a cycle.
@@ -278,12 +278,20 @@ pub(crate) fn gap_over(records: &Records, limit: Duration) -> Option<String> {
     let longest = records.sections().filter_map(of_section).max_by_key(Gap::length);
     let too_long = longest.filter(|gap| gap.length() > limit);
     too_long.map(|gap| format!("a gap is over the limit: {gap}")).or_else(|| {
-        let (gateway, _) = records.logs.iter().find(|(_, log)| ends_in_safe_state(log))?;
+        let section = records.sections().find(ends_in_safe_state)?;
+        let gateway = section.name();
         Some(format!("{gateway} is left in its safe state, so its last gap has no known end"))
     })
 }
 
-fn ends_in_safe_state(log: &GatewayLog) -> bool {
+/// A pair leaves that to its devices' watchdogs, so its last word is that a lease has run out.
+fn ends_in_safe_state(section: &Section<'_>) -> bool {
+    let last_cycle =
+        |log: &&GatewayLog| log.records.iter().rfind(|it| it.is_cycle()).map(|it| it.t);
+    let Some(log) = section.logs().map(|it| it.1).max_by_key(last_cycle) else { return false };
     let mut since_last_cycle = log.records.iter().rev().take_while(|record| !record.is_cycle());
-    since_last_cycle.any(|record| record.event == LogEvent::SafeState)
+    since_last_cycle.any(|record| match record.event {
+        LogEvent::WindowClosed { why: Closure::Expired, .. } => section.gateways.len() > 1,
+        ref other => *other == LogEvent::SafeState,
+    })
 }

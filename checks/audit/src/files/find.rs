@@ -8,7 +8,7 @@ use std::{fs, io};
 use flate2::read::MultiGzDecoder;
 use serde::{Deserialize, Serialize};
 
-use super::read::Lines;
+use super::read::{Lines, wall_time};
 use super::{FileError, Options, whole};
 use crate::{DeviceEvent, LogEvent, LogRecord, Name, Record, Time};
 
@@ -49,8 +49,8 @@ pub(super) struct Source {
     /// The gateway or device whose log it begins as, or `None` for a history.
     pub keeper: Option<Name>,
     pub is_of_a_device: bool,
-    /// Whether the file before it in its directory has no whole record.
-    pub follows_an_empty_file: bool,
+    /// The length of the file before it in its directory, if that has no whole record.
+    pub empty_file_before: Option<u64>,
 }
 
 #[derive(Default)]
@@ -84,7 +84,7 @@ pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<F
         let is_of_a_device = matches!(heading, Heading::DeviceLog(..));
         let (line, keeper) = match heading {
             Heading::Empty => {
-                empty_in = Some(directory);
+                empty_in = Some((directory, unpacked_length(path)));
                 continue;
             }
             Heading::Unknown => {
@@ -94,7 +94,10 @@ pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<F
             Heading::History(line) => (line, None),
             Heading::Log(line, name) | Heading::DeviceLog(line, name) => (line, Some(name)),
             Heading::HeadlessLog => match previous.clone() {
-                Some((place, line, gateway)) if place == directory => (line, Some(gateway)),
+                Some((place, line, gateway)) if place == directory => {
+                    found.flaws.push(format!("{}: it has lost its `start`", path.display()));
+                    (line, Some(gateway))
+                }
                 _ => (UNNAMED_LINE.into(), Some(directory.to_string_lossy().into())),
             },
         };
@@ -104,14 +107,14 @@ pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<F
         let stated = if is_on_wall_clock { None } else { stated_clock(path)? };
         let clock =
             stated.unwrap_or(Clock { offset_ns: 0, error_ns: Time::from(options.clock_error).0 });
-        let follows_an_empty_file = empty_in.take() == Some(directory);
+        let empty_file_before = empty_in.take().filter(|it| it.0 == directory).map(|it| it.1);
         let source = Source {
             path: path.clone(),
             length: length?,
             clock,
             keeper,
             is_of_a_device,
-            follows_an_empty_file,
+            empty_file_before,
         };
         found.lines.entry(line).or_default().push(source);
     }
@@ -129,15 +132,33 @@ pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<F
     for list in &search.process_lists {
         found.flaws.extend(whole::missing_logs(list, &found.lines)?);
     }
+    found.lines.values_mut().for_each(|sources| put_directories_in_order(sources));
     Ok(found)
+}
+
+/// A gateway's log goes on in another directory once its machine is replaced, and their names say nothing of which came first.
+fn put_directories_in_order(sources: &mut [Source]) {
+    let first_wall_time =
+        |path: &Path| wall_time(Lines::open(path, u64::MAX).ok()?.next().ok()??.text).ok();
+    let mut begins = BTreeMap::new();
+    sources.sort_by_cached_key(|Source { path, .. }| {
+        *begins.entry(path.parent().map(PathBuf::from)).or_insert_with(|| first_wall_time(path))
+    });
+}
+
+fn unpacked_length(path: &Path) -> u64 {
+    let unpack = |file| io::copy(&mut MultiGzDecoder::new(file), &mut io::sink());
+    let measure = |file: fs::File| {
+        if is_compressed(path) { unpack(file) } else { Ok(file.metadata()?.len()) }
+    };
+    fs::File::open(path).and_then(measure).unwrap_or(0)
 }
 
 /// A file exists twice for a moment while it is compressed. So it does for good among logs that have been
 /// collected twice, and the plain one may then be from before it was finished.
 fn lesser_twin(compressed: &Path) -> PathBuf {
     let plain = compressed.with_extension("");
-    let unpack = |file| io::copy(&mut MultiGzDecoder::new(file), &mut io::sink());
-    let unpacked = fs::File::open(compressed).and_then(unpack).unwrap_or(0);
+    let unpacked = unpacked_length(compressed);
     let is_short = fs::metadata(&plain).map_or(true, |it| it.len() < unpacked);
     if is_short { plain } else { compressed.into() }
 }

@@ -83,11 +83,11 @@ impl Extent {
     /// Only the end of a life tears a file, or leaves one empty.
     fn misses_the_end_of(&self, last: &Self, source: &Source) -> bool {
         let is_same_life = self.boot.is_some() && self.boot == last.boot;
-        is_same_life && (last.is_torn || source.follows_an_empty_file)
+        is_same_life && (last.is_torn || source.empty_file_before.is_some())
             || self.follows.is_some_and(|records| !is_same_life || records != last.records)
             || self
                 .follows_bytes
-                .is_some_and(|bytes| bytes > last.bytes && !source.follows_an_empty_file)
+                .is_some_and(|bytes| bytes > source.empty_file_before.unwrap_or(last.bytes))
     }
 }
 
@@ -163,7 +163,7 @@ fn take_device_log(
     Ok(())
 }
 
-fn wall_time(text: &[u8]) -> io::Result<Time> {
+pub(super) fn wall_time(text: &[u8]) -> io::Result<Time> {
     #[derive(Deserialize)]
     struct Dated<'a> {
         wall: &'a str,

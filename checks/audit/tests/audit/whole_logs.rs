@@ -122,7 +122,10 @@ fn a_plant_fails_if_a_gateway_that_it_lists_has_no_log() {
 #[test]
 fn a_log_fails_if_it_lacks_a_file_after_its_oldest() {
     let with = |names: [&str; 2]| {
-        flaws_of(&[(names[0], driven("g1", 1..=1)), (names[1], cycle(2, "a", 1))])
+        flaws_of(&[
+            (names[0], driven("g1", 1..=1)),
+            (names[1], start_with("g1", json!({"t": 2_000_000_000_u64})) + &cycle(2, "a", 1)),
+        ])
     };
     assert_eq!(with(["0000000007-T.jsonl.gz", "0000000008-T.jsonl"]), [""; 0]);
     assert!(with(["0000000007-T.jsonl.gz", "0000000009-T.jsonl"])[0].contains("number 8"));
@@ -146,4 +149,43 @@ fn a_log_that_ends_before_the_others_fails_unless_a_fault_on_record_says_why() {
         json!({"from": 3_100_000_000u64, "until": u64::MAX, "slack_ms": 0, "what": {"down": "g2"}});
     let report = beside_g1(driven("g2", 1..=3), &json!({"fault": down}).to_string());
     assert!(report.is_clean() && report.to_string().contains("not judged: one: g2's log ends"));
+}
+
+fn start_with(gateway: &str, more: serde_json::Value) -> String {
+    let mut record: serde_json::Value = serde_json::from_str(&start("one", gateway)).unwrap();
+    record.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
+    format!("{record}\n")
+}
+
+#[test]
+fn a_file_that_was_emptied_or_has_lost_its_beginning_fails_the_audit() {
+    let first = ("1.jsonl", driven("g1", 1..=2));
+    let after_an_empty_file = |bytes: u64| {
+        let third = start_with(
+            "g1",
+            json!({"boot": "third", "follows_bytes": bytes, "t": 3_000_000_000_u64}),
+        );
+        flaws_of(&[first.clone(), ("2.jsonl", String::new()), ("3.jsonl", third)]).len()
+    };
+    assert_eq!([0, 40].map(after_an_empty_file), [0, 1]);
+    assert_eq!(flaws_of(&[first.clone(), ("2.jsonl", cycle(3, "a", 1))]).len(), 1);
+}
+
+#[test]
+fn a_pair_whose_last_lease_has_run_out_has_a_gap_with_no_end() {
+    let lapsed = ("g1/1.jsonl", driven("g1", 1..=3) + &event(4, "window_closed"));
+    let spare = start_with("g1b", json!({"partner_of": "g1"}));
+    let idle = spare.clone() + &event(4, "window_closed");
+    assert!(!is_within(60, &[lapsed.clone(), ("g1b/1.jsonl", idle)]));
+    assert!(is_within(60, &[lapsed, ("g1b/1.jsonl", spare + &cycle(5, "a", 1))]));
+}
+
+#[test]
+fn the_logs_of_a_gateways_two_machines_are_read_in_the_order_of_time() {
+    let life = |second: u64, holder, epoch| {
+        let wall = format!("2020-01-01T00:00:{second}Z");
+        start_with("g1", json!({"boot": holder, "wall": wall})) + &cycle(second, holder, epoch)
+    };
+    let root = directory(&[("old/1.jsonl", life(10, "a", 1)), ("new/1.jsonl", life(20, "b", 2))]);
+    assert_eq!(audit(&root).broken().next(), None);
 }
