@@ -100,6 +100,11 @@ fn disks_are_gathered_from_their_hosts_and_migrated_and_copied_back() {
         site.fails("upgrade migrate plant --disks disks --yes", "copy it from its host");
         fs::rename(data, gathered).unwrap();
     }
+    let manifest = site.manifest();
+    let url = manifest.copies("bar").next().unwrap().http.as_deref().unwrap();
+    let running = std::net::TcpListener::bind(url.trim_start_matches("http://")).unwrap();
+    site.fails("upgrade migrate plant --disks disks --yes", "bar/a is running");
+    drop(running);
     site.ok("upgrade migrate plant --disks disks --yes");
     places.iter().for_each(|[data, gathered]| copy_tree(gathered, data));
     assert_is_whole(&Plant::run(site).site);

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
+use baton_admin::client::{Error, LineClient};
 use baton_admin::init::is_split;
 use baton_admin::manifest::{Manifest, ProcessId};
 use baton_api::AdapterKind;
@@ -82,7 +83,11 @@ impl Migrate {
         dirs.sort_by(|a, b| a.path().cmp(b.path()));
         dirs.dedup_by(|a, b| a.path() == b.path());
         let own = Vec::from_iter(nodes().filter(|&it| self.own.contains(&unit_name(&line, it))));
-        Plan::make(&line, &dirs, &|node| data[&node].clone(), &own)
+        let plan = Plan::make(&line, &dirs, &|node| data[&node].clone(), &own)?;
+        if self.disks.is_some() && !plan.steps.is_empty() && !plan.summary.has_moved_on {
+            crate::block_on(check_stopped(&LineClient::new(manifest, name)))?;
+        }
+        Ok(plan)
     }
 
     fn data(&self, manifest: &Manifest, line: &Line, node: NodeId) -> Result<PathBuf> {
@@ -117,6 +122,18 @@ impl Migrate {
             if self.disks.is_some() { "Move each data directory back to its host. " } else { "" },
         )
     }
+}
+
+/// No node holds a lock on a disk that was gathered, and whatever the line saved since would be lost when that goes back.
+async fn check_stopped(line: &LineClient) -> Result<()> {
+    for (copy, answer) in line.copies().iter().zip(line.statuses().await) {
+        let (line, copy) = (line.name(), copy.id());
+        ensure!(
+            matches!(answer, Err(Error::NotSent(_))),
+            "{line}/{copy} is running; stop every copy and gateway of {line}, and gather the disks again"
+        );
+    }
+    Ok(())
 }
 
 fn unit_name(line: &Line, node: NodeId) -> String {
