@@ -9,6 +9,7 @@ mod pid_loop;
 mod program;
 mod reading;
 mod schedule;
+mod steering;
 
 pub use alarm::{Alarm, Journal, Priority, Tunable};
 pub use batch::{

@@ -1,0 +1,64 @@
+//! A backup has all that a person has set, and a plain restore moves no machinery and changes no meaning.
+
+use std::fs;
+
+use crate::batches::{KETTLE, put_kettle};
+use crate::harness::{Plant, Site, eventually};
+
+const UNIT: &str = r#"
+[[unit]]
+name = "T"
+gateways = ["g1"]
+points = [{ name = "HAND", span = [0, 100] }, { name = "DEMAND", span = [0, 100] }, { name = "HEAT", unit = "degF", span = [0, 250] }]
+calculations = [{ name = "CURVE", value = "HAND / 2", span = [0, 100] }]
+actuators = [{ name = "FV", safe = 0, follows = "CURVE" }, { name = "PUMP", safe = 0 }]
+motors = [{ actuator = "PUMP", auto = { pv = "DEMAND", start = 60, stop = 40 } }]
+"#;
+
+fn kettle_and_tank() -> Plant {
+    let site = Site::new();
+    put_kettle(&site);
+    fs::write(site.path(KETTLE), fs::read_to_string(site.path(KETTLE)).unwrap() + UNIT).unwrap();
+    site.ok(&format!("init plant --from {KETTLE}"));
+    Plant::run(site)
+}
+
+#[test]
+fn a_plain_restore_brings_back_a_recipe_but_nothing_that_machinery_goes_by() {
+    let Plant { site, .. } = &kettle_and_tank();
+    site.ok("set K1-UF.Formalin=900 T-HAND=50 T-DEMAND=80");
+    site.ok("backup backup.json");
+    site.ok("set K1-UF.Formalin=1600 T-HAND=0 T-DEMAND=0");
+    let values = || ["K1-UF.Formalin", "T-HAND", "T-DEMAND"].map(|it| site.value(it));
+    site.ok("restore backup.json");
+    assert_eq!(values(), [900.0, 0.0, 0.0]);
+    site.ok("restore backup.json --with-modes");
+    assert_eq!(values(), [900.0, 50.0, 80.0]);
+}
+
+#[test]
+fn no_value_is_restored_in_another_unit() {
+    let Plant { site, .. } = &kettle_and_tank();
+    site.ok("set T-HEAT=110");
+    site.ok("backup backup.json");
+    site.ok("set T-HEAT=43");
+    let backup = fs::read_to_string(site.path("backup.json")).unwrap();
+    fs::write(site.path("backup.json"), backup.replace("degF", "K")).unwrap();
+    site.fails("restore backup.json", "`K` at the backup");
+    site.fails(&format!("init anew --from {KETTLE} --backup backup.json"), "`K` at the backup");
+    site.ok("restore backup.json --skip-unfit");
+    assert_eq!(site.value("T-HEAT"), 43.0);
+}
+
+#[test]
+fn an_export_has_what_a_lone_copy_last_knew_after_a_blackout() {
+    let plant = kettle_and_tank();
+    plant.site.ok("set T-HEAT=70");
+    crate::harness::block_on(plant.client("c").read_confirmed(&["T-HEAT"])).unwrap();
+    plant.kill(&["a", "b", "c"]);
+    plant.restart(&["c"]);
+    eventually(|| crate::harness::block_on(plant.client("c").last_known(&[])).map_err(|it| it.to_string()));
+    plant.site.ok("export values.json");
+    let export: serde_json::Value = serde_json::from_slice(&fs::read(plant.site.path("values.json")).unwrap()).unwrap();
+    assert_eq!(export["points"]["T-HEAT"], 70.0);
+}

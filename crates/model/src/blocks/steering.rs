@@ -1,0 +1,65 @@
+//! Which written points machinery goes by, however indirectly.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{ActuatorId, BlockId, Line, PointId, PointKind};
+
+impl Line {
+    /// Each written point that an actuator follows or is switched by, with one such actuator. A loop's setpoint is none.
+    pub fn points_that_move(&self) -> BTreeMap<PointId, ActuatorId> {
+        let mut read = Vec::new();
+        for block in self.every_block() {
+            let actuator = match block.id {
+                BlockId::Station(it) => it,
+                BlockId::Motor(at) => self.motors[at].actuator,
+                _ => continue,
+            };
+            read.extend(block.readings.iter().map(|it| (it.point, actuator)));
+        }
+        for block in &self.loops {
+            let conditions = block.tracking.iter().flat_map(|it| &it.when);
+            read.extend(conditions.flat_map(|it| it.points()).map(|&it| (it, block.actuator)));
+        }
+        self.written_sources(read)
+    }
+
+    /// The written points that programs and phases go by, other than those of other blocks, and recipes' parameters.
+    pub fn points_that_steer_programs(&self) -> BTreeSet<PointId> {
+        let (mut read, mut others) = (Vec::new(), BTreeSet::from_iter(self.recipe_parameters()));
+        for block in self.every_block() {
+            if matches!(block.id, BlockId::Program(_) | BlockId::Batch(_)) {
+                read.extend(block.readings.iter().map(|it| (it.point, ())));
+            }
+            others.extend(block.points);
+        }
+        let sources = self.written_sources(read).into_keys().filter(|it| !others.contains(it));
+        sources.chain(self.programs.iter().flat_map(|it| it.settings(&self.catalog))).collect()
+    }
+
+    /// They move nothing, since a batch keeps the values with which it started.
+    pub fn recipe_parameters(&self) -> impl Iterator<Item = PointId> {
+        let recipes = self.batch_units.iter().flat_map(|it| &it.recipes);
+        recipes.flat_map(|it| &it.parameters).map(|it| it.1)
+    }
+
+    /// Follows points back through calculations and alarms. Each that is written has the mark of one that led to it.
+    fn written_sources<T: Copy>(&self, mut left: Vec<(PointId, T)>) -> BTreeMap<PointId, T> {
+        let calculations =
+            self.calculations.iter().map(|it| (it.point, Vec::from_iter(it.inputs())));
+        let mut inputs = BTreeMap::from_iter(calculations);
+        for alarm in &self.alarms {
+            let watched = alarm.unless.iter().chain([&alarm.when]).flat_map(|it| it.points());
+            inputs.insert(alarm.active, watched.copied().chain(alarm.limit).collect());
+        }
+        let mut found = BTreeMap::new();
+        while let Some((point, mark)) = left.pop() {
+            if found.insert(point, mark).is_none() {
+                left.extend(inputs.get(&point).into_iter().flatten().map(|&it| (it, mark)));
+            }
+        }
+        found.retain(|it, _| {
+            self.catalog.kind(*it) == PointKind::Written && !inputs.contains_key(it)
+        });
+        found
+    }
+}
