@@ -130,6 +130,8 @@ async fn open_adapter() -> Client {
     let (name, unit, role) = ("U-A".into(), "%".into(), Some(Role::Operator));
     let point = CatalogPoint {
         steers_program: false,
+        moves: None,
+        parameter: false,
         name,
         kind: Kind::Written,
         unit,

@@ -231,6 +231,8 @@ impl Catalog {
             choices: Vec::new(),
             states: BTreeMap::new(),
             steers_program: false,
+            moves: None,
+            parameter: false,
             role: None,
         }));
         self.points.extend(points);
@@ -268,6 +270,12 @@ pub struct CatalogPoint {
     /// Whether it is a written point that a program goes by, and may start anything for.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub steers_program: bool,
+    /// An actuator that follows this written point or is switched by it, however indirectly.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moves: Option<String>,
+    /// Whether it is a parameter of a batch's recipe.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub parameter: bool,
     /// The least role that may write it, if it is a written point.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub role: Option<Role>,

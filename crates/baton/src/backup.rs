@@ -26,13 +26,32 @@ pub struct Backup {
     pub last_known: bool,
     #[serde(deserialize_with = "baton_model::strict::distinct_keys")]
     pub points: BTreeMap<String, f64>,
+    /// The unit of each value that has one, or its name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub meanings: BTreeMap<String, String>,
 }
 
 impl Backup {
-    pub fn now(line: &str, mut points: BTreeMap<String, f64>) -> Self {
+    pub fn now(line: &str, catalog: &Catalog, mut points: BTreeMap<String, f64>) -> Self {
         points.retain(|name, value| *value != 0.0 || !name.ends_with(".TRIP"));
         let taken = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
-        Self { line: line.into(), taken, last_known: false, points }
+        // A trip is named after its interlock's text, and no restore writes one of those.
+        let meant = catalog.points.iter().filter(|it| purpose(it) != Some(Purpose::Trip));
+        let meanings = meant.filter_map(|it| {
+            Some((it.name.clone(), meaning(it, *points.get(&it.name)?).to_owned()))
+        });
+        let meanings = meanings.filter(|it| !it.1.is_empty()).collect();
+        Self { line: line.into(), taken, last_known: false, points, meanings }
+    }
+
+    /// Refuses a value that would now stand for something else.
+    pub fn check_meaning(&self, point: &str, now: &str) -> Result<(), String> {
+        match self.meanings.get(point) {
+            Some(then) if then != now => {
+                Err(format!("that meant `{then}` at the backup, and would now mean `{now}`"))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Writes it to a file, and says so.
@@ -49,6 +68,11 @@ impl Backup {
             format!("Wrote {} of {line} to {}.", count(points, "point", "points"), file.display());
         Ok((serde_json::json!({ "line": line, "points": points, "file": file }), text))
     }
+}
+
+/// A value's name, or else its unit.
+pub fn meaning(point: &CatalogPoint, value: f64) -> &str {
+    point.names().find(|it| f64::from(it.0) == value).map_or(&point.unit, |it| it.1)
 }
 
 /// A line's file in the backup of a whole plant.
@@ -78,6 +102,7 @@ pub enum Purpose {
 /// Only the points of blocks have a dot in their names.
 pub fn purpose(point: &CatalogPoint) -> Option<Purpose> {
     (point.kind == Kind::Written).then(|| match point.name.split_once('.').map(|(_, end)| end) {
+        _ if point.parameter => Purpose::Setting,
         _ if point.steers_program => Purpose::Mode,
         None | Some("SP" | "RATIO" | "RAMP" | "GAIN" | "TI" | "TD" | "FF") => Purpose::Setting,
         Some("LIMIT" | "DEADBAND" | "ONDELAY" | "OFFDELAY" | "LAG" | "LEAD" | "DELAY") => {

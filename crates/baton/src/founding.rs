@@ -39,7 +39,7 @@ pub fn take_backups(paths: &[PathBuf], lines: &mut [LineFile]) -> Result<()> {
 }
 
 fn values_of(line: &Line, backup: &Backup) -> Result<BTreeMap<PointId, f64>> {
-    let value = |(name, &value): (&String, &f64)| match point_for(line, name, value) {
+    let value = |(name, &value): (&String, &f64)| match point_for(line, backup, name, value) {
         Ok(point) => Ok((point, value)),
         Err(why) => {
             bail!("{} cannot be given {name} = {value}: {why}; correct its backup", line.name)
@@ -48,9 +48,14 @@ fn values_of(line: &Line, backup: &Backup) -> Result<BTreeMap<PointId, f64>> {
     backup.points.iter().map(value).collect()
 }
 
-fn point_for(line: &Line, name: &str, value: f64) -> Result<PointId, String> {
+fn point_for(line: &Line, backup: &Backup, name: &str, value: f64) -> Result<PointId, String> {
     let point = line.catalog.find(name).ok_or("there is no such point")?;
     line.catalog.domain(point).admit(value).map_err(|misfit| format!("it {misfit}"))?;
+    let (codes, choices) =
+        (baton_control::codes::names(line, point), line.catalog.domain(point).choices);
+    let named =
+        codes.get(&(value as i32)).map(String::as_str).or(choices.get(value as usize).copied());
+    backup.check_meaning(name, named.unwrap_or(line.catalog.unit(point)))?;
     let is_written = line.catalog.kind(point) == PointKind::Written;
     is_written.then_some(point).ok_or_else(|| "it is not a setting".into())
 }

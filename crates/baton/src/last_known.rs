@@ -46,7 +46,10 @@ impl LastKnown {
     }
 }
 
-async fn read_at(copy: &CopyClient, names: &[&str]) -> Result<BTreeMap<String, Reading>, Error> {
+pub async fn read_at(
+    copy: &CopyClient,
+    names: &[&str],
+) -> Result<BTreeMap<String, Reading>, Error> {
     let mut all = BTreeMap::new();
     for names in names.chunks(POINTS_PER_READ) {
         all.extend(copy.last_known(names).await?.points);

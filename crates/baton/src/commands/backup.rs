@@ -64,6 +64,6 @@ fn take(target: &Target) -> Result<Backup> {
         if let Some(name) = names.iter().find(|&&name| !points.contains_key(name)) {
             bail!("copy {} does not know the saved value of {name}: try again", copy.id());
         }
-        Ok(Backup::now(line.name(), points))
+        Ok(Backup::now(line.name(), &catalog, points))
     })
 }

@@ -10,7 +10,7 @@ use baton_admin::files;
 use crate::backup::{self, Backup};
 use crate::print::{self, Format};
 use crate::target::Target;
-use crate::{block_on, points};
+use crate::{block_on, last_known, points};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,9 +35,13 @@ pub fn run(Args { file, target, format }: Args) -> Result<ExitCode> {
         let read = async |copy: &CopyClient| points::read(copy, &names).await;
         // The best copy is asked first, and with none that is sure of its values any will do.
         drop(line.current_copy().await);
-        let readings = line.any(read).await?.points.into_iter();
-        let points = readings.filter_map(|(name, it)| Some((name, it.latest()?))).collect();
-        Ok(Backup { last_known: true, ..Backup::now(line.name(), points) })
+        let readings = match line.any(read).await {
+            Ok(readings) => readings.points,
+            Err(_) => line.any(async |copy| last_known::read_at(copy, &names).await).await?,
+        };
+        let points =
+            readings.into_iter().filter_map(|(name, it)| Some((name, it.latest()?))).collect();
+        Ok(Backup { last_known: true, ..Backup::now(line.name(), &catalog, points) })
     })?;
     export.write(&file, format)?;
     print::warning("this is no backup: no majority has confirmed it, so it may lack saved writes");

@@ -7,9 +7,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_admin::client::{
-    Catalog, CatalogActuator, CatalogPoint, CopyClient, LineClient, MAX_BATCH, State, Write,
-};
+use baton_admin::client::{Catalog, CatalogPoint, CopyClient, LineClient, MAX_BATCH, State, Write};
 use baton_admin::files;
 use baton_control::Trip;
 use baton_model::Command;
@@ -109,13 +107,10 @@ fn restore(args: &Args) -> Result<(serde_json::Value, String)> {
             names.into_iter().map(change).partition(|it| it.from == Some(it.to));
         warn_of_outputs_that_stay(copy, &backup, &same).await?;
         let running = motors_not_stopped(copy, &differing).await?;
-        let inputs = catalog.points.iter().filter(|it| it.steers_program);
-        let inputs = BTreeSet::from_iter(inputs.map(|it| it.name.as_str()));
+        let effects = effects(&catalog);
         let (changes, left_out): (Vec<_>, Vec<_>) = differing.into_iter().partition(|change| {
             args.with_modes
-                || !would_move_an_actuator(&catalog, change)
-                    && !would_steer_a_program(&inputs, change)
-                    && !would_stop_a_motor(&running, change)
+                || !would_move_machinery(&effects, change) && !would_stop_a_motor(&running, change)
         });
         // What a survivor has already may be on its disk alone.
         let is_settled = !changes.is_empty() || state != State::Survivor;
@@ -166,7 +161,7 @@ fn choose<'a>(args: &Args, backup: &'a Backup, catalog: &Catalog) -> Result<Vec<
     let known: BTreeMap<_, _> = catalog.points.iter().map(|point| (&point.name, point)).collect();
     let mut names = Vec::new();
     for (name, value) in &backup.points {
-        match purpose_if_fit(known.get(name).copied(), *value) {
+        match purpose_if_fit(backup, known.get(name).copied(), *value) {
             // A program's input may be a recipe, so one that differs is named later.
             Ok(Purpose::Mode) if !args.with_modes && !known[name].steers_program => {}
             // Any other cause of a trip would be a lie. It left its motor's command at stop.
@@ -183,8 +178,13 @@ fn choose<'a>(args: &Args, backup: &'a Backup, catalog: &Catalog) -> Result<Vec<
     Ok(names)
 }
 
-fn purpose_if_fit(point: Option<&CatalogPoint>, value: f64) -> Result<Purpose, String> {
+fn purpose_if_fit(
+    backup: &Backup,
+    point: Option<&CatalogPoint>,
+    value: f64,
+) -> Result<Purpose, String> {
     let point = point.ok_or("there is no such point")?;
+    backup.check_meaning(&point.name, backup::meaning(point, value))?;
     point.domain().admit(value).map_err(|misfit| format!("it {misfit}"))?;
     let purpose = backup::purpose(point).filter(|&purpose| purpose != Purpose::Record);
     match purpose.ok_or("it is not a setting")? {
@@ -214,25 +214,28 @@ fn would_stop_a_motor(running: &BTreeSet<String>, Change { point, to, .. }: &Cha
     motor.is_some()
 }
 
-/// A point that an actuator follows is a manual output by another name. Warns if this is one.
-fn would_move_an_actuator(catalog: &Catalog, Change { point, to, .. }: &Change) -> bool {
-    let follower = catalog.actuators.iter().find(|it| it.follows.as_deref() == Some(point));
-    if let Some(CatalogActuator { name, .. }) = follower {
-        print::warning(format!(
-            "leaving out {point} = {to}, which would move {name}: add --with-modes, or `baton set {point}={to}`"
-        ));
-    }
-    follower.is_some()
+/// A point that an actuator goes by is a manual output by another name. Nor can a program's recipe be told from its start.
+fn effects(catalog: &Catalog) -> BTreeMap<&str, String> {
+    let inputs = catalog.points.iter().filter(|it| it.steers_program);
+    let followed = catalog.actuators.iter().filter_map(|it| Some((it.follows.as_ref()?, &it.name)));
+    let moving = catalog.points.iter().filter_map(|it| Some((&it.name, it.moves.as_ref()?)));
+    let moves =
+        moving.chain(followed).map(|(point, name)| (&**point, format!("would move {name}")));
+    inputs.map(|it| (&*it.name, "a program reads".into())).chain(moves).collect()
 }
 
-/// Nothing tells a recipe from a start. Warns if this is either.
-fn would_steer_a_program(inputs: &BTreeSet<&str>, Change { point, to, .. }: &Change) -> bool {
-    if inputs.contains(point) {
+/// Warns if so.
+fn would_move_machinery(
+    effects: &BTreeMap<&str, String>,
+    Change { point, to, .. }: &Change,
+) -> bool {
+    let effect = effects.get(point);
+    if let Some(effect) = effect {
         print::warning(format!(
-            "leaving out {point} = {to}, which a program reads: add --with-modes, or `baton set {point}={to}`"
+            "leaving out {point} = {to}, which {effect}: add --with-modes, or `baton set {point}={to}`"
         ));
     }
-    inputs.contains(point)
+    effect.is_some()
 }
 
 /// No change of mode moves an output. Nor is an equal `.MAN` written again, since it may have been out of

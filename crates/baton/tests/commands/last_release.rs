@@ -35,8 +35,14 @@ fn old_kettle() -> Plant {
 }
 
 fn restart_in_turn(Plant { supervisor, site }: &Plant, are_gateways: bool) {
-    let listed: Value = serde_json::from_slice(&fs::read(site.path("plant/processes.json")).unwrap()).unwrap();
-    for process in listed["processes"].as_array().unwrap().iter().filter(|it| it["kind"] != "device" && (it["kind"] == "gateway") == are_gateways) {
+    let listed: Value =
+        serde_json::from_slice(&fs::read(site.path("plant/processes.json")).unwrap()).unwrap();
+    for process in listed["processes"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .filter(|it| it["kind"] != "device" && (it["kind"] == "gateway") == are_gateways)
+    {
         let [line, name] = ["line", "id"].map(|key| process[key].as_str().unwrap());
         let id = ProcessId::new(line, name);
         supervisor.terminate(&id).unwrap();
@@ -56,13 +62,20 @@ fn a_batch_a_force_records_and_history_outlast_an_upgrade_from_the_last_release(
     }
     let plant = old_kettle();
     let site = &plant.site;
-    for command in ["set K1-UF.Urea=333", "batch start UF", "force set K1-PH 7.5 --for 1h", "backup old.json"] {
+    for command in
+        ["set K1-UF.Urea=333", "batch start UF", "force set K1-PH 7.5 --for 1h", "backup old.json"]
+    {
         old(site, command).unwrap();
     }
     let history = "history K1-WEIGHT --since 1h --json";
     let first_good = |printed: String| {
-        let samples = serde_json::from_str::<Value>(&printed).unwrap_or_default()["points"]["K1-WEIGHT"].take();
-        samples.as_array().and_then(|it| it.iter().find(|it| it[2] == "good").cloned()).ok_or(printed)
+        let samples =
+            serde_json::from_str::<Value>(&printed).unwrap_or_default()["points"]["K1-WEIGHT"]
+                .take();
+        samples
+            .as_array()
+            .and_then(|it| it.iter().find(|it| it[2] == "good").cloned())
+            .ok_or(printed)
     };
     let sample = eventually(|| first_good(old(site, history)?));
     let assert_is_whole = || {

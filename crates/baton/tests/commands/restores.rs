@@ -57,8 +57,11 @@ fn an_export_has_what_a_lone_copy_last_knew_after_a_blackout() {
     crate::harness::block_on(plant.client("c").read_confirmed(&["T-HEAT"])).unwrap();
     plant.kill(&["a", "b", "c"]);
     plant.restart(&["c"]);
-    eventually(|| crate::harness::block_on(plant.client("c").last_known(&[])).map_err(|it| it.to_string()));
+    eventually(|| {
+        crate::harness::block_on(plant.client("c").last_known(&[])).map_err(|it| it.to_string())
+    });
     plant.site.ok("export values.json");
-    let export: serde_json::Value = serde_json::from_slice(&fs::read(plant.site.path("values.json")).unwrap()).unwrap();
+    let export: serde_json::Value =
+        serde_json::from_slice(&fs::read(plant.site.path("values.json")).unwrap()).unwrap();
     assert_eq!(export["points"]["T-HEAT"], 70.0);
 }

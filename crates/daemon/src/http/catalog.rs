@@ -1,6 +1,6 @@
 //! The catalog's JSON. It runs to megabytes, so it is made piece by piece as the client reads it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::iter::once;
 
@@ -25,15 +25,18 @@ pub struct Selection {
 }
 
 pub fn part(service: &Service, tags: &str) -> Body {
-    let (line, steering) = (service.line(), steering(service.line()));
+    let (line, uses) = (service.line(), uses(service.line()));
     let ids = BTreeSet::from_iter(tags.split(',').filter_map(|tag| line.catalog.find(tag)));
-    let points =
-        json(&Vec::from_iter(ids.iter().map(|id| point(service, *id, steering.contains(id)))));
+    let points = json(&Vec::from_iter(ids.iter().map(|id| point(service, *id, &uses))));
     format!(r#"{{"loops":[],"actuators":[],"alarm_counts":[],"points":{points}}}"#).into()
 }
 
-fn steering(line: &Line) -> BTreeSet<PointId> {
-    line.programs.iter().flat_map(|it| it.settings(&line.catalog)).collect()
+fn uses(line: &Line) -> Uses {
+    Uses {
+        moving: line.points_that_move(),
+        steering: line.points_that_steer_programs(),
+        parameters: line.recipe_parameters().collect(),
+    }
 }
 
 /// In requests. It is made after its request has been served, and so must be paid for beforehand.
@@ -49,19 +52,26 @@ pub fn body(service: Service) -> Body {
     let head =
         format!(r#"{{"loops":{loops},"actuators":{actuators},"alarm_counts":{counts},"points":["#);
     let starts = (0..line.catalog.ids().len()).step_by(POINTS_PER_PIECE);
-    let steering = steering(line);
-    let points = starts.map(move |start| piece(&service, start, &steering));
+    let uses = uses(line);
+    let points = starts.map(move |start| piece(&service, start, &uses));
     let pieces = once(head).chain(points).chain(once("]}".to_owned()));
     Body::from_stream(futures_util::stream::iter(pieces.map(Ok::<_, Infallible>)))
 }
 
-fn piece(service: &Service, start: usize, steering: &BTreeSet<PointId>) -> String {
+/// What written points are for.
+struct Uses {
+    moving: BTreeMap<PointId, ActuatorId>,
+    steering: BTreeSet<PointId>,
+    parameters: BTreeSet<PointId>,
+}
+
+fn piece(service: &Service, start: usize, uses: &Uses) -> String {
     let ids = service.line().catalog.ids().skip(start).take(POINTS_PER_PIECE);
-    let points: Vec<_> = ids.map(|id| json(&point(service, id, steering.contains(&id)))).collect();
+    let points: Vec<_> = ids.map(|id| json(&point(service, id, uses))).collect();
     format!("{}{}", if start == 0 { "" } else { "," }, points.join(","))
 }
 
-fn point(service: &Service, id: PointId, steers_program: bool) -> CatalogPoint {
+fn point(service: &Service, id: PointId, uses: &Uses) -> CatalogPoint {
     let catalog = &service.line().catalog;
     let kind = Kind::from(catalog.kind(id));
     let (name, unit) = (catalog.name(id), catalog.unit(id).to_string());
@@ -79,13 +89,15 @@ fn point(service: &Service, id: PointId, steers_program: bool) -> CatalogPoint {
         whole,
         choices,
         states,
-        steers_program,
+        steers_program: uses.steering.contains(&id),
+        moves: uses.moving.get(&id).map(|it| service.line().actuators[it.index()].name.clone()),
+        parameter: uses.parameters.contains(&id),
         role,
     }
 }
 
 fn count(tally: AlarmTally) -> CatalogPoint {
-    let (unit, min, choices, states, steers_program, role) = Default::default();
+    let (unit, min, choices, states, steers_program, moves, parameter, role) = Default::default();
     let (name, description, kind, max) =
         (tally.name(), tally.description(), Kind::Computed, MANY_ALARMS);
     CatalogPoint {
@@ -99,6 +111,8 @@ fn count(tally: AlarmTally) -> CatalogPoint {
         choices,
         states,
         steers_program,
+        moves,
+        parameter,
         role,
     }
 }
