@@ -62,9 +62,7 @@ fn a_batch_a_force_records_and_history_outlast_an_upgrade_from_the_last_release(
     }
     let plant = old_kettle();
     let site = &plant.site;
-    for command in
-        ["set K1-UF.Urea=333", "batch start UF", "force set K1-PH 7.5 --for 1h", "backup old.json"]
-    {
+    for command in ["batch start UF Urea=333", "force set K1-PH 7.5 --for 1h", "backup old.json"] {
         old(site, command).unwrap();
     }
     let history = "history K1-WEIGHT --since 1h --json";

@@ -8,7 +8,7 @@ use crate::harness::{Plant, Site, eventually};
 const UNIT: &str = r#"
 [[unit]]
 name = "T"
-gateways = ["g1"]
+gateways = ["g2"]
 points = [{ name = "HAND", span = [0, 100] }, { name = "DEMAND", span = [0, 100] }, { name = "HEAT", unit = "degF", span = [0, 250] }]
 calculations = [{ name = "CURVE", value = "HAND / 2", span = [0, 100] }]
 actuators = [{ name = "FV", safe = 0, follows = "CURVE" }, { name = "PUMP", safe = 0 }]
@@ -18,7 +18,10 @@ motors = [{ actuator = "PUMP", auto = { pv = "DEMAND", start = 60, stop = 40 } }
 fn kettle_and_tank() -> Plant {
     let site = Site::new();
     put_kettle(&site);
-    fs::write(site.path(KETTLE), fs::read_to_string(site.path(KETTLE)).unwrap() + UNIT).unwrap();
+    let gateways =
+        format!("gateway = [{{ name = 'g2', address = '{}', simulate = true }},", site.address(99));
+    let kettle = fs::read_to_string(site.path(KETTLE)).unwrap().replace("gateway = [", &gateways);
+    fs::write(site.path(KETTLE), kettle + UNIT).unwrap();
     site.ok(&format!("init plant --from {KETTLE}"));
     Plant::run(site)
 }
