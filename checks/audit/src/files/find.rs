@@ -121,19 +121,17 @@ pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<F
     if found.lines.is_empty() && found.flaws.is_empty() {
         return Err(FileError::NothingFound);
     }
-    if let Some([source, ..]) = found.lines.get(UNNAMED_LINE).map(Vec::as_slice)
-        && found.lines.len() > 1
-    {
-        let path = source.path.display();
-        found
-            .flaws
-            .push(format!("{path}: with no `start`, it cannot be compared with the other logs"));
-    }
+    found.flaws.extend(unnamed_log(&found.lines));
     for list in &search.process_lists {
         found.flaws.extend(whole::missing_logs(list, &found.lines)?);
     }
     found.lines.values_mut().for_each(|sources| put_directories_in_order(sources));
     Ok(found)
+}
+
+fn unnamed_log(lines: &BTreeMap<Name, Vec<Source>>) -> Option<String> {
+    let path = lines.get(UNNAMED_LINE).filter(|_| lines.len() > 1)?.first()?.path.display();
+    Some(format!("{path}: with no `start`, it cannot be compared with the other logs"))
 }
 
 /// A gateway's log goes on in another directory once its machine is replaced, and their names say nothing of which came first.
