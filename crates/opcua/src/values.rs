@@ -128,6 +128,8 @@ mod tests {
             choices,
             states,
             steers_program: false,
+            moves: None,
+            parameter: false,
             role: None,
         };
         let taken = |number: f32| {
