@@ -93,11 +93,7 @@ fn start_from(disk: &mut MemoryDisk, life: BootId) {
     replica.handle_request(now, Request::Survive { number: 1, reseed: true });
     let inherited =
         Setting::new(2.0, LogPosition { view: 8, index: 1 << 20 }, Writer::Client(None));
-    let in_use = baton_model::Writes {
-        reckoned: Default::default(),
-        through: inherited.position,
-        settings: vec![(PointId(1), inherited)],
-    };
+    let in_use = baton_model::Writes::new(inherited.position, vec![(PointId(1), inherited)]);
     replica.handle_request(now, Request::InUse(in_use));
     replica.handle_write(now, vec![(PointId(0), 1.0)], &[]).expect("a survivor takes writes");
     let mut is_written = false;

@@ -126,10 +126,15 @@ impl Settings {
     pub fn update(&mut self, section: &Section, catalog: &Catalog, writes: &Writes) {
         self.through = writes.through;
         for (index, setting) in self.used(section, catalog, writes) {
+            let point = section.settings[index as usize].0;
+            // No step may pass an entry while something that it ends still hides it.
+            if let Some((_, alone)) = self.alone.as_mut().filter(|_| writes.lifted.contains(&point))
+            {
+                alone.remove(&index);
+            }
             self.note_repeat(index, setting);
             self.note_each(section, index, setting);
             self.saved[index as usize] = Some(setting.into());
-            let point = section.settings[index as usize].0;
             if setting.writer != Writer::Control && section.pins.may_halt(point, setting.value) {
                 self.halts.insert(setting.position.index);
                 (self.halts.len() > MOST_SPENT).then(|| self.halts.pop_first());
@@ -343,13 +348,17 @@ impl Settings {
             Some(entry) if entry.serial == Serial::default() && lacks(entry) => {
                 return Some((entry, Route::Log));
             }
+            // It has taken this, which is later than any entry of the point.
+            Some(alone) if alone.value == held.value => return None,
             _ => {}
         }
         let written = self.saved[slot.index as usize].as_deref().copied();
         let initial = Setting::new(slot.initial(), LogPosition::default(), Writer::Client(None));
         let saved = written.or((held.value != initial.value).then_some(initial))?;
-        let is_echo =
-            is_our_reply(saved) || saved.serial != Serial::default() && saved.serial <= held.serial;
+        let is_echo = is_our_reply(saved)
+            || saved.serial != Serial::default()
+                && saved.serial <= held.serial
+                && (held.author != Author::Log || held.value == saved.value);
         // The log has given up an entry that the state took, or has a reply from a state that was lost.
         let has_strayed = (held.author == Author::Log
             || held.author == Author::Survivor && self.is_complete)

@@ -8,7 +8,7 @@ use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::message::LARGE;
-use crate::{InSync, Note, Reply, Revise, Terms, UsedIds, Version, View};
+use crate::{Adoption, InSync, Note, Reply, Revise, Terms, UsedIds, Version, View};
 
 /// Something that has a value: a written point, or a stream's era. A register is
 /// [declared](Operation::Declare) by name and keeps its number for good, whatever the configuration says later.
@@ -98,6 +98,10 @@ pub enum Operation {
     KeyedReply(Box<Reply>, Vec<(Register, KeyId)>),
     /// A [`Self::Reply`], with the keys under which control has carried out clients' halts of these registers.
     Spend(Box<Reply>, Vec<(Register, KeyId)>),
+    /// Saves a survivor's next writes as a [`Self::Merge`] of each would, with their keys and records.
+    Adopt(Box<Adoption>),
+    /// A [`Self::Confirm`] of every register.
+    ConfirmAll,
 }
 
 /// One write that a survivor took without a majority.
@@ -202,6 +206,11 @@ impl Operation {
         Some(values)
     }
 
+    /// Whether it saves what a survivor took, so that no client waits for it.
+    pub(crate) fn is_merge(&self) -> bool {
+        matches!(self, Self::Merge(_) | Self::Adopt(_))
+    }
+
     /// The registers that it names by number.
     pub fn registers(&self) -> Box<dyn Iterator<Item = Register> + '_> {
         match self {
@@ -217,7 +226,9 @@ impl Operation {
             Self::Revise(revise) => Box::new(revise.registers()),
             Self::Raise(register, _) => Box::new([*register].into_iter()),
             Self::Act(_, dose) => Box::new([dose.actuator].into_iter()),
+            Self::Adopt(it) => Box::new(it.writes.iter().flat_map(|it| &it.values).map(|it| it.0)),
             Self::Merge(_)
+            | Self::ConfirmAll
             | Self::Declare(_)
             | Self::Report(..)
             | Self::Refill(_)

@@ -12,7 +12,8 @@ use crate::message::ROOM;
 use crate::node::CYCLE;
 use crate::store::Label;
 use crate::timer::Timer;
-use crate::{Event, Mark, Merge, Save, View};
+use crate::writes::Unsaved;
+use crate::{Event, Mark, Save, View};
 
 /// The file is rewritten when it has grown about so many times.
 const GROWTH: usize = 8;
@@ -20,6 +21,8 @@ const GROWTH: usize = 8;
 const LEAST_WEIGHT: usize = 2 << 10;
 /// What a frame adds to its entries, roughly.
 const FRAME_BYTES: usize = 50;
+/// What the key and the record of a survivor's write take, roughly.
+const SLIP_BYTES: usize = 200;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A disk that takes longer is not waited for: the others are asked too.
 const LONGEST_USUAL_SYNC: Duration = Duration::from_millis(25);
@@ -43,6 +46,7 @@ pub(crate) struct Saver {
     /// The bytes since the last image, unless the next save must be one.
     appended: Option<usize>,
     failed_at: Option<LocalTime>,
+    successes: u64,
     usual_sync: Duration,
     pub wants_probe: bool,
     /// Whether the next save is not to be put off.
@@ -58,6 +62,11 @@ pub(crate) struct Saver {
 impl Saver {
     pub fn synced(&self) -> Option<Contents> {
         self.synced
+    }
+
+    /// How many saves have succeeded.
+    pub fn successes(&self) -> u64 {
+        self.successes
     }
 
     pub fn has_promised(&self, view: View) -> bool {
@@ -96,10 +105,10 @@ impl Saver {
         timer: &Timer,
         (label, open): (Label, View),
         history: &mut History,
-        (changes, unsaved): (u64, &[Merge]),
+        unsaved: &Unsaved,
         is_lazy: bool,
     ) -> Option<Save> {
-        let contents = Contents { label, tip: history.tip(), unsaved: changes };
+        let contents = Contents { label, tip: history.tip(), unsaved: unsaved.changes() };
         let is_resting = || self.failed_at.is_some_and(|at| !timer.has_come(at + RETRY_AFTER));
         let is_done =
             self.synced == Some(contents) && self.failed_at.is_none() && !self.wants_probe;
@@ -112,16 +121,19 @@ impl Saver {
         }
         self.put_off_at = None;
         (self.in_flight, self.wants_probe) = (Some((contents, timer.now.local)), false);
-        let most = history.state().weight().max(LEAST_WEIGHT) * GROWTH;
+        let weight = history.state().weight() + unsaved.slips().len() * SLIP_BYTES;
+        let most = weight.max(LEAST_WEIGHT) * GROWTH;
         let appended = self.appended.filter(|&bytes| bytes < most);
         let unchanged = history.take_unchanged().filter(|_| appended.is_some());
         let after = unchanged.and_then(|it| history.mark_at(it)).unwrap_or(history.committed());
         let entries = history.after(after.index());
-        let has_unsaved =
-            unchanged.is_some() && self.synced.is_some_and(|it| it.unsaved == changes);
-        let unsaved = (!has_unsaved).then(|| unsaved.to_vec());
-        let bytes =
-            FRAME_BYTES + size_of(&unsaved) + entries.clone().map(|it| it.size).sum::<usize>();
+        let stored = unchanged.and(self.synced).map(|it| it.unsaved);
+        let slips = unsaved.slips_to_save(stored);
+        let unsaved = (stored != Some(contents.unsaved)).then(|| unsaved.merges_to_save());
+        let bytes = FRAME_BYTES
+            + size_of(&unsaved)
+            + slips.as_ref().map_or(0, size_of)
+            + entries.clone().map(|it| it.size).sum::<usize>();
         self.appended = Some(unchanged.and(appended).map_or(0, |before| before + bytes));
         self.sets_aside = (false, self.sets_aside.0);
         Some(Save {
@@ -133,6 +145,7 @@ impl Saver {
             committed: history.committed().index(),
             open,
             unsaved,
+            slips,
         })
     }
 
@@ -155,6 +168,7 @@ impl Saver {
         match result {
             Ok(()) => {
                 self.synced = Some(contents);
+                self.successes += 1;
                 let most = if self.is_unawaited { self.usual_sync } else { LONGEST_USUAL_SYNC };
                 // One sync that has hung says nothing of the next.
                 let most = (self.usual_sync * 2 + LEAST_TIMEOUT).min(most);

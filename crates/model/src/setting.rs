@@ -3,7 +3,7 @@
 //! Control takes writes in the order of the line's log. It also changes points that clients write too, as when it
 //! records a trip. Such a *reply* acts at once, and is saved only where no client has written since.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -72,6 +72,8 @@ pub struct Writes {
     pub settings: Vec<(PointId, Setting)>,
     /// The [reckoned](Issued::reckoned) dates of each point's last write among them, if it has any.
     pub reckoned: BTreeMap<PointId, Vec<Issued>>,
+    /// The points on which these end what a survivor ran on beyond the log.
+    pub lifted: BTreeSet<PointId>,
 }
 
 /// Values in use that control wants saved, as one batch.
@@ -114,7 +116,7 @@ impl Setting {
 impl Writes {
     /// Writes that have no reckoned dates.
     pub fn new(through: LogPosition, settings: Vec<(PointId, Setting)>) -> Self {
-        Self { through, settings, reckoned: BTreeMap::new() }
+        Self { through, settings, ..Self::default() }
     }
 
     /// One entry, whose values all have one writer.

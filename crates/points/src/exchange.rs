@@ -98,6 +98,8 @@ pub enum Notice {
     HeldUp,
     /// The point plane is running and level with a majority, so settings are current. It says so at every tick.
     InTouch,
+    /// A copy in reach is still saving what it took as a survivor. This too comes at every tick.
+    Merging,
     /// The next committed entries, whole and in order.
     Settings(Writes),
     /// The table of forces as the next [`Self::Settings`] leave it.

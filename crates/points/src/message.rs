@@ -102,6 +102,7 @@ pub(crate) struct Condition {
     /// Whether it has joined an open view.
     pub has_joined: bool,
     pub has_lost_data: bool,
-    /// Protocol 14 has a place for this. It is never set or read.
-    pub would_guess: bool,
+    /// Whether it holds writes of a survivor that have yet to be saved. Protocol 14 gave this place another meaning.
+    #[serde(rename = "would_guess")]
+    pub is_merging: bool,
 }

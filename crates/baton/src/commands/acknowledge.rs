@@ -37,12 +37,18 @@ pub fn run(Args { alarms, target }: Args) -> Result<ExitCode> {
         if !system.is_empty() {
             line.any(async |copy| copy.acknowledge(&system).await).await?;
         }
+        let mut saved = true;
         if !process.is_empty() {
             let values = Vec::from_iter(process.iter().map(|name| (format!("{name}.ACKED"), 1.0)));
-            line.write(&Write::new(&values)).await?;
+            saved = line.write(&Write::new(&values)).await?.saved;
         }
         let count = print::count(system.len() + process.len(), "alarm", "alarms");
-        print::line(format!("acknowledged {count}"))?;
+        print::line(format!("acknowledged {count}{}", unless_saved(saved)))?;
         Ok(ExitCode::SUCCESS)
     })
+}
+
+/// What to add to the report of a write, if only a survivor has it.
+pub(super) fn unless_saved(saved: bool) -> &'static str {
+    if saved { "" } else { ": in effect, NOT SAVED" }
 }

@@ -7,6 +7,7 @@ use anyhow::Result;
 use baton_api::ShelveRequest;
 use baton_api::client::Write;
 
+use super::acknowledge::unless_saved;
 use crate::target::Target;
 use crate::{block_on, print};
 
@@ -24,15 +25,17 @@ pub struct Args {
 pub fn run(Args { alarm, span, target }: Args) -> Result<ExitCode> {
     block_on(async {
         let line = target.connect().await?;
-        if alarm.starts_with("SYS-") {
+        let saved = if alarm.starts_with("SYS-") {
             let duration_ms = span.as_millis().try_into().unwrap_or(u64::MAX);
             let request = ShelveRequest { alarm: alarm.clone(), duration_ms };
             line.any(async |copy| copy.shelve(&request).await).await?;
+            true
         } else {
             let values = [(format!("{alarm}.SHELVE"), span.as_secs_f64() / 3_600.0)];
-            line.write(&Write::new(&values)).await?;
-        }
-        print::line(format!("{} {alarm}", if span.is_zero() { "unshelved" } else { "shelved" }))?;
+            line.write(&Write::new(&values)).await?.saved
+        };
+        let done = if span.is_zero() { "unshelved" } else { "shelved" };
+        print::line(format!("{done} {alarm}{}", unless_saved(saved)))?;
         Ok(ExitCode::SUCCESS)
     })
 }

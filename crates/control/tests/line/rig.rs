@@ -292,11 +292,7 @@ impl Rig {
         self.epoch = self.epoch.next_for(CopyId(0));
         self.settings = self.sections.iter().map(Settings::new).collect();
         self.journal = Journal::of(&self.line);
-        self.tell(&Writes {
-            reckoned: Default::default(),
-            through: self.position(),
-            settings: self.saved.clone().into_iter().collect(),
-        });
+        self.tell(&Writes::new(self.position(), self.saved.clone().into_iter().collect()));
         if let Some(journal) = &mut self.journal {
             journal.begin(self.line.alarms.iter().map(|alarm| {
                 let at = alarm.gateway.index();

@@ -15,6 +15,8 @@ pub(super) struct Currency {
     /// Until it has for an epoch, whose saved writes it has delivered so far.
     pub sources: (Epoch, Copies),
     in_touch_at: Option<LocalTime>,
+    /// When a survivor was last known to be saving its writes.
+    pub merging_at: LocalTime,
 }
 
 impl Currency {
@@ -25,7 +27,8 @@ impl Currency {
 
     /// Whether a survivor that is back has had time to save its writes.
     pub fn is_complete(&self, now: LocalTime, epoch: Epoch, timing: &Timing) -> bool {
-        let has_waited = now - self.refreshed_at >= timing.on_another_clock(timing.action_deadline);
+        let has_waited = now - self.refreshed_at.max(self.merging_at)
+            >= timing.on_another_clock(timing.action_deadline);
         self.refreshed >= epoch && !epoch.is_token() && has_waited && self.is_confirmed(now, epoch)
     }
 

@@ -281,6 +281,7 @@ impl Driver {
                 self.currency.note_in_touch(now.local);
                 self.elector.handle_points_in_touch(now);
             }
+            Notice::Merging => self.currency.merging_at = now.local,
             Notice::Forces(forces) => self.forces.stage(forces),
             Notice::Settings(writes) => {
                 self.forces.take_up();

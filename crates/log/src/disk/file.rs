@@ -1,13 +1,14 @@
 //! The little that the store asks of a file system, and the real one. With the receipt, this is the crate's only I/O.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, XattrFlags, fremovexattr, fsetxattr, listxattr, statx};
+use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::ration::Ration;
@@ -16,6 +17,12 @@ use super::receipt::Receipt;
 /// An extended attribute's name is this, and then how much of the file was synced. A number in its value
 /// would be overwritten by `cp -a`. Earlier formats had another name, so a migrated file may be copied over theirs.
 const SYNCED: &str = "user.baton.saved.";
+
+/// How drives, and file systems with checksums, report damage.
+const DAMAGE: [Errno; 3] = [Errno::IO, Errno::BADMSG, Errno::UCLEAN];
+
+/// A damaged file is read in pieces of so many bytes.
+const BLOCK: u64 = 4096;
 
 /// What a file system knows of a file beside its contents, and keeps when a backup is put back. Neither a
 /// reboot nor a new name or owner changes it. Zero stands for what is not known.
@@ -42,6 +49,11 @@ pub struct Extent {
 pub trait Disk {
     /// All of it. A missing file is an empty one.
     fn read(&mut self) -> io::Result<Vec<u8>>;
+
+    /// All of it before any damage that the disk reports, and whether that is the whole.
+    fn read_what_is_left(&mut self) -> io::Result<(Vec<u8>, bool)> {
+        Ok((self.read()?, true))
+    }
 
     /// Gives it new contents, with zeros after them up to `length`, and syncs it. A crash leaves
     /// either the old or the new.
@@ -133,6 +145,19 @@ impl Disk for FileDisk {
         match fs::read(self.path()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
             result => result,
+        }
+    }
+
+    fn read_what_is_left(&mut self) -> io::Result<(Vec<u8>, bool)> {
+        match self.read() {
+            Err(error) if Errno::from_io_error(&error).is_some_and(|it| DAMAGE.contains(&it)) => {
+                let mut left = Vec::new();
+                if let Ok(file) = File::open(self.path()) {
+                    while let Ok(1..) = (&file).take(BLOCK).read_to_end(&mut left) {}
+                }
+                Ok((left, false))
+            }
+            whole => Ok((whole?, true)),
         }
     }
 
@@ -243,6 +268,10 @@ fn write_synced(path: &Path, contents: &[u8], length: usize) -> io::Result<File>
 impl<D: Disk> Disk for &mut D {
     fn read(&mut self) -> io::Result<Vec<u8>> {
         D::read(self)
+    }
+
+    fn read_what_is_left(&mut self) -> io::Result<(Vec<u8>, bool)> {
+        D::read_what_is_left(self)
     }
 
     fn replace(&mut self, contents: &[u8], length: usize) -> io::Result<()> {

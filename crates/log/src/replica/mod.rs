@@ -36,8 +36,8 @@ use crate::survey::Surveys;
 use crate::timer::Timer;
 use crate::writes::{LONGEST_WAIT, Large, Moment, Requests, Unsaved};
 use crate::{
-    Effect, Error, Event, InSync, LogTime, Loss, Mark, Merge, Message, Options, Position,
-    Recovered, Register, Request, State, Ticket, Trust, Version, View,
+    Effect, Error, Event, InSync, LogTime, LoneWrite, Loss, Mark, Merge, Message, Options,
+    Position, Recovered, Register, Request, Slip, State, Ticket, Trust, Version, View,
 };
 
 /// One copy's log.
@@ -94,7 +94,7 @@ pub struct Status {
 impl Replica {
     /// A replica that begins to catch up, from whatever its disk held.
     pub fn new(options: Options, me: CopyId, boot: BootId, recovered: Recovered, now: Now) -> Self {
-        let Recovered { label, mut history, open, unsaved } = recovered;
+        let Recovered { label, mut history, open, unsaved, slips } = recovered;
         history.take_unchanged();
         let me = Life { copy: me, boot };
         let node = Node {
@@ -122,7 +122,7 @@ impl Replica {
             belief: Belief::new(now.local, label.promised, node.history.tip(), node.history.time()),
             node,
             requests: Requests::default(),
-            unsaved: Unsaved::new(unsaved),
+            unsaved: Unsaved::new(unsaved, slips),
             fetcher: Fetcher::default(),
             surveys: Surveys::default(),
             was_serving: false,
@@ -320,10 +320,11 @@ impl Replica {
         let all = Contents {
             label: node.label,
             tip: node.history.tip(),
-            unsaved: self.unsaved.contents().0,
+            unsaved: self.unsaved.changes(),
         };
         let is_routine = node.saver.only_appends().is_some() && node.saver.is_saving(all);
         let awaits = !is_routine
+            || self.unsaved.awaits_disk()
             || match &self.role {
                 Role::Follower(follower) => follower.owes_ack(all.tip),
                 Role::Candidate(_) => true,
@@ -478,27 +479,21 @@ impl Replica {
         if named.len() < values.len() {
             return Err(Error::CatchingUp);
         }
-        self.write_alone_by_name(now, token, named, Version::INITIAL).map(|it| it.0)
+        let deadline = Some(now.local + LONGEST_WAIT);
+        let write = LoneWrite { values: named, after: Version::INITIAL, deadline, slip: None };
+        self.write_alone_by_name(now, token, write).map(|it| it.0)
     }
 
-    /// The same for names that need have no register yet, as on an empty disk. The write comes `after` this
-    /// version, even if our log lacks that. Returns its own too.
+    /// The same, with all that such a write can have. Returns its version too.
     pub fn write_alone_by_name(
         &mut self,
         now: Now,
         token: u32,
-        values: BTreeMap<String, f64>,
-        after: Version,
+        write: LoneWrite,
     ) -> Result<(Ticket, Version), Error> {
         self.handle_timeout(now);
         let ticket = self.requests.ticket();
-        self.unsaved.write(&self.node, ticket, token, (values, after)).map(|it| (ticket, it))
-    }
-
-    /// Takes over a survivor's writes, which came with its state, so as to merge them even if it is dead.
-    pub fn adopt(&mut self, now: Now, merges: impl IntoIterator<Item = Merge>) {
-        self.handle_timeout(now);
-        merges.into_iter().for_each(|merge| self.unsaved.keep(merge));
+        self.unsaved.write(&mut self.node, ticket, token, write).map(|it| (ticket, it))
     }
 
     /// The survivors' writes that this copy holds and that are not yet judged, oldest first.
@@ -506,10 +501,14 @@ impl Replica {
         self.unsaved.split().1
     }
 
-    /// Takes back a write of [`Self::write_alone`] that has failed, lest it count when the disk works again.
-    pub fn withdraw_alone(&mut self, now: Now, serial: (u32, u64)) {
-        self.handle_timeout(now);
-        self.unsaved.withdraw(serial);
+    /// Their keys and records that the log lacks, oldest first.
+    pub fn slips(&self) -> impl ExactSizeIterator<Item = &Slip> {
+        self.unsaved.slips()
+    }
+
+    /// Keeps to the formats of this protocol. Until told, it uses the newest.
+    pub fn set_protocol(&mut self, protocol: u8) {
+        self.unsaved.set_protocol(protocol);
     }
 
     /// Keeps on our disk the values that a survivor runs on and did not write. Their token is zero, and they are never merged.
@@ -621,8 +620,8 @@ impl Replica {
         if let Role::Leader(leader) = &mut self.role {
             leader.count(&mut self.node);
         }
-        self.unsaved.advance(&mut self.node, &mut self.requests);
         self.requests.answer(&mut self.node);
+        self.unsaved.advance(&mut self.node);
         self.forward();
         while self.advance_role() {}
 
@@ -640,7 +639,7 @@ impl Replica {
             &node.timer,
             (node.label, node.open),
             &mut node.history,
-            unsaved.contents(),
+            unsaved,
             matches!(role, Role::Follower(it) if it.is_lazy()),
         );
         if let Some(save) = save {
@@ -650,7 +649,7 @@ impl Replica {
     }
 
     fn forward(&mut self) {
-        let Self { node, role, requests, .. } = self;
+        let Self { node, role, requests, unsaved, .. } = self;
         let moment: Option<Moment> = match role {
             Role::Follower(follower) => follower.moment(node),
             Role::Candidate(_) => None,
@@ -661,6 +660,7 @@ impl Replica {
         if node.is_in(moment.view) {
             node.trust = Trust::Strict;
         }
+        unsaved.submit(node, requests);
         let held = if let Role::Leader(leader) = role { leader.held() } else { u64::MAX };
         let (serials, own) = requests.forward(node, moment, held);
         if let (Role::Leader(leader), false) = (role, own.is_empty()) {

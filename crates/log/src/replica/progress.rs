@@ -53,6 +53,9 @@ pub(super) struct Progress {
     gap: Option<(u64, Option<LocalTime>)>,
     /// The last commit that was sent to it.
     told: u64,
+    /// A commit that it has yet to sync and since when, and whether it synced the one before in time for a write.
+    goal: Option<(u64, LocalTime)>,
+    keeps_up: bool,
     sent_at: LocalTime,
     /// When it last showed that it can be part of a quorum.
     heard_at: LocalTime,
@@ -78,6 +81,8 @@ impl Progress {
             sent: 0,
             gap: None,
             told: 0,
+            goal: None,
+            keeps_up: false,
             sent_at: node.now(),
             heard_at: node.now(),
             repeat: None,
@@ -113,11 +118,16 @@ impl Progress {
         (self.member.is_some(), self.synced)
     }
 
-    /// Whether it has synced all that it was last told to be committed.
+    /// Whether it has synced all that it was last told to be committed. Under steady writes a slower disk never has,
+    /// so it is enough that it keeps up.
     pub fn is_level(&self, node: &Node) -> bool {
         self.member.is_some()
-            && self.synced >= Some(self.told)
+            && (self.synced >= Some(self.told) || self.keeps_up && self.is_in_time(node))
             && node.now() - self.heard_at < HEARTBEAT
+    }
+
+    fn is_in_time(&self, node: &Node) -> bool {
+        self.goal.is_some_and(|it| node.now() - it.1 < LONGEST_WAIT)
     }
 
     /// Whether large requests should wait for it. Any copy may have to take the line over, and fetch all that it lacks
@@ -160,6 +170,10 @@ impl Progress {
         // An acknowledgement counts for good, even if its copy has since lost its disk.
         let synced = synced.filter(|&it| node.history.contains(it)).map(|it| it.index());
         self.synced = self.synced.max(synced.filter(|&it| it >= self.invitation.start));
+        if self.synced >= Some(self.goal.map_or(0, |it| it.0)) {
+            self.keeps_up = self.is_in_time(node);
+            self.goal = Some((node.history.committed().index(), node.now()));
+        }
         if self.synced >= Some(self.sent) || self.is_lazy {
             self.repeat = None;
         } else if before != (self.member, self.held, self.synced) {

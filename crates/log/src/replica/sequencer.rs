@@ -182,7 +182,10 @@ fn registers_of(node: &Node, request: &Request) -> Vec<Register> {
         Operation::Write { values, .. } | Operation::Order { values, .. } => {
             values.iter().map(|it| it.0).collect()
         }
-        Operation::Confirm(registers) => registers.clone(),
+        Operation::Confirm(_) | Operation::Adopt(_) => request.operation.registers().collect(),
+        Operation::ConfirmAll => {
+            (0..node.history.state().registers() as u32).map(Register).collect()
+        }
         Operation::Merge(merge) => {
             merge.values.iter().filter_map(|it| node.history.state().register(&it.0)).collect()
         }

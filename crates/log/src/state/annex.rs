@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::books::Books;
 use super::lost_merges::LostMerges;
+use super::merges::EnteredSlips;
 use super::spent::SpentKeys;
 use crate::{Position, Register};
 
@@ -19,6 +20,7 @@ pub(super) struct Annex {
     pub books: Books,
     pub spent: SpentKeys,
     pub lost_merges: LostMerges,
+    pub slips: EnteredSlips,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,14 +38,16 @@ enum Part {
     RepliedHalts(Vec<(Register, KeyId, f64, Position, u64)>),
     Spent(SpentKeys),
     LostMerges(LostMerges),
+    Slips(EnteredSlips),
 }
 
 impl From<Annex> for Stored {
-    fn from(Annex { revision, books, spent, lost_merges }: Annex) -> Self {
+    fn from(Annex { revision, books, spent, lost_merges, slips }: Annex) -> Self {
         let parts = [
             (books != Books::default()).then_some(Part::Books(books)),
             (spent.len() > 0).then_some(Part::Spent(spent)),
             (lost_merges != LostMerges::default()).then_some(Part::LostMerges(lost_merges)),
+            (slips != EnteredSlips::default()).then_some(Part::Slips(slips)),
         ];
         match Vec::from_iter(parts.into_iter().flatten()) {
             parts if parts.is_empty() => revision.map_or(Self::Empty, Self::Revision),
@@ -66,6 +70,7 @@ impl From<Stored> for Annex {
                 Part::RepliedHalts(_) => {}
                 Part::Spent(spent) => annex.spent = spent,
                 Part::LostMerges(lost) => annex.lost_merges = lost,
+                Part::Slips(slips) => annex.slips = slips,
             }
         }
         annex

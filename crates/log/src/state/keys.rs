@@ -41,11 +41,15 @@ impl Keys {
     }
 
     pub fn expire(&mut self, time: u64) {
-        let ago = |span: Duration| time.saturating_sub(span.as_millis() as u64);
-        self.0.expire(ago(RETENTION), 0);
-        // The leader's clock may be a quarter fast.
-        self.0.expire(ago(KEY_HONOURED * 5 / 4), MOST_KEYS);
+        expire_as_keys(&mut self.0, time);
     }
+}
+
+pub(super) fn expire_as_keys<K: Clone + Ord, V>(recent: &mut Recent<K, V>, time: u64) {
+    let ago = |span: Duration| time.saturating_sub(span.as_millis() as u64);
+    recent.expire(ago(RETENTION), 0);
+    // The leader's clock may be a quarter fast.
+    recent.expire(ago(KEY_HONOURED * 5 / 4), MOST_KEYS);
 }
 
 impl Key {

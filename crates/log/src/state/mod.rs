@@ -7,6 +7,7 @@ mod cells;
 mod gap;
 mod keys;
 mod lost_merges;
+mod merges;
 mod names;
 mod notes;
 mod orders;
@@ -31,6 +32,8 @@ use self::gap::Gap;
 pub use self::gap::UsedIds;
 use self::keys::Keys;
 pub use self::keys::{KEY_HONOURED, MOST_KEYS};
+pub(crate) use self::merges::Adopted;
+pub use self::merges::{Adoption, Slip};
 use self::names::Names;
 pub use self::notes::{Ledger, Note, Replacement};
 use self::orders::Orders;
@@ -280,6 +283,7 @@ impl State {
             .values()
             .map(|it| it.0.0)
             .chain(self.annex.lost_merges.tokens())
+            .chain(self.annex.slips.tokens())
             .max()
             .unwrap_or_default()
     }
@@ -304,7 +308,7 @@ impl State {
     /// Roughly its size in bytes.
     pub(crate) fn weight(&self) -> usize {
         (self.cells.len() + self.orders.len() + self.annex.spent.len()) * 40
-            + (self.keys.len() + self.actions.len()) * 60
+            + (self.keys.len() + self.annex.slips.len() + self.actions.len()) * 60
             + self.revision().map_or(0, |(_, signed)| signed.0.len())
             + self.annex.lost_merges.tokens().len() * 40
             + self.annex.books.weight()
@@ -344,6 +348,7 @@ impl State {
         (self.mark, self.time) = (mark, entry.time);
         let expired = |span: Duration| entry.time.saturating_sub(span.as_millis() as u64);
         self.keys.expire(entry.time);
+        self.annex.slips.expire(entry.time);
         self.expire_spent();
         self.gap.expire(expired(RETENTION));
         self.actions.expire(expired(RETENTION), 0);
@@ -460,7 +465,7 @@ impl State {
                     change.entered.extend(added.into_iter().map(|line| (ledger, line)));
                 }
             }
-            Operation::Confirm(_) => {}
+            Operation::Confirm(_) | Operation::ConfirmAll => {}
             // The first epoch of a round is one that any line can have.
             Operation::RaiseCeiling(to) => self.ceiling = self.ceiling.max(to.rounds_later(0)),
             Operation::Refill(ids) => {
@@ -473,6 +478,7 @@ impl State {
                 self.spend(reply, keys);
             }
             Operation::Merge(merge) => self.merge(merge, change),
+            Operation::Adopt(adoption) => self.adopt(adoption, change),
             Operation::Declare(names) => {
                 names.iter().for_each(|name| _ = self.declare(name, Cell::default()));
             }
@@ -516,37 +522,6 @@ impl State {
             *saved_by = None;
         }
         change.values.push((register, value));
-    }
-
-    fn merge(&mut self, merge: &Merge, change: &mut Change) {
-        change.is_merge = true;
-        for &(ref name, value, replaced) in &merge.values {
-            let register = self.declare(name, Cell::default());
-            if self.has_judged_at(register, merge.serial, replaced) {
-                continue;
-            }
-            if !self.beats(register, replaced) {
-                let (present, own) =
-                    (self.at(register).version, Version::of_survivor(replaced, merge.serial));
-                self.write(register, value, change);
-                // Its client has been told that version. But readers may have seen later ones that a reseed has given up.
-                let reseed = own.position().unwrap_or_default().view.reseed();
-                if present < own
-                    && own < self.at(register).version
-                    && reseed == change.position.view.reseed()
-                {
-                    self.cells.set(register, Cell { version: own, value });
-                    change.own_versions.insert(register, own);
-                }
-                self.merges.insert(register, (merge.serial, Some(Version::of(change.position))));
-            } else if self.at(register).value == value {
-                // It has what it asked for, so no earlier survivor may change that.
-                self.merges.insert(register, (merge.serial, None));
-            } else {
-                self.annex.lost_merges.note(register, merge.serial, self.at(register).version);
-                change.lost.push((register, value));
-            }
-        }
     }
 
     /// Whether a write that no survivor took has come since this version.

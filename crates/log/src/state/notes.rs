@@ -84,8 +84,14 @@ impl Ledger {
         }
     }
 
-    fn most_values(self) -> usize {
-        if self == Self::Bulk { 8 } else { 100 }
+    /// The values that a write's record names, of these. Each comes with the one that it replaces.
+    pub fn select<T>(
+        self,
+        each: impl Iterator<Item = (T, Option<f64>, f64)> + Clone,
+    ) -> Vec<(T, Option<f64>, f64)> {
+        let changed = each.clone().filter(|it| it.1 != Some(it.2));
+        let same = each.filter(|it| it.1 == Some(it.2));
+        changed.chain(same).take(if self == Self::Bulk { 8 } else { 100 }).collect()
     }
 }
 
@@ -96,15 +102,12 @@ impl State {
         note: Option<&Note>,
         change: &mut Change,
     ) -> Result<(), Refusal> {
-        let Some(&Note { ledger, unix_ms, ref body, ref signatures }) = note else {
+        let Some(note) = note else {
             return self.perform(operation, change);
         };
-        let mut line = Vec::with_capacity(USUAL_LINE);
-        line.extend(body);
-        if let Some(values) = operation.written() {
-            let replacement = self.replacement(values, Version::of(change.position), ledger);
-            line = postcard::to_extend(&replacement, line).expect("our types encode");
-        }
+        let replacement = operation
+            .written()
+            .map(|values| self.replacement(values, Version::of(change.position), note.ledger));
         self.perform(operation, change)?;
         // Its author went by a line so old that the book no longer has the next one to compare.
         if matches!(operation, Operation::Append(_)) && change.book.is_none() {
@@ -113,7 +116,7 @@ impl State {
         if matches!(operation, Operation::Act(..)) && change.action.is_none() {
             return Ok(());
         }
-        for (book, name) in signatures {
+        for (book, name) in &note.signatures {
             let line = BookLine {
                 number: change.position.index,
                 unix_ms: 0,
@@ -126,12 +129,23 @@ impl State {
                 keep_from: None,
             });
         }
-        self.annex.books.enter(
-            ledger,
-            BookLine { number: 0, unix_ms, body: line[..].into() },
-            change,
-        );
+        self.enter_note(note, replacement, change);
         Ok(())
+    }
+
+    pub(super) fn enter_note(
+        &mut self,
+        note: &Note,
+        replacement: Option<Replacement>,
+        change: &mut Change,
+    ) {
+        let mut line = Vec::with_capacity(USUAL_LINE);
+        line.extend(&note.body);
+        if let Some(replacement) = replacement {
+            line = postcard::to_extend(&replacement, line).expect("our types encode");
+        }
+        let line = BookLine { number: 0, unix_ms: note.unix_ms, body: line[..].into() };
+        self.annex.books.enter(note.ledger, line, change);
     }
 
     fn replacement(
@@ -144,9 +158,7 @@ impl State {
             let was = self.cell(register).filter(|it| it.version != Version::INITIAL);
             (register, was.map(|it| it.value), value)
         });
-        let changed = each.clone().filter(|it| it.1 != Some(it.2));
-        let same = each.filter(|it| it.1 == Some(it.2));
-        let values = Vec::from_iter(changed.chain(same).take(ledger.most_values()));
+        let values = ledger.select(each);
         Replacement { version, more: all.len() - values.len(), values }
     }
 }

@@ -70,13 +70,15 @@ enum Origin {
     Reply((Epoch, u64)),
     /// A client's write with several dates.
     Dates(Box<[Issued]>),
+    /// What control wrote under a token.
+    SurvivorsReply,
 }
 
 impl Origin {
     fn dates(&self) -> &[Issued] {
         match self {
             Self::Order(date) => std::slice::from_ref(date),
-            Self::Reply(_) => &[],
+            Self::Reply(_) | Self::SurvivorsReply => &[],
             Self::Dates(dates) => dates,
         }
     }
@@ -91,6 +93,10 @@ struct Halt {
 impl Orders {
     pub fn len(&self) -> usize {
         self.origins.len() + self.halts.len() + self.trips.len()
+    }
+
+    pub fn note_survivors_reply(&mut self, register: Register) {
+        self.origins.insert(register, Origin::SurvivorsReply);
     }
 
     pub fn note_written(&mut self, register: Register) {
@@ -132,7 +138,7 @@ impl State {
                 .unwrap_or_default(),
             writer: match self.orders.origins.get(&register) {
                 None => Writer::Client(None),
-                Some(Origin::Reply(_)) => Writer::Control,
+                Some(Origin::Reply(_) | Origin::SurvivorsReply) => Writer::Control,
                 Some(dated) => Writer::Client(
                     dated.dates().iter().copied().find(|it| it.as_reckoned().is_none()),
                 ),

@@ -98,6 +98,7 @@ fn image() -> Save {
         committed: after.index(),
         open: view,
         unsaved: Some(vec![merge()]),
+        slips: None,
         sets_aside: false,
     }
 }
@@ -163,5 +164,8 @@ fn format_8_has_no_operation_that_its_sample_lacks() {
     let decodes = |&variant: &u8| {
         postcard::from_bytes::<Operation>(&[&[variant][..], &[0; 64]].concat()).is_ok()
     };
-    assert_eq!((0..).take_while(decodes).count(), operations(View::default()).len());
+    // No line stores these until its upgrade is finished, after which no earlier release starts.
+    let of_protocol_15 = [Operation::Adopt(Box::default()), Operation::ConfirmAll];
+    let known = operations(View::default()).len() + of_protocol_15.len();
+    assert_eq!((0..).take_while(decodes).count(), known);
 }

@@ -21,7 +21,8 @@ use crate::disk::{Disk, Extent, Provenance, Writer, frames, is_old};
 use crate::entry::Entry;
 use crate::history::{History, Run};
 use crate::message::Ending;
-use crate::{Mark, Merge, Position, State, View};
+use crate::writes::SavedSlips;
+use crate::{Mark, Merge, Position, Slip, State, View};
 
 /// Formats 1 to 6 are those of the points before they had a log. Format 7 had no ceiling.
 const FORMAT: u32 = 8;
@@ -63,6 +64,9 @@ pub struct Save {
     pub(crate) open: View,
     /// A survivor's writes that are not yet merged, if they have changed.
     pub(crate) unsaved: Option<Vec<Merge>>,
+    /// Their slips. If there are any, they follow the rest in its frame.
+    #[serde(skip)]
+    pub(crate) slips: Option<SavedSlips>,
     /// Whether the file that it replaces has a history that the line has given up, and so is kept for a person.
     #[serde(skip)]
     pub(crate) sets_aside: bool,
@@ -73,6 +77,32 @@ impl Save {
     pub fn is_label_only(&self) -> bool {
         self.snapshot.is_none() && self.entries.is_empty() && self.unsaved.is_none()
     }
+
+    fn as_stored(&self) -> impl Serialize {
+        #[derive(Serialize)]
+        #[serde(untagged)]
+        enum Frame<'a> {
+            Bare(&'a Save),
+            WithSlips(&'a Save, &'a SavedSlips),
+        }
+        self.slips.as_ref().map_or(Frame::Bare(self), |slips| Frame::WithSlips(self, slips))
+    }
+
+    fn from_stored(payload: &[u8]) -> Result<Self, OpenError> {
+        let (save, rest) = postcard::take_from_bytes(payload).map_err(|_| OpenError::Unreadable)?;
+        Ok(Self { slips: (!rest.is_empty()).then(|| decode(rest)).transpose()?, ..save })
+    }
+
+    /// Leaves out a survivor's writes that are not among these.
+    fn keep_only(&mut self, earlier: &[Merge]) {
+        let is_earlier = |serial: (u32, u64)| {
+            serial.0 == 0 || earlier.binary_search_by_key(&serial, |it| it.serial).is_ok()
+        };
+        let merges =
+            self.unsaved.iter_mut().flat_map(|it| it.extract_if(.., |it| !is_earlier(it.serial)));
+        let new = Vec::from_iter(merges.map(|it| it.serial));
+        self.slips.iter_mut().for_each(|it| it.1.retain(|it| !new.contains(&it.version.serial())));
+    }
 }
 
 /// What a disk held when it was opened.
@@ -82,12 +112,13 @@ pub struct Recovered {
     pub(crate) history: History,
     pub(crate) open: View,
     pub(crate) unsaved: Vec<Merge>,
+    pub(crate) slips: Vec<Slip>,
 }
 
 impl Recovered {
     fn of(state: Arc<State>) -> Self {
-        let (label, open, unsaved) = Default::default();
-        Self { label, history: History::new(state), open, unsaved }
+        let (label, open, unsaved, slips) = Default::default();
+        Self { label, history: History::new(state), open, unsaved, slips }
     }
 
     /// Whether the disk is known to have lost data.
@@ -133,6 +164,12 @@ impl Recovered {
         while history.commit_toward(save.committed).is_some() {}
         (self.label, self.open) = (save.label, save.open);
         self.unsaved = save.unsaved.unwrap_or(std::mem::take(&mut self.unsaved));
+        if let Some((are_all, slips)) = save.slips {
+            if are_all {
+                self.slips.clear();
+            }
+            self.slips.extend(slips);
+        }
         true
     }
 }
@@ -191,7 +228,7 @@ impl<D: Disk> Store<D> {
         if !disk.read()?.is_empty() {
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, "it already has a log"));
         }
-        let Recovered { label, history, open, unsaved } = log;
+        let Recovered { label, history, open, unsaved, slips } = log;
         let image = Save {
             label,
             snapshot: Some(history.state().clone()),
@@ -200,16 +237,21 @@ impl<D: Disk> Store<D> {
             committed: history.committed().index(),
             open,
             unsaved: Some(unsaved),
+            slips: (!slips.is_empty()).then_some((true, slips)),
             sets_aside: false,
         };
         // It names no birth, since it has yet to be carried to its host.
-        Writer::default().write_image(&mut disk, &(FORMAT, owner, 0_u64), &image).map(drop)
+        Writer::default()
+            .write_image(&mut disk, &(FORMAT, owner, 0_u64), &image.as_stored())
+            .map(drop)
     }
 
     /// Reads what the disk holds.
     pub fn open(mut disk: D, owner: Owner, roster: Roster) -> Result<(Self, Recovered), OpenError> {
         let mut recovered = Recovered::of(Arc::new(State::first(roster, [])));
-        let loss = recover(&disk.read()?, disk.provenance(), &owner, &mut recovered)?;
+        let (file, is_whole) = disk.read_what_is_left()?;
+        let loss = recover(&file, disk.provenance(), &owner, &mut recovered)?;
+        let loss = if is_whole { loss } else { Some(Loss::Corrupt) };
         recovered.label.loss = loss.or(recovered.label.loss);
         if !recovered.history.state().fits(roster) {
             return Err(OpenError::Roster);
@@ -219,7 +261,7 @@ impl<D: Disk> Store<D> {
 
     /// Checks only whose the disk is, which spares decoding the rest.
     pub fn check_owner(mut disk: D, owner: &Owner) -> Result<(), OpenError> {
-        frames::Reader::new(&disk.read()?)
+        frames::Reader::new(&disk.read_what_is_left()?.0)
             .frame()
             .map_or(Ok(()), |it| read_heading(it, owner).map(drop))
     }
@@ -231,9 +273,13 @@ impl<D: Disk> Store<D> {
             if save.sets_aside {
                 self.disk.keep_aside()?;
             }
-            self.writer.write_image(&mut self.disk, &(FORMAT, &self.owner, self.born), save)?
+            self.writer.write_image(
+                &mut self.disk,
+                &(FORMAT, &self.owner, self.born),
+                &save.as_stored(),
+            )?
         } else {
-            let length = self.writer.append(&mut self.disk, save)?;
+            let length = self.writer.append(&mut self.disk, &save.as_stored())?;
             self.disk.note_synced(length - frames::SEAL);
             length
         };
@@ -261,19 +307,25 @@ fn recover(
         return Ok(Some(if file.is_empty() { Loss::Empty } else { Loss::Corrupt }));
     };
     let born = read_heading(heading, owner)?;
-    let damage = replay(&mut reader, recovered, decode)?;
+    let last_save = provenance.last_save.filter(|it| born > 0 && it.born == born);
+    let damage = replay(&mut reader, recovered, last_save.map(|it| it.length), Save::from_stored)?;
     Ok(damage.or(is_old(Extent { born, length: reader.offset() }, provenance).then_some(Loss::Old)))
 }
 
-/// Takes the saves that follow the heading, and says whether they are damaged.
+/// Takes the saves that follow the heading, and says whether they are damaged. None after `synced` is known to have succeeded.
 fn replay(
     reader: &mut frames::Reader,
     recovered: &mut Recovered,
+    synced: Option<usize>,
     decode: impl Fn(&[u8]) -> Result<Save, OpenError>,
 ) -> Result<Option<Loss>, OpenError> {
     let mut has_image = false;
     while let Some(payload) = reader.frame() {
         let mut save = decode(payload)?;
+        if synced.is_some_and(|it| reader.offset() > it) {
+            // Their clients were told that they had failed, or nothing.
+            save.keep_only(&recovered.unsaved);
+        }
         if let Some(state) = save.snapshot.take() {
             (*recovered, has_image) = (Recovered::of(state), true);
         }

@@ -37,6 +37,7 @@ pub(super) fn joining(view: u64, length: u64, is_image: bool) -> Save {
         committed: 0,
         open: View::default(),
         unsaved: None,
+        slips: None,
         sets_aside: false,
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use baton_model::{Copies, CopyId, LocalTime};
 use baton_wire::{HEARTBEAT, Health};
 
-use super::{LONGEST_WAIT, MOST_BYTES};
+use super::{LONGEST_WAIT, MOST_BYTES, longest_wait};
 use crate::entry::{Entry, RequestId, size_of};
 use crate::history::Run;
 use crate::message::{Body, LARGE, LARGEST_WHOLE};
@@ -61,7 +61,7 @@ impl Large {
         id: RequestId,
         request: Option<Arc<Request>>,
     ) -> bool {
-        while self.kept.pop_front_if(|it| now - it.2 >= LONGEST_WAIT * 4).is_some() {}
+        while self.kept.pop_front_if(|it| now - it.2 >= longest_wait(&it.1, it.3) * 4).is_some() {}
         if let Some(request) = request.filter(|_| self.fill(id, &None).is_none()) {
             let size = size_of(&request);
             self.kept.push_back((id, request, now, size));

@@ -1,6 +1,8 @@
 //! A request's way from the copy that takes it to the leader, and back to its answer.
 
+mod adoption;
 mod large;
+mod slips;
 mod unsaved;
 
 use std::collections::BTreeMap;
@@ -10,7 +12,9 @@ use std::time::Duration;
 use baton_model::{Copies, CopyId, LocalTime, Stamp};
 
 pub(crate) use self::large::Large;
+pub(crate) use self::slips::SavedSlips;
 pub(crate) use self::unsaved::Unsaved;
+pub use self::unsaved::{ADOPTION_PROTOCOL, LoneWrite};
 use crate::entry::{RequestId, size_of};
 use crate::message::{Body, LARGE, Proposal, ROOM, Serials, count_fitting};
 use crate::node::Node;
@@ -19,6 +23,9 @@ use crate::{Effect, Error, LogTime, Operation, Request, Ticket, Verdict, View};
 
 /// Every request is answered within this, which leaves its client 2 s even on a slow clock.
 pub const LONGEST_WAIT: Duration = Duration::from_millis(1_750);
+
+/// No client waits for a merge, and a large one would only begin again. So it has this long to cross a slow link.
+const LONGEST_MERGE: Duration = Duration::from_secs(60);
 
 /// The longest key or id of an action, in bytes.
 pub const LONGEST_KEY: usize = 128;
@@ -158,7 +165,7 @@ impl Requests {
             return Err(Error::TooLate);
         }
         let ticket = self.ticket();
-        let longest = node.now() + LONGEST_WAIT;
+        let longest = node.now() + longest_wait(&request, size);
         self.bytes += size;
         let open = Open {
             id: RequestId { copy: node.me.copy, life, serial: ticket.0 },
@@ -172,6 +179,7 @@ impl Requests {
             stage: known.map_or(Stage::Proposing(Attempt::default()), Stage::Committed),
             repeat: Repeat::default(),
         };
+
         self.open.insert(ticket.0, open);
         Ok(ticket)
     }
@@ -215,7 +223,7 @@ impl Requests {
         self.open.retain(|&serial, open| {
             let Some(answer) = open.answer(node, &mut doubters) else { return true };
             self.bytes -= open.size;
-            if !matches!(open.request.operation, Operation::Merge(_)) {
+            if !open.request.operation.is_merge() {
                 node.effects.push_back(Effect::Answer(Ticket(serial), answer));
             }
             false
@@ -252,18 +260,15 @@ impl Requests {
 
     fn find_in_log(&mut self, node: &mut Node, leader: CopyId, held: u64) {
         for chained in node.history.uncommitted() {
-            let Some((attempt, repeat)) = chained.entry.id().and_then(|id| self.attempt(id)) else {
-                continue;
-            };
+            let Some(id) = chained.entry.id() else { continue };
+            let sent = self.open.get(&id.serial).map_or(0, Open::size_as_sent);
+            let Some((attempt, repeat)) = self.attempt(id) else { continue };
             if !std::mem::replace(&mut attempt.is_in_our_log, true) {
                 *repeat = Repeat::begun(&node.timer);
             }
             if chained.mark.index() <= held && attempt.flight == Flight::OnItsWay {
                 attempt.flight = Flight::Arrived;
-                node.peers.pace.note_arrival(
-                    leader,
-                    PROPOSAL_BYTES + if chained.is_large { 0 } else { chained.size },
-                );
+                node.peers.pace.note_arrival(leader, sent);
             }
         }
     }
@@ -297,6 +302,10 @@ impl Requests {
         }
         due
     }
+}
+
+fn longest_wait(request: &Request, size: usize) -> Duration {
+    if request.operation.is_merge() && size > LARGE { LONGEST_MERGE } else { LONGEST_WAIT }
 }
 
 /// The bytes of some requests.

@@ -1,14 +1,19 @@
-//! A survivor never appends. It keeps its writes on its own disk, and each is merged when there is a leader again.
+//! A survivor never appends. It keeps its writes on its own disk, and they are merged in their order when there is a leader again.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_model::LocalTime;
 
-use super::{LARGEST_REQUEST, LONGEST_WAIT, Requests};
+use super::slips::{SavedSlips, Slips};
+use super::{LARGEST_REQUEST, LONGEST_WAIT, Requests, adoption};
 use crate::entry::size_of;
+use crate::message::LARGE;
 use crate::node::Node;
-use crate::{Effect, Error, Event, Mark, Merge, Operation, Request, Ticket, Version};
+use crate::{Effect, Error, Event, Mark, Merge, Operation, Request, Slip, Ticket, Version};
+
+/// The first protocol that has [`Operation::Adopt`] and [`Operation::ConfirmAll`], and stores a [`Slip`].
+pub const ADOPTION_PROTOCOL: u8 = 15;
 
 /// A survivor refuses a write once it holds so many values. Those that it has since replaced do not count.
 const MOST_VALUES: usize = 100_000;
@@ -19,31 +24,66 @@ const HELD_BACK: Duration = Duration::from_millis(300);
 /// If no leader has judged it after so long, we drop the value ourselves. Control has left it by then, and it must not come back.
 const DROPPED_AFTER: Duration = Duration::from_secs(3);
 
-/// So many merges are in flight at a time.
-const MOST_IN_FLIGHT: usize = 64;
+/// One entry takes about so many bytes of writes. That is the largest recipe, and a little more.
+const USUAL_ROOM: usize = 64 << 10;
+
+/// A write for a survivor to take.
+#[derive(Clone, Debug)]
+pub struct LoneWrite {
+    /// By name, since they need have no register yet, as on an empty disk.
+    pub values: BTreeMap<String, f64>,
+    /// It comes after this version, even if our log lacks that.
+    pub after: Version,
+    /// If a client waits for it: when it is too late to begin. Such a write is taken back if it fails, and any other is kept.
+    pub deadline: Option<LocalTime>,
+    /// Its key and its record.
+    pub slip: Option<Slip>,
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Unsaved {
     /// In the order of their serials.
     merges: Vec<Merge>,
+    /// The serials of those that control has written in this life.
+    replies: BTreeSet<(u32, u64)>,
+    slips: Slips,
+    /// Whether the line speaks [`ADOPTION_PROTOCOL`].
+    adopts: bool,
     changes: u64,
     /// The serial of our last write.
     last: (u32, u64),
-    syncing: VecDeque<Syncing>,
+    syncing: Vec<Syncing>,
     /// The last commit and the count of changes when we last looked for merges that have been judged.
     looked_at: Option<(Mark, u64)>,
     /// Since when we have held a value that would lose.
     beaten_at: Option<LocalTime>,
-    in_flight: BTreeMap<(u32, u64), Ticket>,
+    /// Earlier writes have lost values to those up to this one, and are whole only together with them.
+    pruned_at: (u32, u64),
+    in_flight: Option<Ticket>,
 }
 
-/// A write that is answered once so many changes are on the disk. It may yet fail, so it replaces no other until then.
-#[derive(Clone, Copy, Debug)]
+/// A write on its way to the disk. It may yet fail, so until then it replaces no other, and is not merged.
+#[derive(Clone, Debug)]
 struct Syncing {
     ticket: Ticket,
     serial: (u32, u64),
-    change: u64,
+    has_client: bool,
+    stage: Stage,
     deadline: LocalTime,
+}
+
+#[derive(Clone, Debug)]
+enum Stage {
+    /// What a failing disk is given may still reach our next life. So it first has to complete a save, beyond so many.
+    TryingDisk { successes: u64, until: LocalTime, slip: Option<Slip> },
+    /// It is answered once so many changes are on the disk.
+    Saving(u64),
+}
+
+impl Syncing {
+    fn is_trying_disk(&self) -> bool {
+        matches!(self.stage, Stage::TryingDisk { .. })
+    }
 }
 
 fn is_beaten(node: &Node, merge: &Merge) -> bool {
@@ -55,29 +95,63 @@ fn is_inherited(merge: &Merge) -> bool {
 }
 
 impl Unsaved {
-    pub fn new(merges: Vec<Merge>) -> Self {
+    pub fn new(merges: Vec<Merge>, found: Vec<Slip>) -> Self {
+        let mut slips = Slips::default();
+        found.into_iter().for_each(|it| slips.push(0, it));
         Self {
             merges,
+            replies: BTreeSet::new(),
+            slips,
+            adopts: true,
             changes: 0,
             last: (0, 0),
-            syncing: VecDeque::new(),
+            syncing: Vec::new(),
             looked_at: None,
             beaten_at: None,
-            in_flight: BTreeMap::new(),
+            pruned_at: (0, 0),
+            in_flight: None,
         }
     }
 
-    pub fn contents(&self) -> (u64, &[Merge]) {
-        (self.changes, &self.merges)
+    pub fn set_protocol(&mut self, protocol: u8) {
+        let adopted = std::mem::replace(&mut self.adopts, protocol >= ADOPTION_PROTOCOL);
+        if self.adopts && !adopted && self.slips().len() > 0 {
+            self.rewrite_slips();
+        }
+    }
+
+    /// How often what is to be on the disk has changed.
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    pub fn awaits_disk(&self) -> bool {
+        !self.syncing.is_empty()
+    }
+
+    pub fn merges_to_save(&self) -> Vec<Merge> {
+        let untried = BTreeSet::from_iter(
+            self.syncing.iter().filter(|it| it.is_trying_disk()).map(|it| it.serial),
+        );
+        self.merges.iter().filter(|it| !untried.contains(&it.serial)).cloned().collect()
+    }
+
+    /// For a file that has so many changes, or is new.
+    pub fn slips_to_save(&self, synced: Option<u64>) -> Option<SavedSlips> {
+        self.adopts.then(|| self.slips.lacked_after(synced))?
+    }
+
+    pub fn slips(&self) -> impl ExactSizeIterator<Item = &Slip> {
+        self.slips.iter()
     }
 
     /// A token ends with its survivor's life, so serials that start afresh under each are never used twice.
     pub fn write(
         &mut self,
-        node: &Node,
+        node: &mut Node,
         ticket: Ticket,
         token: u32,
-        (values, after): (BTreeMap<String, f64>, Version),
+        LoneWrite { values, after, deadline, slip }: LoneWrite,
     ) -> Result<Version, Error> {
         // The survivor runs on its uncommitted entries too, so it replaces those.
         let earlier = self.split().1.last().and_then(|it| it.values.first()).map(|it| it.2);
@@ -88,30 +162,65 @@ impl Unsaved {
         if size_of(&Request::from(Operation::Merge(merge.clone()))) > LARGEST_REQUEST {
             return Err(Error::TooLarge);
         }
-        if self.merges.iter().map(|it| it.values.len()).sum::<usize>() >= MOST_VALUES {
+        if self.is_full() && self.adopts {
+            self.prune();
+        }
+        if self.is_full() {
             return Err(Error::Busy);
         }
-        self.last = merge.serial;
+        let (serial, version) = (merge.serial, Version::of_survivor(after, merge.serial));
+        self.last = serial;
         self.insert(merge);
-        self.syncing.push_back(Syncing {
-            ticket,
-            serial: self.last,
-            change: self.changes,
-            deadline: node.now() + LONGEST_WAIT,
-        });
-        Ok(Version::of_survivor(after, self.last))
+        let stage = match deadline {
+            Some(deadline) => {
+                node.saver.wants_probe = true;
+                Stage::TryingDisk {
+                    successes: node.saver.successes(),
+                    // Its own save may take as long again.
+                    until: deadline.min(node.now() + LONGEST_WAIT / 2),
+                    slip: slip.map(|it| Slip { version, ..it }),
+                }
+            }
+            None => {
+                self.replies
+                    .retain(|it| self.merges.binary_search_by_key(it, |it| it.serial).is_ok());
+                self.replies.insert(serial);
+                self.changes += 1;
+                Stage::Saving(self.changes)
+            }
+        };
+        let (has_client, deadline) = (deadline.is_some(), node.now() + LONGEST_WAIT);
+        self.syncing.push(Syncing { ticket, serial, has_client, stage, deadline });
+        Ok(version)
     }
 
-    pub fn keep(&mut self, merge: Merge) {
-        let serial = merge.serial;
-        self.insert(merge);
-        self.drop_replaced_by(serial);
+    fn is_full(&self) -> bool {
+        self.merges.iter().map(|it| it.values.len()).sum::<usize>() >= MOST_VALUES
+    }
+
+    /// Whether neither this write nor an earlier one may yet fail.
+    fn is_firm(&self, serial: (u32, u64)) -> bool {
+        self.syncing.iter().find(|it| it.has_client).is_none_or(|it| serial < it.serial)
+    }
+
+    /// The places of the writes that are ready to be merged.
+    fn firm(&self) -> std::ops::Range<usize> {
+        self.split().0.len()..self.merges.partition_point(|it| self.is_firm(it.serial))
+    }
+
+    /// Drops every value that a later write has replaced.
+    fn prune(&mut self) {
+        let (firm, mut later) = (self.firm(), BTreeSet::new());
+        for merge in self.merges[firm].iter_mut().rev() {
+            merge.values.retain(|it| later.insert(it.0.clone()));
+        }
+        self.merges.retain(|it| !it.values.is_empty());
+        self.pruned_at = self.last;
     }
 
     fn insert(&mut self, merge: Merge) {
         if let Err(place) = self.merges.binary_search_by_key(&merge.serial, |it| it.serial) {
             self.merges.insert(place, merge);
-            self.changes += 1;
         }
     }
 
@@ -133,13 +242,22 @@ impl Unsaved {
         taken
     }
 
-    pub fn withdraw(&mut self, serial: (u32, u64)) {
-        self.take(|it| it.serial == serial);
+    /// Takes back these writes, with their slips. Returns those that still had values.
+    fn withdraw(&mut self, is_unwanted: impl Fn((u32, u64)) -> bool) -> Vec<Merge> {
+        if self.slips.remove(|it| is_unwanted(it.version.serial())) {
+            self.rewrite_slips();
+        }
+        self.take(|it| is_unwanted(it.serial))
+    }
+
+    fn rewrite_slips(&mut self) {
+        self.changes += 1;
+        self.slips.rewritten_at = self.changes;
     }
 
     /// The reseed of this number went without us, and what it gave up must not come back.
     pub fn give_up_before(&mut self, reseed: u32) -> bool {
-        self.take(|it| it.serial.0 <= reseed).iter().any(|it| !is_inherited(it))
+        self.withdraw(|serial| serial.0 <= reseed).iter().any(|it| !is_inherited(it))
     }
 
     pub fn set_inherited(&mut self, inherited: Vec<Merge>) {
@@ -147,6 +265,7 @@ impl Unsaved {
         if inherited != self.split().0 {
             self.take(is_inherited);
             inherited.into_iter().for_each(|it| self.insert(it));
+            self.changes += 1;
         }
     }
 
@@ -165,47 +284,80 @@ impl Unsaved {
         node.report(Event::Beaten(beaten));
     }
 
-    pub fn advance(&mut self, node: &mut Node, requests: &mut Requests) {
-        let synced = node.saver.synced().map_or(0, |it| it.unsaved);
-        while let Some(it) =
-            self.syncing.pop_front_if(|it| it.change <= synced || node.timer.has_come(it.deadline))
-        {
-            if it.change <= synced {
-                self.drop_replaced_by(it.serial);
-                node.effects.push_back(Effect::Kept(it.ticket));
-            } else {
-                node.effects.push_back(Effect::Answer(it.ticket, Err(Error::NoMajority)));
+    /// Returns whether a write is on the disk, once that or its failure is certain.
+    fn follow(&mut self, node: &Node, write: &mut Syncing) -> Option<bool> {
+        match &mut write.stage {
+            Stage::TryingDisk { until, .. } if node.timer.has_come(*until) => return Some(false),
+            Stage::TryingDisk { successes, slip, .. } if node.saver.successes() > *successes => {
+                self.changes += 1;
+                slip.take().into_iter().for_each(|it| self.slips.push(self.changes, it));
+                write.stage = Stage::Saving(self.changes);
+            }
+            Stage::Saving(change)
+                if node.saver.synced().is_some_and(|it| it.unsaved >= *change) =>
+            {
+                return Some(true);
+            }
+            _ => {}
+        }
+        node.timer.has_come(write.deadline).then_some(false)
+    }
+
+    pub fn advance(&mut self, node: &mut Node) {
+        for mut write in std::mem::take(&mut self.syncing) {
+            match self.follow(node, &mut write) {
+                None => self.syncing.push(write),
+                Some(true) => {
+                    self.drop_replaced_by(write.serial);
+                    node.effects.push_back(Effect::Kept(write.ticket));
+                }
+                Some(false) => {
+                    self.withdraw(|serial| write.has_client && serial == write.serial);
+                    node.effects.push_back(Effect::Answer(write.ticket, Err(Error::NoMajority)));
+                }
             }
         }
 
         let now = (node.history.committed(), self.changes);
         if self.looked_at.replace(now) != Some(now) {
             self.take(|merge| !is_inherited(merge) && node.history.state().has_judged(merge));
+            self.slips.drop_while(|it| node.history.state().has_entered(it));
             let is_any_beaten = self.split().1.iter().any(|it| is_beaten(node, it));
             self.beaten_at = is_any_beaten.then(|| self.beaten_at.unwrap_or(node.now()));
         }
         if self.beaten_at.take_if(|&mut at| node.timer.has_come(at + DROPPED_AFTER)).is_some() {
             self.drop_beaten(node);
         }
-        self.submit(node, requests);
     }
 
-    fn submit(&mut self, node: &Node, requests: &mut Requests) {
+    /// One request is in flight at a time, so no write overtakes an earlier one. Call this while there is a leader.
+    pub fn submit(&mut self, node: &Node, requests: &mut Requests) {
         let holds_back = self.beaten_at.is_some_and(|at| !node.timer.has_come(at + HELD_BACK));
-        self.in_flight.retain(|_, ticket| requests.is_open(*ticket));
-        for merge in self
-            .merges
-            .iter()
-            .filter(|it| !is_inherited(it))
-            .take(MOST_IN_FLIGHT)
-            .filter(|_| node.is_serving())
+        self.in_flight.take_if(|ticket| !requests.is_open(*ticket));
+        if self.in_flight.is_none()
+            && node.is_serving()
+            && !holds_back
+            && let Some(operation) = self.next_operation(node)
         {
-            let is_held = holds_back && is_beaten(node, merge);
-            if !is_held && !self.in_flight.contains_key(&merge.serial) {
-                let request = Operation::Merge(merge.clone()).into();
-                let ticket = requests.begin(node, request, node.now() + LONGEST_WAIT);
-                self.in_flight.extend(ticket.ok().map(|ticket| (merge.serial, ticket)));
+            self.in_flight =
+                requests.begin(node, operation.into(), node.now() + super::LONGEST_MERGE).ok();
+        }
+    }
+
+    fn next_operation(&self, node: &Node) -> Option<Operation> {
+        let merges = &self.merges[self.firm()];
+        let slips = self.slips().take_while(|it| self.is_firm(it.version.serial()));
+        let is_pruned = merges.first().is_some_and(|it| it.serial < self.pruned_at);
+        let room = if is_pruned { LARGEST_REQUEST - LARGE } else { USUAL_ROOM };
+        match self
+            .adopts
+            .then(|| adoption::pack(node.history.state(), (merges, &self.replies), slips, room))
+            .flatten()
+        {
+            Some(adoption) => {
+                (adoption != Default::default()).then(|| Operation::Adopt(adoption.into()))
             }
+            None => merges.first().cloned().map(Operation::Merge),
         }
     }
 }

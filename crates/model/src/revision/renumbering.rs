@@ -52,6 +52,7 @@ impl Renumbering {
             through: writes.through,
             settings: self.keys(writes.settings.iter().copied()),
             reckoned: self.keys(writes.reckoned.clone()),
+            lifted: writes.lifted.iter().filter_map(|&it| self.point(it)).collect(),
         }
     }
 

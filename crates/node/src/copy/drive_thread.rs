@@ -56,7 +56,7 @@ impl Merge for ToDrive {
                 ours.merge(next).map(|next| Self::Notice(Notice::Settings(next)))
             }
             // Only a receiver that is stuck merges, and to that one this would be old news.
-            (_, Self::Notice(Notice::InTouch)) => None,
+            (_, Self::Notice(Notice::InTouch | Notice::Merging)) => None,
             (_, next) => Some(next),
         }
     }
@@ -68,6 +68,7 @@ impl Merge for Writes {
         self.through = next.through;
         next.settings.iter().for_each(|(point, _)| _ = self.reckoned.remove(point));
         self.reckoned.extend(next.reckoned);
+        self.lifted.extend(next.lifted);
         queue::merge_by_key(&mut self.settings, next.settings, |it| it.0);
         self.settings.sort_by_key(|it| it.1.position);
         None
@@ -187,7 +188,10 @@ mod tests {
             let through = LogPosition { view: 1, index };
             let setting = Setting::new(1.0, through, Writer::Client(None));
             let settings = vec![(PointId(0), setting), (PointId(1), setting)];
-            Writes { through, settings, reckoned: [(PointId(dated), dates.clone())].into() }
+            Writes {
+                reckoned: [(PointId(dated), dates.clone())].into(),
+                ..Writes::new(through, settings)
+            }
         };
         let mut waiting = writes(1, 0);
         assert_eq!(waiting.merge(writes(2, 1)), None);

@@ -32,12 +32,18 @@ impl Replica {
 
     /// What became of the first committed request under this key.
     pub fn first_answer(&self, key: &Key) -> Option<Result<Written, Error>> {
-        let first = writes::accepted(&self.cx, Ok(self.cx.log.state().verdict_under(key)?));
-        Some(first.map(|it| Written {
-            version: Version::of(it.position),
-            saved: true,
-            is_repeat: true,
-        }))
+        let Self { cx, survivor, .. } = self;
+        if let Some(first) = cx.log.state().verdict_under(key) {
+            return Some(
+                writes::accepted(cx, Ok(first)).map(|it| writes::written(cx, Some(key), it)),
+            );
+        }
+        let (version, is_same) = survivor.first_under(cx, key)?;
+        if is_same {
+            survivor.answer_again(cx, version).map(Ok)
+        } else {
+            Some(Err(Error::KeyReused))
+        }
     }
 
     /// The register by which a line of a book names a written point.

@@ -48,15 +48,15 @@ impl Control {
             sources: Copies::default(),
             forces: ForceTable::default(),
         };
-        control.follow(cx, &[Effect::Replaced]);
+        control.follow(cx, &mut Survivor::default(), &[Effect::Replaced]);
         control
     }
 
     /// Tells it, in one notice, of all the entries that the log has just applied.
-    pub fn follow(&mut self, cx: &mut Context, effects: &[Effect]) {
+    pub fn follow(&mut self, cx: &mut Context, survivor: &mut Survivor, effects: &[Effect]) {
         self.books.follow(cx, effects);
         let is_replaced = effects.iter().any(|it| matches!(it, Effect::Replaced));
-        let settings = if is_replaced { self.changed(cx) } else { applied(cx, effects) };
+        let mut settings = if is_replaced { self.changed(cx) } else { applied(cx, effects) };
         settings
             .iter()
             .for_each(|&(point, _)| self.told.set(point.index(), cx.cell(point).version));
@@ -70,7 +70,8 @@ impl Control {
             self.tell_spent(cx, is_replaced);
             self.through = through;
             self.forces.follow(cx);
-            cx.effects.notify(Notice::Settings(self.writes(cx, settings)));
+            let lifted = survivor.lift(cx, &mut settings);
+            cx.effects.notify(Notice::Settings(Writes { lifted, ..self.writes(cx, settings) }));
         }
     }
 
@@ -109,7 +110,7 @@ impl Control {
             cx.halts.reckoned_by(point).next()?;
             Some((point, cx.log.state().reckoned(cx.registers.of(Purpose::Point(point))?)))
         });
-        Writes { through: self.through, reckoned: reckoned.collect(), settings }
+        Writes { reckoned: reckoned.collect(), ..Writes::new(self.through, settings) }
     }
 
     /// Tells it of a new revision, with every setting under the new ids.

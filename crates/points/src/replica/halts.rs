@@ -43,7 +43,8 @@ fn among(cx: &Context, write: &Write) -> Vec<(PointId, f64)> {
     }
     let first = writes::first_verdict(cx, write);
     let is_open = first.is_none_or(|it| matches!(it.refusal, Some(Refusal::Spent(_))));
-    let is_plain = write.conditions.is_empty() && is_open;
+    let is_kept = write.key.is_some() && cx.log.slips().any(|it| it.key == write.key);
+    let is_plain = write.conditions.is_empty() && is_open && !is_kept;
     let mut values = BTreeMap::from_iter(write.values.iter().copied().filter(|_| is_plain));
     if !values.iter().all(|(&point, &value)| cx.halts.halts(point, cx.cell(point).value, value)) {
         values.retain(|&point, value| cx.halts.stops(point, *value));

@@ -185,6 +185,10 @@ impl Replica {
     /// Whether this write's key has been used, so that it will change nothing.
     pub fn knows_key_of(&self, write: &Write) -> bool {
         writes::first_verdict(&self.cx, write).is_some()
+            || write
+                .key
+                .as_ref()
+                .is_some_and(|key| self.survivor.first_under(&self.cx, key).is_some())
     }
 
     /// Begins to save an entry that changes nothing. By its [`Effect::Written`], this copy has every write that was

@@ -82,7 +82,8 @@ impl Reports {
     /// or a later: the arbiter may have lost its record, or a stolen key have made one up.
     pub fn number_token(&mut self, cx: &mut Context, sources: Sources<'_>, given: u32) -> u32 {
         let ours = cx.log.unsaved().last().map_or(0, |it| it.serial.0);
-        for token in [ours, cx.log.state().last_token()] {
+        let slips = cx.log.slips().last().map_or(0, |it| it.version.serial().0);
+        for token in [ours, slips, cx.log.state().last_token()] {
             self.landmarks.hear(cx.now.local, &mut self.limit, Landmarks { reseed: 0, token });
         }
         self.landmarks.token = given.max(self.landmarks.token.max(self.landmarks.reseed) + 1);

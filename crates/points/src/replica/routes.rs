@@ -2,7 +2,7 @@
 
 use std::{iter, mem};
 
-use baton_log::{Cell, Change, Operation};
+use baton_log::{ADOPTION_PROTOCOL, Cell, Change, Operation};
 use baton_model::{BootId, CopyId, GatewayId};
 
 use super::reseeds::Reseed;
@@ -180,6 +180,11 @@ impl Replica {
         if self.freshness.is_in_touch(cx, cx.now.local) {
             cx.effects.push(Effect::Notice(Notice::InTouch));
         }
+        if !cx.log.unsaved().is_empty()
+            || !cx.peers.those(cx.now.local, |it| it.is_merging).is_empty()
+        {
+            cx.effects.push(Effect::Notice(Notice::Merging));
+        }
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS * u64::from(cx.log.thrift()))
             || !(cx.is_caught_up() || cx.log.is_sparing())
         {
@@ -221,6 +226,7 @@ impl Replica {
             if cx.log.is_relaxed() {
                 cx.log.set_present(self.start.present(cx));
             }
+            cx.log.set_protocol(cx.line.protocol);
             cx.log.set_holder(self.control.is_refreshing().then_some(cx.me).or(self.eras.holder()));
             cx.link.prefer(cx.log.fetching_holder());
             let effects = Vec::from_iter(iter::from_fn(|| cx.log.poll_effect()));
@@ -253,7 +259,7 @@ impl Replica {
         if !cx.registers.undeclared.is_empty() && !cx.registers.are_all_of(cx.log.state()) {
             self.renumber();
         }
-        self.control.follow(&mut self.cx, &effects);
+        self.control.follow(&mut self.cx, &mut self.survivor, &effects);
         effects.into_iter().for_each(|effect| self.perform(effect, &log));
         log
     }
@@ -413,7 +419,7 @@ impl Replica {
             public_standing: opening.public_standing(cx),
             has_joined,
             has_lost_data: log.loss.is_some(),
-            ..Condition::default()
+            is_merging: cx.line.protocol >= ADOPTION_PROTOCOL && !cx.log.unsaved().is_empty(),
         };
         if mem::replace(&mut self.condition, condition) != condition {
             self.cx.others().for_each(|peer| self.send_heartbeat(peer, true));

@@ -4,9 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_log::Merge;
+use baton_log::{ADOPTION_PROTOCOL, Key, LONGEST_WAIT, LoneWrite, Merge, Note, Slip};
 use baton_model::{
-    Issued, KeyId, LogPosition, PointId, Renumbering, Serial, Setting, Writer, Writes,
+    Issued, KeyId, LocalTime, LogPosition, PointId, Renumbering, Serial, Setting, Writer, Writes,
 };
 
 use super::context::Context;
@@ -17,10 +17,20 @@ use crate::{Effect, Error, Notice, Position, Ticket, Version, Written};
 pub(super) struct Survivor {
     /// What counts in place of the committed values.
     overlay: BTreeMap<PointId, Setting>,
+    /// The writes that would now lose to a saved one. Readers get them until they are judged, but control does not.
+    beaten: BTreeSet<(PointId, Serial)>,
     /// Writes on their way to our own disk. They count only then, so that a restart does not take them back.
-    syncing: BTreeMap<baton_log::Ticket, (Ticket, Version)>,
+    syncing: BTreeMap<baton_log::Ticket, Syncing>,
     uncommitted: Uncommitted,
     term: Term,
+}
+
+#[derive(Clone, Debug)]
+struct Syncing {
+    version: Version,
+    key: Option<Key>,
+    /// Its client's, and then those of its repeats.
+    tickets: Vec<Ticket>,
 }
 
 /// What our log's last entries write. Nobody can tell us whether they were saved, so they are the best that we have.
@@ -96,20 +106,73 @@ impl Survivor {
         values.iter().find(is_lifted).map_or(Ok(()), |it| Err(Error::Spent(it.0)))
     }
 
+    /// The version of the write that a survivor took under this key's name, until the log has the key, and whether it is the same write.
+    pub fn first_under(&self, cx: &Context, key: &Key) -> Option<(Version, bool)> {
+        let syncing = self.syncing.values().map(|it| (it.version, &it.key));
+        let mut all = syncing.chain(cx.log.slips().map(|it| (it.version, &it.key)));
+        all.find_map(|(version, it)| {
+            it.as_ref().filter(|it| it.name == key.name).map(|it| (version, it == key))
+        })
+    }
+
+    /// Gives a repeat of that write the first one's answer, which may have yet to come.
+    pub fn repeat(&mut self, cx: &mut Context, version: Version) -> Ticket {
+        let ticket = cx.ticket();
+        if let Some(first) = self.syncing.values_mut().find(|it| it.version == version) {
+            first.tickets.push(ticket);
+        } else if let Some(answer) = self.answer_again(cx, version) {
+            cx.effects.push(Effect::Written(ticket, Ok(answer)));
+        }
+        ticket
+    }
+
+    /// That answer, if it has come. Writes are merged in their order, so this one is saved once no later one is unsaved.
+    pub fn answer_again(&self, cx: &Context, version: Version) -> Option<Written> {
+        let saved = cx.log.unsaved().last().is_none_or(|it| it.serial < version.serial());
+        let is_kept = self.syncing.values().all(|it| it.version != version);
+        is_kept.then_some(Written { version, saved, is_repeat: true })
+    }
+
     /// Takes a client's write.
     pub fn write(
         &mut self,
         cx: &mut Context,
         values: &BTreeMap<PointId, f64>,
         dates: &BTreeMap<PointId, Issued>,
+        (key, note, deadline): (Option<Key>, Option<Box<Note>>, Option<LocalTime>),
     ) -> Result<Ticket, Error> {
-        let ((theirs, version), ticket) = (self.write_alone(cx, values)?, cx.ticket());
+        let slip = self.slip(cx, values, key.clone(), note);
+        let deadline = deadline.unwrap_or(cx.now.local + LONGEST_WAIT);
+        let ((theirs, version), ticket) =
+            (self.write_alone(cx, values, Some(deadline), slip)?, cx.ticket());
         let serial = serial_of(version);
         self.term
             .clients
             .extend(values.keys().map(|point| (*point, (serial, dates.get(point).copied()))));
-        self.syncing.insert(theirs, (ticket, version));
+        self.syncing.insert(theirs, Syncing { version, key, tickets: vec![ticket] });
         Ok(ticket)
+    }
+
+    fn slip(
+        &self,
+        cx: &Context,
+        all: &BTreeMap<PointId, f64>,
+        key: Option<Key>,
+        note: Option<Box<Note>>,
+    ) -> Option<Slip> {
+        let Some(note) = note.filter(|_| cx.line.protocol >= ADOPTION_PROTOCOL) else {
+            return key.map(|key| Slip { key: Some(key), ..Slip::default() });
+        };
+        let before = |point| {
+            let saved = Some(cx.cell(point)).filter(|it| it.version != Version::INITIAL);
+            self.get(point).map(|it| it.value).or(saved.map(|it| it.value))
+        };
+        let values =
+            note.ledger.select(all.iter().map(|(&point, &value)| (point, before(point), value)));
+        let more = all.len() - values.len();
+        let values =
+            values.into_iter().map(|it| (cx.line.catalog.name(it.0), it.1, it.2)).collect();
+        Some(Slip { key, note: Some(note), values, more, ..Slip::default() })
     }
 
     /// Keeps control's replies, but for those of points whose last write by a client it had yet to take.
@@ -119,7 +182,7 @@ impl Survivor {
         let values = BTreeMap::from_iter(values.iter().filter(is_current).map(|it| (it.0, it.1)));
         // Control asks again.
         if !values.is_empty()
-            && let Ok((_, version)) = self.write_alone(cx, &values)
+            && let Ok((_, version)) = self.write_alone(cx, &values, None, None)
         {
             self.term.replies.extend(values.into_keys().map(|point| (point, serial_of(version))));
         }
@@ -129,6 +192,8 @@ impl Survivor {
         &self,
         cx: &mut Context,
         values: &BTreeMap<PointId, f64>,
+        deadline: Option<LocalTime>,
+        slip: Option<Slip>,
     ) -> Result<(baton_log::Ticket, Version), Error> {
         let inherited = inherited(cx).into_values().map(|it| it.position);
         let after =
@@ -136,7 +201,9 @@ impl Survivor {
         let named =
             values.iter().map(|(&it, &value)| (cx.line.catalog.point(it).name.into(), value));
         let token = cx.token.expect("only a survivor writes alone");
-        Ok(cx.log.write_alone_by_name(cx.now, token, named.collect(), Version::of(after.into()))?)
+        let write =
+            LoneWrite { values: named.collect(), after: Version::of(after.into()), deadline, slip };
+        Ok(cx.log.write_alone_by_name(cx.now, token, write)?)
     }
 
     /// Our disk has a write, or has failed to take it in time.
@@ -146,13 +213,14 @@ impl Survivor {
         of: baton_log::Ticket,
         result: Result<(), Error>,
     ) {
-        if let Some((ticket, version)) = self.syncing.remove(&of) {
+        if let Some(Syncing { version, tickets, .. }) = self.syncing.remove(&of) {
             if result.is_err() {
-                cx.log.withdraw_alone(cx.now, version.serial());
                 self.term.clients.retain(|_, last| last.0 != serial_of(version));
             }
-            let written = Written { version, saved: false, is_repeat: false };
-            cx.effects.push(Effect::Written(ticket, result.map(|()| written)));
+            for (nth, ticket) in tickets.into_iter().enumerate() {
+                let written = Written { version, saved: false, is_repeat: nth > 0 };
+                cx.effects.push(Effect::Written(ticket, result.map(|()| written)));
+            }
         }
     }
 
@@ -185,8 +253,30 @@ impl Survivor {
         }
     }
 
-    /// Brings the overlay up to date, and tells control what has changed.
-    pub fn refresh(&mut self, cx: &mut Context) {
+    /// These entries have been committed. Returns their points on which what control was told no longer counts.
+    pub fn lift(&mut self, cx: &Context, settings: &mut [(PointId, Setting)]) -> BTreeSet<PointId> {
+        if settings.iter().any(|it| self.overlay.contains_key(&it.0)) {
+            self.lay(cx);
+        }
+        let Some((_, told)) = &mut self.term.told else { return BTreeSet::new() };
+        // Control may have yet to take an order of ours, whose merge has no date.
+        for (point, merged) in settings.iter_mut().filter(|it| it.1.serial.token != 0) {
+            let ours =
+                told.get(point).filter(|it| (it.serial, it.value) == (merged.serial, merged.value));
+            merged.writer = ours.map_or(merged.writer, |it| it.writer);
+        }
+        let is_over = |point: &PointId| {
+            told.get(point).is_some_and(|it| {
+                self.overlay.get(point) != Some(it) || self.beaten.contains(&(*point, it.serial))
+            })
+        };
+        let lifted = BTreeSet::from_iter(settings.iter().map(|it| it.0).filter(is_over));
+        lifted.iter().for_each(|point| _ = told.remove(point));
+        lifted
+    }
+
+    /// Brings the overlay up to date.
+    fn lay(&mut self, cx: &Context) {
         self.uncommitted.refresh(cx);
         let uncommitted = &self.uncommitted.settings;
         let mut inherited = inherited(cx);
@@ -220,24 +310,28 @@ impl Survivor {
                 })
                 .then_some((point, setting))
         };
-        let unsaved = Vec::from_iter(self.unsaved(cx).filter_map(stands));
+        let unsaved = Vec::from_iter(self.unsaved(cx));
+        let beaten = unsaved
+            .iter()
+            .filter(|it| cx.cell(it.0).version > it.2 && cx.setting(it.0).serial.token == 0);
+        self.beaten = beaten.map(|it| (it.0, it.1.serial)).collect();
+        let unsaved = Vec::from_iter(unsaved.into_iter().filter_map(stands));
         self.overlay = latest(uncommitted.clone().into_iter().chain(inherited).chain(unsaved));
+    }
 
+    /// The same, and tells control what has changed.
+    pub fn refresh(&mut self, cx: &mut Context) {
+        self.lay(cx);
         let through = cx.log.last_in_doubt().into();
-        let is_told =
-            self.term.told.as_ref().is_some_and(|it| (it.0, &it.1) == (through, &self.overlay));
+        let mut used = self.overlay.clone();
+        used.retain(|&point, it| !self.beaten.contains(&(point, it.serial)));
+        let is_told = self.term.told.as_ref().is_some_and(|it| (it.0, &it.1) == (through, &used));
         if cx.is_surviving() && !is_told {
-            let (_, told) =
-                self.term.told.replace((through, self.overlay.clone())).unwrap_or_default();
-            let lifted = told
-                .keys()
-                .filter(|it| !self.overlay.contains_key(it))
-                .map(|&it| (it, cx.setting(it)));
-            let laid = self
-                .overlay
-                .iter()
-                .filter(|it| told.get(it.0) != Some(it.1))
-                .map(|it| (*it.0, *it.1));
+            let (_, told) = self.term.told.replace((through, used.clone())).unwrap_or_default();
+            let lifted =
+                told.keys().filter(|it| !used.contains_key(it)).map(|&it| (it, cx.setting(it)));
+            let laid =
+                used.iter().filter(|it| told.get(it.0) != Some(it.1)).map(|it| (*it.0, *it.1));
             let mut settings = Vec::from_iter(lifted.chain(laid));
             settings.sort_by_key(|it| (it.1.position, it.1.serial));
             cx.effects.notify(Notice::Alone(Writes::new(through, settings)));
@@ -252,8 +346,9 @@ impl Survivor {
             .unsaved()
             .iter()
             .map(|it| (Serial { token: it.serial.0, count: it.serial.1 }, it));
-        let kept = merges
-            .filter(|(serial, _)| !self.syncing.values().any(|it| serial_of(it.1) == *serial));
+        let kept = merges.filter(|(serial, _)| {
+            !self.syncing.values().any(|it| serial_of(it.version) == *serial)
+        });
         kept.flat_map(move |(serial, merge)| {
             merge.values.iter().filter_map(move |&(ref name, value, replaced)| {
                 let point = cx.written_point(name)?;

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_log::{LONGEST_WAIT, Operation, Refusal, Register, Request, Terms, Verdict};
+use baton_log::{
+    ADOPTION_PROTOCOL, Key, LONGEST_WAIT, Operation, Refusal, Register, Request, Terms, Verdict,
+};
 use baton_model::{Issued, Line, LocalTime, PointId, PointKind, Stamp};
 
 use super::context::Context;
@@ -24,6 +26,8 @@ pub(super) struct Writes {
     tickets: BTreeMap<baton_log::Ticket, Ticket>,
     /// Those that may be the repeats of halts which control has saved.
     keyed: BTreeMap<Ticket, Write>,
+    /// The keys of all that have one.
+    keys: BTreeMap<Ticket, Key>,
     pub dated: Dated,
 }
 
@@ -36,8 +40,14 @@ impl Writes {
         heard: &Stamps,
     ) -> Result<Ticket, Error> {
         let (first, sent) = (first_verdict(cx, &write), write.sent);
+        let key = write.key.as_ref();
+        if let Some((version, is_same)) =
+            key.filter(|_| first.is_none()).and_then(|it| survivor.first_under(cx, it))
+        {
+            return is_same.then(|| survivor.repeat(cx, version)).ok_or(Error::KeyReused);
+        }
         if let Some(first) = first.filter(|it| cx.is_surviving() || !it.is_repeat) {
-            let (answer, ticket) = (written(accepted(cx, Ok(first))?), cx.ticket());
+            let (answer, ticket) = (written(cx, key, accepted(cx, Ok(first))?), cx.ticket());
             cx.effects.push(Effect::Written(ticket, Ok(answer)));
             return Ok(ticket);
         }
@@ -79,9 +89,11 @@ impl Writes {
 
     fn answer(&mut self, cx: &mut Context, ticket: Ticket, result: Result<Written, Error>) {
         self.dated.close(ticket);
+        self.keys.remove(&ticket);
         let write = self.keyed.remove(&ticket).filter(|_| matches!(result, Err(Error::Spent(_))));
         let first = write.and_then(|it| replied_verdict(cx, &it));
-        cx.effects.push(Effect::Written(ticket, first.map_or(result, |it| Ok(written(it)))));
+        let result = first.map_or(result, |it| Ok(written(cx, None, it)));
+        cx.effects.push(Effect::Written(ticket, result));
     }
 
     /// A write of this point may have come through another copy.
@@ -111,21 +123,30 @@ impl Writes {
             if !conditions.is_empty() {
                 return Err(Error::ConditionAtSurvivor);
             }
-            return survivor.write(cx, &values, &dates(cx, &values, heard));
+            return survivor.write(cx, &values, &dates(cx, &values, heard), (key, note, deadline));
         }
         cx.link.check_for_queue()?;
         let conditions =
             conditions.into_iter().map(|(point, seen)| Ok((register_of(cx, point)?, seen)));
         let operation = operation(cx, &values, conditions.collect::<Result<_, Error>>()?, heard)?;
         let since = sent.map(|_| cx.log.state().mark().index());
-        let request =
-            Request { key, note, since, revision: Some(cx.revisions.settled()), operation };
+        let request = Request {
+            key: key.clone(),
+            note,
+            since,
+            revision: Some(cx.revisions.settled()),
+            operation,
+        };
         let ticket = self.submit(cx, request, deadline)?;
+        self.keys.extend(key.map(|it| (ticket, it)));
         self.keyed.extend(kept.map(|it| (ticket, it)));
         Ok(ticket)
     }
 
     pub fn confirm(&mut self, cx: &mut Context, points: &[PointId]) -> Result<Ticket, Error> {
+        if points.len() > MAX_BATCH && cx.line.protocol >= ADOPTION_PROTOCOL {
+            return self.submit(cx, Operation::ConfirmAll.into(), None);
+        }
         let registers =
             points.iter().filter_map(|&it| cx.registers.of(Purpose::Point(it))).collect();
         self.submit(cx, Operation::Confirm(registers).into(), None)
@@ -162,14 +183,19 @@ impl Writes {
         result: Result<Verdict, Error>,
     ) {
         if let Some(ticket) = self.tickets.remove(&of) {
-            self.answer(cx, ticket, result.map(written));
+            let result = result.map(|it| written(cx, self.keys.get(&ticket), it));
+            self.answer(cx, ticket, result);
             self.release(cx);
         }
     }
 }
 
-fn written(Verdict { position, is_repeat, .. }: Verdict) -> Written {
-    Written { version: Version::of(position), saved: true, is_repeat }
+pub(super) fn written(cx: &Context, key: Option<&Key>, verdict: Verdict) -> Written {
+    let version = match key.filter(|_| verdict.is_repeat) {
+        Some(key) => cx.log.state().first_version(key, verdict),
+        None => Version::of(verdict.position),
+    };
+    Written { version, saved: true, is_repeat: verdict.is_repeat }
 }
 
 pub(super) fn first_verdict(cx: &Context, write: &Write) -> Option<Verdict> {

@@ -58,6 +58,7 @@ pub fn all(
         .chain(for_neighbours(line, status, points, lease))
         .chain(for_copies_out_of_sync(line, status, points))
         .chain(for_other_files(status))
+        .chain(for_unsaved_writes(points))
         .chain(for_full_ledger(points))
         .chain(devices::troubles(status).map(|(_, wait)| wait))
         .chain(adapters)
@@ -70,6 +71,15 @@ pub fn for_disk(points: &points::Status) -> Option<Wait> {
         wait(format!("its disk takes no writes: {error}"), "make room on the disk, or replace it")
     });
     failed.or_else(|| points.is_disk_stalled.then(stalled))
+}
+
+fn for_unsaved_writes(points: &points::Status) -> Option<Wait> {
+    (points.unsaved > 0 && !points.surviving).then(|| {
+        wait(
+            format!("{} values that it took as a survivor are not saved yet", points.unsaved),
+            "keep it running; if this lasts, check that it reaches a majority's points ports",
+        )
+    })
 }
 
 pub fn for_stale_values(points: &points::Status) -> Option<Wait> {

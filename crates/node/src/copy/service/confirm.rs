@@ -33,7 +33,10 @@ impl Service {
         let answer = self.change(|thread, now| {
             Ok(enlist(thread.replica.handle_confirm(now, points)?, &mut thread.writes))
         });
-        wait_for(answer).await.map_err(|_| unconfirmed())?;
+        wait_for(answer).await.map_err(|error| match error {
+            Error::TooLarge | Error::Busy => self.refusal(error),
+            _ => unconfirmed(),
+        })?;
         let save = self.look(|thread, _| thread.replica.save_to_show());
         self.await_own_disk().await;
         if self.look(|thread, _| save.is_some_and(|save| !thread.replica.has_saved(save))) {

@@ -35,7 +35,6 @@ use http::StatusCode;
 use tokio::sync::Notify;
 
 use self::backlog::Backlog;
-use self::keys::SurvivorsKeys;
 use self::recorder::Recording;
 use self::revisions::Edition;
 pub use self::terms::{Excess, Terms};
@@ -102,7 +101,6 @@ struct Shared {
     has_input: Notify,
     backlog: Mutex<Backlog>,
     fed: Mutex<Option<history::Fed>>,
-    survivors_keys: Mutex<SurvivorsKeys>,
 }
 
 impl Service {
@@ -127,7 +125,6 @@ impl Service {
                 has_input: Notify::new(),
                 backlog: Mutex::default(),
                 fed: Mutex::default(),
-                survivors_keys: Mutex::default(),
             }),
             edition,
         )

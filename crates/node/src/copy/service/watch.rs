@@ -56,7 +56,7 @@ pub struct Watcher {
     spoke_at: u64,
     points: Vec<PointId>,
     /// What it was last given of each point.
-    given: Vec<Option<(Option<f64>, Quality)>>,
+    given: Vec<Option<([Option<f64>; 2], Quality)>>,
     _share: OwnedSemaphorePermit,
 }
 
@@ -191,7 +191,10 @@ impl Watcher {
         let sent_ms = self.began.get_or_insert_with(Instant::now).elapsed().as_millis() as u64;
         let Self { service, points, given, .. } = self;
         let news = points.iter().zip(given).zip(readings).filter_map(|((&id, given), reading)| {
-            let shown = (reading.forced.or(reading.latest()), reading.quality);
+            let shown = (
+                [reading.forced.or(reading.latest()), reading.unsaved.and(reading.value)],
+                reading.quality,
+            );
             let is_news = given.replace(shown) != Some(shown);
             is_news.then(|| (service.line().name_of_readable(id), reading.into()))
         });

@@ -6,7 +6,7 @@ use baton_api::{MAX_BATCH, RecordKind, State, WriteAnswer, WriteRequest, meaning
 use baton_model::{Now, PointId, PointKind, Stamp};
 use baton_points::{self as points, Error, LONGEST_WAIT, Ledger, Version, Write};
 
-use super::keys::{FirstAnswer, key_of};
+use super::keys::key_of;
 use super::points::{Answer, enlist, open_state, wait_for};
 use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
@@ -16,12 +16,6 @@ use crate::copy::records::{Remark, ledger_of};
 
 /// What a condition is taken to name if its text is no version. No point ever has it.
 const NO_SUCH_VERSION: Version = Version(u64::MAX, u8::MAX, u64::MAX, u64::MAX);
-
-enum Begun {
-    Alone(Answer<points::Written>),
-    /// Under a key at a survivor. It says whether an earlier request had that.
-    Shared(FirstAnswer, bool),
-}
 
 fn answer_to(
     request: WriteRequest,
@@ -141,7 +135,8 @@ impl Service {
         match result {
             Ok(points::Written { is_repeat: false, saved, .. }) => {
                 caller.count_change();
-                if !saved && ledger == Ledger::Changes {
+                let drops_notes = self.line().protocol < points::ADOPTION_PROTOCOL;
+                if !saved && drops_notes && ledger == Ledger::Changes {
                     self.record_unsaved(caller, request);
                 }
             }
@@ -169,7 +164,7 @@ impl Service {
         }
     }
 
-    /// A survivor's write has no entry to carry its record.
+    /// Under protocol 14, a survivor's write has no entry to carry its record.
     fn record_unsaved(&self, caller: &Caller, request: &WriteRequest) {
         let Some((point, value)) = request.points.iter().next() else { return };
         let text = match request.points.iter().len() - 1 {
@@ -243,41 +238,14 @@ impl Service {
             let begun = self.change(|thread, now| {
                 write.deadline.get_or_insert_with(|| terms.last_moment(&thread.clock, now.local));
                 write.sent = terms.sent.map(|sent| thread.clock.time_of(sent).min(now.local));
-                self.begin(thread, now, write.clone())
+                self.hand_in(thread, now, write.clone())
             });
-            break match begun {
-                Err(error) => Err(error),
-                Ok(Begun::Shared(first, is_repeat)) => first
-                    .get()
-                    .await
-                    .map(|it| points::Written { is_repeat: is_repeat || it.is_repeat, ..it }),
-                Ok(Begun::Alone(answer)) => match wait_for(Ok(answer)).await {
-                    // The replica has now seen the rival, and so can tell whether that is really newer.
-                    Err(Error::Overtaken) => continue,
-                    result => result,
-                },
-            };
+            match wait_for(Ok(begun?)).await {
+                // The replica has now seen the rival, and so can tell whether that is really newer.
+                Err(Error::Overtaken) => {}
+                result => return result,
+            }
         }
-    }
-
-    fn begin(&self, thread: &mut PointThread, now: Now, write: Write) -> Result<Begun, Error> {
-        let state = thread.state(now);
-        if state == State::CatchingUp {
-            let ticket = thread.replica.handle_early_write(now, write)?;
-            return Ok(Begun::Alone(enlist(ticket, &mut thread.writes)));
-        }
-        let mut keys = self.0.survivors_keys.lock().expect("a panic ends the process");
-        let key = write.key.clone();
-        if let Some(key) = &key
-            && let Some(first) = keys.first_with(key)?
-        {
-            return Ok(Begun::Shared(first, true));
-        }
-        let answer = self.hand_in(thread, now, write)?;
-        Ok(match key.filter(|_| state == State::Survivor) {
-            Some(key) => Begun::Shared(keys.remember(key, answer), false),
-            None => Begun::Alone(answer),
-        })
     }
 
     fn hand_in(
@@ -286,6 +254,10 @@ impl Service {
         now: Now,
         write: Write,
     ) -> Result<Answer<points::Written>, Error> {
+        if thread.state(now) == State::CatchingUp {
+            let ticket = thread.replica.handle_early_write(now, write)?;
+            return Ok(enlist(ticket, &mut thread.writes));
+        }
         let line = self.line();
         let deadline = line.timing.on_another_clock(line.timing.action_deadline);
         let heard = |gateway| thread.writer(gateway, now).map(|it| (it.report.quote.stamp, it.age));

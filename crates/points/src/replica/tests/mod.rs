@@ -1,7 +1,9 @@
 //! Three replicas on a perfect network, for what the simulator cannot place or see: single messages, saves and notices.
 
+mod merging;
 mod reading;
 mod recording;
+mod slow_disks;
 mod starting;
 mod streams;
 mod surviving;

@@ -1,0 +1,179 @@
+//! How a survivor's writes enter the state: their values, and with them their keys and records.
+
+use std::collections::BTreeMap;
+
+use baton_model::KeyId;
+use serde::{Deserialize, Serialize};
+
+use super::keys::expire_as_keys;
+use super::recent::Recent;
+use super::{Cell, Change, Note, Replacement, State, Verdict};
+use crate::{Key, Merge, Register, Version};
+
+/// The slips of so many tokens are known to have been entered.
+const MOST_TOKENS: usize = 256;
+
+/// A survivor's next writes, which take effect together.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Adoption {
+    /// Oldest first. No register is named twice.
+    pub(crate) writes: Vec<Adopted>,
+    /// Oldest first.
+    pub(crate) slips: Vec<Slip>,
+}
+
+/// A [`Merge`] by number, in a sixth of the bytes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Adopted {
+    pub serial: (u32, u64),
+    pub replaced: Version,
+    /// Whether control wrote it, and so must not take it for news.
+    pub is_reply: bool,
+    pub values: Vec<(Register, f64)>,
+}
+
+/// What must outlast a client's write to a survivor, even if later ones replace all its values.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Slip {
+    /// What its client was told, which has its serial. The log fills that in.
+    pub version: Version,
+    /// As in a [`Request`](crate::Request).
+    pub key: Option<Key>,
+    /// The same.
+    pub note: Option<Box<Note>>,
+    /// As in a [`Replacement`], but by name.
+    pub values: Vec<(String, Option<f64>, f64)>,
+    /// As there.
+    pub more: usize,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct EnteredSlips {
+    /// By token, the count of the last.
+    last: BTreeMap<u32, u64>,
+    /// For each key, the index of its entry and the version that its client was told.
+    versions: Recent<KeyId, (u64, Version)>,
+}
+
+impl EnteredSlips {
+    pub fn len(&self) -> usize {
+        self.versions.len()
+    }
+
+    pub fn tokens(&self) -> impl Iterator<Item = u32> {
+        self.last.keys().copied()
+    }
+
+    pub fn expire(&mut self, time: u64) {
+        expire_as_keys(&mut self.versions, time);
+    }
+}
+
+impl State {
+    /// The version that the first write under this key was told, given the verdict on its repeat.
+    pub fn first_version(&self, key: &Key, Verdict { position, .. }: Verdict) -> Version {
+        let told = self.annex.slips.versions.get(&key.id()).filter(|it| it.0 == position.index);
+        told.map_or(Version::of(position), |it| it.1)
+    }
+
+    /// Whether this slip has been entered.
+    pub(crate) fn has_entered(&self, slip: &Slip) -> bool {
+        let (token, count) = slip.version.serial();
+        self.annex.slips.last.get(&token) >= Some(&count)
+    }
+
+    pub(super) fn merge(&mut self, merge: &Merge, change: &mut Change) {
+        change.is_merge = true;
+        for &(ref name, value, replaced) in &merge.values {
+            let register = self.declare(name, Cell::default());
+            self.merge_value((merge.serial, replaced), register, value, change);
+        }
+    }
+
+    pub(super) fn adopt(&mut self, Adoption { writes, slips }: &Adoption, change: &mut Change) {
+        change.is_merge = true;
+        for &Adopted { serial, replaced, is_reply, ref values } in writes {
+            for &(register, value) in values {
+                self.keep_above((serial, replaced), register, change);
+                self.merge_value((serial, replaced), register, value, change);
+                if is_reply && self.merged(register) == Some((serial, Version::of(change.position)))
+                {
+                    self.orders.note_survivors_reply(register);
+                }
+            }
+        }
+        slips.iter().for_each(|slip| self.enter_slip(slip, change));
+    }
+
+    /// A later token's value outlasts this write, though its survivor's log may have been shorter. Its version must say so.
+    fn keep_above(
+        &mut self,
+        (serial, replaced): ((u32, u64), Version),
+        register: Register,
+        change: &mut Change,
+    ) {
+        let Cell { version, value } = self.at(register);
+        if let Some((later, _)) = self.merged(register).filter(|it| it.0.0 > serial.0)
+            && version < Version::of_survivor(replaced, serial)
+        {
+            self.write(register, value, change);
+            self.merges.insert(register, (later, Some(Version::of(change.position))));
+        }
+    }
+
+    fn merge_value(
+        &mut self,
+        (serial, replaced): ((u32, u64), Version),
+        register: Register,
+        value: f64,
+        change: &mut Change,
+    ) {
+        if self.has_judged_at(register, serial, replaced) {
+            return;
+        }
+        if !self.beats(register, replaced) {
+            let (present, own) =
+                (self.at(register).version, Version::of_survivor(replaced, serial));
+            self.write(register, value, change);
+            // Its client has been told that version. But readers may have seen later ones that a reseed has given up.
+            let reseed = own.position().unwrap_or_default().view.reseed();
+            if present < own
+                && own < self.at(register).version
+                && reseed == change.position.view.reseed()
+            {
+                self.cells.set(register, Cell { version: own, value });
+                change.own_versions.insert(register, own);
+            }
+            self.merges.insert(register, (serial, Some(Version::of(change.position))));
+        } else if self.at(register).value == value {
+            // It has what it asked for, so no earlier survivor may change that.
+            self.merges.insert(register, (serial, None));
+        } else {
+            self.annex.lost_merges.note(register, serial, self.at(register).version);
+            change.lost.push((register, value));
+        }
+    }
+
+    fn enter_slip(&mut self, slip: &Slip, change: &mut Change) {
+        if self.has_entered(slip) {
+            return;
+        }
+        let (&Slip { version, ref key, ref note, ref values, more }, position) =
+            (slip, change.position);
+        let (last, (token, count)) = (&mut self.annex.slips.last, version.serial());
+        if last.len() >= MOST_TOKENS && !last.contains_key(&token) {
+            last.pop_first();
+        }
+        last.insert(token, count);
+        if let Some(key) = key.as_ref().filter(|it| self.verdict_under(it).is_none()) {
+            let verdict = Verdict { position, refusal: None, is_repeat: false };
+            self.keys.insert(self.time, &key.name, (key.digest, verdict));
+            self.annex.slips.versions.insert(self.time, key.id(), (position.index, version));
+        }
+        if let Some(note) = note {
+            let values = values.iter().map(|it| (self.declare(&it.0, Cell::default()), it.1, it.2));
+            let replacement = Replacement { version, values: values.collect(), more };
+            self.enter_note(note, Some(replacement), change);
+        }
+    }
+}
