@@ -129,11 +129,16 @@ impl Adapter {
 
     /// Has the copy told that the adapter is open, and what if anything keeps it from its work.
     pub fn report(&self, trouble: Option<String>) {
+        self.report_readiness(true, trouble);
+    }
+
+    /// The same for one that may be open and yet not ready. The line is not healthy until it is.
+    pub fn report_readiness(&self, is_ready: bool, trouble: Option<String>) {
         let mut report = lock(&self.link.report);
         if let Some(trouble) = trouble.as_ref().filter(|_| trouble != report.trouble) {
             tracing::warn!("{trouble}");
         }
-        (report.ready, report.trouble) = (true, trouble);
+        (report.ready, report.trouble) = (is_ready, trouble);
     }
 
     /// Returns once the adapter should take its leave.

@@ -19,7 +19,7 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::layer::SubscriberExt;
 
 use crate::watchdog::Watchdog;
-use crate::{Adapter, Catalog, Link, read_credentials, ticks};
+use crate::{Adapter, Catalog, Link, lock, read_credentials, ticks};
 
 /// How often an adapter reports to its copy, and so how old the state that it shows may be.
 const REPORT_EVERY: Duration = Duration::from_millis(200);
@@ -197,9 +197,11 @@ async fn keep_reporting(adapter: &Adapter, mut edition: u32) {
                 adapter.catalog.send_replace(next.into());
                 edition = answer.catalog;
             }
-            Err(_)
-                if read_credentials(&adapter.dir)
-                    .is_ok_and(|now| now != adapter.link.credentials) =>
+            // One that is not ready may lack the authority for another copy.
+            answer
+                if (answer.is_err() || !lock(&adapter.link.report).ready)
+                    && read_credentials(&adapter.dir)
+                        .is_ok_and(|now| now != adapter.link.credentials) =>
             {
                 return;
             }

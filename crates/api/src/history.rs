@@ -31,6 +31,9 @@ pub struct HistoryRequest {
 /// Unix time in milliseconds, the value if there was one, and its quality.
 pub type HistorySample = (u64, Option<f64>, Quality);
 
+/// Unix time in milliseconds, and a point's unit from then on, if that was recorded.
+pub type HistoryUnit = (u64, Option<String>);
+
 /// What points read in the past.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct History {
@@ -40,6 +43,17 @@ pub struct History {
     /// Present if there were more seconds than samples may be given, so that only the notable ones are.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub thinned: bool,
+    /// Present if seconds are missing that a damaged file, or a history that does not answer, may have.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub incomplete: bool,
+    /// For each point that had a unit, which it was from each moment on: `[ms, unit]`. It is null where none was recorded.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, Vec<Vec<serde_json::Value>>>)]
+    pub units: BTreeMap<String, Vec<HistoryUnit>>,
+    /// The clock of this history's machine, in Unix time, if no point was asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(format = "uint64")]
+    pub clock_ms: Option<u64>,
 }
 
 /// A request for a [`Feed`].
@@ -74,17 +88,24 @@ pub struct FeedPoint {
     pub kind: Kind,
     /// The width of its span.
     pub span: f64,
+    /// Its unit. The units follow the rest of a feed, and release 0.2.0 neither sends nor reads them.
+    #[serde(skip)]
+    pub unit: Option<String>,
 }
 
 impl Feed {
     /// As it is sent.
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("it is plain data")
+        let units = Vec::from_iter(self.points.iter().flatten().map(|point| &point.unit));
+        postcard::to_stdvec(&(self, units)).expect("it is plain data")
     }
 
     /// As it was sent, if these bytes are one.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
+        let (mut feed, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+        let units = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? };
+        feed.points.iter_mut().flatten().zip(units).for_each(|(point, unit)| point.unit = unit);
+        Some(feed)
     }
 }
 

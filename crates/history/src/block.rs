@@ -1,11 +1,14 @@
 //! A few thousand samples of neighbouring series, compressed together without loss.
+//!
+//! The units follow the six columns. Release 0.2.0 neither writes nor reads them.
 
 use std::io;
 
 use serde::{Deserialize, Serialize};
 
 use crate::code::{
-    Scale, Spelling, damaged, items, number_of, pack, pack_numbers, parse, quality_numbered, unpack,
+    Scale, Spelling, damaged, items, number_of, pack, pack_numbers, parse_first, quality_numbered,
+    unpack,
 };
 use crate::series::{Sample, Second, Series};
 
@@ -31,19 +34,24 @@ struct Columns<'a> {
     /// Each series' first value, and then how each of its others differs from the one before.
     firsts: Vec<i64>,
     steps: Vec<i64>,
+    units: Vec<Units<'a>>,
 }
+
+/// Those of one series, each with the seconds since its segment's start.
+type Units<'a> = Vec<(Second, Option<&'a str>)>;
 
 pub fn encode(all: &[Series], start: Second) -> Vec<u8> {
     let (mut columns, mut last_name) = (Columns::default(), "");
-    for Series { name, is_measured, samples } in all {
+    for Series { name, is_measured, samples, units } in all {
         let scale = Scale::exact_for(samples.iter().filter_map(|sample| sample.value));
         let is_measured = *is_measured;
         columns.heads.push(Head { name: Spelling::of(name, last_name), is_measured, scale });
         columns.counts.push(samples.len());
         columns.push(samples, start, scale);
+        columns.units.push(units.iter().map(|(at, it)| (at - start, it.as_deref())).collect());
         last_name = name;
     }
-    let Columns { heads, counts, gaps, qualities, firsts, steps } = columns;
+    let Columns { heads, counts, gaps, qualities, firsts, steps, units } = columns;
     let packed = [
         pack(&heads),
         pack_numbers(&counts),
@@ -52,13 +60,15 @@ pub fn encode(all: &[Series], start: Second) -> Vec<u8> {
         pack_numbers(&firsts),
         pack_numbers(&steps),
     ];
-    postcard::to_stdvec(&packed).expect("bytes are plain data")
+    [postcard::to_stdvec(&packed).expect("bytes are plain data"), pack(&units)].concat()
 }
 
 /// Every series, or those that it has of the `wanted`, which are sorted.
 pub fn decode(bytes: &[u8], start: Second, wanted: Option<&[String]>) -> io::Result<Vec<Series>> {
-    let [a, b, c, d, e, f] = parse::<[&[u8]; 6]>(bytes)?.map(unpack);
-    series_in(&[a?, b?, c?, d?, e?, f?], start, wanted).ok_or_else(damaged)
+    let (columns, units) = parse_first::<[&[u8]; 6]>(bytes)?;
+    let [a, b, c, d, e, f] = columns.map(unpack);
+    let units = if units.is_empty() { Vec::new() } else { unpack(units)? };
+    series_in(&[a?, b?, c?, d?, e?, f?, units], start, wanted).ok_or_else(damaged)
 }
 
 impl Columns<'_> {
@@ -77,13 +87,13 @@ impl Columns<'_> {
 }
 
 fn series_in(
-    [heads, counts, gaps, qualities, firsts, steps]: &[Vec<u8>; 6],
+    [heads, counts, gaps, qualities, firsts, steps, units]: &[Vec<u8>; 7],
     start: Second,
     mut wanted: Option<&[String]>,
 ) -> Option<Vec<Series>> {
     let (mut all, mut name) = (Vec::new(), String::new());
     let mut rows = items(gaps).zip(items::<u8>(qualities));
-    let (mut firsts, mut steps) = (items(firsts), items(steps));
+    let (mut firsts, mut steps, mut units) = (items(firsts), items(steps), items::<Units>(units));
     for (head, count) in items::<Head>(heads).zip(items::<usize>(counts)) {
         if wanted.is_some_and(<[_]>::is_empty) {
             break;
@@ -109,8 +119,12 @@ fn series_in(
                 samples.push(Sample { at, value, quality });
             }
         }
+        let units = units.next().unwrap_or_else(|| vec![(0, None)]);
         if is_wanted {
-            all.push(Series { name: name.as_str().into(), is_measured: head.is_measured, samples });
+            let units =
+                units.iter().map(|(at, it)| (start.saturating_add(*at), it.map(Into::into)));
+            let (name, is_measured) = (name.as_str().into(), head.is_measured);
+            all.push(Series { name, is_measured, samples, units: units.collect() });
         }
     }
     Some(all)

@@ -127,7 +127,12 @@ pub fn unpack(bytes: &[u8]) -> io::Result<Vec<u8>> {
 }
 
 pub fn parse<'a, T: Deserialize<'a>>(plain: &'a [u8]) -> io::Result<T> {
-    postcard::from_bytes(plain).map_err(|_| damaged())
+    parse_first(plain).map(|(value, _)| value)
+}
+
+/// The same, with the bytes that follow.
+pub fn parse_first<'a, T: Deserialize<'a>>(plain: &'a [u8]) -> io::Result<(T, &'a [u8])> {
+    postcard::take_from_bytes(plain).map_err(|_| damaged())
 }
 
 /// The items of a list, each parsed only when it is reached.

@@ -124,13 +124,19 @@ impl Present {
 
     /// Says whether the layout is as it was.
     fn lay_out(&mut self, mut points: Vec<FeedPoint>) -> bool {
-        let of_line = |name: &str| FeedPoint { name: name.into(), kind: Kind::Written, span: 0.0 };
+        let of_line = |name: &str| FeedPoint {
+            name: name.into(),
+            kind: Kind::Written,
+            span: 0.0,
+            unit: Some(String::new()),
+        };
         points.extend(OF_THE_LINE.map(of_line));
         let (mut layout, mut by_name) = (Layout::default(), Vec::from_iter(0..points.len()));
         by_name.sort_by_key(|&place| &points[place].name);
         let mut ranks = vec![0; points.len()];
         for (rank, place) in (0..).zip(by_name) {
-            layout.push(&points[place].name, points[place].kind == Kind::Measured);
+            let FeedPoint { name, kind, unit, .. } = &points[place];
+            layout.push(name, *kind == Kind::Measured, unit.as_deref());
             ranks[place] = rank;
         }
         let (is_same, mut cells) = (layout == *self.layout, vec![Cell::default(); points.len()]);

@@ -77,7 +77,8 @@ impl Journal {
         }
         let series = |(&rank, (_, samples)): (&usize, (Cell, _))| {
             let (name, is_measured) = self.layout.point(rank);
-            Series { name: name.into(), is_measured, samples }
+            let units = vec![(extent(&self.runs).start, self.layout.unit(rank))];
+            Series { name: name.into(), is_measured, samples, units }
         };
         ranks.iter().zip(found.into_iter().flatten()).map(series).collect()
     }

@@ -1,5 +1,6 @@
 //! Makes one past of several. Sealing, mending and answering all do it this way.
 
+use std::cmp::Reverse;
 use std::io;
 use std::iter::{Peekable, from_fn};
 use std::ops::Range;
@@ -7,9 +8,9 @@ use std::sync::Arc;
 
 use baton_api::Run;
 
-use crate::series::{AllSeries, Sample, Second, Series, Source, extend, extent};
+use crate::series::{AllSeries, Sample, Second, Series, Source, Unit, extend, extent, note_unit};
 
-/// For each second, whichever source saw it best, and of equals the first.
+/// For each second, whichever source has most [credit](Source::credit), then saw it best, and then comes first.
 pub struct Merge {
     sources: Vec<Arc<dyn Source>>,
     /// In order, each with the place of its source.
@@ -29,10 +30,7 @@ impl Merge {
             start < window.end && window.start < end
         };
         let sources: Vec<_> = sources.iter().filter(overlaps).cloned().collect();
-        let offers = sources.iter().enumerate();
-        let offers = offers.flat_map(|(at, it)| it.runs().iter().map(move |&run| (run, Some(at))));
-        let offers: Vec<_> = known.iter().map(|&run| (run, None)).chain(offers).collect();
-        let pieces = best_of(&offers, window);
+        let pieces = best_of(&sources, known, window);
         let mut runs = Vec::new();
         pieces.iter().for_each(|&(piece, _)| extend(&mut runs, piece));
         Self { sources, pieces, runs }
@@ -47,13 +45,14 @@ impl Merge {
         let Some(name) = names.min().cloned() else { return Ok(None) };
         let is_it = |next: &io::Result<Series>| next.as_ref().is_ok_and(|next| next.name == name);
         let parts: Vec<_> = readers.iter_mut().map(|it| it.next_if(is_it)?.ok()).collect();
-        let mut samples = Vec::new();
+        let (mut samples, mut units) = (Vec::new(), Vec::new());
         for &(run, source) in &self.pieces {
-            let part = parts[source].as_ref().map_or(&[][..], |part| &part.samples);
-            append(&mut samples, part, run);
+            let part = parts[source].as_ref();
+            append(&mut samples, part.map_or(&[], |part| &part.samples), run);
+            append_units(&mut units, part.map_or(&[], |part| &part.units), run);
         }
         let is_measured = parts.iter().flatten().any(|part| part.is_measured);
-        Ok(Some(Series { name, is_measured, samples }))
+        Ok(Some(Series { name, is_measured, samples, units }))
     }
 }
 
@@ -73,26 +72,40 @@ impl Source for Merge {
     }
 }
 
-/// Cuts the window wherever an offer begins or ends, and gives each part to the best offer.
-/// Parts that go to an offer with no source are left out.
-fn best_of(offers: &[(Run, Option<usize>)], window: Range<Second>) -> Vec<(Run, usize)> {
+/// Cuts the window wherever a run begins or ends, and gives each part to the best source, unless it is `known` as well.
+fn best_of(sources: &[Arc<dyn Source>], known: &[Run], window: Range<Second>) -> Vec<(Run, usize)> {
     let inside = |second: Second| second.min(window.end).max(window.start);
-    let mut cuts: Vec<_> =
-        offers.iter().flat_map(|(run, _)| [run.from, run.until]).map(inside).collect();
+    let runs = sources.iter().flat_map(|it| it.runs()).chain(known);
+    let mut cuts: Vec<_> = runs.flat_map(|run| [run.from, run.until]).map(inside).collect();
     cuts.sort_unstable();
     cuts.dedup();
-    let mut best = vec![(0, None); cuts.len()];
-    for &(run, source) in offers {
-        let [first, end] =
-            [run.from, run.until].map(|at| cuts.partition_point(|&it| it < inside(at)));
-        for part in best.iter_mut().take(end).skip(first).filter(|part| part.0 < run.grade) {
-            *part = (run.grade, source);
+    let cut_at = |second| cuts.partition_point(|&it| it < inside(second));
+    let parts_of = |run: &Run| cut_at(run.from)..cut_at(run.until);
+    let mut best = vec![None; cuts.len()];
+    for (place, source) in sources.iter().enumerate() {
+        for run in source.runs() {
+            let offer = Some((source.credit(), run.grade, Reverse(place)));
+            best[parts_of(run)].iter_mut().for_each(|part| *part = offer.max(*part));
         }
     }
-    let piece = |(cut, (grade, source)): (&[Second], (u8, Option<usize>))| {
-        Some((Run { from: cut[0], until: cut[1], grade }, source?))
-    };
-    cuts.windows(2).zip(best).filter_map(piece).collect()
+    for run in known {
+        for part in &mut best[parts_of(run)] {
+            part.take_if(|(_, grade, _)| *grade <= run.grade);
+        }
+    }
+    let pieces = cuts.windows(2).zip(best).filter_map(|(cut, best)| {
+        let (_, grade, Reverse(place)) = best?;
+        Some((Run { from: cut[0], until: cut[1], grade }, place))
+    });
+    pieces.collect()
+}
+
+/// Appends the units that `part` had in these seconds.
+fn append_units(units: &mut Vec<(Second, Unit)>, part: &[(Second, Unit)], run: Run) {
+    let in_force = part.partition_point(|it| it.0 <= run.from).saturating_sub(1);
+    for (at, unit) in part[in_force..].iter().take_while(|it| it.0 < run.until) {
+        note_unit(units, run.from.max(*at), unit);
+    }
 }
 
 /// Appends what `part` says of these seconds, beginning with the sample that was then in force.

@@ -4,12 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::{io, thread};
 
-use baton_api::{HistoryRequest, HistorySample, Quality, Run};
+use baton_api::{HistoryRequest, HistorySample, HistoryUnit, Quality, Run};
 
 use crate::merge::Merge;
 use crate::series::{
-    OURS_TO_RECORD, PERIOD, Sample, Second, Series, Source, aligned, clamped, extent, in_ms,
-    seconds_in,
+    OURS_TO_RECORD, PERIOD, Sample, Second, Series, Source, Unit, aligned, clamped, extent, in_ms,
+    note_unit, seconds_in,
 };
 
 /// In one answer: about 30 MB, and enough for every second of ten points for a day.
@@ -30,12 +30,14 @@ pub struct Query {
     pub window: Range<Second>,
     samples_each: u64,
     /// The seconds from this one on may yet be recorded.
-    open_since: Second,
+    pub open_since: Second,
 }
 
 pub struct Answer {
     /// Each point's as JSON, in the order of the names.
     pub samples: Vec<Vec<u8>>,
+    /// In the same order. A point that never had a unit has none.
+    pub units: Vec<Vec<HistoryUnit>>,
     pub is_thinned: bool,
 }
 
@@ -44,6 +46,8 @@ pub enum Failure {
     /// The request's fault, in words for its client.
     Invalid(String),
     Disk(io::Error),
+    /// Another history has some of the seconds, and these words say why we have not got them.
+    NotLent(String),
 }
 
 impl Query {
@@ -82,7 +86,8 @@ impl Query {
             parts.collect::<io::Result<Vec<_>>>().map_err(Failure::Disk)
         })?;
         let is_thinned = self.trend_over(runs).width > 1;
-        Ok(Answer { samples: parts.into_iter().flatten().collect(), is_thinned })
+        let (samples, units) = parts.into_iter().flatten().unzip();
+        Ok(Answer { samples, units, is_thinned })
     }
 
     /// It goes through one period at a time, so that a long window takes no more memory than its answer.
@@ -91,7 +96,7 @@ impl Query {
         names: &[String],
         sources: &[Arc<dyn Source>],
         runs: &[Run],
-    ) -> io::Result<Vec<Vec<u8>>> {
+    ) -> io::Result<Vec<(Vec<u8>, Vec<HistoryUnit>)>> {
         let mut trends: Vec<_> = names.iter().map(|_| self.trend_over(runs)).collect();
         for period in periods_of(runs) {
             let part = Merge::new(sources, period);
@@ -106,7 +111,11 @@ impl Query {
         if end < self.window.end && (goes_on_later || end < self.open_since) {
             trends.iter_mut().for_each(|trend| trend.lose_sight(end));
         }
-        Ok(trends.into_iter().map(|trend| as_json(&trend.finish(self.samples_each))).collect())
+        let finish = |trend: Trend| {
+            let units = trend.units();
+            (as_json(&trend.finish(self.samples_each)), units)
+        };
+        Ok(trends.into_iter().map(finish).collect())
     }
 
     fn trend_over(&self, runs: &[Run]) -> Trend {
@@ -119,7 +128,8 @@ impl Query {
             true => 1,
             false => (end - start).saturating_add(1).div_ceil(clamped(stretches)),
         };
-        Trend { start, width, until: start, last: None, stretch: None, samples: Vec::new() }
+        let (last, stretch, samples, units) = Default::default();
+        Trend { start, width, until: start, last, stretch, samples, units }
     }
 }
 
@@ -143,6 +153,7 @@ struct Trend {
     last: Option<Sample>,
     stretch: Option<Stretch>,
     samples: Vec<HistorySample>,
+    units: Vec<(Second, Unit)>,
 }
 
 /// What a trend must not hide of some seconds, however far it is zoomed out.
@@ -159,6 +170,9 @@ impl Trend {
     fn follow(&mut self, series: Option<&Series>, runs: &[Run]) {
         let is_measured = series.is_some_and(|series| series.is_measured);
         let mut changes = series.iter().flat_map(|series| &series.samples).peekable();
+        for (at, unit) in series.iter().flat_map(|series| &series.units) {
+            note_unit(&mut self.units, *at, unit);
+        }
         let mut in_force = None;
         for run in runs {
             if self.until < run.from {
@@ -166,7 +180,13 @@ impl Trend {
             }
             for at in run.from..run.until {
                 in_force = changes.next_if(|change| change.at <= at).or(in_force);
+                // The same number in another unit is a change.
+                let has_new_unit =
+                    self.units.windows(2).any(|it| it[0].1.is_some() && it[1].0 == at);
                 match in_force {
+                    Some(&it) if has_new_unit && it.value.is_some() => {
+                        self.add(Sample { at, ..it })
+                    }
                     Some(&it) if is_measured && it.value.is_some() => self.add(Sample { at, ..it }),
                     Some(&it) => self.add_if_changed(Sample { at, ..it }),
                     None => self.lose_sight(at),
@@ -174,6 +194,12 @@ impl Trend {
             }
             self.until = run.until;
         }
+    }
+
+    fn units(&self) -> Vec<HistoryUnit> {
+        let has_any = self.units.iter().any(|(_, unit)| unit.as_deref() != Some(""));
+        let units = self.units.iter().filter(|_| has_any);
+        units.map(|(at, unit)| (in_ms(*at), unit.as_deref().map(Into::into))).collect()
     }
 
     fn lose_sight(&mut self, at: Second) {

@@ -4,13 +4,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_adapter::lock;
 use baton_api::{Feed, FeedRequest};
 use baton_model::fingerprint_of_bytes;
 use tokio::time::{sleep, timeout};
 
 use crate::frame::Present;
-use crate::series::{clamped, now, since_1970};
-use crate::{Historian, blocking};
+use crate::series::clamped;
+use crate::{Historian, blocking, peers};
 
 /// A copy answers from memory, so one that takes longer is frozen.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -23,22 +24,25 @@ const LONGEST_UNTIDY_MS: u64 = 120_000;
 
 /// A second that is missed here, because the copy is away or catching up, is mended from the others.
 pub async fn keep_recording(historian: &Historian) -> Infallible {
-    let Historian { adapter, store, has_recorded, .. } = historian;
+    let Historian { adapter, store, clock, has_recorded, .. } = historian;
     let copy = adapter.copy().clone().with_timeout(PATIENCE);
     let lead = fingerprint_of_bytes(adapter.settings.line.as_bytes()) % MOST_LEAD_MS;
-    let clock = || since_1970() + Duration::from_millis(lead);
+    let time = || clock.since_1970() + Duration::from_millis(lead);
     let (mut present, mut request) = (Present::default(), FeedRequest { after: None });
     loop {
         let answer = copy.ask_for_bytes("/v1/history/feed", &request).await;
-        let second = clock().as_secs();
+        if clock.calls_for_comparing() {
+            peers::compare_clocks(historian).await;
+        }
+        let second = time().as_secs();
         if let Some(feed) = answer.ok().and_then(|bytes| Feed::from_bytes(&bytes)) {
             request.after = Some(feed.number);
             let changes = present.take(clamped(second), feed);
-            store.record(clamped(second), &present, changes);
+            store.record(clamped(second), clock.take_leap(), &present, changes);
             has_recorded.notify_one();
         }
         // The timer is another clock's, and may ring a little early.
-        while let Some(now) = Some(clock()).filter(|now| now.as_secs() == second) {
+        while let Some(now) = Some(time()).filter(|now| now.as_secs() == second) {
             sleep(Duration::from_secs(second + 1) - now).await;
         }
     }
@@ -51,9 +55,8 @@ pub async fn keep_saving(historian: &Arc<Historian>) -> Infallible {
         historian.has_recorded.notified().await;
         turn = (turn + 1) % SYNC_EVERY;
         let saved = blocking(historian, move |historian| historian.store.save(turn == 0)).await;
-        let mut troubles = historian.store.troubles();
-        troubles.extend(saved.err().map(|error| format!("it cannot save: {error}")));
-        historian.adapter.report((!troubles.is_empty()).then(|| troubles.join("; and ")));
+        *lock(&historian.save_error) = saved.err();
+        historian.report();
         if historian.store.closed_journals() > 1 {
             historian.is_untidy.notify_one();
         }
@@ -65,7 +68,7 @@ pub async fn keep_sealing(historian: &Arc<Historian>) -> Infallible {
         let wait = Duration::from_millis(baton_os::random::number() % LONGEST_UNTIDY_MS);
         drop(timeout(wait, historian.is_untidy.notified()).await);
         let tidy = |historian: &Historian| {
-            while historian.store.tidy(now())? {}
+            while historian.store.tidy(historian.clock.now())? {}
             Ok::<_, std::io::Error>(())
         };
         if let Err(error) = blocking(historian, tidy).await {

@@ -92,9 +92,16 @@ impl Segment {
         self.size
     }
 
-    /// Whether a read has found that its file is gone, or is not what was written.
+    /// Whether a read has found that its file is gone, cannot be read, or is not what was written.
     pub fn is_damaged(&self) -> bool {
         self.is_damaged.load(Relaxed)
+    }
+
+    /// Reads all of a damaged one again, since a disk may recover and a file may be put back.
+    pub fn try_again(&self) {
+        if self.is_damaged() && self.series(None).all(|series| series.is_ok()) {
+            self.is_damaged.store(false, Relaxed);
+        }
     }
 
     /// Has its file removed once nobody reads it.
@@ -137,12 +144,10 @@ impl Segment {
     }
 
     fn each<T>(&self, result: io::Result<Vec<T>>) -> Vec<io::Result<T>> {
-        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
         match result {
             Ok(items) => items.into_iter().map(Ok).collect(),
             Err(error) => {
-                let is_for_good = matches!(error.kind(), InvalidData | NotFound | UnexpectedEof);
-                self.is_damaged.fetch_or(is_for_good, Relaxed);
+                self.is_damaged.store(true, Relaxed);
                 vec![Err(error)]
             }
         }

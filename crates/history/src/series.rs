@@ -3,7 +3,6 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
 use baton_api::{Quality, Run};
 
@@ -23,12 +22,17 @@ pub struct Sample {
     pub quality: Quality,
 }
 
+/// A point's engineering unit. Release 0.2.0 recorded none.
+pub type Unit = Option<Arc<str>>;
+
 /// One point's changes, oldest first.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Series {
     pub name: Arc<str>,
     pub is_measured: bool,
     pub samples: Vec<Sample>,
+    /// Its unit from each of these seconds on.
+    pub units: Vec<(Second, Unit)>,
 }
 
 /// In the order of their names.
@@ -41,6 +45,11 @@ pub trait Source: Send + Sync {
 
     /// Every series, or those that it has of the `wanted`, which are sorted.
     fn series<'a>(&'a self, wanted: Option<&'a [String]>) -> AllSeries<'a>;
+
+    /// Of sources that claim one second, only those with the most credit are believed to be of that time.
+    fn credit(&self) -> u32 {
+        u32::MAX
+    }
 }
 
 impl Sample {
@@ -67,6 +76,13 @@ pub fn extend(runs: &mut Vec<Run>, run: Run) {
     }
 }
 
+/// Adds a later unit, unless it is the one in force.
+pub fn note_unit(units: &mut Vec<(Second, Unit)>, at: Second, unit: &Unit) {
+    if units.last().is_none_or(|last| last.1 != *unit) {
+        units.push((at, unit.clone()));
+    }
+}
+
 pub fn seconds_in(runs: &[Run]) -> u64 {
     runs.iter().map(|run| u64::from(run.until - run.from)).sum()
 }
@@ -75,14 +91,6 @@ pub fn seconds_in(runs: &[Run]) -> u64 {
 pub fn aligned(second: Second, length: Second) -> Range<Second> {
     let start = second - second % length;
     start..start.saturating_add(length)
-}
-
-pub fn since_1970() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
-
-pub fn now() -> Second {
-    clamped(since_1970().as_secs())
 }
 
 pub fn clamped(seconds: u64) -> Second {

@@ -1,5 +1,6 @@
 //! Where the copy brings its clients' requests. It listens on loopback only, and wants a secret that only the copy is told.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::{self, Write};
 use std::net::{IpAddr, Ipv4Addr};
@@ -11,7 +12,7 @@ use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::header::{
     ACCEPT_ENCODING, AUTHORIZATION, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE,
 };
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
@@ -20,22 +21,18 @@ use baton_api::{AdapterListener, BYTES, HistoryRequest, MendRequest, Problem, Ru
 use futures_util::{StreamExt, stream};
 use serde_json::json;
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 
 use crate::query::{Answer, Failure, Query};
-use crate::series::now;
-use crate::{Historian, blocking, mending};
+use crate::shares::{Room, Share};
+use crate::{Historian, blocking, clock, lending};
 
 /// Each may take 100 MB.
 static ANSWERING: Semaphore = Semaphore::const_new(2);
 /// Apart from those, so that two histories which are answering can still help each other.
 static LENDING: Semaphore = Semaphore::const_new(2);
-/// The bytes of answers that wait for slow clients.
-static UNSENT: Semaphore = Semaphore::const_new(200 << 20);
 /// A period is sent at about 250 kB a second, since it shares the network with the commands.
 const PACE: (usize, Duration) = (4 << 10, Duration::from_millis(15));
-/// An attempt that meets a damaged file sets it aside, and the next does without it.
-const MOST_ATTEMPTS: usize = 8;
 /// The size above which a copy compresses its own answers.
 const LARGE: usize = 32 << 10;
 
@@ -44,10 +41,8 @@ pub async fn serve(historian: Arc<Historian>) -> io::Result<()> {
     let listener = TcpListener::bind((address.unwrap_or(Ipv4Addr::LOCALHOST.into()), 0)).await?;
     let secret = [(); 2].map(|()| format!("{:016x}", baton_os::random::number())).concat();
     let bearer = format!("Bearer {secret}");
-    // The very first answer may need the others.
-    mending::learn_peers(&historian).await;
     historian.adapter.listen(AdapterListener { socket: listener.local_addr()?, secret });
-    historian.adapter.report(None);
+    historian.report();
     historian.adapter.fresh_copy_state().await;
     let guard = move |request: Request, next: Next| {
         let is_copy = request.headers().get(AUTHORIZATION).is_some_and(|it| *it == bearer);
@@ -63,17 +58,23 @@ pub async fn serve(historian: Arc<Historian>) -> io::Result<()> {
 
 async fn history(
     State(historian): State<Arc<Historian>>,
+    uri: Uri,
     headers: HeaderMap,
     Json(request): Json<HistoryRequest>,
 ) -> Result<Response, Problem> {
-    let query = Arc::new(Query::new(request, now())?);
+    let query = Arc::new(Query::new(request, historian.clock.now())?);
+    if query.names.is_empty() {
+        return Ok(Json(json!({"points": {}, "clock_ms": clock::of_machine()})).into_response());
+    }
     let takes_gzip = headers.get(ACCEPT_ENCODING).is_some_and(|it| it == "gzip");
-    let mut attempts = 1..MOST_ATTEMPTS;
+    let share = historian.shares.of(uri.query().unwrap_or_default());
+    let _turn = share.turn().await;
     loop {
-        match answer(&historian, query.clone(), takes_gzip).await {
-            Err(Failure::Disk(error)) if attempts.next().is_some() => {
+        let losses = historian.store.losses();
+        match answer(&historian, query.clone(), share.clone(), takes_gzip).await {
+            // A damaged file has been set aside, and the next attempt does without it.
+            Err(Failure::Disk(error)) if historian.store.losses() != losses => {
                 tracing::warn!("{error}, so it asks the other histories");
-                mending::start_over(&historian);
             }
             answer => return Ok(answer?),
         }
@@ -83,26 +84,29 @@ async fn history(
 async fn answer(
     historian: &Arc<Historian>,
     query: Arc<Query>,
+    share: Arc<Share>,
     takes_gzip: bool,
 ) -> Result<Response, Failure> {
     let turn = ANSWERING.acquire().await;
-    let sources = mending::sources_for(historian, &query).await;
+    let (sources, is_whole) = lending::sources_for(historian, &query).await?;
     blocking(historian, move |historian| {
         let (_turn, answer) = (turn, query.answer(&sources)?);
-        let is_unknown =
-            |(name, json): &(&String, &Vec<u8>)| *json == b"[]" && historian.store.lacks(name);
+        let is_unknown = |(name, json): &(&String, &Vec<u8>)| {
+            is_whole && *json == b"[]" && historian.store.lacks(name)
+        };
         if let Some((name, _)) = query.names.iter().zip(&answer.samples).find(is_unknown) {
             let words =
                 format!("this line has no point {name:.80}, and had none then; see its catalog");
             return Err(Failure::Invalid(words));
         }
-        Ok(json_response(pieces_of(&query.names, answer), takes_gzip))
+        Ok(json_response(pieces_of(&query.names, answer, is_whole), &share, takes_gzip))
     })
     .await
 }
 
 /// A [`History`](baton_api::History). It may run to 30 MB, so what is large is not copied together.
-fn pieces_of(names: &[String], Answer { samples, is_thinned }: Answer) -> Vec<Vec<u8>> {
+fn pieces_of(names: &[String], answer: Answer, is_whole: bool) -> Vec<Vec<u8>> {
+    let Answer { samples, units, is_thinned } = answer;
     let (mut pieces, mut open) = (Vec::new(), br#"{"points":{"#.to_vec());
     for (at, (name, json)) in names.iter().zip(samples).enumerate() {
         open.extend(format!("{}{}:", if at == 0 { "" } else { "," }, json!(name)).bytes());
@@ -111,20 +115,26 @@ fn pieces_of(names: &[String], Answer { samples, is_thinned }: Answer) -> Vec<Ve
             false => open.extend(json),
         }
     }
-    open.extend(if is_thinned { r#"},"thinned":true}"# } else { "}}" }.bytes());
+    let units = BTreeMap::from_iter(names.iter().zip(units).filter(|it| !it.1.is_empty()));
+    let rest = [
+        (!units.is_empty()).then(|| format!(r#","units":{}"#, json!(units))),
+        is_thinned.then(|| r#","thinned":true"#.into()),
+        (!is_whole).then(|| r#","incomplete":true"#.into()),
+    ];
+    open.extend(format!("}}{}}}", String::from_iter(rest.into_iter().flatten())).bytes());
     pieces.push(open);
     pieces
 }
 
 /// It is compressed here, so that the copy has only to pass it on.
-fn json_response(pieces: Vec<Vec<u8>>, takes_gzip: bool) -> Response {
+fn json_response(pieces: Vec<Vec<u8>>, share: &Arc<Share>, takes_gzip: bool) -> Response {
     let length = |pieces: &[Vec<u8>]| pieces.iter().map(Vec::len).sum::<usize>();
     let encoding = (takes_gzip && length(&pieces) > LARGE).then_some([(CONTENT_ENCODING, "gzip")]);
     let pieces = if encoding.is_some() { vec![gzip(&pieces)] } else { pieces };
     let length = length(&pieces);
-    let Ok(room) = UNSENT.try_acquire_many(length as u32).map(Arc::new) else {
-        let words = "too many large answers wait to be read here; ask again, or at another copy";
-        return Problem::new(StatusCode::SERVICE_UNAVAILABLE, words).into_response();
+    let room = match share.room_for(if length > LARGE { length } else { 0 }) {
+        Ok(room) => Arc::new(room),
+        Err(problem) => return problem.into_response(),
     };
     let hold =
         move |bytes| Ok::<_, Infallible>(Bytes::from_owner(Unsent { bytes, _room: room.clone() }));
@@ -133,10 +143,10 @@ fn json_response(pieces: Vec<Vec<u8>>, takes_gzip: bool) -> Response {
         .into_response()
 }
 
-/// A piece of an answer, which counts toward [`UNSENT`] until it has left our memory.
+/// A piece of an answer, which counts toward its token's share until it has left our memory.
 struct Unsent {
     bytes: Vec<u8>,
-    _room: Arc<SemaphorePermit<'static>>,
+    _room: Arc<Room>,
 }
 
 impl AsRef<[u8]> for Unsent {
@@ -163,7 +173,7 @@ async fn mend(
     let (is_awaited, turn) = (request.points.is_some(), LENDING.acquire().await);
     let piece = blocking(&historian, move |historian| {
         let _turn = turn;
-        mending::piece_for(&request, &historian.store.sources())
+        lending::piece_for(&request, &historian.store)
     });
     let piece = piece.await.map_err(Failure::Disk)?;
     let body = if is_awaited { piece.into() } else { paced(&piece) };
@@ -182,6 +192,12 @@ impl From<Failure> for Problem {
     fn from(failure: Failure) -> Self {
         match failure {
             Failure::Invalid(words) => Self::new(StatusCode::UNPROCESSABLE_ENTITY, words),
+            Failure::NotLent(why) => Self::new(
+                StatusCode::SERVICE_UNAVAILABLE,
+                format!(
+                    "this history lacks some of that time, and cannot borrow it ({why}); ask another copy"
+                ),
+            ),
             Failure::Disk(error) => Self::new(
                 StatusCode::SERVICE_UNAVAILABLE,
                 format!("{error}; ask again, or at another copy"),

@@ -1,19 +1,23 @@
 //! The store and the queries, held against a plain table of what was recorded.
 
+mod generated;
+mod kept;
+
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use baton_api::{Feed, FeedPoint, HistoryRequest, HistorySample, Kind, MendRequest, Quality};
+use baton_api::{Feed, FeedPoint, HistoryRequest, HistorySample, Kind, Quality};
 use baton_model::Retention;
 use fastrand::Rng;
 use tempfile::{TempDir, tempdir};
 
 use crate::frame::Present;
-use crate::mending::piece_for;
+use crate::lending::{Wanted, piece_for};
 use crate::merge::Merge;
-use crate::query::Query;
+use crate::query::{Answer, Query};
 use crate::segment::{self, Segment};
 use crate::series::{PERIOD, Second, Source, extent, in_ms};
 use crate::store::Store;
@@ -26,12 +30,16 @@ type Reading = (Option<f64>, Quality);
 struct Rig {
     store: Store,
     dir: TempDir,
+    /// Of every point.
+    unit: &'static str,
+    /// How far the clock is put forward before the next second.
+    leap: Cell<Second>,
 }
 
 impl Rig {
     fn new(limits: Retention) -> Self {
         let dir = tempdir().unwrap();
-        Self { store: Store::open(dir.path(), limits).unwrap(), dir }
+        Self { store: Store::open(dir.path(), limits).unwrap(), dir, unit: "L/min", leap: 0.into() }
     }
 
     fn restart(&mut self) {
@@ -46,7 +54,12 @@ impl Rig {
         mut read: impl FnMut(Second, usize) -> Reading,
     ) {
         let kind = |name: &str| if name.ends_with('T') { Kind::Measured } else { Kind::Written };
-        let point = |&name: &&str| FeedPoint { name: name.into(), kind: kind(name), span: 100.0 };
+        let point = |&name: &&str| FeedPoint {
+            name: name.into(),
+            kind: kind(name),
+            span: 100.0,
+            unit: Some(self.unit.into()),
+        };
         let (mut points, mut present) =
             (Some(names.iter().map(point).collect()), Present::default());
         for second in seconds {
@@ -54,8 +67,8 @@ impl Rig {
             let changes =
                 readings.map(|(place, (value, quality))| (place, value, quality)).collect();
             let feed = Feed { number: 0, epoch: 9, revision: 1, points: points.take(), changes };
-            let changes = present.take(START + second, feed);
-            self.store.record(START + second, &present, changes);
+            let changes = present.take(START + second, Feed::from_bytes(&feed.to_bytes()).unwrap());
+            self.store.record(START + second, self.leap.take(), &present, changes);
             self.store.save(false).unwrap();
             if second % 20 == 19 {
                 self.tidy(second);
@@ -86,20 +99,24 @@ impl Rig {
         seconds: Range<Second>,
         max_samples: Option<u64>,
     ) -> Vec<HistorySample> {
+        serde_json::from_slice(&self.answer(name, seconds, max_samples).samples[0]).unwrap()
+    }
+
+    fn answer(&self, name: &str, seconds: Range<Second>, max_samples: Option<u64>) -> Answer {
         let (from_ms, to_ms) = (in_ms(START + seconds.start), in_ms(START + seconds.end) - 1);
         let request = HistoryRequest { points: vec![name.into()], from_ms, to_ms, max_samples };
-        let answer = Query::new(request, START).unwrap().answer(&self.store.sources()).unwrap();
-        serde_json::from_slice(&answer.samples[0]).unwrap()
+        Query::new(request, START).unwrap().answer(&self.store.sources()).unwrap()
     }
 
     fn mend_from(&self, other: &Self) {
-        loop {
-            let from = self.store.dropped_until();
-            let known = Merge::new(&self.store.sources(), from..Second::MAX).runs().to_vec();
-            let request = MendRequest { from, until: Second::MAX, known, points: None };
-            match piece_for(&request, &other.store.sources()).unwrap() {
-                piece if piece.is_empty() => return,
-                piece => self.store.insert(piece).unwrap(),
+        let now = self.store.recorded().map_or(Second::MAX, |it| it.end);
+        let now = now.max(other.store.recorded().map_or(0, |it| it.end));
+        let mut wanted = Wanted { window: self.store.wanted_since(now)..now, points: None };
+        while let Some(request) = wanted.request(&self.store.sources()) {
+            let piece = piece_for(&request, &other.store).unwrap();
+            if wanted.take(&request, &piece).unwrap().is_some() {
+                self.store.insert(&piece).unwrap();
+                wanted.window.start = self.store.wanted_since(now);
             }
         }
     }

@@ -1,5 +1,6 @@
 //! Gives each copy the adapters that its line's file asks for: a process, a directory and a token each.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::num::NonZeroU32;
 use std::path::Path;
@@ -39,7 +40,7 @@ impl Credentials {
         self.distribute()
     }
 
-    /// Gives each adapter the authority that now vouches for its copy.
+    /// Gives each adapter the authorities that now vouch for its line's copies.
     pub(super) fn renew_credentials(&self) -> Result<()> {
         self.manifest.adapters().try_for_each(|adapter| {
             let path = adapter
@@ -50,9 +51,15 @@ impl Credentials {
                 files::read_json(&path, "an adapter's credentials")?;
             let mut copies = self.manifest.copies(&adapter.line);
             let copy = copies.find(|copy| copy.http.as_ref() == Some(&credentials.http));
-            let authority = copy.and_then(|copy| copy.authority.clone());
+            let authority = copy.and_then(|copy| self.authorities_beside(copy));
             files::write_json(&path, &AdapterCredentials { authority, ..credentials })
         })
+    }
+
+    /// A history calls the other copies too, and a certificate of the authority covers only the addresses of its day.
+    fn authorities_beside(&self, copy: &Process) -> Option<String> {
+        let all = self.manifest.copies(&copy.line).filter_map(|it| it.authority.as_deref());
+        Some(String::from_iter(BTreeSet::from_iter(all))).filter(|it| !it.is_empty())
     }
 
     /// Gives the adapters of these lines new tokens. Each then starts afresh, so the copies of a line
@@ -148,7 +155,8 @@ impl Credentials {
                 let token = provision::new_api_token();
                 (token.clone(), Grant::new(&token, Role::Viewer, ADAPTER_RATE))
             });
-        let (http, authority) = (copy.http.clone().unwrap_or_default(), copy.authority.clone());
+        let (http, authority) =
+            (copy.http.clone().unwrap_or_default(), self.authorities_beside(copy));
         let (address, second) = (adapter.address, copy.second_http().zip(copy.second_address()));
         let credentials = AdapterCredentials { http, authority, address, second, token };
         if old.as_ref() != Some(&credentials) {

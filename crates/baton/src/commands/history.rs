@@ -1,13 +1,16 @@
 //! `baton history`.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use baton_admin::client::{Catalog, CatalogPoint};
-use baton_api::client::Method;
-use baton_api::{History, HistoryRequest, HistorySample};
+use baton_admin::client::{Catalog, CatalogPoint, LineClient};
+use baton_api::client::{Error, Method};
+use baton_api::{History, HistoryRequest, HistorySample, HistoryUnit};
+use time::OffsetDateTime;
+use time::format_description::well_known::Rfc3339;
 
 use crate::print::{self, Format};
 use crate::target::Target;
@@ -49,13 +52,12 @@ pub fn run(
         let catalog = line.catalog().await?;
         let points = names(&catalog, points)?;
         let request = HistoryRequest { points, from_ms: since, to_ms, max_samples };
-        let asked = line.any(async |copy| copy.call(Method::POST, "/v1/history", &request).await);
-        let history: History = asked.await?;
-        Ok((catalog, history))
+        anyhow::Ok((catalog, ask(&line, &request).await?))
     })?;
     let by_name = BTreeMap::from_iter(catalog.points.iter().map(|point| (&point.name, point)));
     let rows = history.points.iter().flat_map(|(name, samples)| {
-        samples.iter().map(|sample| row(name, by_name.get(name).copied(), sample))
+        let units = history.units.get(name).map_or(&[][..], Vec::as_slice);
+        samples.iter().map(|sample| row(name, by_name.get(name).copied(), units, sample))
     });
     if format.json {
         format.report(&history, "")?;
@@ -67,7 +69,14 @@ pub fn run(
     } else {
         print::line(print::table("TIME\tPOINT\tVALUE\t\tQUALITY", rows.map(|it| it.join("\t"))))?;
     }
-    if history.points.values().all(Vec::is_empty) {
+    if !format.json && history.units.values().flatten().any(|(_, unit)| unit.is_none()) {
+        print::warning("release 0.2.0 recorded no units, so its samples are shown with later ones");
+    }
+    if history.incomplete {
+        print::warning(
+            "this is incomplete: a history that does not answer, or a damaged file, may have more; see `baton status`",
+        );
+    } else if history.points.values().all(Vec::is_empty) {
         print::warning("nothing was recorded at that time");
     }
     if history.thinned && max_samples.is_none() {
@@ -76,6 +85,21 @@ pub fn run(
         );
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The first answer that is whole, or else the fullest.
+async fn ask(line: &LineClient, request: &HistoryRequest) -> Result<History> {
+    let fullest = Cell::new(None);
+    let whole = line.any(async |copy| {
+        let history: History = copy.call(Method::POST, "/v1/history", request).await?;
+        if !history.incomplete {
+            return Ok(history);
+        }
+        let samples = |it: &History| it.points.values().map(Vec::len).sum::<usize>();
+        fullest.set(fullest.take().into_iter().chain([history]).max_by_key(samples));
+        Err(Error::NoAnswer("its history is incomplete".into()))
+    });
+    whole.await.or_else(|error| fullest.take().ok_or(error))
 }
 
 /// A plain name need not be in the catalog, since a point that was removed keeps its past.
@@ -90,10 +114,14 @@ fn names(catalog: &Catalog, given: Vec<String>) -> Result<Vec<String>> {
 fn row(
     name: &str,
     point: Option<&CatalogPoint>,
+    units: &[HistoryUnit],
     &(ms, value, quality): &HistorySample,
 ) -> [String; 5] {
     let choice = point.zip(value).and_then(|(point, value)| point.choices.get(value as usize));
-    let unit = choice.or(point.map(|point| &point.unit)).cloned().unwrap_or_default();
+    let since = &units[units.partition_point(|it| it.0 <= ms).saturating_sub(1)..];
+    let present = point.map(|point| &point.unit).filter(|_| !since.is_empty());
+    let unit = since.iter().find_map(|it| it.1.as_ref()).or(present);
+    let unit = unit.filter(|it| !it.is_empty()).or(choice).cloned().unwrap_or_default();
     let value = value.map(|value| value.to_string()).unwrap_or_default();
     [print::time(ms), name.into(), value, unit, format!("{quality:?}").to_lowercase()]
 }
@@ -102,7 +130,11 @@ fn row(
 fn moment(text: &str) -> Result<u64> {
     let since_1970 = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default();
     let moment = match text.contains(':') {
-        true => humantime::parse_rfc3339_weak(text).ok().map(since_1970),
+        true => {
+            let has_zone = text.rfind(['Z', 'z', '+', '-']) > text.find(':');
+            let text = format!("{text}{}", if has_zone { "" } else { "Z" });
+            OffsetDateTime::parse(&text, &Rfc3339).ok().map(|time| since_1970(time.into()))
+        }
         false => {
             let age = humantime::parse_duration(text).ok();
             age.map(|age| since_1970(SystemTime::now()).saturating_sub(age))
@@ -110,4 +142,26 @@ fn moment(text: &str) -> Result<u64> {
     };
     let remedy = "give an age, such as 8h, or a time in UTC, such as 2027-01-08T06:00:00Z";
     Ok(moment.context(remedy)?.as_millis() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_is_understood_with_its_offset() {
+        let times = ["T06:00:00Z", " 06:00:00", "T08:00:00.000+02:00", "T00:30:00-05:30"];
+        for time in times {
+            assert_eq!(moment(&format!("2027-01-08{time}")).unwrap(), 1_799_388_000_000, "{time}");
+        }
+        assert!(moment("2027-01-08T08:00:00.000+2").is_err());
+    }
+
+    #[test]
+    fn a_row_has_the_unit_of_its_time() {
+        let units = [(0, None), (1000, Some("°F".into())), (5000, Some("°C".into()))];
+        let unit =
+            |ms| row("T", None, &units, &(ms, Some(212.0), baton_api::Quality::Good))[3].clone();
+        assert_eq!([0, 4000, 5000].map(unit), ["°F", "°F", "°C"]);
+    }
 }

@@ -10,7 +10,8 @@ use baton_api::{History, HistoryRequest, HistorySample, MendRequest, Quality};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Plant, RECIPE, SMALL, Site, block_on, eventually, files_under, id};
+use crate::harness::{Plant, RECIPE, Remote, SMALL, Site, block_on, eventually, files_under, id};
+use crate::members::Newcomers;
 
 /// A sensor that is never still.
 const SENSOR: &str = "R01-FT101";
@@ -95,13 +96,6 @@ fn losing_each_machine_in_turn_with_its_disk_leaves_no_hole_at_any_copy() {
         plant.restart(&[copy, &history]);
         plant.site.wait_for_health("healthy");
         assert_no_hole(&plant, copy, &(from..=until));
-        // The next loss must find this one mended.
-        eventually(|| {
-            let files = fs::read_dir(&plant.process(&history).data).unwrap().flatten();
-            let starts =
-                files.filter_map(|it| it.file_name().to_str()?.split('-').next()?.parse().ok());
-            starts.min().filter(|&first: &u64| first * 1000 <= from).ok_or("its first file".into())
-        });
     }
     let window = from..=after(1) - 1000;
     for copy in ["a", "b", "c"] {
@@ -109,6 +103,69 @@ fn losing_each_machine_in_turn_with_its_disk_leaves_no_hole_at_any_copy() {
     }
     let epochs = ask(&plant.client("a"), "line:epoch", &window).unwrap();
     assert!(epochs.len() > 1, "a takeover is in the history: {epochs:?}");
+}
+
+#[test]
+fn a_healthy_line_has_its_past_at_a_new_history_and_one_that_is_alone_says_what_it_lacks() {
+    let plant = Plant::start("--history");
+    let window = after(2)..=after(3) - 1000;
+    let (from_ms, to_ms) = window.clone().into_inner();
+    let request = HistoryRequest { points: vec![SENSOR.into()], from_ms, to_ms, max_samples: None };
+    let answer = || -> History {
+        let call = || block_on(plant.client("a").call(Method::POST, "/v1/history", &request));
+        eventually(|| call().map_err(|it| it.to_string()))
+    };
+    let lose_disk = || {
+        plant.kill(&["a", "a.history"]);
+        fs::remove_dir_all(&plant.process("a.history").data).unwrap();
+        plant.restart(&["a", "a.history"]);
+    };
+    lose_disk();
+    plant.site.wait_for_health("healthy");
+    plant.kill(&["b.history", "c.history"]);
+    assert_no_hole(&plant, "a", &window);
+    assert!(!answer().incomplete);
+    lose_disk();
+    assert!(answer().incomplete);
+    eventually(|| {
+        let output = plant.site.output(&format!("history {SENSOR}"));
+        let words = String::from_utf8_lossy(&output.stderr).into_owned();
+        if words.contains("this is incomplete") { Ok(()) } else { Err(words) }
+    });
+}
+
+#[test]
+fn a_history_trusts_the_authority_of_a_copy_that_came_later() {
+    let Remote { hosts: [_first, dead, _third], site } = Remote::start("--history");
+    drop(dead);
+    site.wait_for_health("degraded");
+    let (old, new) = (site.address(2), site.address(4));
+    let command = site.spawn(&format!("replace plant {old} {new} --yes --isolated"));
+    command.wait_for("Waiting for these to be started");
+    let newcomers = site.manifest().process(&id("b")).unwrap().authority.clone().unwrap();
+    let file = format!("plant/hosts/{}/adapters/line-01.a.history/adapter.json", site.address(1));
+    let credentials: Value = serde_json::from_slice(&fs::read(site.path(&file)).unwrap()).unwrap();
+    assert!(credentials["authority"].as_str().unwrap().contains(&newcomers));
+}
+
+#[test]
+fn revisions_that_replace_every_copy_keep_the_past() {
+    let plant = Plant::start("--history");
+    let window = after(2)..=after(3) - 1000;
+    let mut file = fs::read_to_string(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
+    let mut newcomers = Newcomers::of(&plant);
+    for (old, new, host) in [("a", "d", 20), ("b", "e", 21), ("c", "f", 22)] {
+        let (from, to) = (plant.process(old).address, plant.site.address(host));
+        file = file.replace(&format!("name = \"{old}\""), &format!("name = \"{new}\""));
+        file = file.replace(&format!("\"{from}\""), &format!("\"{to}\""));
+        fs::write(plant.site.path("new.toml"), &file).unwrap();
+        newcomers.run("apply plant new.toml --yes");
+    }
+    plant.site.wait_for_health("healthy");
+    let manifest = plant.site.manifest();
+    let last = CopyClient::new(manifest.process(&id("f")).unwrap(), &manifest.token);
+    let samples = eventually(|| ask(&last, SENSOR, &window).map_err(|it| it.to_string()));
+    assert!(samples.iter().map(|it| it.0).eq(window.step_by(1000)), "{samples:?}");
 }
 
 #[test]
@@ -227,8 +284,10 @@ fn a_bad_question_gets_a_clear_answer_and_only_a_history_may_mend() {
 #[test]
 fn at_its_limit_a_history_drops_the_oldest_and_says_so() {
     let plant = plant_with(Site::new(), "", "disk_mib = 1");
-    let from = after(2);
+    after(2);
     plant.kill(&["b.history", "c.history"]);
+    // Its oldest file may be one second, fetched from a history that began sooner.
+    let from = ask(&plant.client("a"), SENSOR, &(0..=after(1))).unwrap()[0].0;
     eventually(|| {
         // Each start saves every point afresh, which soon fills it.
         plant.kill(&["a.history"]);

@@ -10,6 +10,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use baton_api::client::Relay;
 use baton_api::{BYTES, FeedRequest, History, HistoryRequest, MendRequest, Problem};
+use baton_model::fingerprint_of_bytes;
 use baton_node::access::Caller;
 use baton_node::copy::Service;
 use futures_util::stream;
@@ -42,7 +43,9 @@ async fn history(
     let encodings = headers.get(ACCEPT_ENCODING).and_then(|it| it.to_str().ok());
     // Within one machine, compressing takes longer than sending.
     let takes_gzip = encodings.is_some_and(|it| it.contains("gzip")) && !caller.from.is_loopback();
-    pass_on(&service, &caller, "/v1/history", takes_gzip, &request).await
+    // The history keeps each token's share apart.
+    let path = format!("/v1/history?{:x}", fingerprint_of_bytes(caller.name().as_bytes()));
+    pass_on(&service, &caller, &path, takes_gzip, &request).await
 }
 
 /// What this copy's history saw better than another's. Only the line's histories may ask.

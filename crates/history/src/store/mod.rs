@@ -1,11 +1,15 @@
 //! All that one history has: segments, which never change, and the journals that have yet to become some.
 
 mod contents;
+mod expiry;
+mod folder;
 mod room;
 mod sealing;
+mod spells;
 
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -14,10 +18,11 @@ use baton_adapter::lock;
 use baton_model::Retention;
 
 use self::contents::{Contents, Unsealed};
+use self::spells::Spell;
 use crate::frame::{Frame, Present};
 use crate::journal::Journal;
-use crate::segment::Segment;
-use crate::series::{Second, Source, extent};
+use crate::merge::Merge;
+use crate::series::{Second, Source};
 
 const SEGMENT: &str = "history";
 const JOURNAL: &str = "journal";
@@ -25,11 +30,12 @@ const UNFINISHED: &str = "unfinished";
 
 pub struct Store {
     dir: PathBuf,
-    retention: Retention,
+    pub retention: Retention,
     /// Never held while the disk is waited for.
     contents: Mutex<Contents>,
-    /// Held by whoever writes to journals, and by whoever writes segments.
-    saving: Mutex<()>,
+    /// Held by whoever writes to journals. It has the last spell that was noted.
+    saving: Mutex<Spell>,
+    /// Held by whoever writes segments.
     sealing: Mutex<()>,
 }
 
@@ -37,38 +43,31 @@ impl Store {
     /// Whatever is damaged or unfinished is removed.
     pub fn open(dir: &Path, retention: Retention) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
-        let mut contents = Contents::default();
-        for entry in fs::read_dir(dir)? {
-            let path = entry?.path();
-            match load(&path, &mut contents) {
-                Ok(()) => {}
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                    tracing::warn!("removes {}: {error}", path.display());
-                    fs::remove_file(path)?;
-                }
-                Err(error) => {
-                    let is_later = error.kind() == io::ErrorKind::Unsupported;
-                    let why = if is_later {
-                        "a later release wrote it".into()
-                    } else {
-                        error.to_string()
-                    };
-                    contents.unread = Some(format!("it leaves {} unread: {why}", path.display()));
-                }
-            }
-        }
-        let (contents, saving, sealing) = (contents.into(), ().into(), ().into());
+        let (contents, saving, sealing) = (folder::load(dir)?.into(), Mutex::default(), ().into());
         Ok(Self { dir: dir.into(), retention, contents, saving, sealing })
     }
 
     pub fn sources(&self) -> Vec<Arc<dyn Source>> {
-        lock(&self.contents).sources()
+        let [sound, _] = lock(&self.contents).sources();
+        sound
     }
 
-    /// What is older than this has been dropped, and is not wanted back.
-    pub fn dropped_until(&self) -> Second {
-        lock(&self.contents).dropped_until
+    /// Whether a damaged file saw any of these seconds better than the `sources`.
+    pub fn has_lost(&self, window: Range<Second>, sources: &[Arc<dyn Source>]) -> bool {
+        let [_, damaged] = lock(&self.contents).sources();
+        !damaged.is_empty() && adds_to(sources, &damaged, window)
+    }
+
+    /// A count that rises whenever the other histories may again have something for us, of a time already mended.
+    pub fn losses(&self) -> u64 {
+        let mut contents = lock(&self.contents);
+        contents.count_damage();
+        contents.losses
+    }
+
+    /// From the first second that this process has recorded in the present spell, to its last.
+    pub fn recorded(&self) -> Option<Range<Second>> {
+        lock(&self.contents).timeline.recorded()
     }
 
     /// Whether the line is known to have no such point now.
@@ -84,34 +83,59 @@ impl Store {
 
     /// What someone should see to.
     pub fn troubles(&self) -> Vec<String> {
+        let has_lost = self.has_lost(0..Second::MAX, &self.sources());
         let contents = lock(&self.contents);
-        contents
-            .lack_of_room()
-            .map(String::from)
-            .into_iter()
-            .chain(contents.unread.clone())
-            .collect()
+        let damaged = contents.segments.iter().find(|it| has_lost && it.segment.is_damaged());
+        let damage = damaged.map(|it| {
+            format!("it cannot read {}, and no other history has made that good", it.path.display())
+        });
+        let lack_of_room = contents.lack_of_room().map(String::from);
+        let unread = contents.unread_segment.clone().or(contents.unread.clone());
+        [lack_of_room, damage, unread].into_iter().flatten().collect()
     }
 
-    /// Takes one second into memory: as `changes` to the last if it can, and otherwise whole.
-    pub fn record(&self, at: Second, present: &Present, changes: Option<Frame>) {
+    /// Takes one second into memory: as `changes` to the last if it can, and otherwise whole. Since the last,
+    /// the clock has been put forward by `leap` seconds.
+    pub fn record(&self, at: Second, leap: Second, present: &Present, changes: Option<Frame>) {
         let mut contents = lock(&self.contents);
+        let is_new_spell = contents.timeline.advance(at, leap);
+        contents.losses += u64::from(is_new_spell);
+        let (spell, changes) = (contents.timeline.spell, changes.filter(|_| !is_new_spell));
         let open = contents.journals.last_mut().filter(|it| it.is_open && it.journal.can_take(at));
         if let Some((open, changes)) = open.zip(changes) {
             return Arc::make_mut(&mut open.journal).push(changes);
         }
         let journal = Arc::new(Journal::new(present.layout.clone(), present.whole(at)));
-        let path = self.new_path(at, JOURNAL);
-        contents.begin(Unsealed { journal, path, saved_frames: 0, size: 0, is_open: true });
+        let path = self.new_path(at, spell, JOURNAL);
+        let (saved_frames, synced_frames, size, is_open) = (0, 0, 0, true);
+        contents.begin(Unsealed {
+            journal,
+            path,
+            spell,
+            saved_frames,
+            synced_frames,
+            size,
+            is_open,
+        });
     }
 
     /// Writes the seconds that only memory has. If the disk refuses, they wait for the next time.
     pub fn save(&self, syncs: bool) -> io::Result<()> {
-        let _saving = lock(&self.saving);
+        let mut noted = lock(&self.saving);
         let journals = lock(&self.contents).journals.clone();
-        let unsaved = journals.iter().filter(|it| it.is_open || !it.is_saved());
+        let unsaved = journals.iter().filter(|it| it.is_open || !it.is_synced());
         // One that finds no room must not keep a newer one from taking its place.
-        Vec::from_iter(unsaved.map(|it| self.append(it, syncs))).into_iter().collect()
+        Vec::from_iter(unsaved.map(|it| self.append(it, syncs)))
+            .into_iter()
+            .collect::<io::Result<()>>()?;
+        let spell = lock(&self.contents).timeline.spell;
+        if spell != *noted {
+            let spells = lock(&self.contents).timeline.spells.clone();
+            let list = String::from_iter(spells.into_iter().map(|it| it.in_a_name() + "\n"));
+            folder::write_whole(&self.dir.join(folder::SPELLS), list.as_bytes())?;
+            *noted = spell;
+        }
+        Ok(())
     }
 
     fn append(&self, unsealed: &Unsealed, syncs: bool) -> io::Result<()> {
@@ -127,7 +151,7 @@ impl Store {
             }
             if syncs { file.sync_data() } else { Ok(()) }
         };
-        let room = self.with_room(bytes.len(), extent(journal.runs()).start, append);
+        let room = self.with_room(bytes.len(), unsealed.start(), append);
         let mut contents = lock(&self.contents);
         let Some(ours) = contents.journals.iter_mut().find(|it| it.path == *path) else {
             // It has been sealed or dropped meanwhile.
@@ -137,29 +161,21 @@ impl Store {
         };
         if room.is_ok() {
             (ours.saved_frames, ours.size) = (journal.frames(), size + bytes.len() as u64);
+            ours.synced_frames = if syncs { ours.saved_frames } else { ours.synced_frames };
         }
         // Only a closed journal can be dropped for the sake of newer seconds.
         ours.is_open &= ours.size <= room.as_ref().map_or(0, |&room| room::largest_file(room));
         room.map(drop)
     }
 
-    fn new_path(&self, start: Second, extension: &str) -> PathBuf {
-        self.dir.join(format!("{start}-{:08x}.{extension}", baton_os::random::number() as u32))
+    fn new_path(&self, start: Second, spell: Spell, extension: &str) -> PathBuf {
+        let (random, spell) = (baton_os::random::number() as u32, spell.in_a_name());
+        self.dir.join(format!("{start}-{random:08x}{spell}.{extension}"))
     }
 }
 
-fn load(path: &Path, contents: &mut Contents) -> io::Result<()> {
-    match path.extension().and_then(|it| it.to_str()) {
-        Some(SEGMENT) => contents.list(Segment::open(path.into())?),
-        Some(JOURNAL) => {
-            let bytes = fs::read(path)?;
-            let (journal, size) = (Arc::new(Journal::decode(&bytes)?), bytes.len() as u64);
-            let (path, saved_frames) = (path.into(), journal.frames());
-            contents.journals.push(Unsealed { journal, path, saved_frames, size, is_open: false });
-            contents.journals.sort_by_key(|it| extent(it.journal.runs()).start);
-        }
-        Some(UNFINISHED) => fs::remove_file(path)?,
-        _ => {}
-    }
-    Ok(())
+/// Whether the `others` saw any of these seconds better than the `sources`.
+fn adds_to(sources: &[Arc<dyn Source>], others: &[Arc<dyn Source>], window: Range<Second>) -> bool {
+    let known = Merge::new(sources, window.clone());
+    !Merge::better_than(known.runs(), others, window).runs().is_empty()
 }

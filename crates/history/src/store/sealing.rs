@@ -1,13 +1,16 @@
 //! Makes segments: of a closed journal, of the several files that a period has been left in, or of what was mended.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::sync::Arc;
 
 use baton_adapter::lock;
 
+use super::contents::Sealed;
+use super::folder::write_whole;
 use super::room::{is_lack_of_room, largest_file};
-use super::{SEGMENT, Store, UNFINISHED};
+use super::spells::Spell;
+use super::{SEGMENT, Store, adds_to};
 use crate::merge::Merge;
 use crate::segment::{self, Segment};
 use crate::series::{PERIOD, Second, Source, aligned, extent};
@@ -16,26 +19,39 @@ impl Store {
     /// Seals one journal or merges one period, if any is due, and says whether it did.
     pub fn tidy(&self, now: Second) -> io::Result<bool> {
         let _sealing = lock(&self.sealing);
-        self.remove(Segment::is_damaged);
+        self.see_to_damage();
         let abandoned = std::mem::take(&mut lock(&self.contents).abandoned);
         abandoned.into_iter().for_each(|path| drop(fs::remove_file(path)));
         let has_worked = self.seal_a_journal()? || self.merge_a_period(now)?;
         if !has_worked {
-            self.drop_expired();
+            self.drop_expired(now)?;
         }
         Ok(has_worked)
     }
 
     /// Saves a segment from another history.
-    pub fn insert(&self, bytes: Vec<u8>) -> io::Result<()> {
+    pub fn insert(&self, bytes: &[u8]) -> io::Result<()> {
         let _sealing = lock(&self.sealing);
-        self.write(&bytes).map(|()| self.drop_expired())
+        let spell = lock(&self.contents).timeline.spell;
+        self.write(bytes, spell)
+    }
+
+    /// A damaged file stays until all its seconds have been mended, since it may be the last that has them.
+    fn see_to_damage(&self) {
+        let mut damaged = lock(&self.contents).segments.clone();
+        damaged.retain(|it| it.segment.is_damaged());
+        for sealed in damaged {
+            match adds_to(&self.sources(), &[sealed.segment.clone() as _], sealed.seconds()) {
+                true => sealed.segment.try_again(),
+                false => self.remove(&[sealed]),
+            }
+        }
     }
 
     fn seal_a_journal(&self) -> io::Result<bool> {
         let closed = lock(&self.contents).journals.first().filter(|it| !it.is_open).cloned();
         let Some(closed) = closed else { return Ok(false) };
-        self.write(&segment::encode(&*closed.journal, None)?)?;
+        self.write(&segment::encode(&*closed.journal, None)?, closed.spell)?;
         lock(&self.contents).journals.retain(|it| it.path != closed.path);
         // One that stays is found at the next start, and sealed again.
         drop(fs::remove_file(closed.path));
@@ -43,51 +59,53 @@ impl Store {
     }
 
     fn merge_a_period(&self, now: Second) -> io::Result<bool> {
-        let segments = lock(&self.contents).segments.clone();
+        let mut segments = Vec::from_iter(lock(&self.contents).own().cloned());
+        segments.retain(|it| !it.segment.is_damaged());
         let most = largest_file(self.room()?);
-        let period = |segment: &Segment| aligned(extent(segment.runs()).start, PERIOD);
-        let is_due = |group: &&[Arc<Segment>]| {
-            let size: u64 = group.iter().map(|segment| segment.size()).sum();
+        let period = |sealed: &Sealed| aligned(sealed.seconds().start, PERIOD);
+        let is_due = |group: &&[Sealed]| {
+            let size: u64 = group.iter().map(|it| it.segment.size()).sum();
             group.len() > 1 && period(&group[0]).end <= now && size <= most
         };
-        let group = segments.chunk_by(|a, b| period(a) == period(b)).rfind(is_due);
-        let Some(group) = group.map(Vec::from) else { return Ok(false) };
+        // Two spells may claim the same seconds, and it may yet turn out that the other is right.
+        let mut groups = segments.chunk_by(|a, b| (a.spell, period(a)) == (b.spell, period(b)));
+        let Some(group) = groups.rfind(is_due).map(Vec::from) else { return Ok(false) };
         // Or those that are dropped for room would stay on the disk.
         drop(segments);
-        let sources = Vec::from_iter(group.iter().map(|segment| segment.clone() as _));
-        self.write(&segment::encode(&Merge::new(&sources, 0..Second::MAX), None)?)?;
-        self.remove(|segment| group.iter().any(|merged| std::ptr::eq(&**merged, segment)));
+        let sources = Vec::from_iter(group.iter().map(|it| it.segment.clone() as _));
+        let merged = segment::encode(&Merge::new(&sources, 0..Second::MAX), None);
+        // One that turns out to be damaged is left out the next time.
+        if let Ok(merged) = merged {
+            self.write(&merged, group[0].spell)?;
+            self.remove(&group);
+        }
         Ok(true)
     }
 
-    /// A file appears whole, and is on the disk before any that it replaces is removed. If only newer ones could
-    /// make room for it, it is the one that is dropped.
-    fn write(&self, bytes: &[u8]) -> io::Result<()> {
-        let seconds = extent(Segment::in_memory(bytes.into())?.runs());
-        let path = self.new_path(seconds.start, SEGMENT);
-        let unfinished = path.with_extension(UNFINISHED);
+    /// A file is on the disk before any that it replaces is removed. If only newer ones could make room for it, it is the one that is dropped.
+    fn write(&self, bytes: &[u8], spell: Spell) -> io::Result<()> {
+        let start = extent(Segment::in_memory(bytes.into())?.runs()).start;
+        let path = self.new_path(start, spell, SEGMENT);
         let write = || {
-            let mut file = File::create(&unfinished)?;
-            file.write_all(bytes).and_then(|()| file.sync_all())?;
-            fs::rename(&unfinished, &path)
+            let kept_since = lock(&self.contents).kept_since;
+            self.keep_since(kept_since.min(start))?;
+            write_whole(&path, bytes)
         };
-        if let Err(error) = self.with_room(bytes.len(), seconds.start, write) {
-            drop(fs::remove_file(&unfinished));
-            if !is_lack_of_room(&error) {
-                return Err(error);
-            }
-            let dropped_until = &mut lock(&self.contents).dropped_until;
-            *dropped_until = seconds.end.max(*dropped_until);
-            return Ok(());
+        if let Err(error) = self.with_room(bytes.len(), (spell, start), write) {
+            return if is_lack_of_room(&error) { Ok(()) } else { Err(error) };
         }
-        let segment = Segment::open(path)?;
-        lock(&self.contents).list(segment);
+        let segment = Segment::open(path.clone())?;
+        lock(&self.contents).list(segment, path);
         File::open(&self.dir)?.sync_all()
     }
 
-    fn remove(&self, is_unwanted: impl Fn(&Segment) -> bool) {
-        let removed: Vec<_> =
-            lock(&self.contents).segments.extract_if(.., |it| is_unwanted(it)).collect();
-        removed.iter().for_each(|segment| segment.discard());
+    pub(super) fn remove(&self, unwanted: &[Sealed]) {
+        let is_wanted = |sealed: &Sealed| unwanted.iter().all(|it| it.path != sealed.path);
+        let mut contents = lock(&self.contents);
+        contents.segments.retain(is_wanted);
+        contents
+            .discarded
+            .extend(unwanted.iter().map(|it| (it.path.clone(), Arc::downgrade(&it.segment))));
+        unwanted.iter().for_each(|it| it.segment.discard());
     }
 }

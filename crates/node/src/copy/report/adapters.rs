@@ -72,7 +72,12 @@ pub fn troubles(
     adapters: &[AdapterStatus],
 ) -> impl Iterator<Item = (AdapterKind, String, &'static str)> {
     adapters.iter().filter_map(|AdapterStatus { kind, up, trouble, .. }| match trouble {
-        _ if !up => Some((
+        Some(trouble) if !up => Some((
+            *kind,
+            format!("its {kind} adapter is not ready: {trouble}"),
+            "control does not need it, but replace no other machine until it is",
+        )),
+        None if !up => Some((
             *kind,
             format!("its {kind} adapter is down"),
             "control does not need it; if this lasts, see that program's diagnostics, or run \

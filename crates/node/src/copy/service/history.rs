@@ -81,7 +81,8 @@ fn change((id, reading): (&PointId, Reading)) -> (u32, Option<f64>, Quality) {
 fn described(catalog: &Catalog) -> Vec<FeedPoint> {
     let point = |id| {
         let (min, max) = catalog.span(id);
-        FeedPoint { name: catalog.name(id), kind: catalog.kind(id).into(), span: max - min }
+        let (name, unit) = (catalog.name(id), Some(catalog.unit(id).into()));
+        FeedPoint { name, kind: catalog.kind(id).into(), span: max - min, unit }
     };
     catalog.ids().map(point).collect()
 }
