@@ -6,7 +6,7 @@ use std::fs;
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 
-use crate::client::{LINES_AT_ONCE, LineClient, Link, State, Status, Wait};
+use crate::client::{LINES_AT_ONCE, LineClient, Link, State, Status, Wait, token_remedy};
 use crate::manifest::{Manifest, Process};
 
 /// One line.
@@ -56,6 +56,9 @@ pub struct CopySurvey {
     pub status: Option<Status>,
     /// Why it says nothing.
     pub error: Option<String>,
+    /// What to do about that, if it runs all the same.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub remedy: Option<&'static str>,
 }
 
 /// One gateway.
@@ -100,6 +103,7 @@ async fn survey_line(
         id: copy.id.clone(),
         pid: pid(copy),
         error: answer.as_ref().err().map(ToString::to_string),
+        remedy: answer.as_ref().err().and_then(token_remedy),
         status: answer.ok(),
     });
     let gateways = manifest.gateways(line).map(|gateway| (gateway.id.clone(), pid(gateway)));
@@ -224,7 +228,7 @@ mod tests {
                 "waiting": if id == "c" { waiting.clone() } else { json!([]) },
             });
             let status = Some(serde_json::from_value(status).unwrap());
-            CopySurvey { id: id.into(), pid: None, status, error: None }
+            CopySurvey { id: id.into(), pid: None, status, error: None, remedy: None }
         };
         LineSurvey::new("l", ["a", "b", "c"].map(copy).into(), [("g1".into(), None)].into_iter())
             .health
@@ -237,7 +241,8 @@ mod tests {
             "peers": [], "gateways": [{"name": "g1", "link": "up"}], "driven": [], "waiting": [],
         });
         let status = Some(serde_json::from_value(status).unwrap());
-        let copies = vec![CopySurvey { id: "a".into(), pid: None, status, error: None }];
+        let copies =
+            vec![CopySurvey { id: "a".into(), pid: None, status, error: None, remedy: None }];
         let line = LineSurvey::new("l", copies, [("g1".into(), None)].into_iter());
         assert_eq!(line.health, Health::NoOutput);
     }

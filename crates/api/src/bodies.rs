@@ -197,6 +197,9 @@ pub struct TokensInForce {
     /// For an engineer: their list, if the plant's key has signed it. The next is made from that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub list: Option<crate::SignedRevision>,
+    /// Whether its disk has yet to take them, so that a restart could bring earlier ones back.
+    #[serde(default)]
+    pub unsaved: bool,
 }
 
 /// All that a line has.

@@ -1,17 +1,21 @@
 //! Gives a stopped line its next revision. That reaches the nodes beside their file, and not through the log.
 
 use std::fs::{File, TryLockError};
+use std::net::SocketAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use baton_files::layout::PlantDir;
 use baton_files::load;
 use baton_model::{Deed, Line};
+use futures_util::future::join_all;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use super::{Proposal, Taker, applied_now, dirs_of};
-use crate::client::LineClient;
+use crate::client::{LineClient, STATUS_TIMEOUT};
 use crate::init::LineFile;
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, Process};
 use crate::plan::{Plan, Present};
 
 /// What `file` would make of the newest revision that the plant's directory has. [`Proposal::write_files`] applies it.
@@ -23,9 +27,18 @@ pub async fn propose_while_stopped(
     author: &str,
     are_isolated: bool,
 ) -> Result<Proposal> {
-    let copies = line.statuses().await.into_iter().flatten().map(|it| it.copy);
-    let gateways = manifest.gateways(line.name()).filter(|it| is_locked(&it.data));
-    let running = Vec::from_iter(copies.chain(gateways.map(|it| it.id.clone())));
+    // One that refuses our token or its certificate, or is frozen, runs all the same.
+    let runs = async |node: &Process| {
+        let accepts = async |socket| {
+            matches!(timeout(STATUS_TIMEOUT, TcpStream::connect(socket)).await, Ok(Ok(_)))
+        };
+        let roots = node.http.clone().into_iter().chain(node.second_http());
+        let sockets = roots.filter_map(|it| it.split_once("://")?.1.parse::<SocketAddr>().ok());
+        let runs = is_locked(&node.data) || join_all(sockets.map(accepts)).await.contains(&true);
+        runs.then(|| node.id.clone())
+    };
+    let nodes = manifest.nodes().filter(|it| it.line == line.name());
+    let running = Vec::from_iter(join_all(nodes.map(runs)).await.into_iter().flatten());
     ensure!(
         running.is_empty(),
         "it is still running on {}; stop all its nodes, or leave out `--stopped`",

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_lease::{Petition, Token};
+use baton_lease::Token;
 use baton_model::Epoch;
 use tokio::time::{Instant, sleep};
 
-use crate::client::{CopyClient, Error, LineClient, Link, State, Status};
+use super::Request;
+use crate::client::{CopyClient, Error, LineClient, Link, State, Status, token_remedy};
 
 /// Covers a last lease running out, or a node's silent start, with time to spare.
 const SETTLING: Duration = Duration::from_secs(5);
@@ -25,7 +26,7 @@ pub async fn request(
     survivor: &str,
     isolated: &[String],
     accepts_lost_disk: bool,
-) -> Result<Petition> {
+) -> Result<Request> {
     let copy = line.copy(survivor)?;
     let deadline = Instant::now() + SETTLING;
     loop {
@@ -46,7 +47,12 @@ pub async fn request(
             if !accepts_lost_disk {
                 check_disk(&status)?;
             }
-            return copy.petition().await.map_err(|error| unreachable(copy, &error));
+            let petition = copy.petition().await.map_err(|error| unreachable(copy, &error))?;
+            let gateways = status.gateways.into_iter().map(|it| it.name);
+            return Ok(Request {
+                petition,
+                names: [status.copy].into_iter().chain(gateways).collect(),
+            });
         }
         sleep(POLL).await;
     }
@@ -127,5 +133,6 @@ fn is_under_token(status: &Status) -> bool {
 }
 
 fn unreachable(copy: &CopyClient, error: &Error) -> anyhow::Error {
-    anyhow::anyhow!("{} cannot be the survivor ({error}): start it, or choose another", copy.id())
+    let remedy = token_remedy(error).unwrap_or("start it, or choose another");
+    anyhow::anyhow!("{} cannot be the survivor ({error}): {remedy}", copy.id())
 }

@@ -9,4 +9,15 @@ mod signing;
 
 pub use baton_lease::{Petition, Token};
 pub use delivery::{await_gateway, deliver, request};
+use serde::{Deserialize, Serialize};
 pub use signing::{Arbiter, Proposal, Risk};
+
+/// A petition, which knows nodes only by their seats, with the names that its survivor has for them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    #[serde(flatten)]
+    petition: Petition,
+    /// That of the survivor, and then those of its gateways in the order of their seats. The API itself gives none.
+    #[serde(default)]
+    names: Vec<String>,
+}

@@ -12,6 +12,7 @@ use baton_model::{Epoch, GatewayId, Line, NodeId};
 use baton_wire::ArbiterKey;
 use serde_json::json;
 
+use super::Request;
 use crate::files;
 
 /// A request is not signed, so whoever carries it can alter it. Honestly it is ahead of the arbiter's
@@ -70,7 +71,8 @@ impl Arbiter {
 
     /// Checks a petition. A token is safe because *every* gateway co-signs its leases, so a gateway
     /// may be missing only if the operator has named it as `isolated`.
-    pub fn consider(&self, mut petition: Petition, isolated: &[String]) -> Result<Proposal> {
+    pub fn consider(&self, request: Request, isolated: &[String]) -> Result<Proposal> {
+        let Request { mut petition, names } = request;
         let line = self.line_of(&petition)?;
         let survivor = line.copies.get(petition.survivor.index());
         let survivor = survivor.context("the request is from no copy of this line")?.name.clone();
@@ -87,6 +89,15 @@ impl Arbiter {
             petition.voters >= line.roster().voters.number,
             "{survivor} or one of its gateways has not heard that the line's copies have changed. Give its host the \
              line's present directory, restart it, and ask again"
+        );
+
+        let ours = petition.gateways.iter().map(|it| line.name_of(it));
+        ensure!(
+            names.is_empty() && isolated.is_empty()
+                || names.iter().eq([&*survivor].into_iter().chain(ours)),
+            "this arbiter numbers the nodes of {} otherwise than the survivor, so its token could be for the wrong \
+             ones: give it the line's present line.toml, and the `revision` beside that",
+            line.name
         );
 
         let isolated: Vec<_> = isolated.iter().map(|g| gateway(&line, g)).collect::<Result<_>>()?;
@@ -238,9 +249,31 @@ mod tests {
         }
     }
 
+    fn named(petition: Petition) -> Request {
+        let gateways = petition.gateways.iter().map(|it| format!("g{}", it.0 + 1));
+        Request { names: ["b".into()].into_iter().chain(gateways).collect(), petition }
+    }
+
+    #[test]
+    fn an_arbiter_that_seats_the_nodes_otherwise_than_the_survivor_signs_nothing() {
+        let gateways = baton_model::Gateways::first(4);
+        let (dir, petition) = (plant(), Petition { gateways, ..petition(&[0, 1, 2, 3], FENCE) });
+        let is_signed = |names: &str| {
+            let request = Request {
+                petition: petition.clone(),
+                names: names.split(' ').map(String::from).collect(),
+            };
+            Arbiter::open(dir.path()).unwrap().consider(request, &["g1".into()]).is_ok()
+        };
+        assert_eq!(
+            ["b g1 g2 g3 g4", "b g2 g1 g3 g4", "c g1 g2 g3 g4"].map(is_signed),
+            [true, false, false]
+        );
+    }
+
     fn grant(dir: &TempDir, petition: Petition, isolated: &[String]) -> Result<Token> {
         let arbiter = Arbiter::open(dir.path())?;
-        arbiter.sign(&arbiter.consider(petition, isolated)?, Duration::from_secs(60), false)
+        arbiter.sign(&arbiter.consider(named(petition), isolated)?, Duration::from_secs(60), false)
     }
 
     #[test]
@@ -260,7 +293,7 @@ mod tests {
 
     fn risks(dir: &TempDir, petition: Petition) -> Vec<Risk> {
         let arbiter = Arbiter::open(dir.path()).unwrap();
-        arbiter.risks(&arbiter.consider(petition, &[]).unwrap()).unwrap()
+        arbiter.risks(&arbiter.consider(named(petition), &[]).unwrap()).unwrap()
     }
 
     #[test]
@@ -272,7 +305,7 @@ mod tests {
             grant(&dir, in_an_era(true), &[]),
             grant(&dir, in_an_era(false), &[]),
             grant(&dir, in_an_era(true), &["g4".into()]),
-            arbiter.consider(in_an_era(true), &[]).and_then(reseed),
+            arbiter.consider(named(in_an_era(true)), &[]).and_then(reseed),
         ];
         let epochs = tokens.map(|token| token.unwrap().terms.epoch);
         assert!(
@@ -349,7 +382,7 @@ mod tests {
         let (dir, seen) = (plant(), Epoch::of_token(500, CopyId(0)));
         let arbiter = Arbiter::open(dir.path()).unwrap().with_confirmed(Some(seen));
         let sign = |newest| {
-            let proposal = arbiter.consider(petition(&[0, 1, 2, 3], newest), &[])?;
+            let proposal = arbiter.consider(named(petition(&[0, 1, 2, 3], newest)), &[])?;
             arbiter.sign(&proposal, Duration::from_secs(60), false)
         };
         assert!(sign(Epoch::of_generation(100_000)).is_err());

@@ -47,8 +47,27 @@ impl Credentials {
     /// The certificate by which a client can trust every copy, if any speaks TLS. The one that is listed with a copy
     /// lacks the addresses of those that came later.
     pub fn widest_authority(&self) -> Option<String> {
-        let listed = self.manifest.processes.iter().find_map(|it| it.authority.clone())?;
-        Some(self.authority_pem().unwrap_or(listed))
+        let has_tls = self.manifest.processes.iter().any(|it| it.authority.is_some());
+        self.sites_authority().or_else(|| self.authority_pem().ok().filter(|_| has_tls))
+    }
+
+    /// The certificate of the site's own authority, if that has taken the place of the plant's.
+    pub(super) fn sites_authority(&self) -> Option<String> {
+        let mut listed = self.manifest.processes.iter().filter_map(|it| it.authority.as_ref());
+        let ours = self.authority_pem().ok();
+        let is_ours = self.is_authority() || listed.clone().any(|it| Some(it) == ours.as_ref());
+        listed.next().filter(|_| !is_ours).cloned()
+    }
+
+    /// Checks that new copies can be given certificates, unless those are not ours to make.
+    pub(super) fn check_can_certify(&self) -> Result<()> {
+        let has_tls = self.manifest.processes.iter().any(|it| it.authority.is_some());
+        ensure!(
+            !has_tls || self.is_authority() || self.sites_authority().is_some(),
+            "new copies need certificates: put {} back first",
+            PlantDir::new(&self.dir).authority_key().display()
+        );
+        Ok(())
     }
 
     /// What a rotation that began now would do.
@@ -145,10 +164,15 @@ pub(crate) fn certify(
         files::write_private(&copy.node_dir(dir).certificate(), issued.as_bytes())?;
         // Our clock may have been set back since the last.
         copy.certified_since = copy.certified_since.min(tls::start(&issued));
-        copy.authority = Some(pem.clone());
-        copy.http = copy.http.as_ref().map(|root| root.replacen("http:", "https:", 1));
+        vouch_for(copy, &pem);
     }
     Ok(())
+}
+
+/// Makes a copy's clients use TLS, and trust this authority.
+pub(super) fn vouch_for(copy: &mut Process, authority: &str) {
+    copy.authority = Some(authority.into());
+    copy.http = copy.http.as_ref().map(|root| root.replacen("http:", "https:", 1));
 }
 
 /// Writes the authority's own certificate, for the addresses that the plant has now, and returns it.

@@ -36,7 +36,7 @@ impl Credentials {
         let behind = self.deliver_tokens(lines, PATIENCE).await?;
         ensure!(
             behind.is_empty(),
-            "what was withdrawn may still work at {}: see that each is running, and run this again. \
+            "what was withdrawn may still work at {}: see that each is running on a sound disk, and run this again. \
              Without plant.key, copy their shares first",
             behind.join(", ")
         );
@@ -85,7 +85,7 @@ impl Credentials {
                 }
             }
             match clients[0].get::<TokensInForce>("/v1/tokens").await {
-                Ok(theirs) if theirs.fingerprint == wanted => return Ok(true),
+                Ok(theirs) if theirs.fingerprint == wanted && !theirs.unsaved => return Ok(true),
                 Ok(theirs)
                     if self.verified(&copy.line, &theirs).is_some_and(|it| !list.replaces(&it)) =>
                 {

@@ -12,7 +12,7 @@ use baton_model::Line;
 use baton_wire::PublicKeys;
 use rayon::prelude::*;
 
-use super::certificates::certify_authority;
+use super::certificates::{certify_authority, vouch_for};
 use super::{Credentials, Grant, certify};
 use crate::apply::Taker;
 use crate::init::{self, LineFile};
@@ -110,11 +110,14 @@ impl Credentials {
     /// The authority vouches only for the addresses in its own certificate. It keeps its key, so
     /// clients that have the last certificate go on trusting the other lines.
     pub(super) fn certify_newcomers(&self, new: &mut [Process]) -> Result<()> {
-        let (plant, old) = (PlantDir::new(&self.dir), &self.manifest.processes);
+        self.check_can_certify()?;
+        if let Some(pem) = self.sites_authority() {
+            new.iter_mut().filter(|it| it.http.is_some()).for_each(|it| vouch_for(it, &pem));
+            return Ok(());
+        }
+        let old = &self.manifest.processes;
         let has_tls = old.iter().any(|it| it.authority.is_some());
         if has_tls {
-            let key = plant.authority_key();
-            ensure!(key.exists(), "new copies need certificates: put {} back first", key.display());
             // An address that came with a gateway may not be among them.
             let of_copies = |all: &[Process]| {
                 BTreeSet::from_iter(

@@ -14,6 +14,7 @@ mod reissue;
 mod removal;
 mod revocation;
 mod rotation;
+mod site_files;
 mod tokens;
 
 use std::collections::BTreeSet;
@@ -32,6 +33,7 @@ pub(crate) use certificates::certify;
 pub use reissue::Reissued;
 pub(crate) use removal::REMOVED;
 pub use rotation::{Extent, Step, plants_key};
+pub use site_files::{lacking_files, mistrustful_adapters};
 pub use tokens::Reach;
 
 use crate::files;

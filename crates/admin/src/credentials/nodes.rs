@@ -37,14 +37,13 @@ impl Credentials {
             "its keys are half replaced: run `baton rotate` again first, which finishes that even if a node is dead"
         );
         let plant = PlantDir::new(&self.dir);
-        let has_tls = self.manifest.processes.iter().any(|it| it.authority.is_some());
-        let key = plant.authority_key();
-        ensure!(
-            !has_tls || key.exists(),
-            "new copies need certificates: put {} back first",
-            key.display()
-        );
         let ours = Process::all_of(line, &plant, Path::new(""));
+        let is_new = |it: &Process| {
+            self.manifest.process(&it.process_id()).is_none_or(|old| old.address != it.address)
+        };
+        if ours.iter().any(|it| it.kind == Kind::Copy && is_new(it)) {
+            self.check_can_certify()?;
+        }
         let is_near = |it: &&Process| {
             it.line != line.name && ours.iter().any(|new| new.address == it.address)
         };
@@ -103,6 +102,9 @@ impl Credentials {
         self.list(name, processes.collect());
         if before.adapters().any(|it| it.line == name) {
             self.list(name, self.provide_for(name, &binary)?);
+        }
+        for adapter in self.manifest.adapters().filter(|it| listed(it).is_none()) {
+            super::site_files::inherit(&self.dir, &self.manifest, adapter)?;
         }
         if self.manifest != before {
             self.manifest.note_realms(&self.dir)?;

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_admin::arbiter::{self, Arbiter, Petition, Proposal, Risk, Token};
+use baton_admin::arbiter::{self, Arbiter, Proposal, Request, Risk, Token};
 use baton_admin::client::LineClient;
 use baton_admin::files;
 use baton_model::Epoch;
@@ -155,7 +155,7 @@ pub fn run(Args { step, line_epoch, format }: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn request(dir: &Path, survivor: &Survivor, terms: &Terms) -> Result<Petition> {
+fn request(dir: &Path, survivor: &Survivor, terms: &Terms) -> Result<Request> {
     let line = client(dir, survivor.line.as_deref())?;
     if !terms.yes {
         block_on(crate::last_known::show_setpoints(&line))?;
@@ -164,8 +164,8 @@ fn request(dir: &Path, survivor: &Survivor, terms: &Terms) -> Result<Petition> {
     block_on(arbiter::request(&line, &survivor.copy, &terms.isolated, accepts_lost_disk))
 }
 
-fn sign(arbiter: &Arbiter, petition: Petition, terms: &Terms) -> Result<Token> {
-    let proposal = arbiter.consider(petition, &terms.isolated)?;
+fn sign(arbiter: &Arbiter, request: Request, terms: &Terms) -> Result<Token> {
+    let proposal = arbiter.consider(request, &terms.isolated)?;
     warn(&proposal, terms);
     arbiter.risks(&proposal)?.into_iter().for_each(|risk| print::warning(explain(risk)));
     confirm(terms.yes)?;

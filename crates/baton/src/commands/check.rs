@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
+use baton_admin::credentials::mistrustful_adapters;
 use baton_admin::init::{self, is_split};
 use baton_admin::manifest::{Manifest, Process};
 use baton_files::disk::DataDir;
@@ -71,6 +72,13 @@ pub fn run(Args { mut paths, format }: Args) -> Result<ExitCode> {
     for dir in plants {
         let manifest = Manifest::load(&dir)?;
         report.add_together(manifest.lines().iter().map(|line| check_line(&dir, &manifest, line)));
+        let adapters = mistrustful_adapters(&dir, &manifest).filter(|_| !manifest.is_share());
+        report.errors.extend(adapters.map(|it| {
+            format!(
+                "{} trusts another authority than its copy's: run `baton adapters`",
+                it.process_id()
+            )
+        }));
     }
 
     if format.json || !report.lines.is_empty() {

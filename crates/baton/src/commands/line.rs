@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use baton_admin::credentials::Credentials;
+use baton_admin::credentials::{Credentials, lacking_files};
 use baton_admin::init::{self, LineFile};
+use baton_admin::manifest::{Manifest, Process};
 use serde_json::json;
 
 use crate::block_on;
@@ -105,6 +106,7 @@ fn add(
 
     let tokens = Vec::from_iter(plant.common_tokens()?.into_keys());
     let processes = plant.manifest().processes.iter().filter(|it| names.contains(&it.line));
+    warn_of_lacking_files(dir, plant.manifest(), processes.clone().filter(|it| it.is_node()));
     let hosts = BTreeSet::from_iter(processes.map(|it| it.address).filter(|_| init::is_split(dir)));
     let next = match hosts.is_empty() {
         true => "A running `baton up` starts what is new.".into(),
@@ -113,6 +115,16 @@ fn add(
     let text =
         format!("Added {}, with the tokens of {}.\n{next}", names.join(", "), tokens.join(", "));
     Ok(format.report(&json!({ "added": names, "tokens": tokens, "hosts": hosts }), text)?)
+}
+
+pub fn warn_of_lacking_files<'a>(
+    dir: &Path,
+    manifest: &Manifest,
+    new: impl Iterator<Item = &'a Process>,
+) {
+    for path in new.flat_map(|it| lacking_files(dir, manifest, it)) {
+        print::warning(format!("provide {} before you start the new nodes", path.display()));
+    }
 }
 
 fn remove(

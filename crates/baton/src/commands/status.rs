@@ -56,6 +56,13 @@ pub fn run(Args { dir, wait, mut target, format }: Args) -> Result<ExitCode> {
         let text = text + &machines::table(&machines) + &advice(&lines);
         format.report(&json!({ "lines": lines, "machines": machines }), text)?;
     }
+    let mut copies = lines.iter().flat_map(|line| line.copies.iter().map(move |it| (line, it)));
+    if let Some(refusal) = copies.find_map(|(line, it)| {
+        Some(format!("{}/{} says \"{}\": {}", line.line, it.id, it.error.as_ref()?, it.remedy?))
+    }) {
+        ensure!(!silent, "{refusal}");
+        print::warning(refusal);
+    }
     if silent {
         let why = lines.first().and_then(|line| line.copies.first()?.error.as_deref());
         let (why, dir) = (why.unwrap_or_default(), plant_dir(target.plant.as_deref()).display());

@@ -31,7 +31,7 @@ pub(crate) struct TokenLists {
     known: Mutex<Known>,
     keys: Live<Keyring>,
     line: Option<Identity>,
-    kept: Mutex<RevisionFile>,
+    file: Mutex<RevisionFile>,
 }
 
 #[derive(Default)]
@@ -39,6 +39,8 @@ struct Known {
     own: Option<TokenList>,
     /// The latest that is signed, wherever it came from. It outlasts an old share that is copied over the host's.
     signed: Option<TokenList>,
+    /// The number of the one that the disk has.
+    kept: Option<u64>,
 }
 
 impl TokenLists {
@@ -46,8 +48,9 @@ impl TokenLists {
     pub fn watch(node: &Node, data: &Path) -> Result<Arc<Self>> {
         let (kept, (in_force, known)) = (RevisionFile::of_tokens(data), Default::default());
         let (found, keys, line) = (kept.load(), node.keys.clone(), node.line.identity);
-        let lists = Arc::new(Self { in_force, known, keys, line, kept: kept.into() });
+        let lists = Arc::new(Self { in_force, known, keys, line, file: kept.into() });
         found.into_iter().for_each(|it| _ = lists.take(it));
+        lists.change(|known| known.kept = known.signed.as_ref().map(|it| it.number));
 
         let (path, ours) = (node.line_dir.api_tokens(), lists.clone());
         node.housekeeping.watch(vec![path.clone()], move || {
@@ -61,6 +64,11 @@ impl TokenLists {
         })?;
         let (ours, mut keys) = (lists.clone(), node.keys.load_full());
         node.housekeeping.add(move || {
+            // A disk that hangs has the file still.
+            if !ours.would_outlast_a_restart() && ours.file.try_lock().is_ok() {
+                let ours = ours.clone();
+                _ = threads::spawn("tokens", move || drop(ours.save()));
+            }
             if !Arc::ptr_eq(&std::mem::replace(&mut keys, ours.keys.load_full()), &keys) {
                 let is_void =
                     |it: &mut TokenList| !it.signed.iter().any(|it| ours.is_the_plants(it));
@@ -99,12 +107,25 @@ impl TokenLists {
         })
     }
 
+    /// Whether the list in force is on the disk, or in the copy's own file.
+    pub fn would_outlast_a_restart(&self) -> bool {
+        let known = lock(&self.known);
+        [known.kept, known.own.as_ref().map(|it| it.number)]
+            .contains(&Some(self.in_force.load().number))
+    }
+
     fn keep(&self) {
-        let file = lock(&self.kept);
-        let latest = lock(&self.known).signed.as_ref().and_then(|it| it.signed.clone());
-        if let Some(Err(error)) = latest.map(|it| file.save(&it)) {
-            tracing::warn!("cannot keep the tokens, so the next life must fetch them: {error}");
+        if let Err(error) = self.save() {
+            tracing::warn!("cannot keep the tokens, and will try again: {error}");
         }
+    }
+
+    fn save(&self) -> std::io::Result<()> {
+        let file = lock(&self.file);
+        let latest =
+            lock(&self.known).signed.as_ref().and_then(|it| Some((it.number, it.signed.clone()?)));
+        let Some((number, signed)) = latest else { return Ok(()) };
+        file.save(&signed).map(|()| lock(&self.known).kept = Some(number))
     }
 
     fn change(&self, change: impl FnOnce(&mut Known)) {

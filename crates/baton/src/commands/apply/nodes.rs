@@ -11,6 +11,7 @@ use futures_util::future::try_join_all;
 
 use super::rollout::Rollout;
 use super::{Job, Outcome, keep_drafts};
+use crate::commands::line::warn_of_lacking_files;
 use crate::print;
 
 /// Time to copy a share to its host, and start it.
@@ -52,6 +53,11 @@ impl Rollout<'_> {
 
     fn ask_for(&self, awaited: &[ProcessId]) -> Result<()> {
         let manifest = Manifest::load(self.dir)?;
+        warn_of_lacking_files(
+            self.dir,
+            &manifest,
+            awaited.iter().filter_map(|it| manifest.process(it)),
+        );
         let hosts = awaited.iter().filter_map(|it| Some(manifest.process(it)?.address));
         for host in BTreeSet::from_iter(hosts.filter(|_| is_split(self.dir))) {
             print::remark(format!("Copy {} to {host}.", share_dir(self.dir, host).display()));

@@ -15,7 +15,8 @@ impl Service {
     pub fn tokens_in_force(&self, caller: &Caller) -> TokensInForce {
         let stock = self.access().lists.stock().filter(|_| caller.role() >= Role::Engineer);
         let list = stock.map(|(_, signed)| SignedRevision::from(&*signed));
-        TokensInForce { fingerprint: self.access().fingerprint(), list }
+        let unsaved = !self.access().lists.would_outlast_a_restart();
+        TokensInForce { fingerprint: self.access().fingerprint(), list, unsaved }
     }
 
     /// Puts it in force, unless this copy has a later one. The other copies then fetch it.

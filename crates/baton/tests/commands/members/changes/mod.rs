@@ -4,6 +4,7 @@ mod machines;
 mod one_writer;
 mod restarts;
 mod safe_removals;
+mod site_files;
 mod tokens;
 mod walk;
 

@@ -65,3 +65,31 @@ fn a_later_line_takes_only_the_tokens_that_were_made_for_the_whole_plant() {
         [0, 0, 3, 3]
     );
 }
+
+#[test]
+fn a_revocation_is_confirmed_only_once_every_disk_has_it_and_a_disk_is_tried_again() {
+    let mut works = Works::start(&[north()]);
+    let leaver = works.site.ok("token add leaver --role operator");
+    works.copy_the_directory();
+    let obstacle = works.site.path("plant/lines/north/c/data/tokens.new");
+    eventually(|| fs::create_dir(&obstacle).map_err(|it| it.to_string()));
+    works.site.fails("token revoke leaver --plant other", "may still work at north/c");
+    fs::remove_dir(obstacle).unwrap();
+    let kept =
+        |copy| fs::read(works.site.path(&format!("plant/lines/north/{copy}/data/tokens"))).ok();
+    eventually(|| (kept("c") == kept("a")).then_some(()).ok_or("c to keep the list".into()));
+    works.restart();
+    assert_eq!(works.takers("north", &leaver), 0);
+}
+
+#[test]
+fn a_copy_that_refuses_our_token_is_not_taken_for_stopped() {
+    let mut works = Works::start(&[north()]);
+    works.apply("plant", &north().with(0, "g1")).unwrap();
+    works.copy_the_directory();
+    works.site.ok("token revoke engineer");
+    works.site.fails("apply other north.toml --stopped --yes", "still running on a, b, c");
+    for command in ["status other", "arbiter grant other --survivor c --yes"] {
+        works.site.fails(command, "`baton token revoke`");
+    }
+}

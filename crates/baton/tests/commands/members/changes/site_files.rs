@@ -1,0 +1,46 @@
+//! What only the site can provide is carried to a new machine, or asked for.
+
+use super::*;
+use crate::harness::Plant;
+
+#[test]
+fn under_a_sites_own_authority_nodes_move_and_the_certificate_to_provide_is_named() {
+    let plant = Plant::start("--tls --history");
+    let (site, mut manifest) = (&plant.site, plant.site.manifest());
+    manifest.processes.iter_mut().flat_map(|it| &mut it.authority).for_each(|it| it.push('\n'));
+    manifest.save(&site.path("plant")).unwrap();
+    fs::remove_file(site.path("plant/authority.key")).unwrap();
+    site.fails("check", "run `baton adapters`");
+    site.ok("adapters");
+    site.ok("check");
+
+    let output = site.output(&format!(
+        "replace plant {} {} --yes --no-wait",
+        plant.process("c").address,
+        site.address(30)
+    ));
+    assert!(output.status.success(), "{}", text(output.stderr));
+    assert!(text(site.output("line add").stderr).contains("line-02/a/tls.pem"));
+}
+
+#[test]
+fn a_new_copys_adapter_gets_the_brokers_authority_and_its_login_is_asked_for() {
+    let mut layout = Layout { more: "[mqtt]\nbroker = 'mqtts://127.0.0.1:1'", ..north() };
+    let works = Works::made(std::slice::from_ref(&layout));
+    let file =
+        |copy, name| works.site.path(&format!("plant/adapters/north.{copy}.sparkplug/{name}"));
+    for name in ["mqtt-authority.pem", "mqtt-login"] {
+        fs::write(file("a", name), name).unwrap();
+    }
+    // No adapter is started, so nothing calls that broker.
+    let nodes = works.supervisor.manifest().nodes();
+    nodes.for_each(|it| works.supervisor.start(&it.process_id()).unwrap());
+    layout.copies.push(("d".into(), 30));
+    let said = eventually(|| {
+        let output =
+            works.site.output(&format!("apply plant {} --yes --no-wait", works.file(&layout)));
+        if output.status.success() { Ok(text(output.stderr)) } else { Err(text(output.stderr)) }
+    });
+    assert!(said.contains("north.d.sparkplug/mqtt-login"), "{said}");
+    assert!(file("d", "mqtt-authority.pem").exists());
+}
