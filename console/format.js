@@ -2,14 +2,32 @@
 
 const UNITS = { degC: "°C", degF: "°F" };
 
-/** The name of one of a field's `states` or `choices`, or else as many decimals as suit its span, so that it keeps its width. */
-export function number(value, { min, max, states, choices, whole }) {
+/** A wider span, such as that of a program's variable, says nothing of how fine its values are. */
+const WIDEST_SCALE = 10_000;
+/** A span that reaches this far is only the limit of a type. */
+const BOUNDLESS = 1e15;
+
+export const isScale = ({ min, max }) => max - min <= WIDEST_SCALE;
+
+export const nameOf = (value, field) => (field.states ?? field.choices)?.[value];
+
+/**
+ * The name of one of a field's `states` or `choices`, or else as many decimals as suit its span, so that it keeps its width.
+ * What somebody has written is never rounded to that.
+ */
+export function number(value, field = {}) {
   if (value == null) return "–";
-  const name = (states ?? choices)?.[value];
-  if (name || whole) return name ?? String(value);
-  const decimals = Math.ceil(Math.log10(1000 / (max - min || 1)) + 0.5);
-  return value.toFixed(clamp(decimals, 0, 6));
+  const name = nameOf(value, field);
+  if (name || field.whole || !isScale(field)) return name ?? digits(value);
+  const decimals = clamp(Math.ceil(Math.log10(1000 / (field.max - field.min || 1)) + 0.5), 0, 12);
+  const rounded = Number(value.toFixed(decimals));
+  return field.kind === "written" && rounded !== value ? digits(value) : rounded.toFixed(decimals);
 }
+
+/** Seven that count, which is all that a sensor or a REAL has, but every one before the point. */
+const digits = (value) => String(Math.abs(value) >= 1e7 ? Math.round(value) : Number(value.toPrecision(7)));
+
+export const range = ({ min, max }) => (min < -BOUNDLESS && max > BOUNDLESS ? "any" : `${number(min)} to ${number(max)}`);
 
 export const unit = (field) => UNITS[field.unit] ?? field.unit;
 

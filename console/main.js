@@ -8,7 +8,7 @@ import { announce, news, sleep } from "./model/tasks.js";
 import { alarmsPage } from "./views/alarms.js";
 import { batchesPage } from "./views/batches.js";
 import { forcesPage } from "./views/forces.js";
-import { frame, notice, signInForm } from "./views/frame.js";
+import { frame, isWaiting, notice, signInForm } from "./views/frame.js";
 import { graphicsPage } from "./views/graphics.js";
 import { linePage } from "./views/line.js";
 import { loopsPage } from "./views/loops.js";
@@ -19,7 +19,10 @@ import { programsPage } from "./views/programs.js";
 import { recordsPage } from "./views/records.js";
 import { disarm, link } from "./views/widgets.js";
 
-/** A page takes its line and a signal that ends its work, and returns the function that draws it. */
+/**
+ * A page takes its line, a signal that ends its work, and an object in which to keep what the operator has chosen.
+ * It returns the function that draws it. After a revision it is opened again, with the same object.
+ */
 const PAGES = { redundancy: linePage, graphics: graphicsPage, loops: loopsPage, points: pointsPage, alarms: alarmsPage, records: recordsPage, forces: forcesPage, programs: programsPage, batches: batchesPage };
 /** Ages and trends move on even when there is no news. */
 const REDRAW_EVERY_MS = 500;
@@ -62,17 +65,28 @@ function show(plant) {
   const place = `${line?.name} ${page}`;
   if (place !== visit.place || visit.isOutdated()) {
     visit.end.abort();
-    const edition = line?.edition;
-    visit = { place, line, isOutdated: () => line?.edition !== edition, end: new AbortController() };
+    const [edition, lines] = [line?.edition, plant.lines];
+    const { chosen = {}, drawn } = place === visit.place ? visit : {};
+    const isOutdated = () => line?.edition !== edition || plant.lines !== lines;
+    visit = { place, line, chosen, drawn, isOutdated, end: new AbortController() };
     const { signal } = visit.end;
-    plant.lines.forEach((other) => other !== line && other.forgetCatalog());
+    lines.forEach((other) => other !== line && other.forgetCatalog());
     line?.follow(signal);
-    const body = line ? PAGES[page](line, signal) : (page === "alarms" ? plantAlarmsPage : plantPage)(plant.lines, signal);
+    const open = line ? PAGES[page] : page === "alarms" ? plantAlarmsPage : plantPage;
+    const body = open(line ?? lines, signal, chosen);
     const unknown = () => !line && route().name && notice(`There is no such line: ${route().name}`);
-    view = () => frame({ plant, line, page, tags }, [unknown(), body(route().tag)]);
+    view = () => frame({ plant, line, page, tags }, [unknown(), latest(body, route().tag)]);
     document.title = `${line?.name ?? "Plant"} · Baton`;
   }
   announce();
+}
+
+/** Until a page that was opened again can be drawn, the old one stays, with its values stale, so that typing goes on. */
+function latest(body, tag) {
+  const content = body(tag);
+  if (isWaiting(content)) return visit.drawn?.(tag) ?? content;
+  visit.drawn = body;
+  return content;
 }
 
 /** The horn is for every line, whichever is shown. */
@@ -124,5 +138,5 @@ addEventListener("hashchange", () => (codeInAddress() ? location.reload() : plan
 news.addEventListener("change", () => visit.isOutdated() && show(plant));
 if (plant?.lines.length === 1 && !location.hash) history.replaceState(null, "", link(plant.lines[0].name));
 news.addEventListener("change", listenToOtherLines);
-if (plant) keepHorn(plant.lines);
+if (plant) keepHorn(plant);
 if (plant) show(plant);

@@ -38,10 +38,11 @@ groups:
         expr: >-
           max by (line, gateway) (increase(baton_gateway_gap_seconds_count[5m])
           - ignoring (le) increase(baton_gateway_gap_seconds_bucket{le=~"2|2.0"}[5m])) > 0
+          or max by (line, gateway) (increase(baton_outages_total[5m])) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.gateway }} of {{ $labels.line }} had no command for over 2 s"
-          remedy: "Unless the majority was lost, this breaks a promise. Keep the logs and run `baton audit`."
+          remedy: "Unless the majority or the gateway was lost, this breaks a promise. Keep the logs and run `baton audit`."
 
       - alert: BatonSurvivor
         expr: max by (line, copy) (baton_state{state="survivor"}) == 1

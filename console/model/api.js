@@ -1,5 +1,6 @@
 // Calls to one copy. Nothing here repeats a call.
 
+import { clamp } from "../format.js";
 import { bind } from "./binding.js";
 
 /** A copy answers from memory, so one that takes this long is frozen or cut off. */
@@ -13,6 +14,8 @@ const [OPENING_MS, LONGEST_SILENCE_MS] = [2500, 850];
 const LONGEST_LAG_MS = 1000;
 /** How much quicker than a copy's clock ours may run. */
 const DRIFT = 1.25;
+/** The most by which the date of an answer is behind its copy's clock. */
+const DATE_LAGS_MS = 1000;
 
 /** By root: the addresses of a copy that is on two networks, the one to try first. */
 const ways = new Map();
@@ -21,6 +24,8 @@ const audiences = new Map();
 
 /** By root: what the copy's clock had read, in `theirs`, by the time `at` which its last answer came. */
 const clocks = new Map();
+/** By root: the copy's time of day, less `performance.now()`. */
+const offsets = new Map();
 
 /** The copy answered, and said no. */
 export class Refusal extends Error {
@@ -32,11 +37,12 @@ export class Refusal extends Error {
 
 /** The token lasts as long as the tab, and is never part of an address. */
 export function signIn(token) {
+  sessionStorage.clear();
   sessionStorage.setItem("token", token.trim());
 }
 
 export function signOut() {
-  sessionStorage.removeItem("token");
+  sessionStorage.clear();
   location.assign("/");
 }
 
@@ -49,12 +55,24 @@ export const hasToken = () => Boolean(sessionStorage.getItem("token"));
 
 /** Says which copy answers at `root`. Only the one that served the page can be called without this. */
 export function introduce(root, line, copy) {
-  audiences.set(root, { line, copy });
+  const known = audiences.get(root);
+  if (known?.line !== line || known.copy !== copy) audiences.set(root, { line, copy });
+}
+
+/** The time of day at a copy. Its history and its records go by that, whatever the browser's clock says. */
+export const timeAt = (root) => (offsets.has(root) ? Math.round(performance.now() + offsets.get(root)) : Date.now());
+
+/** A date has only whole seconds, so the time is moved no further than it must be to agree with each. */
+function noteTime(root, askedAt, response) {
+  const [date, now] = [Date.parse(response.headers.get("date")), performance.now()];
+  if (date) offsets.set(root, clamp(offsets.get(root) ?? Date.now() - now, date - now, date + DATE_LAGS_MS - askedAt));
 }
 
 /** `seconds` gives each root's address on the second network. */
 export function learnSecondRoots(seconds = {}) {
-  for (const pair of Object.entries(seconds)) ways.set(pair[0], pair[1] === location.origin ? pair.toReversed() : pair);
+  for (const pair of Object.entries(seconds).filter(([root, second]) => !ways.get(root)?.includes(second))) {
+    ways.set(pair[0], pair[1] === location.origin ? pair.toReversed() : pair);
+  }
 }
 
 /** A failure is not repeated, but sends the next call by the other network. */
@@ -112,7 +130,9 @@ export async function* stream(root, path, body, signal) {
 async function send(root, path, body, signal, more = {}) {
   const headers = { ...more, Authorization: `Bearer ${await tokenFor(root, signal)}` };
   const post = body && { method: "POST", body: JSON.stringify(body) };
+  const askedAt = performance.now();
   const response = await fetchFrom(root, path, { headers, signal, ...post });
+  noteTime(root, askedAt, response);
   noteRealm(root, response);
   clocks.set(root, { theirs: Number(response.headers.get("baton-clock-ms")), at: performance.now() });
   if (!response.ok) throw new Refusal(response.status, (await response.json()).detail);

@@ -13,6 +13,7 @@ const PAUSE_MS = 200;
 /** How a copy says that a 503 has left everything as it was. */
 const UNCHANGED = /nothing (was|has) changed|catching up/;
 const STOPPED = /carried out, but is not saved/;
+const OTHER_UNIT = /would take .* and not as/;
 /** Every request under one key gets the same of these refusals. */
 const VERDICTS = [409, 412, 422];
 
@@ -59,7 +60,7 @@ export async function deliverOnce(line, copy, path, body, key) {
     if (!(error instanceof Refusal)) throw new Failure("unknown", `copy ${copy} did not answer; it may or may not take effect`);
     if (STOPPED.test(error.message)) throw new Failure("unsaved", error.message);
     const state = error.status < 500 || UNCHANGED.test(error.message) ? "refused" : "unknown";
-    throw new Failure(error.status === 412 ? "overtaken" : state, error.message, error.status);
+    throw new Failure(error.status === 412 && !OTHER_UNIT.test(error.message) ? "overtaken" : state, error.message, error.status);
   }
 }
 

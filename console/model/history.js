@@ -5,8 +5,9 @@ import { announce } from "./tasks.js";
 
 /**
  * @typedef {import("./line.js").Line} Line
- * @typedef {[time: number, value: number | null, quality?: string]} Sample
+ * @typedef {[time: number, value: number | null, quality?: string, isKept?: boolean]} Sample
  * @typedef {Record<string, Sample[]>} Samples
+ * @typedef {{ points: Samples, units?: Record<string, [number, string | null][]>, thinned?: true, incomplete?: true }} Answer
  * @typedef {{ min: number, max: number }} Times
  */
 
@@ -16,25 +17,36 @@ const PATIENCE_MS = 20_000;
 const LEAST_REFRESH_MS = 3000;
 
 /**
- * The answer of whichever copy's history gives one.
- * @type {(line: Line, points: string[], times: Times, most?: number) => Promise<{ points: Samples, thinned?: true } | undefined>}
+ * The answer of whichever copy's history gives a whole one, or else any.
+ * @type {(line: Line, points: string[], times: Times, most?: number) => Promise<Answer | undefined>}
  */
 export const askHistory = async (line, points, { min, max }, most) => {
   const recorded = points.filter((name) => !line.isUnrecorded(name));
   if (!recorded.length) return;
   const body = { points: recorded, from_ms: Math.floor(min), to_ms: Math.floor(max), max_samples: most };
+  let partial;
   for (const copy of new Set([line.source, ...line.copies])) {
-    if (!historyOf(line, copy)?.up) continue;
+    // One that is still fetching the past is not up, but says so, and answers.
+    const { up, trouble } = historyOf(line, copy) ?? {};
+    if (!up && !trouble) continue;
     const request = { body, patience: PATIENCE_MS };
     const answer = await call(line.roots[copy ?? ""], "/v1/history", request).catch(() => undefined);
-    if (answer) return answer;
+    if (answer && !answer.incomplete) return answer;
+    partial ??= answer;
   }
+  return partial;
 };
+
+/**
+ * The unit that a point had at a time, if its history says.
+ * @type {(answer: Answer | undefined, name: string, time: number) => string | undefined}
+ */
+export const unitAt = (answer, name, time) => answer?.units?.[name]?.findLast(([from]) => from <= time)?.[1] ?? undefined;
 
 /** @type {(line: Line) => boolean} */
 export const keepsHistory = (line) => line.copies.some((copy) => historyOf(line, copy));
 
-/** @type {(line: Line, copy: string | null) => { up: boolean } | undefined} */
+/** @type {(line: Line, copy: string | null) => { up: boolean, trouble?: string } | undefined} */
 const historyOf = (line, copy) =>
   line.saidBy(copy)?.status.adapters?.find((/** @type {{ kind: string }} */ { kind }) => kind === "history");
 
@@ -42,9 +54,9 @@ const historyOf = (line, copy) =>
 export class Recollection {
   #line;
   #options;
-  /** @type {Samples} */
-  #points = {};
-  #asked = { key: "", at: 0 };
+  /** @type {Answer | undefined} */
+  #answer;
+  #asked = { key: "", at: 0, until: 0 };
   #isAsking = false;
   /** Whether the line keeps history, and none answered. */
   hasFailed = false;
@@ -65,17 +77,27 @@ export class Recollection {
    * @param {number | null} end null for a view that ends now
    */
   async want(names, lengthMs, end) {
-    const [key, age] = [String([names, lengthMs, end]), Date.now() - this.#asked.at];
+    const [key, age] = [String([names, lengthMs, end]), performance.now() - this.#asked.at];
     const hasMoved = this.#options.follows && end === null && age > lengthMs / 200;
     const isCurrent = key === this.#asked.key && !(age > LEAST_REFRESH_MS && (this.hasFailed || hasMoved));
     if (isCurrent || this.#isAsking || !names.length || !keepsHistory(this.#line)) return;
     this.#isAsking = true;
-    const max = end ?? Date.now();
+    const max = end ?? this.#line.now;
     const answer = await askHistory(this.#line, names, { min: max - lengthMs - 1000, max }, this.#options.most);
-    this.#asked = { key, at: Date.now() };
-    this.#points = answer?.points ?? {};
+    this.#asked = { key, at: performance.now(), until: max };
+    this.#answer = answer;
     [this.hasFailed, this.#isAsking] = [!answer, false];
     announce();
+  }
+
+  /**
+   * What the trends of these fields lack, in words.
+   * @param {{ point: string, unit: string }[]} fields
+   */
+  warnings(fields) {
+    const others = fields.flatMap(({ point, unit }) => this.#answer?.units?.[point]?.filter(([, it]) => it && it !== unit) ?? []);
+    const earlier = others.length > 0 && `the past in ${others[0][1]} is only in the CSV`;
+    return [this.hasFailed && "no history answers", this.#answer?.incomplete && "history is missing", earlier].flatMap((it) => it || []);
   }
 
   /**
@@ -83,38 +105,59 @@ export class Recollection {
    * @param {string} name
    */
   changes(name) {
-    const known = (this.#points[name] ?? []).filter(([, value]) => value !== null);
+    const known = (this.#answer?.points[name] ?? []).filter(([, value]) => value !== null);
     return known.filter(([, value], at) => at > 0 && value !== known[at - 1][1]);
   }
 
   /**
-   * Its samples up to where a page's own begin, and then those. As there, a stale value is not known.
-   * @param {string} name
+   * The samples that a page has `seen`, with ours before them and wherever it knew no value. As there, a stale value
+   * is not known. Nor can one in an earlier unit be drawn on the same scale.
+   * @param {{ point: string, unit: string }} field
    * @param {Sample[]} seen
    * @returns {Sample[]}
    */
-  before(name, seen) {
-    const earlier = (this.#points[name] ?? []).filter(([time]) => !(time >= seen[0]?.[0]));
+  around({ point, unit }, seen) {
     /** @type {(sample: Sample) => Sample} */
-    const known = ([time, value, quality]) => [time, quality === "stale" ? null : value, quality];
-    return [...earlier.map(known), ...seen];
+    const drawn = ([time, value, quality]) => {
+      const isKnown = quality !== "stale" && (unitAt(this.#answer, point, time) ?? unit) === unit;
+      return [time, isKnown ? value : null, quality, true];
+    };
+    /** @type {(min: number, next?: number) => Sample[]} */
+    const kept = (min, next = Infinity) => {
+      const max = Math.min(next - 1, this.#asked.until);
+      const known = min < max ? within(this.#answer?.points[point] ?? [], { min, max }).map(drawn) : [];
+      return known.length && next - max > LEAST_REFRESH_MS ? [...known, [max, null]] : known;
+    };
+    const filled = seen.flatMap((sample, at) => [sample, ...(sample[1] === null ? kept(sample[0], seen[at + 1]?.[0]) : [])]);
+    return [...kept(-Infinity, seen[0]?.[0]), ...filled];
   }
+}
+
+/**
+ * The samples of these times, from the one that was in force at their start.
+ * @type {(samples: Sample[], times: Times) => Sample[]}
+ */
+export function within(samples, { min, max }) {
+  const lastBy = (/** @type {number} */ moment) => samples.findLastIndex(([time]) => time <= moment);
+  const inView = samples.slice(Math.max(0, lastBy(min)), lastBy(max) + 1);
+  return inView.map((sample) => (sample[0] < min ? /** @type {Sample} */ (sample.with(0, min)) : sample));
 }
 
 /**
  * A row for each moment at which any of the points has a sample, with the values then in force.
  * @param {Samples} points
+ * @param {(name: string, time: number) => string} unitOf
  */
-export function asCsv(points) {
+export function asCsv(points, unitOf = () => "") {
   const names = Object.keys(points);
   const samples = names.flatMap((name, column) => points[name].map((sample) => ({ column, sample })));
   samples.sort((a, b) => a.sample[0] - b.sample[0]);
-  const cells = names.map(() => ",");
+  const cells = names.map(() => ",,");
   const rows = [...Map.groupBy(samples, ({ sample }) => sample[0])].map(([time, changes]) => {
-    for (const { column, sample } of changes) cells[column] = `${sample[1] ?? ""},${sample[2] ?? ""}`;
+    for (const { column, sample } of changes) cells[column] = String([sample[1], sample[2], text(unitOf(names[column], time))]);
     return [new Date(time).toISOString(), ...cells];
   });
-  const heading = ["time", ...names.flatMap((name) => [name, `${name} quality`])].map(text);
+  const heading = ["time", ...names.flatMap((name) => [name, `${name} quality`, `${name} unit`])].map(text);
   return [heading, ...rows, ""].join("\r\n");
 }
 

@@ -8,7 +8,7 @@ import { announce } from "./tasks.js";
 const EVERY_MS = 1000;
 const [BEEP_S, PITCH_HZ, LOUDNESS] = [0.35, 660, 0.2];
 
-let lines = /** @type {Line[]} */ ([]);
+let plant = { lines: /** @type {Line[]} */ ([]) };
 let audio = /** @type {AudioContext | undefined} */ (undefined);
 /** For each line, how many unacknowledged alarms somebody has heard of. */
 const heard = /** @type {Map<Line, number>} */ (new Map());
@@ -22,25 +22,25 @@ const awaiting = (line) => tally([line]).unacknowledged;
 export function hornState() {
   if (!isHornOn()) return "off";
   if (audio?.state !== "running") return "blocked";
-  return lines.some((line) => awaiting(line) > (heard.get(line) ?? 0)) ? "sounding" : "on";
+  return plant.lines.some((line) => awaiting(line) > (heard.get(line) ?? 0)) ? "sounding" : "on";
 }
 
 /** Silences it if it sounds, and otherwise turns it on or off. */
 export function pressHorn() {
   const state = hornState();
-  if (state === "sounding") lines.forEach((line) => heard.set(line, awaiting(line)));
+  if (state === "sounding") plant.lines.forEach((line) => heard.set(line, awaiting(line)));
   else localStorage.setItem("horn", state === "on" ? "off" : "on");
   wake();
   announce();
 }
 
-/** @type {(all: Line[]) => void} */
-export function keepHorn(all) {
-  lines = all;
+/** @type {(ours: { lines: Line[] }) => void} */
+export function keepHorn(ours) {
+  plant = ours;
   addEventListener("click", wake);
   wake();
   setInterval(() => {
-    const known = lines.filter((line) => heard.has(line) && line.overview);
+    const known = plant.lines.filter((line) => heard.has(line) && line.overview);
     known.forEach((line) => heard.set(line, Math.min(heard.get(line) ?? 0, awaiting(line))));
     if (audio && hornState() === "sounding") beep(audio);
   }, EVERY_MS);

@@ -1,7 +1,6 @@
 // One line, known through whichever of its copies answer.
 
-import { PRIORITIES } from "./alarms.js";
-import { PROMPTLY_MS, call } from "./api.js";
+import { PROMPTLY_MS, call, timeAt } from "./api.js";
 import { announce, repeat } from "./tasks.js";
 
 const FOLLOW_EVERY_MS = 500;
@@ -17,13 +16,17 @@ export class Line {
   #catalog;
   #trustedForMs = 0;
   #glances = 0;
+  /** The revision that the pages show. */
+  #revision;
   /** Why a copy last turned the console away, such as a revoked token. */
   refusal = null;
   isTokenRefused = false;
+  /** The last that any copy gave, however old. */
+  lastStatus;
   /** Whether the page shows values of which no copy is speaking. */
   isStalled = false;
   hasBeenAsked = false;
-  /** The holders that the gateways remember, newest first, with times on this browser's clock. */
+  /** The holders that the gateways remember, newest first, with their times of day. */
   holders = [];
   /** The revision that the line runs, and those that have been applied. */
   revisions;
@@ -44,13 +47,26 @@ export class Line {
     return answer && performance.now() - answer.at < this.#trustedForMs ? answer.overview : null;
   }
 
-  /** The overview of the copy that is best placed to know, with the others' impairments, or null if none answers. */
+  /** The time of day, by the line's clock. */
+  get now() {
+    return timeAt(this.roots[this.source ?? this.#source]);
+  }
+
+  /** Whether the token is for other lines alone. */
+  get isForeign() {
+    return this.isTokenRefused && !this.lastStatus;
+  }
+
+  /** The subjects of the forces and bypasses that stand. */
+  get forces() {
+    return this.overview?.system_alarms.flatMap(({ name }) => /^SYS-FORCE-(.*)/.exec(name)?.[1] ?? []) ?? [];
+  }
+
+  /** The overview of the copy that is best placed to know, or null if none answers. */
   get overview() {
     const merit = (seen) => [standing(seen), seen.status.epoch, seen.status.holder === seen.status.copy];
     const answers = this.copies.map((copy) => this.saidBy(copy)).filter(Boolean);
-    const best = answers.reduce((best, next) => (isAbove(merit(next), merit(best)) ? next : best), answers[0]) ?? null;
-    const others = answers.flatMap((seen) => (seen !== best && impairment(seen)) || []);
-    return others.length ? { ...best, system_alarms: [...best.system_alarms, ...others].sort(byPriority) } : best;
+    return answers.reduce((best, next) => (isAbove(merit(next), merit(best)) ? next : best), answers[0]) ?? null;
   }
 
   /** The copy for values and writes: the same one, for as long as no other is better. */
@@ -79,7 +95,7 @@ export class Line {
     const first = running[this.#glances++ % running.length] ?? this.source ?? this.#source;
     const seen = await this.#ask(first);
     const others = this.copies.filter((copy) => copy !== first);
-    const isInOrder = seen?.status.holder && standing(seen) === SOUND && !impairment(last);
+    const isInOrder = seen?.status.holder && standing(seen) === SOUND;
     if (isInOrder) others.forEach((copy) => this.#answers.delete(copy));
     else await Promise.all(others.map((copy) => this.#ask(copy)));
     this.hasBeenAsked = true;
@@ -106,7 +122,18 @@ export class Line {
 
   /** It runs to megabytes, so it is fetched once for each revision. */
   async catalog() {
-    return (this.#catalog ??= await this.get("/v1/catalog", { patience: 30_000 }));
+    const { edition } = this;
+    const catalog = this.#catalog ?? (await this.get("/v1/catalog", { patience: 30_000 }));
+    return edition === this.edition ? (this.#catalog = catalog) : undefined;
+  }
+
+  /** Takes the number of the revision that the copy for values runs. All that was fetched of another is outdated. */
+  noteRevision(number) {
+    if (number === undefined || number === (this.#revision ??= number)) return;
+    this.#revision = number;
+    this.forgetCatalog();
+    this.edition++;
+    announce();
   }
 
   /** Whether this can be read, but is no point, and so has no history. Only pages that have the catalog show such. */
@@ -123,12 +150,19 @@ export class Line {
     try {
       const overview = await call(this.roots[copy], "/v1/overview");
       this.#answers.set(copy, { overview, at: performance.now() });
-      [this.refusal, this.isTokenRefused] = [null, false];
+      [this.refusal, this.isTokenRefused, this.lastStatus] = [null, false, overview.status];
+      if (copy === this.source) this.noteRevision(overview.status.revision);
       return overview;
     } catch (error) {
       this.#answers.delete(copy);
-      if (error.status) [this.refusal, this.isTokenRefused] = [error.message, error.status === 401];
+      if (error.status) [this.refusal, this.isTokenRefused] = [this.#explain(error), error.status === 401];
     }
+  }
+
+  /** A copy keeps no list of what has been revoked, but we know whether it took this token before. */
+  #explain({ status, message }) {
+    if (status !== 401 || /expired|layout/.test(message)) return message;
+    return this.lastStatus ? "your token has been revoked" : "your token is not for this line";
   }
 
   async #askForRevisions() {
@@ -136,10 +170,6 @@ export class Line {
     if (running === undefined || running === this.revisions?.running) return;
     const revisions = await this.get("/v1/revisions");
     if (!revisions) return;
-    if (this.revisions) {
-      this.forgetCatalog();
-      this.edition++;
-    }
     this.revisions = revisions;
     announce();
   }
@@ -148,7 +178,7 @@ export class Line {
     const tenures = await this.get("/v1/holders", { copy: this.overview?.status.copy });
     if (!tenures?.length) return;
     const known = new Map(this.holders.map((tenure) => [tenure.epoch, tenure]));
-    const now = Date.now();
+    const { now } = this;
     this.holders = tenures.map((tenure) => ({
       ...tenure,
       began: known.get(tenure.epoch)?.began ?? now - tenure.began_ms_ago,
@@ -163,17 +193,17 @@ export function longestGap(tenure) {
   return gaps.length ? Math.max(...gaps) : null;
 }
 
-/** The alarm that a copy raises about its own disk or values. No other copy knows of it. */
-const impairment = (seen) => seen?.system_alarms.find(({ name }) => name.startsWith("SYS-COPY-"));
+/** A holder also begins a new epoch when a gateway restarts, or when its majority returns. */
+export const isTakeover = (tenure) => longestGap(tenure) !== null && tenure.follows !== tenure.holder;
+
+const isImpaired = ({ status, system_alarms }) => system_alarms.some(({ name }) => name === `SYS-COPY-${status.copy}`);
 
 function standing(seen) {
   if (!seen || seen.status.state === "catching_up") return NO_VALUES;
   if (seen.spare < 0 && seen.status.state !== "survivor") return CUT_OFF;
-  if (impairment(seen)) return IMPAIRED;
+  if (isImpaired(seen)) return IMPAIRED;
   return seen.alarm_quality === "stale" ? PARTLY_STALE : SOUND;
 }
-
-const byPriority = (a, b) => PRIORITIES.indexOf(a.priority) - PRIORITIES.indexOf(b.priority);
 
 function isAbove(ours, theirs) {
   const at = ours.findIndex((value, place) => value !== theirs[place]);

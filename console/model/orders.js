@@ -2,7 +2,7 @@
 
 import { Failure, deliver, deliverOnce } from "./delivery.js";
 import { outcomes } from "./outcomes.js";
-import { conditions, noteOwn, present } from "./sight.js";
+import { conditions, noteOwn, present, units } from "./sight.js";
 import { announce } from "./tasks.js";
 
 /** Good news goes away after this long. Bad news stays until the next order, and doubt until it is dismissed. */
@@ -30,7 +30,7 @@ export function dismiss(key) {
 export function write(line, what, points, sight) {
   return order(line, String(Object.keys(points)), what, async (isWanted) => {
     try {
-      const taken = await deliver(line, { points, if: await conditions(line, sight) }, isWanted);
+      const taken = await deliver(line, { points, if: await conditions(line, sight), as: await units(points, sight) }, isWanted);
       noteOwn(line, taken);
       return outcomes(line, { points, ...taken });
     } catch (error) {

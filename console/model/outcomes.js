@@ -1,6 +1,7 @@
 // What became of a write after its copy took it. Control can take an order back, a motor may not
 // start, and a survivor's write is saved or beaten later.
 
+import { number } from "../format.js";
 import { PROMPTLY_MS, call } from "./api.js";
 import { sleep } from "./tasks.js";
 
@@ -74,7 +75,9 @@ const awaitingMotor = (isOverdue) =>
 /** @type {(line: Line, point: string, value: number | null | undefined, motor: string | false | undefined) => Promise<News>} */
 async function undone(line, point, value, motor) {
   const causes = "Control has taken it back, or another write has replaced it.";
-  if (!motor) return { state: "undone", detail: `${point} is now ${value}. ${causes}` };
+  const programs = point.endsWith("-FAULT.CODE") ? await line.get("/v1/programs") : undefined;
+  const stopped = programs?.find((/** @type {{ fault: string }} */ { fault }) => fault === point)?.stopped;
+  if (!motor) return { state: "undone", detail: stopped ?? `${point} is now ${number(value)}. ${causes}` };
   const plates = await line.get(`/v1/faceplates?prefix=${encodeURIComponent(motor)}`);
   const plate = plates?.motors.find((/** @type {{ name: string }} */ { name }) => name === motor);
   const reasons = [

@@ -1,6 +1,8 @@
 // Reads what an operator has typed. A value is taken as it was meant, or refused.
 
-/** @typedef {{ point: string, unit: string, min: number, max: number, whole?: boolean, choices?: string[] }} Field */
+import { nameOf, range, unit } from "../format.js";
+
+/** @typedef {{ point: string, unit: string, min: number, max: number, whole?: boolean, choices?: string[], states?: object }} Field */
 
 const NUMBER = /^[+-]?(\d+[.,]?\d*|[.,]\d+)(e[+-]?\d+)?$/i;
 /** Its mark could separate thousands as well as decimals. */
@@ -20,10 +22,21 @@ export function readValue(typed, field) {
     throw new Mistake(`the ${text.includes(",") ? "comma" : "point"} could mean ${readings}. Type one of those`);
   }
   if (!(value >= field.min && value <= field.max) || (field.whole && !Number.isInteger(value))) {
-    const kind = field.choices ? "" : `a ${field.whole ? "whole " : ""}number from `;
-    throw new Mistake(`it takes ${kind}${valuesOf(field)}`);
+    const numbers = `a ${field.whole ? "whole " : ""}number from ${range(field)}`.replace(" from any", "");
+    throw new Mistake(`it takes ${field.choices ? valuesOf(field) : numbers}`);
   }
   return value;
+}
+
+/**
+ * The same, for text that was begun when the field was as it `was`. A revision may have come since.
+ * @type {(typed: string, was: Field, field: Field) => number}
+ */
+export function readAsMeant(typed, was, field) {
+  const value = readValue(typed, was);
+  const [meant, means] = [was, field].map((it) => unit(it) || nameOf(value, it) || "no unit");
+  if (meant !== means) throw new Mistake(`a revision has changed it from ${meant} to ${means} since you began to type`);
+  return readValue(typed, field);
 }
 
 /**
@@ -38,5 +51,5 @@ function mayGroupThousands(text) {
 /** @type {(field: Field) => string} */
 export function valuesOf({ min, max, choices }) {
   if (choices) return new Intl.ListFormat("en-GB", { type: "disjunction" }).format(choices.slice(0, max + 1));
-  return `${+min.toPrecision(7)} to ${+max.toPrecision(7)}`;
+  return range({ min, max });
 }

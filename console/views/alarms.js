@@ -1,28 +1,27 @@
 // The alarm list and the journal.
 
 import { h } from "../dom.js";
-import { number, plural, sentence, span, timeOfDay, unit, words } from "../format.js";
-import { acknowledgeHere, allAlarms, followAlarms } from "../model/alarms.js";
+import { plural, sentence, span, timeOfDay, words } from "../format.js";
+import { acknowledgeHere, allAlarms, canSave, followAlarms, needsAcknowledging } from "../model/alarms.js";
 import { ask, write } from "../model/orders.js";
-import { lacks, onlyFor } from "../model/roles.js";
+import { onlyFor } from "../model/roles.js";
+import { marked } from "../model/shown.js";
 import { Places } from "./places.js";
-import { flag, link, panel, symbol, table } from "./widgets.js";
+import { flag, link, panel, reading, symbol, table } from "./widgets.js";
 
 const SHELVES_H = [0.25, 1, 8, 24];
 const HOUR_MS = 3_600_000;
 
-const needsAcknowledging = ({ state }) => ["unacknowledged", "returned"].includes(state);
-
 export function alarmsPage(line, signal) {
   const [process, places] = [followAlarms(line, signal), new Places()];
-  return () => h(".alarms", alarmsPanel(allAlarms(line, process.answer), process.quality, places), journal(process.answer));
+  return () => h(".alarms", alarmsPanel(allAlarms(line, process), process.quality, places), journal(process.answer));
 }
 
 export function alarmsPanel(standing, quality, places, { showsLines = false } = {}) {
-  const alarms = places.arrange(standing, (alarm) => ({ ...alarm, state: "normal", note: undefined }));
-  const waiting = alarms.filter((alarm) => needsAcknowledging(alarm) && (alarm.note || !lacks("operator")));
+  const alarms = places.arrange(standing, (alarm) => ({ ...alarm, state: "normal", note: undefined, isGone: true }));
+  const waiting = alarms.filter(needsAcknowledging);
   const acknowledgeAll = () => Map.groupBy(waiting, ({ line }) => line).forEach((its, line) => acknowledge(line, its));
-  const all = h("button", { disabled: !waiting.length, onclick: acknowledgeAll }, "Acknowledge all");
+  const all = h("button", { disabled: !waiting.length, ...onlyFor("operator"), onclick: acknowledgeAll }, "Acknowledge all");
   const headings = ["", "Raised", ...(showsLines ? ["Line"] : []), "Tag", "Alarm", "Value>", "State", ""];
   const rows = alarms.map((alarm) => row(alarm, showsLines));
   const nothing = quality === "good" ? "No alarms." : "The process alarms are not known.";
@@ -34,11 +33,8 @@ function acknowledge(line, alarms) {
   const [system, process] = [alarms.filter(({ note }) => note), alarms.filter(({ acknowledge }) => acknowledge)];
   if (process.length) write(line, what(process), Object.fromEntries(process.map(({ acknowledge }) => [acknowledge.point, 1])));
   const names = system.map(({ name }) => name);
-  if (lacks("operator") || !line.source || line.overview?.spare < 0) system.forEach(acknowledgeHere);
-  else if (names.length) {
-    const asked = ask(line, String(names), what(system), "/v1/acknowledge", { alarms: names });
-    asked.then((isSaved) => isSaved === undefined && system.forEach(acknowledgeHere));
-  }
+  if (!canSave(line)) system.forEach(acknowledgeHere);
+  else if (names.length) ask(line, String(names), what(system), "/v1/acknowledge", { alarms: names });
 }
 
 /** Each control has a place of its own, so that a second click never finds another there. */
@@ -47,8 +43,7 @@ const slot = (isOffered, control) => h("span", { style: isOffered ? null : "visi
 function row(alarm, showsLine) {
   const { key, line, name, watched, state } = alarm;
   const left = state === "shelved" && `, ${span(alarm.shelf_left_h * HOUR_MS)} left`;
-  const allowed = alarm.acknowledge && onlyFor("operator");
-  const button = h("button", { ...allowed, onclick: () => acknowledge(line, [alarm]) }, "Acknowledge");
+  const button = h("button", { ...onlyFor("operator"), onclick: () => acknowledge(line, [alarm]) }, "Acknowledge");
   return h(
     "tr",
     { key, class: state, "data-alarm": name },
@@ -57,7 +52,7 @@ function row(alarm, showsLine) {
     showsLine && h("td", h("a", { href: link(line.name, "alarms") }, line.name)),
     h("td", h("a", { href: link(line.name, ...(watched ? ["points", watched.point] : placeOf(name))) }, name)),
     h("td.text", alarm.text, h("small", alarm.condition ?? sentence(alarm.remedy))),
-    h("td.number", watched && `${number(watched.value, watched)} ${unit(watched)}`),
+    h("td.number", watched && !alarm.isGone && reading(watched, watched)),
     h("td", words(state), left, state === "acknowledged" && alarm.note && !alarm.acknowledged && " here"),
     h("td", h(".actions", slot(needsAcknowledging(alarm), button), (alarm.shelve || alarm.shelvable) && shelf(line, alarm))),
   );
@@ -109,7 +104,7 @@ function journal({ journal: process = [], system_journal: system = [] } = {}) {
       h("td", entry.priority && symbol(entry.priority, "past")),
       h("td", entry.name),
       h("td.text", entry.text),
-      h("td.number", entry.value === null ? "–" : +entry.value.toPrecision(5)),
+      h("td.number", reading(marked([], entry.name, { value: entry.value, quality: entry.forced ? "forced" : "good" }), {})),
       h("td", entry.state === "unacknowledged" ? "Raised" : words(entry.state)),
     );
   const headings = ["No.>", "Time", "", "Tag", "Alarm", "Value>", "Change"];

@@ -1,7 +1,7 @@
 // The record of one batch, newest line first.
 
 import { h, saveFile } from "../dom.js";
-import { timeOfDay } from "../format.js";
+import { number as digits, timeOfDay } from "../format.js";
 import { panel, table } from "./widgets.js";
 
 /**
@@ -9,9 +9,6 @@ import { panel, table } from "./widgets.js";
  *   text: string | null, by: string | null }} Row
  * @typedef {{ line_name: string, unit: string, is_whole: boolean, batch: { number: number }, lines: Row[] }} BatchRecord
  */
-
-/** @type {(value: number | null | undefined) => string} */
-export const plain = (value) => (value == null ? "–" : String(Number(value.toPrecision(6))));
 
 /** @param {BatchRecord | undefined} record @param {number} latest @param {{ number?: number }} chosen */
 export function recordPanel(record, latest, chosen) {
@@ -33,7 +30,7 @@ export function recordPanel(record, latest, chosen) {
 
 /** @param {Row} row */
 function row({ unix_ms, kind, step, name, value, text, by }) {
-  const what = [kind, name, value === null ? null : plain(value), text].filter(Boolean).join(" ");
+  const what = [kind, name, value === null ? null : digits(value), text].filter(Boolean).join(" ");
   return h("tr", h("td", unix_ms && timeOfDay(unix_ms)), h("td", step), h("td.text", what), h("td", by));
 }
 

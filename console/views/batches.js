@@ -1,15 +1,15 @@
 // One unit's batch: where it stands, what it asks, and its record. All but the live values comes from what is saved.
 
 import { h } from "../dom.js";
-import { sentence, timeOfDay, unit as unitOf } from "../format.js";
+import { number as digits, sentence, timeOfDay, unit as unitOf } from "../format.js";
 import { Live } from "../model/live.js";
 import { orderBatch, refuse } from "../model/orders.js";
+import { Poll } from "../model/polls.js";
 import { onlyFor } from "../model/roles.js";
-import { announce, repeat } from "../model/tasks.js";
-import { Mistake, readValue, valuesOf } from "../model/typing.js";
-import { noSuchTag, notice } from "./frame.js";
-import { plain, recordPanel } from "./batch-record.js";
-import { choice, disarm, flag, guarded, link, panel, symbol, table } from "./widgets.js";
+import { Mistake, valuesOf } from "../model/typing.js";
+import { noSuchTag, notice, waiting } from "./frame.js";
+import { recordPanel } from "./batch-record.js";
+import { choice, disarm, flag, guarded, link, noteTyping, panel, symbol, table, value, valueIn } from "./widgets.js";
 
 /**
  * @typedef {import("../model/line.js").Line} Line
@@ -21,10 +21,9 @@ import { choice, disarm, flag, guarded, link, panel, symbol, table } from "./wid
  *   is_stranded: boolean, steps: Step[], questions: Question[] }} Batch
  * @typedef {{ unit: string, recipes: { name: string, parameters: Quantity[] }[], batches: Batch[],
  *   live_state: string | null, quality: string }} Unit
- * @typedef {{ unit?: string, recipe?: string, number?: number }} Chosen
+ * @typedef {{ first?: string, unit?: string, recipe?: string, number?: number }} Chosen
  */
 
-const ASK_EVERY_MS = 400;
 const ENDED = ["stopped", "aborted", "complete"];
 /** Each order's button, and the states in which it can be given. */
 const ORDERS = [
@@ -35,35 +34,32 @@ const ORDERS = [
 ];
 const STRANDED = " Its recipe no longer fits what it has begun. Roll that revision back, or stop or abort the batch.";
 
-/** @param {Line} line @param {AbortSignal} signal */
-export function batchesPage(line, signal) {
+/** @param {Line} line @param {AbortSignal} signal @param {Chosen} chosen */
+export function batchesPage(line, signal, chosen) {
   const live = new Live(line, signal);
-  /** @type {Chosen} */
-  let chosen = {};
-  /** @type {Unit[] | undefined} */
-  let units;
-  /** @type {import("./batch-record.js").BatchRecord | undefined} */
-  let record;
-  repeat(signal, ASK_EVERY_MS, async () => {
-    units = (await line.get("/v1/batches")) ?? units?.map((it) => ({ ...it, quality: "stale" }));
-    const shown = units?.find(({ unit }) => unit === chosen.unit) ?? units?.[0];
+  /** @type {Poll<Unit[]>} */
+  const poll = new Poll(signal, () => line.get("/v1/batches"));
+  /** @type {Poll<import("./batch-record.js").BatchRecord>} */
+  const record = new Poll(signal, async () => {
+    const shown = poll.answer?.find(({ unit }) => unit === chosen.unit);
     const number = chosen.number ?? shown?.batches[0]?.number;
-    if (shown && number) record = await line.get(`/v1/batches/${encodeURIComponent(shown.unit)}/${number}`);
-    announce();
+    return shown && number ? line.get(`/v1/batches/${encodeURIComponent(shown.unit)}/${number}`) : undefined;
   });
 
   /** @param {string | undefined} tag */
   return (tag) => {
-    if (!units?.length) return notice(units ? "This line makes no batches." : "Waiting for a copy that has caught up…");
-    const unit = tag ? units.find(({ unit }) => unit === tag) : units[0];
+    const units = poll.answer?.map((it) => ({ ...it, quality: poll.quality(it.quality) }));
+    if (!units?.length) return units ? notice("This line makes no batches.") : waiting();
+    tag ||= chosen.first ??= units[0].unit;
+    const unit = units.find(({ unit }) => unit === tag);
     if (!unit) return noSuchTag(line, tag);
-    if (chosen.unit !== unit.unit) chosen = { unit: unit.unit };
+    if (chosen.unit !== tag) Object.assign(chosen, { unit: tag, recipe: undefined, number: undefined });
     const tabs = units.map(({ unit: name, batches: [its] }) => {
       const attributes = { href: link(line.name, "batches", name), "aria-current": name === unit.unit && "true" };
       return h("a", attributes, (its?.why || its?.questions.length > 0) && symbol("medium", undefined), name);
     });
     const [batch] = unit.batches;
-    const its = record?.unit === unit.unit ? record : undefined;
+    const its = record.answer?.unit === unit.unit ? record.answer : undefined;
     return [
       h("nav.units", h("h2", "Unit"), tabs),
       (!batch || ENDED.includes(batch.state)) && starter(line, unit, chosen),
@@ -76,6 +72,7 @@ export function batchesPage(line, signal) {
 function starter(line, { unit, recipes, batches }, chosen) {
   const recipe = recipes.find(({ name }) => name === chosen.recipe) ?? recipes[0];
   if (!recipe) return notice(`${unit} has no recipes.`);
+  chosen.recipe = recipe.name;
   const number = (batches[0]?.number ?? 0) + 1;
   const start = () => {
     const parameters = typedIn(line, unit, document.querySelector("form.recipe"), recipe.parameters);
@@ -90,7 +87,7 @@ function starter(line, { unit, recipes, batches }, chosen) {
     h(
       "form.recipe",
       { key, onsubmit, oninput: disarm },
-      recipe.parameters.map((it) => h("label", `${it.name} `, box(it), " ", unitOf(it))),
+      recipe.parameters.map((it) => h("label", { key: it.name }, `${it.name} `, box(it), " ", unitOf(it))),
       guarded(line, key, "Start", start, { type: "button", ...onlyFor("operator") }, undefined),
     ),
   );
@@ -127,9 +124,8 @@ function stepRow(step, live) {
   /** @type {(values: Values, isLive: boolean) => object[]} */
   const figures = (values, isLive) =>
     Object.entries(values).map(([name, saved]) => {
-      const now = isLive ? live?.reading(`${step.phase}.${name}`) : undefined;
-      const value = now ? h("span.value", { class: now.quality }, h("b", plain(now.value)), flag(now.quality)) : plain(saved);
-      return h("span.figure-of-step", h("small", `${name} `), value);
+      const figure = isLive && live ? value(live, { point: `${step.phase}.${name}` }, {}) : digits(saved);
+      return h("span.figure-of-step", h("small", `${name} `), figure);
     });
   return h(
     "tr",
@@ -160,8 +156,9 @@ function question(line, unit, number, { line: asked, step, text, min, max }) {
 /** @param {Quantity} quantity */
 function box({ name, initial, ...span }) {
   const takes = valuesOf({ point: name, ...span });
+  const oninput = (/** @type {Event} */ { target }) => noteTyping(target, span);
   const attributes = { type: "text", inputmode: "decimal", autocomplete: "off", value: initial, "aria-label": name };
-  return h("input", { ...attributes, placeholder: takes, title: takes, ...onlyFor("operator") });
+  return h("input", { ...attributes, placeholder: takes, title: takes, oninput, ...onlyFor("operator") });
 }
 
 /**
@@ -172,9 +169,10 @@ function typedIn(line, unit, form, quantities) {
   /** @type {Values} */
   const values = {};
   for (const [at, { name, ...span }] of quantities.entries()) {
-    const typed = form?.querySelectorAll("input")[at].value ?? "";
+    const input = form?.querySelectorAll("input")[at];
+    const typed = input?.value;
     try {
-      values[name] = readValue(typed, { point: name, ...span });
+      values[name] = valueIn(input, span);
     } catch (error) {
       if (!(error instanceof Mistake)) throw error;
       refuse(line, `batch ${unit}`, `“${typed}” for ${name}`, error.message);

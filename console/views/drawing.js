@@ -2,14 +2,15 @@
 // They come as a tree that the copy has built from its own lists of elements and attributes, and never as markup.
 
 import { h } from "../dom.js";
-import { number, percent, unit } from "../format.js";
+import { percent, unit } from "../format.js";
+import { shown } from "../model/shown.js";
 import { symbol } from "./widgets.js";
 
 /**
  * @typedef {{ tag: string, attributes: Record<string, string>, children: (Element | string)[] }} Element
  * @typedef {{ unit: string, min: number, max: number, whole: boolean, states: unknown, choices: string[] | undefined }} Field
  * @typedef {{ name: string, text: string, priority: "high" | "medium" | "low", state: string, watched?: { point: string } }} Alarm
- * @typedef {{ value: number | null, quality: string, field: Field, alarm?: Alarm }} Reading
+ * @typedef {{ value: number | null, text: string, quality: string, marks: string[], field: Field, alarm?: Alarm }} Reading
  * @typedef {{ live: import("../model/live.js").Live, fields: Map<string, Field>, alarms: Alarm[], knowsAlarms: boolean,
  *   open: (tag: string) => unknown, chosen?: string, isInButton?: boolean }} Scene
  */
@@ -41,7 +42,7 @@ export function drawn(element, scene) {
   const attributes = {
     ...element.attributes,
     ...(target ? button(target, scene) : {}),
-    "data-quality": alarm && !scene.knowsAlarms ? "stale" : readings.find(({ quality }) => quality !== "good")?.quality,
+    "data-quality": alarm && !scene.knowsAlarms ? "stale" : readings.map(doubtOf).find(Boolean),
     "data-priority": (standing ?? readings.find((it) => it.alarm)?.alarm)?.priority,
     "data-is": filling?.value === null ? "unknown" : switched && position(switched),
     style: filling?.value != null ? `clip-path:inset(${100 - percent(filling.value, filling.field)}% 0 0) fill-box` : null,
@@ -50,11 +51,16 @@ export function drawn(element, scene) {
   return h(element.tag, attributes, value ? inWords(value) : element.children.map((child) => drawn(child, inner)));
 }
 
+/** @type {(reading: Reading) => string | undefined} */
+const doubtOf = ({ quality, marks }) => (quality === "pending" ? quality : marks[0]);
+
 /** @type {(tag: string, scene: Scene) => Reading | undefined} */
 function read(tag, { live, fields, alarms }) {
   const field = fields.get(tag);
-  // A force shows in the quality.
-  return field && { ...live.reading(tag), field, alarm: alarms.find((it) => concerns(it, tag) && !it.name.startsWith("SYS-FORCE")) };
+  if (!field) return;
+  // A force shows in the marks.
+  const alarm = alarms.find((it) => concerns(it, tag) && !it.name.startsWith("SYS-FORCE"));
+  return { ...shown(live.reading(tag), field), field, alarm };
 }
 
 /** @type {(tag: string, scene: Scene) => object} */
@@ -68,10 +74,10 @@ function button(tag, { open, chosen }) {
 }
 
 /** @type {(reading: Reading) => unknown[]} */
-const inWords = ({ value, quality, field, alarm }) => [
-  h("tspan.digits", number(value, field)),
+const inWords = ({ text, marks, field, alarm }) => [
+  h("tspan.digits", text),
   unit(field) && h("tspan.measure", ` ${unit(field)}`),
-  !["good", "pending"].includes(quality) && h("tspan.doubt", ` ${quality}`),
+  marks.map((mark) => h("tspan.doubt", ` ${mark}`)),
   alarm && h("tspan.sign", { class: alarm.state }, ` ${SIGNS[alarm.priority]}`),
 ];
 
@@ -79,8 +85,8 @@ const inWords = ({ value, quality, field, alarm }) => [
  * On is anything above the low end of the span, except that a motor has more states than two.
  * @type {(reading: Reading) => string}
  */
-function position({ value, field }) {
-  if (value === null) return "unknown";
+function position({ value, quality, field }) {
+  if (value === null || quality === "stale") return "unknown";
   if (!field.choices?.includes("tripped")) return value > field.min ? "on" : "off";
   const state = field.choices[value];
   return state === "tripped" ? state : ["running", "starting"].includes(state) ? "on" : "off";

@@ -1,10 +1,11 @@
 // Loops and motors: a tile to watch each by, and a faceplate to operate it.
 
 import { h } from "../dom.js";
-import { percent } from "../format.js";
+import { number, percent } from "../format.js";
 import { write } from "../model/orders.js";
 import { MOTOR_STATES as STATES } from "../model/outcomes.js";
 import { onlyFor } from "../model/roles.js";
+import { shown } from "../model/shown.js";
 import { isStop, see } from "../model/sight.js";
 import { sparkline, trend } from "./trend.js";
 import { choice, disarm, entry, flag, guarded, meter, panel, symbol, value } from "./widgets.js";
@@ -40,17 +41,18 @@ export const LOOP = {
 export const MOTOR = {
   points: (motor) => [`${motor.name}.STATE`, motor.command.point, motor.trip.point],
   tile: (live, motor, marks) => [
-    h("header", h("b", motor.name), marks, h("span.mode", COMMANDS[whole(live, motor.command.point)]?.toUpperCase())),
+    h("header", h("b", motor.name), marks, command(live, motor)),
     h(".reading", motorState(live, motor)),
   ],
-  detail: (line, live, motor, alarms) => {
-    const field = { point: `${motor.name}.STATE`, unit: "", min: 0, max: STATES.length - 1, states: STATES };
-    return [
-      motorPlate(line, live, motor, alarms),
-      trend(line, live, "Trend", [[{ label: "State", field, style: "out" }]]),
-    ];
-  },
+  detail: (line, live, motor, alarms) => [
+    motorPlate(line, live, motor, alarms),
+    trend(line, live, "Trend", [[{ label: "State", field: stateOf(motor), style: "out" }]]),
+  ],
 };
+
+const stateOf = (motor) => ({ point: `${motor.name}.STATE`, unit: "", min: 0, max: STATES.length - 1, states: STATES });
+
+const written = (field) => ({ ...field, kind: "written" });
 
 function whole(live, point) {
   const { value } = live.reading(point);
@@ -59,11 +61,15 @@ function whole(live, point) {
 
 /** The actual mode. Manual stands out, and so does any mode that is not the one asked for. */
 function mode(live, loop) {
-  const [target, actual] = [whole(live, loop.mode.point), whole(live, `${loop.name}.ACTUAL`)];
+  const { value: actual, text, marks } = shown(live.reading(`${loop.name}.ACTUAL`), { states: MODES });
+  const target = whole(live, loop.mode.point);
   const isShed = actual !== null && target !== actual;
-  const kind =
-    live.reading(`${loop.name}.ACTUAL`).quality === "stale" ? "stale" : isShed ? "shed" : actual === MANUAL && "manual";
-  return h("span.mode", { class: kind }, MODES[actual] ?? "–", isShed && ` ≠ ${MODES[target]}`);
+  return h("span.mode", { class: isShed ? "shed" : actual === MANUAL && "manual" }, text, isShed && ` ≠ ${MODES[target]}`, marks.map(flag));
+}
+
+function command(live, motor) {
+  const { text, marks } = shown(live.reading(motor.command.point), written({ states: COMMANDS }));
+  return h("span.mode", text.toUpperCase(), marks.map(flag));
 }
 
 function loopPlate(line, live, loop, alarms) {
@@ -76,7 +82,7 @@ function loopPlate(line, live, loop, alarms) {
   const row = (label, field, box) => h(".row", h("label", label), value(live, field), box);
   const tuning = (field) => {
     const term = field.point.split(".").at(-1);
-    return row(TUNING[term] ?? term, field, entry(line, live, { ...field, role: term === "RATIO" ? "operator" : "engineer" }));
+    return row(TUNING[term] ?? term, written(field), entry(line, live, { ...field, role: term === "RATIO" ? "operator" : "engineer" }));
   };
   return panel(
     loop.name,
@@ -87,7 +93,7 @@ function loopPlate(line, live, loop, alarms) {
       h(
         ".rows",
         h(".row.main", h("label", "PV"), value(live, loop.pv)),
-        row(target === AUTOMATIC ? "SP" : "Auto SP", loop.setpoint, entry(line, live, loop.setpoint)),
+        row(target === AUTOMATIC ? "SP" : "Auto SP", written(loop.setpoint), entry(line, live, loop.setpoint)),
         row("Working SP", loop.working_setpoint),
         row("OUT", loop.output, entry(line, live, loop.manual, { disabled: actual !== MANUAL })),
         meter(live.reading(loop.output.point).value / 100),
@@ -103,7 +109,7 @@ function loopPlate(line, live, loop, alarms) {
 function gauge(live, { pv, working_setpoint }) {
   const [measured, wanted] = [pv, working_setpoint].map(({ point }) => live.reading(point));
   const tick = (share) =>
-    h("span", { style: `bottom:${100 * share}%` }, +(pv.min + share * (pv.max - pv.min)).toPrecision(4));
+    h("span", { style: `bottom:${100 * share}%` }, number(pv.min + share * (pv.max - pv.min)));
   return h(
     ".gauge",
     { class: measured.quality },
@@ -114,10 +120,9 @@ function gauge(live, { pv, working_setpoint }) {
 }
 
 function motorState(live, motor) {
-  const point = `${motor.name}.STATE`;
-  const [state, { quality }] = [STATES[whole(live, point)], live.reading(point)];
-  const lamp = state === "Tripped" ? symbol("medium") : h("i.lamp", { class: state === "Running" && "on" });
-  return h("span.value.motor", { class: quality, "data-point": point }, lamp, h("b", state ?? "–"), flag(quality));
+  const lamp = (state) =>
+    STATES[state] === "Tripped" ? symbol("medium") : h("i.lamp", { class: state === null ? "unknown" : STATES[state] === "Running" && "on" });
+  return h("span.motor", value(live, stateOf(motor), { showsUnit: false, before: lamp }));
 }
 
 function motorPlate(line, live, motor, alarms) {
@@ -135,7 +140,8 @@ function motorPlate(line, live, motor, alarms) {
       : guarded(line, `${motor.name} ${label}`, label, act, attributes, () => see(line, motor.command.point, live));
   };
   const onclick = () => give("Reset", motor.trip, 0)(see(line, motor.trip.point, live));
-  const reset = motor.first_out && h("button", { ...allowed, onclick }, "Reset");
+  const { first_out, blocked_by, bypassed = [], quality } = motor.causes();
+  const reset = first_out && h("button", { ...allowed, onclick }, "Reset");
   return panel(
     motor.name,
     null,
@@ -143,8 +149,9 @@ function motorPlate(line, live, motor, alarms) {
       ".rows",
       h(".row.main", h("label", "State"), motorState(live, motor)),
       h(".row.modes", h("label", "Command"), h(".choice", COMMANDS.slice(0, motor.command.max + 1).map(button))),
-      h(".row", h("label", "First out"), h("span", motor.first_out ?? "–"), reset),
-      h(".row", h("label", "Blocked by"), h("span", motor.blocked_by.join(", ") || "–")),
+      h(".row", h("label", "First out"), h("span", first_out ?? "–", " ", flag(quality)), reset),
+      h(".row.modes", h("label", "Blocked by"), h("span", blocked_by.join(", ") || "–", " ", flag(quality))),
+      bypassed.length > 0 && h(".row.modes", h("label", "Bypassed"), h("span", bypassed.join(", "))),
       h("p.muted", "After a trip it needs a reset, and then a new command."),
     ),
     alarms,

@@ -1,43 +1,59 @@
 // The forces and bypasses that stand, and the way to make one.
 
 import { h } from "../dom.js";
-import { sentence, span, timeOfDay } from "../format.js";
+import { sentence, span, timeOfDay, unit } from "../format.js";
 import { ask, refuse } from "../model/orders.js";
 import { onlyFor } from "../model/roles.js";
 import { announce, persist, repeat } from "../model/tasks.js";
-import { Mistake, readValue } from "../model/typing.js";
+import { Mistake, readAsMeant, valuesOf } from "../model/typing.js";
 import { disarm, flag, guarded, panel, table } from "./widgets.js";
 
 /**
  * @typedef {import("../model/line.js").Line} Line
  * @typedef {{ subject: string, text: string, who: string, until_unix_ms: number, taken: boolean }} Force
- * @typedef {{ subject: string, value: string, minutes: string }} Draft
+ * @typedef {import("../model/typing.js").Field & { kind?: string }} Field
+ * @typedef {{ subject: string, value: string, minutes: string, meant?: Field }} Draft
  */
 
 const ASK_EVERY_MS = 400;
 const LENGTHS = { 1: "1 min", 10: "10 min", 60: "1 h", 480: "8 h", 1440: "24 h" };
 const MOST_OFFERED = 30;
-/** The copy knows each subject's span, and says so if a value lies beyond it. */
-const ANY_NUMBER = { point: "", unit: "", min: -1e9, max: 1e9 };
+const PERCENT = { point: "", unit: "%", min: 0, max: 100 };
+/** @type {Record<string, string>} */
+const SWITCHED = { off: "0", on: "100" };
 
-/** @type {(line: Line, signal: AbortSignal) => () => unknown} */
-export function forcesPage(line, signal) {
+/** @type {(line: Line, signal: AbortSignal, chosen: { draft?: Draft }) => () => unknown} */
+export function forcesPage(line, signal, chosen) {
   let forces = /** @type {Force[] | undefined} */ (undefined);
   let interlocks = /** @type {Record<string, string>} */ ({});
-  const draft = { subject: "", value: "", minutes: "10" };
+  let fields = /** @type {Map<string, Field> | undefined} */ (undefined);
+  const draft = (chosen.draft ??= { subject: "", value: "", minutes: "10" });
   repeat(signal, ASK_EVERY_MS, async () => {
     forces = await line.get("/v1/forces");
     announce();
   });
-  persist(signal, () => line.get("/v1/interlocks")).then((answer) => (interlocks = answer?.interlocks ?? {}));
+  persist(signal, () => line.get("/v1/interlocks")).then(async (answer) => {
+    interlocks = answer?.interlocks ?? {};
+    const catalog = await persist(signal, () => line.catalog());
+    fields = catalog && forceablesIn(catalog);
+  });
 
   return () => {
     const rows = (forces ?? []).map((force) => row(line, force));
     const nothing = forces ? "Nothing is forced or bypassed." : "The forces are not known.";
     const list = table(["Subject", "Is", "By", "Until", "Left>", ""], rows, nothing);
     const doubt = flag(line.isLive || !line.hasBeenAsked ? "good" : "stale");
-    return [panel("Force or bypass", null, form(line, draft, interlocks)), panel("Forces", doubt, h(".scroll", list))];
+    return [panel("Force or bypass", null, form(line, draft, interlocks, fields)), panel("Forces", doubt, h(".scroll", list))];
   };
+}
+
+/**
+ * The sensors and the actuators. A sensor hides an actuator of its name.
+ * @type {(catalog: { actuators: { name: string }[], points: (Field & { name: string })[] }) => Map<string, Field>}
+ */
+function forceablesIn({ actuators, points }) {
+  const all = [...actuators.map(({ name }) => ({ ...PERCENT, name })), ...points.filter(({ kind }) => kind === "measured")];
+  return new Map(all.map((it) => [it.name, it]));
 }
 
 /** @type {(line: Line, force: Force) => object} */
@@ -50,45 +66,57 @@ function row(line, { subject, text, who, until_unix_ms, taken }) {
     h("td.text", sentence(text), !taken && h("small", "Control has not taken it yet")),
     h("td", who),
     h("td", timeOfDay(until_unix_ms)),
-    h("td.number", span(until_unix_ms - Date.now())),
+    h("td.number", span(until_unix_ms - line.now)),
     h("td", guarded(line, `release ${subject}`, "Release", release, onlyFor("operator"))),
   );
 }
 
-/** @type {(line: Line, draft: Draft, interlocks: Record<string, string>) => object} */
-function form(line, draft, interlocks) {
+/** @type {(line: Line, draft: Draft, interlocks: Record<string, string>, fields?: Map<string, Field>) => object} */
+function form(line, draft, interlocks, fields) {
   const [subject, allowed] = [draft.subject.trim(), onlyFor("engineer")];
-  const isBypass = Object.hasOwn(interlocks, subject);
-  /** @type {(name: keyof Draft, label: string) => object} */
+  const [isBypass, forced] = [Object.hasOwn(interlocks, subject), fields?.get(subject)];
+  /** @type {(name: "subject" | "value" | "minutes", label: string) => object} */
   const field = (name, label) => ({
     ...allowed,
     "aria-label": label,
     placeholder: label,
     autocomplete: "off",
     oninput: (/** @type {{ target: HTMLInputElement }} */ { target }) => {
+      if (name === "subject" || !draft.value || !target.value) draft.meant = undefined;
       draft[name] = target.value;
+      draft.meant ??= fields?.get(draft.subject.trim());
       disarm();
       announce();
     },
   });
   const offered = Object.entries(interlocks).filter(([name]) => name.includes(subject)).slice(0, MOST_OFFERED);
   const lengths = Object.entries(LENGTHS).map(([value, text]) => h("option", { value, selected: value === "10" }, `for ${text}`));
-  const button = { disabled: !subject, ...allowed };
+  const button = { disabled: !subject || !fields, ...allowed };
   return h(
     ".entry.force",
     h("input", { ...field("subject", "Sensor, actuator or interlock"), list: "interlocks" }),
     h("datalist", { id: "interlocks" }, offered.map(([value, condition]) => h("option", { value }, condition))),
     h("input", { ...field("value", "Value"), inputmode: "decimal", hidden: isBypass }),
-    h("span.muted", isBypass && interlocks[subject]),
+    h("span.muted", isBypass ? interlocks[subject] : forced && `${valuesOf(forced)} ${unit(forced)}`),
     h("select", field("minutes", "For how long"), lengths),
-    guarded(line, "force", isBypass ? "Bypass" : "Force", () => impose(line, { ...draft, subject }, isBypass), button),
+    guarded(line, "force", isBypass ? "Bypass" : "Force", () => impose(line, draft, isBypass, forced), button),
   );
 }
 
-/** @type {(line: Line, draft: Draft, isBypass: boolean) => void} */
-function impose(line, { subject, value: typed, minutes }, isBypass) {
+/** @type {(draft: Draft, field?: Field) => number} */
+function valueOf(draft, field) {
+  const { value: typed, meant = field } = draft;
+  draft.meant = undefined;
+  if (!field || !meant) throw new Mistake("that is no sensor, actuator or interlock of this line");
+  const word = typed.trim().toLowerCase();
+  return readAsMeant(field.kind !== "measured" && Object.hasOwn(SWITCHED, word) ? SWITCHED[word] : typed, meant, field);
+}
+
+/** @type {(line: Line, draft: Draft, isBypass: boolean, field?: Field) => void} */
+function impose(line, draft, isBypass, field) {
+  const [subject, { value: typed, minutes }] = [draft.subject.trim(), draft];
   try {
-    const value = isBypass ? undefined : readValue(typed, ANY_NUMBER);
+    const value = isBypass ? undefined : valueOf(draft, field);
     const what = isBypass ? `Bypass ${subject}` : `Force ${subject} to ${value}`;
     ask(line, subject, what, "/v1/forces", { subject, value, duration_ms: Number(minutes) * 60_000 });
   } catch (error) {

@@ -3,7 +3,7 @@
 import { h } from "../dom.js";
 import { count, timeOfDay, words } from "../format.js";
 import { tally } from "../model/alarms.js";
-import { signIn, signOut } from "../model/api.js";
+import { signIn, signOut, timeAt } from "../model/api.js";
 import { hornState, pressHorn } from "../model/horn.js";
 import { outage, unwelcome } from "./outage.js";
 import { receipts } from "./receipts.js";
@@ -19,14 +19,15 @@ export function frame({ plant, line, page, tags }, body) {
     h("nav.crumbs", h("a", { href: "#/" }, "Plant"), line && h("b", line.name)),
     h("nav.tabs", line ? Object.entries(tags).map(tab) : plantTabs(page)),
     line && forced(line),
-    summary(line ? [line] : plant.lines),
+    summary(line ? [line] : plant.lines.filter((line) => !line.isForeign)),
     horn(),
     line && h("span.source", source(line)),
     h("span", plant.me.name === plant.me.role ? plant.me.name : `${plant.me.name} (${plant.me.role})`),
     h("a.sign-out", { href: "/", onclick: signOut }, "Sign out"),
-    h("time", timeOfDay(Date.now())),
+    h("time", timeOfDay(line?.now ?? timeAt(location.origin))),
   );
-  const banner = line ? outage(line) : plant.lines.every((line) => line.isTokenRefused) && unwelcome(plant.lines[0]);
+  const refuser = plant.lines.every((line) => line.isTokenRefused) && (plant.lines.find((line) => !line.isForeign) ?? plant.lines[0]);
+  const banner = line ? outage(line) : refuser && unwelcome(refuser);
   return h(".frame", bar, h("main", { key: `${line?.name} ${page}` }, banner, body), receipts());
 }
 
@@ -36,7 +37,7 @@ const plantTabs = (page) => [
 ];
 
 function forced(line) {
-  const forces = line.overview?.system_alarms.filter(({ name }) => name.startsWith("SYS-FORCE-")).length;
+  const forces = line.forces.length;
   return forces > 0 && h("a.flag", { href: link(line.name, "forces") }, `${forces} forced`);
 }
 
@@ -49,7 +50,7 @@ function horn() {
 function summary(lines) {
   const total = tally(lines);
   const counts = alarmCounts(total);
-  const isKnown = lines.every((line) => line.overview?.alarm_quality === "good");
+  const isKnown = lines.length > 0 && lines.every((line) => line.overview?.alarm_quality === "good");
   const quiet = !isKnown ? "Alarms not known" : !total.shelved && "No alarms";
   const shelved = total.shelved > 0 && h("span", `${count(total.shelved)} shelved`);
   const unacknowledged = total.unacknowledged > 0 && h("b", `${count(total.unacknowledged)} unacknowledged`);
@@ -63,6 +64,11 @@ function source(line) {
 }
 
 export const notice = (text) => h("p.notice", text);
+
+/** What a page shows until it has what it needs. */
+export const waiting = (text = "Waiting for a copy that has caught up…") => h("p.notice", { "aria-busy": "true" }, text);
+
+export const isWaiting = (content) => Boolean(content.attributes?.["aria-busy"]);
 
 export const noSuchTag = (line, tag) => notice(`There is no such tag on this page of ${line.name}: ${tag}`);
 

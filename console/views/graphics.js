@@ -5,7 +5,7 @@ import { allAlarms, followAlarms, isStanding } from "../model/alarms.js";
 import { Live } from "../model/live.js";
 import { announce, persist } from "../model/tasks.js";
 import { concerns, drawn, tagsIn } from "./drawing.js";
-import { noSuchTag, notice } from "./frame.js";
+import { noSuchTag, notice, waiting } from "./frame.js";
 import { alarmLinks, followBlocks } from "./loops.js";
 import { pointDetail, readablesIn } from "./points.js";
 import { flag, link, panel } from "./widgets.js";
@@ -18,8 +18,8 @@ import { flag, link, panel } from "./widgets.js";
  * @typedef {{ name: string, kind: { points: (block: Block) => string[], detail: (line: Line, live: Live, block: Block) => unknown } }} Block
  */
 
-/** @type {(line: Line, signal: AbortSignal) => (place?: string) => unknown} */
-export function graphicsPage(line, signal) {
+/** @type {(line: Line, signal: AbortSignal, first: { tag?: string }) => (place?: string) => unknown} */
+export function graphicsPage(line, signal, first) {
   const [live, process] = [new Live(line, signal), followAlarms(line, signal)];
   /** @type {{ all?: Block[], chosen?: Block }} */
   const blocks = followBlocks(line, signal);
@@ -41,17 +41,17 @@ export function graphicsPage(line, signal) {
   };
 
   return (place = "") => {
-    if (!units?.length) return notice(units ? "No unit of this line has a graphic." : "Waiting for a copy that has caught up…");
-    const [unit, tag] = (place || units[0]).split(",");
+    if (!units?.length) return units ? notice("No unit of this line has a graphic.") : waiting();
+    const [unit, tag] = (place || (first.tag ??= units[0])).split(",");
     if (!units.includes(unit)) return noSuchTag(line, unit);
     if (!graphics.has(unit)) fetchGraphic(unit);
     const graphic = graphics.get(unit);
-    if (!graphic || !fields) return notice("Fetching the graphic…");
+    if (!graphic || !fields || !blocks.all) return waiting("Fetching the graphic…");
 
     const [block, point] = [(blocks.chosen = blocks.all?.find(({ name }) => name === tag)), fields.get(tag)];
     live.want([...graphic.tags, tag, ...(block?.kind.points(block) ?? [])].filter((name) => fields?.has(name)));
     /** @type {Alarm[]} */
-    const alarms = allAlarms(line, process.answer).filter(isStanding);
+    const alarms = allAlarms(line, process).filter(isStanding);
     const here = alarms.filter((it) => it.name.startsWith(`${unit}-`) || graphic.tags.some((tag) => concerns(it, tag)));
     const open = (/** @type {string} */ tag) => (location.hash = link(line.name, "graphics", `${unit},${tag}`));
     const scene = { live, fields, alarms: here, knowsAlarms: process.quality === "good", open, chosen: tag };

@@ -23,12 +23,12 @@ export function holders(line) {
     "Holders",
     h("span.muted", "gaps as measured at the gateways; one cycle means none was lost"),
     line.holders.length > 0 && lanes(line),
-    table(headings, line.holders.map(row), "No gateway has reported a holder yet."),
+    table(headings, line.holders.map((tenure) => row(tenure, line.now)), "No gateway has reported a holder yet."),
   );
 }
 
 function lanes(line) {
-  const now = Date.now();
+  const { now } = line;
   const view = { min: Math.min(line.holders.at(-1).began, now - SHORTEST_VIEW_MS), max: now };
   const bar = (tenure) => {
     const [from, to] = [tenure.began, tenure.ended ?? now].map((time) => percent(time, view));
@@ -44,7 +44,7 @@ function lanes(line) {
   return h(".lanes", line.copies.map(lane), h("b"), h(".ticks", ticks));
 }
 
-function row(tenure) {
+function row(tenure, now) {
   const longest = longestGap(tenure);
   const each = Object.entries(tenure.gaps_ms).map(([gateway, ms]) => `${gateway}: ${gap(ms)}`);
   const isOver = longest > PROMISED_MS;
@@ -55,7 +55,7 @@ function row(tenure) {
     h("td", h("span.chip", { class: tenure.ended === null && "holder" }, tenure.holder)),
     h("td.number", tenure.epoch),
     h("td", CAUSES[tenure.cause] ?? tenure.cause),
-    h("td.number", span((tenure.ended ?? Date.now()) - tenure.began)),
+    h("td.number", span((tenure.ended ?? now) - tenure.began)),
     h("td.number", { title: each.join("\n") }, h("b", longest === null ? "–" : gap(longest))),
     h(
       "td",

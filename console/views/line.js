@@ -3,7 +3,7 @@
 import { h } from "../dom.js";
 import { gap, plural, sentence, span, words } from "../format.js";
 import { isStopped, systemAlarms } from "../model/alarms.js";
-import { longestGap } from "../model/line.js";
+import { isTakeover, longestGap } from "../model/line.js";
 import { handOver } from "../model/orders.js";
 import { onlyFor } from "../model/roles.js";
 import { CAUSES, holders } from "./holders.js";
@@ -27,7 +27,8 @@ export function linePage(line) {
 
 function figures(line, overview) {
   const { status, spare, latest } = overview;
-  const [driven, gateways, last] = [status.driven.length, status.gateways.length, longestGap(latest)];
+  const takeover = [latest, ...line.holders].find(isTakeover);
+  const [driven, gateways, last] = [status.driven.length, status.gateways.length, longestGap(takeover)];
   const hasGatewayAlarm = overview.system_alarms.some(({ name }) => /^SYS-(GATEWAY|STOPPED)/.test(name));
   const holds = status.holder && latest?.epoch === status.epoch;
   const redundancy = spare > 0 ? plural(spare, "spare copy", "spare copies") : spare === 0 ? "No spare" : "No majority";
@@ -50,7 +51,7 @@ function figures(line, overview) {
     figure(
       "Last takeover's gap",
       last === null ? "–" : gap(last),
-      last === null ? "no takeover seen" : CAUSES[latest.cause],
+      last === null ? "no takeover seen" : CAUSES[takeover.cause],
     ),
   );
 }
@@ -138,11 +139,11 @@ function hears(peers) {
   return h(".chips", "Hears", peers.map(chip));
 }
 
-function gatewayCard(line, { status }, { name, link, silent_ms, simulated, spare, faulty_devices = {} }, isPaired) {
+function gatewayCard(line, { status }, { name, link, silent_ms, disk_fails, simulated, spare, faulty_devices = {} }, isPaired) {
   const faults = Object.entries(faulty_devices);
   const isDriven = status.driven.includes(name);
-  const trouble =
-    link === "up" ? "Not driven" : link === "silent" && silent_ms ? `Silent for ${span(silent_ms)}` : words(link);
+  const silence = link === "silent" && silent_ms ? `Silent for ${span(silent_ms)}` : words(link);
+  const trouble = disk_fails ? "Its disk takes no writes" : link === "up" ? "Not driven" : silence;
   const last = line.holders[0]?.gaps_ms[name];
   return h(
     ".node.gateway",

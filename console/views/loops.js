@@ -4,9 +4,10 @@ import { h } from "../dom.js";
 import { words } from "../format.js";
 import { PRIORITIES, followAlarms, isStanding } from "../model/alarms.js";
 import { Live } from "../model/live.js";
-import { announce, persist, repeat } from "../model/tasks.js";
+import { Poll } from "../model/polls.js";
+import { announce, persist } from "../model/tasks.js";
 import { LOOP, MOTOR } from "./faceplates.js";
-import { noSuchTag, notice } from "./frame.js";
+import { noSuchTag, notice, waiting } from "./frame.js";
 import { link, symbol } from "./widgets.js";
 
 const unitOf = ({ name }) => (name.includes("-") ? name.split("-")[0] : "Line");
@@ -30,34 +31,31 @@ export function alarmLinks(line, alarms) {
 /** `all` the line's loops and motors, once they have come. Set `chosen` to the one whose faceplate is open. */
 export function followBlocks(line, signal) {
   const blocks = {};
-  persist(signal, () => line.get("/v1/faceplates", { patience: 10_000 })).then((plates) => {
-    const as = (kind) => (plate) => ({ ...plate, kind });
-    blocks.all = plates && [...plates.loops.map(as(LOOP)), ...plates.motors.map(as(MOTOR))];
-    announce();
-  });
   // A motor's first-out and what blocks it are words, not points.
-  repeat(signal, 500, async () => {
-    const motor = blocks.chosen;
-    if (motor?.kind !== MOTOR) return;
-    const plates = await line.get(`/v1/faceplates?prefix=${encodeURIComponent(motor.name)}`);
-    Object.assign(
-      motor,
-      plates?.motors.find(({ name }) => name === motor.name),
-    );
+  const ask = ({ name, kind } = {}) => kind === MOTOR && line.get(`/v1/faceplates?prefix=${encodeURIComponent(name)}`);
+  const poll = new Poll(signal, () => ask(blocks.chosen));
+  const causes = (plate) => {
+    const now = poll.answer?.motors.find(({ name }) => name === plate.name);
+    return now ? { ...now, quality: poll.quality(now.trip.quality) } : { first_out: null, blocked_by: [], quality: "pending" };
+  };
+  persist(signal, () => line.get("/v1/faceplates", { patience: 10_000 })).then((plates) => {
+    const motors = plates?.motors.map((plate) => ({ ...plate, kind: MOTOR, causes: () => causes(plate) }));
+    blocks.all = plates && [...plates.loops.map((plate) => ({ ...plate, kind: LOOP })), ...motors];
+    announce();
   });
   return blocks;
 }
 
-export function loopsPage(line, signal) {
+export function loopsPage(line, signal, first) {
   const process = followAlarms(line, signal);
   const live = new Live(line, signal);
   const followed = followBlocks(line, signal);
 
   return (tag) => {
     const blocks = followed.all;
-    if (!blocks?.length)
-      return notice(blocks ? "This line has no loops or motors." : "Waiting for a copy that has caught up…");
-    const chosen = (followed.chosen = tag ? blocks.find(({ name }) => name === tag) : blocks[0]);
+    if (!blocks?.length) return blocks ? notice("This line has no loops or motors.") : waiting();
+    tag ||= first.tag ??= blocks[0].name;
+    const chosen = (followed.chosen = blocks.find(({ name }) => name === tag));
     const [units, unit] = [Map.groupBy(blocks, unitOf), chosen && unitOf(chosen)];
     const shown = units.get(unit) ?? [];
     live.want(shown.flatMap((block) => block.kind.points(block)));

@@ -41,6 +41,13 @@ export function machinesOfPlant(statuses) {
 }
 
 /**
+ * A line of which no copy answers any more. Its machines must not look the better for that.
+ * @param {Status} status
+ * @returns {Status}
+ */
+export const silenced = ({ machines }) => ({ machines: machines.map((it) => ({ ...it, silent: it.nodes, loss: "" })) });
+
+/**
  * @param {string[]} headings
  * @param {unknown[]} machines
  * @param {unknown[]} networks

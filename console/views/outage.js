@@ -28,7 +28,7 @@ function explanation(line) {
   const remedies = new Set(waits.flatMap(([, waiting]) => waiting ?? []).map(({ remedy }) => remedy));
   const since =
     last?.ended &&
-    `The last command was from copy ${last.holder} at ${timeOfDay(last.ended)}, ${span(Date.now() - last.ended)} ago. `;
+    `The last command was from copy ${last.holder} at ${timeOfDay(last.ended)}, ${span(line.now - last.ended)} ago. `;
   return [
     h("p", since, "Gateways hold their outputs briefly, and then move them to the safe state."),
     h(
@@ -65,7 +65,7 @@ export function unwelcome(line) {
     "section.banner.doubt",
     { role: "alert" },
     h("h1", `${line.name} does not accept your token`),
-    h("p", `${sentence(line.refusal)}. All that is shown here is old.`),
+    h("p", `${sentence(line.refusal)}.`, !line.isForeign && " All that is shown here is old."),
     h("p", h("button", { onclick: signOut }, "Sign in again")),
   );
 }

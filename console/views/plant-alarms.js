@@ -11,6 +11,8 @@ import { Places } from "./places.js";
 /** @typedef {import("../model/line.js").Line} Line */
 
 const ASK_EVERY_MS = 700;
+/** Each line's turn comes round in this time, unless copies are slow to answer. */
+const FRESH_MS = 3000;
 const AT_ONCE = 8;
 const MOST_LISTED = 300;
 
@@ -24,16 +26,19 @@ export function plantAlarmsPage(lines, signal) {
   for (let turn = 0; turn < AT_ONCE; turn++) {
     repeat(signal, ASK_EVERY_MS, async () => {
       for (const line of lines.filter((_, at) => at % AT_ONCE === turn)) {
-        answers.set(line, hasProcessAlarms(line) ? await line.get("/v1/alarms") : undefined);
+        const answer = hasProcessAlarms(line) ? await line.get("/v1/alarms") : undefined;
+        answers.set(line, answer && { answer, at: performance.now() });
       }
     });
   }
   /** @type {(line: Line) => boolean} */
-  const isKnown = (line) => line.overview?.alarm_quality === "good" && (!hasProcessAlarms(line) || answers.get(line));
+  const isFresh = (line) => performance.now() - answers.get(line)?.at < FRESH_MS;
+  /** @type {(line: Line) => boolean} */
+  const isKnown = (line) => line.overview?.alarm_quality === "good" && (!hasProcessAlarms(line) || isFresh(line));
 
   return () => {
-    const all = lines.flatMap((line) => allAlarms(line, answers.get(line))).sort(byUrgency);
-    const unknown = lines.filter((line) => !isKnown(line));
+    const all = lines.flatMap((line) => allAlarms(line, { ...answers.get(line), isFresh: isFresh(line) })).sort(byUrgency);
+    const unknown = lines.filter((line) => !isKnown(line) && !line.isForeign);
     const silent = unknown.filter((line) => line.hasBeenAsked && !line.overview).map((line) => line.name);
     const quality = unknown.length ? (unknown.some((line) => line.hasBeenAsked) ? "stale" : "pending") : "good";
     return [

@@ -1,28 +1,28 @@
 // Every line at a glance. Tiles keep their places, and those in trouble are also listed in words.
 
 import { h } from "../dom.js";
-import { count, gap, plural, span, words } from "../format.js";
+import { count, gap, plural, sentence, span, words } from "../format.js";
 import { PRIORITIES, isStopped, tally } from "../model/alarms.js";
-import { longestGap } from "../model/line.js";
+import { isTakeover, longestGap } from "../model/line.js";
 import { survey } from "../model/plant.js";
-import { machinesOfPlant } from "./machines.js";
+import { machinesOfPlant, silenced } from "./machines.js";
 import { alarmCounts, figure, link, panel, searchBox, symbol } from "./widgets.js";
 
 const MOST_LISTED = 50;
 const MOST_TEXTS = 4;
 /** From the worst. */
-const CONDITIONS = ["stopped", "unreachable", ...PRIORITIES, "normal", "pending"];
+const CONDITIONS = ["stopped", "unreachable", ...PRIORITIES, "normal", "pending", "foreign"];
 
-export function plantPage(lines, signal) {
+export function plantPage(lines, signal, chosen) {
   const progress = survey(lines, signal);
   const size = lines.length > 150 ? "small" : lines.length > 12 ? "medium-sized" : "large";
-  let filter = "";
   return () => {
+    const { filter = "" } = chosen;
     const all = lines.map(assess);
     const shown = all.filter(({ line }) => line.name.toLowerCase().includes(filter.toLowerCase()));
-    const tools = [legend(), searchBox("Find a line", filter, (text) => (filter = text))];
+    const tools = [legend(), searchBox("Find a line", filter, (text) => (chosen.filter = text))];
     return [
-      figures(all, progress.roundMs),
+      figures(all.filter(({ line }) => !line.isForeign), progress.roundMs),
       h(
         ".plant",
         panel(
@@ -34,16 +34,18 @@ export function plantPage(lines, signal) {
             shown.map((one) => tile(one, size)),
           ),
         ),
-        h(".stack", machinesOfPlant(all.flatMap(({ overview }) => overview?.status ?? [])), attention(shown)),
+        h(".stack", machinesOfPlant(all.flatMap(statusOf)), attention(shown)),
       ),
     ];
   };
 }
 
+const statusOf = ({ line, overview }) => overview?.status ?? (line.lastStatus && !line.refusal ? silenced(line.lastStatus) : []);
+
 function assess(line) {
   const [overview, alarms] = [line.overview, tally([line])];
   const worst = PRIORITIES.find((priority) => alarms[priority]);
-  const silence = line.hasBeenAsked ? "unreachable" : "pending";
+  const silence = line.isForeign ? "foreign" : line.hasBeenAsked ? "unreachable" : "pending";
   const condition = !overview ? silence : isStopped(overview) ? "stopped" : (worst ?? "normal");
   return { line, overview, alarms, worst, condition };
 }
@@ -78,10 +80,11 @@ function figures(all, roundMs) {
 }
 
 function tile({ line, overview, alarms, worst, condition }, size) {
+  const absence = line.isForeign ? "Not yours" : line.isTokenRefused ? "Token refused" : "No answer";
   const attributes = {
     class: condition,
     href: link(line.name),
-    title: `${line.name}: ${overview ? brief(overview) : "no answer"}`,
+    title: `${line.name}: ${overview ? brief(overview) : absence}`,
   };
   const chips = h(
     ".chips",
@@ -91,15 +94,15 @@ function tile({ line, overview, alarms, worst, condition }, size) {
     // Among hundreds, the part of a name that they all share says nothing.
     return h("a.tile", attributes, h("header", h("b", line.name.replace(/^.*-/, "")), worst && symbol(worst)), chips);
   }
-  const last = longestGap(overview?.latest);
-  const takeover =
-    last === null ? "No takeover yet" : `Takeover ${span(overview.latest.began_ms_ago)} ago, gap ${gap(last)}`;
+  const latest = overview?.latest;
+  const age = latest && span(latest.began_ms_ago);
+  const takeover = isTakeover(latest) ? `Takeover ${age} ago, gap ${gap(longestGap(latest))}` : age && `No takeover for ${age}`;
   return h(
     "a.tile",
     attributes,
     h("header", h("b", line.name), size === "large" ? h("span", alarmCounts(alarms)) : worst && symbol(worst)),
     chips,
-    h("small", overview ? brief(overview) : condition === "pending" ? "…" : "No answer"),
+    h("small", overview ? brief(overview) : condition === "pending" ? "…" : absence),
     size === "large" &&
       overview &&
       h("small", `${overview.status.driven.length} of ${overview.status.gateways.length} gateways driven`),
@@ -145,7 +148,7 @@ function attention(all) {
 
 function trouble({ line, overview, worst }) {
   const process = processAlarms(overview);
-  const texts = overview ? overview.system_alarms.map(({ text }) => text) : [line.refusal ?? "No copy answers"];
+  const texts = overview ? overview.system_alarms.map(({ text }) => text) : [sentence(line.refusal ?? "no copy answers")];
   const returned = overview?.returned_alarms?.length;
   if (texts.length > MOST_TEXTS + 1) texts.push(`and ${texts.splice(MOST_TEXTS).length} more`);
   if (returned) texts.push(`${plural(returned, "alarm")} over, but not acknowledged`);

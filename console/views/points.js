@@ -1,10 +1,10 @@
 // Search among all of a line's points. Only the rows that are shown are streamed.
 
 import { h } from "../dom.js";
-import { count, plural, words } from "../format.js";
+import { count, plural, range, words } from "../format.js";
 import { Live } from "../model/live.js";
 import { announce, persist } from "../model/tasks.js";
-import { noSuchTag, notice } from "./frame.js";
+import { noSuchTag, waiting } from "./frame.js";
 import { sparkline, trend } from "./trend.js";
 import { choice, entry, link, panel, searchBox, table, value } from "./widgets.js";
 
@@ -23,22 +23,27 @@ export function readablesIn(catalog) {
   return new Map(sorted.map((point) => [point.name, { ...point, point: point.name }]));
 }
 
-export function pointsPage(line, signal) {
+export function pointsPage(line, signal, query) {
   const live = new Live(line, signal);
   let points, found;
-  const query = { text: "", kind: "" };
-  const search = (change) => (found = matches([...points.values()], Object.assign(query, change)));
+  Object.assign(query, { text: "", kind: "", ...query });
+  // The first match stays the chosen one until the search changes, whatever a revision adds or removes.
+  const search = (change) => {
+    found = matches([...points.values()], Object.assign(query, change));
+    query.first = (!change && query.first) || found[0]?.name;
+  };
   persist(signal, () => line.catalog()).then((catalog) => {
     if (!catalog) return;
     points = readablesIn(catalog);
-    search({});
+    search();
     announce();
   });
 
   return (tag) => {
-    if (!points) return notice("Fetching the catalog…");
+    if (!points) return waiting("Fetching the catalog…");
     const shown = found.slice(0, MOST_ROWS);
-    const chosen = tag && !points.has(tag) ? undefined : (found.find(({ name }) => name === tag) ?? shown[0]);
+    if (!tag || (points.has(tag) && !found.includes(points.get(tag)))) tag = query.first;
+    const chosen = points.get(tag);
     live.want(
       [...shown, chosen]
         .filter(Boolean)
@@ -60,7 +65,7 @@ export function pointsPage(line, signal) {
     return h(
       ".points",
       panel(`${count(found.length)} of ${plural(points.size, "point")}`, tools, list),
-      chosen ? pointDetail(line, live, chosen) : tag && !points.has(tag) && noSuchTag(line, tag),
+      chosen ? pointDetail(line, live, chosen) : tag && noSuchTag(line, tag),
     );
   };
 }
@@ -84,11 +89,11 @@ function row(line, live, point, isChosen) {
   return h(
     "tr",
     { key: point.name, "aria-current": isChosen && "true" },
-    h("td", h("a", { href: link(line.name, "points", point.name) }, point.name), " ", h("span.muted", point.description)),
+    h("td.tag", h("a", { href: link(line.name, "points", point.name) }, point.name), " ", h("span.muted", point.description)),
     h("td.muted", point.kind),
     h("td.number", value(live, point)),
     h("td", sparkline(live, [{ field: point, style: "pv" }])),
-    h("td.number.muted", `${+point.min.toPrecision(4)} to ${+point.max.toPrecision(4)}`),
+    h("td.number.muted", range(point)),
   );
 }
 

@@ -3,48 +3,48 @@
 import { h } from "../dom.js";
 import { Live } from "../model/live.js";
 import { write } from "../model/orders.js";
+import { Poll } from "../model/polls.js";
 import { onlyFor } from "../model/roles.js";
 import { see } from "../model/sight.js";
-import { announce, repeat } from "../model/tasks.js";
-import { noSuchTag, notice } from "./frame.js";
-import { flag, guarded, link, panel, symbol } from "./widgets.js";
+import { announce, persist } from "../model/tasks.js";
+import { noSuchTag, notice, waiting } from "./frame.js";
+import { flag, guarded, link, panel, symbol, value } from "./widgets.js";
 
 /**
  * @typedef {import("../model/line.js").Line} Line
- * @typedef {{ name: string, fault: string, stopped: string | null, line: number | null }} Program
+ * @typedef {{ name: string, fault: string, stopped: string | null, line: number | null, quality?: string }} Program
  * @typedef {{ name: string, point: string, type: string, members: Record<number, string> }} Variable
  * @typedef {{ file: string, source: string, variables: Variable[] }} Listing
  * @typedef {{ text: string, variables: Variable[] }} Row
  */
 
-const ASK_EVERY_MS = 500;
 /** Comments and strings, in which a word is no variable. */
 const PROSE = /\(\*[^]*?\*\)|\/\*[^]*?\*\/|\/\/.*|'(?:\$.|[^'\n])*'/g;
 /** Not a parameter's name, as `IN` is in `Delay(IN := Go)`. */
 const NAME = /(?<![\w#"]|[(,]\s*(?=\w+\s*(?::=|=>)))[A-Za-z_][\w.]*/g;
 
-/** @param {Line} line @param {AbortSignal} signal */
-export function programsPage(line, signal) {
+/** @param {Line} line @param {AbortSignal} signal @param {{ tag?: string }} first */
+export function programsPage(line, signal, first) {
   const live = new Live(line, signal);
-  /** @type {Map<string, Listing & { rows: Row[] }>} */
+  /** @type {Map<string, Listing & { rows: Row[] } | undefined>} */
   const listings = new Map();
-  /** @type {Program[] | undefined} */
-  let programs;
-  /** @type {Program | undefined} */
-  let chosen;
-  repeat(signal, ASK_EVERY_MS, async () => {
-    programs = (await line.get("/v1/programs")) ?? programs;
-    const name = (chosen ?? programs?.[0])?.name;
-    const listing = name && !listings.has(name) && (await line.get(`/v1/programs/${encodeURIComponent(name)}`));
-    if (name && listing) listings.set(name, { ...listing, rows: rowsOf(listing) });
+  /** @type {Poll<Program[]>} */
+  const poll = new Poll(signal, () => line.get("/v1/programs"));
+  const fetchListing = async (/** @type {string} */ name) => {
+    listings.set(name, undefined);
+    const listing = await persist(signal, () => line.get(`/v1/programs/${encodeURIComponent(name)}`));
+    listings.set(name, listing && { ...listing, rows: rowsOf(listing) });
     announce();
-  });
+  };
 
   /** @param {string | undefined} tag */
   return (tag) => {
-    if (!programs?.length) return notice(programs ? "This line has no programs." : "Waiting for a copy that has caught up…");
-    const program = (chosen = tag ? programs.find(({ name }) => name === tag) : programs[0]);
+    const programs = poll.answer;
+    if (!programs?.length) return programs ? notice("This line has no programs.") : waiting();
+    tag ||= first.tag ??= programs[0].name;
+    const program = programs.find(({ name }) => name === tag);
     if (!program) return noSuchTag(line, tag);
+    if (!listings.has(program.name)) fetchListing(program.name);
     const listing = listings.get(program.name);
     live.want(listing?.variables.map(({ point }) => point) ?? []);
     const tabs = programs.map(({ name, stopped }) => {
@@ -52,9 +52,10 @@ export function programsPage(line, signal) {
       return h("a", attributes, stopped && symbol("high", undefined), name);
     });
     const rows = listing?.rows.map((row, at) => sourceRow(line, live, row, at + 1, program));
+    const tools = controls(line, program, poll.quality(program.quality));
     return [
       h("nav.units", h("h2", "Program"), tabs),
-      panel(listing?.file ?? program.name, controls(line, program), h(".scroll.listing", h("table", h("tbody", rows)))),
+      panel(listing?.file ?? program.name, tools, h(".scroll.listing", h("table", h("tbody", rows)))),
     ];
   };
 }
@@ -77,9 +78,11 @@ function rowsOf({ source, variables }) {
 function sourceRow(line, live, { text, variables }, number, program) {
   /** @param {Variable} variable */
   const chip = (variable) => {
-    const { value, quality } = live.reading(variable.point);
-    const attributes = { class: quality, href: link(line.name, "points", variable.point), "data-point": variable.point };
-    return h("a.value", attributes, h("small", variable.name), h("b", spell(value, variable)), flag(quality));
+    const { name, point, type, members } = variable;
+    const field = { point, states: type === "BOOL" ? ["FALSE", "TRUE"] : members };
+    /** @type {(text: string, ms: number | null) => string} */
+    const spell = (text, ms) => (type === "TIME" && ms !== null ? `T#${ms / 1000}s` : text);
+    return h("a", { href: link(line.name, "points", point) }, value(live, field, { before: () => h("small", name), spell }));
   };
   const isAtFault = number === program.line;
   return h(
@@ -91,22 +94,12 @@ function sourceRow(line, live, { text, variables }, number, program) {
   );
 }
 
-/**
- * As the program would write it.
- * @param {number | null} value @param {Variable} variable
- */
-function spell(value, { type, members }) {
-  if (value == null) return "–";
-  if (type === "BOOL") return value ? "TRUE" : "FALSE";
-  if (type === "TIME") return `T#${value / 1000}s`;
-  return members[value] ?? String(Number.isInteger(value) ? value : Number(value.toPrecision(6)));
-}
-
-/** @param {Line} line @param {Program} program */
-function controls(line, { name, fault, stopped }) {
+/** @param {Line} line @param {Program} program @param {string} quality */
+function controls(line, { name, fault, stopped }, quality) {
   const label = stopped ? "Reset" : "Stop";
   /** @param {import("../model/sight.js").Sight} [sight] */
   const order = (sight) => write(line, `${label} of ${name}`, { [fault]: stopped ? 0 : 1 }, sight);
   const look = () => (stopped ? see(line, fault) : undefined);
-  return [h("b.running", stopped ?? "Running"), guarded(line, `${fault} ${label}`, label, order, onlyFor("operator"), look)];
+  const state = h("b.running", stopped ?? (quality === "stale" ? "Not known to be running" : "Running"));
+  return [state, flag(quality), guarded(line, `${fault} ${label}`, label, order, onlyFor("operator"), look)];
 }

@@ -1,7 +1,7 @@
 // Who changed what, with the line's alarms, takeovers and revisions.
 
 import { h } from "../dom.js";
-import { count, sentence, timeOfDay, words } from "../format.js";
+import { count, number as digits, sentence, timeOfDay, words } from "../format.js";
 import { call } from "../model/api.js";
 import { announce, repeat } from "../model/tasks.js";
 import { choice, flag, panel, searchBox, symbol, table } from "./widgets.js";
@@ -24,10 +24,9 @@ const KINDS = {
   "Takeovers and revisions": ["takeover", "revision"],
 };
 
-/** @type {(line: Line, signal: AbortSignal) => () => unknown} */
-export function recordsPage(line, signal) {
-  let [prefix, kind] = ["", "All"];
-  const query = () => JSON.stringify({ prefix: prefix.trim(), kinds: KINDS[kind], limit: SHOWN });
+/** @type {(line: Line, signal: AbortSignal, chosen: { prefix?: string, kind?: string }) => () => unknown} */
+export function recordsPage(line, signal, chosen) {
+  const query = () => JSON.stringify({ prefix: chosen.prefix?.trim(), kinds: KINDS[chosen.kind ?? "All"], limit: SHOWN });
   /** A copy that has been replaced lacks the older records, so every copy is asked. */
   const answers = /** @type {Map<string, { asked: string, records: Entry[] }>} */ (new Map());
   for (const copy of line.copies) {
@@ -45,10 +44,11 @@ export function recordsPage(line, signal) {
     const current = [...answers.values()].filter(({ asked }) => asked === query());
     const each = new Map(current.flatMap(({ records }) => records).map((entry) => [keyOf(entry), entry]));
     const entries = [...each.values()].sort((a, b) => b.unix_ms - a.unix_ms || b.number - a.number).slice(0, SHOWN);
+    const { prefix = "", kind = "All" } = chosen;
     const tools = [
       flag(answers.size || !line.hasBeenAsked ? "good" : "stale"),
-      choice(Object.keys(KINDS).map((name) => [name, name]), kind, (/** @type {string} */ chosen) => (kind = chosen)),
-      searchBox("Tags that begin with", prefix, (/** @type {string} */ typed) => (prefix = typed)),
+      choice(Object.keys(KINDS).map((name) => [name, name]), kind, (/** @type {string} */ name) => (chosen.kind = name)),
+      searchBox("Tags that begin with", prefix, (/** @type {string} */ typed) => (chosen.prefix = typed)),
     ];
     const nothing = current.length ? "Nothing of this kind has been recorded." : "Asking the copies…";
     return panel("Records", tools, h(".scroll", table(["Time", "Kind", "Who", "Subject", "What"], entries.map(row), nothing)));
@@ -63,7 +63,7 @@ function row({ unix_ms, kind, who, from, subject, text, priority, points = {}, m
   const changes = Object.entries(points).slice(0, POINTS_SHOWN);
   const rest = Object.keys(points).length - changes.length + more;
   const values = changes.map(([, { was, value, words }]) =>
-    h("div", `${+was.toPrecision(7)} → `, h("b", +value.toPrecision(7)), words && ` (${words})`),
+    h("div", `${digits(was)} → `, h("b", digits(value)), words && ` (${words})`),
   );
   return h(
     "tr",

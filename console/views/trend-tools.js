@@ -1,15 +1,14 @@
 // Which time a trend shows, the ways to move it, and its export.
 
 import { h, saveFile } from "../dom.js";
-import { clamp } from "../format.js";
-import { asCsv, askHistory } from "../model/history.js";
+import { clamp, unit } from "../format.js";
+import { asCsv, askHistory, unitAt, within } from "../model/history.js";
 import { announce } from "../model/tasks.js";
 import { choice } from "./widgets.js";
 
 /**
  * @typedef {import("../model/line.js").Line} Line
  * @typedef {import("../model/live.js").Live} Live
- * @typedef {import("../model/history.js").Sample} Sample
  * @typedef {import("../model/history.js").Times} Times
  * @typedef {PointerEvent & { currentTarget: Element }} Pointing
  */
@@ -34,13 +33,19 @@ export class View {
   end = null;
   /** @type {number[] | null} Where a drag began and where it is, in percent of the width. */
   drag = null;
+  #line;
+
+  /** @param {Line} line */
+  constructor(line) {
+    this.#line = line;
+  }
 
   get lengthMs() {
     return lengthMs;
   }
 
   get times() {
-    const max = this.end ?? Date.now();
+    const max = this.end ?? this.#line.now;
     return { min: max - lengthMs, max };
   }
 
@@ -50,7 +55,7 @@ export class View {
    */
   show(length, end) {
     lengthMs = Math.round(clamp(length, SHORTEST_MS, LONGEST_MS));
-    this.end = end === null || end >= Date.now() ? null : Math.round(end);
+    this.end = end === null || end >= this.#line.now ? null : Math.round(end);
     announce();
   }
 
@@ -65,14 +70,14 @@ export class View {
   }
 }
 
-/** @type {(view: View, warning: string | false, onExport: () => void) => object} */
-export const tools = (view, warning, onExport) => {
+/** @type {(view: View, warnings: string[], onExport: () => void) => object} */
+export const tools = (view, warnings, onExport) => {
   /** @type {(label: string, title: string, onclick: () => void, disabled?: boolean) => object} */
   const button = (label, title, onclick, disabled) => h("button", { title, "aria-label": title, onclick, disabled }, label);
   const isNow = view.end === null;
   return h(
     ".trend-tools",
-    warning && h("span.flag", warning),
+    warnings.map((warning) => h("span.flag", warning)),
     !isNow && h("span.flag", "past"),
     h(
       ".choice",
@@ -128,14 +133,15 @@ export function selection({ drag }) {
 
 /**
  * Saves every sample, and not only those that are drawn. With no history, it is what this page has seen.
- * @type {(line: Line, live: Live, names: string[], times: Times) => Promise<void>}
+ * @type {(line: Line, live: Live, fields: { point: string, unit: string }[], times: Times) => Promise<void>}
  */
-export const download = async (line, live, names, times) => {
+export const download = async (line, live, fields, times) => {
+  const names = fields.map(({ point }) => point);
   const kept = await askHistory(line, names, times);
-  /** @type {(name: string) => Sample[]} */
-  const seen = (name) => live.past(name).filter((/** @type {Sample} */ [time]) => time >= times.min && time <= times.max);
-  const csv = asCsv(Object.fromEntries(names.map((name) => [name, kept?.points[name] ?? seen(name)])));
+  const points = Object.fromEntries(names.map((name) => [name, kept?.points[name] ?? within(live.past(name), times)]));
+  const csv = asCsv(points, (name, time) => unit({ unit: unitAt(kept, name, time) ?? fields[names.indexOf(name)].unit }));
   const stamp = new Date(times.min).toISOString().slice(0, 19).replaceAll(":", "");
-  const remark = kept ? (kept.thinned ? " peaks only" : "") : " as this page saw it";
-  saveFile(`${line.name} ${stamp}${remark}.csv`, csv, "text/csv");
+  const remark = kept ? (kept.thinned ? " peaks only" : "") + (kept.incomplete ? " incomplete" : "") : " as this page saw it";
+  // Without the mark, a spreadsheet misreads a unit such as °C.
+  saveFile(`${line.name} ${stamp}${remark}.csv`, `\uFEFF${csv}`, "text/csv");
 };

@@ -1,14 +1,15 @@
 // The pieces that every page shares. Each says what it means by shape or words, as well as colour.
 
 import { h } from "../dom.js";
-import { clamp, number, unit } from "../format.js";
+import { clamp, unit } from "../format.js";
 import { PRIORITIES } from "../model/alarms.js";
 import { refuse, write } from "../model/orders.js";
 import { motorCommandedBy } from "../model/outcomes.js";
 import { onlyFor } from "../model/roles.js";
+import { shown } from "../model/shown.js";
 import { isStop, see } from "../model/sight.js";
 import { announce } from "../model/tasks.js";
-import { Mistake, readValue, valuesOf } from "../model/typing.js";
+import { Mistake, readAsMeant, valuesOf } from "../model/typing.js";
 
 const SHAPES = { high: "M1 1h16v16H1z", medium: "M9 0.5 17.5 17H0.5z", low: "M9 0 18 9 9 18 0 9z" };
 /** A second click must come within this, but a double click is too soon to count. */
@@ -35,47 +36,70 @@ export function alarmCounts(tally) {
   return standing.map((priority) => h("span.count", symbol(priority), tally[priority]));
 }
 
-/** A live value with its unit. Any quality but good is spelled out beside it. */
-export function value(live, field, { showsUnit = true } = {}) {
-  const { value, quality } = live.reading(field.point);
+/** A live value, with its unit and its marks. */
+export const value = (live, field, options) => reading(live.reading(field.point), field, options);
+
+/** The same for any reading. `before` is given the value that is shown, and `spell` its text. */
+export function reading(marked, field, { showsUnit = true, before, spell = (text) => text } = {}) {
+  const { value, text, quality, marks } = shown(marked, field);
   return h(
     "span.value",
     { class: quality, "data-point": field.point },
-    h("b", number(value, field)),
-    showsUnit && h("small", unit(field)),
-    flag(quality),
+    before?.(value),
+    h("b", spell(text, value)),
+    showsUnit && field.unit !== undefined && h("small", unit(field)),
+    marks.map(flag),
   );
 }
 
-export const flag = (quality) => !["good", "pending"].includes(quality) && h("span.flag", quality);
+export const flag = (quality) => !["good", "pending"].includes(quality) && h("span.flag", { "data-mark": quality }, quality);
+
+/** Notes the field for which a box is being filled. The operator has decided by the first key, and then looks at the keyboard. */
+export function noteTyping(box, field) {
+  box.meant = box.value ? (box.meant ?? field) : undefined;
+}
+
+/** The value in a box. It throws a `Mistake` if there is none, or if a revision has given it another meaning. */
+export function valueIn(box, field) {
+  const { meant = field } = box;
+  try {
+    return readAsMeant(box.value, meant, field);
+  } finally {
+    // A second Enter must not send the same digits in the new unit.
+    if (unit(meant) !== unit(field)) box.value = "";
+    box.meant = undefined;
+  }
+}
 
 /** A box for a new value. It never shows the present one, and keeps what was typed until a copy has taken that. */
 export function entry(line, live, field, { disabled = false } = {}) {
   const { point } = field;
   const key = `${line.name} ${point}`;
+  const look = () => see(line, point, live, field);
   const onsubmit = async (event) => {
     event.preventDefault();
     const box = event.target.elements[0];
     const typed = box.value;
     try {
-      const value = readValue(typed, field);
+      const value = valueIn(box, field);
       if (motorCommandedBy(point) && value !== 0 && !isConfirmed(key)) return;
       const what = `${point} = ${field.choices?.[value] ?? `${value} ${unit(field)}`}`.trim();
-      const sight = isStop(point, value) ? undefined : (box.sight ?? see(line, point, live));
+      const sight = isStop(point, value) ? undefined : (box.sight ?? look());
       // Whatever comes of it, the receipt shows the operator how the point stands now.
       box.sight = undefined;
       if ((await write(line, what, { [point]: value }, sight)) && box.value === typed) box.value = "";
     } catch (error) {
       if (!(error instanceof Mistake)) throw error;
+      if (!box.value) box.sight = undefined;
       refuse(line, point, `“${typed}” for ${point}`, error.message);
     }
     // The next digit then begins a new value, and does not lengthen this one.
     if (box.value === typed) box.select();
   };
-  // The operator has decided by the first key, and then looks at the keyboard.
   const oninput = ({ target: box }) => {
     disarm();
-    box.sight = box.value ? (box.sight ?? see(line, point, live)) : undefined;
+    noteTyping(box, field);
+    box.sight = box.value ? (box.sight ?? look()) : undefined;
   };
   const allowed = { disabled, ...onlyFor(field.role ?? "operator") };
   // A box of the type `number` drops a comma before we can see it.

@@ -64,6 +64,8 @@ pub struct Tenure {
     pub epoch: u64,
     /// The copy.
     pub holder: String,
+    /// The holder before it, if a gateway remembers one. After a gateway's restart that is the same copy.
+    pub follows: Option<String>,
     /// Why it took the line: `vacant`, `holder_failed`, `gateways_lost`, `handover`,
     /// `majority_returned`, `outranked` or `token`.
     pub cause: String,
@@ -99,6 +101,19 @@ pub struct SystemAlarm {
     /// When it comes back, since 1970, if it is shelved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shelved_until_unix_ms: Option<u64>,
+}
+
+/// An alarm that a copy raises about itself, as it tells the others.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ailment {
+    /// Its tag, after `SYS-`.
+    pub name: String,
+    /// How urgent it is.
+    pub priority: Priority,
+    /// What is wrong.
+    pub text: String,
+    /// What an operator can do about it.
+    pub remedy: String,
 }
 
 /// A system alarm to set aside.

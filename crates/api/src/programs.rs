@@ -16,6 +16,8 @@ pub struct ProgramState {
     pub stopped: Option<String>,
     /// The line of its own file at which it faulted.
     pub line: Option<u32>,
+    /// It is `stale` unless control is seen to run behind the program's gateway. The program may then not be running.
+    pub quality: super::Quality,
 }
 
 /// A program's source, and the points that show its variables.

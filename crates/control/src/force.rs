@@ -141,6 +141,10 @@ impl Forces {
         standing.find(|it| it.key == self.inputs[position] && now < it.ends_at).map(|it| it.value)
     }
 
+    pub fn stands(&self, state: &State, key: ForceKey) -> bool {
+        self.seats.iter().filter_map(|seat| seat.standing(state)).any(|it| it.key == key)
+    }
+
     pub fn is_of_input(&self, force: &Force, position: usize) -> bool {
         force.key == self.inputs[position]
     }

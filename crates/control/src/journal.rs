@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{Alarm, Epoch, Line, LogPosition, PointId, Reply, Serial, Writes};
+use baton_model::{Alarm, Epoch, ForceKey, Line, LogPosition, PointId, Reply, Serial, Writes};
 
 use crate::{AlarmState, Section, State};
 
@@ -23,14 +23,16 @@ pub struct Entry {
     pub state: AlarmState,
     /// Of the point that the alarm watches. NaN if it was bad.
     pub value: f32,
+    /// Whether that point was forced.
+    pub is_forced: bool,
 }
 
 impl Entry {
     /// The event is a whole number of 52 bits, from the top: a one, so that it is never blank, the
-    /// state in 3, the alarm in 16 and the value in 32.
+    /// state in 3, the force in 1, the alarm in 15 and the value in 32.
     fn encode(self) -> [f64; 4] {
         let event = 1 << 51 | (self.state as u64) << 48 | u64::from(self.alarm) << 32;
-        let event = event | u64::from(self.value.to_bits());
+        let event = event | u64::from(self.is_forced) << 47 | u64::from(self.value.to_bits());
         [Some(self.sequence), self.unix_ms, Some(event), self.key]
             .map(|number| number.map_or(BLANK, |number| number as f64))
     }
@@ -41,7 +43,8 @@ impl Entry {
         Some(Self {
             sequence: Some(sequence as u64).filter(|sequence| sequence >> 52 == 0)?,
             unix_ms: (time > BLANK).then_some(time as u64),
-            alarm: (event >> 32) as u16,
+            alarm: (event >> 32) as u16 & 0x7fff,
+            is_forced: event >> 47 & 1 == 1,
             key: (key > BLANK).then_some(key as u64),
             state: AlarmState::from_repr((event >> 48) as usize & 0b111)?,
             value: f32::from_bits(event as u32),
@@ -72,6 +75,8 @@ pub struct Journal {
     ring: baton_model::Journal,
     /// Each alarm's.
     keys: Vec<u64>,
+    /// What a force of each alarm's point is known by, if the line's protocol lets entries say that.
+    watched: Vec<Option<ForceKey>>,
     /// The ring's points that have been written.
     saved: BTreeMap<PointId, f64>,
     through: LogPosition,
@@ -90,7 +95,13 @@ pub struct Journal {
 impl Journal {
     /// A line has one if it has any alarm.
     pub fn of(line: &Line) -> Option<Self> {
+        let watched = |it: &Alarm| ForceKey::of_sensor(&line.catalog.name(it.when.point));
         Some(Self {
+            watched: line
+                .alarms
+                .iter()
+                .map(|it| (line.protocol >= 15).then(|| watched(it)))
+                .collect(),
             ring: line.journal?,
             keys: line.alarms.iter().map(Alarm::key).collect(),
             saved: BTreeMap::new(),
@@ -150,7 +161,17 @@ impl Journal {
                 let unix_ms = time.map(|time| (time.as_millis() as u64).clamp(1, 1 << 52));
                 let value = value.unwrap_or(f32::NAN);
                 let key = Some(self.keys[usize::from(alarm)]);
-                self.waiting.push(Entry { sequence: 0, unix_ms, alarm, key, state, value });
+                let is_forced = self.watched[usize::from(alarm)]
+                    .is_some_and(|it| section.is_forced(committed, it));
+                self.waiting.push(Entry {
+                    sequence: 0,
+                    unix_ms,
+                    alarm,
+                    key,
+                    state,
+                    value,
+                    is_forced,
+                });
             }
         }
     }

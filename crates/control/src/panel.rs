@@ -8,13 +8,35 @@ use std::borrow::Cow;
 use std::cmp::Reverse;
 
 use baton_model::{
-    Alarm, Command, Line, Loop, Mode, Motor, PointId, PointKind, Priority, Program, Stop, Target,
-    as_shown,
+    Alarm, Command, Condition, Line, Loop, Mode, Motor, PointId, PointKind, Priority, Program,
+    Stop, Target, as_shown,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::{AlarmState, MotorState, Trip};
+
+/// Where a panel reads. A function that gives values is one, and has no doubt of them.
+pub trait Source {
+    /// A point's value, if it has one.
+    fn value(&self, id: PointId) -> Option<f64>;
+
+    /// The name of its quality.
+    fn quality(&self, id: PointId) -> &'static str {
+        self.value(id).map_or("bad", |_| "good")
+    }
+
+    /// Whether this condition of the block with this tag is bypassed.
+    fn is_bypassed(&self, _block: &str, _condition: &Condition) -> bool {
+        false
+    }
+}
+
+impl<F: Fn(PointId) -> Option<f64>> Source for F {
+    fn value(&self, id: PointId) -> Option<f64> {
+        self(id)
+    }
+}
 
 /// A line, and a way to read its points.
 pub struct Panel<'a, R> {
@@ -36,8 +58,10 @@ pub struct Field<'a> {
     pub min: f64,
     /// The high end of its span.
     pub max: f64,
-    /// Its value, if it has a good one.
+    /// Its value, if it has one.
     pub value: Option<f64>,
+    /// How far that can be trusted, as in a read.
+    pub quality: &'static str,
 }
 
 /// A loop's faceplate.
@@ -87,6 +111,8 @@ pub struct MotorPlate<'a> {
     pub first_out: Option<&'a str>,
     /// The interlocks that hold and the permissives that do not, or whose points are bad.
     pub blocked_by: Vec<&'a str>,
+    /// Those that are bypassed, and so block nothing.
+    pub bypassed: Vec<&'a str>,
 }
 
 /// A row of the alarm list.
@@ -136,9 +162,11 @@ pub struct JournalRow<'a> {
     pub state: AlarmState,
     /// The value of the point that it watches, if that was good.
     pub value: Option<f32>,
+    /// Whether that point was forced.
+    pub forced: bool,
 }
 
-impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
+impl<'a, R: Source> Panel<'a, R> {
     /// A panel that reads points as they are needed.
     pub fn new(line: &'a Line, read: R) -> Self {
         Self { line, read }
@@ -176,7 +204,9 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
     pub fn motor(&self, motor: &'a Motor) -> MotorPlate<'a> {
         let interlocks = motor.interlocks.iter().map(|condition| (condition, true));
         let permissives = motor.permissives.iter().map(|condition| (condition, false));
-        let obstacles = interlocks.chain(permissives).filter(|(condition, adverse)| {
+        let (bypassed, heeded): (Vec<_>, Vec<_>) =
+            interlocks.chain(permissives).partition(|it| self.read.is_bypassed(&motor.name, it.0));
+        let obstacles = heeded.into_iter().filter(|(condition, adverse)| {
             condition.value(|id| self.value(id)).is_none_or(|it| condition.holds(it) == *adverse)
         });
         MotorPlate {
@@ -187,6 +217,7 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
             trip: self.field(motor.trip),
             first_out: Trip::of(self.setting(motor.trip)).map(|trip| in_words(motor, trip)),
             blocked_by: obstacles.map(|(condition, _)| &*condition.text).collect(),
+            bypassed: bypassed.into_iter().map(|(condition, _)| &*condition.text).collect(),
         }
     }
 
@@ -232,6 +263,7 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
                 priority: alarm.map_or(Priority::Low, |it| it.priority),
                 state: entry.state,
                 value: Some(entry.value).filter(|value| value.is_finite()),
+                forced: entry.is_forced,
             }
         });
         rows.collect()
@@ -265,18 +297,28 @@ impl<'a, R: Fn(PointId) -> Option<f64>> Panel<'a, R> {
 
     fn field(&self, id: PointId) -> Field<'a> {
         let baton_model::Point { name, unit, min, max, .. } = self.line.catalog.point(id);
-        Field { id, point: name, unit, min, max, value: self.value(id) }
+        Field {
+            id,
+            point: name,
+            unit,
+            min,
+            max,
+            value: self.value(id),
+            quality: self.read.quality(id),
+        }
     }
 
     fn value(&self, id: PointId) -> Option<f64> {
         match self.line.catalog.kind(id) {
             PointKind::Written => Some(self.setting(id)),
-            _ => (self.read)(id).map(|value| as_shown(value as f32)).filter(|it| it.is_finite()),
+            _ => {
+                self.read.value(id).map(|value| as_shown(value as f32)).filter(|it| it.is_finite())
+            }
         }
     }
 
     fn setting(&self, id: PointId) -> f64 {
-        (self.read)(id).unwrap_or_else(|| self.line.catalog.initial(id))
+        self.read.value(id).unwrap_or_else(|| self.line.catalog.initial(id))
     }
 }
 

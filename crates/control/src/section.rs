@@ -266,6 +266,10 @@ impl Section {
         self.alarm_blocks().map(|block| block.entry(state))
     }
 
+    pub(crate) fn is_forced(&self, state: &State, key: baton_model::ForceKey) -> bool {
+        self.forces.stands(state, key)
+    }
+
     /// The position up to which `state` has taken the log, unless it is blank. From step to step that never falls.
     pub fn position(&self, state: &State) -> Option<LogPosition> {
         let Header { clock, view, index, .. } = self.header;

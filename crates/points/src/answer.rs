@@ -113,7 +113,8 @@ impl Reading {
 }
 
 /// How far a reading can be trusted, from best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Quality {
     /// It is current.
     Good,

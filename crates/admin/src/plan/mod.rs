@@ -5,6 +5,7 @@
 
 mod addresses;
 mod changes;
+mod faults;
 mod outputs;
 mod present;
 mod text;

@@ -5,7 +5,7 @@ use std::fmt;
 
 use baton_control::Reset;
 
-use super::{Change, Doubt, Fate, Leaving, Move, Plan, Value};
+use super::{Change, Doubt, Fate, Leaving, Move, Plan, Value, Verb};
 
 /// Any more like tags than this are counted. The JSON has them all.
 const MOST_TAGS: usize = 6;
@@ -35,12 +35,15 @@ impl fmt::Display for Plan {
 }
 
 impl Plan {
-    /// Its changes in one line, for the list of revisions.
+    /// Its changes in one line, for the list of revisions. Removals come first, since the file no longer shows them.
     pub fn summary(&self) -> String {
-        let all = Vec::from_iter(self.changes.iter().map(change)).join("; ");
+        let mut changes = Vec::from_iter(&self.changes);
+        changes.sort_by_key(|it| it.verb != Verb::Removed);
+        let all = Vec::from_iter(changes.into_iter().map(change)).join("; ");
+        let count: usize = self.changes.iter().map(|it| it.tags.len()).sum();
         match all.floor_char_boundary(LONGEST_SUMMARY) {
             0 => "Only comments or layout".into(),
-            end if end < all.len() => format!("{}...", &all[..end]),
+            end if end < all.len() => format!("{}... ({count} changes in all)", &all[..end]),
             _ => all,
         }
     }
@@ -89,6 +92,9 @@ fn movement(Move { actuator, from, to }: &Move) -> (&String, String) {
 fn doubt(doubt: &Doubt) -> (&String, String) {
     match doubt {
         Doubt::Reading(tag) => (tag, "control will act on a reading that is not known yet".into()),
+        Doubt::Program(tag, targets) if targets.is_empty() => {
+            (tag, "may compute other values".into())
+        }
         Doubt::Program(tag, targets) => {
             (tag, format!("may act otherwise on [{}]", targets.join(", ")))
         }

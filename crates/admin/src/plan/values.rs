@@ -1,6 +1,6 @@
 //! Which value each written point has afterwards: its own, the file's, or one that fits.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_model::{Binding, Command, Line, PointId, PointKind, Steps};
 use serde::Serialize;
@@ -52,7 +52,8 @@ pub fn settled(old: &Line, new: &Line, present: &Present) -> Vec<(PointId, f64)>
             (Some(_), _) => Some((id, point.initial)),
         }
     };
-    misfits.filter_map(settle).collect()
+    let all = misfits.filter_map(settle).chain(super::faults::renumbered(old, new, present));
+    BTreeMap::from_iter(all).into_iter().collect()
 }
 
 /// The saved values of the points that come back from an earlier revision.

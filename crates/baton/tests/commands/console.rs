@@ -1,5 +1,7 @@
 //! The console in Chromium, whose stories are in `tests/console`, and the stream behind it.
 
+mod truth;
+
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::fd::AsRawFd;
@@ -68,7 +70,7 @@ fn an_engineer_forces_a_sensor_and_its_faceplate_is_marked_until_it_is_released(
 }
 
 #[test]
-fn the_console_leaves_a_copy_whose_disk_hangs_and_shows_the_alarm_that_only_it_raises() {
+fn the_console_leaves_a_copy_whose_disk_hangs_and_shows_its_alarm() {
     in_chromium("hung_disk");
 }
 

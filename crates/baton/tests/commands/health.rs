@@ -70,7 +70,7 @@ fn a_line_whose_data_directories_are_moved_saves_nothing_until_they_are_back() {
 }
 
 #[test]
-fn a_copy_that_lacks_saved_writes_calls_its_alarms_stale_and_raises_one_of_its_own() {
+fn a_copy_that_lacks_saved_writes_calls_its_alarms_stale_and_raises_one_that_every_copy_lists() {
     let plant = Plant::start("");
     let shows = |copy: &str, quality: &str, is_impaired: bool| {
         eventually(|| {
@@ -85,9 +85,11 @@ fn a_copy_that_lacks_saved_writes_calls_its_alarms_stale_and_raises_one_of_its_o
     let held = Held::new(&plant, "c", "point-log");
     block_on(plant.client("a").write(&[("R02-M206.TRIP", 1.0)])).unwrap();
     shows("c", "stale", true);
-    shows("a", "good", false);
+    shows("a", "good", true);
+    assert!(plant.site.ok("alarms").contains("SYS-COPY-c"));
     drop(held);
     shows("c", "good", false);
+    shows("a", "good", false);
 }
 
 #[test]

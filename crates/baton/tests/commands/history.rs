@@ -348,8 +348,6 @@ fn every_copy_shows_the_alarm_of_a_history_that_is_down() {
     };
     plant.kill(&["a.history"]);
     eventually(|| shows("a").then_some(()).ok_or("the alarm".into()));
-    after(5);
-    baton_known::still_fails("an-adapters-alarm-stays-at-its-copy", "b lacks it", || {
-        assert!(shows("b"), "b lacks it")
-    });
+    eventually(|| shows("b").then_some(()).ok_or("the alarm at b".into()));
+    plant.site.ok("acknowledge SYS-ADAPTER-a.history");
 }

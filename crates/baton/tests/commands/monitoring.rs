@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::process::Command;
+use std::time::Duration;
 
 use serde_json::Value;
 
@@ -78,6 +79,31 @@ fn prometheus_sees_a_takeover_and_has_data_for_every_panel_and_alert() {
     for alert in ["BatonTakeover", "BatonOutputGap", "BatonCopyDown"] {
         prometheus.wait_for(&format!(r#"ALERTS{{alertname="{alert}",line="line-01"}}"#));
     }
+}
+
+#[test]
+fn a_gap_that_spans_a_gateways_restart_fires_an_alert() {
+    for (flags, gateways) in [("", &["g1"][..]), ("--paired", &["g1", "g1b"])] {
+        let plant = Plant::start(flags);
+        let prometheus = Prometheus::scrape(&plant);
+        prometheus.wait_for("count(count by (copy) (baton_gateway_gap_seconds_count > 9)) == 3");
+        plant.kill(gateways);
+        std::thread::sleep(Duration::from_secs(2));
+        plant.restart(gateways);
+        prometheus.wait_for(r#"ALERTS{alertname="BatonLongOutputGap",gateway="g1"}"#);
+    }
+}
+
+#[test]
+fn a_gateway_counts_the_gap_of_a_blackout() {
+    let (plant, nodes) = (Plant::start(""), ["a", "b", "c", "g1", "g2"]);
+    plant.kill(&nodes);
+    std::thread::sleep(Duration::from_secs(2));
+    plant.restart(&nodes);
+    plant.site.wait_for_health("healthy");
+    Prometheus::scrape(&plant).wait_for(
+        r#"baton_gateway_gap_seconds_count > ignoring (le) baton_gateway_gap_seconds_bucket{le=~"2|2.0"}"#,
+    );
 }
 
 #[test]

@@ -78,6 +78,10 @@ fn a_gateway_that_cannot_log_takes_no_commands_until_it_can_again() {
     run(&format!("prlimit --pid {pid} --fsize=100:"));
     wait_for_status(&plant, &holder, |status| status.driven == ["g2"]);
     wait_for_status(&plant, &holder, |status| status.gateways[0].link == Link::Silent);
+    wait_for_status(&plant, &holder, |status| {
+        let says = |words| status.waiting.iter().any(|it| it.reason.contains(words));
+        says("a disk of gateway g1") && !says("does not hear g1")
+    });
     assert_eq!(lives(), lives_before);
 
     run(&format!("prlimit --pid {pid} --fsize=unlimited:"));

@@ -72,7 +72,7 @@ def forces(plant, page):
     go(page, "line-01/forces")
     subject, value = page.get_by_label("Sensor, actuator or interlock"), page.get_by_label("Value")
     subject.fill("R01-FT101")
-    for typed, verdict in [("1,250", "could mean"), ("9999", "takes 0 to"), ("12,5", "Saved")]:
+    for typed, verdict in [("1,250", "could mean"), ("9999", "takes a number from 0 to"), ("12,5", "Saved")]:
         value.fill(typed)
         confirm(page, page.get_by_role("button", name="Force", exact=True))
         expect(page.locator(".receipt")).to_contain_text(verdict)

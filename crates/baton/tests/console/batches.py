@@ -4,48 +4,76 @@ With `PICTURES` set to a folder, it leaves pictures of the page there.
 """
 
 import json
+import re
 import sys
 from pathlib import Path
 
 from playwright.sync_api import expect
 from rig import Plant, browser, confirm, enter, go, picture
+from steps import button, new_token, receipt
 
 
 def kettle(plant, page):
-    def button(name):
-        return page.get_by_role("button", name=name, exact=True)
-
     go(page, "line-01/batches")
     state = page.locator(".batch-state")
     page.get_by_role("textbox", name="Formalin").fill("1,400")
-    confirm(page, button("Start"))
+    confirm(page, button(page, "Start"))
     expect(page.locator(".receipt")).to_contain_text("could mean 1.4 or 1400")
     picture(page, "batch-start")
     page.get_by_role("textbox", name="Formalin").fill("700,5")
     page.get_by_role("textbox", name="Urea", exact=True).fill("250")
-    confirm(page, button("Start"))
+    confirm(page, button(page, "Start"))
     expect(page.locator('[data-step="FORMALIN"]')).to_contain_text("running")
     plant.kill(plant.wait_until_whole())
 
     expect(page.locator("form.waiting")).to_contain_text("Take a sample")
     picture(page, "console-batches")
-    button("Hold").click()
+    button(page, "Hold").click()
     expect(page.get_by_role("alert")).to_contain_text("an operator held it")
     expect(state).to_have_text("Held")
     picture(page, "batch-held")
-    confirm(page, button("Resume"))
+    confirm(page, button(page, "Resume"))
     enter(page, "CONDENSE", 16)
     expect(state).to_have_text("Complete")
     expect(page.get_by_label("Record of batch 1")).to_contain_text("state complete")
     picture(page, "batch-complete")
 
     with page.expect_download() as download:
-        button("Export").click()
+        button(page, "Export").click()
     record = json.loads(Path(download.value.path()).read_text())
     charged = {step["name"]: step["outputs"].get("Charged") for step in record["batch"]["steps"]}
     assert 700.5 <= charged["FORMALIN"] < 715 and 250 <= charged["UREA"] < 260, charged
     assert [line["text"] for line in record["lines"] if line["kind"] == "cause"] == ["an operator held it"]
     assert record["is_whole"]
+
+
+def rivals(plant, page):
+    other = page.context.browser.new_page()
+    other.goto(plant.nodes["b"]["http"])
+    other.get_by_label("Token").fill(new_token(plant, page, "bob", "operator"))
+    button(other, "Sign in").click()
+    expect(other.locator(".bar")).to_be_visible()
+    amounts = {page: 700, other: 800}
+    for its, amount in amounts.items():
+        go(its, "line-01/batches")
+        its.get_by_role("textbox", name="Formalin").fill(str(amount))
+    # Neither page hears of the other's start before it has given its own.
+    for its in amounts:
+        its.route("**/v1/batches", lambda route: route.abort())
+    for its in amounts:
+        its.evaluate("""() => {
+            const start = document.querySelector(".recipe button");
+            start.click();
+            setTimeout(() => start.click(), 400);
+        }""")
+    for its in amounts:
+        expect(receipt(its)).to_contain_text(re.compile("Done|Refused.*has started it already"))
+    [winner] = (its for its in amounts if "Done" in receipt(its).inner_text())
+    page.unroute("**/v1/batches")
+    expect(page.locator('[data-step="FORMALIN"]')).to_contain_text(f"Amount {amounts[winner]}")
+
+    plant.baton("force", "set", "K1-TEMP", "90", "--for", "1h")
+    expect(page.get_by_label("Record of batch 1")).to_contain_text("K1-TEMP 90 forced")
 
 
 with Plant(sys.argv[2]) as plant, browser(plant.manifest["console"]) as page:

@@ -15,9 +15,9 @@ HEADERS = (
 
 class Crowd:
     def __init__(self, plant, size):
-        """Puts `size` lines in place of the plant's own directory."""
+        """Adds lines to the plant's directory, until it has `size` with its own."""
         self.model = plant.call("/v1/overview")
-        self.lines = {f"line-{n:03}": "abcde"[: 3 + n % 3] for n in range(1, size + 1)}
+        self.lines = {f"line-{n:03}": "abcde"[: 3 + n % 3] for n in range(2, size + 1)}
         self.dead = {}
         self.process_alarms = {}
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -57,7 +57,7 @@ def redrawn(plant, page):
         picture(page, f"graphic-{name}")
     go(page, "line-01/points")
     page.get_by_role("searchbox").fill("stirrer")
-    expect(page.get_by_role("row").filter(has_text="actuator")).to_contain_text(re.compile(r"K1-AGITATOR Stirrer.*0\.0"))
+    expect(page.get_by_role("row").filter(has_text="actuator")).to_have_text([re.compile(r"K1-AGITATOR Stirrer.*0\.0")])
     picture(page, "described-points")
 
 

@@ -6,6 +6,7 @@ import sys
 
 from playwright.sync_api import expect
 from rig import Plant, browser, confirm, eventually, go, shown, wait_until_near
+from steps import button, receipt
 
 
 def type_in(page, point, text):
@@ -14,14 +15,6 @@ def type_in(page, point, text):
     box.press_sequentially(text)
     box.press("Enter")
     return box
-
-
-def receipt(page):
-    return page.get_by_role("status")
-
-
-def button(page, name):
-    return page.get_by_role("button", name=name, exact=True)
 
 
 def click_twice(page, control, pause_ms):

@@ -7,6 +7,7 @@ import time
 
 from playwright.sync_api import expect
 from rig import Plant, browser, eventually, go
+from steps import export
 
 
 def rise(page, place):
@@ -14,13 +15,6 @@ def rise(page, place):
     path = page.locator(f'{place} [data-pen="R01-FT305"]').get_attribute("d")
     depths = [float(y) for y in re.findall(r" ([\d.]+)", path)] or [0]
     return depths[0] - depths[-1]
-
-
-def export(page):
-    with page.expect_download() as saved:
-        page.get_by_role("button", name="Export CSV").click()
-    with open(saved.value.path(), newline="") as file:
-        return list(csv.DictReader(file))
 
 
 def past(plant):

@@ -24,7 +24,7 @@ const FILES: &[(&str, &str)] = &embedded! {
     "model/delivery.js" "model/sight.js"
     "model/orders.js" "model/outcomes.js" "model/plant.js" "model/roles.js" "model/tasks.js"
     "model/history.js" "views/trend-tools.js"
-    "model/typing.js"
+    "model/polls.js" "model/shown.js" "model/typing.js"
     "style/batches.css" "views/batch-record.js" "views/batches.js"
     "style/graphics.css" "views/drawing.js" "views/graphics.js"
     "model/horn.js" "views/forces.js" "views/plant-alarms.js" "views/records.js"

@@ -59,7 +59,8 @@ pub async fn admit<F: Future<Output = Response>>(
         relayed.and_then(|it| service.relayed_for(it, connection.from)).unwrap_or(connection.from);
     let (access, token) = (service.access(), bearer_token(&request));
     let Some(caller) = token.and_then(|token| access.authenticate(token, from)) else {
-        let refusal = unauthenticated(token.and_then(|token| access.expiry_of(token)));
+        let refusal =
+            unauthenticated(token.is_some(), token.and_then(|token| access.expiry_of(token)));
         service.count_refusal(TurnedAway::Unauthenticated);
         return held_back(refusal).await;
     };
@@ -139,9 +140,12 @@ fn bearer_token(request: &Request) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
 }
 
-fn unauthenticated(expired: Option<SystemTime>) -> Response {
+fn unauthenticated(has_token: bool, expired: Option<SystemTime>) -> Response {
     let detail = match expired.map(humantime::format_rfc3339_seconds) {
         Some(time) => format!("this token expired at {time}; get a new one with `baton token add`"),
+        None if has_token => "this token has been revoked, or is not for this line; get one with \
+                              `baton token add`"
+            .into(),
         None => "send `Authorization: Bearer TOKEN`, with a token from `baton token add` or from \
                  the plant's processes.json"
             .into(),

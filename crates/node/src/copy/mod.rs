@@ -122,6 +122,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir, access: &Access) -> Resu
         outputs: Default::default(),
         tallies: None,
         impairment: Default::default(),
+        ailments: Default::default(),
         record_health: Default::default(),
         adapters: Adapters::new(&node.line),
         writes: Default::default(),

@@ -18,7 +18,7 @@ use super::drive_thread::{FromDrive, ToDrive, View};
 use super::last_look::LastLook;
 use super::outputs::Outputs;
 use super::point_log::PointLog;
-use super::report::{Adapters, Files, History, Impairment, Metrics, events};
+use super::report::{Adapters, Ailments, Files, History, Impairment, Metrics, events};
 use super::revising::Prepared;
 use super::start::Start;
 use crate::queue;
@@ -66,6 +66,7 @@ pub struct PointThread {
     /// What each copy, this one too, last said of being drained.
     pub drained: BTreeMap<NodeId, bool>,
     pub impairment: Impairment,
+    pub ailments: Ailments,
     /// Kept by the thread that records changes.
     pub record_health: RecordHealth,
     pub adapters: Adapters,
@@ -95,6 +96,7 @@ impl PointThread {
                     self.outputs.hear(&self.line, self.boot, now.local, from, it)
                 }
                 Payload::Leftovers(it) => self.files.hear_leftovers(&self.line, from, it),
+                Payload::Ailments(it) => drop(self.ailments.insert(from, (now.local, it))),
                 Payload::AskOutputs(_) => {}
                 Payload::Tokens(parcel) => self.tokens.courier.handle_parcel(from, parcel),
                 Payload::Ping(port, heartbeat) => {
@@ -153,8 +155,11 @@ impl PointThread {
     fn send_presence(&mut self, now: LocalTime) {
         let Some(digest) = self.files.poll(now) else { return };
         let is_drained = self.drained.get(&self.me.into()) == Some(&true);
+        let ailments =
+            (self.line.protocol >= 15).then(|| Payload::Ailments(self.own_ailments(now)));
         for copy in self.line.roster().copy_ids().filter(|&copy| copy != self.me) {
             self.transport.post(now, copy.into(), &Payload::Presence(digest, is_drained));
+            ailments.iter().for_each(|it| self.transport.post(now, copy.into(), it));
         }
     }
 
@@ -182,7 +187,7 @@ impl PointThread {
 
     /// Brings the view up to date, and returns the time. Whatever calls for a turn has woken us for it.
     pub fn hear_drive_thread(&mut self) -> Now {
-        let now = self.clock.now();
+        let (now, last_view) = (self.clock.now(), self.viewed_at);
         for news in self.from_drive.drain() {
             match news {
                 FromDrive::Request(request) => {
@@ -211,6 +216,9 @@ impl PointThread {
                 FromDrive::Offer(offer) => self.reviser.offer(offer),
                 FromDrive::Reply(reply) => reply(),
             }
+        }
+        if self.viewed_at > last_view {
+            self.note_commands(now, now.local - last_view);
         }
         now
     }

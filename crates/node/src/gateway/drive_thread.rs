@@ -67,6 +67,7 @@ impl DriveThread {
         loop {
             let Err(error) = self.begin_life(is_failing).and_then(|mut life| {
                 is_failing = false;
+                self.meter.note_log(false);
                 let end = self.live(&mut life, &mut inputs);
                 self.readout = life.gateway.readout().clone();
                 self.revising.waiting = life.gateway.into_revisions();
@@ -79,6 +80,7 @@ impl DriveThread {
                     self.log_dir.display()
                 );
             }
+            self.meter.note_log(true);
             self.io.permit(None);
             // A partner may be driving them.
             let is_paired = self.node.line.partner(self.me).is_some();

@@ -15,16 +15,22 @@ const REPORT_EVERY: Duration = Duration::from_secs(1);
 pub struct Meter {
     telemetry: Telemetry,
     planes: [Traffic; 2],
-    last_command: Option<LocalTime>,
+    /// A time, and how long before it the last command came.
+    last_command: Option<(LocalTime, Duration)>,
     report_due: LocalTime,
 }
 
 impl Meter {
-    pub fn new(traffic: &TrafficMetrics, file_digest: Running) -> Self {
+    /// The `last_command` is that of an earlier life, so that a restart counts as the gap that it is.
+    pub fn new(
+        traffic: &TrafficMetrics,
+        file_digest: Running,
+        last_command: Option<(LocalTime, Duration)>,
+    ) -> Self {
         Self {
             telemetry: Telemetry { file_digest, ..Telemetry::default() },
             planes: [Plane::Lease, Plane::Points].map(|plane| traffic.of(plane)),
-            last_command: None,
+            last_command,
             report_due: LocalTime::default(),
         }
     }
@@ -34,13 +40,20 @@ impl Meter {
         (self.telemetry.file_digest, self.report_due) = (running, LocalTime::default());
     }
 
+    /// Only the log notices a full disk, since the probes write in place.
+    pub fn note_log(&mut self, is_failing: bool) {
+        if std::mem::replace(&mut self.telemetry.is_disk_failing, is_failing) != is_failing {
+            self.report_due = LocalTime::default();
+        }
+    }
+
     pub fn count(&mut self, now: LocalTime, record: &Record) {
         match *record {
             Record::Cycle { input_age, is_approximate, .. } => {
                 self.telemetry.approximate_starts += u64::from(is_approximate);
                 self.telemetry.lateness.observe(input_age);
-                if let Some(last) = self.last_command.replace(now) {
-                    self.telemetry.gaps.observe(now - last);
+                if let Some((then, ago)) = self.last_command.replace((now, Duration::ZERO)) {
+                    self.telemetry.gaps.observe(now - then + ago);
                 }
             }
             Record::Rejected { why, count, .. } => self.telemetry.rejections[why as usize] += count,

@@ -76,6 +76,9 @@ pub fn start(mut node: Node, options: &NodeOptions) -> Result<(PointThread, Leav
     let last_cycle = uncommanded::last_cycle(&log_dir);
     let has_disk = data.epoch_file.load().is_some();
     let doubt = MapDoubt { since: clock.now().local, last_cycle, has_disk };
+    // A partner may have been commanded since.
+    let alone = last_cycle.filter(|_| node.line.partner(me).is_none());
+    let last_command = alone.map(|(_, ago)| (doubt.since, ago));
     let drive_thread = DriveThread {
         leaving: leaving.clone(),
         me,
@@ -88,7 +91,11 @@ pub fn start(mut node: Node, options: &NodeOptions) -> Result<(PointThread, Leav
         fence_saver: EpochSaver::start(data.epoch_file.clone(), drive_waker.clone())?,
         waker: drive_waker,
         scans: scans_in,
-        meter: Meter::new(&traffic, Running::with(node.digests, node.line.revision)[1]),
+        meter: Meter::new(
+            &traffic,
+            Running::with(node.digests, node.line.revision)[1],
+            last_command,
+        ),
         telemetry: telemetry_in,
         data,
         log_dir,

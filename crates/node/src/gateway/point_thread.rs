@@ -47,8 +47,8 @@ pub struct PointThread {
     pub scans: queue::Receiver<News>,
     pub roster: Roster,
     pub telemetry: queue::Receiver<Box<Telemetry>>,
-    /// What the copies were last told.
-    pub told: Option<Box<Telemetry>>,
+    /// The drive thread's last telemetry, and whether the copies were told that a probe of a disk was failing.
+    pub told: Option<(Box<Telemetry>, bool)>,
     pub outputs: ShownOutputs,
     pub waker: Waker,
 }
@@ -76,6 +76,7 @@ impl PointThread {
                     }
                     Payload::Outputs(_)
                     | Payload::Leftovers(_)
+                    | Payload::Ailments(_)
                     | Payload::Telemetry(_)
                     | Payload::Presence(..)
                     | Payload::Tokens(_)
@@ -114,13 +115,13 @@ impl PointThread {
     fn send_telemetry(&mut self, now: LocalTime) {
         let is_disk_failing = self.positions.is_failing()
             || self.log_probe.as_ref().is_some_and(KeptFile::is_failing);
-        let outdated = self.told.take_if(|told| told.is_disk_failing != is_disk_failing);
-        let Some(mut telemetry) = self.telemetry.drain().last().or(outdated) else { return };
-        telemetry.is_disk_failing = is_disk_failing;
+        let outdated = self.told.take_if(|told| told.1 != is_disk_failing).map(|told| told.0);
+        let Some(telemetry) = self.telemetry.drain().last().or(outdated) else { return };
         let mut with_ours = telemetry.clone();
+        with_ours.is_disk_failing |= is_disk_failing;
         with_ours.silences.extend(self.transport.silences(now));
         self.tell_copies(now, &Payload::Telemetry(with_ours));
-        self.told = Some(telemetry);
+        self.told = Some((telemetry, is_disk_failing));
     }
 
     fn tell_copies(&mut self, now: LocalTime, payload: &Payload) {

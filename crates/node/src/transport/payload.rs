@@ -28,6 +28,8 @@ pub enum Payload {
     Heard(baton_points::Message),
     /// From a gateway that writes, since protocol 15.
     Leftovers(baton_api::Leftovers),
+    /// From a copy to the others, since protocol 15.
+    Ailments(Vec<baton_api::Ailment>),
 }
 
 /// The number of the revision that a node runs, and a [digest](baton_model::Digests) of what that says.

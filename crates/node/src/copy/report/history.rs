@@ -37,6 +37,7 @@ impl History {
                 let tenure = all.entry(seen.epoch).or_insert_with(|| Tenure {
                     epoch: seen.epoch.0,
                     holder: holder.name.clone(),
+                    follows: None,
                     cause: seen.cause.map_or("token", Into::into).to_owned(),
                     began_ms_ago: 0,
                     ended_ms_ago: (driving != Some(seen.epoch)).then_some(u64::MAX),
@@ -50,6 +51,8 @@ impl History {
                 tenure.gaps_ms.extend(seen.gap.map(named));
             }
         }
+        let mut before = None;
+        all.values_mut().for_each(|it| it.follows = before.replace(it.holder.clone()));
         all.into_values().rev().collect()
     }
 

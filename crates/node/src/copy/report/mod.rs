@@ -7,6 +7,7 @@ pub mod system_alarms;
 pub(super) mod tallies;
 
 mod adapters;
+mod ailments;
 mod devices;
 mod files;
 mod history;
@@ -19,6 +20,7 @@ mod status;
 mod waits;
 
 pub use self::adapters::Adapters;
+pub use self::ailments::Ailments;
 pub use self::files::Files;
 pub use self::history::History;
 pub use self::impairment::Impairment;

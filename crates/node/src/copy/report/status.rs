@@ -82,7 +82,14 @@ impl PointThread {
                 NodeId::Gateway(id) => (&mut status.gateways, self.gateway(id, now).map(|g| g.age)),
             };
             let spare = matches!(node, NodeId::Gateway(id) if self.is_spare(id, now));
-            list.push(Neighbour { spare, ..self.neighbour(node, link, silence) });
+            // One that cannot log falls silent on the lease plane, and says why on this one.
+            let is_heard = heard.is_some_and(|at| now.local - at < line.timing.lease);
+            let neighbour = self.neighbour(node, link, silence);
+            list.push(Neighbour {
+                spare,
+                disk_fails: is_heard && neighbour.disk_fails,
+                ..neighbour
+            });
         }
         // A new holder learns who votes for it from one renewal, and says so with the next.
         let is_uncounted = self.viewed_at - self.counted_at > line.timing.renewal_interval() * 2;
@@ -168,7 +175,7 @@ impl PointThread {
             keys: telemetry.as_ref().map(|telemetry| telemetry.keys),
             simulated: telemetry.as_ref().is_some_and(|telemetry| telemetry.is_simulated),
             other_file: link == Link::Up && self.files.differs(node),
-            disk_fails: link == Link::Up && telemetry.as_ref().is_some_and(|it| it.is_disk_failing),
+            disk_fails: telemetry.as_ref().is_some_and(|it| it.is_disk_failing),
             faulty_devices: telemetry
                 .filter(|_| link == Link::Up)
                 .into_iter()

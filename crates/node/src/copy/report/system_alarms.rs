@@ -8,7 +8,6 @@ use std::time::Duration;
 use baton_api::{Link, Overview, State, SystemAlarm, Wait};
 use baton_model::{GatewayId, Line, LocalTime, Loop, Priority};
 
-use super::adapters::troubles;
 use super::history::{History, Lateness};
 use super::{devices, waits};
 
@@ -23,7 +22,7 @@ pub fn all(
     line: &Line,
     seen: &Overview,
     history: &History,
-    impairment: Option<&Wait>,
+    ailments: impl Iterator<Item = SystemAlarm>,
     points: &baton_points::Status,
     spares: impl Iterator<Item = (GatewayId, Wait)>,
     now: LocalTime,
@@ -34,7 +33,6 @@ pub fn all(
         standing(seen),
         redundancy(line, seen),
         out_of_sync(line, seen, points),
-        impairment.map(|wait| impaired(&seen.status.copy, wait)),
         waits::for_other_files(&seen.status).map(|wait| of_copy("FILES", &seen.status.copy, &wait)),
         waits::for_full_ledger(points).map(|wait| of_copy("ACTIONS", &seen.status.copy, &wait)),
         away_from_home(line, seen),
@@ -55,7 +53,7 @@ pub fn all(
         let name = format!("SPARE-{}", line.name_of(section));
         alarm(&name, Priority::Medium, format!("Redundancy is lost: {reason}"), &remedy)
     }));
-    alarms.extend(adapters(seen));
+    alarms.extend(ailments);
     alarms.extend(super::machines::drains(&seen.status).map(|(machine, wait)| {
         alarm(
             &format!("DRAINED-{machine}"),
@@ -134,10 +132,6 @@ fn away_from_home(line: &Line, Overview { status, .. }: &Overview) -> Option<Sys
     Some(alarm("AWAY", Priority::Low, text, &remedy))
 }
 
-fn impaired(copy: &str, wait: &Wait) -> SystemAlarm {
-    of_copy(&format!("COPY-{copy}"), copy, wait)
-}
-
 fn of_copy(name: &str, copy: &str, Wait { reason, remedy }: &Wait) -> SystemAlarm {
     alarm(name, Priority::Medium, format!("Copy {copy}: {reason}"), remedy)
 }
@@ -148,6 +142,9 @@ fn gateways(Overview { status, .. }: &Overview) -> impl Iterator<Item = SystemAl
     status.gateways.iter().filter_map(move |gateway| {
         let name = &gateway.name;
         let trouble = match gateway.link {
+            Link::Silent if gateway.disk_fails => {
+                "takes no commands: its disk is full, or has failed"
+            }
             Link::Silent => "is silent",
             Link::OtherConfiguration => "runs another configuration",
             Link::OtherRelease => "shares no protocol with this copy",
@@ -161,13 +158,6 @@ fn gateways(Overview { status, .. }: &Overview) -> impl Iterator<Item = SystemAl
             format!("Gateway {name} {trouble}"),
             remedy,
         ))
-    })
-}
-
-fn adapters(Overview { status, .. }: &Overview) -> impl Iterator<Item = SystemAlarm> {
-    troubles(&status.adapters).map(|(kind, trouble, remedy)| {
-        let (name, text) = (kind.name_at(&status.copy), format!("Copy {}: {trouble}", status.copy));
-        alarm(&format!("ADAPTER-{name}"), Priority::Low, text, remedy)
     })
 }
 
@@ -196,7 +186,7 @@ fn late_cycle(line: &Line, late: &Lateness) -> SystemAlarm {
     )
 }
 
-/// The copy that an alarm is about, if no other can see it.
+/// The copy that an alarm is about, if the others have only its word. It alone enters that in the records.
 pub fn only_seen_by(alarm: &str) -> Option<&str> {
     let of_adapter = || Some(alarm.strip_prefix("SYS-ADAPTER-")?.rsplit_once('.')?.0);
     alarm.strip_prefix("SYS-COPY-").or_else(of_adapter)

@@ -185,7 +185,8 @@ fn for_serving(
         )
     });
     let silent = status.peers.iter().chain(&status.gateways).filter(|it| it.link == Link::Silent);
-    let silent: Vec<_> = silent.map(|node| node.name.as_str()).collect();
+    let silent: Vec<_> =
+        silent.filter(|it| !it.disk_fails).map(|node| node.name.as_str()).collect();
     let unheard = (!silent.is_empty()).then(|| {
         wait(format!("it does not hear {}", silent.join(", ")), "start or reconnect them")
     });
@@ -394,7 +395,10 @@ fn for_neighbours(
             .then(|| for_undriven_gateway(line, &gateway.name, view, points))
     });
     let disks = status.gateways.iter().filter(|gateway| gateway.disk_fails).map(|gateway| {
-        wait(format!("a disk of gateway {} hangs, or takes no writes", gateway.name), CHECK_DISK)
+        wait(
+            format!("a disk of gateway {} hangs, is full, or takes no writes", gateway.name),
+            CHECK_DISK,
+        )
     });
     different.chain(estranged).chain(gateways).chain(disks).collect()
 }

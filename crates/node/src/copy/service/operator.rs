@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use baton_api::{AlarmCount, Alarms, Faceplates, Overview, Quality, State, Tenure};
 use baton_control::AlarmState;
-use baton_control::panel::Panel;
-use baton_model::{Line, Now, PointId, Priority};
+use baton_control::panel::{Panel, Source};
+use baton_model::{Condition, ForceKey, Line, Now, PointId, Priority};
 use baton_points::{self as points, Ledger, Standing};
 
 use super::points::open_state;
@@ -19,7 +19,31 @@ const GONE_AFTER_MS: u64 = 250;
 /// So many changes of the system's alarms are shown beside the process alarms. The records have more.
 const JOURNAL_LENGTH: u64 = 100;
 
-type Reader<'a> = &'a dyn Fn(PointId) -> Option<f64>;
+type Reader<'a> = &'a Reads<'a>;
+
+/// What a read gives at one moment.
+pub(super) struct Reads<'a> {
+    thread: &'a PointThread,
+    now: Now,
+    marks: Vec<(PointId, Option<f64>)>,
+}
+
+impl Source for Reader<'_> {
+    fn value(&self, id: PointId) -> Option<f64> {
+        let forced = self.marks.iter().find(|it| it.0 == id).and_then(|it| it.1);
+        forced.or_else(|| self.thread.replica.read(self.now, &[id]).ok()?.pop()?.latest())
+    }
+
+    fn quality(&self, id: PointId) -> &'static str {
+        let reading = self.thread.read(self.now, &[id]).ok().and_then(|mut it| it.pop());
+        reading.map_or(points::Quality::Stale, |it| it.quality).into()
+    }
+
+    fn is_bypassed(&self, block: &str, condition: &Condition) -> bool {
+        let mut open = self.thread.replica.forces().iter().filter(|it| it.phase.is_open());
+        open.any(|it| it.key == ForceKey::of_interlock(block, condition))
+    }
+}
 
 impl Service {
     /// The line at a glance.
@@ -65,7 +89,7 @@ impl Service {
                 line,
                 &overview,
                 &thread.history,
-                thread.impairment.lasting(),
+                thread.ailments(now.local),
                 &points,
                 thread.spares_in_trouble(now),
                 now.local,
@@ -128,10 +152,7 @@ impl Service {
     ) -> Result<T, Refusal> {
         let shown = self.look(|thread, now| {
             open_state(thread, now)?;
-            let marks = thread.marks();
-            let forced = |id| marks.iter().find(|it| it.0 == id)?.1;
-            let read =
-                |id| forced(id).or_else(|| thread.replica.read(now, &[id]).ok()?.pop()?.latest());
+            let read = Reads { thread, now, marks: thread.marks() };
             Ok(show(&Panel::new(self.line(), &read), &|| quality_of_alarms(thread, now)))
         });
         shown.map_err(|error| self.refusal(error))
@@ -139,7 +160,13 @@ impl Service {
 }
 
 /// The worst of the points that hold the alarms' states. One without a value would pass for normal.
+/// Nor can a state be trusted while what its alarm watches is stale, since control does not see that either.
 fn quality_of_alarms(thread: &PointThread, now: Now) -> Quality {
+    let watched = Vec::from_iter(thread.line.alarms.iter().map(|it| it.when.point));
+    let watched = thread.replica.read(now, &watched).unwrap_or_default();
+    if watched.iter().any(|it| it.quality == points::Quality::Stale) {
+        return Quality::Stale;
+    }
     let states = thread.line.alarms.iter().flat_map(|it| [it.active, it.acknowledged, it.shelve]);
     let Ok(readings) = thread.replica.read(now, &Vec::from_iter(states)) else {
         return Quality::Stale;

@@ -1,6 +1,6 @@
 //! What operators are shown of programs.
 
-use baton_api::{ListedVariable, Listing, ProgramState};
+use baton_api::{ListedVariable, Listing, ProgramState, Quality};
 use baton_logic::{Kind, Scalar};
 use baton_model::{Binding, PointId, Program, Stop};
 
@@ -10,6 +10,12 @@ impl Service {
     /// Each program, and why it has stopped if it has.
     pub fn programs(&self) -> Result<Vec<ProgramState>, Refusal> {
         let line = self.line();
+        let driven = self.look(|thread, now| thread.status(now).driven);
+        let is_run = |program: &Program| {
+            let mut gateways =
+                line.roster().gateway_ids().filter(|&it| line.section_of(it) == program.gateway);
+            gateways.any(|it| driven.iter().any(|name| name == line.name_of(it)))
+        };
         let state = |program: &Program, stop: Option<Stop>| ProgramState {
             name: program.name.clone(),
             fault: line.catalog.point(program.fault).name.into(),
@@ -19,6 +25,7 @@ impl Service {
                 let (file, number) = program.code.locate(fault.line);
                 (file == program.code.file()).then_some(number)
             }),
+            quality: if is_run(program) { Quality::Good } else { Quality::Stale },
         };
         self.at_panel(|panel, _| line.programs.iter().map(|it| state(it, panel.stop(it))).collect())
     }

@@ -1,14 +1,16 @@
 //! A copy's metrics. Only the point thread touches them, apart from the traffic's atomic counters.
 
 mod gateways;
+mod outages;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, UNIX_EPOCH};
 
 use baton_api::{AdapterKind, Link, State, Status};
 use baton_files::tls;
 use baton_lease::Cause;
-use baton_model::{Now, PointId};
+use baton_model::{GatewayId, LocalTime, Now, PointId};
 use baton_points::{Error, Written};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -77,6 +79,9 @@ pub struct Metrics {
     waits: Gauge,
     heard: By<Gauge>,
     driven: By<Gauge>,
+    outages: By<Counter>,
+    /// For each section, when it was last seen to be driven, and how old its last command was then.
+    commanded_at: BTreeMap<GatewayId, (LocalTime, Duration)>,
     silent_links: By<Gauge>,
     adapter_down: By<Gauge>,
     adapter_troubled: By<Gauge>,
@@ -128,6 +133,8 @@ impl Metrics {
             waits: add(r, "waits", "How many things this copy's status says it waits for"),
             heard: add(r, "node_heard", "1 while this copy hears the node"),
             driven: add(r, "gateway_driven", "1 while the gateway takes the holder's commands"),
+            outages: add(r, "outages", "Gaps of over 2 s in commands that this copy has ended"),
+            commanded_at: BTreeMap::new(),
             silent_links: add(
                 r,
                 "network_silent_links",
@@ -204,6 +211,7 @@ impl Metrics {
         }
         for gateway in &status.gateways {
             set(&self.driven, "gateway", &gateway.name, status.driven.contains(&gateway.name));
+            self.outages.get_or_create_owned(&[("gateway", gateway.name.clone())]);
         }
         // Every line has a first network.
         set(&self.silent_links, "network", "1", false);

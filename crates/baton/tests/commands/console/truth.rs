@@ -1,0 +1,133 @@
+//! What the console shows is the truth: through failures, forces and revisions, and on any screen.
+
+use std::fs;
+use std::path::Path;
+
+use super::{in_a_browser, in_a_browser_at};
+use crate::batches::{KETTLE, put_kettle};
+use crate::guide;
+use crate::harness::copy_tree;
+
+const SKID: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/console/skid");
+
+fn at_the_skid(script: &str, story: &str, flags: &str) {
+    in_a_browser_at(script, story, |site| {
+        copy_tree(Path::new(SKID), &site.path("skid"));
+        let file = site.path("skid/skid.toml");
+        fs::write(&file, guide::on_site(&fs::read_to_string(&file).unwrap(), site)).unwrap();
+        format!("--from skid/skid.toml {flags}")
+    });
+}
+
+#[test]
+fn a_motor_that_control_has_left_is_not_shown_drawn_or_exported_as_running() {
+    at_the_skid("values.py", "stopped_motor", "");
+}
+
+#[test]
+fn an_alarms_value_is_stale_in_both_lists_once_its_gateway_is_dead() {
+    at_the_skid("values.py", "old_alarm_value", "");
+}
+
+#[test]
+fn a_program_is_called_running_only_while_that_is_known() {
+    at_the_skid("values.py", "dead_program", "");
+}
+
+#[test]
+fn a_force_and_a_bypass_are_marked_wherever_their_values_show() {
+    at_the_skid("values.py", "marks", "");
+}
+
+#[test]
+fn a_number_keeps_its_digits_whatever_its_span() {
+    at_the_skid("values.py", "digits", "");
+}
+
+#[test]
+fn a_force_takes_on_and_off_or_names_the_true_range() {
+    at_the_skid("values.py", "typed_forces", "");
+}
+
+#[test]
+fn an_export_has_units_and_the_values_in_force() {
+    at_the_skid("values.py", "steady_export", "");
+}
+
+#[test]
+fn a_trend_goes_by_the_lines_clock_and_not_the_browsers() {
+    at_the_skid("values.py", "slow_clock", "--history");
+}
+
+#[test]
+fn history_fills_the_hole_in_a_trend_whose_browser_was_cut_off() {
+    at_the_skid("values.py", "cut_off_browser", "--history");
+}
+
+#[test]
+fn the_past_is_never_drawn_or_exported_in_a_later_unit() {
+    at_the_skid("values.py", "earlier_unit", "--history");
+}
+
+#[test]
+fn values_and_buttons_can_be_seen_on_a_small_screen() {
+    at_the_skid("values.py", "small_screens", "");
+}
+
+#[test]
+fn a_number_is_refused_if_its_unit_changed_while_it_was_typed() {
+    at_the_skid("revisions.py", "new_unit", "");
+}
+
+#[test]
+fn a_number_is_refused_if_its_unit_changed_while_it_was_on_its_way() {
+    at_the_skid("revisions.py", "new_unit_on_the_way", "");
+}
+
+#[test]
+fn a_search_and_a_half_typed_value_outlast_a_revision() {
+    at_the_skid("revisions.py", "work_stays", "");
+}
+
+#[test]
+fn a_faults_mark_follows_its_statement_and_a_second_fault_is_said_in_words() {
+    at_the_skid("revisions.py", "faulted_program", "");
+}
+
+#[test]
+fn a_long_revision_lists_what_it_removed() {
+    at_the_skid("revisions.py", "long_summary", "");
+}
+
+#[test]
+fn nobody_can_hide_a_system_alarm_from_the_next_operator() {
+    at_the_skid("overviews.py", "viewer", "");
+}
+
+#[test]
+fn a_gateways_restart_leaves_an_alarm_that_is_counted_and_no_takeover() {
+    in_a_browser("overviews.py", "restarted_gateway", "");
+}
+
+#[test]
+fn an_open_overview_shows_a_line_that_is_added() {
+    in_a_browser("overviews.py", "added_line", "");
+}
+
+#[test]
+fn the_machines_of_a_line_that_has_died_are_not_called_up() {
+    in_a_browser("overviews.py", "dead_line", "--lines 2 --paired");
+}
+
+#[test]
+fn a_token_is_called_revoked_and_anothers_line_is_not_called_silent() {
+    in_a_browser("overviews.py", "tokens", "--lines 2");
+}
+
+#[test]
+fn of_two_operators_the_first_starts_a_batch_whose_record_names_what_was_forced() {
+    in_a_browser_at("batches.py", "rivals", |site| {
+        put_kettle(site);
+        format!("--from {KETTLE}")
+    });
+}

@@ -1,0 +1,89 @@
+"""A revision is applied while an operator works, in Chromium: `revisions.py STORY PLANT`."""
+
+import re
+import sys
+
+from playwright.sync_api import expect
+from rig import Plant, browser, confirm, go, shown
+from steps import button, receipt
+
+
+def revise(plant, name, old, new):
+    file = plant.directory.parent / "skid" / name
+    file.write_text(file.read_text().replace(old, new))
+    return plant.baton("apply", "plant", file.with_name("skid.toml"), "--yes").decode()
+
+
+def begin_setpoint(page):
+    go(page, "line-01/loops/T-TIC")
+    expect(shown(page, "T-TIC.SP")).to_have_class("value good")
+    with page.expect_response("**/v1/read"):
+        page.get_by_label("T-TIC.SP").press_sequentially("70")
+
+
+def new_unit(plant, page):
+    begin_setpoint(page)
+    revise(plant, "skid.toml", "°C", "°F")
+    expect(shown(page, "T-TIC.SP")).to_contain_text("°F")
+    page.keyboard.press("Enter")
+    expect(receipt(page)).to_contain_text(re.compile("Refused.*from °C to °F"))
+    expect(page.get_by_label("T-TIC.SP")).to_have_value("")
+    assert plant.value("T-TIC.SP") == 50
+
+
+def new_unit_on_the_way(plant, page):
+    def after_a_revision(route):
+        revise(plant, "skid.toml", "°C", "°F")
+        # The page may have given it up by now, on a busy machine, so it goes without its deadline.
+        headers = {name: text for name, text in route.request.headers.items() if name != "baton-deadline-ms"}
+        answers.append(page.request.post(route.request.url, headers=headers, data=route.request.post_data).json())
+        route.abort()
+
+    answers = []
+    begin_setpoint(page)
+    page.route("**/v1/write", after_a_revision, times=1)
+    page.keyboard.press("Enter")
+    expect(receipt(page)).to_contain_text(re.compile("Refused.*°F.*°C|Outcome unknown"))
+    expect(shown(page, "T-TIC.SP")).to_contain_text("°F")
+    while not answers:
+        page.wait_for_timeout(100)
+    assert answers[0].get("status") == 412 and plant.value("T-TIC.SP") == 50, answers
+
+
+def work_stays(plant, page):
+    go(page, "line-01/points")
+    page.get_by_role("searchbox").fill("t-spare")
+    box = page.get_by_role("textbox", name="T-SPARE2")
+    box.press_sequentially("4")
+    revise(plant, "skid.toml", "SPARE3", "SPARE1")
+    expect(page.locator("td a")).to_have_text(["T-SPARE1", "T-SPARE2"])
+    page.keyboard.type("2\n")
+    expect(receipt(page)).to_contain_text("Saved T-SPARE2 = 42")
+    revise(plant, "skid.toml", "SPARE2", "SPARE4")
+    expect(page.get_by_text("no such tag")).to_contain_text("T-SPARE2")
+    expect(page.locator(".entry")).to_have_count(0)
+
+
+def faulted_program(plant, page):
+    go(page, "line-01/programs")
+    plant.baton("set", "T-SHARE.Parts=0")
+    expect(page.locator(".at-fault")).to_contain_text("100 / Parts")
+    assert "[]" not in revise(plant, "share.st", "PROGRAM Share", "// One\n// Two\nPROGRAM Share")
+    expect(page.locator(".listing")).to_contain_text("// Two")
+    expect(page.locator(".at-fault")).to_contain_text("100 / Parts")
+    expect(page.locator(".running")).to_contain_text("share.st:7")
+    confirm(page, button(page, "Reset"))
+    expect(receipt(page)).to_contain_text(re.compile("Not in effect.*has stopped.*share.st:7"))
+
+
+def long_summary(plant, page):
+    file = plant.directory.parent / "skid/skid.toml"
+    file.write_text(file.read_text().replace('{ name = "SPARE3", span = [0, 100] },', ""))
+    names = [f"A_POINT_WITH_A_VERY_LONG_NAME_{letter}" for letter in "ABCDEF"]
+    revise(plant, "skid.toml", "SPARE2", '", span = [0, 1] }, { name = "'.join(names))
+    expect(page.get_by_role("region", name="Revisions")).to_contain_text(re.compile(r"Removed \w+ T-SPARE2, T-SPARE3"))
+
+
+with Plant(sys.argv[2]) as plant, browser(plant.manifest["console"]) as page:
+    expect(page.locator(".bar")).to_be_visible()
+    globals()[sys.argv[1]](plant, page)
