@@ -51,7 +51,8 @@ A hold needs timers, so the clock cannot stand still in it. It runs ahead, and i
 
 ## The upgrade
 
-A holder of 0.2.0 must be able to go on from this release's state. So the new words exist only under protocol 15, and until then read as zero. The revision that finishes an upgrade carries the state by names, as any other does.
+A holder of 0.2.0 must be able to go on from this release's state. So the new words exist only under protocol 15, and until then read as zero. The revision that finishes an upgrade carries the state by names, as any other does,
+though [at first it crashed](../bugs/finishing-an-upgrade-crashes-the-line.md).
 Until it, a line has only the fixes that need no new word. To pack the new facts into spare bits of old words would have served motors, but followers and setpoints had no word to share.
 
 ## What the generated test found
@@ -64,6 +65,8 @@ It runs random phases through random orders and faults, and judges by the actuat
 | 36 | Each refused start of a pump counted as a cycle of feed |
 | 45, 167 | An order, or a resume's, to a loop whose device was lost in that very scan was missed, and 2 s counted |
 | 673 | A gap just before a step's first scan counted as feed |
+
+Of fresh seeds, 100941 found a sixth: a flush valve stayed open into `Held` for half a second, because another gateway fell silent in the very scan after `Holding` had ended.
 
 There is no model check of this, since a step is a pure function and no message has changed.
 

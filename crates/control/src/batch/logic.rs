@@ -105,7 +105,7 @@ impl PhaseBlock {
     /// A valve stays if it is out of reach, or if a new holder has yet to hear from another gateway.
     fn coasts(&self, scan: &mut Scan<'_>, state: BatchState, lacked_s: f64) -> bool {
         let is_early = scan.is_unheard && lacked_s < scan.timing.max_input_age.as_secs_f64();
-        let is_as_before = !self.has_changed_state(scan);
+        let is_as_before = !self.has_changed_state(scan) && !scan.get(self.is_unscanned);
         let has_shut = self
             .equipment
             .shut_valves(scan, |scan, it| is_as_before && (is_early || scan.upset(it).is_lost));
@@ -162,7 +162,7 @@ impl PhaseBlock {
         self.routine.remember(scan, &run);
         self.clock.note_scan(scan, elapsed_ms, is_in_a_hold);
         scan.set(self.routine.memory.has_run, is_work(state));
-        scan.set(self.has_lost_memory, false);
+        [self.has_lost_memory, self.is_unscanned].into_iter().for_each(|it| scan.set(it, false));
         let said = self.said(scan, state, &before);
 
         for (at, link) in self.routine.links.iter().enumerate() {

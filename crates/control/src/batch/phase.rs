@@ -42,6 +42,8 @@ pub struct PhaseBlock {
     pub clock: Clock,
     /// Whether a hold, a stop or an abort has found it `Starting`. Its record says no more than that until it is `Idle`.
     pub is_diverted: Cell<bool>,
+    /// Whether it has yet to be scanned in its present state.
+    pub is_unscanned: Cell<bool>,
 }
 
 #[derive(Debug)]
@@ -133,6 +135,7 @@ impl PhaseBlock {
             lacks_input: Timer::new(layout),
             cannot_run: layout.cell(),
             clock: Clock::new(layout, &memory),
+            is_unscanned: layout.added_cell(),
             is_diverted: layout.added_cell(),
         }
     }
@@ -152,6 +155,7 @@ impl PhaseBlock {
         }
         self.withdraw(scan);
         scan.set(self.state, state);
+        scan.set(self.is_unscanned, true);
         scan.set(self.owes_report, false);
     }
 

@@ -11,6 +11,8 @@ use crate::{ConfigError, Deed, Line, Release, Revision, RevisionId, Transition};
 pub struct Succession {
     running: Arc<Revision>,
     id: RevisionId,
+    /// That of the last revision that it has gone on to, or 0.
+    protocol: u8,
 }
 
 /// Why a node does not run a revision.
@@ -40,7 +42,7 @@ pub enum Declined {
 impl Succession {
     /// That of a node that starts on these files, under this id.
     pub fn starting_on(running: impl Into<Arc<Revision>>, id: RevisionId) -> Self {
-        Self { running: running.into(), id }
+        Self { running: running.into(), id, protocol: 0 }
     }
 
     /// Goes on to a revision. `any` is the line of any that the node has run.
@@ -49,10 +51,14 @@ impl Succession {
             return Err(Declined::Outdated);
         }
         let new = deed.line(any)?;
-        // It is read again, since a node keeps only a part of it.
-        let old =
-            Line { revision: self.id, ..self.running.line().expect("it has been read before") };
-        (self.running, self.id) = (deed.revision.into(), new.revision);
+        // It is read again, since a node keeps only a part of it. Its files do not say which protocol has laid its states out.
+        let protocol = self.protocol.max(any.protocol);
+        let old = Line {
+            revision: self.id,
+            protocol,
+            ..self.running.line().expect("it has been read before")
+        };
+        (self.running, self.id, self.protocol) = (deed.revision.into(), new.revision, new.protocol);
         Ok(Transition::between(old, new))
     }
 }

@@ -21,6 +21,8 @@ const FEEDS: [(&str, &str, &str); 7] = [
     ("K-YV", "On := TRUE;", "On := FALSE;"),
 ];
 const ACTUATORS: [&str; 5] = ["K-FEED", "D-PUMP", "K-FV", "K-XV", "K-YV"];
+/// These have a gap before a step's first scan, and a silent gateway just after a change of state.
+const HARD_SEEDS: [u64; 2] = [673, 100_941];
 const PHASES: usize = 3;
 const DOSE_S: f64 = 4.0;
 const CYCLE_S: f64 = 0.1;
@@ -255,7 +257,7 @@ fn whatever_is_on_has_a_living_owner_and_each_complete_step_has_fed_what_it_says
     let range = std::env::var("BATON_SEEDS").unwrap_or("0..200".into());
     let (first, end) = range.split_once("..").expect("BATON_SEEDS is FIRST..END");
     let (seeds, mut doses) = (first.parse::<u64>().unwrap()..end.parse().unwrap(), 0);
-    for seed in seeds.clone() {
+    for seed in seeds.clone().chain(HARD_SEEDS) {
         let mut story = Story::new(seed);
         (0..80).for_each(|_| story.act());
         story.remove_the_phases();
