@@ -6,7 +6,7 @@
 
 **Cause.** A gain's span follows its value, and an adapter started afresh if its catalog differed at all.
 
-**Fix.** The catalog is replaced in place, under ids that last. See [What a revision keeps](../decisions/what-a-revision-keeps.md).
+**Fix.** The catalog is replaced in place, under ids that last, and so is the list of the other copies. See [What a revision keeps](../decisions/what-a-revision-keeps.md).
 
 **Test.** `an_opc_ua_session_outlasts_any_revision_but_one_that_changes_a_unit`.
 

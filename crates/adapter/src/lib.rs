@@ -38,6 +38,7 @@ pub struct Adapter {
     pub state: PathBuf,
     /// What the line's file asks of it.
     pub settings: AdapterSettings,
+    revised_settings: Mutex<Option<AdapterSettings>>,
     catalog: watch::Sender<Arc<Catalog>>,
     link: Link,
     stopping: watch::Sender<bool>,
@@ -64,7 +65,29 @@ impl Adapter {
         let (link, stopping) =
             (Link::new(AdapterKind::Opcua, 0, credentials), watch::Sender::new(false));
         let catalog = watch::Sender::new(catalog.into());
-        Self { dir: dir.into(), state: dir.into(), settings, catalog, link, stopping }
+        Self {
+            dir: dir.into(),
+            state: dir.into(),
+            settings,
+            revised_settings: Mutex::default(),
+            catalog,
+            link,
+            stopping,
+        }
+    }
+
+    /// Its settings, with the line's other copies as they are now.
+    pub fn present_settings(&self) -> AdapterSettings {
+        lock(&self.revised_settings).as_ref().unwrap_or(&self.settings).clone()
+    }
+
+    /// Whether it can go on under these settings. An OPC UA server only names the other copies.
+    fn outlasts(&self, next: &AdapterSettings) -> bool {
+        let own = |it: &AdapterSettings| (it.line.clone(), it.copy.clone(), it.opcua);
+        match self.link.kind {
+            AdapterKind::Opcua => own(next) == own(&self.settings),
+            _ => *next == self.settings,
+        }
     }
 
     /// The line's points. A history gets them in its feed, and has none here.

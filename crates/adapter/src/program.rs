@@ -164,6 +164,7 @@ async fn meet(options: &Options, link: Link) -> Option<(Arc<Adapter>, u32)> {
                     dir: options.dir.clone(),
                     state: options.state.clone().unwrap_or_else(|| options.dir.clone()),
                     settings: answer.settings,
+                    revised_settings: Default::default(),
                     catalog: watch::Sender::new(catalog.into()),
                     link,
                     stopping: watch::Sender::new(false),
@@ -190,11 +191,12 @@ async fn keep_reporting(adapter: &Adapter, mut edition: u32) {
     loop {
         ticks.tick().await;
         match adapter.link.report().await {
-            Ok(answer) if answer.settings != adapter.settings => return,
+            Ok(answer) if !adapter.outlasts(&answer.settings) => return,
             Ok(answer) if answer.catalog != edition => {
                 let Ok(points) = adapter.link.points().await else { continue };
                 let Some(next) = adapter.catalog().revised(points, answer.revision) else { return };
                 adapter.catalog.send_replace(next.into());
+                *lock(&adapter.revised_settings) = Some(answer.settings);
                 edition = answer.catalog;
             }
             // One that is not ready may lack the authority for another copy.

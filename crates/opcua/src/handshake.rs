@@ -90,7 +90,7 @@ impl Handshake {
     }
 
     pub fn find_servers(&self, request: &FindServersRequest) -> ResponseMessage {
-        let mut servers = settings::applications(&self.adapter.settings);
+        let mut servers = settings::applications(&self.adapter.present_settings());
         if let Some((ours, url)) = servers.first_mut().zip(url_in(&request.endpoint_url)) {
             put_first(ours, url);
         }

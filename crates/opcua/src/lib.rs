@@ -133,9 +133,12 @@ async fn serve_clients(
     });
 
     let sampling = async {
-        let mut ticks = ticks(TICK);
+        let (mut ticks, mut declared) = (ticks(TICK), adapter.settings.clone());
         loop {
             ticks.tick().await;
+            if std::mem::replace(&mut declared, adapter.present_settings()) != declared {
+                redundancy::declare(&handle, &declared)?;
+            }
             connections.note_awake();
             redundancy::show_level(&handle, adapter.copy_state());
             lock(&services.subscriptions).sample(redundancy::level_shown(&handle), Instant::now());
@@ -144,7 +147,7 @@ async fn serve_clients(
     tokio::select! {
         biased;
         result = server.run_with(inside) => result.map_err(|error| anyhow!(error)),
-        () = sampling => Ok(()),
+        result = sampling => result,
         () = users.keep_checking() => Ok(()),
         () = connections.serve(first, listener, services.clone()) => Ok(()),
     }

@@ -10,6 +10,8 @@ use baton_api::AdapterSettings;
 
 /// Of the 256 that there are.
 const NUMBERS_EACH: u8 = 51;
+/// While copies are being replaced a line may have more than these, and then two share a range.
+const RANGES: u8 = 5;
 /// In the adapter's state directory. It holds how far into its range the next connection is.
 const FILE: &str = "next-birth";
 
@@ -30,7 +32,7 @@ impl BirthNumbers {
         };
         let kept = kept.filter(|next| fs::write(&path, next.to_string()).is_ok());
         let next = kept.unwrap_or_else(|| fastrand::u8(..NUMBERS_EACH));
-        Self { first: earlier as u8 * NUMBERS_EACH, next, path }
+        Self { first: earlier as u8 % RANGES * NUMBERS_EACH, next, path }
     }
 
     pub fn take(&mut self) -> u8 {
@@ -39,5 +41,20 @@ impl BirthNumbers {
         // A full disk must not stop the publishing.
         drop(fs::write(&self.path, self.next.to_string()));
         number
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sixth_copy_counts_within_a_range() {
+        let (line, opcua, opcua_of_copies, mqtt, history) = Default::default();
+        let (copy, copies) = ("f".into(), ["a", "b", "c", "d", "e", "f"].map(String::from).into());
+        let settings =
+            AdapterSettings { line, copy, copies, opcua, opcua_of_copies, mqtt, history };
+        let mut numbers = BirthNumbers::open(&settings, Path::new("/dev/null"));
+        assert!((0..100).all(|_| numbers.take() < NUMBERS_EACH));
     }
 }

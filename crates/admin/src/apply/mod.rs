@@ -286,6 +286,21 @@ impl Proposal {
         given_up.await_word(line, are_isolated).await
     }
 
+    /// Makes the plant's lists name the machines as `file` does. Its own files must have been written.
+    fn write_machines(
+        dir: &Path,
+        manifest: &Manifest,
+        LineFile { line, .. }: &LineFile,
+    ) -> Result<()> {
+        let mut nodes = manifest.nodes().filter(|it| it.line == line.name);
+        if nodes.any(|it| {
+            line.node_named(&it.id).is_some_and(|node| line.host_of(node) != it.machine())
+        }) {
+            Credentials::open_in_turn(dir)?.follow_nodes(&line.name)?;
+        }
+        Ok(())
+    }
+
     /// Makes the plant's own files say what the line now runs, for `baton check` and for the next edit.
     pub fn write_files(
         &self,
@@ -294,7 +309,8 @@ impl Proposal {
         file: &LineFile,
         key: &ArbiterKey,
     ) -> Result<()> {
-        write_files(dir, manifest, (&self.deed, &self.deed.signed(|text| key.sign(text))), file)
+        write_files(dir, manifest, (&self.deed, &self.deed.signed(|text| key.sign(text))), file)?;
+        Self::write_machines(dir, manifest, file)
     }
 }
 

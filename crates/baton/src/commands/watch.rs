@@ -43,13 +43,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 async fn watch(args: &Args) -> Result<()> {
-    let line = args.target.connect().await?;
+    let mut line = args.target.connect().await?;
     let mut known = line.any(Described::by).await?;
     points::select(&known.catalog, &args.points)?;
     let (shown, behind) = Default::default();
     let mut display = Display { args, shown, behind, printed: 0, is_over: false };
     while !display.is_over {
-        let mut opening = pin!(open(&line, args, known));
+        let mut opening = pin!(open(&mut line, args, known));
         let opened = match timeout(RETRY, &mut opening).await {
             Ok(opened) => opened,
             Err(_) => {
@@ -177,7 +177,7 @@ impl Display<'_> {
 }
 
 /// Begins to watch at the best copy, however long it takes for one to answer.
-async fn open(line: &LineClient, args: &Args, known: Described) -> Result<(Described, Watch)> {
+async fn open(line: &mut LineClient, args: &Args, known: Described) -> Result<(Described, Watch)> {
     let open_at = async |copy: &CopyClient| {
         let mut known = known.clone();
         loop {
@@ -204,6 +204,10 @@ async fn open(line: &LineClient, args: &Args, known: Described) -> Result<(Descr
         }
         has_warned = true;
         sleep(RETRY).await;
+        // Revisions may have replaced every copy that we knew.
+        if let Ok(listed) = args.target.connect().await {
+            *line = listed;
+        }
     }
 }
 

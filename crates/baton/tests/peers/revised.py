@@ -4,6 +4,7 @@ import asyncio
 import json
 import logging
 import os
+import re
 import socket
 import subprocess
 from pathlib import Path
@@ -19,12 +20,13 @@ logging.getLogger("asyncua").setLevel(logging.CRITICAL)
 FIRST = Path("plant/lines/line-01/line.toml").read_text()
 KG = "{ name = 'W', unit = 'kg', span = [0, 1000], initial = 500 }"
 TONNES = "{ name = 'W', unit = 't', span = [0, 1000], initial = 0.5 }"
+WITHOUT_D = re.sub(r'\[\[copy]]\nname = "d"\n(.+\n)+', "", FIRST)
 
 
 async def revise(points: str) -> None:
-    """Gives the line a unit X with these points, before all its others."""
+    """Gives the line a unit X with these points, before all its others, and takes away any fourth copy."""
     unit = f"[[unit]]\nname = 'X'\ngateways = ['g1']\npoints = [{points}]\n\n[[unit]]"
-    Path("new.toml").write_text(FIRST.replace("[[unit]]", unit, 1).replace("[mqtt]", "[mqtt]\ninterval_ms = 100"))
+    Path("new.toml").write_text(WITHOUT_D.replace("[[unit]]", unit, 1).replace("[mqtt]", "[mqtt]\ninterval_ms = 100"))
     await asyncio.to_thread(plant.baton, "apply plant new.toml --yes")
 
 
@@ -55,6 +57,7 @@ async def opc_ua() -> None:
     await eventually(lambda: shown["X-W"].Value.Value == 1500 and shown["X-W/EURange"].Value.Value.High == 2000)
     await eventually(lambda: shown["X-SPARE"].StatusCode.name == "BadNodeIdUnknown")
 
+    assert len(await session.get_node(ua.ObjectIds.Server_ServerRedundancy_ServerUriArray).read_value()) == 3
     forwarded = ua.FindServersParameters(EndpointUrl="opc.tcp://localhost:14840")
     assert (await session.uaclient.find_servers(forwarded))[0].DiscoveryUrls[0] == forwarded.EndpointUrl
 

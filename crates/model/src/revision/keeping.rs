@@ -33,16 +33,21 @@ impl Keeping<'_> {
     /// The values that must be saved again with the revision, though they read the same before and after it.
     /// `saved` has, by old id, what the log holds for each point that has been written.
     ///
-    /// One in another unit needs a new version, to fail the conditions of those who read it in the old. One that
-    /// only reads as fitting, since a stopped line was narrowed, would come back under a wider span.
+    /// One with another unit or other choices needs a new version, to fail the conditions of those who read it before.
+    /// One that only reads as fitting, since a stopped line was narrowed, would come back under a wider span.
     pub fn renewed(self, saved: impl Fn(PointId) -> Option<f64>) -> Vec<Settlement> {
         let (old, new) = (&self.0.catalog, &self.1.catalog);
+        let [before, after] = [self.0, self.1].map(choices);
         let renewed = |was| {
             let point = old.point(was).name;
             let id = new.find(point).filter(|&it| new.kind(it) == PointKind::Written)?;
             let from = old.as_used(was, saved(was).unwrap_or(old.initial(was)));
             let is_due = match saved(was) {
-                Some(held) => old.unit(was) != new.unit(id) || new.as_used(id, held) != from,
+                Some(held) => {
+                    old.unit(was) != new.unit(id)
+                        || before.get(&was) != after.get(&id)
+                        || new.as_used(id, held) != from
+                }
                 None => old.unit(was) != new.unit(id) && new.initial(id) == from,
             };
             let to = new.domain(id).admit(from).ok().filter(|_| is_due)?;

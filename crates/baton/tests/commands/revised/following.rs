@@ -8,6 +8,15 @@ use super::{APPLY, Skid};
 use crate::harness::{Plant, SMALL, block_on, eventually};
 
 #[test]
+fn a_machine_that_a_revision_has_named_can_be_drained() {
+    let skid = Skid::start();
+    skid.revise("name = \"a\",", "name = \"a\", host = \"edge1\",");
+    skid.site().ok("handover --to a");
+    skid.site().ok("drain edge1");
+    assert_ne!(skid.site().status()["holder"], "a");
+}
+
+#[test]
 fn a_copy_lists_its_own_line_as_it_runs_whatever_its_share_says() {
     let skid = Skid::start();
     let (path, root) =
@@ -61,7 +70,7 @@ fn the_versions_of_sensors_that_change_gateways_go_on_rising() {
 
 #[test]
 fn an_opc_ua_session_outlasts_any_revision_but_one_that_changes_a_unit() {
-    Plant::start("--opcua").play("revised.py", "opc_ua");
+    Plant::start("--opcua --copies 4").play("revised.py", "opc_ua");
 }
 
 #[test]

@@ -42,6 +42,9 @@ fn a_write_that_was_meant_in_the_old_unit_is_refused() {
     skid.revise("Acid, Base", "Water, Acid, Base");
     let base = |number| json!({"points": {"T-MIX.Feed": number}, "as": {"T-MIX.Feed": "Base"}});
     assert_eq!([2, 3].map(|it| skid.write(base(it))), [412, 200]);
+    let seen = block_on(skid.plant.client("a").write(&[("T-MIX.Feed", 0.0)])).unwrap();
+    skid.revise("Water, Acid, Base", "Water, Base, Acid");
+    assert_eq!(skid.write(json!({"points": {"T-MIX.Feed": 3}, "if": seen.versions})), 412);
 }
 
 #[test]
