@@ -21,10 +21,13 @@ struct Args {
     /// Stop after this many have failed.
     #[arg(long, default_value_t = 20)]
     most_failures: usize,
-    /// Have only these hazards: Noise, NamedNetworks, Flapping, LargeBatches, Logic, RealState, DeadCopies. It may name none.
-    /// Watchdogs, LateWrites, OwnLink, SlowLink, Programs, Pairs and Revisions strike only if they are named.
+    /// Have only these hazards: Noise, NamedNetworks, Flapping, LargeBatches, Logic, RealState, DeadCopies, Mixed. It may name none.
+    /// Every seed has any of these that is named: Watchdogs, LateWrites, Programs, Pairs, Revisions, Members, Forces, OwnLink, SlowLink.
     #[arg(long, num_args = 0.., value_parser = hazard)]
     hazards: Option<Vec<Hazard>>,
+    /// Leave out Mixed, as the recorded seeds do.
+    #[arg(long, conflicts_with = "hazards")]
+    basic: bool,
     /// Pass over the seeds that lack this hazard, and do not count them.
     #[arg(long, value_parser = hazard)]
     with: Option<Hazard>,
@@ -38,12 +41,13 @@ struct Args {
 
 fn hazard(name: &str) -> Result<Hazard, &'static str> {
     let is_named = |hazard: &Hazard| format!("{hazard:?}").eq_ignore_ascii_case(name);
-    Hazard::ALL.iter().chain(Hazard::ON_REQUEST).copied().find(is_named).ok_or("no such hazard")
+    Hazard::BASIC.iter().chain(Hazard::FURTHER).copied().find(is_named).ok_or("no such hazard")
 }
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    let hazards = args.hazards.as_deref().unwrap_or(Hazard::ALL);
+    let unnamed = if args.basic { Hazard::BASIC.into() } else { Hazard::usual() };
+    let hazards = args.hazards.as_deref().unwrap_or(&unnamed);
     let is_clean = if let Some(seed) = args.replay {
         let verdict =
             run(seed, hazards, if args.messages { Detail::Messages } else { Detail::Story });

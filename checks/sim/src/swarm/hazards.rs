@@ -93,11 +93,13 @@ pub enum Hazard {
     DeadCopies,
     /// The line has logic, and engineers force its sensors, motors and valves, and bypass its interlocks.
     Forces,
+    /// The seed draws any of [`Self::MIXED`], each in one seed of three.
+    Mixed,
 }
 
 impl Hazard {
-    /// Every hazard that a seed draws by itself.
-    pub const ALL: &[Self] = &[
+    /// These tell the stories of the recorded seeds, which the rest would tell anew.
+    pub const BASIC: &[Self] = &[
         Self::Noise,
         Self::NamedNetworks,
         Self::Flapping,
@@ -107,9 +109,19 @@ impl Hazard {
         Self::DeadCopies,
     ];
 
-    /// A seed has these only if they are asked for, and then always. They would tell every recorded
-    /// seed's story anew.
-    pub const ON_REQUEST: &[Self] = &[
+    /// A seed always has one of these that is named, and draws the others if [`Self::Mixed`] is.
+    pub const MIXED: &[Self] = &[
+        Self::Watchdogs,
+        Self::LateWrites,
+        Self::Programs,
+        Self::Pairs,
+        Self::Revisions,
+        Self::Members,
+        Self::Forces,
+    ];
+
+    /// Every other hazard. Recorded seeds depend on their order.
+    pub const FURTHER: &[Self] = &[
         Self::Watchdogs,
         Self::LateWrites,
         Self::OwnLink,
@@ -119,11 +131,17 @@ impl Hazard {
         Self::Revisions,
         Self::Members,
         Self::Forces,
+        Self::Mixed,
     ];
 
-    /// Whether a seed has it, when it is switched on.
+    /// What a search has unless it is told otherwise.
+    pub fn usual() -> Vec<Self> {
+        [Self::BASIC, &[Self::Mixed]].concat()
+    }
+
+    /// Whether a seed draws it from the usual ones.
     pub fn is_in(self, seed: u64) -> bool {
-        Hazards::draw(seed, &[self]).drawn.contains(&self)
+        Hazards::draw(seed, &Self::usual()).drawn.contains(&self)
     }
 
     /// In one of how many seeds it appears.
@@ -134,15 +152,7 @@ impl Hazard {
             // These are slow to simulate.
             Self::LargeBatches | Self::RealState => 40,
             Self::DeadCopies => 10,
-            Self::Watchdogs
-            | Self::LateWrites
-            | Self::OwnLink
-            | Self::SlowLink
-            | Self::Programs
-            | Self::Pairs
-            | Self::Revisions
-            | Self::Members
-            | Self::Forces => 1,
+            _ => 3,
         }
     }
 }
@@ -169,13 +179,16 @@ impl Hazards {
             }
             _ => dice.one_in(hazard.rarity()),
         };
-        let mut drawn: Vec<_> = Hazard::ALL.iter().copied().filter(is_drawn).collect();
+        let mut drawn: Vec<_> = Hazard::BASIC.iter().copied().filter(is_drawn).collect();
         // A large message comes to grief only where datagrams are lost.
         if drawn.contains(&Hazard::LargeBatches) && !drawn.contains(&Hazard::NamedNetworks) {
             drawn.extend(dice.one_in(2).then_some(Hazard::NamedNetworks));
         }
-        drawn.extend(Hazard::ON_REQUEST);
-        drawn.retain(|hazard| enabled.contains(hazard));
+        let mut mixing_dice = Dice::new(!seed.rotate_left(16));
+        let mut mixed = Vec::from(Hazard::MIXED);
+        mixed.retain(|it| mixing_dice.one_in(it.rarity()) && enabled.contains(&Hazard::Mixed));
+        drawn.extend(Hazard::FURTHER.iter().filter(|&&it| it != Hazard::Mixed));
+        drawn.retain(|hazard| enabled.contains(hazard) || mixed.contains(hazard));
         let mut agenda = Agenda::new();
         let begins = Time(0) + LONG_ABSENCE * u32::from(drawn.contains(&Hazard::DeadCopies));
         for &hazard in drawn.iter().filter(|&&hazard| {
@@ -276,6 +289,7 @@ impl Hazards {
                         | Hazard::Watchdogs
                         | Hazard::OwnLink
                         | Hazard::SlowLink
+                        | Hazard::Mixed
                         | Hazard::DeadCopies => {
                             unreachable!("it stays")
                         }

@@ -9,7 +9,7 @@ fn run_all(seeds: impl Iterator<Item = u64> + Send + 'static, hazards: &[Hazard]
 
 #[test]
 fn a_fixed_set_of_seeds_breaks_no_promise_and_reaches_every_path() {
-    let summary = run_all(0..2_000, Hazard::ALL);
+    let summary = run_all(0..2_000, Hazard::BASIC);
     assert_eq!(summary.reached.missed(), [], "{summary}");
     assert!(summary.promises.values().all(|&(checked, _)| checked > 0), "{summary}");
     let Compared { outputs, takeovers, approximate_starts, .. } = summary.compared;
@@ -19,20 +19,20 @@ fn a_fixed_set_of_seeds_breaks_no_promise_and_reaches_every_path() {
 
 #[test]
 fn programs_agree_with_the_reference_controller_through_any_storm() {
-    let summary = run_all(0..300, &[Hazard::ALL, &[Hazard::Programs]].concat());
+    let summary = run_all(0..300, &[Hazard::BASIC, &[Hazard::Programs]].concat());
     let Compared { takeovers, approximate_starts, .. } = summary.compared;
     assert!(takeovers > summary.runs && approximate_starts > summary.runs / 20, "{summary}");
 }
 
 #[test]
 fn revisions_change_no_output_and_reach_every_node_through_any_storm() {
-    run_all(0..300, &[Hazard::ALL, &[Hazard::Revisions]].concat());
+    run_all(0..300, &[Hazard::BASIC, &[Hazard::Revisions]].concat());
     run_all(0..100, &[Hazard::Revisions, Hazard::Pairs, Hazard::Logic]);
 }
 
 #[test]
 fn pairs_keep_every_promise_and_lose_their_memory_only_as_promised_through_any_storm() {
-    let summary = run_all(0..400, &[Hazard::ALL, &[Hazard::Pairs]].concat());
+    let summary = run_all(0..400, &[Hazard::BASIC, &[Hazard::Pairs]].concat());
     let Compared { takeovers, approximate_starts, .. } = summary.compared;
     assert!(takeovers > summary.runs && approximate_starts > summary.runs / 20, "{summary}");
 }
@@ -40,7 +40,7 @@ fn pairs_keep_every_promise_and_lose_their_memory_only_as_promised_through_any_s
 /// The holder lost the state between a called spare's scan and its step, which bumped a valve.
 #[test]
 fn a_pairs_approximate_start_begins_from_its_outputs() {
-    run_all(539..540, &[Hazard::ALL, &[Hazard::Pairs]].concat());
+    run_all(539..540, &[Hazard::BASIC, &[Hazard::Pairs]].concat());
 }
 
 #[test]
@@ -71,20 +71,20 @@ fn few_storms_fill_such_a_queue() {
 
 #[test]
 fn a_successor_that_goes_deaf_as_it_is_elected_is_replaced_in_time_on_a_line_that_waits() {
-    run_all([7_001_435].into_iter(), Hazard::ALL);
+    run_all([7_001_435].into_iter(), Hazard::BASIC);
 }
 
 #[test]
 fn no_valve_bumps_in_the_storm_in_which_one_did() {
     baton_known::still_fails("a-storm-can-bump-a-valve", "bump: epoch", || {
-        run_all([11_026_170].into_iter(), Hazard::ALL);
+        run_all([11_026_170].into_iter(), Hazard::BASIC);
     });
 }
 
 #[test]
 fn output_is_in_time_in_the_storms_that_a_long_search_found() {
     baton_known::still_fails("rare-storms-are-late", "accepted no computed command", || {
-        run_all([11_010_405, 11_015_154, 11_017_013, 11_023_982].into_iter(), Hazard::ALL);
+        run_all([11_010_405, 11_015_154, 11_017_013, 11_023_982].into_iter(), Hazard::BASIC);
     });
 }
 
@@ -95,8 +95,8 @@ fn every_seed_that_ever_failed_passes() {
     let seeds: Vec<u64> = numbers.map(|number| number.parse().unwrap()).collect();
     // Most of them failed before there were hazards, and dead copies would tell any of them anew.
     let earlier =
-        Vec::from_iter(Hazard::ALL.iter().copied().filter(|&it| it != Hazard::DeadCopies));
-    run_all(seeds.clone().into_iter().filter(|&it| Hazard::DeadCopies.is_in(it)), Hazard::ALL);
+        Vec::from_iter(Hazard::BASIC.iter().copied().filter(|&it| it != Hazard::DeadCopies));
+    run_all(seeds.clone().into_iter().filter(|&it| Hazard::DeadCopies.is_in(it)), Hazard::BASIC);
     for hazards in [&[], &earlier[..]] {
         assert!(run_all(seeds.clone().into_iter(), hazards).runs > 0);
     }
@@ -111,10 +111,10 @@ fn storms_in_which_copies_come_and_go_break_no_promise() {
 #[test]
 fn a_seed_replays_exactly_however_closely_it_is_watched() {
     for seed in 0..4 {
-        let [first, second] = [(); 2].map(|()| run(seed, Hazard::ALL, Detail::Messages));
+        let [first, second] = [(); 2].map(|()| run(seed, Hazard::BASIC, Detail::Messages));
         assert!(first.trace.lines().count() > 1_000);
         assert!(first.trace == second.trace, "seed {seed} told two stories");
-        let unwatched = run(seed, Hazard::ALL, Detail::Nothing);
+        let unwatched = run(seed, Hazard::BASIC, Detail::Nothing);
         assert_eq!((first.report, first.tally), (unwatched.report, unwatched.tally));
     }
     assert_ne!(run(0, &[], Detail::Story).trace, run(1, &[], Detail::Story).trace);
@@ -122,22 +122,29 @@ fn a_seed_replays_exactly_however_closely_it_is_watched() {
 
 #[test]
 fn a_starting_copy_that_is_cut_from_its_leader_catches_up_through_another() {
-    run_all([431].into_iter(), &[&[Hazard::Revisions], Hazard::ALL].concat());
+    run_all([431].into_iter(), &[&[Hazard::Revisions], Hazard::BASIC].concat());
 }
 
 #[test]
 fn a_survivor_shows_its_write_between_its_merge_and_the_sync_of_that() {
-    run_all([713].into_iter(), &[&[Hazard::Pairs], Hazard::ALL].concat());
+    run_all([713].into_iter(), &[&[Hazard::Pairs], Hazard::BASIC].concat());
 }
 
 #[test]
 fn seeds_in_which_a_paired_lines_copies_have_long_been_dead() {
     let seeds = (2_000..).filter(|&seed| Hazard::DeadCopies.is_in(seed)).take(100);
-    run_all(seeds, &[Hazard::ALL, &[Hazard::Pairs]].concat());
+    run_all(seeds, &[Hazard::BASIC, &[Hazard::Pairs]].concat());
 }
 
 #[test]
 fn forces_keep_to_their_time_and_yield_to_lock_outs_through_storms_revisions_and_switches() {
-    assert!(run_all(0..200, &[Hazard::ALL, &[Hazard::Forces]].concat()).compared.forced > 500);
+    assert!(run_all(0..200, &[Hazard::BASIC, &[Hazard::Forces]].concat()).compared.forced > 500);
     run_all(0..100, &[Hazard::Forces, Hazard::Revisions, Hazard::Pairs]);
+}
+
+#[test]
+fn storms_that_mix_every_hazard_break_no_promise() {
+    let seeds = 0..300;
+    assert!(Hazard::MIXED.iter().all(|it| seeds.clone().any(|seed| it.is_in(seed))));
+    run_all(seeds, &Hazard::usual());
 }

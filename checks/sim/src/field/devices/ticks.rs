@@ -27,11 +27,12 @@ impl Devices {
         self.delays[device as usize] = Some(by);
     }
 
-    /// Whether a write is yet to be delayed, to land, or to be followed by its read-back.
+    /// Whether a write is yet to be delayed, to land, or to be followed by its read-back. A spare neither writes nor reads back.
     pub fn has_late_writes(&self) -> bool {
         let is_calm = |device| {
             let at = device as usize;
-            self.is_ready(device) && self.delays[at].is_none() && self.strays[at].is_empty()
+            (self.is_spare() || self.is_ready(device) && self.delays[at].is_none())
+                && self.strays[at].is_empty()
         };
         self.is_ticking && !Device::BOTH.into_iter().all(is_calm)
     }
