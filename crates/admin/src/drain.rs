@@ -45,8 +45,11 @@ impl Drain<'_> {
         let mut hopeful_at = began;
         loop {
             // Every line is asked to the end, so that the verdict is of one moment.
-            let step = async |line| Ok::<_, anyhow::Error>((line, self.step(line).await?));
-            let steps = stream::iter(&lines).map(step).buffer_unordered(LINES_AT_ONCE);
+            let step = async |line, machine| {
+                Ok::<_, anyhow::Error>((line, Drain { machine, ..self }.step(line).await?))
+            };
+            let steps = stream::iter(&lines).map(|(line, machine)| step(line, &**machine));
+            let steps = steps.buffer_unordered(LINES_AT_ONCE);
             let found: Vec<_> = steps.try_collect().await?;
             let found =
                 Vec::from_iter(found.into_iter().filter_map(|(line, it)| Some((line, it?))));
@@ -68,10 +71,18 @@ impl Drain<'_> {
         }
     }
 
-    fn concerned(self, lines: &[&str]) -> Result<Vec<LineClient>> {
+    /// Each comes with its own name for the machine: one that names no `host` knows it by its address.
+    fn concerned(self, lines: &[&str]) -> Result<Vec<(LineClient, String)>> {
         let nodes = || self.manifest.nodes().filter(|node| lines.contains(&&*node.line));
-        let there = nodes().filter(|node| node.machine() == self.machine);
-        let lines = BTreeSet::from_iter(there.map(|node| &node.line));
+        let named = Vec::from_iter(self.manifest.nodes().filter(|it| it.machine() == self.machine));
+        let is_unnamed = |node: &Process| node.machine() == node.address.to_string();
+        let is_beside = |node: &Process| {
+            named
+                .iter()
+                .any(|it| it.address == node.address && (is_unnamed(it) || is_unnamed(node)))
+        };
+        let there = nodes().filter(|node| node.machine() == self.machine || is_beside(node));
+        let lines = BTreeSet::from_iter(there.map(|node| (&node.line, node.machine())));
         let known = BTreeSet::from_iter(nodes().map(Process::machine));
         let more = if known.len() > 12 { ", and more" } else { "" };
         let known = Vec::from_iter(known.into_iter().take(12)).join(", ");
@@ -80,7 +91,10 @@ impl Drain<'_> {
             "no node is on {}: the machines are {known}{more}",
             self.machine
         );
-        Ok(lines.into_iter().map(|line| LineClient::new(self.manifest, line)).collect())
+        Ok(lines
+            .into_iter()
+            .map(|(line, machine)| (LineClient::new(self.manifest, line), machine))
+            .collect())
     }
 
     /// Looks at one line, and gives it the order if that is needed.

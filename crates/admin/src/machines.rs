@@ -57,10 +57,29 @@ pub(crate) fn agreed(statuses: &[&Status]) -> Vec<MachineStatus> {
     let informed = statuses.iter().filter(|it| it.state == State::Serving && it.holder.is_some());
     for machine in &mut machines {
         let elsewhere = informed.clone().filter(|it| !machine.nodes.contains(&it.copy));
+        let is_holders = best.is_some_and(|it| holds(it) && machine.nodes.contains(&it.copy));
+        let unshared = best.filter(|_| is_holders && machine.loss < MachineLoss::StopsActuators);
+        if let Some(gateway) = unshared.and_then(|it| heard_by_none(it, elsewhere.clone().copied()))
+        {
+            let why = format!("no copy elsewhere reaches {gateway}");
+            (machine.loss, machine.why) = (MachineLoss::StopsActuators, Some(why));
+        }
         let views = elsewhere.flat_map(|it| &it.machines).filter(|it| it.name == machine.name);
         if let Some(worst) = views.max_by_key(|it| it.loss).filter(|it| it.loss > machine.loss) {
             (machine.loss, machine.why) = (worst.loss, worst.why.clone());
         }
     }
     machines
+}
+
+/// A gateway that the `holder` drives, if none of the `others` that have answered hears it or its partner.
+fn heard_by_none<'a>(
+    holder: &'a Status,
+    others: impl Iterator<Item = &'a Status> + Clone,
+) -> Option<&'a str> {
+    others.clone().next()?;
+    let heard = others.flat_map(|it| &it.gateways).filter(|it| it.link == baton_api::Link::Up);
+    let section = |it: &'a baton_api::Neighbour| it.partner_of.as_deref().unwrap_or(&it.name);
+    let driven = holder.gateways.iter().filter(|it| holder.driven.contains(&it.name));
+    driven.map(section).find(|&name| heard.clone().all(|it| section(it) != name))
 }

@@ -10,7 +10,7 @@ pub struct NetworkStatus {
     pub network: u8,
     /// Where it carries nothing while the other does, as this copy and the gateways find.
     pub silent: Vec<SilentLink>,
-    /// The nodes that have no address on it, and so depend on the other.
+    /// The nodes that depend on the other: they have no address on this one, or write for a pair with no spare.
     pub absent: Vec<String>,
 }
 

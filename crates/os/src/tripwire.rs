@@ -92,6 +92,23 @@ impl Drop for Tripwire {
     }
 }
 
+/// Kills the process if the thread that made it stands still, so that the kernel closes what that has open.
+pub struct DeadMansSwitch(Timer);
+
+impl DeadMansSwitch {
+    /// It begins released.
+    pub fn new() -> io::Result<Self> {
+        static NOTHING: Watched =
+            Watched { socket: AtomicI32::new(-1), segments: AtomicU32::new(0) };
+        Timer::new(libc::SIGKILL, &NOTHING).map(Self)
+    }
+
+    /// The thread must call this again within that time, if there is one.
+    pub fn hold(&self, within: Option<Duration>) {
+        self.0.set(within.unwrap_or_default());
+    }
+}
+
 /// A POSIX timer, by the kernel's id.
 struct Timer(c_int);
 

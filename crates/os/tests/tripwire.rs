@@ -9,7 +9,7 @@ use std::time::Duration;
 use std::{env, thread};
 
 use baton_os::clock::deadline_in;
-use baton_os::tripwire::{KILL_AFTER, Tripwire};
+use baton_os::tripwire::{DeadMansSwitch, KILL_AFTER, Tripwire};
 
 const DEVICE: &str = "BATON_TEST_DEVICE";
 const PERMIT: Duration = Duration::from_millis(300);
@@ -52,6 +52,20 @@ fn a_sender_that_stays_frozen_with_a_write_unanswered_is_killed() {
     let (status, _) =
         after_arming((PERMIT, TIMEOUT), |_, _| thread::sleep(Duration::from_secs(20)));
     assert_eq!(status.signal(), Some(libc::SIGKILL));
+}
+
+#[test]
+fn a_process_that_freezes_with_a_devices_only_connection_is_killed_unless_it_has_hung_up() {
+    let (status, got) = after_arming((PERMIT * 100, TIMEOUT), |_, mut stream| {
+        let switch = DeadMansSwitch::new().unwrap();
+        switch.hold(Some(PERMIT * 5));
+        switch.hold(None);
+        thread::sleep(PERMIT * 6);
+        stream.write_all(b"alive").unwrap();
+        switch.hold(Some(TIMEOUT));
+        thread::sleep(PERMIT * 60);
+    });
+    assert_eq!((status.signal(), &got[..]), (Some(libc::SIGKILL), &b"alive"[..]));
 }
 
 #[test]

@@ -15,6 +15,7 @@ const SETTLING: Duration = Duration::from_secs(5);
 /// Covers the wait for old promises and the syncs that come before a survivor's first command.
 const TAKING_OVER: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(100);
+const REFUSALS_SHOW_WITHIN: Duration = Duration::from_millis(1500);
 
 /// Asks `survivor` for a petition, once the line's majority has stopped driving.
 ///
@@ -87,7 +88,7 @@ pub async fn deliver(line: &LineClient, token: &Token) -> Result<Status> {
         let answer = if is_taken { copy.status().await } else { copy.offer_token(token).await };
         is_taken |= answer.is_ok();
         let why_not = match answer {
-            Ok(status) if is_driving(&status) => return Ok(status),
+            Ok(status) if is_driving(&status) => return check_devices(line, status).await,
             Ok(status) => {
                 status.waiting.iter().map(|wait| format!("\n  {}", wait.reason)).collect()
             }
@@ -99,6 +100,26 @@ pub async fn deliver(line: &LineClient, token: &Token) -> Result<Status> {
         }
         sleep(POLL).await;
     }
+}
+
+/// A pair's device may refuse a token whose epoch is below one that it has seen. Its gateway takes a while to tell.
+async fn check_devices(line: &LineClient, status: Status) -> Result<Status> {
+    let deadline = Instant::now() + REFUSALS_SHOW_WITHIN;
+    while status.gateways.iter().any(|it| it.partner_of.is_some()) && Instant::now() < deadline {
+        sleep(POLL).await;
+        let gateways =
+            line.copy(&status.copy)?.status().await.into_iter().flat_map(|it| it.gateways);
+        let mut faults = gateways.flat_map(|it| it.faulty_devices);
+        if let Some((device, _)) = faults.find(|it| it.1 == baton_model::DeviceFault::RefusesWrites)
+        {
+            bail!(
+                "{} holds the line, but device {device} refuses its writes. If that has `turn`, it may have seen a \
+                 later epoch: once the isolated gateway is surely off, clear the highest number that it keeps",
+                status.copy
+            );
+        }
+    }
+    Ok(status)
 }
 
 /// Waits until `gateway` is driven, which takes nothing but a majority. Returns the status that shows it.

@@ -143,7 +143,15 @@ fn networks(line: &LineSurvey) -> String {
         _ if networks_of(line).next().is_none() => String::new(),
         [] if absent.is_empty() => "; either network may fail".into(),
         [] => format!(
-            "; network 1 must not fail, for the sake of {}",
+            "; {}, for the sake of {}",
+            match [2, 1]
+                .map(|other| networks_of(line)
+                    .any(|it| it.network == other && !it.absent.is_empty()))
+            {
+                [true, true] => "neither network may fail",
+                [true, false] => "network 1 must not fail",
+                [false, _] => "network 2 must not fail",
+            },
             Vec::from_iter(absent).join(", ")
         ),
         [silent] => format!("; network {silent} is silent in places, so the other must not fail"),

@@ -70,6 +70,35 @@ fn a_machine_whose_loss_would_stop_something_must_not_go_down() {
 }
 
 #[test]
+fn a_survivor_needs_the_machine_of_every_gateway_that_its_token_covers() {
+    let plant = Plant::start("--paired");
+    plant.site.wait_for_health("healthy");
+    plant.kill(&["b", "c"]);
+    plant.site.wait_for_health("no_output");
+    plant.site.ok("arbiter grant plant --survivor a --yes");
+    for name in ["m2", "m3"] {
+        eventually(|| {
+            let loss = machine(&plant, name)["loss"].take();
+            (loss == json!({"stops_line": ["line-01"]}))
+                .then_some(())
+                .ok_or(format!("more than {loss}"))
+        });
+    }
+}
+
+#[test]
+fn a_writer_with_no_spare_needs_its_own_network() {
+    let plant = Plant::start("--paired --networks 2");
+    plant.site.wait_for_health("healthy");
+    plant.kill(&["g1"]);
+    eventually(|| {
+        let status = block_on(plant.client("a").get::<Value>("/v1/status")).unwrap();
+        let absent = &status["networks"][0]["absent"];
+        (*absent == json!(["g1b"])).then_some(()).ok_or(format!("g1b in {absent}"))
+    });
+}
+
+#[test]
 fn the_console_shows_machines_pairs_and_what_one_more_failure_would_stop() {
     in_a_browser("machines.py", "one_more_failure", "--paired --networks 2");
 }

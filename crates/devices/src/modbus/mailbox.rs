@@ -121,6 +121,8 @@ pub struct Report {
     pub is_reached: bool,
     /// Only that of a paired gateway's device is kept up.
     pub access: Access,
+    /// Whether its link has the device's only connection, which a partner may want.
+    pub keeps_a_partner_out: bool,
     /// The last of a paired gateway's calls for which it has been read, or has failed its second try.
     pub call: u64,
     pub outputs_read_at: Option<Deadline>,
@@ -232,6 +234,7 @@ impl Mailbox {
             lost: device.outputs.iter().map(|&(position, _)| position).collect(),
             fault: Some(DeviceFault::Silent),
             is_reached: false,
+            keeps_a_partner_out: false,
             access: for_every_request(device, &inputs, first),
             call: 0,
             outputs_read_at: None,

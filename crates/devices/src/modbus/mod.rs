@@ -38,6 +38,7 @@ use baton_model::{
 };
 use baton_os::clock::{deadline_in, left_until, moment, since};
 use baton_os::threads::{self, Waker, Wakeups};
+use baton_os::tripwire::DeadMansSwitch;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use self::connection::Connection;
@@ -136,6 +137,9 @@ impl Modbus {
             let _timers_are_its_own = runtime.enter();
             Wakeups::new(self.waker.clone())?
         };
+        if self.pairing.is_some() {
+            runtime.spawn(let_go_if_frozen(self.mailboxes.clone(), self.timing));
+        }
         let passing_on = pass_on_orders(wakeups, self.mailboxes.clone());
         threads::spawn_urgent("modbus", priority, move || runtime.block_on(passing_on))?;
         Ok(())
@@ -284,6 +288,27 @@ async fn pass_on_orders(wakeups: Wakeups, mailboxes: Arc<ArcSwap<Vec<Arc<Mailbox
     loop {
         wakeups.wait().await;
         mailboxes.load().iter().for_each(|mailbox| mailbox.news.notify_one());
+    }
+}
+
+/// A frozen gateway cannot hang up. So while it has a device's only connection, the kernel is to end it when it should have.
+async fn let_go_if_frozen(mailboxes: Arc<ArcSwap<Vec<Arc<Mailbox>>>>, timing: Timing) {
+    let (switch, mut timer) =
+        match DeadMansSwitch::new().and_then(|it| Ok((it, threads::Timer::new()?))) {
+            Ok(both) => both,
+            Err(error) => {
+                return tracing::error!(
+                    "if it freezes, it may keep its partner from a device: {error}"
+                );
+            }
+        };
+    loop {
+        let all = mailboxes.load_full();
+        let keeper = all.iter().find(|it| it.report().keeps_a_partner_out);
+        let left =
+            keeper.and_then(|it| it.orders().pairing).map(|it| left_until(it.connects_until));
+        switch.hold(left.map(|left| left.max(timing.connection_kept_for()) + timing.cycle));
+        timer.sleep(timing.cycle).await;
     }
 }
 

@@ -6,6 +6,7 @@
 //!
 //! A successor's first steps are the exception: each begins from the state that it inherited. They end a
 //! gap, and one that rested on an earlier would be refused once a spell of loss had made that one too old.
+//! Behind a pair they are no exception, since the spare must know what to go on from if the writer is given up just then.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,6 +62,8 @@ pub(super) struct Lineage {
     pub is_first: bool,
     /// Whether steps that we no longer have may still be committed on top of the anchor.
     pub has_lost_steps: bool,
+    /// Whether even its first steps rest on each other.
+    pub is_chained: bool,
     /// Whether the steps in flight are of an earlier revision, whose commands the gateway no longer takes.
     is_carried: bool,
 }
@@ -76,6 +79,7 @@ impl Lineage {
             in_flight: Vec::new(),
             is_approximate: false,
             is_first: false,
+            is_chained: false,
             has_lost_steps: false,
             is_carried: false,
         }
@@ -101,6 +105,7 @@ impl Lineage {
             in_flight: Vec::new(),
             is_approximate,
             is_first,
+            is_chained: false,
             has_lost_steps: false,
             is_carried: false,
         }
@@ -122,7 +127,8 @@ impl Lineage {
 
     pub fn is_in_doubt(&self) -> bool {
         self.is_approximate
-            || self.is_inherited() && (self.in_flight.len() > 1 || self.has_lost_steps)
+            || self.is_inherited() && self.has_lost_steps
+            || self.steps_stand_alone() && self.in_flight.len() > 1
     }
 
     /// What another copy could go on from, if it finds that this life of the gateway holds no state.
@@ -155,15 +161,19 @@ impl Lineage {
         self.epoch == epoch || rival <= self.epoch
     }
 
-    /// Whether the gateway still holds the state that we inherited, as far as we know. It commits at most
-    /// one of the steps in flight, and holds its outputs for the rest.
+    /// Whether the gateway still holds the state that we inherited, as far as we know.
     fn is_inherited(&self) -> bool {
         self.is_held && self.anchor.made_at.is_none()
     }
 
+    /// Whether the gateway commits at most one of the steps in flight, and holds its outputs for the rest.
+    fn steps_stand_alone(&self) -> bool {
+        self.is_inherited() && !self.is_chained
+    }
+
     /// What the next step begins from.
     pub fn parent(&self) -> &Named {
-        if self.is_inherited() { &self.anchor } else { self.tip() }
+        if self.steps_stand_alone() { &self.anchor } else { self.tip() }
     }
 
     /// The last state that we computed or learned.
@@ -178,7 +188,7 @@ impl Lineage {
 
     /// Each step in flight on which the next rests: its command's number, and the stamp of its oldest reading.
     pub fn by_way_of(&self) -> Vec<(u64, Stamp)> {
-        let steps = self.in_flight.iter().filter(|_| !self.is_inherited());
+        let steps = self.in_flight.iter().filter(|_| !self.steps_stand_alone());
         steps.filter_map(|(step, scan)| Some((step.id?.cycle, *scan))).collect()
     }
 
@@ -218,7 +228,7 @@ impl Lineage {
         }
         let at = self.in_flight.iter().position(|(step, _)| step.id == Some(id))?;
         let anchor = self.in_flight[at].0.clone();
-        let committed = if self.is_inherited() {
+        let committed = if self.steps_stand_alone() {
             self.in_flight.clear();
             vec![anchor.clone()]
         } else {
@@ -239,7 +249,7 @@ impl Lineage {
         if !self.in_flight.first().is_some_and(is_expired) {
             return false;
         }
-        let stand_alone = self.is_inherited();
+        let stand_alone = self.steps_stand_alone();
         self.in_flight.retain(|step| stand_alone && !is_expired(step));
         self.in_flight.is_empty()
     }
@@ -280,6 +290,21 @@ mod tests {
         assert!(
             Lineage::after_restart(Some(before), epoch, BootId(2), named(epoch, 0)).is_approximate
         );
+    }
+
+    #[test]
+    fn a_spare_goes_on_exactly_from_a_successors_second_step() {
+        let (epoch, life) = (Epoch(16), BootId(1));
+        let mut lineage =
+            Lineage::from_held(epoch, life, Named { made_at: None, ..named(Epoch(8), 9) });
+        lineage.is_chained = true;
+        for cycle in [1, 2] {
+            lineage.push(named(epoch, cycle), Stamp::new(life, LocalTime::default()));
+            assert_eq!(lineage.parent().id, named(epoch, cycle).id);
+        }
+        lineage.leave_gateway(None, false);
+        let next = Lineage::after_restart(Some(lineage), epoch, BootId(2), named(epoch, 0));
+        assert_eq!((next.parent().id, next.is_approximate), (named(epoch, 2).id, false));
     }
 
     #[test]

@@ -564,7 +564,7 @@ impl Task {
         };
         let held = Named::given(Some(id), state);
         let lineage = self.lineage.insert(Lineage::from_held(epoch, life, held.clone()));
-        lineage.has_lost_steps = self.stepped_in == epoch;
+        (lineage.has_lost_steps, lineage.is_chained) = (self.stepped_in == epoch, self.is_paired);
         Followed::Committed(vec![held])
     }
 

@@ -315,10 +315,14 @@ impl Actuators {
         self.sweeps.rest(now)
     }
 
-    pub fn note_moves(&mut self, last_move: impl Fn(usize) -> Option<Move<LocalTime>>) {
+    pub fn note_moves(
+        &mut self,
+        is_settled: bool,
+        last_move: impl Fn(usize) -> Option<Move<LocalTime>>,
+    ) {
         for dose in &mut self.doses {
             let rest = self.each[dose.position].commanded;
-            last_move(dose.position).into_iter().for_each(|last| dose.note(last, rest));
+            last_move(dose.position).into_iter().for_each(|last| dose.note(last, rest, is_settled));
         }
     }
 

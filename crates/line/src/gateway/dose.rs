@@ -29,6 +29,8 @@ pub(super) struct Dose {
     pub is_lost: bool,
     /// Whether a write that opens it may yet land, even after its end.
     has_stray: bool,
+    /// Whether no write was on its way at the last look, or at any since it ended.
+    has_settled: bool,
     pub timekeepers: Timekeepers,
     /// What the log says of its end so far. It then waits for nothing but the copies' word.
     logged: Option<(Duration, Option<Cut>, bool)>,
@@ -76,6 +78,7 @@ impl Dose {
             closed,
             is_lost: false,
             has_stray: false,
+            has_settled: false,
             timekeepers,
             logged: None,
             covered_until: None,
@@ -113,7 +116,7 @@ impl Dose {
     }
 
     /// Takes the actuator's last move. `rest` is where it belongs when the dose is over.
-    pub fn note(&mut self, last: Move<LocalTime>, rest: f32) {
+    pub fn note(&mut self, last: Move<LocalTime>, rest: f32, is_settled: bool) {
         // An actuator that already stood there has made no move.
         let not_before = |time: LocalTime| Move {
             earliest: last.earliest.max(time),
@@ -128,7 +131,8 @@ impl Dose {
             (Some(_), Some(ending)) if last.value == rest => Some(not_before(ending.at)),
             _ => None,
         });
-        if is_open && self.is_held() {
+        self.has_settled = is_settled || self.has_settled && !self.is_held();
+        if is_open && (self.is_held() || last.value != rest && last.latest >= self.accepted_at) {
             self.opened.get_or_insert(not_before(self.accepted_at));
         }
     }
@@ -159,6 +163,7 @@ impl Dose {
     fn outcome(&self, now: LocalTime) -> Option<Ended> {
         let ending = self.ending?;
         let (ran, cut) = match (self.opened, self.closed) {
+            (None, _) if self.may_yet_open(now, ending) => return None,
             (None, _) => (Duration::ZERO, ending.cut.or(Some(Cut::DeviceLost))),
             (Some(opened), Some(closed)) => self.judge(opened, closed, ending),
             (Some(opened), None) if self.is_lost => (now - opened.earliest, Some(Cut::DeviceLost)),
@@ -174,6 +179,11 @@ impl Dose {
         let is_unconfirmed = cut.is_none() && !self.timekeepers.have_vouched();
         let is_logged = self.logged == Some((ran, cut, is_unconfirmed));
         Some(Ended { action: self.action.clone(), ran, cut, is_unconfirmed, is_logged })
+    }
+
+    /// Its actuator is not free meanwhile, or the next dose would take that opening for its own.
+    fn may_yet_open(&self, now: LocalTime, ending: Ending) -> bool {
+        !(self.has_settled || self.is_lost || self.has_stray) && now - ending.at < OPEN_WITHIN
     }
 
     fn judge(

@@ -364,7 +364,7 @@ impl Gateway {
         if self.is_settled {
             self.actuators.give_up_overdue(now.local, &last_move);
         }
-        self.actuators.note_moves(last_move);
+        self.actuators.note_moves(self.is_settled, last_move);
         // The next tick has become the deadline, so no timeout will follow for what is due now.
         if self.actuators.doses_are_many() {
             self.catch_up(now.local);

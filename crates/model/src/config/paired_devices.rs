@@ -2,7 +2,7 @@
 
 use super::error::{Checked, require};
 use super::file;
-use crate::modbus::Device;
+use crate::modbus::{Device, TURN_REGISTERS};
 use crate::{GatewayId, Line};
 
 pub fn check(
@@ -18,6 +18,13 @@ pub fn check(
         name,
         "{name} is behind a pair, so only its own watchdog can give it the safe state",
         "give it a `heartbeat` register, and set its watchdog to watch that"
+    );
+    require!(
+        device.turn.is_none()
+            || !device.manners.has_single_writes && device.manners.most_registers >= TURN_REGISTERS,
+        name,
+        "{name} has `turn`, which takes one write of {TURN_REGISTERS} registers",
+        "remove `turn`, or else `single_writes` and any lower `most_registers`"
     );
     let only_for_pairs = [
         ("a second `address`", device.second_address.is_some()),

@@ -412,6 +412,9 @@ impl Link {
             fault,
             is_reached,
             access,
+            keeps_a_partner_out: is_reached
+                && self.device.has_one_connection
+                && !self.pair.has_left,
             call,
             outputs_read_at,
             command_takes,

@@ -106,6 +106,18 @@ fn a_writer_that_hangs_gives_up_the_only_connection_even_to_a_device_that_it_onl
 }
 
 #[test]
+fn a_turn_is_refused_for_a_device_that_could_not_take_it_in_one_write() {
+    let partner = "'127.0.0.5' }, { name = 'g1b', address = '127.0.0.6', partner_of = 'g1' }";
+    for limit in ["single_writes = true", "most_registers = 5"] {
+        let device = format!("heartbeat = 100\nturn = 200\n{limit}\n{SKID}");
+        let text =
+            text_of_line(&Rack::at("127.0.0.1"), 1, &[&device]).replace("'127.0.0.5' }", partner);
+        let mistake = Line::parse("line.toml", &text).unwrap_err().to_string();
+        assert!(mistake.contains("one write of 6 registers"), "{mistake}");
+    }
+}
+
+#[test]
 fn a_device_may_lag_until_it_has_shown_a_move_at_once() {
     let (_, [mut writer, _]) = pair("");
     let may_lag = |it: &Gateway| it.io.account().iter().any(|it| it.may_lag);

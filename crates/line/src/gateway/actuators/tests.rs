@@ -31,7 +31,7 @@ fn dosing(millis: u64) -> Actuators {
 
 impl Actuators {
     fn pump_moved(&mut self, value: f32, earliest: u64, latest: u64) {
-        self.note_moves(|_| {
+        self.note_moves(true, |_| {
             Some(Move { value, earliest: at(earliest), latest: at(latest), stray: None })
         });
     }
@@ -58,6 +58,19 @@ fn a_dose_is_done_only_if_its_device_has_acknowledged_it() {
 }
 
 #[test]
+fn a_dose_that_ends_with_its_opening_in_flight_keeps_its_pump_until_that_is_shut() {
+    let mut actuators = dosing(20);
+    assert_eq!(actuators.end_actions(at(20)), [(1, 0.0)]);
+    let at_rest = Move { value: 0.0, earliest: at(0), latest: at(0), stray: None };
+    actuators.note_moves(false, |_| Some(at_rest));
+    assert_eq!(actuators.verdict(20), None);
+    actuators.pump_moved(80.0, 0, 50);
+    assert_eq!((actuators.verdict(50), actuators.is_free(at(50), 1)), (None, Some(false)));
+    actuators.pump_moved(0.0, 390, 400);
+    assert_eq!(actuators.verdict(400), Some((400, Some(Cut::Late))));
+}
+
+#[test]
 fn a_dose_is_timed_from_its_opening_and_judged_by_its_closing() {
     for (closed, verdict) in [
         ((1_300, 1_340), (1_040, None)),
@@ -79,7 +92,9 @@ fn a_dose_runs_its_time_but_is_not_done_while_a_write_that_kept_it_open_may_yet_
     for (strayed, cut) in [(80.0, Some(Cut::DeviceLost)), (0.0, None)] {
         let mut actuators = dosing(1_000);
         let stray = Some((strayed, at(500)));
-        actuators.note_moves(|_| Some(Move { value: 80.0, earliest: at(0), latest: at(0), stray }));
+        actuators.note_moves(true, |_| {
+            Some(Move { value: 80.0, earliest: at(0), latest: at(0), stray })
+        });
         assert_eq!(actuators.end_actions(at(999)), []);
         assert_eq!(actuators.end_actions(at(1_000)), [(1, 0.0)]);
         actuators.pump_moved(0.0, 1_000, 1_000);

@@ -26,7 +26,8 @@ fn explain(fault: DeviceFault) -> (&'static str, &'static str) {
         ),
         DeviceFault::RefusesWrites => (
             "refuses writes, so its actuators may not be where control wants them",
-            "check that it allows remote writes; the gateway's diagnostics name the addresses",
+            "check that it allows remote writes, and that it holds no higher `turn` from an earlier plant or era; \
+             the gateway's diagnostics name the addresses",
         ),
         DeviceFault::MissesCommands => (
             "gets no commands, since they come too late in their lease to be written in time, \

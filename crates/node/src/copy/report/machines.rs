@@ -119,6 +119,14 @@ impl Scene<'_> {
             return Some((MachineLoss::StopsLine, "no majority of copies serves elsewhere".into()));
         }
         let is_there = |gateway: &GatewayId| line.host_of(*gateway) == host;
+        let mut driven =
+            line.roster().gateway_ids().filter(|&it| self.thread.is_driven(it, self.now));
+        if let Some(signer) =
+            driven.find(is_there).filter(|_| self.thread.view.lease.epoch.is_token())
+        {
+            let why = format!("under a token, {} must sign every lease", line.name_of(signer));
+            return Some((MachineLoss::StopsLine, why));
+        }
         let is_relieved = |&it: &GatewayId| {
             line.partner(it).is_some_and(|it| self.able.contains(it) && !is_there(&it))
         };

@@ -18,7 +18,21 @@ impl PointThread {
         let theirs = gateways.filter(|(_, seen)| seen.link == Link::Up).filter_map(|(id, _)| {
             Some((id.into(), self.metrics.gateways.telemetry_of(id.into())?.silences))
         });
-        statuses(&self.line, &Vec::from_iter(theirs.chain([(self.me.into(), ours)])))
+        let mut networks =
+            statuses(&self.line, &Vec::from_iter(theirs.chain([(self.me.into(), ours)])));
+        // Each gateway of a pair reaches the devices on one network, so one that is alone depends on that.
+        let is_apart =
+            |it| self.line.behind(it).devices.iter().any(|it| it.second_address.is_some());
+        for pair in self.line.pairs().filter(|pair| is_apart(pair[0])) {
+            let is_driven = |name: &str| status.driven.iter().any(|it| it == name);
+            let [first, second] = pair.map(|it| self.line.name_of(it));
+            for (network, (ours, other)) in
+                networks.iter_mut().zip([(first, second), (second, first)])
+            {
+                network.absent.extend((is_driven(other) && !is_driven(ours)).then(|| other.into()));
+            }
+        }
+        networks
     }
 }
 
