@@ -21,12 +21,14 @@ FIRST = Path("plant/lines/line-01/line.toml").read_text()
 KG = "{ name = 'W', unit = 'kg', span = [0, 1000], initial = 500 }"
 TONNES = "{ name = 'W', unit = 't', span = [0, 1000], initial = 0.5 }"
 WITHOUT_D = re.sub(r'\[\[copy]]\nname = "d"\n(.+\n)+', "", FIRST)
+# A copy looks at these in every beat of a watch.
+FEW_POINTS = FIRST.replace("{01..20}", "{01..02}")
 
 
-async def revise(points: str) -> None:
+async def revise(points: str, file: str = WITHOUT_D) -> None:
     """Gives the line a unit X with these points, before all its others, and takes away any fourth copy."""
     unit = f"[[unit]]\nname = 'X'\ngateways = ['g1']\npoints = [{points}]\n\n[[unit]]"
-    Path("new.toml").write_text(WITHOUT_D.replace("[[unit]]", unit, 1).replace("[mqtt]", "[mqtt]\ninterval_ms = 100"))
+    Path("new.toml").write_text(file.replace("[[unit]]", unit, 1).replace("[mqtt]", "[mqtt]\ninterval_ms = 100"))
     await asyncio.to_thread(plant.baton, "apply plant new.toml --yes")
 
 
@@ -92,8 +94,10 @@ async def sparkplug() -> None:
     host.connect(broker.hostname, broker.port)
     host.subscribe("spBv1.0/baton/+/line-01")
     host.loop_start()
-    for points, weight in [(KG, (500, "kg")), (TONNES, (0.5, "t"))] * 3:
-        await revise(points)
+    for turn, (points, weight) in enumerate([(KG, (500, "kg")), (TONNES, (0.5, "t"))] * 4):
+        # Each comes at another moment between two of the adapter's reports.
+        await asyncio.sleep(0.2 + 0.03 * turn)
+        await revise(points, FEW_POINTS)
         await eventually(lambda weight=weight: told[-1:] == [weight])
     assert set(told) == {(500, "kg"), (0.5, "t")}, told
 
