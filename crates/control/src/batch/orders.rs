@@ -87,7 +87,7 @@ impl BatchBlock {
             Running | Restarting | Stopping | Aborting if self.was_safe(scan) => {
                 self.hold(scan, HoldCause::SafeState, "its actuators went to their safe state");
             }
-            Running | Restarting => {
+            Running | Restarting | Stopping => {
                 if let Some(why) = self.lapse(scan).or_else(|| self.doubt(scan)) {
                     self.hold(scan, HoldCause::Failed, &why);
                 }
@@ -100,16 +100,15 @@ impl BatchBlock {
     fn lapse(&self, scan: &Scan<'_>) -> Option<String> {
         let lapses = |it| matches!(it, Entry::Order { order: Order::Start | Order::Restart, .. });
         let taken_at = self.outbox.first_unsaved(&scan.next.state, lapses)?;
-        (scan.now.saturating_sub(taken_at) > scan.deadline())
+        (scan.now.saturating_sub(taken_at) > scan.deadline() && scan.get(self.ending) == Idle)
             .then(|| "its order to run could not be saved in time".into())
     }
 
     /// A phase that keeps time may measure an amount by it, which is right only while its outputs obey.
     fn doubt(&self, scan: &Scan<'_>) -> Option<String> {
-        let mut timed = self
-            .phases
-            .iter()
-            .filter(|it| scan.get(it.state) == Running && it.routine.memory.code.keeps_time());
+        let mut timed = self.phases.iter().filter(|it| {
+            matches!(scan.get(it.state), Running | Stopping) && it.routine.memory.code.keeps_time()
+        });
         timed.find_map(|it| {
             Some(format!(
                 "phase {} cannot time its work: {}",

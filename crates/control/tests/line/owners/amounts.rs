@@ -142,3 +142,20 @@ fn the_kettle_asks_before_it_goes_on_with_a_ph_that_has_passed_its_target() {
     assert!(rig.books["batch/K1"].iter().any(is_asked));
     assert_eq!(BatchState::of(rig.get("K1-UF-REACT.STATE")), BatchState::Idle);
 }
+
+#[test]
+fn a_stops_timed_dose_does_not_end_short_when_its_pump_trips() {
+    let mut rig = started(
+        "IF State = Stopping THEN T(TRUE, T#4s); Done := T.Q; Pump := NOT Done; END_IF;",
+        &[],
+    );
+    give(&mut rig, "K-BATCH.STOP", 1.0, 1.0);
+    give(&mut rig, "K-ODD", 2.0, 9.0);
+    assert_eq!(state(&rig), BatchState::Held);
+    rig.set("K-ODD", 0.0);
+    give(&mut rig, "D-PUMP.TRIP", 0.0, 0.5);
+    give(&mut rig, "K-BATCH.STOP", 1.0, 2.5);
+    assert_eq!(rig.output("D-PUMP"), 100.0);
+    rig.run(1.0);
+    assert_eq!(state(&rig), BatchState::Stopped);
+}
