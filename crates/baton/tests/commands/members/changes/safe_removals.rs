@@ -48,3 +48,25 @@ fn a_line_whose_gateway_died_with_its_valve_open_is_removed_only_on_a_persons_wo
     works.site.fails("line remove south --yes", "g1 of south has not seen its devices");
     works.site.ok("line remove south --yes --isolated");
 }
+
+#[test]
+fn a_gateway_that_restarts_still_says_that_it_gave_up_on_a_rack() {
+    let hasty = Layout { more: "[timing]\nhold_ms = 3000", ..north() };
+    let mut works = Works::start(&[hasty.with(0, "g1")]);
+    works.wait_until_open(0);
+    works.racks[0].reply(|_| Reply::Ignore);
+    eventually(|| match works.apply("plant", &hasty).unwrap_err() {
+        complaint if complaint.contains("has given up") => Ok(()),
+        complaint => Err(complaint),
+    });
+    let list = works.site.path("plant/lines/north/g1/data/outputs");
+    eventually(|| {
+        let list = fs::read_to_string(&list).unwrap();
+        if list.contains("skid0") { Err(list) } else { Ok(()) }
+    });
+    works.restart();
+    let outcome = works.apply("plant", &hasty);
+    baton_known::still_fails("a-restart-forgets-an-abandoned-rack", "no `on skid0`", || {
+        assert_refused(outcome, "on skid0");
+    });
+}
