@@ -106,10 +106,12 @@ function progress(line, live, { unit, batches: [batch], live_state, quality }) {
     return guarded(line, `${unit} ${number} ${JSON.stringify(body)}`, label, give, allowed, undefined);
   });
   const doubt = live_state && live_state !== state && h("span.muted", `control last showed ${live_state}`);
+  // The record says what was last saved. Only control's own word shows that the batch still goes on.
+  const isLost = quality === "stale" && state !== "held" && !ENDED.includes(state);
   const rows = steps.map((step) => stepRow(step, batch.is_stranded ? undefined : live));
   return panel(
     `Batch ${number} of ${recipe ?? "a lost recipe"}`,
-    [doubt, flag(quality), h("b.batch-state", sentence(state)), h(".actions", buttons)],
+    [doubt, flag(quality), h("b.batch-state", isLost ? `Not known to be ${state}` : sentence(state)), h(".actions", buttons)],
     why && h(".waiting", { role: "alert" }, symbol("medium", undefined), `Held because ${why}.`, batch.is_stranded && STRANDED),
     h(".questions", questions.map((it) => question(line, unit, number, it))),
     h(".scroll", table(["Step", "State", "Began", "Asked", "Reported"], rows, "No step has begun.")),

@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 from playwright.sync_api import expect
-from rig import Plant, browser, confirm, enter, go, picture
+from rig import Plant, browser, confirm, enter, eventually, go, picture
 from steps import button, new_token, receipt
 
 
@@ -29,7 +29,7 @@ def kettle(plant, page):
     expect(page.locator("form.waiting")).to_contain_text("Take a sample")
     picture(page, "console-batches")
     button(page, "Hold").click()
-    expect(page.get_by_role("alert")).to_contain_text("an operator held it")
+    expect(page.get_by_role("alert")).to_contain_text(["an operator held it"])
     expect(state).to_have_text("Held")
     picture(page, "batch-held")
     confirm(page, button(page, "Resume"))
@@ -66,14 +66,20 @@ def rivals(plant, page):
             start.click();
             setTimeout(() => start.click(), 400);
         }""")
-    for its in amounts:
-        expect(receipt(its)).to_contain_text(re.compile("Done|Refused.*has started it already"))
-    [winner] = (its for its in amounts if "Done" in receipt(its).inner_text())
+
+    def is_told(its):
+        return "has started it already" in receipt(its).inner_text()
+
+    [loser] = eventually(lambda: list(filter(is_told, amounts)), "the later to be told who was first")
+    [winner] = amounts.keys() - {loser}
+    expect(receipt(winner)).not_to_contain_text(re.compile("Sending|Refused|Outcome unknown"))
     page.unroute("**/v1/batches")
     expect(page.locator('[data-step="FORMALIN"]')).to_contain_text(f"Amount {amounts[winner]}")
 
     plant.baton("force", "set", "K1-TEMP", "90", "--for", "1h")
     expect(page.get_by_label("Record of batch 1")).to_contain_text("K1-TEMP 90 forced")
+    plant.kill("g1", "g1b")
+    expect(page.locator(".batch-state")).to_have_text("Not known to be running")
 
 
 with Plant(sys.argv[2]) as plant, browser(plant.manifest["console"]) as page:

@@ -4,7 +4,7 @@ import re
 import sys
 
 from playwright.sync_api import expect
-from rig import Plant, browser, confirm, go, shown
+from rig import Plant, browser, confirm, eventually, go, shown
 from steps import button, receipt
 
 
@@ -45,8 +45,7 @@ def new_unit_on_the_way(plant, page):
     page.keyboard.press("Enter")
     expect(receipt(page)).to_contain_text(re.compile("Refused.*°F.*°C|Outcome unknown"))
     expect(shown(page, "T-TIC.SP")).to_contain_text("°F")
-    while not answers:
-        page.wait_for_timeout(100)
+    eventually(lambda: page.wait_for_timeout(1) or answers, "the answer")
     assert answers[0].get("status") == 412 and plant.value("T-TIC.SP") == 50, answers
 
 
@@ -74,6 +73,18 @@ def faulted_program(plant, page):
     expect(page.locator(".running")).to_contain_text("share.st:7")
     confirm(page, button(page, "Reset"))
     expect(receipt(page)).to_contain_text(re.compile("Not in effect.*has stopped.*share.st:7"))
+
+
+def new_copy(plant, page):
+    file = plant.directory.parent / "skid/skid.toml"
+    address = plant.nodes["a"]["address"].rsplit(".", 1)[0] + ".5"
+    file.write_text(file.read_text().replace("]\ngateway =", f'{{ name = "d", address = "{address}" }}]\ngateway ='))
+    plant.baton("apply", "plant", file, "--yes", "--no-wait")
+    plant.nodes = Plant(plant.directory).nodes
+    plant.start("d")
+    plant.baton("apply", "plant", file, "--yes")
+    expect(page.locator('[data-copy="d"]')).to_contain_text(re.compile("Serving.*Hears"))
+    expect(page.locator(".figures")).to_contain_text("3 of 4 copies")
 
 
 def long_summary(plant, page):

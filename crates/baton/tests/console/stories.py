@@ -21,6 +21,11 @@ def figure(page, label):
     return page.locator(".figure").filter(has=page.get_by_text(label, exact=True)).locator("b")
 
 
+def source_of(page):
+    """The copy that gives the page its values. For a moment there may be none."""
+    return eventually(lambda: re.fullmatch(r"Live from copy (.)", page.locator(".source").inner_text()), "live values")[1]
+
+
 def setpoint(plant, page):
     go(page, "line-01/loops/R01-FIC305")
     wait_until_near(page, "R01-FT305", 25)
@@ -90,8 +95,7 @@ def alarms(plant, page):
 
 def hung_disk(plant, page):
     go(page, "line-01/alarms")
-    expect(page.get_by_text("Live from copy")).to_be_visible()
-    source = page.locator(".source").inner_text()[-1]
+    source = source_of(page)
     with plant.hung_disk(source):
         plant.baton("set", "R02-M206.TRIP=1")
         expect(page.locator(".source")).to_have_text(re.compile(f"Live from copy [^{source}]"))
@@ -129,7 +133,7 @@ def takeover(plant, page):
     plant.start("a")
     plant.wait_until_whole()
     # A frozen copy sends no reset, so only its silence can tell the console to move on.
-    source = page.locator(".source").inner_text()[-1]
+    source = source_of(page)
     plant.signal(signal.SIGSTOP, source)
     expect(page.locator(".source")).to_have_text(re.compile(f"Live from copy [^{source}]"))
     enter(page, "R01-FIC305.SP", 30)

@@ -13,7 +13,7 @@ from steps import button, depths, export, pen, receipt
 def run_stirrer(plant, page):
     go(page, "line-01/loops/T-STIRRER")
     plant.baton("set", "T-STIRRER.CMD=1")
-    expect(shown(page, "T-STIRRER.STATE")).to_contain_text("Running")
+    expect(shown(page, "T-STIRRER.STATE")).to_have_text("Running")
 
 
 def stopped_motor(plant, page):
@@ -106,11 +106,13 @@ def open_flow(page):
     go(page, "line-01/points/T-FLOW")
     flow = page.locator('.legend [data-point="T-FLOW"]')
     expect(flow).to_have_class("value good")
+    button(page, "15 min").click()
     return flow
 
 
 def steady_export(plant, page):
     open_flow(page)
+    button(page, "1 min").click()
     for _ in range(3):
         button(page, "Zoom in").click()
     # Its only change is then before the ten seconds in view.

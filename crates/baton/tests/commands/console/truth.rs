@@ -95,6 +95,11 @@ fn a_faults_mark_follows_its_statement_and_a_second_fault_is_said_in_words() {
 }
 
 #[test]
+fn an_open_page_talks_to_a_copy_that_is_added() {
+    at_the_skid("revisions.py", "new_copy", "");
+}
+
+#[test]
 fn a_long_revision_lists_what_it_removed() {
     at_the_skid("revisions.py", "long_summary", "");
 }
