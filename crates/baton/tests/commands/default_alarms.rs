@@ -77,3 +77,33 @@ fn a_time_without_output_is_recorded_once_and_awaits_an_operator_though_no_copy_
     assert!(!site.ok("alarms").contains("SYS-STOPPED"));
     assert_eq!(site.ok("records SYS-STOPPED").matches("raised").count(), 1);
 }
+
+#[test]
+fn an_acknowledgement_outlasts_a_handover_but_covers_no_later_trip_or_force() {
+    let site = Site::new();
+    let _device = start_device(&site);
+    let plant = with_a_bad_sensor(site);
+    let site = &plant.site;
+    site.ok("force set T1-TEMP 40 --for 1h");
+    site.wait_for_row("records SYS-TRIP", &["raised"]);
+    site.wait_for_row("records SYS-FORCE", &["raised"]);
+    site.ok("acknowledge SYS-TRIP-T1-PUMP SYS-FORCE-T1-TEMP");
+    site.ok("handover");
+    site.ok("force set T1-TEMP 50 --for 1h");
+    site.wait_for_row("alarms", &["unacknowledged", "SYS-FORCE-T1-TEMP"]);
+    site.wait_for_row("alarms", &[" acknowledged", "SYS-TRIP-T1-PUMP"]);
+    site.ok("set T1-PUMP.TRIP=2");
+    site.wait_for_row("alarms", &["unacknowledged", "SYS-TRIP-T1-PUMP"]);
+}
+
+#[test]
+fn an_acknowledgement_covers_no_later_loss_of_memory() {
+    let (plant, nodes) = (Plant::start(""), ["a", "b", "c", "g1", "g2"]);
+    for _ in 0..2 {
+        plant.kill(&nodes);
+        plant.restart(&nodes);
+        plant.site.wait_for_health("healthy");
+        plant.site.wait_for_row("alarms", &["unacknowledged", "SYS-APPROXIMATE"]);
+        plant.site.ok("acknowledge SYS-APPROXIMATE");
+    }
+}

@@ -3,6 +3,7 @@
 pub mod events;
 pub mod failures;
 pub mod forces;
+pub mod recurrences;
 pub mod system_alarms;
 pub(super) mod tallies;
 

@@ -21,6 +21,7 @@ use crate::copy::records::archive::Archive;
 use crate::copy::records::{Outbox, Remark, numbered, unix_ms};
 use crate::copy::report::failures::BadSensors;
 use crate::copy::report::forces::{ending, name_of};
+use crate::copy::report::recurrences::Recurrences;
 use crate::copy::report::system_alarms::{self, STOPPED_AFTER_MS};
 use crate::copy::report::tallies::Tallies;
 
@@ -43,6 +44,7 @@ pub(super) struct Recorder {
     outbox: Outbox,
     /// What the last look would have entered of alarms. Some stand for an instant in every takeover.
     suspected: Vec<Remark>,
+    recurrences: Recurrences,
     /// When this copy first saw each force, by its id.
     forces: BTreeMap<u32, Instant>,
 }
@@ -116,6 +118,7 @@ impl Service {
     async fn look_over(&self) {
         let leads = self.look(|thread, now| {
             self.recorder().bad_sensors.look(thread, now);
+            self.recorder().recurrences.look(thread, now);
             let points = thread.replica.status(now);
             points.leader == Some(thread.me) && !points.cut_off
         });
@@ -151,14 +154,16 @@ impl Service {
         let Some(last) = self.last_in(Ledger::Alarms) else { return };
         let outages = if leads { self.outages() } else { Vec::new() };
         let notes = {
-            let Recorder { alarms, suspected, .. } = &mut *self.recorder();
+            let Recorder { alarms, suspected, recurrences, .. } = &mut *self.recorder();
+            let recurred = seen.system_alarms.iter().filter(|it| recurrences.has_recurred(it));
+            let anew = recurred.filter_map(|it| Remembered::default().raising(it));
             let is_ours = |it: &Remark| {
                 system_alarms::only_seen_by(&it.subject)
                     .map_or(leads, |copy| copy == seen.status.copy)
             };
             let before = std::mem::replace(
                 suspected,
-                alarms.news(&seen.system_alarms).filter(is_ours).collect(),
+                alarms.news(&seen.system_alarms).chain(anew).filter(is_ours).collect(),
             );
             let lasts = |it: &&Remark| {
                 before.iter().any(|old| (&old.subject, old.priority) == (&it.subject, it.priority))
