@@ -37,4 +37,6 @@ One line of three copies under the standard load, sampled by `perf` for 40 s: 15
 The archive took the load's first 600 writes, at 228 bytes each, and nothing after that. The bulk ledger held 256. By arithmetic, a write's entry grows by about 28 bytes, and full ledgers take about 0.2 MiB at a copy,
 and half that under the load alone. A healthy line adds no entry of its own.
 
-**Left open.** An action's record follows its answer, and is lost if its copy dies in between. A replaced copy does not fetch the older archive, so replacing every copy in turn leaves only what the log has. Nothing signs a record.
+**Since replaced in part** by [records that are made once, and fetched](records-are-made-once-and-fetched.md).
+
+**Left open then.** An action's record follows its answer, and is lost if its copy dies in between. A replaced copy does not fetch the older archive, so replacing every copy in turn leaves only what the log has. Nothing signs a record.

@@ -97,7 +97,7 @@ pub struct Changed {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct RecordQuery {
-    /// Its subject, or one of its points, begins with this.
+    /// Its subject, or one of its points, begins with this, in either case.
     pub prefix: String,
     /// It was asked for by the token of this name.
     pub who: Option<String>,
@@ -119,7 +119,7 @@ pub struct RecordQuery {
 pub struct Records {
     /// Newest first.
     pub records: Vec<Record>,
-    /// Whether its disk could not be read, so that only the latest are here.
+    /// Whether some may be missing, since the copy is cut off, is still fetching them, or cannot use its disk.
     pub incomplete: bool,
 }
 
@@ -135,14 +135,19 @@ impl RecordQuery {
     /// Whether a record is one of those.
     pub fn admits(&self, record: &Record) -> bool {
         let mut tags = record.points.keys().chain([&record.subject]);
-        tags.any(|tag| tag.starts_with(&self.prefix))
-            && (self.who.is_none() || self.who == record.who)
+        tags.any(|tag| {
+            tag.get(..self.prefix.len()).is_some_and(|it| it.eq_ignore_ascii_case(&self.prefix))
+        }) && (self.who.is_none() || self.who == record.who)
             && (self.kinds.is_empty() || self.kinds.contains(&record.kind))
-            && (self.from_ms.unwrap_or(0)..=self.to_ms.unwrap_or(i64::MAX))
-                .contains(&(record.unix_ms as i64))
+            && self.spans(record.unix_ms)
     }
 
-    /// The newest of these, each once.
+    /// Whether one of this time can be.
+    pub fn spans(&self, unix_ms: u64) -> bool {
+        (self.from_ms.unwrap_or(0)..=self.to_ms.unwrap_or(i64::MAX)).contains(&(unix_ms as i64))
+    }
+
+    /// The newest of these, each once. Of two in one place, the first counts.
     pub fn newest(&self, mut records: Vec<Record>) -> Vec<Record> {
         records.sort_by(|a, b| b.place().cmp(&a.place()));
         records.dedup_by(|a, b| a.place() == b.place());

@@ -176,20 +176,33 @@ impl Journal {
         }
     }
 
-    /// Makes an entry of each change that has been noted. The journal must have been resumed.
+    /// Makes an entry of each change that has been noted, as far as the ring has room. The journal must have been resumed.
     pub fn enter(&mut self, epoch: Epoch) -> Reply {
         let mut entries = std::mem::take(&mut self.keyless);
-        for entry in std::mem::take(&mut self.waiting) {
+        let mut waiting = std::mem::take(&mut self.waiting).into_iter();
+        while entries.len() < LENGTH
+            && self.is_free(self.last_sequence + 1)
+            && let Some(entry) = waiting.next()
+        {
             let last = std::mem::replace(&mut self.entered[usize::from(entry.alarm)], entry.state);
             if last != entry.state {
                 self.last_sequence += 1;
                 entries.push(Entry { sequence: self.last_sequence, ..entry });
             }
         }
+        self.waiting.extend(waiting);
         let slot = |entry: Entry| (self.ring.slot(entry.sequence)[0], entry);
         let newest = BTreeMap::from_iter(entries.into_iter().map(slot));
         self.unsaved.extend(&newest);
         self.reply(epoch, newest.values())
+    }
+
+    /// An entry that is replaced before the log has had it would be in no record.
+    fn is_free(&self, sequence: u64) -> bool {
+        let first = self.ring.slot(sequence)[0];
+        self.unsaved
+            .get(&first)
+            .is_none_or(|it| self.saved.get(&first) == Some(&(it.sequence as f64)))
     }
 
     /// The entries that have yet to be seen saved.

@@ -13,7 +13,8 @@
 //! | `log-sync` | | syncs the log after an action |
 //! | `log-probe` | | tries the log's disk, if that is another |
 //! | `log-tidy` | | compresses and removes old logs |
-//! | `changes` | syncs the record of who changed what | |
+//! | `changes` | syncs the file of requests | |
+//! | `records` | syncs and searches the records, and fetches those that it lacks | |
 //! | `housekeeping` | takes up changed keys, tokens and certificates | takes up changed keys |
 //! | `revisions`, `revision-file` | check and prepare a revision; keep it on disk | the same |
 //! | `diagnostics` | writes to standard error | the same |
@@ -35,4 +36,4 @@ pub use node::{Diagnostics, HAS_LEFT, Live, Node, NodeOptions};
 /// What this crate decodes, for `checks/formats` to describe.
 #[derive(serde::Deserialize)]
 #[allow(dead_code, reason = "only its shape is used")]
-pub struct Encodings(transport::Payload, copy::Remark);
+pub struct Encodings(transport::Payload, copy::Remark, copy::Gloss, copy::Remembered);

@@ -57,18 +57,14 @@ pub fn run(
     Ok(ExitCode::SUCCESS)
 }
 
-/// A copy that has been replaced lacks the older records, so every copy is asked.
+/// One copy may lack what another has, so every copy is asked.
 async fn gather(target: &Target, query: &RecordQuery) -> Result<Records> {
     let line = target.connect().await?;
     let answers = join_all(line.copies().iter().map(|copy| copy.records(query))).await;
-    let (mut all, mut whole) = (Vec::new(), 0);
+    let incomplete = answers.iter().flatten().all(|it| it.incomplete);
     for (copy, answer) in line.copies().iter().zip(&answers) {
-        match answer {
-            Ok(Records { incomplete: true, .. }) => {
-                print::warning(format!("{} cannot read its older records", copy.id()))
-            }
-            Ok(_) => whole += 1,
-            Err(error) => print::warning(format!("{}: {error}", copy.id())),
+        if let Err(error) = answer {
+            print::warning(format!("{}: {error}", copy.id()));
         }
     }
     ensure!(
@@ -76,8 +72,13 @@ async fn gather(target: &Target, query: &RecordQuery) -> Result<Records> {
         "no copy of {} could answer; `baton status` says more",
         line.name()
     );
-    all.extend(answers.into_iter().flatten().flat_map(|it| it.records));
-    Ok(Records { records: query.newest(all), incomplete: whole == 0 })
+    if incomplete {
+        print::warning(
+            "some records may be missing, since no copy is sure that it has all; `baton status` says more",
+        );
+    }
+    let all = answers.into_iter().flatten().flat_map(|it| it.records);
+    Ok(Records { records: query.newest(all.collect()), incomplete })
 }
 
 fn rows(record: &Record) -> Vec<String> {

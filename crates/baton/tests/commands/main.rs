@@ -34,6 +34,7 @@ mod held_up_changes;
 mod history;
 mod hosts;
 mod last_release;
+mod lasting_records;
 mod late_writes;
 mod linearizability;
 mod linking;

@@ -25,7 +25,7 @@ impl Site {
 
 impl Plant {
     /// As on a new host, with neither its data nor its files of records.
-    fn replace(&self, copy: &str) {
+    pub fn replace(&self, copy: &str) {
         self.kill(&[copy]);
         for folder in ["data", "changes"] {
             let path = self.site.path(&format!("plant/lines/line-01/{copy}/{folder}"));
@@ -112,7 +112,7 @@ fn a_program_pushes_out_nobodys_records_and_what_leaves_the_logs_memory_stays_on
         Vec::from_iter(names.filter(|it| it.contains("-RCP")).take(120).map(|it| (it, 5.0)));
     (0..60).for_each(|_| _ = block_on(bob.write(&recipe)).unwrap());
     plant.replace("c");
-    assert_eq!(["a", "b", "c"].map(count_at), [1, 1, 0]);
+    assert_eq!(["a", "b", "c"].map(count_at), [1, 1, 1]);
     plant.kill(&["a"]);
     assert_eq!(plant.site.records("--who ann").len(), 1);
     let writes = RecordQuery { kinds: vec![RecordKind::Write], ..RecordQuery::default() };

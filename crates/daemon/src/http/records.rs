@@ -1,7 +1,5 @@
 //! Records, acknowledgements and forces.
 
-use std::time::Instant;
-
 use axum::extract::State;
 use axum::{Extension, Json};
 use baton_api::{
@@ -30,7 +28,7 @@ pub fn documented() -> OpenApiRouter<Served> {
         .routes(routes!(interlocks))
 }
 
-/// Who changed what, with the line's alarms, takeovers and revisions. Another copy may have older ones.
+/// Who changed what, with the line's alarms, takeovers and revisions.
 #[utoipa::path(
     post, path = "/v1/records", request_body = RecordQuery,
     responses((status = OK, body = Records, description = "The newest that meet the query.")),
@@ -40,11 +38,7 @@ async fn records(
     Extension(caller): Extension<Caller>,
     JsonBody(query): JsonBody<RecordQuery>,
 ) -> Result<Json<Records>, Problem> {
-    let began = Instant::now();
-    let found = service.records(query).await;
-    // The archive is searched on another thread, whose time nothing else counts.
-    caller.settle(0, began.elapsed());
-    Ok(Json(found?))
+    Ok(Json(service.records(&caller, query).await?))
 }
 
 /// Acknowledges system alarms, for everyone. It is safe to repeat, and passes over those that await none.

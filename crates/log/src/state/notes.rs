@@ -91,7 +91,12 @@ impl Ledger {
     ) -> Vec<(T, Option<f64>, f64)> {
         let changed = each.clone().filter(|it| it.1 != Some(it.2));
         let same = each.filter(|it| it.1 == Some(it.2));
-        changed.chain(same).take(if self == Self::Bulk { 8 } else { 100 }).collect()
+        changed.chain(same).take(self.most_values()).collect()
+    }
+
+    /// How many of a write's values its line lists.
+    pub fn most_values(self) -> usize {
+        if self == Self::Bulk { 8 } else { 100 }
     }
 }
 

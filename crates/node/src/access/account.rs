@@ -36,6 +36,7 @@ pub(super) struct Account {
     connections: Arc<Semaphore>,
     memory: Arc<Semaphore>,
     watching: Arc<Semaphore>,
+    searching: Arc<Semaphore>,
     /// The digest of the last binding that was found good, which spares checking its signature again.
     pub last_bound: Mutex<Option<Digest>>,
 }
@@ -54,8 +55,8 @@ impl Account {
     pub fn new(name: String, grant: Grant) -> Self {
         let allowance = grant.rate().map(|rate| Mutex::new(Allowance::new(rate, Instant::now())));
         let connections = if allowance.is_some() { CONNECTIONS } else { CONNECTIONS_WITHOUT_RATE };
-        let [connections, memory, watching] =
-            [connections, MAX_BODY, WATCHING].map(|share| Arc::new(Semaphore::new(share)));
+        let [connections, memory, watching, searching] =
+            [connections, MAX_BODY, WATCHING, 1].map(|share| Arc::new(Semaphore::new(share)));
         Self {
             name,
             grant,
@@ -64,6 +65,7 @@ impl Account {
             connections,
             memory,
             watching,
+            searching,
             last_bound: Mutex::default(),
         }
     }
@@ -132,6 +134,11 @@ impl Caller {
     pub async fn make_room(&self, body: usize) -> OwnedSemaphorePermit {
         let room = self.account.memory.clone().acquire_many_owned(body.min(MAX_BODY) as u32);
         room.await.expect("it is never closed")
+    }
+
+    /// Waits until its earlier searches of the records are over.
+    pub(crate) async fn turn_to_search(&self) -> OwnedSemaphorePermit {
+        self.account.searching.clone().acquire_owned().await.expect("it is never closed")
     }
 
     /// Leave for a watch of this cost, if its own share has that much left.

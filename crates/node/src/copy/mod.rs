@@ -15,6 +15,8 @@ mod service;
 mod start;
 mod token_courier;
 
+use std::path::Path;
+
 use anyhow::{Context, Result};
 use baton_files::disk::{DataDir, host_boot};
 use baton_line::Driver;
@@ -30,7 +32,8 @@ use self::drive_thread::{DriveThread, View};
 use self::plant_directory::DirectoryFile;
 use self::point_log::PointLog;
 use self::point_thread::PointThread;
-pub(crate) use self::records::Remark;
+use self::records::{Archivist, Feed};
+pub(crate) use self::records::{Gloss, Parcel as RecordParcel, Remark, alarms::Remembered};
 pub use self::report::TurnedAway;
 use self::report::{Adapters, Files, Metrics};
 pub use self::service::{Excess, Refusal, Service, Terms};
@@ -47,14 +50,20 @@ pub fn start(
     access: Access,
     options: &NodeOptions,
 ) -> Result<Service> {
-    let thread = start_planes(node, me, data, &access)?;
     let changes_dir = node.changes_dir(options);
+    let thread = start_planes(node, me, data, &access, &changes_dir)?;
     let (lost, health) = (thread.metrics.changes_lost.clone(), thread.record_health.clone());
-    let change_log = ChangeLog::start(changes_dir.clone(), lost, health)?;
-    Ok(Service::new(thread, access, change_log, &changes_dir, DirectoryFile::of(node)))
+    let change_log = ChangeLog::start(changes_dir, lost, health)?;
+    Ok(Service::new(thread, access, change_log, DirectoryFile::of(node)))
 }
 
-fn start_planes(node: &Node, me: CopyId, data: DataDir, access: &Access) -> Result<PointThread> {
+fn start_planes(
+    node: &Node,
+    me: CopyId,
+    data: DataDir,
+    access: &Access,
+    changes_dir: &Path,
+) -> Result<PointThread> {
     let traffic = TrafficMetrics::default();
     let lease_transport = Transport::bind(node, Plane::Lease, &traffic)?;
     let transport = Transport::bind(node, Plane::Points, &traffic)?;
@@ -98,6 +107,7 @@ fn start_planes(node: &Node, me: CopyId, data: DataDir, access: &Access) -> Resu
         me,
         replica: Replica::new(node.line.clone(), me, boot, recovered, now),
         boot,
+        records: Feed::to(Archivist::start(changes_dir.into(), waker.clone())?),
         reviser: revising::start(node, me, &path, &waker)?,
         applied: node.applied.clone(),
         file: node.file.clone(),

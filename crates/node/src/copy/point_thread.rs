@@ -69,6 +69,7 @@ pub struct PointThread {
     pub ailments: Ailments,
     /// Kept by the thread that records changes.
     pub record_health: RecordHealth,
+    pub records: super::records::Feed,
     pub adapters: Adapters,
     pub writes: Waiters<Written>,
     pub actions: Waiters<Acted>,
@@ -99,6 +100,11 @@ impl PointThread {
                 Payload::Ailments(it) => drop(self.ailments.insert(from, (now.local, it))),
                 Payload::AskOutputs(_) => {}
                 Payload::Tokens(parcel) => self.tokens.courier.handle_parcel(from, parcel),
+                Payload::Records(parcel) => {
+                    if let NodeId::Copy(from) = from {
+                        self.records.archivist.hear(from, parcel);
+                    }
+                }
                 Payload::Ping(port, heartbeat) => {
                     self.transport.send_to(now.local, from, port, &Payload::Pong(port, heartbeat))
                 }
@@ -109,6 +115,7 @@ impl PointThread {
         }
         self.tokens.run(now.local, &mut self.transport);
         self.ask_for_outputs(now.local);
+        self.send_parcels_of_records(now.local);
         if let Some(result) = self.log.take_result() {
             self.replica.handle_saved(self.clock.now(), result);
         }
@@ -118,6 +125,7 @@ impl PointThread {
             // That is at least once a tick. A write's turns need not even look at these.
             self.send_pings(now.local);
             self.send_presence(now.local);
+            self.tend_records(now);
         }
         if self.start != Start::Over || self.last_look != LastLook::Done {
             self.advance_start(now);
@@ -257,7 +265,7 @@ impl PointThread {
                 }
                 Effect::Written(ticket, result) => answer(&mut self.writes, ticket, result),
                 Effect::Acted(ticket, result) => answer(&mut self.actions, ticket, result),
-                Effect::Recorded(_) => {}
+                Effect::Recorded(recorded) => self.keep_record(&recorded),
                 Effect::Event(event) => events::report_points(&event, &self.line, &self.metrics),
             }
         }

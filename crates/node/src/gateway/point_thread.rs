@@ -80,6 +80,7 @@ impl PointThread {
                     | Payload::Telemetry(_)
                     | Payload::Presence(..)
                     | Payload::Tokens(_)
+                    | Payload::Records(_)
                     | Payload::Pong(..) => {}
                 }
             }

@@ -2,28 +2,42 @@
 //!
 //! Each copy works out which stand, even when nothing can be saved. The ledger adds when each was raised and who has
 //! acknowledged it, and keeps one of high priority on show until somebody has.
+//!
+//! The ledger is small, and alarms that chatter fill it. So what still counts of its lines is saved in a [summary](SUMMARIES)
+//! before they go.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use baton_api::{RecordKind, SystemAlarm};
 use baton_control::AlarmState;
-use baton_model::{BookLine, Priority};
-use baton_points::{Book, Ledger, Note};
+use baton_model::{Append, BookLine, Priority};
+use baton_points::{Book, Error, Ledger, Note, Replica};
+use serde::{Deserialize, Serialize};
 
 use super::shelves::{Shelf, may_be_shelved};
 use super::{Remark, alarm_text};
 
 pub const STOPPED: &str = "SYS-STOPPED";
 
-/// The ledger of alarms, added up.
-#[derive(Default)]
+/// The book whose last line is the ledger of alarms, added up as far as that line's number.
+pub const SUMMARIES: &str = "alarm summaries";
+/// A third of the ledger.
+const SUM_UP_AFTER_BYTES: usize = 16 << 10;
+/// Of the alarms that are over and await an operator, a summary has the latest so many.
+const MOST_RETURNED: usize = 1_000;
+
+/// The ledger of alarms, added up. Disks hold these.
+#[derive(Default, Serialize, Deserialize)]
 pub struct Remembered {
+    #[serde(skip)]
     last: Option<BookLine>,
     episodes: BTreeMap<String, Episode>,
     shelves: BTreeMap<String, Shelf>,
 }
 
 /// The last time that an alarm stood.
+#[derive(Clone, Serialize, Deserialize)]
 struct Episode {
     priority: Priority,
     text: String,
@@ -33,6 +47,11 @@ struct Episode {
 }
 
 impl Episode {
+    /// Even once it is over.
+    fn awaits_operator(&self) -> bool {
+        self.priority == Priority::High && !self.is_acknowledged
+    }
+
     fn when_over(&self, name: &str) -> SystemAlarm {
         SystemAlarm {
             name: name.into(),
@@ -48,10 +67,48 @@ impl Episode {
 }
 
 impl Remembered {
-    pub fn follow(&mut self, book: &Book) {
+    pub fn follow(&mut self, book: &Book, summaries: &Book) {
         if book.lines().next_back() != self.last.as_ref() {
-            *self = Self { last: book.lines().next_back().cloned(), ..Self::default() };
-            book.lines().for_each(|line| self.take(line));
+            self.add_up(summaries.lines().next_back(), book.after(summaries.last()));
+            self.last = book.lines().next_back().cloned();
+        }
+    }
+
+    fn add_up<'a>(
+        &mut self,
+        summary: Option<&BookLine>,
+        since: impl Iterator<Item = &'a BookLine>,
+    ) {
+        *self = summary.and_then(|it| postcard::from_bytes(&it.body).ok()).unwrap_or_default();
+        since.for_each(|line| self.take(line));
+    }
+
+    /// The next summary, if it is due.
+    pub fn sum_up(&mut self, book: &Book, summaries: &Book, now_ms: u64) -> Option<Append> {
+        self.follow(book, summaries);
+        let since: usize = book.after(summaries.last()).map(|it| it.body.len()).sum();
+        (since >= SUM_UP_AFTER_BYTES).then(|| Append {
+            book: SUMMARIES.into(),
+            lines: vec![self.summary(book.last(), now_ms)],
+            keep_from: Some(book.last()),
+        })
+    }
+
+    fn summary(&self, number: u64, unix_ms: u64) -> BookLine {
+        let mut shelves = self.shelves.clone();
+        shelves.retain(|_, shelf| !shelf.is_long_over(unix_ms));
+        let (mut episodes, mut over): (Vec<_>, Vec<_>) =
+            self.episodes.clone().into_iter().partition(|(name, it)| {
+                it.cleared_ms.is_none() || shelves.contains_key(name) || name == STOPPED
+            });
+        over.retain(|it| it.1.awaits_operator());
+        over.sort_by_key(|it| it.1.raised_ms);
+        episodes.extend(over.into_iter().rev().take(MOST_RETURNED));
+        let summary = Self { last: None, episodes: episodes.into_iter().collect(), shelves };
+        BookLine {
+            number,
+            unix_ms,
+            body: postcard::to_stdvec(&summary).expect("our types encode").into(),
         }
     }
 
@@ -92,9 +149,8 @@ impl Remembered {
 
     /// Those of high priority that have gone unacknowledged, and are not among the `standing`.
     pub fn returned(&self, standing: &[SystemAlarm]) -> Vec<SystemAlarm> {
-        let unseen = self.episodes.iter().filter(|(name, it)| {
-            it.priority == Priority::High && !it.is_acknowledged && !has(standing, name)
-        });
+        let unseen =
+            self.episodes.iter().filter(|(name, it)| it.awaits_operator() && !has(standing, name));
         unseen.map(|(name, it)| it.when_over(name)).collect()
     }
 
@@ -142,6 +198,11 @@ impl Remembered {
     }
 }
 
+/// The ledger of alarms, and its summaries.
+pub fn books(replica: &Replica) -> Result<[Arc<Book>; 2], Error> {
+    Ok([replica.book(Ledger::Alarms.name())?, replica.book(SUMMARIES)?])
+}
+
 fn has(alarms: &[SystemAlarm], name: &str) -> bool {
     alarms.iter().any(|it| it.name == name)
 }
@@ -153,4 +214,36 @@ fn raised(name: &str, text: &str, priority: Priority) -> Remark {
 
 fn cleared(name: &str, text: &str) -> Remark {
     Remark::new(RecordKind::Alarm, name, alarm_text(AlarmState::Returned, text))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::copy::records::numbered;
+
+    #[test]
+    fn a_summary_keeps_a_returned_alarm_an_acknowledgement_and_a_shelf_without_their_lines() {
+        let [gone, seen, aside] = ["SYS-SENSOR-GONE", "SYS-SENSOR-SEEN", "SYS-SENSOR-ASIDE"];
+        let remarks =
+            [gone, seen, aside].map(|it| raised(it, "It failed", Priority::High)).into_iter();
+        let remarks =
+            remarks.chain([cleared(gone, ""), Remark::new(RecordKind::Acknowledgement, seen, "")]);
+        let shelf =
+            Shelf::note(&Remark::new(RecordKind::Shelving, aside, ""), 600_000, Priority::High);
+        let now_ms = shelf.unix_ms;
+        let lines = numbered(
+            Ledger::Alarms,
+            (1..).zip(remarks.map(|it| it.note(Ledger::Alarms)).chain([shelf])),
+        )
+        .lines;
+        let mut alarms = Remembered::default();
+        alarms.add_up(None, lines.iter());
+        let mut standing = [seen, aside].map(|it| alarms.episodes[it].when_over(it));
+
+        alarms.add_up(Some(&alarms.summary(6, now_ms)), [].iter());
+        alarms.annotate(&mut standing[0]);
+        assert!(standing[0].acknowledged);
+        assert_eq!(alarms.returned(&standing)[0].name, gone);
+        assert_eq!(alarms.shelved(&standing, now_ms)[0].name, aside);
+    }
 }

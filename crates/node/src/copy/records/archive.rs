@@ -1,89 +1,248 @@
-//! The records that have left the log's memory: one JSON object a line, in `records.log` and the file before it.
-//! Each call waits for the disk, so none is made on the point thread.
+//! A copy's records: one JSON object a line, in `records.log` and the file before it. A record is added once, and
+//! never changed. They come in any order, so an index in memory sorts them.
+//!
+//! Most calls wait for the disk, so only the [archivist](super::archivist) makes them.
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io;
-use std::path::{Path, PathBuf};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
 
 use baton_api::{Record, RecordQuery};
-use rev_lines::RawRevLines;
+use baton_model::fingerprint_of_bytes;
+use baton_os::random;
+use serde::{Deserialize, Serialize};
 
 use crate::copy::line_files::LineFiles;
 
-const FILES: LineFiles = LineFiles { name: "records.log", bytes: 16 << 20, older: 1 };
-/// More records than the log's memory can hold.
-const LATEST: usize = 5_000;
+/// While the disk takes nothing, so many bytes wait. The rest must come from the other copies.
+const MOST_UNWRITTEN: usize = 16 << 20;
+const LONGEST_LINE: u32 = 128 << 10;
 
-#[derive(Clone)]
-pub struct Archive(PathBuf);
+/// Names a record at every copy: its time, and a digest of its series and number. A reseed may give a number again,
+/// but not in the same millisecond.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RecordId(u64, u32);
 
-/// The number and the time of the last record of each series that an archive has.
-#[derive(Default)]
-pub struct Reach(BTreeMap<String, (u64, u64)>);
+pub struct Archive {
+    dir: PathBuf,
+    files: LineFiles,
+    index: Index,
+    unwritten: BTreeMap<RecordId, String>,
+    unwritten_bytes: usize,
+}
+
+struct Index {
+    /// New whenever a position may have come to mean another record.
+    edition: u64,
+    /// Oldest first.
+    parts: Vec<Part>,
+    /// In the order of the files. A record's *position* is its place here.
+    lines: Vec<Line>,
+    /// Positions, in the order of their ids.
+    sorted: Vec<u32>,
+    /// The others' records from before this time are not wanted.
+    horizon_ms: u64,
+}
+
+struct Part {
+    file: File,
+    inode: u64,
+    /// How much of it is in the index.
+    length: u32,
+}
+
+/// Flat, since there may be 200,000.
+#[derive(Clone, Copy)]
+struct Line {
+    unix_ms: u64,
+    digest: u32,
+    /// As if the files were one.
+    offset: u32,
+}
+
+impl RecordId {
+    fn of(record: &Record) -> Self {
+        let series = fingerprint_of_bytes(record.series.as_bytes());
+        Self(record.unix_ms, series.wrapping_add(record.number) as u32)
+    }
+}
+
+impl Line {
+    fn id(&self) -> RecordId {
+        RecordId(self.unix_ms, self.digest)
+    }
+}
 
 impl Archive {
-    pub fn within(dir: &Path) -> Self {
-        Self(dir.into())
+    /// It keeps at least so many `bytes`, and knows of none until it has [looked](Self::follow_files).
+    pub fn within(dir: PathBuf, bytes: u64) -> Self {
+        let files = LineFiles { name: "records.log", bytes, older: 1 };
+        Self { dir, files, index: Index::new(), unwritten: BTreeMap::new(), unwritten_bytes: 0 }
     }
 
-    pub fn add(&self, records: &[Record]) -> io::Result<()> {
-        if records.is_empty() {
-            return Ok(());
+    /// Takes a record for the next [write](Self::write), unless it has one of that id.
+    pub fn add(&mut self, record: &Record) {
+        let id = RecordId::of(record);
+        if !self.has(id) && self.unwritten_bytes < MOST_UNWRITTEN {
+            let line = serde_json::to_string(record).expect("a record is plain data") + "\n";
+            self.unwritten_bytes += line.len();
+            self.unwritten.insert(id, line);
         }
-        let lines =
-            records.iter().map(|it| serde_json::to_string(it).expect("a record is plain data"));
-        FILES.append(&self.0, String::from_iter(lines.map(|line| line + "\n")).as_bytes())
     }
 
-    /// The last that were added of those that a query asks for.
-    pub fn find(&self, query: &RecordQuery) -> io::Result<Vec<Record>> {
+    pub fn unwritten_bytes(&self) -> usize {
+        self.unwritten_bytes
+    }
+
+    /// Writes and syncs what has been added. After a failure, that waits for the next try.
+    pub fn write(&mut self) -> io::Result<()> {
+        let owed = self.unwritten.iter().filter(|it| !self.index.has(*it.0));
+        let text = String::from_iter(owed.map(|it| it.1.as_str()));
+        if !text.is_empty() {
+            self.files.append(&self.dir, text.as_bytes())?;
+        }
+        (self.unwritten, self.unwritten_bytes) = Default::default();
+        self.follow_files()
+    }
+
+    /// Indexes what the files have gained, or all of them if one has been moved, cut short or replaced.
+    pub fn follow_files(&mut self) -> io::Result<()> {
         let mut found = Vec::new();
-        self.read_back(|record| {
-            if query.admits(&record) && !found.contains(&record) {
-                found.push(record);
+        for path in self.files.newest_first(&self.dir).into_iter().rev() {
+            match File::open(path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                file => found.push(file.and_then(|file| Ok((file.metadata()?, file)))?),
             }
-            found.len() < query.count()
-        })?;
-        Ok(found)
-    }
-
-    /// A series that has long been quiet is added once more, and readers drop the repeats.
-    pub fn reach(&self) -> io::Result<Reach> {
-        let (mut reach, mut left) = (Reach::default(), LATEST);
-        self.read_back(|record| {
-            reach.0.entry(record.series).or_insert((record.number, record.unix_ms));
-            left -= 1;
-            left > 0
-        })?;
-        Ok(reach)
-    }
-
-    /// Until `take` says no. A line that a crash has torn is passed over.
-    fn read_back(&self, mut take: impl FnMut(Record) -> bool) -> io::Result<()> {
-        for path in FILES.newest_first(&self.0) {
-            let file = match File::open(path) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-                file => file?,
-            };
-            for line in RawRevLines::new(file) {
-                if serde_json::from_slice(&line?).is_ok_and(|record| !take(record)) {
-                    return Ok(());
-                }
+        }
+        let parts = &self.index.parts;
+        let has_only_grown = parts.len() == found.len()
+            && parts
+                .iter()
+                .zip(&found)
+                .all(|(part, (now, _))| part.inode == now.ino() && now.len() >= part.length.into());
+        let is_full = found.first().is_some_and(|it| it.0.len() >= self.files.bytes);
+        if has_only_grown {
+            return self.index.read_on();
+        }
+        self.index = Index::new();
+        for (metadata, file) in found {
+            self.index.parts.push(Part { file, inode: metadata.ino(), length: 0 });
+            self.index.read_on()?;
+            if is_full && self.index.parts.len() == 1 {
+                self.index.horizon_ms = self.index.middle_ms();
             }
         }
         Ok(())
     }
-}
 
-impl Reach {
-    /// A reseed may give a number again, but hardly with an earlier time.
-    pub fn lacks(&self, series: &str, number: u64, unix_ms: u64) -> bool {
-        self.0.get(series).is_none_or(|&(last, at)| number > last || unix_ms > at)
+    /// At least the newest of those that a query asks for, in any order.
+    pub fn find(&mut self, query: &RecordQuery) -> io::Result<Vec<Record>> {
+        let mut found = Vec::<Record>::new();
+        for nth in (0..self.index.sorted.len()).rev() {
+            let position = self.index.sorted[nth];
+            let unix_ms = self.index.lines[position as usize].unix_ms;
+            if found.get(query.count() - 1).is_some_and(|last| last.unix_ms > unix_ms) {
+                break;
+            }
+            if query.spans(unix_ms) {
+                found.extend(self.at(position)?.filter(|it| query.admits(it)));
+            }
+        }
+        let unwritten = self.unwritten.values().filter_map(|line| serde_json::from_str(line).ok());
+        found.extend(unwritten.filter(|it| query.admits(it)));
+        Ok(found)
     }
 
-    pub fn extend_to(&mut self, record: &Record) {
-        let (number, unix_ms) = self.0.entry(record.series.clone()).or_default();
-        (*number, *unix_ms) = (record.number.max(*number), record.unix_ms.max(*unix_ms));
+    /// The record at this position. If it has been damaged, the files are indexed anew at the next look.
+    pub fn at(&mut self, position: u32) -> io::Result<Option<Record>> {
+        self.index.at(position as usize).inspect_err(|_| self.index = Index::new())
+    }
+
+    pub fn edition(&self) -> u64 {
+        self.index.edition
+    }
+
+    /// Those on disk, from this position on.
+    pub fn ids_from(&self, position: u32) -> impl Iterator<Item = RecordId> {
+        self.index.lines.iter().skip(position as usize).map(Line::id)
+    }
+
+    /// Whether to fetch a record. A full archive leaves out the oldest, or it would fetch back what it has dropped.
+    pub fn wants(&self, id: RecordId) -> bool {
+        id.0 >= self.index.horizon_ms && !self.has(id)
+    }
+
+    fn has(&self, id: RecordId) -> bool {
+        self.index.has(id) || self.unwritten.contains_key(&id)
+    }
+}
+
+impl Index {
+    fn new() -> Self {
+        let (parts, lines, sorted, horizon_ms) = Default::default();
+        Self { edition: random::number(), parts, lines, sorted, horizon_ms }
+    }
+
+    fn has(&self, id: RecordId) -> bool {
+        self.sorted.binary_search_by_key(&id, |&it| self.lines[it as usize].id()).is_ok()
+    }
+
+    /// The median, which a few records from a wrong clock do not move.
+    fn middle_ms(&self) -> u64 {
+        self.sorted.get(self.sorted.len() / 2).map_or(0, |&it| self.lines[it as usize].unix_ms)
+    }
+
+    fn length(&self) -> u32 {
+        self.parts.iter().map(|it| it.length).sum()
+    }
+
+    /// Of two lines with one id, the first counts.
+    fn read_on(&mut self) -> io::Result<()> {
+        let (known, result) = (self.lines.len(), self.read_lines());
+        let Self { lines, sorted, .. } = self;
+        if lines.len() > known {
+            sorted.extend(known as u32..lines.len() as u32);
+            sorted.sort_by_key(|&it| lines[it as usize].id());
+            sorted.dedup_by_key(|it| lines[*it as usize].id());
+        }
+        result
+    }
+
+    /// Those that the newest file has gained. One that is torn or damaged is passed over.
+    fn read_lines(&mut self) -> io::Result<()> {
+        let (mut offset, mut text) = (self.length(), Vec::new());
+        let Some(Part { file, length, .. }) = self.parts.last_mut() else { return Ok(()) };
+        let unread =
+            file.metadata()?.len().saturating_sub(file.seek(SeekFrom::Start((*length).into()))?);
+        let mut reader = BufReader::new(file.take(unread.min((u32::MAX - offset).into())));
+        while reader.read_until(b'\n', &mut text)? > 0 && text.ends_with(b"\n") {
+            if let Ok(RecordId(unix_ms, digest)) =
+                serde_json::from_slice(&text).map(|it| RecordId::of(&it))
+            {
+                self.lines.push(Line { unix_ms, digest, offset });
+            }
+            offset += text.len() as u32;
+            *length += text.len() as u32;
+            text.clear();
+        }
+        Ok(())
+    }
+
+    fn at(&self, position: usize) -> io::Result<Option<Record>> {
+        let Some(line) = self.lines.get(position) else { return Ok(None) };
+        let end = self.lines.get(position + 1).map_or(self.length(), |next| next.offset);
+        let (part, offset) = match line.offset.checked_sub(self.parts[0].length) {
+            Some(offset) => (&self.parts[1], offset),
+            None => (&self.parts[0], line.offset),
+        };
+        let mut text = vec![0; LONGEST_LINE.min(end - line.offset) as usize];
+        part.file.read_exact_at(&mut text, offset.into())?;
+        let first = serde_json::Deserializer::from_slice(&text).into_iter().next().transpose()?;
+        first
+            .filter(|it| RecordId::of(it) == line.id())
+            .map(Some)
+            .ok_or(io::ErrorKind::InvalidData.into())
     }
 }

@@ -1,26 +1,43 @@
-//! The line's records. The log's [ledgers](Ledger) hold the latest, at every copy, and each copy's [`archive`] the rest.
+//! The line's records. The log's [ledgers](Ledger) give them their order, and hold the latest. Each copy
+//! [renders](render()) a record once, as it applies that entry, and keeps it in its [`archive`]. What a copy has missed
+//! it gets in [`exchange`] with the others.
 
 pub mod alarms;
-pub mod archive;
+mod archive;
+mod archivist;
+mod exchange;
+mod feed;
+mod gloss;
 mod outbox;
+mod render;
 pub mod shelves;
+#[cfg(test)]
+mod tests;
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::UNIX_EPOCH;
 
-use baton_api::{Changed, Record, RecordKind};
+use baton_api::RecordKind;
 use baton_control::AlarmState;
-use baton_model::{Append, BookLine, Line, PointId, Priority};
+use baton_model::{Append, BookLine, Priority};
 use baton_os::clock;
-use baton_points::{Ledger, Note, Replacement, Replica};
+use baton_points::{Ledger, Note, Replacement};
 use serde::{Deserialize, Serialize};
 
+pub use self::archivist::Archivist;
+pub use self::exchange::Parcel;
+pub use self::feed::Feed;
+pub use self::gloss::Gloss;
 pub use self::outbox::Outbox;
+pub use self::render::{record, render};
 use crate::access::Caller;
 
-/// From this one on, a dose's entry carries its record.
+/// From this one on, a dose's entry carries its record, a write's its [`Gloss`], alarms are summed up, and copies
+/// exchange records.
 pub const PROTOCOL: u8 = 15;
+
+/// Begins a line that has a [`Gloss`] before its [`Remark`]. No [`RecordKind`] has this number.
+const GLOSSED: u8 = 127;
 
 /// What a line of a ledger says. Disks hold these.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,7 +63,7 @@ impl Remark {
 
     /// With what a write replaced.
     pub fn of(line: &BookLine) -> Option<(Self, Option<Replacement>)> {
-        let (remark, rest) = postcard::take_from_bytes(&line.body).ok()?;
+        let (remark, rest) = postcard::take_from_bytes(split_gloss(&line.body)?.1).ok()?;
         Some((remark, postcard::from_bytes(rest).ok()))
     }
 
@@ -62,6 +79,16 @@ impl Remark {
             body: postcard::to_stdvec(self).expect("our types encode"),
         }
     }
+}
+
+/// Puts a gloss into a write's note.
+pub fn add_gloss(note: &mut Note, gloss: &Gloss) {
+    note.body.splice(..0, postcard::to_stdvec(&(GLOSSED, gloss)).expect("our types encode"));
+}
+
+fn split_gloss(body: &[u8]) -> Option<(Option<Gloss>, &[u8])> {
+    let [GLOSSED, rest @ ..] = body else { return Some((None, body)) };
+    postcard::take_from_bytes(rest).ok().map(|(gloss, rest)| (Some(gloss), rest))
 }
 
 /// Where this caller's next change is to be recorded.
@@ -84,56 +111,6 @@ pub fn numbered(ledger: Ledger, notes: impl IntoIterator<Item = (u64, Note)>) ->
     }
 }
 
-/// A line of a ledger, as clients get it.
-pub fn record(line: &Line, replica: &Replica, ledger: Ledger, entry: &BookLine) -> Option<Record> {
-    let (remark, replacement) = Remark::of(entry)?;
-    let mut record = plain(ledger.name(), entry.number, entry.unix_ms, remark);
-    if let Some(Replacement { version, values, more }) = replacement {
-        let values = values.into_iter().filter_map(|(register, was, value)| {
-            let point = replica.point_in(register)?;
-            let was = was.unwrap_or(line.catalog.initial(point));
-            let [old, new] = [was, value].map(|it| baton_control::codes::name(line, point, it));
-            let words = old.zip(new).map(|(old, new)| format!("{old} → {new}"));
-            Some((point, Changed { was, value, words }))
-        });
-        let mut values: BTreeMap<PointId, _> = values.collect();
-        // The copy added those, and not the client.
-        for (mark, _) in line.marks(|point| Some(values.get(&point)?.value)) {
-            values.remove(&mark);
-        }
-        let named = |(point, changed)| (line.catalog.point(point).name.to_owned(), changed);
-        record.points = values.into_iter().map(named).collect();
-        (record.more, record.version) =
-            (Some(more).filter(|&it| it > 0), Some(version.to_string()));
-        let acknowledges =
-            |(tag, it): (&String, &Changed)| tag.ends_with(".ACKED") && it.value == 1.0;
-        if !record.points.is_empty() && record.points.iter().all(acknowledges) {
-            record.kind = RecordKind::Acknowledgement;
-        }
-    }
-    Some(record)
-}
-
-pub fn plain(series: &str, number: u64, unix_ms: u64, remark: Remark) -> Record {
-    let Remark { kind, who, from, subject, text, priority } = remark;
-    let (series, from) = (series.into(), from.map(|it| it.to_string()));
-    let (points, more, version) = Default::default();
-    Record {
-        unix_ms,
-        series,
-        number,
-        kind,
-        who,
-        from,
-        subject,
-        text,
-        priority,
-        points,
-        more,
-        version,
-    }
-}
-
 /// How a record says that an alarm has entered this state.
 pub fn alarm_text(state: AlarmState, text: &str) -> String {
     let change = match state {
@@ -145,30 +122,4 @@ pub fn alarm_text(state: AlarmState, text: &str) -> String {
         AlarmState::Normal => "back to normal",
     };
     format!("{change}: {text}")
-}
-
-#[cfg(test)]
-mod tests {
-    use baton_model::{Force, ForcePhase};
-
-    use super::*;
-
-    #[test]
-    fn a_stored_remark_and_a_stored_force_are_read_as_they_always_were() {
-        let body = [6, 1, 1, b'a', 1, 0, 10, 0, 0, 7, 1, b's', 1, b't', 1, 2].into();
-        let (remark, write) = Remark::of(&BookLine { number: 1, unix_ms: 0, body }).unwrap();
-        let (who, from, priority) =
-            (Some("a".into()), Some([10, 0, 0, 7].into()), Some(Priority::High));
-        let stored = Remark { who, from, priority, ..Remark::new(RecordKind::Revision, "s", "t") };
-        assert_eq!((remark, write), (stored, None));
-
-        let force: Force =
-            postcard::from_bytes(&[1, 2, 1, b's', 3, 0, 0, 128, 63, 4, 8, 5, 1, b'a', 6, 7])
-                .unwrap();
-        let Force { id, key, value, unheard_ms, span_ms, unix_ms, phase, .. } = force;
-        assert_eq!(
-            (id, key.0, value, unheard_ms, span_ms, unix_ms, phase),
-            (1, 3, 1.0, 8, 5, 6, ForcePhase::Revised)
-        );
-    }
 }

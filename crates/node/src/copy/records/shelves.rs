@@ -5,12 +5,14 @@
 use baton_api::RecordKind;
 use baton_model::{BookLine, Priority, SystemAlarmKind};
 use baton_points::{Ledger, Note};
+use serde::{Deserialize, Serialize};
 
 use super::Remark;
 
 /// A copy whose clock is further behind than this takes a shelf for one that has not begun.
 const CLOCKS_APART_MS: u64 = 60_000;
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Shelf {
     pub from_ms: u64,
     span_ms: u32,
@@ -33,6 +35,11 @@ impl Shelf {
             span_ms,
             priority,
         })
+    }
+
+    /// By every copy's clock.
+    pub fn is_long_over(&self, now_ms: u64) -> bool {
+        now_ms.saturating_sub(self.from_ms) > u64::from(self.span_ms) + CLOCKS_APART_MS
     }
 
     /// When it ends, if it hides an alarm of this priority now.

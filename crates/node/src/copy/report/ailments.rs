@@ -26,9 +26,11 @@ impl PointThread {
             text: format!("Copy {copy}: {reason}"),
             remedy: remedy.into(),
         };
-        let impaired = self.impairment.lasting().map(|Wait { reason, remedy }| {
-            ailment(format!("COPY-{copy}"), Priority::Medium, reason, remedy)
-        });
+        let of_records = self.trouble_with_records();
+        let impaired =
+            self.impairment.lasting().or(of_records.as_ref()).map(|Wait { reason, remedy }| {
+                ailment(format!("COPY-{copy}"), Priority::Medium, reason, remedy)
+            });
         let of_adapters = troubles(&adapters).map(|(kind, trouble, remedy)| {
             ailment(format!("ADAPTER-{}", kind.name_at(copy)), Priority::Low, &trouble, remedy)
         });

@@ -18,7 +18,7 @@ mod metrics;
 mod networks;
 mod pairs;
 mod status;
-mod waits;
+pub mod waits;
 
 pub use self::adapters::Adapters;
 pub use self::ailments::Ailments;

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::time::Duration;
-use std::time::Instant;
 
 use baton_api::{CopyState, Link, LogStatus, Neighbour, State, Status, Wait};
 use baton_lease::GatewayView;
@@ -103,8 +102,7 @@ impl PointThread {
         status.waiting.extend(drains);
         let silent = Vec::from_iter(super::networks::troubles(&status).map(|(_, wait)| wait));
         status.waiting.extend(silent);
-        let is_record_failing = self.record_health.is_failing(Instant::now());
-        status.waiting.extend(is_record_failing.then(waits::for_record_of_changes));
+        status.waiting.extend(self.wait_for_records(status.state));
         status
     }
 

@@ -23,7 +23,6 @@ mod writes;
 
 use std::os::fd::AsFd;
 use std::panic::{self, AssertUnwindSafe};
-use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -35,7 +34,7 @@ use http::StatusCode;
 use tokio::sync::Notify;
 
 use self::backlog::Backlog;
-use self::recorder::Recording;
+use self::recorder::Recorder;
 use self::revisions::Edition;
 pub use self::terms::{Excess, Terms};
 use self::watch::Watchers;
@@ -93,7 +92,7 @@ struct Shared {
     life: u32,
     access: Access,
     change_log: ChangeLog,
-    recording: Recording,
+    recorder: Mutex<Recorder>,
     directory: DirectoryFile,
     watchers: Watchers,
     /// Only one thread ever takes this lock, and never across an `await`.
@@ -108,7 +107,6 @@ impl Service {
         thread: PointThread,
         access: Access,
         change_log: ChangeLog,
-        changes_dir: &Path,
         directory: DirectoryFile,
     ) -> Self {
         let edition = Edition::of(thread.line.clone());
@@ -118,7 +116,7 @@ impl Service {
                 life: random::number() as u32,
                 access,
                 change_log,
-                recording: Recording::new(changes_dir),
+                recorder: Mutex::default(),
                 directory,
                 watchers: Watchers::new(),
                 thread: Mutex::new(thread),

@@ -17,7 +17,7 @@ use crate::copy::report::system_alarms;
 const GONE_AFTER_MS: u64 = 250;
 
 /// So many changes of the system's alarms are shown beside the process alarms. The records have more.
-const JOURNAL_LENGTH: u64 = 100;
+const JOURNAL_LENGTH: usize = 100;
 
 type Reader<'a> = &'a Reads<'a>;
 
@@ -104,8 +104,8 @@ impl Service {
         let (mut recorder, standing) = (self.recorder(), &mut seen.system_alarms);
         standing.extend(thread.failures(now, &recorder.bad_sensors, &seen.status));
         standing.sort_by_key(|alarm| std::cmp::Reverse(alarm.priority));
-        if let Ok(book) = thread.replica.book(Ledger::Alarms.name()) {
-            recorder.alarms.follow(&book);
+        if let Ok([book, summaries]) = crate::copy::records::alarms::books(&thread.replica) {
+            recorder.alarms.follow(&book, &summaries);
             standing.iter_mut().for_each(|alarm| recorder.alarms.annotate(alarm));
             seen.returned_alarms = recorder.alarms.returned(standing);
         }
@@ -123,10 +123,7 @@ impl Service {
 
     /// The alarms, and their journal.
     pub fn alarms(&self) -> Result<Alarms<'_>, Refusal> {
-        let last = self.lock().replica.book(Ledger::Alarms.name()).map_or(0, |it| it.last());
-        let mut system_journal =
-            self.ledgers_records(&[Ledger::Alarms], |_, number, _| number + JOURNAL_LENGTH > last)?;
-        system_journal.reverse();
+        let system_journal = self.latest_in(Ledger::Alarms, JOURNAL_LENGTH);
         self.at_panel(|panel, quality| Alarms {
             system_journal,
             quality: quality(),

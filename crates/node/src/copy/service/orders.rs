@@ -124,6 +124,7 @@ impl Service {
     /// Gives the last records of changes a moment to reach the disk. No request may be under way.
     pub fn close(&self) {
         self.0.change_log.close();
+        self.lock().records.archivist.close();
     }
 
     async fn order<T: Send + 'static>(

@@ -1,24 +1,20 @@
 //! A look over the line, once a second. The log's leader enters what no request records: the system's alarms,
-//! takeovers, revisions and the ends of forces. Every copy then archives what is new.
+//! takeovers, revisions and the ends of forces.
 //!
 //! Nothing here is remembered as done. Each look compares what is so with what the ledgers say, so a new leader goes
 //! on where the last one stopped.
 
 use std::collections::BTreeMap;
-use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::MutexGuard;
 use std::time::{Duration, Instant};
 
 use baton_api::{Overview, RecordKind, Tenure};
 use baton_model::{Append, Force, ForcePhase, Line};
-use baton_points::{Key, LONGEST_WAIT, Ledger, Note, Version};
-use tokio::sync::Notify;
+use baton_points::{Key, LONGEST_WAIT, Ledger, Note};
 
-use super::records::KEPT;
 use super::{Service, Terms};
-use crate::copy::records::alarms::Remembered;
-use crate::copy::records::archive::Archive;
-use crate::copy::records::{Outbox, Remark, numbered, unix_ms};
+use crate::copy::records::alarms::{self, Remembered};
+use crate::copy::records::{Outbox, PROTOCOL, Remark, numbered, unix_ms};
 use crate::copy::report::failures::BadSensors;
 use crate::copy::report::forces::{ending, name_of};
 use crate::copy::report::recurrences::Recurrences;
@@ -28,14 +24,6 @@ use crate::copy::report::tallies::Tallies;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// By then every gateway has said what gap a takeover left.
 const TOLD_AFTER_MS: u64 = 1_000;
-
-pub(super) struct Recording {
-    recorder: Mutex<Recorder>,
-    archive: Archive,
-    /// The same, for whoever searches it.
-    pub searched: Arc<tokio::sync::Mutex<Archive>>,
-    has_looked: Notify,
-}
 
 #[derive(Default)]
 pub(super) struct Recorder {
@@ -49,22 +37,12 @@ pub(super) struct Recorder {
     forces: BTreeMap<u32, Instant>,
 }
 
-impl Recording {
-    pub fn new(dir: &Path) -> Self {
-        let archive = Archive::within(dir);
-        let searched = Arc::new(archive.clone().into());
-        Self { recorder: Mutex::default(), archive, searched, has_looked: Notify::new() }
-    }
-}
-
 impl Service {
     /// Keeps the records, for ever.
     pub async fn keep_records(self) {
-        tokio::spawn(self.clone().keep_archiving());
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
             self.latest().look_over().await;
-            self.0.recording.has_looked.notify_one();
         }
     }
 
@@ -80,39 +58,7 @@ impl Service {
     }
 
     pub(super) fn recorder(&self) -> MutexGuard<'_, Recorder> {
-        self.0.recording.recorder.lock().expect("a panic ends the process")
-    }
-
-    /// A task of its own, since a disk that hangs must hold up nothing else.
-    async fn keep_archiving(self) {
-        let archive = || self.0.recording.archive.clone();
-        let (ours, mut archived) = (archive(), None);
-        let reach = tokio::task::spawn_blocking(move || ours.reach()).await;
-        let mut reach = reach.ok().and_then(Result::ok).unwrap_or_default();
-        loop {
-            self.0.recording.has_looked.notified().await;
-            let (service, ours) = (self.latest(), archive());
-            let Some(ends) = service.ends().filter(|ends| Some(ends) != archived.as_ref()) else {
-                continue;
-            };
-            let lacks = |series: &str, number, unix_ms| reach.lacks(series, number, unix_ms);
-            let Ok(mut new) = service.latest_records(KEPT, lacks) else { continue };
-            new.sort_by(|a, b| a.place().cmp(&b.place()));
-            if let Ok(Ok(added)) =
-                tokio::task::spawn_blocking(move || ours.add(&new).map(|()| new)).await
-            {
-                added.iter().for_each(|record| reach.extend_to(record));
-                archived = Some(ends);
-            }
-        }
-    }
-
-    /// Changes whenever the ledgers that are kept do, or the alarm journal.
-    fn ends(&self) -> Option<(Vec<u64>, Option<Version>)> {
-        let lasts = KEPT.iter().map(|&ledger| self.last_in(ledger)).collect::<Option<_>>()?;
-        let (thread, ring) = (self.lock(), self.line().journal);
-        let slots = ring.iter().flat_map(|ring| ring.slots());
-        Some((lasts, slots.map(|[first, ..]| thread.replica.saved_version(first)).max()))
+        self.0.recorder.lock().expect("a panic ends the process")
     }
 
     async fn look_over(&self) {
@@ -130,6 +76,7 @@ impl Service {
         if leads {
             self.enter_takeovers();
             self.enter_revisions();
+            self.sum_up_alarms();
         }
         for (id, phase) in self.forces_that_are_over().into_iter().filter(|_| leads) {
             if self.enter_end(id, phase).await.is_err() {
@@ -173,6 +120,15 @@ impl Service {
             Vec::from_iter(outage.into_iter().flatten().chain(news))
         };
         self.append(numbered(Ledger::Alarms, (last + 1..).zip(notes)));
+    }
+
+    fn sum_up_alarms(&self) {
+        let Ok([book, summaries]) = alarms::books(&self.lock().replica) else { return };
+        let summary = self.recorder().alarms.sum_up(&book, &summaries, unix_ms());
+        summary
+            .into_iter()
+            .filter(|_| self.line().protocol >= PROTOCOL)
+            .for_each(|it| self.append(it));
     }
 
     /// The times of the last minute at which output came back to every gateway, each with when it had stopped.

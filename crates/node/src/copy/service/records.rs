@@ -1,90 +1,73 @@
 //! Reading the records, and acknowledging the system's alarms.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_api::{Record, RecordKind, RecordQuery, Records};
 use baton_model::{Append, PointId};
 use baton_points::Ledger;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{Change, Outcome};
-use crate::copy::records::{self, Remark, alarm_text, numbered};
+use crate::copy::records::{self, Remark, numbered};
 
-/// The series of the process alarms' journal.
-const JOURNAL: &str = "journal";
-/// Those that are kept on disk.
-pub(super) const KEPT: &[Ledger] =
-    &[Ledger::Changes, Ledger::Alarms, Ledger::Takeovers, Ledger::Revisions];
-
-/// For the archive's disk.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// For a token's earlier searches, and then for the archive. Together they are less than a client waits.
+const WAIT_FOR_TURN: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_millis(2_500);
 const REPEAT_EVERY: Duration = Duration::from_millis(50);
 
 impl Service {
     /// The newest records that meet a query.
-    pub async fn records(&self, query: RecordQuery) -> Result<Records, Refusal> {
+    pub async fn records(&self, caller: &Caller, query: RecordQuery) -> Result<Records, Refusal> {
         if !(1..=RecordQuery::MOST).contains(&query.count()) {
             return Err(Refusal::Invalid(format!("ask for 1 to {} records", RecordQuery::MOST)));
         }
-        let ledgers = [KEPT, if query.bulk { &[Ledger::Bulk] } else { &[] }].concat();
-        let mut found = self.latest().latest_records(&ledgers, |_, _, _| true)?;
-        found.retain(|record| query.admits(record));
-        let older =
-            tokio::time::timeout(PATIENCE, self.archived(query.clone())).await.ok().flatten();
-        let incomplete = older.is_none();
-        found.extend(older.into_iter().flatten());
+        let may_lack = self.look(|thread, now| thread.may_lack_records(now));
+        let archived = match self.archived(caller, &query).await {
+            // Its last search is stuck on the disk.
+            Err(_) if may_lack => None,
+            found => found?,
+        };
+        let incomplete = may_lack || archived.is_none();
+        let latest =
+            if incomplete { self.look(|thread, _| thread.records_in_log()) } else { Vec::new() };
+        let bulk = self.latest_in(Ledger::Bulk, if query.bulk { usize::MAX } else { 0 });
+        let mut found = archived.unwrap_or_default();
+        found.extend(latest.into_iter().chain(bulk).filter(|it| query.admits(it)));
         Ok(Records { records: query.newest(found), incomplete })
     }
 
-    /// One search at a time, so that a disk which hangs holds up one thread and no more.
-    async fn archived(&self, query: RecordQuery) -> Option<Vec<Record>> {
-        let archive = self.0.recording.searched.clone().lock_owned().await;
-        tokio::task::spawn_blocking(move || archive.find(&query)).await.ok()?.ok()
+    /// Tokens take turns, and each pays for its own search alone.
+    async fn archived(
+        &self,
+        caller: &Caller,
+        query: &RecordQuery,
+    ) -> Result<Option<Vec<Record>>, Refusal> {
+        let busy = "this token has too many searches under way; send fewer at once";
+        let turn = timeout(WAIT_FOR_TURN, caller.turn_to_search()).await;
+        let turn = turn.or(Err(Refusal::Busy(busy.into())))?;
+        let ((waiter, answer), caller, query) = (oneshot::channel(), caller.clone(), query.clone());
+        self.look(|thread, _| {
+            thread.records.archivist.search(Box::new(move |archive| {
+                let (began, found) = (Instant::now(), archive.find(&query));
+                caller.settle(0, began.elapsed());
+                drop((waiter.send(found.ok()), turn));
+            }));
+        });
+        Ok(timeout(PATIENCE, answer).await.ok().and_then(Result::ok).flatten())
     }
 
-    /// What the log has of these ledgers and of the alarm journal. `is_wanted` takes a series, a number and a time.
-    pub(super) fn latest_records(
-        &self,
-        ledgers: &[Ledger],
-        is_wanted: impl Fn(&str, u64, u64) -> bool,
-    ) -> Result<Vec<Record>, Refusal> {
-        let mut found = self.ledgers_records(ledgers, &is_wanted)?;
-        let rows = self
-            .at_panel(|panel, _| panel.journal())?
-            .into_iter()
-            .map(|it| (it.unix_ms.unwrap_or(0), it));
-        found.extend(rows.filter(|(unix_ms, it)| is_wanted(JOURNAL, it.sequence, *unix_ms)).map(
-            |(unix_ms, it)| {
-                let remark =
-                    Remark::new(RecordKind::Alarm, it.name, alarm_text(it.state, &it.text));
-                records::plain(
-                    JOURNAL,
-                    it.sequence,
-                    unix_ms,
-                    Remark { priority: Some(it.priority), ..remark },
-                )
-            },
-        ));
-        Ok(found)
-    }
-
-    /// The same, without the journal.
-    pub(super) fn ledgers_records(
-        &self,
-        ledgers: &[Ledger],
-        is_wanted: impl Fn(&str, u64, u64) -> bool,
-    ) -> Result<Vec<Record>, Refusal> {
-        let mut found = Vec::new();
-        for &ledger in ledgers {
-            let book = self.lock().replica.book(ledger.name());
-            let (book, thread) = (book.map_err(|error| self.refusal(error))?, self.lock());
-            let wanted = book.lines().filter(|it| is_wanted(ledger.name(), it.number, it.unix_ms));
-            found.extend(
-                wanted.filter_map(|it| records::record(&thread.line, &thread.replica, ledger, it)),
-            );
-        }
-        Ok(found)
+    /// The last so many lines of a ledger, newest first.
+    pub(super) fn latest_in(&self, ledger: Ledger, count: usize) -> Vec<Record> {
+        self.look(|thread, _| {
+            let book = thread.replica.book(ledger.name()).unwrap_or_default();
+            let lines = book.lines().rev().take(count);
+            lines
+                .filter_map(|it| records::record(&thread.line, &thread.replica, ledger, it))
+                .collect()
+        })
     }
 
     /// Whose write gave a point its present value, if the log still has that.

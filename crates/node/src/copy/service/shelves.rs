@@ -10,7 +10,7 @@ use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{Change, Outcome};
 use crate::copy::records::shelves::Shelf;
-use crate::copy::records::{Remark, numbered, unix_ms};
+use crate::copy::records::{Remark, alarms, numbered, unix_ms};
 
 impl Service {
     /// Sets a system alarm aside for everyone, or brings it back.
@@ -25,10 +25,10 @@ impl Service {
             terms.check_deadline()?;
             let (raising, shelving) = self.latest().shelving(caller, request)?;
             self.enter_in_alarms(terms, || {
-                let book = self.lock().replica.book(Ledger::Alarms.name());
-                let (book, alarms) =
-                    (book.map_err(|error| self.refusal(error))?, &mut self.recorder().alarms);
-                alarms.follow(&book);
+                let books = alarms::books(&self.lock().replica);
+                let ([book, summaries], alarms) =
+                    (books.map_err(|error| self.refusal(error))?, &mut self.recorder().alarms);
+                alarms.follow(&book, &summaries);
                 let notes = raising.iter().chain([&shelving]).cloned();
                 let is_saved = alarms.shelved_at(alarm) == Some(shelving.unix_ms);
                 Ok((!is_saved).then(|| numbered(Ledger::Alarms, (book.last() + 1..).zip(notes))))

@@ -12,7 +12,7 @@ use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{Change, Outcome};
 use crate::copy::point_thread::PointThread;
-use crate::copy::records::{Remark, ledger_of};
+use crate::copy::records::{self, Gloss, Remark, ledger_of};
 
 /// What a condition is taken to name if its text is no version. No point ever has it.
 const NO_SUCH_VERSION: Version = Version(u64::MAX, u8::MAX, u64::MAX, u64::MAX);
@@ -109,15 +109,14 @@ impl Service {
         let result = loop {
             self.check_meanings(request)?;
             let values = batch.iter().map(|&(point, value)| Ok((point, self.fit(point, value)?)));
-            let note = Remark::new(RecordKind::Write, "", "").by(caller).note(ledger);
+            let values = values.collect::<Result<Vec<_>, Refusal>>()?;
+            let note = self.note_of(caller, &values, ledger);
             let mut write = Write {
-                values: values.collect::<Result<_, Refusal>>()?,
+                values,
                 conditions: self.conditions(request)?,
                 key: terms.key.as_ref().map(|key| key_of(caller, key, request)),
                 deadline,
-                note: Some(
-                    points::Note { signatures: self.signatures(caller, &batch), ..note }.into(),
-                ),
+                note: Some(note.into()),
                 ..Write::default()
             };
             let result = self.save(&mut write, terms).await;
@@ -147,6 +146,18 @@ impl Service {
             timeliness?;
         }
         result.map_err(|error| self.refusal(error))
+    }
+
+    fn note_of(&self, caller: &Caller, values: &[(PointId, f64)], ledger: Ledger) -> points::Note {
+        let mut note = Remark::new(RecordKind::Write, "", "").by(caller).note(ledger);
+        note.signatures = self.signatures(caller, values);
+        if self.line().protocol >= records::PROTOCOL && self.is_latest() {
+            let gloss = self.change(|thread, now| {
+                Gloss::of_write(self.line(), &thread.replica, now, values, ledger.most_values())
+            });
+            records::add_gloss(&mut note, &gloss);
+        }
+        note
     }
 
     /// Stops that went straight to control have no entry to carry their records. The rest of their write was not made.

@@ -1,0 +1,147 @@
+//! Each saved change has one record at every copy, which never changes: through bursts, floods of alarms, revisions,
+//! restarts, full disks and new hosts, in a random order. `BATON_SEED` draws another.
+
+use std::collections::BTreeSet;
+use std::{env, fs};
+
+use baton_api::{Record, RecordKind, RecordQuery};
+
+use crate::harness::{Plant, block_on, eventually};
+use crate::one_record::LINE;
+
+const COPIES: [&str; 3] = ["a", "b", "c"];
+const ALARMS: usize = 600;
+
+struct Story {
+    plant: Plant,
+    /// Of the writes that have been saved.
+    versions: BTreeSet<String>,
+    raised: usize,
+    seen: Vec<Record>,
+}
+
+impl Story {
+    fn write(&mut self, copy: &str, values: &[(String, f64)]) {
+        self.versions.extend(
+            block_on(self.plant.client(copy).write(values)).unwrap().versions.into_values(),
+        );
+    }
+
+    /// More than the log's ledger holds. Each burst has a token of its own, so that none is a program's.
+    fn burst(&mut self, copy: &str) {
+        let client =
+            self.plant.client_as(copy, &format!("cook-{} --role engineer", self.versions.len()));
+        for _ in 0..40 {
+            let recipe = Vec::from_iter(
+                (1..=100).map(|it| (format!("T-R{it:03}"), self.versions.len() as f64)),
+            );
+            let write = baton_api::client::Write::new(&recipe);
+            let written =
+                eventually(|| block_on(client.submit(&write)).map_err(|it| it.to_string()));
+            self.versions.extend(written.versions.into_values());
+        }
+    }
+
+    fn flood(&mut self, copy: &str) {
+        self.write(copy, &[("T-SP".into(), 5.0)]);
+        self.raised = ALARMS;
+    }
+
+    fn revise(&mut self, _: &str) {
+        self.plant.site.apply_with(&[
+            ("initial = 60", "initial = 85"),
+            ("OLD", "NEW"),
+            ("No air", "Low air"),
+        ]);
+    }
+
+    fn miss_a_burst(&mut self, copy: &str) {
+        self.plant.kill(&[copy]);
+        self.burst(if copy == "a" { "b" } else { "a" });
+        self.plant.restart(&[copy]);
+    }
+
+    fn fill_a_disk(&mut self, copy: &str) {
+        let path = self.plant.site.path(&format!("plant/lines/line-01/{copy}/changes/records.log"));
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::os::unix::fs::symlink("/dev/full", path.with_extension("full")).unwrap();
+        fs::rename(path.with_extension("full"), &path).unwrap();
+        self.burst(copy);
+        self.plant.site.wait_for_row("alarms", &[&format!("SYS-COPY-{copy}"), "cannot record"]);
+        self.plant.site.wait_for_health("degraded");
+        assert!(
+            block_on(self.plant.client(copy).records(&RecordQuery::default())).unwrap().incomplete
+        );
+        fs::remove_file(path).unwrap();
+    }
+
+    fn replace_each(&mut self, _: &str) {
+        COPIES.into_iter().for_each(|copy| self.plant.replace(copy));
+    }
+
+    fn check(&mut self, copy: &str) -> Result<(), String> {
+        let query = RecordQuery { limit: Some(RecordQuery::MOST), ..RecordQuery::default() };
+        let answer =
+            block_on(self.plant.client(copy).records(&query)).map_err(|it| it.to_string())?;
+        let mut versions =
+            Vec::from_iter(answer.records.iter().filter_map(|it| it.version.as_ref()));
+        versions.sort();
+        let is_raising = |it: &&Record| {
+            it.kind == RecordKind::Alarm
+                && it.subject.starts_with('U')
+                && it.text.starts_with("raised")
+        };
+        let raised = answer.records.iter().filter(is_raising).count();
+        let changed = self.seen.iter().find(|it| !answer.records.contains(it));
+        if answer.incomplete
+            || !self.versions.iter().eq(versions.iter().copied())
+            || raised != self.raised
+            || changed.is_some()
+        {
+            return Err(format!(
+                "{} writes and {} alarms at {copy}: it has {} and {raised}, and lacks {changed:?}",
+                self.versions.len(),
+                self.raised,
+                versions.len()
+            ));
+        }
+        self.seen = answer.records;
+        Ok(())
+    }
+}
+
+#[test]
+fn each_saved_change_keeps_its_one_record_at_every_copy() {
+    let alarm = r#"{ name = "A", when = "T-SP < 10", text = "No air", on_delay_s = 0 }"#;
+    let units = format!(
+        "{LINE}[[unit]]\nname = \"U{{001..{ALARMS}}}\"\ngateways = [\"g1\"]\nalarms = [{alarm}]"
+    );
+    let mut story = Story {
+        plant: Plant::of_units(&units),
+        versions: BTreeSet::new(),
+        raised: 0,
+        seen: Vec::new(),
+    };
+    story.write("a", &[("T-SP".into(), 85.0), ("T-OLD".into(), 1.0)]);
+    let mut steps = [
+        Story::burst,
+        Story::flood,
+        Story::revise,
+        Story::miss_a_burst,
+        Story::fill_a_disk,
+        Story::replace_each,
+    ];
+    let mut random =
+        fastrand::Rng::with_seed(env::var("BATON_SEED").map_or(1, |it| it.parse().unwrap()));
+    random.shuffle(&mut steps);
+    for step in steps {
+        step(&mut story, random.choice(COPIES).unwrap());
+        story.plant.site.wait_for_health("healthy");
+        COPIES.into_iter().for_each(|copy| eventually(|| story.check(copy)));
+    }
+
+    story.plant.kill(&COPIES);
+    story.plant.restart(&["b"]);
+    story.plant.site.wait_for_row("records t-sp", &["T-SP", "60 → 85"]);
+    assert_eq!(story.plant.site.json("records")["incomplete"], true);
+}

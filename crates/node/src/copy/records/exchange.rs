@@ -1,0 +1,184 @@
+//! Copies bring each other the records that they lack: after an absence, a full disk, damage, or a new host.
+//!
+//! Each reads through the ids in each other's archive, a page at a time, and asks for those that it wants. Only one
+//! question to a copy is open at a time, so this goes no faster than the network does.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use baton_api::Record;
+use baton_model::{Copies, CopyId};
+use baton_os::random;
+use miniz_oxide::deflate::compress_to_vec;
+use miniz_oxide::inflate::decompress_to_vec_with_limit;
+use serde::{Deserialize, Serialize};
+
+use super::archive::{Archive, RecordId};
+
+const IDS_IN_A_PAGE: usize = 200;
+/// An answer takes no more records once it has so much text, which compresses to a few datagrams.
+const ENOUGH_TEXT: usize = 32 << 10;
+const MOST_TEXT: usize = 256 << 10;
+
+const REPEAT_AFTER: Duration = Duration::from_millis(250);
+/// A question that stays unanswered is repeated ever less often, down to this. A copy that is level asks as often.
+const ASK_EVERY: Duration = Duration::from_secs(4);
+/// Another copy may have a record a moment before this one does.
+const LACK_COUNTS_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(Serialize, Deserialize)]
+pub enum Parcel {
+    /// For the ids from a bookmark on, and for the records at these positions.
+    Question(u64, Bookmark, Vec<u32>),
+    /// To the question of this number. The records are lines of JSON, deflated.
+    Answer(u64, Bookmark, Vec<RecordId>, Vec<u8>),
+}
+
+/// A position in another copy's archive.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Bookmark {
+    edition: u64,
+    position: u32,
+}
+
+#[derive(Default)]
+pub struct Exchange(BTreeMap<CopyId, Reading>);
+
+/// How far we are with one other copy's archive.
+struct Reading {
+    bookmark: Bookmark,
+    wanted: Vec<u32>,
+    question: u64,
+    ask_at: Instant,
+    patience: Duration,
+    is_level: bool,
+    was_ever_level: bool,
+    lacks_since: Option<Instant>,
+}
+
+/// The copies whose records we have.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    /// All, as of the last [doubt](Exchange::doubt) or later.
+    pub level: Copies,
+    /// All at some time in this life, and none has since been found to be missing.
+    pub known: Copies,
+}
+
+impl Exchange {
+    /// We may have missed records, or with `has_lost_some`, may no longer have those that we had.
+    pub fn doubt(&mut self, now: Instant, has_lost_some: bool) {
+        for reading in self.0.values_mut() {
+            reading.is_level = false;
+            reading.ask_anew(now);
+            if has_lost_some {
+                reading.bookmark = Bookmark::default();
+            }
+        }
+    }
+
+    /// The questions that are due, to those of the copies that are `heard`.
+    pub fn poll(&mut self, now: Instant, heard: Copies) -> Vec<(CopyId, Parcel)> {
+        for (_, reading) in self.0.iter_mut().filter(|it| !heard.contains(*it.0)) {
+            reading.ask_anew(now);
+        }
+        let ask = |copy| {
+            let reading = self.0.entry(copy).or_insert_with(|| Reading::new(now));
+            (reading.ask_at <= now).then(|| {
+                reading.ask_at = now + reading.patience;
+                reading.patience = ASK_EVERY.min(reading.patience * 2);
+                (copy, Parcel::Question(reading.question, reading.bookmark, reading.wanted.clone()))
+            })
+        };
+        heard.iter().filter_map(ask).collect()
+    }
+
+    pub fn deadline(&self, heard: Copies) -> Option<Instant> {
+        heard.iter().filter_map(|it| Some(self.0.get(&it)?.ask_at)).min()
+    }
+
+    /// Gives the answer, if it is a question.
+    pub fn handle(
+        &mut self,
+        now: Instant,
+        from: CopyId,
+        parcel: Parcel,
+        archive: &mut Archive,
+    ) -> Option<Parcel> {
+        match parcel {
+            Parcel::Question(number, bookmark, wanted) => {
+                return answer(number, bookmark, wanted, archive);
+            }
+            Parcel::Answer(number, bookmark, ids, packed) => {
+                let reading = self.0.get_mut(&from).filter(|it| it.question == number)?;
+                let text = decompress_to_vec_with_limit(&packed, MOST_TEXT).ok()?;
+                let records = serde_json::Deserializer::from_slice(&text).into_iter::<Record>();
+                records.map_while(Result::ok).for_each(|it| archive.add(&it));
+                reading.take_page(now, bookmark, &ids, archive);
+            }
+        }
+        None
+    }
+
+    pub fn progress(&self, now: Instant) -> Progress {
+        let those = |is: &dyn Fn(&Reading) -> bool| {
+            self.0.iter().filter(|it| is(it.1)).map(|it| *it.0).collect()
+        };
+        let lacks =
+            |it: &Reading| it.lacks_since.is_some_and(|since| now - since >= LACK_COUNTS_AFTER);
+        Progress {
+            level: those(&|it| it.is_level),
+            known: those(&|it| it.was_ever_level && !lacks(it)),
+        }
+    }
+}
+
+impl Reading {
+    fn new(now: Instant) -> Self {
+        let (bookmark, wanted, is_level, was_ever_level, lacks_since) = Default::default();
+        let (question, ask_at, patience) = (random::number(), now, REPEAT_AFTER);
+        Self { bookmark, wanted, question, ask_at, patience, is_level, was_ever_level, lacks_since }
+    }
+
+    fn ask_anew(&mut self, at: Instant) {
+        (self.question, self.ask_at, self.patience) =
+            (self.question.wrapping_add(1), at, REPEAT_AFTER);
+    }
+
+    fn take_page(&mut self, now: Instant, start: Bookmark, ids: &[RecordId], archive: &Archive) {
+        let end = start.position.saturating_add(ids.len() as u32);
+        self.wanted = (start.position..end)
+            .zip(ids)
+            .filter(|it| archive.wants(*it.1))
+            .map(|it| it.0)
+            .collect();
+        self.bookmark = Bookmark { position: *self.wanted.first().unwrap_or(&end), ..start };
+        if !self.wanted.is_empty() {
+            self.lacks_since.get_or_insert(now);
+        } else if ids.len() < IDS_IN_A_PAGE {
+            (self.is_level, self.was_ever_level, self.lacks_since) = (true, true, None);
+            return self.ask_anew(now + ASK_EVERY);
+        }
+        self.ask_anew(now);
+    }
+}
+
+fn answer(
+    number: u64,
+    mut bookmark: Bookmark,
+    mut wanted: Vec<u32>,
+    archive: &mut Archive,
+) -> Option<Parcel> {
+    if bookmark.edition != archive.edition() {
+        (bookmark, wanted) = (Bookmark { edition: archive.edition(), position: 0 }, Vec::new());
+    }
+    let mut text = Vec::new();
+    for position in wanted {
+        if text.len() < ENOUGH_TEXT {
+            serde_json::to_writer(&mut text, &archive.at(position).ok()??).ok()?;
+            text.push(b'\n');
+        }
+    }
+    let ids = archive.ids_from(bookmark.position).take(IDS_IN_A_PAGE).collect();
+    Some(Parcel::Answer(number, bookmark, ids, compress_to_vec(&text, 3)))
+}

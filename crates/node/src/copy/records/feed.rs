@@ -1,0 +1,89 @@
+//! The point thread's part in keeping the records: it renders each as its entry is applied, and carries parcels.
+
+use std::time::Instant;
+
+use baton_api::{State, Wait};
+use baton_model::{LocalTime, NodeId, Now};
+use baton_points::Recorded;
+
+use super::{Archivist, PROTOCOL, render};
+use crate::copy::point_thread::PointThread;
+use crate::copy::report::waits;
+use crate::transport::Payload;
+
+pub struct Feed {
+    pub archivist: Archivist,
+    /// Whether the log may hold records that the archivist has not been given.
+    is_in_doubt: bool,
+}
+
+impl Feed {
+    pub fn to(archivist: Archivist) -> Self {
+        Self { archivist, is_in_doubt: true }
+    }
+}
+
+impl PointThread {
+    pub fn keep_record(&mut self, recorded: &Recorded) {
+        let (records, is_all) = render(&self.line, &self.replica, recorded);
+        if !(self.records.archivist.keep(records) && is_all) {
+            self.records.is_in_doubt = true;
+            self.records.archivist.doubt();
+        }
+    }
+
+    /// A record that we have missed is best had from a copy that made it at the time. So the log is asked last.
+    pub fn tend_records(&mut self, now: Now) {
+        let heard = self.transport.links().filter_map(|(node, _, heard)| match node {
+            NodeId::Copy(copy) if now.local - heard? < self.line.timing.lease => Some(copy),
+            _ => None,
+        });
+        let Feed { archivist, is_in_doubt } = &self.records;
+        archivist.set_heard(heard.filter(|_| self.line.protocol >= PROTOCOL).collect());
+        if *is_in_doubt
+            && archivist.is_level()
+            && !archivist.is_failing()
+            && !self.replica.awaits_revision()
+            && self.state(now) != State::CatchingUp
+        {
+            self.records.is_in_doubt = !archivist.keep(self.records_in_log());
+        }
+    }
+
+    pub fn send_parcels_of_records(&mut self, now: LocalTime) {
+        for (to, parcel) in self.records.archivist.take_outgoing() {
+            self.transport.send(now, to.into(), &Payload::Records(parcel));
+        }
+    }
+
+    pub fn records_in_log(&self) -> Vec<baton_api::Record> {
+        let latest = self.replica.latest_records();
+        latest.iter().flat_map(|it| render(&self.line, &self.replica, it).0).collect()
+    }
+
+    /// Whether the line may have records that the archive lacks.
+    pub fn may_lack_records(&self, now: Now) -> bool {
+        self.records.is_in_doubt
+            || self.records.archivist.is_fetching()
+            || self.records.archivist.is_failing()
+            || self.replica.status(now).cut_off
+    }
+
+    /// If the records, or the file of requests, cannot be kept.
+    pub fn trouble_with_records(&self) -> Option<Wait> {
+        let is_failing =
+            self.record_health.is_failing(Instant::now()) || self.records.archivist.is_failing();
+        is_failing.then(waits::for_record_of_changes)
+    }
+
+    /// That, or that another copy may have the last of some.
+    pub fn wait_for_records(&self, state: State) -> Option<Wait> {
+        let is_fetching = state != State::CatchingUp && self.records.archivist.is_fetching();
+        self.trouble_with_records().or_else(|| {
+            is_fetching.then(|| Wait {
+                reason: "it is fetching the records that the other copies have".into(),
+                remedy: "wait, and replace no other copy meanwhile".into(),
+            })
+        })
+    }
+}

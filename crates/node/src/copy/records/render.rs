@@ -1,0 +1,90 @@
+//! From what the log holds to the records that clients get.
+
+use std::collections::BTreeMap;
+
+use baton_api::{Changed, Record, RecordKind};
+use baton_control::panel::Panel;
+use baton_model::{BookLine, Line};
+use baton_points::{Ledger, Recorded, Replacement, Replica};
+
+use super::{Gloss, Remark, alarm_text};
+
+/// The series of the process alarms' journal.
+const JOURNAL: &str = "journal";
+
+/// Also says whether that is all. It is not if the journal names an alarm that this revision lacks.
+pub fn render(line: &Line, replica: &Replica, recorded: &Recorded) -> (Vec<Record>, bool) {
+    match recorded {
+        Recorded::Line(ledger, entry) => {
+            (Vec::from_iter(record(line, replica, *ledger, entry)), true)
+        }
+        Recorded::Journal(slots) => of_journal(line, slots),
+        Recorded::Unknown => (Vec::new(), false),
+    }
+}
+
+/// That of a line of a ledger.
+pub fn record(line: &Line, replica: &Replica, ledger: Ledger, entry: &BookLine) -> Option<Record> {
+    let (remark, replacement) = Remark::of(entry)?;
+    let mut record = plain(ledger.name(), entry.number, entry.unix_ms, remark);
+    let Some(Replacement { version, values, mut more }) = replacement else { return Some(record) };
+    let gloss = super::split_gloss(&entry.body)?.0.unwrap_or_else(|| {
+        let present =
+            values.iter().filter_map(|&(it, was, value)| Some((replica.point_in(it)?, was, value)));
+        Gloss::of_values(line, replica, &Vec::from_iter(present), values.len())
+    });
+    for (register, saved, value) in values.into_iter().filter(|it| !gloss.is_mark(it.0)) {
+        match replica.name_in(register).zip(gloss.was(register, saved)) {
+            Some((tag, was)) => {
+                record
+                    .points
+                    .insert(tag, Changed { was, value, words: gloss.words(register, was, value) });
+            }
+            None => more += 1,
+        }
+    }
+    (record.more, record.version) = (Some(more).filter(|&it| it > 0), Some(version.to_string()));
+    let acknowledges = |(tag, it): (&String, &Changed)| tag.ends_with(".ACKED") && it.value == 1.0;
+    if !record.points.is_empty() && record.points.iter().all(acknowledges) {
+        record.kind = RecordKind::Acknowledgement;
+    }
+    Some(record)
+}
+
+fn of_journal(line: &Line, slots: &[[f64; 4]]) -> (Vec<Record>, bool) {
+    let points = line.journal.iter().flat_map(|ring| ring.slots().flatten());
+    let values = BTreeMap::from_iter(points.zip(slots.as_flattened()));
+    let rows = Panel::new(line, |point| values.get(&point).map(|&&it| it)).journal();
+    let count = rows.len();
+    let records = Vec::from_iter(rows.into_iter().filter(|it| it.name != "(removed)").map(|it| {
+        let remark = Remark::new(RecordKind::Alarm, it.name, alarm_text(it.state, &it.text));
+        plain(
+            JOURNAL,
+            it.sequence,
+            it.unix_ms.unwrap_or(0),
+            Remark { priority: Some(it.priority), ..remark },
+        )
+    }));
+    let is_all = records.len() == count;
+    (records, is_all)
+}
+
+pub(super) fn plain(series: &str, number: u64, unix_ms: u64, remark: Remark) -> Record {
+    let Remark { kind, who, from, subject, text, priority } = remark;
+    let (series, from) = (series.into(), from.map(|it| it.to_string()));
+    let (points, more, version) = Default::default();
+    Record {
+        unix_ms,
+        series,
+        number,
+        kind,
+        who,
+        from,
+        subject,
+        text,
+        priority,
+        points,
+        more,
+        version,
+    }
+}
