@@ -138,6 +138,7 @@ pub struct RecordLine {
     /// When, by the clock of the holder of the time.
     pub unix_ms: Option<u64>,
     /// `begun`, `parameter`, `revision`, `state`, `cause`, `phase`, `input`, `report`, `output`, `asked`, `withdrawn`, `answered`, `order`, `alarm`, `upset` or `full`.
+    /// One that has ended also has `force`, `write`, `action` and `doubt`, which share the number of the line above.
     pub kind: String,
     /// The step in which it happened.
     pub step: Option<String>,

@@ -425,9 +425,7 @@ impl CopyClient {
         path: &str,
         finish: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Response, Error> {
-        let is_harmless =
-            method.is_idempotent() || ["/v1/read", "/v1/watch", "/v1/history"].contains(&path);
-        let repeat = if is_harmless { Repeat::Harmless } else { Repeat::Never };
+        let repeat = repeat_of(&method, path);
         let request =
             |route: &Route| finish(self.with_relayed(route.request(method.clone(), path)));
         let response = self.authorized(repeat, request).await?;
@@ -459,6 +457,13 @@ impl CopyClient {
         }
         self.routes.send(repeat, |it| request(it).bearer_auth(self.bearer.shown())).await
     }
+}
+
+/// A second request for a dose would be told that it is a repeat, and its caller would not know why.
+pub(super) fn repeat_of(method: &Method, path: &str) -> Repeat {
+    let is_harmless = method.is_idempotent() && !path.starts_with("/v1/actions/")
+        || ["/v1/read", "/v1/watch", "/v1/history"].contains(&path);
+    if is_harmless { Repeat::Harmless } else { Repeat::Never }
 }
 
 fn encode(body: &impl Serialize) -> Result<Vec<u8>, Error> {

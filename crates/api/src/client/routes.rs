@@ -179,6 +179,21 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_dose_that_may_have_arrived_on_one_network_is_not_sent_again_unannounced() {
+        let ((first, _), (second, _)) = (server(), server());
+        let repeat = crate::client::copy::repeat_of(&Method::PUT, "/v1/actions/one");
+        let unanswered =
+            |route: &Route| route.request(Method::GET, "/slow").timeout(HEAD_START * 2);
+        let sent = AtomicUsize::new(0);
+        let counted = |route: &Route| {
+            sent.fetch_add(1, Ordering::Relaxed);
+            unanswered(route)
+        };
+        assert!(Routes::new(first, Some(second)).send(repeat, counted).await.is_err());
+        assert_eq!(sent.into_inner(), 1);
+    }
+
+    #[tokio::test]
     async fn a_change_that_may_have_arrived_on_one_network_is_not_sent_again_on_the_other() {
         let ((first, _), (second, connections)) = (server(), server());
         let routes = Routes::new(first, Some(second));

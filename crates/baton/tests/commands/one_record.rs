@@ -101,3 +101,23 @@ fn of_a_batch_that_cannot_be_saved_only_the_stop_is_recorded() {
     plant.site.wait_for_row("records", &["T-PUMP.CMD", "set to 0, without a majority"]);
     assert!(!text(plant.site.output("records").stdout).contains("T-OLD"));
 }
+
+#[test]
+fn the_record_of_a_batch_tells_of_a_force_that_stood_and_of_an_operators_write() {
+    let site = Site::new();
+    crate::batches::put_kettle(&site);
+    site.ok(&format!("init plant --from {}", crate::batches::KETTLE));
+    let plant = Plant::run(site);
+    let force = serde_json::json!({"subject": "K1-TEMP", "value": 20, "duration_ms": 600_000});
+    let client = plant.client("a");
+    let ask = || {
+        block_on(client.call::<serde_json::Value>("POST".parse().unwrap(), "/v1/forces", &force))
+    };
+    eventually(|| ask().map_err(|it| it.to_string()));
+    for command in ["batch start UF", "set K1-AGITATOR.CMD=stop", "batch abort"] {
+        plant.site.ok(command);
+    }
+    plant.site.wait_for_row("batch record 1", &["force K1-TEMP"]);
+    plant.site.wait_for_row("batch record 1", &["write K1-AGITATOR.CMD 0"]);
+    plant.site.wait_for_row("records", &["K1-BATCH.ABORT", "abort batch 1"]);
+}

@@ -5,8 +5,8 @@ use baton_model::{BatchUnit, Given, HoldCause, RecipeStep, Stop};
 
 use super::phase::{PhaseBlock, Said};
 use super::recipe::RecipeBlock;
-use super::{BatchBlock, Entry};
-use crate::scan::Scan;
+use super::{BatchBlock, Entry, FULL_BYTES};
+use crate::scan::{Millis, Scan};
 
 impl BatchBlock {
     pub(super) fn run_steps(&self, scan: &mut Scan<'_>) {
@@ -171,17 +171,27 @@ impl BatchBlock {
                 &Entry::Report { phase: block.name.clone(), outputs: block.outputs(scan) },
             );
         }
-        if said.question != block.question(scan) && self.outbox.has_room(&scan.next.state) {
+        let standing = block.question(scan);
+        let question = said.question.filter(|_| said.question == standing || self.may_ask(scan));
+        if question != standing && self.outbox.has_room(&scan.next.state) {
             let phase = block.name.clone();
-            let entry =
-                match said.question.map(|at| (&block.prompts[at].config, block.prompt(scan, at))) {
-                    Some((it, (text, span))) => {
-                        Entry::Asked { phase, prompt: it.name.clone(), text, span }
-                    }
-                    None => Entry::Withdrawn { phase },
-                };
+            let entry = match question.map(|at| (&block.prompts[at].config, block.prompt(scan, at)))
+            {
+                Some((it, (text, span))) => {
+                    Entry::Asked { phase, prompt: it.name.clone(), text, span }
+                }
+                None => Entry::Withdrawn { phase },
+            };
             self.enter(scan, &entry);
         }
+    }
+
+    /// A question cannot be left out of a full record, so it waits instead: for the next whole second at first, and
+    /// twice as long after every 8 KiB. One that flickers thus never fills its book.
+    fn may_ask(&self, scan: &Scan<'_>) -> bool {
+        let Some(excess) = scan.get(self.bytes).checked_sub(FULL_BYTES) else { return true };
+        let period: Millis = 1_000 << (excess >> 13).min(30);
+        scan.now % period < scan.gap.as_millis() as Millis
     }
 
     fn arrival(&self, scan: &Scan<'_>) -> Option<BatchState> {

@@ -129,6 +129,20 @@ impl Rig {
 }
 
 #[test]
+fn a_question_that_flickers_for_an_hour_leaves_room_in_the_book_and_is_asked_once_it_is_steady() {
+    let flicker = "Odd := NOT Odd; Lab.Ask := Odd OR MISCHIEF = 5.0;";
+    let variables = "VAR_EXTERNAL MISCHIEF : REAL; END_VAR VAR Odd : BOOL; Lab :";
+    let mut rig =
+        Rig::of(line(&[("Lab.Ask := NOT Done;", flicker), ("VAR Lab :", variables)]).unwrap());
+    rig.order("K-R.START", 1.0, 3_600.0);
+    let bytes: usize = rig.books["batch/K"].iter().map(|it| it.body.len()).sum();
+    assert!(bytes < 80 << 10, "{bytes} bytes");
+    rig.order("K-MISCHIEF", 5.0, 20.0);
+    rig.answer(7.0, 1.0);
+    assert!(matches!(rig.last_line("answered").1, Entry::Answered { value: 7.0, .. }));
+}
+
+#[test]
 fn a_step_waits_for_all_that_it_follows_and_a_question_for_an_answer_that_will_do() {
     let mut rig = charging();
     rig.run(10.0);

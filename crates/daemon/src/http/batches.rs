@@ -58,6 +58,7 @@ async fn batch_units(
 )]
 async fn batch_record(
     State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
     which: Result<Path<Which>, PathRejection>,
 ) -> Result<Json<BatchRecord>, Problem> {
     let Path(Which { unit, number }) =
@@ -68,7 +69,9 @@ async fn batch_record(
         );
         Problem::new(StatusCode::NOT_FOUND, words)
     };
-    service.latest().batch_record(&unit, number)?.map(Json).ok_or_else(unknown)
+    let mut record = service.latest().batch_record(&unit, number)?.ok_or_else(unknown)?;
+    service.latest().add_interventions(&caller, &mut record).await?;
+    Ok(Json(record))
 }
 
 /// Starts, holds, restarts, stops or aborts a batch, or answers its question. Safe to repeat, at any copy.

@@ -6,6 +6,7 @@ mod batches;
 mod confirm;
 mod forces;
 mod history;
+mod interventions;
 mod keys;
 mod operator;
 mod orders;

@@ -1,0 +1,90 @@
+//! What people did to a unit while it made a batch. Control does not know who asked, so this comes from the records.
+
+use std::collections::BTreeMap;
+
+use baton_api::{BatchRecord, Record, RecordKind, RecordLine, RecordQuery};
+use baton_model::Force;
+
+use super::{Refusal, Service};
+use crate::access::Caller;
+
+impl Service {
+    /// Adds them to the record of a batch that has ended.
+    pub async fn add_interventions(
+        &self,
+        caller: &Caller,
+        record: &mut BatchRecord,
+    ) -> Result<(), Refusal> {
+        let Some((began, ended)) = record.batch.began_ms.zip(record.batch.ended_ms) else {
+            return Ok(());
+        };
+        let prefix = format!("{}-", record.unit);
+        let query = |kinds: &[_], from: u64, to: u64| RecordQuery {
+            prefix: prefix.clone(),
+            kinds: kinds.into(),
+            from_ms: Some(from as i64),
+            to_ms: Some(to as i64),
+            limit: Some(RecordQuery::MOST),
+            ..RecordQuery::default()
+        };
+        let earliest = began.saturating_sub(Force::LONGEST.as_millis() as u64);
+        let before = self.records(caller, query(&[RecordKind::Force], earliest, began - 1)).await?;
+        let kinds = [RecordKind::Force, RecordKind::Write, RecordKind::Action];
+        let during = self.records(caller, query(&kinds, began, ended)).await?;
+        let lasts = BTreeMap::from_iter(before.records.iter().rev().map(|it| (&it.subject, it)));
+        let standing = lasts.into_values().filter(|it| it.who.is_some() && it.text != "released");
+        let mut rows = Vec::from_iter(standing.chain(during.records.iter().rev()).flat_map(rows));
+        let own = self.points_of_orders(&record.unit);
+        rows.retain(|it| {
+            it.name.as_ref().is_some_and(|tag| tag.starts_with(&prefix) && !own.contains(tag))
+        });
+        if [before, during].iter().any(|it| it.incomplete || it.records.len() == RecordQuery::MOST)
+        {
+            let text = Some("some forces, writes or actions may be missing".into());
+            rows.push(RecordLine {
+                kind: "doubt".into(),
+                unix_ms: Some(ended),
+                text,
+                ..RecordLine::default()
+            });
+        }
+        for row in rows {
+            let above = record
+                .lines
+                .iter()
+                .rposition(|it| it.unix_ms <= row.unix_ms.max(Some(began)))
+                .unwrap_or(0);
+            record.lines.insert(above + 1, RecordLine { line: record.lines[above].line, ..row });
+        }
+        Ok(())
+    }
+
+    /// The batch's own lines tell of these.
+    fn points_of_orders(&self, unit: &str) -> Vec<String> {
+        let points = self.line().batch_units.iter().filter(|it| it.name == unit).flat_map(|unit| {
+            let parameters = unit.recipes.iter().flat_map(|it| &it.parameters).map(|it| it.1);
+            unit.orders().chain(parameters).chain([unit.points.answer])
+        });
+        points.map(|it| self.line().catalog.name(it)).collect()
+    }
+}
+
+fn rows(record: &Record) -> Vec<RecordLine> {
+    let row = |name: &String, value, text| RecordLine {
+        unix_ms: Some(record.unix_ms),
+        kind: record.kind.to_string(),
+        name: Some(name.clone()),
+        value,
+        text,
+        by: record.who.clone(),
+        ..RecordLine::default()
+    };
+    match record.kind {
+        RecordKind::Write => record
+            .points
+            .iter()
+            .map(|(tag, it)| row(tag, Some(it.value), it.words.clone()))
+            .collect(),
+        _ => vec![row(&record.subject, None, Some(record.text.clone()))],
+    }
+}
