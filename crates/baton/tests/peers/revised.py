@@ -94,10 +94,12 @@ async def sparkplug() -> None:
     host.connect(broker.hostname, broker.port)
     host.subscribe("spBv1.0/baton/+/line-01")
     host.loop_start()
-    for turn, (points, weight) in enumerate([(KG, (500, "kg")), (TONNES, (0.5, "t"))] * 4):
-        # Each comes at another moment between two of the adapter's reports.
-        await asyncio.sleep(0.2 + 0.03 * turn)
+    for points, weight in [(KG, (500, "kg")), (TONNES, (0.5, "t"))] * 2:
+        # The adapter wakes to the new value, before it can have asked for the catalog.
+        adapter = f"{plant.holder()}.sparkplug"
+        plant.order("pause", adapter)
         await revise(points, FEW_POINTS)
+        plant.order("resume", adapter)
         await eventually(lambda weight=weight: told[-1:] == [weight])
     assert set(told) == {(500, "kg"), (0.5, "t")}, told
 
