@@ -130,7 +130,7 @@ impl Walk {
 
 #[test]
 fn through_random_changes_a_skid_has_one_writer_and_is_safe_without_one() {
-    let seed = std::env::var("BATON_SEED").map_or(1, |it| it.parse().unwrap());
+    let seed = std::env::var("BATON_SEED").map_or(9, |it| it.parse().unwrap());
     let lines = vec![north().with(0, "g1"), south().with(1, "g2")];
     let mut walk =
         Walk { works: Works::start(&lines), lines, rng: Rng::with_seed(seed), hosts: 30.. };
