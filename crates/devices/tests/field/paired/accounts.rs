@@ -102,6 +102,8 @@ fn a_writer_that_hangs_gives_up_the_only_connection_even_to_a_device_that_it_onl
     assert_eq!(new.access().displays, Untried);
     old.io.keep_connections(deadline_in(TIMEOUT));
     old.scan();
+    // The rack would drop an idle connection in the end, so it must be the writer that says it has left.
+    new.idle_until(|_| old.access().displays == Untried);
     new.idle_until(|it| it.access().displays == Proven);
 }
 
