@@ -13,14 +13,14 @@ use baton_modelcheck::log::reads::Reads;
 use baton_modelcheck::log::{Log, Strides, Trust};
 use baton_modelcheck::merges::Merges;
 use baton_modelcheck::token::Tokens;
-use baton_modelcheck::{Clocks, Disks, Restart, Specification, explore};
+use baton_modelcheck::{Clocks, Disks, Specification, explore};
 
 const LEASES: Leases = Leases::BASE;
 const TOKENS: Tokens = Tokens::BASE;
 
 fn main() -> ExitCode {
     let one_restart = Leases { copy_restarts: AtMost(1), ..LEASES };
-    let strict = Leases { disks: Disks::Old, restart: Restart::Strict, ..LEASES };
+    let strict = Leases { disks: Disks::Old, loses_ceilings: false, ..LEASES };
     let wild = Leases { clocks: Clocks::Wild, gateways: 1, requests: 1, ..LEASES };
     let slow_writes = Some(SlowWrites { owners: [0, 0, 1, 1], are_paired: false });
     let witnessed = Leases {

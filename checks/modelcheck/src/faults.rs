@@ -60,12 +60,3 @@ pub enum Takeover {
     /// Promises expire, or fences make them void.
     Fence,
 }
-
-/// Whether a bare majority may resume after a blackout.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Restart {
-    /// Yes, if none of its disks is known to be lost.
-    Provisional,
-    /// No.
-    Strict,
-}

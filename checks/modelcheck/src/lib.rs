@@ -40,5 +40,5 @@ mod set;
 mod specification;
 
 pub use explore::{Counterexample, Coverage, explore, refute, wander};
-pub use faults::{Budget, Clocks, Disks, Restart, Takeover};
+pub use faults::{Budget, Clocks, Disks, Takeover};
 pub use specification::{Guarantee, Observer, Specification};

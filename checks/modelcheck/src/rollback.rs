@@ -31,7 +31,7 @@ pub struct Rollback {
 pub enum Rule {
     /// A gateway starts from the positions on its disk.
     GatewaysKeepPositions,
-    /// A copy becomes provisional only once half the gateways have told it theirs.
+    /// A copy trusts its disk, and stands in, only once half the gateways have told it theirs.
     HalfTheGatewaysAnswer,
     /// One that has lost its disk does not count until it has heard the copy caught up.
     BlankGatewaysDoNotCount,
@@ -61,7 +61,7 @@ pub enum Step {
     RestartCopy { from_image: bool },
     /// The starting copy hears what a gateway knows.
     Ask { gateway: usize },
-    /// It becomes provisional.
+    /// It trusts its disk.
     Settle,
 }
 
@@ -96,7 +96,7 @@ struct Gateway {
 }
 
 const FOUND_OUT: &str = "an image that lacks a write that is owed is found out";
-const UNAIDED: &str = "a sound disk becomes provisional, with the write";
+const UNAIDED: &str = "a sound disk is trusted, with the write";
 
 impl Rollback {
     /// The bounds from which the others are derived.

@@ -1,4 +1,4 @@
-//! Reseeds and provisional elections give up no more than they must, and each rule is needed.
+//! Reseeds give up no more than they must, and each rule is needed.
 
 mod common;
 
@@ -6,14 +6,11 @@ use baton_modelcheck::log::{Log, Rule, Strides, Trust};
 use baton_modelcheck::{Guarantee, wander};
 
 const RESEED: Log = Log { trust: Trust::Reseed, branches: 1, ..Log::BASE };
-const PROVISIONAL: Log = Log { trust: Trust::Provisional, ..RESEED };
 
 #[test]
-fn what_a_reseed_or_a_provisional_election_gave_up_stays_gone_through_later_elections() {
+fn what_a_reseed_gave_up_stays_gone_through_later_elections() {
     common::holds(Strides(Log { elections: 3, writes: 0, branches: 2, ..RESEED }));
-    common::holds(Strides(Log { elections: 3, writes: 0, ..PROVISIONAL }));
     common::holds(Strides(Log { restarts: 2, ..RESEED }));
-    common::holds(Strides(PROVISIONAL));
 }
 
 #[test]
@@ -34,27 +31,15 @@ fn a_reseed_can_count_on_a_copy_that_is_out_of_sync() {
 }
 
 #[test]
-fn a_provisional_election_loses_nothing_unless_a_voter_has_an_old_image() {
-    common::holds(Log { elections: 1, restarts: 3, ..PROVISIONAL });
-}
-
-#[test]
 fn what_was_given_up_stays_gone_and_what_follows_is_kept_on_random_paths() {
-    for model in [Log { branches: 2, ..RESEED }, PROVISIONAL] {
-        for copies in 3..=5 {
-            let model =
-                Log { copies, elections: 3, writes: 2, restarts: 4, syncs_at_once: false, ..model };
-            if let Some(story) = wander(&model, 5_000) {
-                panic!("{model:?}\n{story}");
-            }
+    let model = Log { branches: 2, ..RESEED };
+    for copies in 3..=5 {
+        let model =
+            Log { copies, elections: 3, writes: 2, restarts: 4, syncs_at_once: false, ..model };
+        if let Some(story) = wander(&model, 5_000) {
+            panic!("{model:?}\n{story}");
         }
     }
-}
-
-#[test]
-fn without_a_new_branch_a_copy_that_was_away_undoes_a_provisional_election() {
-    let model = Log { elections: 3, without: Some(Rule::OpenABranch), ..PROVISIONAL };
-    common::breaks(Guarantee::GivenUpStaysGone, Strides(model));
 }
 
 #[test]
@@ -63,20 +48,9 @@ fn without_the_tokens_number_a_copy_that_was_away_undoes_a_second_reseed() {
     common::breaks(Guarantee::GivenUpStaysGone, Strides(model));
 }
 
-/// The image hides the first, so both draw the same branch.
-#[test]
-fn limit_a_provisional_election_on_an_image_can_lose_to_an_earlier_one() {
-    let model = Log { elections: 3, branches: 2, ..PROVISIONAL };
-    common::breaks(Guarantee::GivenUpStaysGone, Strides(model));
-}
-
 #[test]
 fn limit_a_copy_that_was_in_sync_and_missed_a_reseed_can_go_on_beside_a_bad_disk() {
     common::breaks(Guarantee::GivenUpStaysGone, Strides(Log { writes: 0, changes: 1, ..RESEED }));
-}
-
-common::each_rule_is_needed! {
-    without_discounting_lost_disks: LostDisksNeverVouch keeps SavedIsNeverLost in Log { elections: 1, ..PROVISIONAL };
 }
 
 #[test]

@@ -4,10 +4,10 @@ mod common;
 
 use baton_modelcheck::Budget::AtMost;
 use baton_modelcheck::lease::{Leases, Rule, SlowWrites};
-use baton_modelcheck::{Clocks, Disks, Guarantee, Restart, Takeover};
+use baton_modelcheck::{Clocks, Disks, Guarantee, Takeover};
 
 const LINE: Leases = Leases::BASE;
-const STRICT: Leases = Leases { disks: Disks::Old, restart: Restart::Strict, ..LINE };
+const STRICT: Leases = Leases { disks: Disks::Old, loses_ceilings: false, ..LINE };
 const WITNESSED: Leases = Leases { gateways_witness: true, copy_restarts: AtMost(1), ..STRICT };
 const ONE_WITNESSED: Leases = Leases { blackouts: false, ..WITNESSED };
 const STEADY: Leases = Leases { copy_restarts: AtMost(0), ..LINE };
@@ -110,7 +110,7 @@ fn a_holder_may_succeed_itself_beside_its_own_writes_and_another_copy_still_wait
 }
 
 #[test]
-fn limit_a_provisional_start_is_only_as_good_as_its_disks() {
+fn without_a_log_that_keeps_the_ceiling_an_old_disk_lets_windows_overlap() {
     common::breaks(Guarantee::NoOverlap, Leases { disks: Disks::Old, ..ONE_RESTART });
 }
 

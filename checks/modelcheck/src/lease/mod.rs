@@ -16,7 +16,7 @@ mod state;
 mod voter;
 
 use crate::set::{Set, pairs};
-use crate::{Budget, Clocks, Disks, Observer, Restart, Specification, Takeover};
+use crate::{Budget, Clocks, Disks, Observer, Specification, Takeover};
 
 pub use departures::SlowWrites;
 pub use state::State;
@@ -50,8 +50,8 @@ pub struct Leases {
     pub clocks: Clocks,
     /// The line's setting.
     pub takeover: Takeover,
-    /// The line's setting.
-    pub restart: Restart,
+    /// Whether an old disk makes the log lose a ceiling, as it can only if most disks are bad.
+    pub loses_ceilings: bool,
     /// The rule to leave out.
     pub without: Option<Rule>,
 }
@@ -182,7 +182,7 @@ impl Leases {
         disks: Disks::Lost,
         clocks: Clocks::Bounded,
         takeover: Takeover::Fence,
-        restart: Restart::Provisional,
+        loses_ceilings: true,
         without: None,
     };
 

@@ -4,14 +4,13 @@ use super::state::{Learning, State, Vote, Voter};
 use super::{BY_CEILING, BY_GATEWAYS, Leases, Rule, WITNESSES};
 use crate::set::Set;
 use crate::specification::require;
-use crate::{Clocks, Disks, Observer, Restart};
+use crate::{Clocks, Disks, Observer};
 
 impl Leases {
     pub(super) fn restart_copy(&self, state: &mut State, copy: usize, disk: Disks) -> Option<()> {
         state.copy_restarts.spend()?;
         self.forget(state, copy);
-        // Only this can make the log lose a ceiling.
-        if (disk, self.restart) == (Disks::Old, Restart::Provisional) {
+        if disk == Disks::Old && self.loses_ceilings {
             state.voters[copy].ceiling = 0;
             state.voters[copy].has_bad_disk = true;
         }

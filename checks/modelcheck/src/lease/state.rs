@@ -44,7 +44,7 @@ pub(super) struct Voter {
     /// The least that the log's ceiling can be when it next starts: all that it has promised. The
     /// [`ceiling`](crate::ceiling) model shows that.
     pub ceiling: u8,
-    /// Whether the disk has misled a provisional election since it last promised.
+    /// Whether the disk has cost it its ceiling since it last promised.
     pub has_bad_disk: bool,
     pub votes: [Vote; REQUESTS],
     /// The requests for which its vote would not count. Kept only under wild clocks: it only forbids.

@@ -1,9 +1,9 @@
-//! Elections that cannot be sure of every committed entry: reseeds, and provisional ones.
+//! Elections that cannot be sure of every committed entry: reseeds.
 //!
-//! A reseed is a *break* in the line's history, and so is a provisional election with an old image among its voters.
+//! A reseed is a *break* in the line's history.
 //! Only a break gives a committed entry up. What it gave up never comes back, and what is committed after it is kept.
 
-use super::{Ballot, COPIES, Entries, Label, Log, Rule, Side, State, View};
+use super::{Entries, Label, Log, Rule, Side, State, View};
 use crate::specification::require;
 use crate::{Guarantee, Observer};
 
@@ -20,8 +20,6 @@ pub enum Trust {
     /// Any minority may be old images.
     #[default]
     Strict,
-    /// None is an image unless it is known to be.
-    Provisional,
     /// Any majority may elect.
     Reseed,
 }
@@ -34,8 +32,7 @@ impl Log {
         let promised = state.nodes[copy].memory.promised;
         Some(match self.trust {
             Trust::Reseed if self.has(Rule::ReseedOutranks) => state.branches * RESEED,
-            _ if self.has(Rule::OpenABranch) => (promised / BRANCH + 1) * BRANCH,
-            _ => promised,
+            _ => (promised / BRANCH + 1) * BRANCH,
         })
     }
 
@@ -55,15 +52,9 @@ impl Log {
     }
 
     /// A view has just been won from the log of `best`.
-    pub(super) fn trace_descent(
-        state: &mut State,
-        view: usize,
-        (best, ballots): (Label, &[Option<Ballot>; COPIES]),
-        seen: &mut Observer,
-    ) {
+    pub(super) fn trace_descent(state: &mut State, view: usize, best: Label, seen: &mut Observer) {
         let (source, won) = (state.views[usize::from(best.joined)], state.views[view]);
-        let has_image = ballots.iter().flatten().any(|it| it.is_image);
-        let is_break = won.trust == Trust::Reseed || won.trust == Trust::Provisional && has_image;
+        let is_break = won.trust == Trust::Reseed;
         let descent = if is_break { view as u8 } else { source.descent };
         state.views[view].descent = descent;
         seen.check(Guarantee::GivenUpStaysGone, descent >= won.descent);

@@ -79,14 +79,10 @@ pub enum Rule {
     JointStage,
     /// Only a voter that has not restarted can say that it never had an entry.
     OnlyTheRunningDeny,
-    /// A relaxed election's view is above every round of the branch before it.
-    OpenABranch,
     /// A reseed's is above every branch from before its token, even one that no voter remembers.
     ReseedOutranks,
     /// A reseed drops nothing on an old leader's word, since it may have lost all trace of a later commit.
     ReseedIgnoresEndings,
-    /// Even a provisional election does not trust a disk that is known to be bad.
-    LostDisksNeverVouch,
 }
 
 /// What a copy finds when it restarts.
@@ -177,8 +173,6 @@ struct Ballot {
     is_running: bool,
     is_noted: bool,
     is_synced: bool,
-    /// Whether a provisional election is fooled by its disk. Only the checker knows.
-    is_image: bool,
     /// The voters that had promised when it last answered.
     after: Set,
     is_alive: bool,
@@ -325,8 +319,7 @@ impl Log {
     fn ballot_of(&self, node: &Node, after: Set) -> Ballot {
         let is_synced = node.disk.promised == node.memory.promised;
         let Node { memory: label, is_running, is_noted, .. } = *node;
-        let is_image = self.trust == Trust::Provisional && node.is_bad && !label.is_lost;
-        Ballot { label, is_running, is_noted, is_synced, is_image, after, is_alive: true }
+        Ballot { label, is_running, is_noted, is_synced, after, is_alive: true }
     }
 
     fn answer(&self, state: &mut State, view: usize, voter: usize) -> Option<()> {
@@ -399,7 +392,7 @@ impl Log {
         let log = source.log.until(length);
         state.views[view] =
             View { start: Some(length), log, ballots: [None; COPIES], ..state.views[view] };
-        Self::trace_descent(state, view, (best, &ballots), seen);
+        Self::trace_descent(state, view, best, seen);
         self.join(state, me, view, length);
         Some(())
     }
@@ -442,9 +435,7 @@ impl Log {
         let voters = set.iter().filter_map(|it| ballots[it]);
         let is_sure = |it: &Ballot| it.is_running || it.is_noted;
         let running = voters.clone().filter(is_sure).count();
-        let trusts_all = trust == Trust::Provisional && !self.has(Rule::LostDisksNeverVouch);
-        let restarted =
-            voters.clone().filter(|it| !is_sure(it) && (trusts_all || !it.label.is_lost)).count();
+        let restarted = voters.clone().filter(|it| !is_sure(it) && !it.label.is_lost).count();
         let vouching = running + restarted.saturating_sub(images);
         voters.filter(is_synced).count() >= quorum
             && (trust == Trust::Reseed || set.len() - vouching < quorum)

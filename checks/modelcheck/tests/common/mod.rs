@@ -16,6 +16,7 @@ pub fn breaks(guarantee: Guarantee, model: impl Specification) {
 }
 
 /// One test for each rule: the model, with that rule left out, breaks that guarantee.
+#[allow(unused_macros, reason = "not every test uses it")]
 macro_rules! each_rule_is_needed {
     ($($test:ident: $rule:ident keeps $guarantee:ident in $model:expr;)*) => {$(
         #[test]
@@ -26,4 +27,5 @@ macro_rules! each_rule_is_needed {
         }
     )*};
 }
+#[allow(unused_imports, reason = "not every test uses it")]
 pub(crate) use each_rule_is_needed;
