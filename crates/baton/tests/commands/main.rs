@@ -77,6 +77,7 @@ mod tags;
 mod travelling_tokens;
 mod true_answers;
 mod typed_input;
+mod unsaved_changes;
 mod up;
 mod upgrades;
 mod watching;

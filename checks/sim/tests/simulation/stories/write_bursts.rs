@@ -31,3 +31,11 @@ fn recipes_that_come_all_at_once_at_two_distant_copies_are_saved() {
         [3, 4, 5].map(|copies| [[A, B], [B, C]].map(|at| failures(copies, &at, (130, 120), 70)));
     assert_eq!(failed, [[0; 2]; 3]);
 }
+
+#[test]
+fn a_burst_of_recipes_that_travel_ahead_of_their_entries_is_saved() {
+    baton_known::still_fails("a-burst-of-large-recipes-times-out", "were not saved", || {
+        let failed = failures(3, &[B, C], (50, 500), 70);
+        assert!(failed == 0, "{failed} were not saved");
+    });
+}

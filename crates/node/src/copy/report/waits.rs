@@ -652,6 +652,12 @@ mod tests {
     }
 
     #[test]
+    fn a_serving_copy_names_the_writes_that_it_has_yet_to_merge() {
+        let waits = waits_after(State::Serving, Readiness::Voting, |it, _| it.unsaved = 5_000);
+        assert!(waits.iter().any(|it| it.reason.contains("not saved yet")), "{waits:?}");
+    }
+
+    #[test]
     fn a_copy_whose_disk_is_lost_advises_no_grant_that_would_be_refused() {
         for loss in [None, Some(points::Loss::Empty)] {
             let waits = waits_after(State::CatchingUp, Readiness::CatchingUp, |it, _| {

@@ -56,7 +56,7 @@ pub struct Watcher {
     spoke_at: u64,
     points: Vec<PointId>,
     /// What it was last given of each point.
-    given: Vec<Option<([Option<f64>; 2], Quality)>>,
+    given: Vec<Option<Gist>>,
     _share: OwnedSemaphorePermit,
 }
 
@@ -191,10 +191,7 @@ impl Watcher {
         let sent_ms = self.began.get_or_insert_with(Instant::now).elapsed().as_millis() as u64;
         let Self { service, points, given, .. } = self;
         let news = points.iter().zip(given).zip(readings).filter_map(|((&id, given), reading)| {
-            let shown = (
-                [reading.forced.or(reading.latest()), reading.unsaved.and(reading.value)],
-                reading.quality,
-            );
+            let shown = gist(&reading);
             let is_news = given.replace(shown) != Some(shown);
             is_news.then(|| (service.line().name_of_readable(id), reading.into()))
         });
@@ -204,5 +201,24 @@ impl Watcher {
             sent_ms,
             revision: service.line().revision.number,
         }
+    }
+}
+
+/// What is news if it changes: the newest value, the saved one beside an unsaved, and the quality.
+type Gist = (Option<f64>, Option<f64>, Quality);
+
+fn gist(reading: &Reading) -> Gist {
+    (reading.forced.or(reading.latest()), reading.unsaved.and(reading.value), reading.quality)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_saved_value_is_news_beside_the_same_unsaved_one() {
+        let beside =
+            |value| gist(&Reading { value: Some(value), unsaved: Some(9.0), ..Reading::NONE });
+        assert_ne!(beside(1.0), beside(2.0));
     }
 }

@@ -1,0 +1,41 @@
+//! Every command says so if only a survivor has its change.
+
+use std::fs;
+
+use crate::harness::{Plant, Site};
+
+const LINE: &str = r#"
+name = "tank"
+copy = [
+  { name = "a", address = "127.0.0.1" },
+  { name = "b", address = "127.0.0.2" },
+  { name = "c", address = "127.0.0.3" },
+]
+gateway = [{ name = "g1", address = "127.0.0.4", simulate = true }]
+
+[[unit]]
+name = "T"
+gateways = ["g1"]
+points = [{ name = "LEVEL", span = [0, 100] }]
+actuators = [{ name = "V", safe = 0 }]
+alarms = [{ name = "LOW", when = "LEVEL < 1", text = "empty" }]
+"#;
+
+#[test]
+fn an_acknowledgement_and_a_shelf_at_a_survivor_say_that_they_are_not_saved() {
+    let site = Site::new();
+    fs::write(
+        site.path("tank.toml"),
+        LINE.replace("127.0.0.", site.address(0).trim_end_matches('0')),
+    )
+    .unwrap();
+    site.ok("init plant --from tank.toml");
+    let plant = Plant::run(site);
+    plant.site.wait_for_row("alarms", &["unacknowledged", "T-LOW"]);
+    plant.kill(&["a", "b"]);
+    plant.site.wait_for_health("no_output");
+    plant.site.ok("arbiter grant plant --line tank --survivor c --yes");
+    for command in ["acknowledge T-LOW", "shelve T-LOW --for 1h"] {
+        assert!(plant.site.ok(command).contains("NOT SAVED"), "{command}");
+    }
+}
