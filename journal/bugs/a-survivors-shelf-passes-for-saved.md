@@ -6,4 +6,4 @@
 
 **Fix.** They say `NOT SAVED`, as `baton set` does.
 
-**Test.** `an_acknowledgement_and_a_shelf_at_a_survivor_say_that_they_are_not_saved`.
+**Test.** `an_acknowledgement_and_a_shelf_at_a_survivor_say_that_they_are_not_saved_and_so_do_their_records`.

@@ -22,7 +22,8 @@ alarms = [{ name = "LOW", when = "LEVEL < 1", text = "empty" }]
 "#;
 
 #[test]
-fn an_acknowledgement_and_a_shelf_at_a_survivor_say_that_they_are_not_saved() {
+fn an_acknowledgement_and_a_shelf_at_a_survivor_say_that_they_are_not_saved_and_so_do_their_records()
+ {
     let site = Site::new();
     fs::write(
         site.path("tank.toml"),
@@ -38,4 +39,9 @@ fn an_acknowledgement_and_a_shelf_at_a_survivor_say_that_they_are_not_saved() {
     for command in ["acknowledge T-LOW", "shelve T-LOW --for 1h"] {
         assert!(plant.site.ok(command).contains("NOT SAVED"), "{command}");
     }
+    plant.kill(&["c"]);
+    plant.restart(&["a", "b", "c"]);
+    plant.site.wait_for_health("healthy");
+    plant.site.wait_for_row("records", &["T-LOW.SHELVE", "0 → 1"]);
+    assert!(plant.site.ok("records --json").contains("set to 1, without a majority"));
 }

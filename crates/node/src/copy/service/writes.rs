@@ -24,6 +24,17 @@ fn answer_to(
     WriteAnswer { saved, versions: (request.points, version.to_string()), repeat: is_repeat }
 }
 
+/// How the record of a survivor's write begins.
+fn survivors_remark(caller: &Caller, request: &WriteRequest) -> Remark {
+    let mut points = request.points.iter();
+    let (point, value) = points.next().unwrap_or_default();
+    let text = match points.len() {
+        0 => format!("set to {value}, without a majority"),
+        more => format!("set to {value}, with {more} more, without a majority"),
+    };
+    Remark::new(RecordKind::Write, point, text).by(caller)
+}
+
 impl Service {
     /// Writes a batch, and waits until it is saved.
     pub async fn write(
@@ -110,7 +121,7 @@ impl Service {
             self.check_meanings(request)?;
             let values = batch.iter().map(|&(point, value)| Ok((point, self.fit(point, value)?)));
             let values = values.collect::<Result<Vec<_>, Refusal>>()?;
-            let note = self.note_of(caller, &values, ledger);
+            let note = self.note_of(caller, request, &values, ledger);
             let mut write = Write {
                 values,
                 conditions: self.conditions(request)?,
@@ -119,6 +130,7 @@ impl Service {
                 note: Some(note.into()),
                 ..Write::default()
             };
+
             let result = self.save(&mut write, terms).await;
             if result != Err(Error::Revised)
                 || !self.await_revision(began + self.patience_for(&batch)).await
@@ -134,9 +146,10 @@ impl Service {
         match result {
             Ok(points::Written { is_repeat: false, saved, .. }) => {
                 caller.count_change();
+                // Under protocol 14, a survivor's write has no entry to carry its record.
                 let drops_notes = self.line().protocol < points::ADOPTION_PROTOCOL;
                 if !saved && drops_notes && ledger == Ledger::Changes {
-                    self.record_unsaved(caller, request);
+                    self.record(&survivors_remark(caller, request));
                 }
             }
             Err(Error::HaltedUnsaved) => self.latest().record_halts(caller, request, terms),
@@ -148,8 +161,18 @@ impl Service {
         result.map_err(|error| self.refusal(error))
     }
 
-    fn note_of(&self, caller: &Caller, values: &[(PointId, f64)], ledger: Ledger) -> points::Note {
-        let mut note = Remark::new(RecordKind::Write, "", "").by(caller).note(ledger);
+    fn note_of(
+        &self,
+        caller: &Caller,
+        request: &WriteRequest,
+        values: &[(PointId, f64)],
+        ledger: Ledger,
+    ) -> points::Note {
+        let remark = match self.change(|thread, now| thread.state(now)) {
+            State::Survivor => survivors_remark(caller, request),
+            _ => Remark::new(RecordKind::Write, "", "").by(caller),
+        };
+        let mut note = remark.note(ledger);
         note.signatures = self.signatures(caller, values);
         if self.line().protocol >= records::PROTOCOL && self.is_latest() {
             let gloss = self.change(|thread, now| {
@@ -173,16 +196,6 @@ impl Service {
                 terms.key.as_ref().map(|key| key_of(caller, &format!("{key} {tag}"), request));
             self.record_once(key, &Remark::new(RecordKind::Write, tag, text).by(caller));
         }
-    }
-
-    /// Under protocol 14, a survivor's write has no entry to carry its record.
-    fn record_unsaved(&self, caller: &Caller, request: &WriteRequest) {
-        let Some((point, value)) = request.points.iter().next() else { return };
-        let text = match request.points.iter().len() - 1 {
-            0 => format!("set to {value}, without a majority"),
-            more => format!("set to {value}, with {more} more, without a majority"),
-        };
-        self.record(&Remark::new(RecordKind::Write, point, text).by(caller));
     }
 
     /// For how long a write may be begun again. An order is dated anew then, and must not pass a halt by that.
