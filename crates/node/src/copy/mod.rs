@@ -33,7 +33,7 @@ use self::plant_directory::DirectoryFile;
 use self::point_log::PointLog;
 use self::point_thread::PointThread;
 use self::records::{Archivist, Feed};
-pub(crate) use self::records::{Gloss, Parcel as RecordParcel, Remark, alarms::Remembered};
+pub(crate) use self::records::{Gloss, Remark, alarms::Remembered};
 pub use self::report::TurnedAway;
 use self::report::{Adapters, Files, Metrics};
 pub use self::service::{Excess, Refusal, Service, Terms};

@@ -8,6 +8,7 @@ pub mod outputs;
 mod payload;
 mod precedence;
 mod proofs;
+pub mod records;
 mod senders;
 
 use std::collections::BTreeMap;

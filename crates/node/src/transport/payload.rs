@@ -31,7 +31,7 @@ pub enum Payload {
     /// From a copy to the others, since protocol 15.
     Ailments(Vec<baton_api::Ailment>),
     /// Between copies: of the records that one lacks.
-    Records(crate::copy::RecordParcel),
+    Records(super::records::RecordParcel),
 }
 
 /// The number of the revision that a node runs, and a [digest](baton_model::Digests) of what that says.

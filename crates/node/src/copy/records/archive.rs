@@ -12,18 +12,13 @@ use std::path::PathBuf;
 use baton_api::{Record, RecordQuery};
 use baton_model::fingerprint_of_bytes;
 use baton_os::random;
-use serde::{Deserialize, Serialize};
 
 use crate::copy::line_files::LineFiles;
+use crate::transport::records::RecordId;
 
 /// While the disk takes nothing, so many bytes wait. The rest must come from the other copies.
 const MOST_UNWRITTEN: usize = 16 << 20;
 const LONGEST_LINE: u32 = 128 << 10;
-
-/// Names a record at every copy: its time, and a digest of its series and number. A reseed may give a number again,
-/// but not in the same millisecond.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RecordId(u64, u32);
 
 pub struct Archive {
     dir: PathBuf,

@@ -12,7 +12,8 @@ use baton_model::{Copies, CopyId};
 use baton_os::threads::{self, Waker};
 
 use super::archive::Archive;
-use super::exchange::{Exchange, Parcel, Progress};
+use super::exchange::{Exchange, Progress};
+use crate::transport::records::RecordParcel as Parcel;
 
 const FILE_BYTES: u64 = 16 << 20;
 /// Records share one sync in this time, which the log's ledgers bridge.

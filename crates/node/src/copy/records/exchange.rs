@@ -11,9 +11,9 @@ use baton_model::{Copies, CopyId};
 use baton_os::random;
 use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
-use serde::{Deserialize, Serialize};
 
-use super::archive::{Archive, RecordId};
+use super::archive::Archive;
+use crate::transport::records::{Bookmark, RecordId, RecordParcel as Parcel};
 
 const IDS_IN_A_PAGE: usize = 200;
 /// An answer takes no more records once it has so much text, which compresses to a few datagrams.
@@ -25,21 +25,6 @@ const REPEAT_AFTER: Duration = Duration::from_millis(250);
 const ASK_EVERY: Duration = Duration::from_secs(4);
 /// Another copy may have a record a moment before this one does.
 const LACK_COUNTS_AFTER: Duration = Duration::from_millis(500);
-
-#[derive(Serialize, Deserialize)]
-pub enum Parcel {
-    /// For the ids from a bookmark on, and for the records at these positions.
-    Question(u64, Bookmark, Vec<u32>),
-    /// To the question of this number. The records are lines of JSON, deflated.
-    Answer(u64, Bookmark, Vec<RecordId>, Vec<u8>),
-}
-
-/// A position in another copy's archive.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Bookmark {
-    edition: u64,
-    position: u32,
-}
 
 #[derive(Default)]
 pub struct Exchange(BTreeMap<CopyId, Reading>);

@@ -25,7 +25,6 @@ use baton_points::{Ledger, Note, Replacement};
 use serde::{Deserialize, Serialize};
 
 pub use self::archivist::Archivist;
-pub use self::exchange::Parcel;
 pub use self::feed::Feed;
 pub use self::gloss::Gloss;
 pub use self::outbox::Outbox;

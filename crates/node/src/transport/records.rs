@@ -1,0 +1,23 @@
+//! What copies send each other of their records.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub enum RecordParcel {
+    /// For the ids from a bookmark on, and for the records at these positions.
+    Question(u64, Bookmark, Vec<u32>),
+    /// To the question of this number. The records are lines of JSON, deflated.
+    Answer(u64, Bookmark, Vec<RecordId>, Vec<u8>),
+}
+
+/// A position in another copy's archive.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Bookmark {
+    pub edition: u64,
+    pub position: u32,
+}
+
+/// Names a record at every copy: its time, and a digest of its series and number. A reseed may give a number again,
+/// but not in the same millisecond.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RecordId(pub u64, pub u32);
