@@ -7,6 +7,7 @@ mod by_position;
 mod channels;
 mod connection;
 mod evidence;
+mod frames;
 mod knowledge;
 mod link;
 mod mailbox;
@@ -21,7 +22,6 @@ mod server;
 mod stream;
 #[cfg(test)]
 mod tests;
-mod together;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};

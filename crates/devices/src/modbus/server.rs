@@ -23,9 +23,9 @@ use tokio_modbus::client::{Client, rtu};
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
 use self::turns::Turns;
+use super::frames;
 use super::serial::Port;
 use super::stream::{Shared, Stream, connect};
-use super::together;
 
 /// A server that takes one connection must have seen the last one go.
 const PAUSE_AFTER_RESET: Duration = Duration::from_millis(2);
@@ -267,7 +267,7 @@ impl Open {
             Some(_) => {
                 vec![rtu::attach_slave(stream, Slave(unit)).call(requests[0].clone()).await?]
             }
-            None => together::exchange(stream, (unit, first_id), requests).await?,
+            None => frames::exchange(stream, (unit, first_id), requests).await?,
         };
         self.tripwire.iter().filter(|_| is_write(&requests[0])).for_each(Tripwire::disarm);
         Ok(answers)

@@ -50,7 +50,7 @@ fn is_local(device: SocketAddr) -> bool {
     device.ip().is_loopback() || routed.is_ok_and(|source| source.ip() == device.ip())
 }
 
-/// A stream that both the library and [our own reads](super::together) use, one at a time.
+/// A stream that both the library and [our own reads](super::frames) use, one at a time.
 ///
 /// Its end is an error, since the library would give whatever `errno` an earlier call has left behind.
 #[derive(Clone, Debug)]
