@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 /// What has come of one kind of request to a device. It is proven if the device takes no such request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+// The record of formats has a lease's `Proof` already.
+#[serde(rename = "ProofOfAccess")]
 pub enum Proof {
     /// The last of each has worked.
     #[default]
