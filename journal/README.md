@@ -48,6 +48,9 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A second reading of pairs](decisions/a-second-reading-of-pairs.md): devices count by what control needs of them, and a spare's lead that is in doubt must last before it brings a switch. *Current.*
 - [The order of leases shows a switch](decisions/the-order-of-leases-shows-a-switch.md): beside an unheard partner, a state is exact only if no later lease quoted that partner, whatever the copies' clocks say. *Replaced by [leaving a silent spare out](decisions/a-silent-spare-is-left-out.md): it was taken back, since batches were held after single faults.*
 - [A silent spare is left out](decisions/a-silent-spare-is-left-out.md): the holder stops quoting it, and pledges not to switch, so the order of leases alone shows that the writer's state is the last. *Current.*
+- [No provisional restarts](decisions/no-provisional-restarts.md): the setting is deleted, since it could lose a saved write. *Current.*
+- [One account of each device](decisions/one-account-of-each-device.md): a pair's writer, alarms and drains go by what each gateway has proven of each device. *Current.*
+- [Whose answer it is, and whose turn](decisions/whose-answer-it-is.md): a gateway lists the answers that a unit owes, and serves written units first. *Current.*
 
 ## What is true
 
@@ -84,6 +87,9 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [One line's peak](decisions/one-lines-peak.md): a batch of up to 150 points goes in its entry, one answer may stand for several questions, and small writes go round the router. *Current.*
 - [The slowest writes](decisions/the-slowest-writes.md): a gateway overwrites its fence in place, since replacing the file held up every write's sync. *Current.*
 - [Failures in a burst, and the peak that fell](decisions/failures-in-a-burst.md): drive threads go first for a core, and a busy copy asks all its peers to store a write. *Partly replaced by [the ordered log](decisions/the-ordered-log.md): whom a busy copy asks.*
+- [A survivor's writes are entries in waiting](decisions/a-survivors-writes-are-entries.md): they keep their order, keys and records, and all are saved. *Current.*
+- [History that lasts](decisions/history-that-lasts.md): a new history fetches the past before it counts, and records by most clocks. *Current.*
+- [Records are made once, and fetched](decisions/records-are-made-once-and-fetched.md): a record is rendered as its entry is applied. *Current.*
 
 ## Control
 
@@ -114,6 +120,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Which revision a node trusts](decisions/which-revision-a-node-trusts.md): the newest that the plant's key has signed, and a gateway writes by it only after asking the copies. *Current.*
 - [Blocks that connect](decisions/blocks-that-connect.md): a loop without an output reads its users' points, so no wire back is ever drawn or forgotten. *Current.*
 - [Blocks run in the order of their dependencies](decisions/blocks-run-in-order.md): sort them and cut each circle once, so that a start waits only for links that lag. *Current.*
+- [Every output has an owner](decisions/every-output-has-an-owner.md): one sweep puts to rest what no logic claims, and a phase has one account of time. *Current.*
 
 ## Running it
 
@@ -148,6 +155,10 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [What sixty lines cost](decisions/what-sixty-lines-cost.md): calls between crates skip the table, blocks are smaller, and the relay has a worker for every two cores. *Current.*
 - [What an idle line costs](decisions/what-an-idle-line-costs.md): `release` has thin link-time optimisation, the package is trained on running plants, and a device's sensors are kept as runs. Pings and signatures stay. *Partly replaced by [what a node keeps](decisions/what-a-node-keeps.md): pings at ports that are in use.*
 - [What a node keeps](decisions/what-a-node-keeps.md): a gateway keeps only its part of the line, a copy's tables are narrower, and ordinary traffic stands in for pings. *Current.*
+- [A change counts only on the nodes' own word](decisions/a-change-counts-on-the-nodes-word.md): no folder, sleep or silence is taken for proof. *Current.*
+- [A list of tokens names the lists that it was made from](decisions/a-token-list-names-its-ancestors.md): so an old directory cannot undo a revocation. *Current.*
+- [No limit keeps a stop out](decisions/no-limit-keeps-a-stop-out.md): a stop is exempt from its token's limits, and a panic fails only its request. *Current.*
+- [What a revision keeps](decisions/what-a-revision-keeps.md): the plan runs on the holder's state, and what cannot be carried is refused. *Current.*
 
 ## What operators see
 
@@ -160,6 +171,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Asking gateways for actuators](decisions/asking-gateways-for-actuators.md): a copy asks where they stand only while a client reads them. *Current.*
 - [Graphics are rebuilt](decisions/graphics-are-rebuilt.md): a browser gets a tree made from our own lists, and never the file. *Current.*
 - [Forces as orders](decisions/forces-as-orders.md): the log keeps one table, and control keeps each force and its end in the state. *Current.*
+- [One way to show a value](decisions/one-way-to-show-a-value.md): one piece of code gives every view its digits, quality and marks. *Current.*
 
 ## Checking it
 

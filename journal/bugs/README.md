@@ -27,6 +27,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [The test of clock offsets fails if the wall clock is stepped](a-test-of-clock-offsets-meets-a-step.md)
 - [A guide fails the last minute of the tests](a-guide-fails-the-last-minute-of-the-tests.md)
 - [The judge takes steps that missed the valve for a bump](the-judge-takes-missed-steps-for-a-bump.md)
+- [A browser test outran its own search](a-browser-test-outran-its-search.md)
+- [The storms never drew seven hazards](the-storms-never-drew-seven-hazards.md)
 
 ## Saved data is lost
 
@@ -79,6 +81,51 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A long message never arrived among short ones](a-long-message-never-arrived.md)
 - [Large batches starved catching up, and then control](large-batches-starved-catching-up.md)
 - [A copy goes on saving into a deleted file](a-deleted-disk-goes-on-saving.md)
+- [A backup lacks the recipes](a-backup-lacks-the-recipes.md)
+- [A bad sector is never mended](a-bad-sector-is-never-mended.md)
+- [A bad sector kept a line dark](a-bad-sector-keeps-a-line-dark.md)
+- [A briefly full disk is never refilled](a-briefly-full-disk-is-never-refilled.md)
+- [A dose that a revision had cut could not be asked about](a-cut-dose-cannot-be-asked-about.md)
+- [A dose was recorded many times](a-dose-is-recorded-twice.md)
+- [A file that is put back is ignored](a-file-that-is-put-back-is-ignored.md)
+- [A flood of alarms lost its records](a-flood-of-alarms-loses-its-records.md)
+- [A force landed after its deadline](a-force-lands-after-its-deadline.md)
+- [A full disk dropped records, and nothing said so](a-full-disk-drops-records-unannounced.md)
+- [A history cannot mend from new machines](a-history-cannot-mend-from-new-machines.md)
+- [A large line could not confirm a read](a-large-line-cannot-confirm-a-read.md)
+- [A lender's damage becomes a hole](a-lenders-damage-becomes-a-hole.md)
+- [A lone copy showed no records](a-lone-copy-shows-no-records.md)
+- [A mended cut drops the oldest history](a-mended-cut-drops-the-oldest-history.md)
+- [A mending history cuts its answer short](a-mending-history-cuts-its-answer-short.md)
+- [A migration of a running line loses writes](a-migration-of-a-running-line-loses-writes.md)
+- [A past clock error ends all history](a-past-clock-error-ends-all-history.md)
+- [A past clock error hides true history](a-past-clock-error-hides-true-history.md)
+- [A past clock error stops all mending](a-past-clock-error-stops-all-mending.md)
+- [A record showed a value that never was](a-record-shows-a-value-that-never-was.md)
+- [A rename blanked a point's records](a-rename-blanks-a-points-records.md)
+- [A dose that was repeated had no record](a-repeated-dose-is-never-recorded.md)
+- [A reseed lost a running copy's write](a-reseed-loses-a-running-copys-write.md)
+- [A restart hid records from the list](a-restart-hides-records-from-the-list.md)
+- [A restarted survivor made a keyed write twice](a-restarted-survivor-makes-a-keyed-write-twice.md)
+- [A revision rewrote what a point was](a-revision-rewrites-what-a-point-was.md)
+- [A revision turned the repeat of a saved write into a refusal](a-revision-turns-a-saved-repeat-into-a-refusal.md)
+- [A setpoint that was never made was recorded](a-setpoint-that-was-never-made-is-recorded.md)
+- [A slower disk never got back in sync](a-slower-disk-never-gets-back-in-sync.md)
+- [A survivor drove on a replaced value](a-survivor-drives-on-a-replaced-value.md)
+- [A survivor filled up with replaced values](a-survivor-fills-up-with-replaced-values.md)
+- [A survivor's failed write came back](a-survivors-failed-write-comes-back.md)
+- [A survivor's recipe was never saved](a-survivors-recipe-is-never-saved.md)
+- [A survivor's shelf passed for saved](a-survivors-shelf-passes-for-saved.md)
+- [A watch kept an older saved value](a-watch-keeps-an-older-saved-value.md)
+- [An export fails after a blackout](an-export-fails-after-a-blackout.md)
+- [`baton get` showed half of a batch](get-shows-half-a-batch.md)
+- [History gives old values the new unit](history-gives-old-values-the-new-unit.md)
+- [History ignores a time's offset](history-ignores-a-times-offset.md)
+- [One slow clock deletes the others' history](one-slow-clock-deletes-the-others-history.md)
+- [Recipes pushed records out before they were archived](recipes-push-records-out-unarchived.md)
+- [Refused writes cost the next one its record](refused-writes-cost-the-next-its-record.md)
+- [Replacing each copy erases the history](replacing-each-copy-erases-the-history.md)
+- [Replacing each copy erased the records](replacing-each-copy-erases-the-records.md)
 
 ## Machinery moves when it should not
 
@@ -167,6 +214,83 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A restarted gateway's first command has old settings](a-restarted-gateway-gets-old-settings-first.md)
 - [A survivor's first write is answered, and ignored](a-survivors-first-write-is-ignored.md)
 - [A reading that equals its limit trips nothing](an-equal-reading-trips-nothing.md)
+- [A batch completes without its pump's device](a-batch-completes-without-its-pumps-device.md)
+- [A batch takes the next batch's amount](a-batch-takes-the-next-batchs-amount.md)
+- [A blackout drops the hold's orders](a-blackout-drops-the-holds-orders.md)
+- [A broken rack puts off another's switch](a-broken-rack-puts-off-anothers-switch.md)
+- [A cut-off gateway takes the only connection](a-cut-off-gateway-takes-the-only-connection.md)
+- [A cut-off writer keeps a meter](a-cut-off-writer-keeps-a-meter.md)
+- [A dark pair is called healthy](a-dark-pair-is-called-healthy.md)
+- [An edit that was never applied let a second line take a valve](a-draft-lets-two-lines-drive-one-valve.md)
+- [A drain opens a valve that was shut](a-drain-opens-a-valve-that-was-shut.md)
+- [A drain stops a running rack](a-drain-stops-a-running-rack.md)
+- [A drain trusts a spare that cannot write](a-drain-trusts-a-spare-that-cannot-write.md)
+- [A failed probe leaves the kettle hot](a-failed-probe-leaves-the-kettle-hot.md)
+- [A failed start lies in wait for the majority](a-failed-start-lies-in-wait-for-the-majority.md)
+- [A feed that is passed in and out stays open on a hold](a-feed-passed-in-and-out-stays-open-on-hold.md)
+- [A flapping writer keeps the only connection](a-flapping-writer-keeps-the-only-connection.md)
+- [A flickering question erased its batch](a-flickering-question-erases-the-batch.md)
+- [A float's fault code reads good](a-floats-fault-code-reads-good.md)
+- [A flush pump runs on once its batch is held](a-flush-pump-runs-on-once-its-batch-is-held.md)
+- [A hold cuts a timed charge short](a-hold-cuts-a-timed-charge-short.md)
+- [A hold in a short outage leaves the feed open](a-hold-in-a-short-outage-leaves-the-feed-open.md)
+- [A hold just after the start is dropped](a-hold-just-after-the-start-is-dropped.md)
+- [A hold stops the kettle's stirrer](a-hold-stops-the-kettles-stirrer.md)
+- [A hung disk keeps the spare out](a-hung-disk-keeps-the-spare-out.md)
+- [A latched program goes on after the safe state](a-latched-program-goes-on-after-the-safe-state.md)
+- [A limit that limits nothing](a-limit-that-limits-nothing.md)
+- [A long expression is always bad](a-long-expression-is-always-bad.md)
+- [A lost memory leaves a held batch's pump on](a-lost-memory-leaves-a-held-batchs-pump-on.md)
+- [A rack passed to another gateway while its old one was cut off](a-moved-valve-gets-two-writers.md)
+- [A mute display stops a rack unseen](a-mute-display-stops-a-rack-unseen.md)
+- [A phase's clock skips short upsets](a-phases-clock-skips-short-upsets.md)
+- [A plain restore opens a valve](a-plain-restore-opens-a-valve.md)
+- [A plain restore starts a pump](a-plain-restore-starts-a-pump.md)
+- [A proportional override keeps its valve shut](a-proportional-override-keeps-its-valve-shut.md)
+- [A pump outlives its aborted phase](a-pump-outlives-its-aborted-phase.md)
+- [A pump renamed to a spare runs on](a-pump-renamed-to-a-spare-runs-on.md)
+- [A question shows words that the phase replaced](a-question-shows-words-that-the-phase-replaced.md)
+- [A reading of zero is not zero](a-reading-of-zero-is-not-zero.md)
+- [A refused writer is not replaced](a-refused-writer-is-not-replaced.md)
+- [A refusing rack cuts another's doses](a-refusing-rack-cuts-anothers-doses.md)
+- [A gateway was stopped before its rack had taken the safe values](a-removed-gateway-leaves-its-pump-on.md)
+- [A line was removed with its valve open](a-removed-line-leaves-its-valve-open.md)
+- [A removed phase leaves its pump running](a-removed-phase-leaves-its-pump-running.md)
+- [A rescaled valve shut unannounced](a-rescaled-valve-shuts-unannounced.md)
+- [A restart takes a sensor's answer for a valve's](a-restart-takes-a-sensor-for-a-valve.md)
+- [A returning majority undid a program's assignments](a-returning-majority-undoes-a-programs-assignments.md)
+- [A saved abort is wiped by the next write](a-saved-abort-is-wiped-by-the-next-write.md)
+- [A shared pump's safe state holds no batch](a-shared-pumps-safe-state-holds-no-batch.md)
+- [A slow rack stops a pump just started](a-slow-rack-stops-a-pump-just-started.md)
+- [A spare outvotes a dark section](a-spare-outvotes-a-dark-section.md)
+- [A removed pump ran on, since an old share gave it to another line](a-stale-share-leaves-a-removed-pump-on.md)
+- [A stopped phase's outputs stay good](a-stopped-phases-outputs-stay-good.md)
+- [A stopping batch doses again after a blackout](a-stopping-batch-doses-again-after-a-blackout.md)
+- [A survivor's abort is called a failure](a-survivors-abort-is-called-a-failure.md)
+- [A switch drops a saved move](a-switch-drops-a-saved-move.md)
+- [A takeover shuts a feed](a-takeover-shuts-a-feed.md)
+- [A timed charge overruns after the safe state](a-timed-charge-overruns-after-the-safe-state.md)
+- [A total hides what it missed at the start](a-total-hides-what-it-missed-at-the-start.md)
+- [A total that is zeroed in starting is not](a-total-that-is-zeroed-in-starting-is-not.md)
+- [A withdrawn order opens a valve](a-withdrawn-order-opens-a-valve.md)
+- [`ABS` is negative, and midnight does not wrap](abs-is-negative-and-midnight-does-not-wrap.md)
+- [An abort between steps leaves the kettle hot](an-abort-between-steps-leaves-the-kettle-hot.md)
+- [An abort leaves a phase's pump running](an-abort-leaves-a-phases-pump-running.md)
+- [An argument after a named one is dropped](an-argument-after-a-named-one-is-dropped.md)
+- [An adapter's echo passes for inputs](an-echo-passes-for-inputs.md)
+- [An ended force leaves a pump on](an-ended-force-leaves-a-pump-on.md)
+- [An interlock on a square root never trips](an-interlock-on-a-square-root-never-trips.md)
+- [Dead meters trip their neighbour's pump](dead-meters-trip-their-neighbours-pump.md)
+- [Forcing an interlock to `nan` bypasses it](forcing-an-interlock-to-nan-bypasses-it.md)
+- [One connection keeps another rack dark](one-connection-keeps-another-rack-dark.md)
+- [One damaged frame trips a pump](one-damaged-frame-trips-a-pump.md)
+- [One late answer swaps sensors for good](one-late-answer-swaps-sensors-for-good.md)
+- [One mute rack darkens the whole pair](one-mute-rack-darkens-the-whole-pair.md)
+- [Slow polls that come due together trip a pump](slow-polls-all-at-once-trip-a-pump.md)
+- [The plan hid a rewired pump's trip](the-plan-hides-a-rewired-pumps-trip.md)
+- [Two answers at once lose one](two-answers-at-once-lose-one.md)
+- [Two engineers gave one valve to two lines](two-lines-drive-one-valve.md)
+- [Two tags become one in an interlock](two-tags-become-one-in-an-interlock.md)
 
 ## An epoch falls, or output is late
 
@@ -249,6 +373,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [An election waits for a starting copy's silence, or is held again after it](an-election-waits-for-a-silence.md)
 - [A survivor that cannot drive holds up the majority](a-survivor-that-cannot-drive-holds-up-the-majority.md)
 - [A dead holder's late renewal holds up its successor](a-late-renewal-holds-up-a-successor.md)
+- [A gateway's restart was shown as a takeover](a-gateways-restart-is-shown-as-a-takeover.md)
+- [A switch just after a takeover forgets the state](a-switch-just-after-a-takeover-forgets-the-state.md)
 
 ## An answer is wrong
 
@@ -321,6 +447,88 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [`baton check` accepts a line that can never be published](a-line-too-large-to-publish.md)
 - [The catalog's last point needed an engineer](the-catalogs-last-point-needed-an-engineer.md)
 - [A batch fails at a line's peak, with no fault](a-batch-fails-at-a-lines-peak.md)
+- [A batch starts without its refused amount](a-batch-starts-without-its-refused-amount.md)
+- [A batch's record hides a force](a-batchs-record-hides-a-force.md)
+- [A burst of recipes failed over a long link](a-burst-of-recipes-fails-over-a-long-link.md)
+- [A condition passed in another unit](a-condition-passes-in-another-unit.md)
+- [No client trusted a copy that joined at a new gateway's address](a-copy-beside-a-new-gateway-is-never-trusted.md)
+- [A copy seemed to show a part of a write](a-copy-can-show-part-of-a-write.md)
+- [A copy named a replaced machine](a-copy-names-a-replaced-machine.md)
+- [A copy that had missed a revocation was called down](a-copy-that-missed-a-revocation-is-called-down.md)
+- [A corrected turn stays refused](a-corrected-turn-stays-refused.md)
+- [A dead program was shown as running](a-dead-program-is-shown-running.md)
+- [A machine that died in a rotation could not be replaced](a-death-in-a-rotation-cannot-be-mended.md)
+- [A dose takes the last one's opening for its own](a-dose-takes-the-last-ones-opening-for-its-own.md)
+- [A drain overlooks a node with no host](a-drain-overlooks-a-node-with-no-host.md)
+- [A copy's own alarms stood only at that copy](a-failed-disk-raises-no-alarm.md)
+- [A program's fault named the wrong line after a revision](a-faults-mark-stays-on-its-old-line.md)
+- [A first dose was called a repeat](a-first-dose-is-called-a-repeat.md)
+- [A force's refusal named a false range](a-force-names-a-false-range.md)
+- [A force outlasts a phase that cannot run](a-force-outlasts-a-phase-that-cannot-run.md)
+- [A frozen writer keeps the only connection](a-frozen-writer-keeps-the-only-connection.md)
+- [A gateway with a full disk was called silent](a-full-gateway-is-called-silent.md)
+- [A gateway's crash fired no alert](a-gateways-crash-fires-no-alert.md)
+- [A lone writer's network may fail](a-lone-writers-network-may-fail.md)
+- [A long revision's summary hid its removals](a-long-revision-hides-its-removals.md)
+- [A moved sensor froze in a watch](a-moved-sensor-freezes-in-a-watch.md)
+- [A machine that a revision named could not be drained](a-named-machine-cannot-be-drained.md)
+- [A needed holder is called needless](a-needed-holder-is-called-needless.md)
+- [Prometheus could not scrape a copy at a new address](a-new-copy-cannot-be-watched.md)
+- [A new interlock ended another's bypass](a-new-interlock-ends-anothers-bypass.md)
+- [A point's range could not be subscribed to](a-range-cannot-be-subscribed-to.md)
+- [A line that was removed and added again never started](a-remade-line-never-starts.md)
+- [A replaced machine never published to the broker](a-replaced-machine-loses-the-broker.md)
+- [A restore writes the old unit](a-restore-writes-the-old-unit.md)
+- [A revision hung up on every OPC UA client](a-revision-hangs-up-on-every-opc-ua-client.md)
+- [A revision wiped what an operator was typing](a-revision-wipes-an-operators-work.md)
+- [A rollback revived a value that did not fit](a-rollback-revives-a-value-that-did-not-fit.md)
+- [A renamed parameter swapped a batch's amount](a-rollback-swaps-a-batchs-amount.md)
+- [A saved choice changed its meaning](a-saved-choice-changes-its-meaning.md)
+- [A second loss of memory came acknowledged](a-second-loss-of-memory-comes-acknowledged.md)
+- [A unit that stays a request behind is misread](a-serial-answer-can-be-too-late.md)
+- [A sixth copy's birth number overflowed](a-sixth-copys-birth-number-overflows.md)
+- [A slow viewer takes the history from others](a-slow-viewer-takes-the-history-from-others.md)
+- [A start that is not taken stands](a-start-that-is-not-taken-stands.md)
+- [The console showed a stopped motor as running](a-stopped-motor-is-shown-running.md)
+- [A stray quote swallows the rest of a sheet](a-stray-quote-swallows-the-rest-of-a-sheet.md)
+- [A survivor, or a remade line, is refused by its rack](a-survivor-is-refused-by-its-rack.md)
+- [A survivor's spare is called needless](a-survivors-spare-is-called-needless.md)
+- [Trends and their exports misstated the past](a-trend-misstates-the-past.md)
+- [A turn ignores its device's limits](a-turn-ignores-its-devices-limits.md)
+- [A typed number was saved in another unit](a-typed-number-is-saved-in-another-unit.md)
+- [A unit is sent raw to the terminal](a-unit-is-sent-raw-to-the-terminal.md)
+- [A viewer could hide an alarm from the next operator](a-viewer-hides-an-alarm.md)
+- [An acknowledgement covered the next trip](an-acknowledgement-covers-the-next-trip.md)
+- [An added copy could not be given the line](an-added-copy-cannot-be-given-the-line.md)
+- [`monitor` failed after a second line was added](an-added-line-cannot-be-watched.md)
+- [Every machine refused the first disks of an added line](an-added-line-cannot-get-its-disks.md)
+- [An alarm's old value was shown as live](an-alarms-old-value-is-shown-live.md)
+- [The audit misorders a replaced gateway](an-audit-misorders-a-replaced-gateway.md)
+- [The audit passes a dark pair](an-audit-passes-a-dark-pair.md)
+- [The audit passes a truncated log](an-audit-passes-a-truncated-log.md)
+- [The audit passes an emptied log](an-audit-passes-an-emptied-log.md)
+- [An exported description becomes a formula](an-exported-description-becomes-a-formula.md)
+- [An import takes thousands for decimals](an-import-takes-thousands-for-decimals.md)
+- [The old release's `upgrade finish` finished nothing, and succeeded](an-old-finish-says-done.md)
+- [`apply --stopped` took a running line for stopped](apply-stopped-passes-a-running-line.md)
+- [Chattering sensors erased a high alarm](chattering-sensors-erase-a-high-alarm.md)
+- [FindServers ignored a forwarded port](find-servers-ignores-a-forwarded-port.md)
+- [Finishing an upgrade crashes the line](finishing-an-upgrade-crashes-the-line.md)
+- [Forces and bypasses went unmarked](forces-and-bypasses-go-unmarked.md)
+- [`baton get` showed a small value as zero](get-shows-a-small-value-as-zero.md)
+- [OPC UA refused a Float at a span's end](opc-ua-refuses-a-float-at-a-spans-end.md)
+- [OPC UA took a write in the old unit](opc-ua-takes-a-write-in-the-old-unit.md)
+- [Sparkplug sent new values in the old unit](sparkplug-sends-new-values-in-the-old-unit.md)
+- [The console hid values on small screens](the-console-hides-values-on-small-screens.md)
+- [The console rounded values away](the-console-rounds-a-value-away.md)
+- [The kettle goes on past its pH](the-kettle-goes-on-past-its-ph.md)
+- [The later of two operators wins](the-later-of-two-operators-wins.md)
+- [The later of two recipes starts](the-later-of-two-recipes-starts.md)
+- [The overview misstated whole lines](the-overview-misstates-a-line.md)
+- [The plan overlooked a bypass](the-plan-overlooks-a-bypass.md)
+- [The plan overlooked a returning value](the-plan-overlooks-a-returning-value.md)
+- [`baton watch` called a lost line good](watch-calls-a-lost-line-good.md)
+- [`baton watch` kept the catalog of its start](watch-keeps-the-catalog-of-its-start.md)
 
 ## Security, crashes and hangs
 
@@ -370,3 +578,25 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [Two false alarms on paired lines](two-false-alarms-on-paired-lines.md)
 - [Recipes can delay a start](recipes-can-delay-a-start.md)
 - [Fourteen storms of fifty thousand](fourteen-storms-of-fifty-thousand.md)
+- [A disk that was full for a second brought a revoked token back](a-briefly-full-disk-revives-a-revoked-token.md)
+- [A machine with a copy and the only gateway could not be replaced](a-dead-copy-and-gateway-cannot-be-replaced.md)
+- [A gateway that missed the replacement of every copy was never driven again](a-gateway-that-was-away-never-returns.md)
+- [A line whose new copy had no vote was called healthy](a-half-replaced-line-is-called-healthy.md)
+- [A token for a plant's only line opened the next line too](a-lines-token-opens-a-later-line.md)
+- [A gateway refused to start, long after it had been given another line's rack](a-moved-rack-keeps-a-gateway-from-starting.md)
+- [A new token brought a revoked one back](a-new-token-revives-a-revoked-one.md)
+- [A copy that had left its line kept its whole machine down](a-removed-copy-stops-its-host.md)
+- [No rotation worked after a machine had been replaced](a-replaced-machine-blocks-every-rotation.md)
+- [Half of a row of stops were refused](a-row-of-stops-is-refused.md)
+- [No machine could be replaced under a site's own authority](a-sites-own-authority-bars-replacing.md)
+- [Adapters stayed down after a change to a site's own authority](a-sites-own-authority-stops-the-adapters.md)
+- [A token drove the gateway that it was to leave out](a-token-drives-the-gateway-it-leaves-out.md)
+- [A viewer's searches locked an operator out](a-viewers-searches-lock-an-operator-out.md)
+- [A stop over OPC UA was dropped at a restarted copy](an-opc-ua-stop-is-dropped-at-a-restarted-copy.md)
+- [A change that waited for a new copy was called applied](an-unfinished-change-is-called-applied.md)
+- [An upgrade was finished just after a copy had stopped](finish-passes-a-dead-node.md)
+- [One token's doses got another's stop refused](one-tokens-doses-get-anothers-stop-refused.md)
+- [Parsing numbers outlasts the cycle](parsing-numbers-outlasts-the-cycle.md)
+- [Removing a gateway ended every copy, and none started again](removing-a-gateway-kills-every-copy.md)
+- [No node started after a revision had reordered the nodes](reordered-copies-never-start-again.md)
+- [Writing a count of alarms killed every copy](writing-an-alarm-count-kills-every-copy.md)
