@@ -8,4 +8,4 @@
 
 **Fix.** A log that fails counts as a disk that fails. Copies believe that while they hear the gateway on the point plane, and name it in place of the silence.
 
-**Test.** `a_gateway_that_cannot_log_takes_no_commands_until_it_can_again`.
+**Test.** `a_gateway_whose_log_alone_fails_is_not_called_silent` and `a_gateway_that_cannot_log_takes_no_commands_until_it_can_again`.

@@ -91,6 +91,23 @@ fn a_gateway_that_cannot_log_takes_no_commands_until_it_can_again() {
 }
 
 #[test]
+fn a_gateway_whose_log_alone_fails_is_not_called_silent() {
+    let plant = Plant::start("");
+    restart_after(&plant, "g1", "trap '' XFSZ");
+    let holder = plant.site.wait_for_health("healthy")["holder"].as_str().unwrap().to_owned();
+    plant.wait_for_command("g1", &holder);
+    let (log, pid) =
+        (plant.site.path("plant/lines/line-01/g1/log"), plant.supervisor.pid(&id("g1")).unwrap());
+    // As on a full disk, small files can still be written in place, but the log can neither grow nor begin anew.
+    fs::rename(&log, plant.site.path("log")).and_then(|()| fs::write(&log, "")).unwrap();
+    run(&format!("prlimit --pid {pid} --fsize=8192:"));
+    wait_for_status(&plant, "a", |status| {
+        status.gateways[0].link == Link::Silent && status.gateways[0].disk_fails
+    });
+    plant.site.wait_for_row("alarms", &["SYS-GATEWAY-g1", "its disk is full"]);
+}
+
+#[test]
 fn a_copy_without_its_disk_answers_only_its_status_until_it_has_every_saved_write() {
     let plant = Plant::start("");
     let saved = block_on(plant.client("a").write(&[(RECIPE, 7.0)])).unwrap().versions;

@@ -78,8 +78,14 @@ def rivals(plant, page):
 
     plant.baton("force", "set", "K1-TEMP", "90", "--for", "1h")
     expect(page.get_by_label("Record of batch 1")).to_contain_text("K1-TEMP 90 forced")
+    button(page, "Hold").click()
+    expect(page.locator(".batch-state")).to_have_text("Held")
+    confirm(page, button(page, "Resume"))
+    expect(page.locator(".batch-state")).to_have_text("Running")
     plant.kill("g1", "g1b")
     expect(page.locator(".batch-state")).to_have_text("Not known to be running")
+    go(page, "line-01/records")
+    expect(page.locator("tr", has_text="BATCH.RESTART")).to_contain_text(["restart the batch"])
 
 
 with Plant(sys.argv[2]) as plant, browser(plant.manifest["console"]) as page:

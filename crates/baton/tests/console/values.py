@@ -6,7 +6,7 @@ import time
 from datetime import datetime
 
 from playwright.sync_api import expect
-from rig import Plant, browser, confirm, eventually, go, picture, shown
+from rig import Plant, browser, confirm, enter, eventually, go, picture, shown
 from steps import button, depths, export, pen, receipt
 
 
@@ -100,6 +100,25 @@ def typed_forces(plant, page):
         page.get_by_label("Value").fill(typed)
         confirm(page, button(page, "Force"))
         expect(receipt(page)).to_contain_text(verdict)
+
+
+def records(plant, page):
+    go(page, "line-01/loops/T-TIC")
+    eventually(lambda: plant.value("T-TIC.OUT") > 1, "the valve to open")
+    button(page, "MAN").click()
+    expect(page.get_by_label("T-TIC.MAN")).to_be_enabled()
+    eventually(lambda: plant.value("T-TIC.ACTUAL") == 0, "manual")
+    output = plant.value("T-TIC.OUT")
+    enter(page, "T-TIC.MAN", 55)
+    expect(receipt(page)).to_contain_text("Saved T-TIC.MAN")
+    plant.baton("set", "T-TAH.SHELVE=1")
+    go(page, "line-01/records")
+    page.get_by_role("searchbox").fill("t-tic.man")
+    what = page.locator("tbody td.text")
+    expect(what).to_have_text([re.compile("→ 55")])
+    assert abs(float(what.inner_text().split()[0]) - output) < 0.01, (what.inner_text(), output)
+    page.get_by_role("searchbox").fill("t-tah")
+    expect(page.locator("tr", has_text="engineer")).to_contain_text([re.compile("T-TAH.SHELVE.*shelve")])
 
 
 def open_flow(page):

@@ -130,6 +130,11 @@ fn a_token_is_called_revoked_and_anothers_line_is_not_called_silent() {
 }
 
 #[test]
+fn the_records_are_found_in_any_case_and_say_what_changed_from_what() {
+    at_the_skid("values.py", "records", "");
+}
+
+#[test]
 fn of_two_operators_the_first_starts_a_batch_whose_record_names_what_was_forced() {
     in_a_browser_at("batches.py", "rivals", |site| {
         put_kettle(site);
