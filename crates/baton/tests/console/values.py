@@ -118,7 +118,8 @@ def records(plant, page):
     expect(what).to_have_text([re.compile("→ 55")])
     assert abs(float(what.inner_text().split()[0]) - output) < 0.01, (what.inner_text(), output)
     page.get_by_role("searchbox").fill("t-tah")
-    expect(page.locator("tr", has_text="engineer")).to_contain_text([re.compile("T-TAH.SHELVE.*shelve")])
+    button(page, "Alarms").click()
+    expect(page.locator("tr", has_text="engineer")).to_contain_text([re.compile("T-TAH.SHELVE.*shelve for 1 h")])
 
 
 def open_flow(page):

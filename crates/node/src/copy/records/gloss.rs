@@ -124,6 +124,9 @@ impl Gloss {
 }
 
 fn meaning(line: &Line, point: PointId, value: f64) -> Option<String> {
+    if line.alarms.iter().any(|it| it.shelve == point) {
+        return Some(if value > 0.0 { format!("shelve for {value} h") } else { "unshelve".into() });
+    }
     let orders = line
         .batch_units
         .iter()

@@ -47,6 +47,8 @@ pub fn record(line: &Line, replica: &Replica, ledger: Ledger, entry: &BookLine) 
     let acknowledges = |(tag, it): (&String, &Changed)| tag.ends_with(".ACKED") && it.value == 1.0;
     if !record.points.is_empty() && record.points.iter().all(acknowledges) {
         record.kind = RecordKind::Acknowledgement;
+    } else if !record.points.is_empty() && record.points.keys().all(|it| it.ends_with(".SHELVE")) {
+        record.kind = RecordKind::Shelving;
     }
     Some(record)
 }
