@@ -61,9 +61,9 @@ impl AlarmState {
 /// What has happened since an alarm last ran, if it has had to wait for its turn.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Wait {
-    /// When its condition began to hold.
-    pub rising_since: Option<Millis>,
-    /// Whether that has held for its delay, even if it no longer does.
+    /// Whether it is active though `.ACTIVE` says otherwise, or the reverse.
+    pub has_changed: bool,
+    /// Whether it has become active, even if it no longer is.
     pub is_due: bool,
 }
 
@@ -193,32 +193,25 @@ impl AlarmBlock {
         [self.acknowledged, self.shelve].iter().any(|&it| scan.is_written(it))
     }
 
-    /// Whether it is clear, and has cause to be raised, unless that is in doubt.
-    pub fn is_rising(&self, scan: &Scan<'_>) -> Option<bool> {
-        let is_suppressed =
-            self.unless.as_ref().is_some_and(|it| it.test.holds(scan) == Some(true));
-        let is_clear = scan.setting(self.active) == CLEAR && !is_suppressed;
-        if is_clear { self.when.test.holds(scan) } else { Some(false) }
-    }
-
-    /// Whether a rise has lasted for its delay, by its own timer or else since then.
-    pub fn has_outlasted_delay(&self, scan: &Scan<'_>, since: Millis) -> bool {
-        let since = self.changing.since(&scan.next.state).unwrap_or(since);
-        scan.seconds_since(since) >= self.on_delay_s.get(scan)
+    /// Keeps its time and changes no point, for an alarm that must wait for its turn.
+    pub fn watch(&self, scan: &mut Scan<'_>, wait: Wait) -> Wait {
+        let (now, is_due) = self.activity(scan, wait);
+        Wait { has_changed: (now == ACTIVE) != (scan.setting(self.active) == ACTIVE), is_due }
     }
 
     pub fn run(&self, scan: &mut Scan<'_>, wait: Wait) {
-        if let Some(since) = wait.rising_since {
-            self.changing.run_from(scan, since);
-        }
         // `.SHELVED` is positive until control has dealt with the end of a shelf.
-        let (before, was_shelved) = (scan.setting(self.active), scan.setting(self.shelved) > 0.0);
-        let now = self.activity(scan, before, wait.is_due);
+        let was_shelved = scan.setting(self.shelved) > 0.0;
+        let (mut now, is_due) = self.activity(scan, wait);
+        if is_due && now == CLEAR {
+            self.changing.run(scan, false);
+            now = ACTIVE;
+        }
         self.count_shelf(scan);
         scan.reply(self.active, now);
         if scan.setting(self.shelve) > 0.0 || now == SUPPRESSED {
             scan.reply(self.acknowledged, 1.0);
-        } else if now == ACTIVE && (before != ACTIVE || was_shelved) {
+        } else if now == ACTIVE && (is_due || was_shelved) {
             scan.reply(self.acknowledged, 0.0);
             scan.set(self.raised_at, scan.now);
         }
@@ -240,34 +233,35 @@ impl AlarmBlock {
         )
     }
 
-    /// The new value of `.ACTIVE`.
-    fn activity(&self, scan: &mut Scan<'_>, before: f64, is_due: bool) -> f64 {
-        let was_active = before == ACTIVE;
+    /// The new value of `.ACTIVE`, and whether it has become active since its last turn.
+    fn activity(&self, scan: &mut Scan<'_>, wait: Wait) -> (f64, bool) {
+        let before = scan.setting(self.active);
+        let was_active = (before == ACTIVE) != wait.has_changed;
         let (deadband, delay_s) = if was_active {
             (self.deadband.get(scan), self.off_delay_s.get(scan))
         } else {
             (0.0, self.on_delay_s.get(scan))
         };
+        // The delay may have been all but over when the last state was lost.
+        if !was_active && self.when.is_first_since_loss(scan) {
+            self.changing.preset(scan, delay_s);
+        }
         let holds = self.when.check(scan, deadband, true);
         let suppressed = self.unless.as_ref().map_or(Some(false), |it| it.check(scan, 0.0, false));
         let suppressed = suppressed.unwrap_or(before == SUPPRESSED);
-        // The delay may have been all but over when the last state was lost.
-        if scan.is_start && !scan.step.sample.is_new && !was_active && holds.is_some() {
-            self.changing.preset(scan, delay_s);
-        }
         // A reading in doubt neither starts the delay nor starts it again.
         let is_timing = self.changing.since(&scan.next.state).is_some();
         let disagrees = !suppressed && holds.map_or(is_timing, |holds| holds != was_active);
         let changes = self.changing.has_lasted(scan, disagrees, delay_s) && holds.is_some();
-        let changes = changes || is_due && !was_active;
         if changes {
             self.changing.run(scan, false);
         }
-        match was_active != changes {
+        let now = match was_active != changes {
             _ if suppressed => SUPPRESSED,
             true => ACTIVE,
             false => CLEAR,
-        }
+        };
+        (now, wait.is_due || now == ACTIVE && !was_active)
     }
 
     fn count_shelf(&self, scan: &mut Scan<'_>) {

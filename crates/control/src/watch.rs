@@ -44,11 +44,6 @@ impl Timer {
         self.run(scan, is_so).is_some_and(|lasted| lasted >= seconds)
     }
 
-    /// Has it begun then, unless it is running.
-    pub fn run_from(self, scan: &mut Scan<'_>, since: Millis) {
-        scan.set(self.0, self.since(&scan.next.state).unwrap_or(since));
-    }
-
     /// Has it run for this long already.
     pub fn preset(self, scan: &mut Scan<'_>, seconds: f64) {
         scan.set(self.0, scan.now.saturating_sub((seconds * 1000.0).ceil() as Millis).max(1));
@@ -118,6 +113,16 @@ impl Watch {
     pub fn new(layout: &mut Layout<'_>, condition: &Condition) -> Self {
         let _named = layout.name(Scope::Condition(condition));
         Self { test: Test::new(layout, condition), bad: Timer::new(layout) }
+    }
+
+    /// Whether this step has its first good value since control lost its memory. Ask before the check.
+    pub fn is_first_since_loss(&self, scan: &Scan<'_>) -> bool {
+        let is_since_loss = |since| {
+            scan.section.since_lost(&scan.next.state).is_some_and(|it| scan.ago(it) == since)
+        };
+        scan.is_approximate
+            && (scan.is_start || self.bad.since(&scan.next.state).is_some_and(is_since_loss))
+            && self.test.value(scan).is_some()
     }
 
     /// Whether it holds. Without a good value that is unknown at first, and then it is `worst`.

@@ -26,6 +26,8 @@ pub struct Demand {
     pub last_output: f64,
     pub stuck: Option<Stuck>,
     pub was_paused: bool,
+    /// Whether nothing listened to its last output.
+    pub was_unheard: bool,
     /// What its rivals leave of its output's range.
     pub room: (f64, f64),
     /// How far the output of the selector that it feeds was above its own, if it feeds one.
@@ -76,6 +78,8 @@ struct Feedforward {
 struct Sampler {
     trigger: Signal,
     seen: Cell<Option<f32>>,
+    /// The same with all its digits, which a long count needs.
+    seen_exactly: Cell<f64>,
     seen_at: Cell<Millis>,
     measurement: Cell<f32>,
 }
@@ -104,6 +108,7 @@ impl Controller {
             sampler: config.sample.map(|point| Sampler {
                 trigger: layout.signal(point),
                 seen: layout.cell(),
+                seen_exactly: layout.added_cell(),
                 seen_at: layout.cell(),
                 measurement: layout.cell(),
             }),
@@ -124,6 +129,10 @@ impl Controller {
 
     pub fn is_in_step(&self, scan: &Scan<'_>) -> bool {
         scan.get(self.in_step_since) != 0
+    }
+
+    pub fn is_sampled(&self) -> bool {
+        self.sampler.is_some()
     }
 
     /// Whether it can tell when a sample comes, if it waits for them.
@@ -163,6 +172,10 @@ impl Controller {
         let demand = &Demand { measurement, ..*demand };
         // An override waits its proportional term away from the valve. With no integral action, its bias has to see to that.
         let waits_beside_the_valve = self.integral_s.is_none() && demand.passed_over_by.is_some();
+        let passed_over_by = demand.passed_over_by.unwrap_or_default();
+        let is_passed_over = passed_over_by.abs() > ROUNDING.into();
+        let wants_more = tuning.gain * (demand.setpoint - measurement) > 0.0;
+        let is_content = self.select.is_some_and(|it| wants_more == (it == Select::Low));
         let (mut pid, mut offset) = if is_in_step {
             self.resume(scan, demand, shift)
         } else {
@@ -170,14 +183,13 @@ impl Controller {
                 Pid::start(tuning, demand.setpoint, demand.measurement, demand.last_output);
             if waits_beside_the_valve && !keeps_bias {
                 pid.move_bias(demand.last_output, |_| 0.0);
+            } else if is_content && (demand.was_unheard || is_passed_over) && !keeps_bias {
+                pid.move_bias(demand.last_output + passed_over_by, |_| 0.0);
             }
             let offset = pid.memory().integral - (scan.get(self.integral).0 + shift);
             (pid, if keeps_bias { offset } else { 0.0 })
         };
-        let passed_over_by = demand.passed_over_by.unwrap_or_default();
-        let wants_more = tuning.gain * (demand.setpoint - measurement) > 0.0;
-        let is_content = wants_more == (self.select == Some(Select::Low));
-        if waits_beside_the_valve && (is_content || passed_over_by.abs() > ROUNDING.into()) {
+        if waits_beside_the_valve && (is_content || is_passed_over) {
             pid.move_bias(demand.last_output + passed_over_by + offset, |it| {
                 glide(it, scan.elapsed_s)
             });
@@ -187,7 +199,10 @@ impl Controller {
         let retuned = pid.memory().integral;
         let own = pid.step(demand.setpoint, measurement, elapsed_s, limits);
         let output = own.max(demand.room.0).min(demand.room.1);
-        pid.follow(output - own + passed_over_by, elapsed_s);
+        // At a limit its output no longer shows the whole of that term.
+        let is_cut_off = is_content && (own == limits.0 || own == limits.1);
+        let from = if is_cut_off { pid.memory().integral } else { own };
+        pid.follow(output - from + passed_over_by, elapsed_s);
 
         let Memory { integral, slope, .. } = pid.memory();
         if ![own, integral, offset, slope].iter().all(|number| number.abs() < Fixed::LARGEST) {
@@ -218,12 +233,20 @@ impl Controller {
     fn sample(&self, scan: &mut Scan<'_>, measurement: f64, tuning: Tuning) -> (f64, f64) {
         let Some(sampler) = &self.sampler else { return (measurement, scan.elapsed_s) };
         let (trigger, goes_on) =
-            (scan.raw(sampler.trigger).map(|it| it as f32), self.is_in_step(scan));
-        if goes_on && trigger == scan.get(sampler.seen) {
+            (scan.raw(sampler.trigger).unwrap_or_default(), self.is_in_step(scan));
+        let (seen, exactly) = (scan.get(sampler.seen), scan.get(sampler.seen_exactly));
+        // A state of protocol 14 has only the rounded one.
+        let is_seen = if seen == Some(exactly as f32) {
+            trigger == exactly
+        } else {
+            seen == Some(trigger as f32)
+        };
+        if goes_on && is_seen {
             return (scan.get(sampler.measurement).into(), 0.0);
         }
         let waited_s = if goes_on { scan.seconds_since(scan.get(sampler.seen_at)) } else { 0.0 };
-        scan.set(sampler.seen, trigger);
+        scan.set(sampler.seen, Some(trigger as f32));
+        scan.set(sampler.seen_exactly, trigger);
         scan.set(sampler.seen_at, scan.now);
         scan.set(sampler.measurement, measurement as f32);
         // However late a sample is, it repeats the proportional action only once.

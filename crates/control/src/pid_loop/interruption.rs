@@ -2,6 +2,7 @@
 
 use baton_model::Mode;
 
+use super::listener::Absence;
 use super::{Downstream, HANDSHAKE_S, LoopBlock, Others};
 use crate::scan::{Scan, Upset};
 use crate::watch::GRACE_S;
@@ -12,14 +13,19 @@ impl LoopBlock {
     pub(super) fn keep_in_step(&self, scan: &mut Scan<'_>, mode: Mode, upset: Upset) {
         let target = self.target(scan);
         let controls = matches!(mode, Mode::Auto | Mode::Cascade);
-        let is_long_pause = self.paused.has_lasted(scan, !controls, GRACE_S);
+        // Between samples a loop stands still anyway, so to be without a reading then is no pause.
+        let awaits_sample = |mode| self.controller.is_sampled() && mode == Mode::Manual;
+        let is_long_pause =
+            self.paused.has_lasted(scan, !controls && !awaits_sample(mode), GRACE_S);
         let was_outage = upset.is_moved || upset.was_safe || scan.gap > scan.timing.hold;
         if target == Mode::Manual || target != Mode::of(self.target_mode.value(scan.before)) {
             self.controller.forget(scan);
         } else if was_outage || self.is_adrift(scan) || is_long_pause || mode == Mode::Tracking {
             self.controller.fall_out_of_step(scan);
         }
-        let was_idle = !controls || self.paused.since(scan.before).is_some();
+        let was_idle = !controls
+            || self.paused.since(scan.before).is_some()
+            || !scan.is_start && awaits_sample(self.mode(scan.before));
         if was_outage || was_idle && !self.controller.is_in_step(scan) {
             self.follow_measurement(scan);
         }
@@ -30,8 +36,21 @@ impl LoopBlock {
         if scan.read(self.output).is_none() && !scan.is_start {
             self.adopt_output(scan);
         }
+        if scan.is_start && self.is_limit_by_hand(scan) && scan.is_written(self.manual) {
+            self.note_output(scan, scan.setting(self.manual));
+            scan.set(self.is_placed, true);
+        }
         let (is_parked, is_manual) = (scan.get(self.is_parked), self.target(scan) == Mode::Manual);
+        // What it has found is its own, once the loop below has worked to it.
+        let was_heard = !scan.is_start && self.mode(scan.before) == Mode::Manual;
+        let is_found = was_heard && !scan.get(self.is_suspended) && !self.is_limit_by_hand(scan);
+        if self.outage.as_ref().is_some_and(|it| it.is_recent(scan, &self.listeners)) {
+            scan.set(self.is_placed, false);
+        } else if is_found && !matches!(self.downstream, Downstream::Legs(_)) {
+            scan.set(self.is_placed, true);
+        }
         let is_held = is_manual && scan.get(self.is_placed) && !upset.was_safe;
+        let waits = mode == Mode::Initializing && !self.controller.is_in_step(scan);
         match &self.downstream {
             Downstream::Legs(_)
                 if upset.is_moved && is_parked && !upset.was_safe && upset.forced_to.is_none() =>
@@ -46,8 +65,10 @@ impl LoopBlock {
             Downstream::Legs(_) => {}
             // A limit that an operator has set by hand is not to become the valve's position.
             Downstream::Others(Others::Selector { .. }) if is_held => {}
+            Downstream::Others(_)
+                if is_held && self.listeners.absence(scan) < Absence::TakenOut => {}
             Downstream::Others(others) => {
-                let follows = self.is_adrift(scan) || scan.read(self.output).is_none();
+                let follows = waits || scan.read(self.output).is_none();
                 if let Some(output) = others.standing(scan).filter(|_| follows) {
                     scan.set(self.is_placed, false);
                     self.note_output(scan, output);
@@ -60,7 +81,6 @@ impl LoopBlock {
             // The loop below has only been interrupted, and nobody has taken it out of cascade.
             Downstream::Inner(inner) if is_held && inner.target(scan) == Mode::Cascade => {}
             Downstream::Inner(inner) => {
-                let waits = mode == Mode::Initializing && !self.controller.is_in_step(scan);
                 if waits || self.is_adrift(scan) {
                     scan.set(self.is_parked, false);
                     scan.set(self.is_placed, false);
@@ -68,6 +88,11 @@ impl LoopBlock {
                 }
             }
         }
+    }
+
+    /// Whether it is an override in manual. No actuator shows where its output stands: only `.MAN` does.
+    pub(super) fn is_limit_by_hand(&self, scan: &Scan<'_>) -> bool {
+        matches!(self.others(), Some(Others::Selector { .. })) && self.target(scan) == Mode::Manual
     }
 
     /// A revision has added the loop, or given it something else to move.
@@ -94,7 +119,10 @@ impl LoopBlock {
         match &self.downstream {
             Downstream::Legs(_) => false,
             Downstream::Inner(inner) => !inner.controller.is_in_step(scan),
-            Downstream::Others(_) => self.mode(&scan.next.state) == Mode::Initializing,
+            Downstream::Others(_) => {
+                self.mode(&scan.next.state) == Mode::Initializing
+                    && self.listeners.absence(scan) > Absence::Paused
+            }
         }
     }
 

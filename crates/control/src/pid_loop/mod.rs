@@ -5,6 +5,7 @@
 
 mod controller;
 mod interruption;
+mod listener;
 mod others;
 mod rest;
 mod setpoint;
@@ -12,6 +13,7 @@ mod setpoint;
 use baton_model::{LoopPoints, Mode, Remote, Target};
 
 use self::controller::{Controller, Fault};
+use self::listener::{Listeners, Outage};
 use self::others::{Limits, Others};
 use self::setpoint::Setpoint;
 use crate::carry::Scope;
@@ -52,6 +54,8 @@ pub struct LoopBlock {
     setpoint: Setpoint,
     controller: Controller,
     downstream: Downstream,
+    listeners: Listeners,
+    outage: Option<Outage>,
 
     mode: Cell<Option<f32>>,
     output: Source,
@@ -66,7 +70,7 @@ pub struct LoopBlock {
     moved_at: Option<Cell<Millis>>,
     /// Whether tracking placed the output, and nothing has been told to move it since.
     is_parked: Cell<bool>,
-    /// Whether the output was placed at all, and not just found from what lies downstream.
+    /// Whether the output is its own to hold, and not still to be found from what lies downstream.
     is_placed: Cell<bool>,
     /// Whether an outage has latched it, and nothing has been told to move its output since. That
     /// output is then only what was found, and no setpoint for an inner loop to work to.
@@ -133,6 +137,8 @@ impl LoopBlock {
                 Target::Followers(all) => Downstream::Others(Others::followers(layout, all)),
                 Target::Selector(at) => Downstream::Others(Others::selector(layout, *at)),
             },
+            listeners: Listeners::of_feeder(layout, &config.target),
+            outage: Outage::of_master(layout, number),
         }
     }
 
@@ -276,6 +282,7 @@ impl LoopBlock {
         let moved = match mode {
             Mode::Manual => self.manual_move(scan),
             Mode::Auto | Mode::Cascade => self.control(scan, mode, outer).ok(),
+            Mode::Initializing if self.is_limit_by_hand(scan) => self.manual_move(scan),
             Mode::Initializing => self.retreat(scan),
             Mode::Tracking => self.tracked_output,
         };
@@ -342,6 +349,7 @@ impl LoopBlock {
             room: self.limits.room(scan).ok_or(Fault)?,
             passed_over_by,
             stuck: self.stuck_downstream(scan),
+            was_unheard: scan.is_start || self.mode(scan.before) == Mode::Initializing,
             was_paused: self.paused.since(scan.before).is_some(),
         };
         let output = self.controller.run(scan, &demand, self.limits.fixed)?;

@@ -1,5 +1,6 @@
 //! The program driving the simulated resin line, in virtual time.
 
+mod alarm_timing;
 mod alarms;
 mod batches;
 mod connections;
@@ -9,6 +10,7 @@ mod expressions;
 mod floods;
 mod forces;
 mod generated;
+mod interruptions;
 mod loops;
 mod memory;
 mod motors;

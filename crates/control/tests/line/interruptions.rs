@@ -1,0 +1,193 @@
+//! What only interrupts a loop restarts neither it nor the loops that feed it, and moves no output that was set by hand.
+
+use std::time::Duration;
+
+use baton_model::Line;
+
+use crate::rig::{Rig, assert_near};
+
+const FLOW: &str =
+    "name = 'F', pv = 'S1', actuator = 'V', setpoint = 50, gain = 0.3, integral_s = 9";
+const TOP: &str = "name = 'M', pv = 'S2', setpoint = 50, gain = 2, integral_s = 600";
+const FLUSH: &str = "track = { when = ['FLUSH = 1'], output = 100 }";
+
+fn with_loops(loops: &str) -> Rig {
+    let mut rig = Rig::unit(&format!(
+        "points = [{{ name = 'FLUSH', span = [0, 1] }}, {{ name = 'N', span = [0, 999999999] }}]
+         actuators = [{{ name = 'V', safe = 0, rest = 40 }}]\nloops = [{loops}]"
+    ));
+    rig.run(2.0);
+    rig
+}
+
+fn blind(rig: &mut Rig, sensor: &str, seconds: f64, then: f32) {
+    rig.force(sensor, f32::NAN);
+    rig.run(seconds);
+    rig.force(sensor, then);
+    rig.run(0.5);
+}
+
+fn place(rig: &mut Rig, output: f64) {
+    rig.set_together(&[("T-M.MODE", 0.0), ("T-M.MAN", output)], 0.0);
+    rig.run(1.0);
+}
+
+fn flush(rig: &mut Rig) {
+    for value in [1.0, 0.0] {
+        rig.set("T-FLUSH", value);
+        rig.run(3.0);
+    }
+}
+
+#[test]
+fn a_master_in_manual_holds_through_tracking_a_bad_reading_and_a_lost_device() {
+    for ratio in ["", ", ratio = { of = 'S3', limits = [0.25, 0.75] }"] {
+        let mut rig =
+            with_loops(&format!("{{ {TOP} }}, {{ {FLOW}, master = 'M', {FLUSH}{ratio} }}"));
+        place(&mut rig, 30.0);
+        flush(&mut rig);
+        blind(&mut rig, "T-S1", 5.0, 60.0);
+        blind(&mut rig, "T-S3", 1.0, 30.0);
+        for is_lost in [true, false] {
+            rig.lose("T-V", is_lost);
+            rig.run(3.0);
+        }
+        assert_eq!(rig.get("T-M.OUT"), 30.0, "{ratio}");
+    }
+}
+
+#[test]
+fn a_loop_in_manual_follows_the_safe_state_and_then_holds_again() {
+    for (outer, inner) in [(", cascade = 'F'", ""), ("", ", master = 'M'")] {
+        let mut rig = with_loops(&format!("{{ {TOP}{outer} }}, {{ {FLOW}, {FLUSH}{inner} }}"));
+        place(&mut rig, 50.0);
+        rig.force("T-S1", 0.0);
+        rig.coast(10.0);
+        rig.run(10.0);
+        assert_eq!(rig.output("T-V"), 0.0);
+        rig.force("T-S1", 90.0);
+        flush(&mut rig);
+        assert_eq!(rig.get("T-M.OUT"), 0.0, "{outer}{inner}");
+    }
+}
+
+#[test]
+fn tracking_hides_no_safe_state_from_a_master_in_manual() {
+    let shut = FLUSH.replace("100", "0");
+    let mut rig = with_loops(&format!("{{ {TOP} }}, {{ {FLOW}, master = 'M', {shut} }}"));
+    place(&mut rig, 50.0);
+    rig.force("T-S1", 0.0);
+    rig.coast(10.0);
+    flush(&mut rig);
+    assert_eq!(rig.output("T-V"), 0.0);
+}
+
+#[test]
+fn a_short_fault_below_a_master_leaves_its_ramp_alone() {
+    let middle = "name = 'C', pv = 'S3', setpoint = 50, gain = 0.1, integral_s = 600, master = 'M'";
+    for below in [
+        format!("{{ {FLOW}, master = 'M' }}"),
+        format!("{{ {middle}, cascade = 'F' }}, {{ {FLOW} }}"),
+        format!("{{ {middle} }}, {{ {FLOW}, master = 'C' }}"),
+    ] {
+        let mut rig = with_loops(&format!("{{ {TOP}, ramp_per_min = 240 }}, {below}"));
+        rig.set("T-M.SP", 60.0);
+        rig.run(4.0);
+        blind(&mut rig, "T-S1", 0.5, 50.0);
+        for is_lost in [true, false] {
+            rig.lose("T-V", is_lost);
+            rig.run(0.5);
+        }
+        assert_eq!(rig.get("T-M.WSP"), 60.0, "{below}");
+        rig.run(4.0);
+        assert_near(rig.get("T-M.OUT"), 70.0, 0.5);
+    }
+}
+
+#[test]
+fn a_master_that_briefly_cannot_hear_its_follower_goes_on() {
+    let text = include_str!("../../../../examples/strategies.toml");
+    let text = text.replacen("setpoint = 10,", "setpoint = 10, ramp_per_min = 60,", 1);
+    let mut rig = Rig::of(Line::parse("line.toml", &text).unwrap());
+    rig.set("B1-FIC.MODE", 0.0);
+    rig.force("HEADER-PT", 10.0);
+    rig.set("HEADER-PIC.SP", 12.0);
+    rig.run(5.0);
+    for age_s in [9, 0] {
+        rig.remote_age = Duration::from_secs(age_s);
+        rig.run(1.0);
+    }
+    assert_eq!(rig.get("HEADER-PIC.WSP"), 12.0);
+}
+
+#[test]
+fn an_override_takes_the_valve_only_at_its_setpoint_however_long_either_loop_was_blind() {
+    for (sensor, blind_s) in [("T-S1", 0.0), ("T-S1", 0.5), ("T-S1", 5.0), ("T-S2", 5.0)] {
+        let mut rig = with_loops(&format!(
+            "{{ {FLOW}, select_low = ['M'] }}, {{ name = 'M', pv = 'S2', setpoint = 90, gain = 3, integral_s = 30 }}"
+        ));
+        rig.run(300.0);
+        blind(&mut rig, sensor, blind_s, 50.0);
+        rig.force("T-S2", 88.0);
+        rig.run(1.0);
+        assert_near(rig.output("T-V"), 40.0, 0.01);
+        rig.force("T-S2", 93.0);
+        rig.run(0.2);
+        assert!(rig.output("T-V") < 35.0);
+    }
+}
+
+#[test]
+fn an_override_is_put_out_of_service_whatever_its_owner_does_and_stays_so_through_a_blackout() {
+    for (select, output) in [("high", 0.0), ("low", 100.0)] {
+        for owners_mode in [0.0, 1.0] {
+            let mut rig =
+                with_loops(&format!("{{ {FLOW}, select_{select} = ['M'] }}, {{ {TOP} }}"));
+            rig.set("T-F.MODE", owners_mode);
+            rig.run(1.0);
+            place(&mut rig, output);
+            rig.run(60.0);
+            assert_eq!(rig.get("T-M.OUT"), output);
+            rig.restart();
+            rig.run(5.0);
+            assert_eq!(rig.get("T-M.OUT"), output);
+        }
+    }
+}
+
+#[test]
+fn a_blackout_revives_no_move_from_before_an_override_was_put_in_manual() {
+    let mut rig = with_loops(&format!("{{ {FLOW}, select_high = ['M'] }}, {{ {TOP} }}"));
+    for (point, value) in [("T-M.MAN", 90.0), ("T-M.MODE", 0.0)] {
+        rig.set(point, value);
+        rig.run(60.0);
+    }
+    rig.restart();
+    rig.run(5.0);
+    assert_eq!(rig.output("T-V"), 40.0);
+}
+
+fn sampled_by(point: &str) -> Rig {
+    with_loops(&format!(
+        "{{ name = 'A', pv = 'S1', actuator = 'V', setpoint = 50, gain = 1, integral_s = 20, sample = '{point}' }}"
+    ))
+}
+
+#[test]
+fn a_sample_counts_however_long_its_analyser_had_no_value() {
+    let mut rig = sampled_by("S1");
+    blind(&mut rig, "T-S1", 600.0, 45.0);
+    assert_near(rig.output("T-V"), 40.0 + 5.0 + 5.0, 0.01);
+}
+
+#[test]
+fn each_sample_counts_however_large_its_number() {
+    let mut rig = sampled_by("N");
+    rig.run(20.0);
+    rig.force("T-S1", 45.0);
+    for sample in [1.0, 2.0, 3.0] {
+        rig.set("T-N", 270_109_000.0 + sample);
+        rig.run(20.0);
+        assert_near(rig.output("T-V"), 45.0 + 5.0 * sample, 0.01);
+    }
+}
