@@ -17,7 +17,7 @@ Each set of voters has a *number*. A node *knows* the number of the newest set i
 
 ## The lease
 
-1. A claimant or holder counts by its own revision. It keeps its epoch across the steps. Only a copy of the newest set stands, and a holder outside it hands over.
+1. A claimant or holder counts by its own revision. It keeps its epoch across the steps. A holder outside the newest set hands over, and a voter outside it stands [only while nobody drives](../bugs/outgoing-voters-leave-the-line-dark.md).
 2. **No word for the past.** A pre-vote, a claim and a request for a lease carry their sender's number. A copy that knows a higher one does not answer.
 3. **The joint step lasts** until the holder has had a joint lease whose signers all knew the new number, a gateway that it drives has shown that number, and one more lease has passed. Then most old voters refuse the old set, its leases have ended, and most new voters have the promise and the grants.
 4. **A starting node takes no answer from one that knows a higher number:** not a copy's promise, a gateway's word or a floor. It fetches the revision and asks again, of both sets if they are joint. It takes the log's ceiling only once it knows the log's revision. So the number survives restarts just as a promise does.

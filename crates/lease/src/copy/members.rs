@@ -1,6 +1,6 @@
 //! Following the line's nodes as they change. `journal/decisions/changing-the-members.md` has the rules.
 
-use baton_model::{Fate, NodeId, Now, Transition};
+use baton_model::{Fate, LocalTime, NodeId, Now, Transition};
 
 use super::Elector;
 use super::quoted::Quoted;
@@ -63,9 +63,15 @@ impl Elector {
         terms.for_each(|it| it.count_by(self.out.roster.voters));
     }
 
-    /// Whether it is to give the line away, and not to stand: it is stopping, or is not among the newest voters.
+    /// Whether it is to give the line away: it is stopping, or is not among the newest voters.
     pub(super) fn stands_aside(&self) -> bool {
         self.is_leaving || !self.out.roster.voters.new.contains(self.me)
+    }
+
+    /// An outgoing voter takes a line that nobody drives, since the new voters may all be stand-ins, which never stand.
+    pub(super) fn may_stand(&self, now: LocalTime) -> bool {
+        let still_counts = !self.is_leaving && self.out.roster.voters.old.contains(self.me);
+        !self.stands_aside() || still_counts && self.is_line_dark(now)
     }
 
     /// Whether a holder that is one of the new voters has found that they can do without the old.

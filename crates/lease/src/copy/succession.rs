@@ -113,9 +113,9 @@ impl Elector {
         let rival =
             (self.me, if is_resting { Gateways::default() } else { self.detector.reach(now) });
         let is_taken = voter.knows_takeover_under_way(now, rival, &self.detector, &self.out);
-        let suspicion = self.suspicion(now, newest).filter(|_| !is_taken && !self.stands_aside());
+        let suspicion = self.suspicion(now, newest).filter(|_| !is_taken && self.may_stand(now));
         // Its time to make do with fewer gateways still counts from their complaints.
-        let resumption = self.resumption(now).filter(|_| !is_taken && !self.stands_aside());
+        let resumption = self.resumption(now).filter(|_| !is_taken && self.may_stand(now));
         let reason = resumption.or(suspicion).map(|it| (it, self.wait_for_turn(now, it)));
         let is_out_of_touch = !self.is_in_touch(now);
 

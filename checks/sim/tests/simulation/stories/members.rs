@@ -110,6 +110,27 @@ fn a_dead_copy_is_replaced_and_then_another_may_die() {
     }
 }
 
+#[test]
+fn an_outgoing_copy_drives_while_the_new_voters_can_only_lend_their_votes() {
+    over_seeds(8, |seed| {
+        let mut story = Story::steady(made_with(5), seed);
+        let saved = story.save(B);
+        let steps = story.aim_at(LAST_THREE);
+        assert!(story.advances_to(steps - 1));
+        story.wait(1_000);
+        story.forget();
+
+        let down = story.kill(&[C]);
+        story.restart(&[D, E]);
+        story.wait(6_000);
+        assert!(matches!(story.holder(), Some(A | B)), "{:?} drives", story.holder());
+        assert!(story.gap() <= ms(2_000), "{:?}", story.gap());
+
+        story.heal(down);
+        story.end_with(saved);
+    });
+}
+
 // Limit: a-change-of-voters-only-goes-forward
 #[test]
 fn while_both_sets_count_the_line_needs_a_majority_of_each() {
