@@ -49,6 +49,7 @@ impl LoopBlock {
         } else if is_found && !matches!(self.downstream, Downstream::Legs(_)) {
             scan.set(self.is_placed, true);
         }
+        let is_forced = self.outage.as_ref().is_some_and(|it| it.is_only_a_force(scan));
         let is_held = is_manual && scan.get(self.is_placed) && !upset.was_safe;
         let waits = mode == Mode::Initializing && !self.controller.is_in_step(scan);
         match &self.downstream {
@@ -66,12 +67,14 @@ impl LoopBlock {
             // A limit that an operator has set by hand is not to become the valve's position.
             Downstream::Others(Others::Selector { .. }) if is_held => {}
             Downstream::Others(_)
-                if is_held && self.listeners.absence(scan) < Absence::TakenOut => {}
+                if is_held && (is_forced || self.listeners.absence(scan) < Absence::TakenOut) => {}
             Downstream::Others(others) => {
                 let follows = waits || scan.read(self.output).is_none();
                 if let Some(output) = others.standing(scan).filter(|_| follows) {
                     scan.set(self.is_placed, false);
                     self.note_output(scan, output);
+                } else if scan.read(self.output).is_none() && others.are_indifferent(scan) {
+                    self.note_output(scan, 0.0);
                 }
             }
             Downstream::Inner(_) if is_manual && is_parked => {

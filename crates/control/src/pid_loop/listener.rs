@@ -2,13 +2,13 @@
 //!
 //! An outer loop asks its inner one. These have only points to go by, since it may be behind another gateway.
 
-use baton_model::{Mode, Target};
+use baton_model::{ForceKey, ForcePhase, Line, Mode, Target};
 
 use super::{HANDSHAKE_S, moved_by};
 use crate::layout::{Layout, Signal};
 use crate::scan::{Millis, Scan};
 use crate::state::Cell;
-use crate::watch::Timer;
+use crate::watch::{GRACE_S, Timer};
 
 /// From the least reason to start again to the greatest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,12 +39,15 @@ struct Listener {
     below: Listeners,
 }
 
-/// Whether a master's followers may have been in the safe state. One that then tracks does not show it.
+/// Whether a master's followers may have been in the safe state. One that then tracks does not show it,
+/// and one whose valve is forced only seems to.
 #[derive(Debug)]
 pub struct Outage {
     actuators: Box<[Cell<f32>]>,
     unheard: Timer,
     at: Cell<Millis>,
+    force_keys: Box<[ForceKey]>,
+    forced_at: Cell<Millis>,
 }
 
 impl Outage {
@@ -53,6 +56,8 @@ impl Outage {
             actuators: moved_by(layout, number).into(),
             unheard: Timer::added(layout),
             at: layout.added_cell(),
+            force_keys: force_keys(layout.line, number).into(),
+            forced_at: layout.added_cell(),
         })
     }
 
@@ -67,6 +72,29 @@ impl Outage {
             scan.set(self.at, scan.now);
         }
         scan.seconds_since(scan.get(self.at)) < HANDSHAKE_S
+    }
+
+    /// Whether a force explains a move, allowing for the age of the followers' points. It too is asked in every cycle.
+    pub fn is_only_a_force(&self, scan: &mut Scan<'_>) -> bool {
+        let ours = scan.step.forces.iter().filter(|it| self.force_keys.contains(&it.key));
+        let mut phases = ours.map(|it| it.phase);
+        if phases.clone().any(ForcePhase::is_open) {
+            scan.set(self.forced_at, scan.now);
+        } else if phases.any(|it| matches!(it, ForcePhase::Upset | ForcePhase::Forgotten)) {
+            scan.set(self.forced_at, 0);
+        }
+        scan.seconds_since(scan.get(self.forced_at)) < GRACE_S
+    }
+}
+
+/// Those of the actuators downstream of a loop, behind any gateway.
+fn force_keys(line: &Line, number: usize) -> Vec<ForceKey> {
+    match &line.loops[number].target {
+        Target::Legs(legs) => legs
+            .iter()
+            .map(|it| ForceKey::of_actuator(&line.actuators[it.actuator.index()].name))
+            .collect(),
+        target => target.loops().iter().flat_map(|&below| force_keys(line, below)).collect(),
     }
 }
 

@@ -111,6 +111,11 @@ impl Others {
         }
     }
 
+    /// Whether every output asks the same of them, as for ratios of no flow at all.
+    pub fn are_indifferent(&self, scan: &Scan<'_>) -> bool {
+        matches!(self, Self::Followers(all) if all.iter().all(|it| it.scaling.factor(scan) == Some(0.0)))
+    }
+
     /// A master is stuck only when all who listen to it are.
     pub fn stuck(&self, scan: &Scan<'_>) -> Option<Stuck> {
         let Self::Followers(all) = self else { return None };

@@ -55,7 +55,7 @@ impl Scaling {
         Some((min + (max - min) * percent / 100.0) * self.factor(scan)?)
     }
 
-    fn factor(self, scan: &Scan<'_>) -> Option<f64> {
+    pub fn factor(self, scan: &Scan<'_>) -> Option<f64> {
         self.wild.map_or(Some(1.0), |wild| scan.raw(wild))
     }
 }

@@ -191,3 +191,22 @@ fn each_sample_counts_however_large_its_number() {
         assert_near(rig.output("T-V"), 45.0 + 5.0 * sample, 0.01);
     }
 }
+
+#[test]
+fn a_master_in_manual_holds_through_a_force_of_its_followers_valve() {
+    let mut rig = with_loops(&format!("{{ {TOP} }}, {{ {FLOW}, master = 'M' }}"));
+    place(&mut rig, 30.0);
+    rig.impose("T-V", 100.0, 5.0);
+    rig.run(10.0);
+    assert_eq!(rig.get("T-M.OUT"), 30.0);
+}
+
+#[test]
+fn a_trimmed_ratio_that_starts_with_no_wild_flow_shuts_its_valve() {
+    let ratio = "ratio = { of = 'S3', limits = [0.25, 0.75] }";
+    let mut rig = with_loops(&format!("{{ {TOP} }}, {{ {FLOW}, master = 'M', {ratio} }}"));
+    rig.force("T-S3", 0.0);
+    rig.restart();
+    rig.run(120.0);
+    assert_eq!(rig.output("T-V"), 0.0);
+}
