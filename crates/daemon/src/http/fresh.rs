@@ -25,6 +25,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::Served;
+use super::chunks::Began;
 use super::connections::Connection;
 use super::problem::{parse, read_body};
 
@@ -61,7 +62,8 @@ impl<T: DeserializeOwned> FreshBody<T> {
         let patience = patience.map(|patience| patience.min(STALE_AFTER));
         let mut terms = super::terms::read(request.headers())?;
         terms.excess = request.extensions().get().copied();
-        let (began, may_be_a_stop) = (Instant::now(), super::guard::may_serve_a_stop(&request));
+        let began = request.extensions().get().map_or_else(Instant::now, |&Began(at)| at);
+        let may_be_a_stop = super::guard::may_serve_a_stop(&request);
         let bytes = read_body(request, service).await?;
         // Without a patience, a large body may take its time, so long as it keeps coming.
         let age = |waited: Duration| {

@@ -19,7 +19,7 @@ use baton_node::copy::{Excess, Service, TurnedAway};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::connections::Connection;
-use super::metered;
+use super::{chunks, metered};
 
 /// A refusal, or any answer beyond a limit, is held back for this long, so that asking again at once costs us next to nothing.
 /// No harm is done if a step of the clock cuts it short, so Tokio's timer will do.
@@ -64,10 +64,14 @@ pub async fn admit<F: Future<Output = Response>>(
         service.count_refusal(TurnedAway::Unauthenticated);
         return held_back(refusal).await;
     };
+    let has_place = connection.authenticate(&caller);
+    if request.body().size_hint().upper().is_none() && is_a_stops_route(&request) {
+        chunks::measure(&mut request, SMALL_BODY).await;
+    }
     let length = request.body().size_hint();
     let [least, most] = [length.lower(), length.upper().unwrap_or(u64::MAX)]
         .map(|bytes| bytes.min(MAX_BODY as u64) as usize);
-    let shares = take_shares(&caller, connection, [least, most]).await;
+    let shares = take_shares(&caller, has_place, [least, most]).await;
     if let Err(excess) = shares {
         if caller.role() < Role::Operator || !may_serve_a_stop(&request) {
             service.count_refusal(excess.why);
@@ -93,26 +97,31 @@ pub async fn admit<F: Future<Output = Response>>(
     }
 }
 
-/// Whether it is a write or a batch's order, or asks for a number that one of those must name.
+/// Whether it must be read even beyond a limit.
 pub fn may_serve_a_stop(request: &Request) -> bool {
+    is_a_stops_route(request)
+        && request.body().size_hint().upper().is_some_and(|it| it <= SMALL_BODY as u64)
+}
+
+/// Whether it is a write or a batch's order, or asks for a number that one of those must name.
+fn is_a_stops_route(request: &Request) -> bool {
     let (path, query) = (request.uri().path(), request.uri().query());
-    let is_such = match *request.method() {
+    match *request.method() {
         Method::POST => path == "/v1/write" || path.starts_with("/v1/batches/"),
         _ if path == "/v1/catalog" => {
             query.is_some_and(|it| it.starts_with("only=") && it.len() <= SMALL_BODY)
         }
         _ => path == "/v1/batches" && query.is_none_or(|it| it == "last=1"),
-    };
-    is_such && request.body().size_hint().upper().is_some_and(|it| it <= SMALL_BODY as u64)
+    }
 }
 
-/// Takes a request's connection, memory and time out of its token's shares, before it is read.
+/// Takes a request's memory and time out of its token's shares, if its connection has a place in them.
 async fn take_shares(
     caller: &Caller,
-    connection: &Connection,
+    has_place: bool,
     [least, most]: [usize; 2],
 ) -> Result<Option<OwnedSemaphorePermit>, Excess> {
-    if !connection.authenticate(caller) {
+    if !has_place {
         let detail = "this token has too many connections; close some";
         return Err(Excess { why: TurnedAway::Connections, detail });
     }

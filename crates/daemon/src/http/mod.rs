@@ -3,6 +3,7 @@
 
 mod batches;
 mod catalog;
+mod chunks;
 mod clock;
 mod connections;
 mod console;
