@@ -45,4 +45,4 @@ Two full archives would fetch back for ever what each has just dropped. So a ful
 ## What it costs
 
 By arithmetic, the index takes 20 bytes for each record: 3 MB at a copy whose archive is full, and nothing on a new line. A start reads the whole archive, on a thread of its own. A restarted copy is not `healthy` until it has compared its ids.
-The gloss and the exchange begin with protocol 15. The files are as they were. We have not measured what the gloss adds to a write.
+The gloss and the exchange begin with protocol 15. The files are as they were, but for [a checksum](../bugs/one-flipped-bit-spreads-a-false-record.md). We have not measured what the gloss adds to a write.

@@ -23,7 +23,7 @@ impl LineFiles {
         let mut file =
             File::options().read(true).append(true).create(true).mode(0o640).open(&path)?;
         let length = file.metadata()?.len();
-        if ends_torn(&file, length)? {
+        if ends_torn(&file, length) {
             file.write_all(b"\n")?;
         }
         file.write_all(text)?;
@@ -45,9 +45,9 @@ impl LineFiles {
     }
 }
 
-fn ends_torn(file: &File, length: u64) -> io::Result<bool> {
-    let Some(end) = length.checked_sub(1) else { return Ok(false) };
+/// An end that cannot be read counts as torn.
+fn ends_torn(file: &File, length: u64) -> bool {
+    let Some(end) = length.checked_sub(1) else { return false };
     let mut last = [0];
-    file.read_exact_at(&mut last, end)?;
-    Ok(last != *b"\n")
+    file.read_exact_at(&mut last, end).is_err() || last != *b"\n"
 }

@@ -13,6 +13,7 @@ use baton_api::{Record, RecordQuery};
 use baton_model::fingerprint_of_bytes;
 use baton_os::random;
 
+use super::damage::{PastBadSectors, line_of, record_in};
 use crate::copy::line_files::LineFiles;
 use crate::transport::records::RecordId;
 
@@ -81,7 +82,7 @@ impl Archive {
     pub fn add(&mut self, record: &Record) {
         let id = RecordId::of(record);
         if !self.has(id) && self.unwritten_bytes < MOST_UNWRITTEN {
-            let line = serde_json::to_string(record).expect("a record is plain data") + "\n";
+            let line = line_of(record);
             self.unwritten_bytes += line.len();
             self.unwritten.insert(id, line);
         }
@@ -145,7 +146,7 @@ impl Archive {
                 found.extend(self.at(position)?.filter(|it| query.admits(it)));
             }
         }
-        let unwritten = self.unwritten.values().filter_map(|line| serde_json::from_str(line).ok());
+        let unwritten = self.unwritten.values().filter_map(|line| record_in(line.as_bytes()));
         found.extend(unwritten.filter(|it| query.admits(it)));
         Ok(found)
     }
@@ -211,11 +212,10 @@ impl Index {
         let Some(Part { file, length, .. }) = self.parts.last_mut() else { return Ok(()) };
         let unread =
             file.metadata()?.len().saturating_sub(file.seek(SeekFrom::Start((*length).into()))?);
-        let mut reader = BufReader::new(file.take(unread.min((u32::MAX - offset).into())));
+        let mut reader =
+            BufReader::new(PastBadSectors(file).take(unread.min((u32::MAX - offset).into())));
         while reader.read_until(b'\n', &mut text)? > 0 && text.ends_with(b"\n") {
-            if let Ok(RecordId(unix_ms, digest)) =
-                serde_json::from_slice(&text).map(|it| RecordId::of(&it))
-            {
+            if let Some(RecordId(unix_ms, digest)) = record_in(&text).map(|it| RecordId::of(&it)) {
                 self.lines.push(Line { unix_ms, digest, offset });
             }
             offset += text.len() as u32;
@@ -234,8 +234,7 @@ impl Index {
         };
         let mut text = vec![0; LONGEST_LINE.min(end - line.offset) as usize];
         part.file.read_exact_at(&mut text, offset.into())?;
-        let first = serde_json::Deserializer::from_slice(&text).into_iter().next().transpose()?;
-        first
+        record_in(&text)
             .filter(|it| RecordId::of(it) == line.id())
             .map(Some)
             .ok_or(io::ErrorKind::InvalidData.into())

@@ -5,6 +5,7 @@
 pub mod alarms;
 mod archive;
 mod archivist;
+mod damage;
 mod exchange;
 mod feed;
 mod gloss;

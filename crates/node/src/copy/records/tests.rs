@@ -12,7 +12,8 @@ use super::archive::Archive;
 use super::exchange::Exchange;
 use super::render::plain;
 
-const FILE_BYTES: u64 = 100_000;
+/// About 950 records.
+const FILE_BYTES: u64 = 118_000;
 const OTHER: CopyId = CopyId(0);
 
 fn record(number: u64, unix_ms: u64) -> Record {
@@ -84,6 +85,21 @@ fn holes_damage_a_wrong_clock_and_a_number_that_came_twice_are_all_made_up_for()
     fetch(&mut ours, &mut theirs);
     assert_eq!(newest(&mut open(&dir), 700), newest(&mut theirs, 700));
     assert_eq!(newest(&mut ours, 700).len(), 602);
+}
+
+#[test]
+fn a_flipped_bit_is_neither_shown_nor_passed_on() {
+    let all = [record(2, 1_002), record(1, 1_001)];
+    let (mut theirs, sound) = with(all.clone());
+    let text = fs::read_to_string(sound.path().join("records.log")).unwrap();
+    for (right, wrong) in [("1001", "1000"), ("handed", "landed")] {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("records.log"), text.replacen(right, wrong, 1)).unwrap();
+        let mut ours = open(&dir);
+        fetch(&mut ours, &mut theirs);
+        assert_eq!(fetch(&mut theirs, &mut ours), 0);
+        assert_eq!(newest(&mut ours, 9), all);
+    }
 }
 
 #[test]
