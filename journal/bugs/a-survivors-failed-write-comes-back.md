@@ -9,4 +9,4 @@ Marking each write as firm in a second save was no better, since that save can f
 
 **Test.** `a_write_that_a_survivors_failing_disk_refused_does_not_come_back_with_that_disk`, and `a_survivors_write_is_not_taken_from_a_save_that_never_ended`.
 
-**Cost.** One more sync on an idle disk, and none may take over 875 ms. One case is left: the disk begins to fail in the write's own sync, keeps the frame, and the machine reboots, or that save was a whole image. That file is the same as one whose sync was answered.
+**Cost.** One more sync on an idle disk, unless [that is very slow](a-slow-survivor-takes-no-write.md). One case is left: the disk begins to fail in the write's own sync, keeps the frame, and the machine reboots, or that save was a whole image. That file is the same as one whose sync was answered.

@@ -12,7 +12,7 @@ use crate::message::ROOM;
 use crate::node::CYCLE;
 use crate::store::Label;
 use crate::timer::Timer;
-use crate::writes::Unsaved;
+use crate::writes::{LONGEST_WAIT, Unsaved};
 use crate::{Event, Mark, Save, View};
 
 /// The file is rewritten when it has grown about so many times.
@@ -48,6 +48,7 @@ pub(crate) struct Saver {
     failed_at: Option<LocalTime>,
     successes: u64,
     usual_sync: Duration,
+    last_sync: Duration,
     pub wants_probe: bool,
     /// Whether the next save is not to be put off.
     pub is_hurried: bool,
@@ -67,6 +68,11 @@ impl Saver {
     /// How many saves have succeeded.
     pub fn successes(&self) -> u64 {
         self.successes
+    }
+
+    /// Whether the disk has completed all that it was given, but so slowly that a write may have no time for two saves.
+    pub fn is_idle_and_slow(&self) -> bool {
+        self.in_flight.is_none() && self.failed_at.is_none() && self.last_sync > LONGEST_WAIT / 3
     }
 
     pub fn has_promised(&self, view: View) -> bool {
@@ -169,6 +175,7 @@ impl Saver {
             Ok(()) => {
                 self.synced = Some(contents);
                 self.successes += 1;
+                self.last_sync = now - begun;
                 let most = if self.is_unawaited { self.usual_sync } else { LONGEST_USUAL_SYNC };
                 // One sync that has hung says nothing of the next.
                 let most = (self.usual_sync * 2 + LEAST_TIMEOUT).min(most);

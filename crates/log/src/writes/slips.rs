@@ -20,6 +20,10 @@ impl Slips {
         self.all.iter().map(|it| &it.1)
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Slip> {
+        self.all.iter_mut().map(|it| &mut it.1)
+    }
+
     /// As many keys are kept as the log would keep, and as many records again.
     pub fn push(&mut self, change: u64, slip: Slip) {
         if self.all.len() >= 2 * MOST_KEYS {

@@ -75,6 +75,7 @@ struct Syncing {
 #[derive(Clone, Debug)]
 enum Stage {
     /// What a failing disk is given may still reach our next life. So it first has to complete a save, beyond so many.
+    /// Where there is no time for that, its last save must do.
     TryingDisk { successes: u64, until: LocalTime, slip: Option<Slip> },
     /// It is answered once so many changes are on the disk.
     Saving(u64),
@@ -83,6 +84,12 @@ enum Stage {
 impl Syncing {
     fn is_trying_disk(&self) -> bool {
         matches!(self.stage, Stage::TryingDisk { .. })
+    }
+
+    /// Its slip, until that is given to the disk.
+    fn slip(&mut self) -> Option<&mut Slip> {
+        let Stage::TryingDisk { slip, .. } = &mut self.stage else { return None };
+        slip.as_mut()
     }
 }
 
@@ -176,8 +183,7 @@ impl Unsaved {
                 node.saver.wants_probe = true;
                 Stage::TryingDisk {
                     successes: node.saver.successes(),
-                    // Its own save may take as long again.
-                    until: deadline.min(node.now() + LONGEST_WAIT / 2),
+                    until: deadline,
                     slip: slip.map(|it| Slip { version, ..it }),
                 }
             }
@@ -250,6 +256,21 @@ impl Unsaved {
         self.take(|it| is_unwanted(it.serial))
     }
 
+    /// The records of later writes must not say that they replaced one that has failed.
+    fn pass_over(&mut self, failed: &Slip) {
+        let mut values = BTreeMap::from_iter(failed.values.iter().map(|it| (&it.0, (it.1, it.2))));
+        let all = self.slips.iter_mut().chain(self.syncing.iter_mut().filter_map(Syncing::slip));
+        let later = all.filter(|it| it.version.serial() > failed.version.serial());
+        for (name, was, _) in later.flat_map(|it| &mut it.values) {
+            if let Some((earlier, _)) = values.remove(&*name).filter(|it| Some(it.1) == *was) {
+                *was = earlier;
+            }
+        }
+        if self.slips().any(|it| it.version.serial() > failed.version.serial()) {
+            self.rewrite_slips();
+        }
+    }
+
     fn rewrite_slips(&mut self) {
         self.changes += 1;
         self.slips.rewritten_at = self.changes;
@@ -288,7 +309,11 @@ impl Unsaved {
     fn follow(&mut self, node: &Node, write: &mut Syncing) -> Option<bool> {
         match &mut write.stage {
             Stage::TryingDisk { until, .. } if node.timer.has_come(*until) => return Some(false),
-            Stage::TryingDisk { successes, slip, .. } if node.saver.successes() > *successes => {
+            // Its own save may take as long again, so it is too late. But a halt gets to control only while its client waits.
+            Stage::TryingDisk { .. } if write.deadline - node.now() <= LONGEST_WAIT / 2 => {}
+            Stage::TryingDisk { successes, slip, .. }
+                if node.saver.successes() > *successes || node.saver.is_idle_and_slow() =>
+            {
                 self.changes += 1;
                 slip.take().into_iter().for_each(|it| self.slips.push(self.changes, it));
                 write.stage = Stage::Saving(self.changes);
@@ -304,6 +329,7 @@ impl Unsaved {
     }
 
     pub fn advance(&mut self, node: &mut Node) {
+        let mut failed = Vec::new();
         for mut write in std::mem::take(&mut self.syncing) {
             match self.follow(node, &mut write) {
                 None => self.syncing.push(write),
@@ -312,11 +338,14 @@ impl Unsaved {
                     node.effects.push_back(Effect::Kept(write.ticket));
                 }
                 Some(false) => {
+                    let given = self.slips().find(|it| it.version.serial() == write.serial);
+                    failed.extend(given.or(write.slip().as_deref()).cloned());
                     self.withdraw(|serial| write.has_client && serial == write.serial);
                     node.effects.push_back(Effect::Answer(write.ticket, Err(Error::NoMajority)));
                 }
             }
         }
+        failed.iter().rev().for_each(|it| self.pass_over(it));
 
         let now = (node.history.committed(), self.changes);
         if self.looked_at.replace(now) != Some(now) {

@@ -163,9 +163,11 @@ impl Survivor {
         let Some(note) = note.filter(|_| cx.line.protocol >= ADOPTION_PROTOCOL) else {
             return key.map(|key| Slip { key: Some(key), ..Slip::default() });
         };
+        let syncing = self.still_syncing(cx);
         let before = |point| {
             let saved = Some(cx.cell(point)).filter(|it| it.version != Version::INITIAL);
-            self.get(point).map(|it| it.value).or(saved.map(|it| it.value))
+            let shown = self.get(point).map(|it| it.value).or(saved.map(|it| it.value));
+            syncing.get(&point).copied().or(shown)
         };
         let values =
             note.ledger.select(all.iter().map(|(&point, &value)| (point, before(point), value)));
@@ -173,6 +175,15 @@ impl Survivor {
         let values =
             values.into_iter().map(|it| (cx.line.catalog.name(it.0), it.1, it.2)).collect();
         Some(Slip { key, note: Some(note), values, more, ..Slip::default() })
+    }
+
+    /// The values that points will have once our disk has every write that is on its way there.
+    fn still_syncing(&self, cx: &Context) -> BTreeMap<PointId, f64> {
+        let first = self.syncing.values().map(|it| it.version.serial()).min();
+        let merges = cx.log.unsaved();
+        let from = merges.partition_point(|it| first.is_none_or(|first| it.serial < first));
+        let values = merges[from..].iter().flat_map(|it| &it.values);
+        values.filter_map(|it| Some((cx.written_point(&it.0)?, it.1))).collect()
     }
 
     /// Keeps control's replies, but for those of points whose last write by a client it had yet to take.

@@ -58,15 +58,19 @@ fn a_write_that_a_survivors_failing_disk_refused_does_not_come_back_with_that_di
 
 /// A line with so many written points, and more.
 fn with_points(count: u32) -> Trio {
+    let points =
+        String::from_iter((0..count).map(|n| format!("{{ name = 'P{n}', span = [0, 1000] }},")));
+    with_unit(&format!("points = [{points}]"))
+}
+
+fn with_unit(unit: &str) -> Trio {
     let nodes = [("copy", "a"), ("copy", "b"), ("copy", "c"), ("gateway", "g")].iter().zip(1..);
     let nodes =
         String::from_iter(nodes.map(|((kind, name), n)| {
             format!("[[{kind}]]\nname = {name:?}\naddress = '10.0.0.{n}'\n")
         }));
-    let points =
-        String::from_iter((0..count).map(|n| format!("{{ name = 'P{n}', span = [0, 1000] }},")));
     let file = format!(
-        "name = 'l'\n{nodes}simulate = true\n[[unit]]\nname = 'U'\ngateways = ['g']\npoints = [{points}]"
+        "name = 'l'\n{nodes}simulate = true\n[[unit]]\nname = 'U'\ngateways = ['g']\n{unit}"
     );
     Trio::on(Line::parse("line.toml", &file).unwrap(), |disk, line, copy| {
         Store::init(disk, line, copy).unwrap()
@@ -122,4 +126,61 @@ fn under_protocol_14_a_survivors_writes_are_merged_and_it_remembers_their_keys_i
     assert_eq!(trio.write(C, keyed(8.0)), Ok(Written { saved: true, is_repeat: true, ..first }));
     assert_eq!(trio.read(A, POINT).value, Some(1.0));
     assert!(!trio.copies[A].replica.knows_key_of(&keyed(8.0)));
+}
+
+/// Lets so much time pass, and only then ends the save that the survivor's hung disk has.
+fn sync_after(trio: &mut Trio, ms: usize) {
+    trio.run(ms);
+    let copy = &mut trio.copies[C];
+    if let Some(Effect::Save { save, .. }) = copy.saving.take() {
+        copy.replica.handle_saved(trio.now, copy.store.save(&save));
+    }
+}
+
+#[test]
+fn a_survivor_whose_disk_has_time_for_only_one_sync_takes_a_write() {
+    let mut trio = Trio::serving();
+    trio.survive(C);
+    trio.copies[C].disk = Health::Hung;
+    trio.begin(C, keyed(8.0)).unwrap();
+    (0..3).for_each(|_| sync_after(&mut trio, 950));
+    let ticket = trio.begin(C, keyed(8.0)).unwrap();
+    (0..2).for_each(|_| sync_after(&mut trio, 950));
+    trio.answer(C, ticket).unwrap().unwrap();
+}
+
+#[test]
+fn a_survivors_record_has_the_value_of_the_last_write_that_did_not_fail() {
+    let unkeyed = |value| Write { key: None, ..keyed(value) };
+    let mut trio = Trio::serving();
+    trio.save(C, 1.0);
+    trio.survive(C);
+    trio.copies[C].disk = Health::Hung;
+    for value in [2.0, 3.0] {
+        trio.begin(C, unkeyed(value)).unwrap();
+    }
+    (0..4).for_each(|_| sync_after(&mut trio, 10));
+    trio.begin(C, unkeyed(4.0)).unwrap();
+    trio.run(500);
+    for value in [5.0, 6.0] {
+        trio.begin(C, unkeyed(value)).unwrap();
+    }
+    [500, 10, 10, 1_000].into_iter().for_each(|ms| sync_after(&mut trio, ms));
+    let values = trio.copies[C].replica.cx.log.slips().map(|it| (it.values[0].1, it.values[0].2));
+    let chain = [(1.0, 2.0), (2.0, 3.0), (3.0, 5.0), (5.0, 6.0)].map(|it| (Some(it.0), it.1));
+    assert_eq!(Vec::from_iter(values), chain);
+}
+
+#[test]
+fn a_stop_that_a_survivors_disk_does_not_take_has_time_to_reach_control() {
+    let mut trio =
+        with_unit("actuators = [{ name = 'M', safe = 0 }]\nmotors = [{ actuator = 'M' }]");
+    trio.survive(C);
+    trio.copies[C].disk = Health::Hung;
+    let command = trio.copies[C].replica.cx.line.catalog.find("U-M.CMD").unwrap();
+    let ticket = trio.begin(C, vec![(command, 0.0)]).unwrap();
+    trio.run(1_500);
+    let is_halt = |it: &Effect| matches!(it, Effect::Notice(Notice::Halts(all)) if !all.is_empty());
+    assert!(trio.copies[C].done.iter().any(is_halt));
+    assert!(trio.answer(C, ticket).is_none());
 }
