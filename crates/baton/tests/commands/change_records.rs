@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use baton_admin::client::{ActionRequest, CopyClient, Error};
+use baton_api::RecordQuery;
 use serde_json::{Value, json};
 
 use crate::harness::{Plant, RECIPE, block_on, eventually, id};
@@ -117,7 +118,7 @@ fn the_writes_that_are_under_way_when_a_copy_is_stopped_are_on_record() {
     let plant = Plant::start("");
     plant.site.ok("handover --to a");
     // Each waits for a majority's disks, and may yet be saved when c has gone.
-    let _held = ["a", "b"].map(|copy| Held::new(&plant, copy, "point-log"));
+    let held = ["a", "b"].map(|copy| Held::new(&plant, copy, "point-log"));
     let send = |call: &str, body: &str| {
         let (token, length) = (plant.site.manifest().token, body.len());
         let head = format!("authorization: Bearer {token}\r\ncontent-length: {length}");
@@ -126,16 +127,25 @@ fn the_writes_that_are_under_way_when_a_copy_is_stopped_are_on_record() {
         stream
     };
     let body = json!({ "points": { RECIPE: 5 } }).to_string();
-    let _clients = [(); 100].map(|()| send("POST /v1/write", &body));
-    let pending: usize = eventually(|| {
+    let mut clients = Vec::new();
+    // A few of the pending entries are the line's own, such as the record of a takeover.
+    eventually(|| {
+        clients.extend([(); 25].map(|()| send("POST /v1/write", &body)));
         let mut metrics = String::new();
         send("GET /metrics", "").read_to_string(&mut metrics).unwrap();
         let line = metrics.lines().find(|line| line.starts_with("baton_pending_writes"));
         line.and_then(|line| line.rsplit(' ').next()?.parse().ok())
-            .filter(|&it| it > 0)
+            .filter(|&it: &usize| it >= 50)
             .ok_or(metrics.clone())
     });
     plant.supervisor.terminate(&id("c")).unwrap();
     eventually(|| plant.supervisor.reap().pop().ok_or("c to stop".into()));
-    assert!(records(&plant, "c").len() >= pending, "some of {pending} are not on record");
+    drop(held);
+    let a = plant.client("a");
+    eventually(|| block_on(a.write(&[(RECIPE, 6.0)])).map_err(|error| error.to_string()));
+    let query = RecordQuery { limit: Some(2_000), ..RecordQuery::default() };
+    let all = block_on(a.records(&query)).unwrap().records;
+    let saved =
+        all.iter().filter_map(|it| it.points.get(RECIPE)).filter(|it| it.value == 5.0).count();
+    assert!(records(&plant, "c").len() >= saved.max(1), "some of {saved} are not on record");
 }
