@@ -32,6 +32,9 @@ A flow loop in automatic must shut on an abort. A temperature loop that the abor
 | changes its setpoint | After a blackout it is 25 already, and a dribble changes it in every scan |
 | **assigns what it would not if it were running** | Chosen. The scan is tried once more with `State = Running`, within what is left of its budget |
 
+To compare values alone proved wrong both ways: [a dribble passed for the abort's own](../bugs/an-abort-leaves-a-dribbling-feed-open.md), and [a hold's own did not](../bugs/a-hold-shuts-the-purge-it-asked-for.md).
+So another statement counts as another setpoint, and a difference counts only if it is still there when the state's logic is tried after `Running`'s.
+
 Logic that lacks an input is tried with three stand-ins, and only setpoints on which all agree are kept. To track bad values through the machine would be exact, but would give nothing after the first `IF` on a bad reading,
 which most phases have above their `CASE`. Three values can miss a narrow band, and the setpoint is then the one for a reading outside it.
 
@@ -47,7 +50,7 @@ which most phases have above their `CASE`. Three values can miss a narrow band, 
 In the last row nothing says whether the pump is a stirrer or the feed. To stop the clock there would leave a batch waiting in silence, and would stop the phase's own timeouts.
 To hold every phase would stop charges by weight, which are not in doubt. So the compiler says whether a phase reads the time at all, and a phase that reads the motor's state is left to deal with it.
 
-A hold needs timers, so the clock cannot stand still in it. It runs ahead, and is put back at the resume. Each timer is then set to go on from what it shows, or a pulse that began in an hour's hold would last another hour.
+A hold needs timers, so the clock cannot stand still in it. It runs ahead, and is put back at the resume. The work's timers go back with it, after [freezing them had failed](../bugs/a-hold-waits-for-a-frozen-timer.md). Any other is set to go on from what it shows, or a pulse that began in an hour's hold would last another hour.
 
 ## The upgrade
 
@@ -72,5 +75,5 @@ There is no model check of this, since a step is a pure function and no message 
 
 ## Cost
 
-A word for each motor, four for each loop, and three or four for each point by which logic moves machinery. They change only when an order does.
+A word for each motor, six for each loop, two for each timer of a phase, and three or four for each point by which logic moves machinery. They change only when an order does.
 Time since a phase's last report is still lost in a blackout. The batch is then held, and says so.

@@ -165,6 +165,11 @@ impl Run<'_> {
         (word(External::ASSIGNED) != 0).then(|| external.scalar.number(word(0)))
     }
 
+    /// A number for the statement that last assigned to it in this scan, or 0 if none did.
+    pub fn assigner(&self, external: &External) -> u64 {
+        self.memory[(external.address + External::ASSIGNED) as usize]
+    }
+
     /// Whether the scan has assigned to this `VAR_OUTPUT`.
     pub fn has_assigned(&self, output: &Variable) -> bool {
         self.program.marks.get(&output.offset).is_some_and(|&at| self.memory[at as usize] != 0)

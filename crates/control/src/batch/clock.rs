@@ -4,6 +4,7 @@
 
 use baton_logic::Scalar;
 
+use crate::State;
 use crate::carry::Scope;
 use crate::layout::Layout;
 use crate::program::{Memory, Variable};
@@ -26,8 +27,10 @@ pub struct Clock {
 struct Timer {
     start: Variable,
     elapsed: Variable,
-    /// Whether it times the present hold, and not the work that this has interrupted.
-    is_the_holds: Cell<bool>,
+    output: Variable,
+    /// Its `Q` and its `ET` when the present hold interrupted the work, if it was timing that.
+    resumed_output: Cell<Option<f32>>,
+    resumed_count: Cell<Millis>,
 }
 
 impl Clock {
@@ -36,11 +39,14 @@ impl Clock {
         let timers = memory.code.variables().iter().filter_map(|it| {
             let name = it.name.strip_suffix(".ET")?;
             let start = memory.variable(memory.code.variable(&format!("{name}.Start"))?)?;
+            let output = memory.variable(memory.code.variable(&format!("{name}.Q"))?)?;
             let (elapsed, _named) = (memory.variable(it)?, layout.name(Scope::Item(name)));
             ([start.scalar, elapsed.scalar] == [Scalar::Time; 2]).then(|| Timer {
                 start,
                 elapsed,
-                is_the_holds: layout.added_cell(),
+                output,
+                resumed_output: layout.added_cell(),
+                resumed_count: layout.added_cell(),
             })
         });
         Self {
@@ -82,23 +88,46 @@ impl Clock {
         }
     }
 
-    /// Keeps the time of a hold from the timers that the work has started, unless some output is on all the same.
-    pub fn hold_timers(&self, scan: &mut Scan<'_>, elapsed: Millis, is_at_rest: bool) {
-        let is_first = scan.get(self.ahead) == 0;
-        for timer in self.timers.iter().filter(|_| self.ahead.exists()) {
-            let [start, counted] =
-                [timer.start, timer.elapsed].map(|it| it.read(&scan.next.state) as i32);
-            let is_going = start.wrapping_add(counted) == scan.get(self.time) as i32
-                && (is_first || counted != 0);
-            scan.set(timer.is_the_holds, scan.get(timer.is_the_holds) || !is_going);
-            if !scan.get(timer.is_the_holds) && (is_first || is_at_rest) {
-                // With nothing counted it would pass for one that the hold has started anew.
-                timer.show(scan, counted.max(1), self.after(scan, elapsed));
+    pub fn readings(&self, scan: &Scan<'_>) -> Vec<Reading> {
+        self.timers.iter().map(|it| it.reading(&scan.next.state)).collect()
+    }
+
+    /// Gives no time, in a scan `at` this one, to the work's timers that it would leave run out. Returns whether there are any.
+    pub fn stall_timers(&self, scan: &mut Scan<'_>, after: &[Reading], at: Millis) -> bool {
+        let mut has_stalled = false;
+        for (timer, after) in self.timers.iter().zip(after) {
+            let now = timer.reading(&scan.next.state);
+            let runs_out = after.output != now.output && !after.is_reset(&now, now.output);
+            if runs_out && timer.mark(scan).is_some() {
+                timer.show(scan, now.count, at);
+                has_stalled = true;
             }
+        }
+        has_stalled
+    }
+
+    /// Notes where the work's timers are to go on from. Call it after each scan of a hold, before [`Self::note_scan`].
+    pub fn mark_timers(&self, scan: &mut Scan<'_>, before: &[Reading], work_goes_on: bool) {
+        let is_first = scan.get(self.ahead) == 0;
+        for (timer, was) in self.timers.iter().zip(before) {
+            let is = timer.reading(&scan.next.state);
+            let was_going = was.start.wrapping_add(was.count) == scan.get(self.time) as i32;
+            let mut mark = if is_first && was_going {
+                Some((was.output, was.count))
+            } else {
+                timer.mark(scan)
+            };
+            if work_goes_on && mark == Some((was.output, was.count)) {
+                mark = Some((is.output, is.count));
+            }
+            // One that the hold's logic has reset stays so.
+            mark.take_if(|it| is.is_reset(was, it.0));
+            scan.set(timer.resumed_output, mark.map(|it| it.0));
+            scan.set(timer.resumed_count, mark.map_or(0, |it| it.1 as Millis));
         }
     }
 
-    /// Ends a hold. Each timer goes on from what it has counted.
+    /// Ends a hold. The work's timers go on from where it was interrupted, and the others from what they have counted.
     pub fn put_back(&self, scan: &mut Scan<'_>) {
         if scan.get(self.ahead) == 0 {
             return;
@@ -106,13 +135,40 @@ impl Clock {
         scan.set(self.time, scan.get(self.time).wrapping_sub(scan.get(self.ahead)));
         scan.set(self.ahead, 0);
         for timer in &self.timers {
-            timer.show(scan, timer.elapsed.read(&scan.next.state) as i32, scan.get(self.time));
-            scan.set(timer.is_the_holds, false);
+            let shown = timer.reading(&scan.next.state);
+            let (output, count) = timer.mark(scan).unwrap_or((shown.output, shown.count));
+            timer.output.write(&mut scan.next.state, output.into());
+            timer.show(scan, count, scan.get(self.time));
+            scan.set(timer.resumed_output, None);
         }
     }
 }
 
+/// What a timer shows.
+pub struct Reading {
+    start: i32,
+    count: i32,
+    output: f32,
+}
+
+impl Reading {
+    /// `output` is its `Q` while it counts. A pulse that has run out shows no count either.
+    fn is_reset(&self, was: &Self, output: f32) -> bool {
+        self.start != was.start || self.count == 0 && self.output >= output
+    }
+}
+
 impl Timer {
+    fn reading(&self, state: &State) -> Reading {
+        let [start, count, output] =
+            [self.start, self.elapsed, self.output].map(|it| it.read(state));
+        Reading { start: start as i32, count: count as i32, output: output as f32 }
+    }
+
+    fn mark(&self, scan: &Scan<'_>) -> Option<(f32, i32)> {
+        Some((scan.get(self.resumed_output)?, scan.get(self.resumed_count) as i32))
+    }
+
     fn show(&self, scan: &mut Scan<'_>, counted: i32, at: Millis) {
         self.elapsed.write(&mut scan.next.state, counted.into());
         self.start.write(&mut scan.next.state, (at as i32).wrapping_sub(counted).into());

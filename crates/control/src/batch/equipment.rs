@@ -3,16 +3,20 @@
 use baton_model::{ActuatorId, Binding, Command, Line, Mode, Phase, PointId, ROUNDING};
 
 use crate::MotorState;
+use crate::carry::Scope;
 use crate::layout::Layout;
 use crate::owners::{Output, followers_of};
 use crate::program::{Kind, Order, Routine};
 use crate::scan::Scan;
 use crate::state::Cell;
+use crate::watch::{GRACE_S, Timer};
 
 #[derive(Debug)]
 pub struct Equipment {
     valves: Box<[Valve]>,
     ordered: Box<[Ordered]>,
+    /// For how long a loop that the work relies on has not controlled.
+    idle_loop: Timer,
 }
 
 /// An actuator that the phase assigns to, or that follows one of its outputs.
@@ -32,6 +36,8 @@ struct Ordered {
     position: usize,
     name: String,
     actuators: Box<[Cell<f32>]>,
+    /// Those of them that have a safe state, with that.
+    safe: Box<[(Cell<f32>, f32)]>,
     /// A motor's `.STATE` and `.TRIP`, or a loop's `.ACTUAL` and `.MODE`.
     points: Option<[PointId; 2]>,
     /// A loop's `.OUT`.
@@ -43,8 +49,12 @@ struct Ordered {
 }
 
 impl Equipment {
-    pub fn new(layout: &Layout<'_>, config: &Phase, routine: &Routine) -> Self {
-        let line = layout.line;
+    pub fn new(layout: &mut Layout<'_>, config: &Phase, routine: &Routine) -> Self {
+        let idle_loop = {
+            let _named = layout.name(Scope::Item("idle loop"));
+            Timer::added(layout)
+        };
+        let (line, layout) = (layout.line, &*layout);
         let followers = followers_of(line, config.points.iter().map(|it| it.1));
         let valves = config.targets().filter_map(Binding::actuator).chain(followers);
         let valves = valves.filter(|&id| layout.has(id)).map(|id| {
@@ -62,7 +72,11 @@ impl Equipment {
             } else {
                 None
             };
+            let ours = order.output.actuators(line).into_iter().filter(|&id| layout.has(id));
+            let safe =
+                ours.filter_map(|id| Some((layout.output(id), line.actuators[id.index()].safe?)));
             Ordered {
+                safe: safe.collect(),
                 order,
                 output,
                 position,
@@ -73,7 +87,37 @@ impl Equipment {
                 is_trip_watched,
             }
         });
-        Self { valves: valves.collect(), ordered: ordered.collect() }
+        Self { valves: valves.collect(), ordered: ordered.collect(), idle_loop }
+    }
+
+    /// Call this in every step.
+    pub fn watch_loops(&self, scan: &mut Scan<'_>, is_at_work: bool) {
+        self.idle_loop
+            .run(scan, is_at_work && self.ordered.iter().any(|it| self.is_idle(scan, it)));
+    }
+
+    /// Whether the phase counts on this loop to control, and it did not in the last step.
+    fn is_idle(&self, scan: &Scan<'_>, it: &Ordered) -> bool {
+        let told = |it: &Ordered| scan.get(it.order.standing).map(f64::from);
+        let wants_manual = |other: &Ordered| {
+            other.order.output == it.order.output
+                && told(other).is_some_and(|value| {
+                    other.order.kind == Kind::Manual || other.order.is_halt(value)
+                })
+        };
+        let is_to_control = told(it).is_some_and(|value| match it.order.kind {
+            Kind::Mode => !it.order.is_halt(value),
+            Kind::Setpoint => value > it.order.span.0 && !self.ordered.iter().any(wants_manual),
+            _ => false,
+        });
+        is_to_control
+            && !it.is_watched
+            && !matches!(it.doing(scan).map(Mode::of), Some(Mode::Auto | Mode::Cascade))
+    }
+
+    /// Whether this position is other than the valve's safe state.
+    pub fn opens(&self, id: ActuatorId, position: f32) -> bool {
+        self.valves.iter().any(|it| it.id == id && it.safe != Some(position))
     }
 
     /// The position of an external by which the phase has set something going, or has just `assigned` to, whose device is out of reach.
@@ -96,17 +140,20 @@ impl Equipment {
         if let Some(name) = valves.chain(ordered.map(|it| &it.name)).next() {
             return Some(format!("{name} is forced"));
         }
-        let overruled =
-            self.ordered.iter().find(|it| it.is_relied_on(scan) && it.is_overruled(scan))?;
+        let has_lasted = self
+            .idle_loop
+            .since(&scan.next.state)
+            .is_some_and(|it| scan.seconds_since(it) >= GRACE_S);
+        let overruled = self.ordered.iter().find(|it| {
+            it.is_relied_on(scan) && it.is_overruled(scan) || has_lasted && self.is_idle(scan, it)
+        })?;
         Some(format!("{} is not doing what it was told", overruled.name))
     }
 
-    /// Whether a motor that was told to run was off after the last step, or an interlock held the one loop that the phase moves.
+    /// Whether a motor that was told to run was off after the last step, or a loop that was to control stood shut or interlocked.
     pub fn was_held_up(&self, scan: &Scan<'_>) -> bool {
         self.ordered.iter().filter(|it| it.is_relied_on(scan)).any(|it| {
-            let doing = it.points.and_then(|it| scan.section.read(scan.before, it[0]));
-            let is_alone = self.valves.is_empty()
-                && self.ordered.iter().all(|other| other.order.output == it.order.output);
+            let doing = it.doing(scan);
             match it.order.output {
                 Output::Motor(_) => {
                     scan.get(it.order.standing).map(|it| Command::of(it.into()))
@@ -118,7 +165,10 @@ impl Equipment {
                             Some(MotorState::Stopped | MotorState::Blocked | MotorState::Tripped)
                         )
                 }
-                _ => is_alone && doing.map(Mode::of) == Some(Mode::Tracking),
+                _ => {
+                    self.is_idle(scan, it)
+                        && (it.stands_safe(scan) || doing.map(Mode::of) == Some(Mode::Tracking))
+                }
             }
         })
     }
@@ -171,6 +221,15 @@ impl Valve {
 }
 
 impl Ordered {
+    /// Its `.STATE` or `.ACTUAL` after the last step.
+    fn doing(&self, scan: &Scan<'_>) -> Option<f64> {
+        scan.section.read(scan.before, self.points?[0])
+    }
+
+    fn stands_safe(&self, scan: &Scan<'_>) -> bool {
+        !self.safe.is_empty() && self.safe.iter().all(|&(it, safe)| scan.get(it) == safe)
+    }
+
     fn is_relied_on(&self, scan: &Scan<'_>) -> bool {
         let is_steered =
             self.order.kind == Kind::Setpoint && scan.get(self.order.standing).is_some();

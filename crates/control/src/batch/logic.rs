@@ -6,6 +6,7 @@ use baton_logic::Moment;
 use baton_model::BatchState::{self, *};
 use baton_model::{Stop, as_shown};
 
+use super::contrast::Contrast;
 use super::phase::{PhaseBlock, Said};
 use crate::program::{Finished, Kind, Link, Order};
 use crate::scan::{Millis, Scan};
@@ -23,6 +24,7 @@ impl PhaseBlock {
             self.clock.count(scan, if is_cut { 1 } else { scan.time_before_safe(was_safe) });
         }
         scan.set(self.routine.memory.has_run, false);
+        self.equipment.watch_loops(scan, matches!(scan.get(self.state), Running | Stopping));
     }
 
     /// No hold starts a motor that an operator has stopped.
@@ -85,7 +87,9 @@ impl PhaseBlock {
             }
             // Whatever has been done to the loop since, a change to manual counts anew.
             let is_halt = scan.get(order.last).is_some_and(|it| order.is_halt(it.into()));
-            if is_halt && matches!(state, Holding | Stopping | Aborting) {
+            let is_leaving = matches!(state, Holding | Stopping | Aborting);
+            scan.grip(order.output).is_entrusted |= is_leaving && order.kind == Kind::Setpoint;
+            if is_halt && is_leaving {
                 scan.set(order.last, None);
             }
         }
@@ -129,37 +133,38 @@ impl PhaseBlock {
     fn scan(&self, scan: &mut Scan<'_>, state: BatchState) -> Result<Said, Stop> {
         let is_in_a_hold = matches!(state, Holding | Held | Restarting);
         let mut elapsed_ms = scan.time_before_safe(true);
-        if is_in_a_hold {
-            self.clock.hold_timers(scan, elapsed_ms, self.equipment.is_at_rest(scan));
-        } else if state != Starting {
+        if is_work(state) {
             self.clock.put_back(scan);
             elapsed_ms = self.clock.worked(scan);
         }
         let (moment, budget) = (self.moment(scan, elapsed_ms), self.routine.budget);
         let is_diverted = scan.get(self.is_diverted);
-        let is_compared =
-            !matches!(state, Starting | Running) && (is_diverted || self.moves_a_loop());
-        let if_running = is_compared.then(|| self.variables_for(scan, Running));
+        let may_work_on = is_in_a_hold && self.routine.memory.code.keeps_time();
+        let is_compared = !matches!(state, Starting | Running)
+            && (is_diverted || may_work_on || self.moves_a_loop());
         let before = self.variables_for(scan, state);
-        let Finished { run, mut assigned, instructions } =
-            self.routine.run(scan, (&before, moment, budget), |_| 0.0)?;
-        if let (Running | Stopping, Some(position)) = (state, self.equipment.lost(scan, &assigned))
-        {
+        let finished = self.routine.run(scan, (&before, moment, budget), |_| 0.0)?;
+        let in_vain = self.equipment.lost(scan, &finished.assigned).or(self.no_number(&finished));
+        if let (Running | Stopping, Some(position)) = (state, in_vain) {
             return Err(Stop::BadInput(position as u32));
         }
-
-        // What the logic would also assign if it were running is no order for a hold, a stop or an abort.
-        let tried = |kept: Vec<u64>| {
-            self.routine
-                .run(scan, (&kept, moment, budget.saturating_sub(instructions)), |_| 0.0)
-                .ok()
+        let is_waiting = state == Held && may_work_on && self.equipment.is_at_rest(scan);
+        let finished = if is_waiting {
+            self.with_time_left(scan, &before, moment, finished)
+        } else {
+            finished
         };
-        let usual = if_running.and_then(tried).map_or_else(Vec::new, |it| it.assigned);
-        let is_own = Vec::from_iter(
-            assigned.iter().enumerate().map(|(at, it)| it.is_some() && usual.get(at) != Some(it)),
-        );
+        let readings = if is_in_a_hold { self.clock.readings(scan) } else { Vec::new() };
+        let Contrast { is_own, work_goes_on } = match is_compared {
+            true => self.contrast(scan, state, moment, &finished),
+            false => Contrast::with_nothing(&finished),
+        };
+        let Finished { run, mut assigned, .. } = finished;
 
         self.routine.remember(scan, &run);
+        if is_in_a_hold {
+            self.clock.mark_timers(scan, &readings, work_goes_on);
+        }
         self.clock.note_scan(scan, elapsed_ms, is_in_a_hold);
         scan.set(self.routine.memory.has_run, is_work(state));
         [self.has_lost_memory, self.is_unscanned].into_iter().for_each(|it| scan.set(it, false));
@@ -200,6 +205,15 @@ impl PhaseBlock {
             });
         }
         Ok(said)
+    }
+
+    /// The position of an order, or of a timed valve, to which a scan has assigned what is not a number.
+    fn no_number(&self, finished: &Finished<'_>) -> Option<usize> {
+        let code = &self.routine.memory.code;
+        code.externals().iter().zip(&self.routine.links).position(|(it, link)| {
+            (link.order().is_some() || matches!(link, Link::Actuator(..)) && code.keeps_time())
+                && finished.run.assigned(it).is_some_and(f64::is_nan)
+        })
     }
 
     /// A loop stays as a hold, a stop or an abort has chosen: on its setpoint, or at the output with which that logic has ended.

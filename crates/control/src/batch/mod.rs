@@ -4,6 +4,7 @@
 //! A phase moves nothing until the log has the line that lets it. To hold, stop or abort waits for no line.
 
 mod clock;
+mod contrast;
 mod entry;
 mod equipment;
 mod logic;

@@ -264,14 +264,15 @@ impl PhaseBlock {
         scan: &mut Scan<'_>,
         counts: impl Fn(&baton_logic::Variable) -> bool,
     ) {
-        for it in &self.variables {
-            if it
-                .followed
-                .is_some_and(|at| counts(&self.routine.memory.code.variables()[at as usize]))
-            {
-                scan.grip(Output::Followed(it.point)).is_kept = true;
-            }
+        for (point, _) in self.followed().filter(|it| counts(it.1)) {
+            scan.grip(Output::Followed(point)).is_kept = true;
         }
+    }
+
+    /// Its variables that actuators follow.
+    pub fn followed(&self) -> impl Iterator<Item = (PointId, &baton_logic::Variable)> {
+        let all = self.routine.memory.code.variables();
+        self.variables.iter().filter_map(|it| Some((it.point, &all[it.followed? as usize])))
     }
 
     /// Its outputs are bad while it cannot run, unless that alone would keep it from ever running. One that an actuator

@@ -4,10 +4,12 @@
 //! anything: a phase that is held, cannot run or has been revised away just falls silent.
 
 mod reach;
+mod trust;
 
 use baton_model::{ActuatorId, BlockId, Command, Mode, PointId};
 
 pub use self::reach::{Output, downstream_of, driven, followers_of, upstream_of};
+use self::trust::Trust;
 use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
 use crate::scan::Scan;
@@ -30,6 +32,8 @@ pub struct Grip {
     /// A running phase has given this loop its setpoint. One that `was_running` after the last step is still there to say what comes next.
     pub is_guided: bool,
     pub was_running: bool,
+    /// A hold, a stop or an abort leaves it to this loop to reach a setpoint.
+    pub is_entrusted: bool,
 }
 
 /// All that logic could own in one section, under this revision or the last.
@@ -64,6 +68,7 @@ enum Rest {
         is_owned: Cell<bool>,
         is_guided: Cell<bool>,
         wakes_in: Cell<Option<f32>>,
+        trust: Trust,
     },
 }
 
@@ -133,6 +138,7 @@ impl Rest {
                     is_owned,
                     is_guided: layout.added_cell(),
                     wakes_in: layout.added_cell(),
+                    trust: Trust::new(layout, number),
                 }
             }
         })
@@ -155,7 +161,11 @@ impl Rest {
                     scan.reply(point, value);
                 }
             }
-            Self::Loop { number, mode, manual, is_owned, is_guided, wakes_in } => {
+            Self::Loop { number, mode, manual, is_owned, is_guided, wakes_in, ref trust } => {
+                let is_placed = scan.asked(manual).is_some();
+                if trust.is_broken(scan, grip, is_placed) {
+                    scan.rested_loops.push(number);
+                }
                 let is_taken =
                     scan.asked(mode).is_some() || scan.is_written(mode) || scan.is_written(manual);
                 let woken = scan.get(wakes_in).filter(|_| !is_taken);

@@ -25,7 +25,7 @@ impl LoopBlock {
         let stays = scan.get(self.is_resting) && (moved.is_none() || mode == Mode::Tracking);
         let is_resting = (is_sent || stays) && self.target(scan) == Mode::Manual;
         scan.set(self.is_resting, is_resting);
-        if is_resting {
+        if is_resting || scan.rested_loops.contains(&self.number) {
             self.rest(scan);
         }
     }

@@ -26,7 +26,7 @@ impl<'a> Compiler<'a> {
             self.land([decided]);
             return Ok(result);
         }
-        let b = self.expecting(right, &a.ty)?;
+        let b = if is_same(left, right) { a.clone() } else { self.expecting(right, &a.ty)? };
         let [a, b] = [self.adapted(left, &a, &b.ty), self.adapted(right, &b, &a.ty)];
         self.operate(at, operator, &a, &b)
     }
@@ -276,4 +276,21 @@ pub fn scalar_of(ty: &Type) -> Option<Scalar> {
 /// Arithmetic is done in at least 32 bits, as on most controllers, so `Count * 1000 / 60` is right for an `INT`.
 pub fn promoted(scalar: Scalar) -> Scalar {
     if scalar.bits() < 32 { Dint } else { scalar }
+}
+
+/// Whether both are written alike, and call nothing. They then have one value, by which `X <> X` is known.
+fn is_same(a: &Expression<'_>, b: &Expression<'_>) -> bool {
+    match (&a.form, &b.form) {
+        (Form::Literal(a), Form::Literal(b)) => a == b,
+        (Form::Name(a), Form::Name(b)) => a.key() == b.key(),
+        (Form::Member(a, x), Form::Member(b, y)) | (Form::Typed(x, a), Form::Typed(y, b)) => {
+            x.key() == y.key() && is_same(a, b)
+        }
+        (Form::Element(a, x), Form::Element(b, y)) => is_same(x, y) && is_same(a, b),
+        (Form::Negate(a), Form::Negate(b)) => is_same(a, b),
+        (Form::Binary(x, a), Form::Binary(y, b)) => {
+            x == y && is_same(&a[1], &b[1]) && is_same(&a[0], &b[0])
+        }
+        _ => false,
+    }
 }

@@ -194,8 +194,8 @@ impl<'a> Compiler<'a> {
             None => self.put(place.at, value),
         }
         if let Some(&mark) = self.marks.get(&place.at) {
-            let yes = self.constant(Scalar::Bool, 1);
-            self.copy(mark, yes.at, 1);
+            let statement = self.constant(Scalar::Lint, self.code.ops.len() as u64 + 1);
+            self.copy(mark, statement.at, 1);
         }
         Ok(())
     }

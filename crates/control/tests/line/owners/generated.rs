@@ -34,20 +34,28 @@ struct Doser {
     /// Whether it gives its order only once, and whether it keeps time by a timer or by a sum.
     is_staged: bool,
     has_timer: bool,
+    /// Whether it calls its timer, stirs, and works out a setpoint from its total in every state.
+    is_stirred: bool,
     /// The state in which it also feeds for half a second, as if to flush.
     flushes_in: Option<BatchState>,
 }
 
 impl Doser {
-    fn draw(dice: &mut Rng) -> Self {
+    fn draw(dice: &mut Rng, is_rich: bool) -> Self {
         let feed = dice.usize(..FEEDS.len());
         let flushes_in = dice.choice([Holding, Stopping, Aborting]).filter(|_| dice.bool());
-        Self { feed, is_staged: feed != 0 && dice.bool(), has_timer: dice.bool(), flushes_in }
+        let (is_staged, has_timer) = (feed != 0 && dice.bool(), dice.bool());
+        // A timer that is always called would rightly count a hold's flush as feed, which the tally does not.
+        let is_stirred = is_rich && flushes_in != Some(Holding) && dice.bool();
+        Self { feed, is_staged, has_timer, is_stirred, flushes_in }
     }
 
     fn source(&self, number: usize) -> String {
         let (_, on, off) = FEEDS[self.feed];
         let count = match self.has_timer {
+            true if self.is_stirred => {
+                "IF NOT Once THEN Before := Fed; END_IF; Fed := Before + TIME_TO_REAL(T.ET) / 1000.0;"
+            }
             true => {
                 "IF NOT Once THEN Before := Fed; END_IF; T(TRUE, T#1h); Fed := Before + TIME_TO_REAL(T.ET) / 1000.0;"
             }
@@ -57,15 +65,22 @@ impl Doser {
         let flush = self.flushes_in.map_or(String::new(), |it| {
             format!("U(State = {it}, T#500ms); IF State = {it} THEN {on} Done := U.Q; END_IF;")
         });
+        let (stirs, dribbles) = match self.is_stirred {
+            true => (
+                "T(Once OR State = Running, T#1h); MIX := TRUE;",
+                if self.feed == 3 { "Sp := 60.0 - Fed;" } else { "" },
+            ),
+            false => ("", ""),
+        };
         let passes = if self.feed == 2 { "Put(FALSE, FALSE, Pump);" } else { "" };
         format!(
-            "PROGRAM P{number} {EXTERNALS} VAR_OUTPUT Fed : REAL; On : BOOL; END_VAR VAR Once : BOOL; N, Before : REAL; T, U : TON; END_VAR
-            N := (KG + Far) / (ODD - 1.0); {passes} {flush}
+            "PROGRAM P{number} {EXTERNALS} VAR_EXTERNAL MIX : BOOL; END_VAR VAR_OUTPUT Fed : REAL; On : BOOL; END_VAR VAR Once : BOOL; N, Before : REAL; T, U : TON; END_VAR
+            N := (KG + Far) / (ODD - 1.0); {passes} {stirs} {flush}
             IF State = Running THEN
                 {count} Done := Fed >= {DOSE_S:.1};
                 IF Done THEN {off} ELSIF {when} THEN {on} END_IF;
                 Once := TRUE;
-            END_IF; END_PROGRAM\n"
+            END_IF; {dribbles} END_PROGRAM\n"
         )
     }
 }
@@ -82,6 +97,8 @@ struct Tally {
 struct Story {
     rig: Rig,
     dice: Rng,
+    /// Whether it has stirred phases, and a flow meter that fails.
+    is_rich: bool,
     dosers: Vec<Doser>,
     tallies: [Tally; PHASES],
     /// Each phase's, after the last scan.
@@ -94,15 +111,15 @@ struct Story {
 }
 
 impl Story {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, is_rich: bool) -> Self {
         let mut dice = Rng::with_seed(seed);
-        let dosers = Vec::from_iter((0..PHASES).map(|_| Doser::draw(&mut dice)));
+        let dosers = Vec::from_iter((0..PHASES).map(|_| Doser::draw(&mut dice, is_rich)));
         let steps = (0..dice.u8(1..5))
             .map(|it| format!("{{ name = 'S{it}', phase = 'P{}' }},", dice.usize(..PHASES)));
         let text = format!(
             "{}calculations = [{{ name = 'ANY', value = 'MAX(P0.On, P1.On, P2.On)', span = [0, 1] }}]
             phases = [{}]\nrecipes = [{{ name = 'R', steps = [{}] }}]",
-            UNIT.replace("\"YV\",", "'YV', follows = 'ANY',"),
+            UNIT.replace("\"YV\",", "'YV', follows = 'ANY', safe = 0 }, { name = 'MIX',"),
             String::from_iter((0..PHASES).map(|it| format!("{{ name = 'P{it}', file = 'k.st' }},"))),
             String::from_iter(steps),
         );
@@ -114,6 +131,7 @@ impl Story {
         Self {
             rig: Rig::of(parse(&text, source)),
             dice,
+            is_rich,
             dosers,
             tallies,
             states,
@@ -159,6 +177,8 @@ impl Story {
                 self.rig.impose(actuator, 0.0, f64::from(cycles) * CYCLE_S);
                 self.judge();
             }
+            16 if self.is_rich => self
+                .lasting(cycles, |it, is_so| it.force("K-FT", if is_so { f32::NAN } else { 10.0 })),
             _ if state(&self.rig).is_active() => {
                 self.rig.set("D-PUMP.TRIP", 0.0);
                 resume(&mut self.rig);
@@ -257,11 +277,12 @@ fn whatever_is_on_has_a_living_owner_and_each_complete_step_has_fed_what_it_says
     let range = std::env::var("BATON_SEEDS").unwrap_or("0..200".into());
     let (first, end) = range.split_once("..").expect("BATON_SEEDS is FIRST..END");
     let (seeds, mut doses) = (first.parse::<u64>().unwrap()..end.parse().unwrap(), 0);
-    for seed in seeds.clone().chain(HARD_SEEDS) {
-        let mut story = Story::new(seed);
+    for (seed, is_rich) in seeds.clone().chain(HARD_SEEDS).flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut story = Story::new(seed, is_rich);
         (0..80).for_each(|_| story.act());
         story.remove_the_phases();
         doses += story.judged_doses as usize;
     }
-    assert!(doses >= 5 * seeds.count(), "only {doses} doses were judged");
+    assert!(doses >= 10 * seeds.count(), "only {doses} doses were judged");
 }

@@ -2,6 +2,7 @@
 
 mod amounts;
 mod generated;
+mod holds;
 mod orders;
 mod rest;
 
