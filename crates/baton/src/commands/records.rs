@@ -92,8 +92,21 @@ fn rows(record: &Record) -> Vec<String> {
         let words = words.as_ref().map(|it| format!(" ({it})")).unwrap_or_default();
         format!("{tag}\t{was} → {value}{words}")
     });
-    let words =
-        points.is_empty().then(|| format!("{subject}\t{}", text.replace(char::is_control, " ")));
+    let words = (points.is_empty() || !text.is_empty())
+        .then(|| format!("{subject}\t{}", text.replace(char::is_control, " ")));
     let rest = more.map(|more| format!("\tand {more} more"));
     values.chain(words).chain(rest).map(|cells| format!("{head}\t{cells}")).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_survivors_write_says_that_it_had_no_majority() {
+        let record = r#"{"unix_ms":1,"series":"changes","number":1,"kind":"write","subject":"P",
+            "text":"set to 2, without a majority","points":{"P":{"was":1,"value":2}}}"#;
+        let text = rows(&serde_json::from_str(record).unwrap()).concat();
+        assert!(text.contains("1 → 2") && text.contains("without a majority"), "{text}");
+    }
 }
