@@ -11,6 +11,8 @@ mod present;
 mod text;
 mod values;
 
+use std::collections::BTreeMap;
+
 use baton_control::Reset;
 use baton_model::{Keeping, Line, Refusal, Renumbering, Revision, Step};
 use serde::Serialize;
@@ -86,8 +88,12 @@ impl Plan {
         let mut twin = Trial::resumed(old, &present.control, |id| present.value(old, id));
         twin.cycle();
         let settled = values::settled(old, new, present);
-        let mut revised =
-            twin.revised(new, &[values::returning(old, new, present), settled.clone()].concat());
+        // These read as before, but replace an absent survivor's writes, on which control may still run.
+        let renewed = Keeping(old, new).renewed(|id| present.value(old, id));
+        let renewed = renewed.iter().filter_map(|it| Some((new.catalog.find(&it.point)?, it.to)));
+        let returning = values::returning(old, new, present);
+        let saved = BTreeMap::from_iter(renewed.chain(returning).chain(settled.clone()));
+        let mut revised = twin.revised(new, &Vec::from_iter(saved));
         revised.freeze(|id| present.value(new, id));
         for _ in 0..CYCLES {
             twin.cycle();

@@ -116,3 +116,38 @@ impl Part {
         self.found = Some(Readback { outputs, safe: Vec::new(), latches: None });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_model::{LogPosition, Serial, Setting};
+
+    use super::*;
+    use crate::plan::{Move, Plan, Present};
+
+    const LINE: &str = "name = 'l'
+        copy = [{ name = 'a', address = '10.0.0.1' }, { name = 'b', address = '10.0.0.2' }, { name = 'c', address = '10.0.0.3' }]
+        gateway = [{ name = 'g', address = '10.0.0.4', simulate = true }]
+        [[unit]]
+        name = 'U'
+        gateways = ['g']
+        points = [{ name = 'HAND', unit = 'pct', span = [0, 100] }]
+        actuators = [{ name = 'VALVE', safe = 0, follows = 'HAND' }]";
+
+    #[test]
+    fn a_plan_names_the_move_when_a_new_unit_ends_a_survivors_unsaved_write() {
+        let text = LINE.replace("pct", "percent");
+        let [old, new] = [LINE, &text].map(|it| Line::parse("line.toml", it).unwrap());
+        let mut trial = Trial::new(&old);
+        trial.cycle();
+        let unsaved = Setting::new(40.0, LogPosition::UNSAVED, Writer::Client(None));
+        let unsaved = Setting { serial: Serial { token: 1, count: 1 }, ..unsaved };
+        let writes =
+            Writes::new(trial.position(), vec![(old.catalog.find("U-HAND").unwrap(), unsaved)]);
+        let Part { settings, section, .. } = &mut trial.parts[0];
+        settings.update_alone(section, &old.catalog, &writes);
+        trial.cycle();
+        let present = Present { control: trial.control_state(), ..Present::default() };
+        let plan = Plan::between((LINE, &old), (&text, &new), &present);
+        assert_eq!(plan.moves, [Move { actuator: "U-VALVE".into(), from: Some(40.0), to: 0.0 }]);
+    }
+}
