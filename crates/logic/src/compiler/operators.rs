@@ -26,7 +26,9 @@ impl<'a> Compiler<'a> {
             self.land([decided]);
             return Ok(result);
         }
-        let b = if is_same(left, right) { a.clone() } else { self.expecting(right, &a.ty)? };
+        // In a lone expression, names that differ only in case are two tags.
+        let is_one = !self.is_lone && is_same(left, right);
+        let b = if is_one { a.clone() } else { self.expecting(right, &a.ty)? };
         let [a, b] = [self.adapted(left, &a, &b.ty), self.adapted(right, &b, &a.ty)];
         self.operate(at, operator, &a, &b)
     }
