@@ -3,6 +3,7 @@
 mod renumber;
 mod sweep;
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::Duration;
@@ -128,25 +129,34 @@ pub(crate) struct Table {
     /// Only at the origin: for each block, a bit for each point that changed in each of the last ticks,
     /// newest first. Without it, each page for each copy would search the whole table.
     recent: Vec<[u32; RECENT_TICKS]>,
+    /// By place: the values that a revision has moved into a block of a later era, each with the block that it had.
+    /// They are shown until that block is fetched.
+    strays: BTreeMap<usize, (Entry, Block)>,
 }
 
 impl Table {
     pub fn new(ids: Range<u32>) -> Self {
         let len = ids.len();
         let blocks = vec![Block::default(); len.div_ceil(BLOCK)];
-        Self { ids, entries: vec![Entry::default(); len], blocks, recent: Vec::new() }
+        Self {
+            ids,
+            entries: vec![Entry::default(); len],
+            blocks,
+            recent: Vec::new(),
+            strays: BTreeMap::new(),
+        }
+    }
+
+    fn held_at(&self, at: usize) -> (Entry, Block) {
+        self.strays.get(&at).copied().unwrap_or((self.entries[at], self.blocks[at / BLOCK]))
     }
 
     pub fn get(&self, now: LocalTime, point: PointId) -> Option<Sample> {
         let at = self.ids.contains(&point.0).then(|| (point.0 - self.ids.start) as usize)?;
-        let (block, tick) = (&self.blocks[at / BLOCK], self.entries[at].tick());
+        let (entry, block) = self.held_at(at);
+        let tick = entry.tick();
         let (version, is_hearsay) = (Version(block.mark.era, 0, tick, 0), !block.is_from_origin);
-        (tick > 0).then(|| Sample {
-            version,
-            value: self.entries[at].value,
-            age: block.age(now),
-            is_hearsay,
-        })
+        (tick > 0).then(|| Sample { version, value: entry.value, age: block.age(now), is_hearsay })
     }
 
     /// At the origin: takes one tick's changes.
@@ -281,6 +291,7 @@ impl Table {
             ours.is_from_origin |= !relayed;
             (ours.mark, ours.received, ours.age_ms) = (page.mark, now, page.age_ms);
         }
+        self.strays.retain(|at, _| self.blocks[at / BLOCK].mark.tick == 0);
         has_filled
     }
 }

@@ -19,7 +19,7 @@ impl Table {
         let old = std::mem::replace(self, Self::new(ids.clone()));
         for (from, id) in new_ids.enumerate() {
             if let Some(id) = id.filter(|id| ids.contains(id)) {
-                self.adopt((id - ids.start) as usize, old.entries[from], old.blocks[from / BLOCK]);
+                self.adopt((id - ids.start) as usize, old.held_at(from));
             }
         }
         true
@@ -35,12 +35,13 @@ impl Table {
         }
     }
 
-    /// A block has one era, so it keeps only the values of the latest.
-    fn adopt(&mut self, at: usize, entry: Entry, source: Block) {
+    /// A block has one era, so values of any but the latest are kept beside it.
+    fn adopt(&mut self, at: usize, (entry, source): (Entry, Block)) {
         let (points, block) = (self.points_in(at / BLOCK), &mut self.blocks[at / BLOCK]);
         if source.mark.era > block.mark.era {
+            let taken = points.map(|at| (at, (std::mem::take(&mut self.entries[at]), *block)));
+            self.strays.extend(taken.filter(|(_, (entry, _))| entry.tick() > 0));
             *block = Block { mark: Mark { tick: 0, ..source.mark }, ..source };
-            self.entries[points].fill(Entry::default());
         }
         if source.mark.era == block.mark.era {
             block.received = block.received.min(source.received);
@@ -48,6 +49,8 @@ impl Table {
             block.changed = block.changed.max(entry.tick());
             block.is_from_origin &= source.is_from_origin;
             self.entries[at] = entry;
+        } else if entry.tick() > 0 {
+            self.strays.insert(at, (entry, source));
         }
     }
 }
@@ -82,5 +85,36 @@ mod tests {
         origin.record(now, mark(3), &[(PointId(15), 7.0)]);
         mirror.take_own(now, &origin);
         assert_eq!([15, 69].map(|it| shown(&mirror, it)), [Some((7.0, 3)), Some((0.5, 2))]);
+    }
+
+    #[test]
+    fn no_value_is_lost_to_a_revision_that_comes_while_a_new_holders_are_being_fetched() {
+        let now = LocalTime::default();
+        let origin_in = |era: u64| {
+            let mut origin = Table::new(0..64);
+            let values = Vec::from_iter((0..64).map(|it| (PointId(it), era as f32)));
+            origin.record(now, Mark { era, tick: 1 }, &values);
+            origin
+        };
+        let eras = |table: &Table| {
+            let shown = table.ids.clone().filter_map(|it| table.get(now, PointId(it)));
+            Vec::from_iter(shown.map(|it| (it.version.0, it.value)))
+        };
+        for fetched in 0..2 {
+            let (mut origin, mut mirror) = (origin_in(2), Mirror::new(0..64, now));
+            mirror.take_own(now, &origin_in(1));
+            let page = origin.page(now, fetched..fetched + 1, Mark::default(), usize::MAX);
+            mirror.table.apply(now, &page, false);
+            let before = eras(&mirror.table);
+
+            for end in [65, 66] {
+                let id = |PointId(old)| Some(PointId(old + 1));
+                origin.renumber_at_origin(0..end, id);
+                mirror.renumber(0..end, id);
+                assert_eq!(eras(&mirror.table), before);
+            }
+            mirror.take_own(now, &origin);
+            assert_eq!(eras(&mirror.table), [(2, 2.0); 64]);
+        }
     }
 }
