@@ -33,7 +33,8 @@ impl ClockBound {
 
     /// The longest ago that `stamp` can have been issued, if anything is known of its life.
     pub fn age(&self, now: LocalTime, stamp: Stamp, timing: &Timing) -> Option<Duration> {
-        Some(now - self.earliest(stamp, timing)?)
+        let (earliest, sooner) = self.reckon(stamp, timing)?;
+        Some(now + sooner - earliest)
     }
 
     /// By how much our clock has fallen behind, if `stamp` has arrived before it can have been issued.
@@ -42,8 +43,13 @@ impl ClockBound {
     }
 
     pub fn earliest(&self, stamp: Stamp, timing: &Timing) -> Option<LocalTime> {
+        self.reckon(stamp, timing).map(|(earliest, sooner)| earliest - sooner)
+    }
+
+    /// A time, and how much sooner `stamp` may have been issued. That can be before our clock began.
+    fn reckon(&self, stamp: Stamp, timing: &Timing) -> Option<(LocalTime, Duration)> {
         let (known, earliest) = self.0?;
         let (after, before) = (stamp.since(known)?, known.since(stamp)?);
-        Some(earliest + timing.least_on_another_clock(after) - timing.on_another_clock(before))
+        Some((earliest + timing.least_on_another_clock(after), timing.on_another_clock(before)))
     }
 }

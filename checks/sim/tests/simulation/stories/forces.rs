@@ -99,3 +99,18 @@ fn a_force_lasts_its_time_from_the_request_though_its_copy_was_cut_off_just_befo
     assert!(lasted > ms(2_350), "it ended after {lasted:?}");
     story.end();
 }
+
+#[test]
+fn a_holder_that_has_just_started_gives_no_other_section_a_force_that_expired_before() {
+    over_seeds(16, |seed| {
+        let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, seed);
+        story.world.force(copy(B), "T1-TE", 40.25, ms(8_000));
+        story.wait(500);
+        let down = story.inject_at(&[A, B, C], Fault::PowerCut);
+        story.wait(12_000);
+        story.heal(down);
+        story.wait(4_000);
+        assert_eq!(story.world.force_phase(copy(B), "T1-TE"), Some(ForcePhase::Expired));
+        story.end();
+    });
+}
