@@ -222,7 +222,10 @@ impl Judge {
         }
         self.control.delivered[gateway.index()].take_if(|_| is_approximate);
         if is_approximate {
-            self.control.crept[gateway.index()] = 0.0;
+            // A first command that misses the valve has brought the steps of those lost before it.
+            let moved = (values[VALVE] - devices.known[VALVE]).abs();
+            let most = if devices.is_away(VALVE) { reach_back } else { Duration::ZERO };
+            self.control.crept[gateway.index()] = moved.min(CREEP_PER_S * most.as_secs_f32());
         }
         if !devices.is_away(VALVE) {
             let bump = (values[VALVE] - devices.known[VALVE]).abs();
@@ -303,9 +306,11 @@ impl Judge {
         };
         let old =
             references[gateway.index()].remote_readings(&self.line, id).into_iter().find(is_old);
-        if let Some((point, ..)) = old.filter(|_| self.clocks_have_kept_the_margin(t, DATED_FOR)) {
+        if let Some((point, _, value)) =
+            old.filter(|_| self.clocks_have_kept_the_margin(t, DATED_FOR))
+        {
             let name = self.line.catalog.point(point).name;
-            self.accuse(t, format!("G10: {id:?} used an old reading of {name} as good"));
+            self.accuse(t, format!("G10: {id:?} used an old reading of {name} as good: {value}"));
         }
     }
 

@@ -76,15 +76,16 @@ fn a_successor_that_goes_deaf_as_it_is_elected_is_replaced_in_time_on_a_line_tha
 
 #[test]
 fn no_valve_bumps_in_the_storm_in_which_one_did() {
-    baton_known::still_fails("a-storm-can-bump-a-valve", "bump: epoch", || {
-        run_all([11_026_170].into_iter(), Hazard::BASIC);
-    });
+    run_all([11_026_170].into_iter(), Hazard::BASIC);
 }
 
 #[test]
 fn output_is_in_time_in_the_storms_that_a_long_search_found() {
     baton_known::still_fails("rare-storms-are-late", "accepted no computed command", || {
-        run_all([11_010_405, 11_015_154, 11_017_013, 11_023_982].into_iter(), Hazard::BASIC);
+        run_all(
+            [11_010_405, 11_015_154, 11_017_013, 11_023_982, 11_025_407].into_iter(),
+            Hazard::BASIC,
+        );
     });
 }
 
@@ -147,4 +148,23 @@ fn storms_that_mix_every_hazard_break_no_promise() {
     let seeds = 0..300;
     assert!(Hazard::MIXED.iter().all(|it| seeds.clone().any(|seed| it.is_in(seed))));
     run_all(seeds, &Hazard::usual());
+}
+
+#[test]
+fn the_mixed_storms_that_once_failed_pass() {
+    run_all([20_000_725, 20_003_244, 20_005_285].into_iter(), &Hazard::usual());
+}
+
+#[test]
+fn a_spare_that_has_missed_a_revision_takes_its_section_back_to_no_older_one() {
+    baton_known::still_fails("a-spare-goes-back-a-revision", "old revision", || {
+        run_all([20_001_135].into_iter(), &Hazard::usual());
+    });
+}
+
+#[test]
+fn a_motor_that_a_late_write_stops_just_after_a_switch_stays_stopped() {
+    baton_known::still_fails("a-switch-hides-a-late-stop", "no order of its own", || {
+        run_all([20_002_319].into_iter(), &Hazard::usual());
+    });
 }
