@@ -17,7 +17,7 @@ Otherwise it fails, unless a person says `--isolated`.
 
 No revision follows another until the gateways have let go of what that one took. So a line writes nothing but what its last two texts have, and a deed holds both. A gateway that has been dead for a month therefore blocks only its own devices.
 
-Letting go never has to be taken back, so its report need not be fresh, and a copy keeps the last one. Of a pair only the writer reports, since a spare writes nothing without a permit.
+Letting go never has to be taken back, so its report need not be fresh, and a copy keeps the last one, on its disk if nothing is owed. Of a pair only the writer reports, since a spare writes nothing without a permit.
 
 A claim is a revision with the same files, and a list of devices at the deed's end. Only commands read that, so nodes of 0.2.0 carry it. Each line saves before it reads, and both are linearizable, so of two claimants at least one sees the other. If both do, the later name withdraws and the earlier waits for that. There is no model of this: it changes no rule of the lease or the log.
 

@@ -4,7 +4,7 @@ A list's number is the time, so that a directory from a backup can still change 
 
 A list now carries the numbers of its last hundred ancestors. A copy takes one, by request, from a peer or from its share, only if its own is among those, or older than all of them. So a revocation that every copy has confirmed outlasts any directory.
 
-That alone would shut an old directory out. So a command first fetches the copies' lists, checks the plant's signature, and goes on from them. If the copies have two that know nothing of each other, it keeps what both admit.
+That alone would shut an old directory out. So a command first fetches the copies' lists, from them and from any of their disks that are here, checks the plant's signature, and goes on from them. If the copies have two that know nothing of each other, it keeps what both admit.
 
 | Option | Why not |
 |---|---|

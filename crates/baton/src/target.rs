@@ -65,13 +65,13 @@ impl CredentialsTarget {
     }
 
     pub fn open(self) -> Result<(Credentials, Vec<String>)> {
-        let credentials = Credentials::open(plant_dir(self.plant.as_deref()), self.distribute)?;
-        let lines = match self.line {
-            Some(line) => vec![find_line(credentials.manifest(), Some(&line))?],
+        let mut credentials = Credentials::open(plant_dir(self.plant.as_deref()), self.distribute)?;
+        let lines = match &self.line {
+            Some(line) => vec![find_line(credentials.manifest(), Some(line))?],
             None => credentials.manifest().lines(),
         };
-        crate::block_on(credentials.catch_up_with_tokens(&lines))?;
-        let lines = lines.into_iter().map(String::from).collect();
+        let lines = Vec::from_iter(lines.into_iter().map(String::from));
+        crate::block_on(credentials.catch_up_with_tokens(self.line.map(|_| &*lines[0])))?;
         Ok((credentials, lines))
     }
 }

@@ -94,8 +94,10 @@ impl Credentials {
                         copy.line
                     )
                 }
-                // It will read them when it runs.
-                Err(Error::NotSent(_)) if reads_our_files && is_stopped(copy) => return Ok(true),
+                // It will read them when it runs, unless its disk has a list that they know nothing of.
+                Err(Error::NotSent(_)) if reads_our_files && is_stopped(copy) => {
+                    return Ok(self.list_kept_by(copy).is_none_or(|it| list.replaces(&it)));
+                }
                 _ if Instant::now() >= deadline => return Ok(false),
                 _ => sleep(POLL).await,
             }

@@ -1,13 +1,15 @@
 //! Takes a line out of a plant, which may be running. If that is cut short, it is simply done again.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use baton_files::disk::OutputsFile;
 use baton_files::layout::PlantDir;
+use baton_files::log_files;
 use baton_model::{Line, Timing};
+use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tokio::time::sleep;
 
@@ -73,7 +75,12 @@ impl Credentials {
     fn not_seen_safe<'a>(&'a self, line: &'a str) -> impl Iterator<Item = &'a Process> {
         self.manifest.sections(line).filter(|it| it.len() == 1).flatten().filter(|it| {
             let outputs = OutputsFile::new(&it.data);
-            !outputs.are_safe() && (is_locked(&it.data) || !outputs.load::<IgnoredAny>().is_empty())
+            let may_be_on = || {
+                !outputs.load::<IgnoredAny>().is_empty()
+                    && (outputs.is_marked()
+                        || !it.log.as_deref().is_some_and(ends_in_the_safe_state))
+            };
+            !outputs.are_safe() && (is_locked(&it.data) || may_be_on())
         })
     }
 
@@ -158,4 +165,19 @@ impl Credentials {
         }
         Ok(())
     }
+}
+
+/// Whether the last move in a gateway's log is to the safe state.
+fn ends_in_the_safe_state(log: &Path) -> bool {
+    #[derive(Deserialize)]
+    struct Record {
+        kind: String,
+    }
+    let is_safe = |text: &[u8]| match &*serde_json::from_slice::<Record>(text).ok()?.kind {
+        "safe_state" => Some(true),
+        "cycle" | "hold" | "action" => Some(false),
+        _ => None,
+    };
+    log_files::read_backward(log).find_map(|file| file.rsplit(|&b| b == b'\n').find_map(is_safe))
+        == Some(true)
 }

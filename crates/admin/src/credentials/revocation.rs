@@ -51,10 +51,14 @@ impl Credentials {
     }
 
     pub(super) fn replace_own_token(&mut self, name: &str) -> Result<()> {
+        self.note_next_token(name)?;
+        self.finish_replacing_own_token()
+    }
+
+    pub(super) fn note_next_token(&mut self, name: &str) -> Result<()> {
         // A plant that an earlier release made needs them from now on.
         self.note_realms()?;
-        files::write_json(&self.next_token_path(), &(name, provision::new_api_token()))?;
-        self.finish_replacing_own_token()
+        files::write_json(&self.next_token_path(), &(name, provision::new_api_token()))
     }
 
     /// Until every line's file and the manifest have the new token, commands are refused somewhere.

@@ -120,6 +120,11 @@ impl DrivenDevice {
 }
 
 impl DrivenOutput {
+    fn block(&self) -> Block<'static, ()> {
+        let count = self.safe_words.len() as u16;
+        Block { table: self.table, first: self.address, count, channels: &[] }
+    }
+
     /// A value of several registers may have left only some of them.
     fn without(&self, written: &BTreeSet<(Table, u16)>) -> Vec<Self> {
         let words = (self.address..=u16::MAX).zip(self.safe_words.iter().copied());
@@ -191,11 +196,11 @@ impl Retirement {
                 owed.into_iter().for_each(|it| self.left.abandon_one(it));
                 return false;
             }
-            let is_last_try = !self.is_in_the_map && since(began) > patience;
+            let is_overdue = since(began) > patience;
             let mut has_failed = false;
             for output in std::mem::take(&mut owed) {
                 if !self.spared.load().contains(&(output.table, output.address)) {
-                    let outcome = self.write(&mut connection, output, is_last_try).await;
+                    let outcome = self.write(&mut connection, output, is_overdue).await;
                     has_failed |= outcome == Try::Failed;
                     are_all_safe &= outcome != Try::GivenUp;
                     owed.extend(matches!(outcome, Try::Failed | Try::Withheld).then_some(output));
@@ -222,10 +227,9 @@ impl Retirement {
     async fn send(
         &self,
         connection: &mut Connection,
-        DrivenOutput { table, address, safe_words, .. }: &DrivenOutput,
+        output: &DrivenOutput,
     ) -> Result<Option<Answer<()>>> {
-        let count = safe_words.len() as u16;
-        let block = Block::<()> { table: *table, first: *address, count, channels: &[] };
+        let (block, safe_words) = (output.block(), &output.safe_words);
         let Some(mailbox) = &self.permits else {
             return connection.write(&block, safe_words, None, || true).await;
         };
@@ -243,10 +247,11 @@ impl Retirement {
         &self,
         connection: &mut Connection,
         output: &DrivenOutput,
-        is_last_try: bool,
+        is_late: bool,
     ) -> Try {
+        let is_last_try = is_late && !self.is_in_the_map;
         let place = self.left.place_of(output);
-        let (why, is_hopeless) = match self.send(connection, output).await {
+        let (why, is_illegal) = match self.send(connection, output).await {
             Ok(Some(Ok(()))) => {
                 tracing::warn!("{place} has left the map, and has been given its safe value");
                 return Try::Done;
@@ -258,17 +263,28 @@ impl Retirement {
             Ok(None) => return Try::Withheld,
             Err(error) => (error.root_cause().to_string(), false),
         };
-        let is_over = is_hopeless || is_last_try;
+        if is_illegal && has_nothing_on(connection, output).await {
+            tracing::warn!(
+                "{place} has left the map, and refuses its safe value, but is not there or has it already"
+            );
+            return Try::Done;
+        }
+        let is_over = is_last_try || is_illegal && is_late;
         if is_over || !self.is_failing.load(Relaxed) {
             let next = if is_over { "see to it at the device" } else { "trying again" };
             tracing::error!(
                 "{place} has left the map, and does not take its safe value: {why}; {next}"
             );
         }
-        match (is_hopeless, is_last_try) {
-            (true, _) => Try::Done,
-            (false, true) => Try::GivenUp,
-            (false, false) => Try::Failed,
-        }
+        if is_over { Try::GivenUp } else { Try::Failed }
+    }
+}
+
+/// Whether the device has no such address, or the safe value there. One that is locked refuses a write in the same words.
+async fn has_nothing_on(connection: &mut Connection, output: &DrivenOutput) -> bool {
+    match connection.read(&[output.block()], || ()).await.as_deref() {
+        Ok([Ok(words)]) => *words == output.safe_words,
+        Ok([Err(IllegalFunction | IllegalDataAddress)]) => true,
+        _ => false,
     }
 }

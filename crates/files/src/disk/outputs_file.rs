@@ -24,20 +24,26 @@ impl OutputsFile {
 
     /// Whether the gateway saw all of them in their safe state, after the last command that it obeyed.
     pub fn are_safe(&self) -> bool {
-        self.mark().exists()
+        self.mark(true).exists()
     }
 
     /// Notes that, or that it is no longer so.
     pub fn mark_as_safe(&self, are_safe: bool) -> io::Result<()> {
-        match (self.are_safe(), are_safe) {
-            (false, true) => fs::write(self.mark(), ""),
-            (true, false) => fs::remove_file(self.mark()).and_then(|()| sync_entry(&self.0)),
-            _ => Ok(()),
+        let (old, new) = (self.mark(!are_safe), self.mark(are_safe));
+        match (old.exists(), new.exists()) {
+            (true, _) => fs::rename(old, new).and_then(|()| sync_entry(&self.0)),
+            (false, false) => fs::write(new, ""),
+            (false, true) => Ok(()),
         }
     }
 
-    fn mark(&self) -> PathBuf {
-        self.0.with_extension("safe")
+    /// Whether the gateway has noted either. Those of release 0.2.0 do not.
+    pub fn is_marked(&self) -> bool {
+        self.are_safe() || self.mark(false).exists()
+    }
+
+    fn mark(&self, are_safe: bool) -> PathBuf {
+        self.0.with_extension(if are_safe { "safe" } else { "unsafe" })
     }
 
     /// Waits for the disk only if that is a change.

@@ -126,7 +126,7 @@ fn start_planes(
         last_look: last_look::LastLook::NotDue(baton_api::State::CatchingUp),
         looked_at: now.local,
         history: Default::default(),
-        files: Files::new(&node.line),
+        files: Files::open(&node.line, &path)?,
         tokens: token_courier::TokenCourier::new(&node.line, me, access.lists.clone()),
         drained: Default::default(),
         outputs: Default::default(),

@@ -1,5 +1,8 @@
 //! A command that removes outputs succeeds only once they have been seen safe.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
 use baton_rack::scripted::Reply;
 
 use super::*;
@@ -69,4 +72,52 @@ fn a_gateway_that_restarts_still_says_that_it_gave_up_on_a_rack() {
     baton_known::still_fails("a-restart-forgets-an-abandoned-rack", "no `on skid0`", || {
         assert_refused(outcome, "on skid0");
     });
+}
+
+#[test]
+fn a_refused_safe_value_is_written_again() {
+    let mut works = Works::start(&[north().with(0, "g1")]);
+    works.wait_until_open(0);
+    let refusals = AtomicUsize::new(0);
+    works.racks[0].reply(move |it| match it.written[..] {
+        [0] if refusals.fetch_add(1, Relaxed) < 3 => Reply::Refuse(1),
+        _ => Reply::Serve,
+    });
+    works.apply("plant", &north()).unwrap();
+    assert_eq!(works.valve(0), 0);
+}
+
+#[test]
+fn a_gateway_that_let_go_and_died_blocks_no_edit_after_the_copies_restart() {
+    let mut works = Works::start(&[north().with(0, "g2")]);
+    works.apply("plant", &north()).unwrap();
+    eventually(|| {
+        let kept = fs::read_to_string(works.site.path("plant/lines/north/a/data/leftovers"));
+        kept.ok().filter(|it| it.contains("g2")).ok_or("a to keep the word of g2".into())
+    });
+    works.supervisor.stop_all(Duration::ZERO);
+    for node in ["a", "b", "c", "g1"] {
+        works.supervisor.start(&ProcessId::new("north", node)).unwrap();
+    }
+    eventually(|| works.apply("plant", &north().with(1, "g1")));
+    works.wait_until_open(1);
+}
+
+#[test]
+fn a_stopped_gateway_is_judged_by_its_log_only_if_it_keeps_no_marks() {
+    let hasty = Layout { more: "[timing]\nhold_ms = 3000", ..south() };
+    let works = Works::start(&[north(), hasty.with(0, "g1")]);
+    works.wait_until_open(0);
+    for copy in ["a", "b", "c"] {
+        works.supervisor.pause(&ProcessId::new("south", copy)).unwrap();
+    }
+    let mark = works.site.path("plant/lines/south/g1/data/outputs.safe");
+    eventually(|| {
+        (works.valve(0) == 0 && mark.exists()).then_some(()).ok_or("the safe state".into())
+    });
+    works.supervisor.stop_all(Duration::ZERO);
+    fs::rename(&mark, mark.with_extension("unsafe")).unwrap();
+    works.site.fails("line remove south --yes", "g1 of south has not seen its devices");
+    fs::remove_file(mark.with_extension("unsafe")).unwrap();
+    works.site.ok("line remove south --yes");
 }

@@ -2,6 +2,8 @@
 
 use baton_admin::client::{CopyClient, Error};
 use baton_admin::credentials::{Credentials, Reach, Role};
+use baton_files::disk::RevisionFile;
+use baton_files::tokens::TokenList;
 
 use super::*;
 use crate::harness::block_on;
@@ -92,4 +94,60 @@ fn a_copy_that_refuses_our_token_is_not_taken_for_stopped() {
     for command in ["status other", "arbiter grant other --survivor c --yes"] {
         works.site.fails(command, "`baton token revoke`");
     }
+}
+
+impl Works {
+    /// Puts back the manifest and the tokens that `other` has.
+    fn restore_the_directory(&self) {
+        for file in ["processes.json", "lines/north/api-tokens.toml"] {
+            let text = fs::read_to_string(self.site.path("other").join(file)).unwrap();
+            fs::write(self.site.path("plant").join(file), text.replace("/other/", "/plant/"))
+                .unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_restored_directory_revokes_a_token_of_a_stopped_line() {
+    let mut works = Works::start(&[north()]);
+    let leaver = works.site.ok("token add leaver --role operator");
+    let earlier = works.site.ok("token add earlier --role operator");
+    works.copy_the_directory();
+    works.site.ok("token revoke earlier");
+    eventually(|| {
+        let kept = RevisionFile::of_tokens(&works.site.path("plant/lines/north/a/data")).load();
+        let list = kept.and_then(TokenList::from_signed);
+        list.filter(|it| it.tokens.0.len() == 2).map(drop).ok_or("a to keep the list".into())
+    });
+    works.supervisor.stop_all(Duration::ZERO);
+    works.restore_the_directory();
+    works.site.ok("token revoke leaver");
+    works.restart();
+    assert_eq!([leaver, earlier].map(|it| works.takers("north", &it)), [0, 0]);
+}
+
+#[test]
+fn a_restored_directory_whose_token_was_revoked_gets_another() {
+    let works = Works::start(&[north()]);
+    let leaver = works.site.ok("token add leaver --role operator");
+    let first = works.site.manifest().token;
+    works.copy_the_directory();
+    works.site.ok("token revoke engineer");
+    let second = works.site.manifest().token;
+    works.restore_the_directory();
+    works.site.ok("token revoke leaver");
+    let tokens = [leaver, first, second, works.site.manifest().token];
+    assert_eq!(tokens.map(|it| works.takers("north", &it)), [0, 0, 3, 3]);
+}
+
+#[test]
+fn a_restored_directory_whose_token_was_revoked_needs_no_disk_of_a_copy() {
+    let mut works = Works::start(&[north()]);
+    works.site.ok("token add leaver --role operator");
+    works.copy_the_directory();
+    works.site.ok("token revoke engineer");
+    let outcome = works.run("token revoke leaver --plant other");
+    baton_known::still_fails("a-distant-restored-directory-is-shut-out", "may still work", || {
+        outcome.unwrap();
+    });
 }
