@@ -161,10 +161,17 @@ impl Place {
         entries.entry(self.id).and_modify(|entry| entry.known = Some(user));
     }
 
+    /// Returns when its next chunk may be worked on.
+    ///
     /// Strangers share one queue, so a known user waits for one chunk of theirs and not one of each.
-    pub async fn wait_as_a_stranger(&self) {
+    /// They wait for their share at its head, or they would gather there and leave without a pause.
+    pub async fn wait_for_turn(&self) {
+        if let Some(user) = self.user() {
+            return user.share.wait_for_turn().await;
+        }
         let _turn = self.connections.strangers_turn.acquire().await;
         sleep(STRANGER_PAUSE).await;
+        self.connections.strangers_share.wait_for_turn().await;
     }
 
     /// Notes the size of its unfinished request, and says whether its user has room for that, once
@@ -213,6 +220,23 @@ fn must_make_way<U: Copy + Eq>(connections: &[(u64, U)], newcomer: U) -> Option<
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn strangers_who_have_waited_for_their_share_still_leave_a_pause_between_them() {
+        let (connections, began) = (Arc::new(Connections::new()), Instant::now());
+        connections.strangers_share.spend(|| while began.elapsed() < 200 * STRANGER_PAUSE {});
+        let strangers = (0..20).map(|id| {
+            let (connections, from) = (connections.clone(), [127, 0, 0, 1].into());
+            let place = Place { connections, id, from, must_give_way: Arc::default() };
+            async move {
+                place.wait_for_turn().await;
+                Instant::now()
+            }
+        });
+        let mut turns = tokio::task::JoinSet::from_iter(strangers).join_all().await;
+        turns.sort();
+        assert!(turns.windows(2).all(|pair| pair[1] - pair[0] >= STRANGER_PAUSE), "{turns:?}");
+    }
 
     #[test]
     fn a_full_server_shares_its_connections_evenly_among_users() {

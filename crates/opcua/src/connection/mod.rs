@@ -142,11 +142,8 @@ impl Connection<'_> {
     async fn handle_chunk(&mut self, chunk: Vec<u8>, came: Instant) -> Result<()> {
         let is_known = self.place.is_known();
         require_brevity(&chunk, is_known)?;
-        if !is_known {
-            self.place.wait_as_a_stranger().await;
-        }
+        self.place.wait_for_turn().await;
         let share = self.place.share();
-        share.wait_for_turn().await;
         match &chunk[..3] {
             b"OPN" => self.open(chunk, is_known).await,
             b"CLO" => Err(StatusCode::BadConnectionClosed),
