@@ -1,6 +1,7 @@
 """An operator sees what has failed, who did what, and what is forced, in Chromium: `accounting.py STORY PLANT`."""
 
 import os
+import re
 import sys
 
 from playwright.sync_api import expect
@@ -15,6 +16,9 @@ def picture(page, name):
 
 def whole_plant(plant, page):
     with Plant(plant.directory, "line-02") as other:
+        # The page may still show that this line's gateways were silent as it started.
+        page.reload()
+        expect(page.locator(".bar")).to_be_visible()
         page.evaluate("""() => {
             const start = OscillatorNode.prototype.start;
             OscillatorNode.prototype.start = function () { window.beeps++; start.call(this); };
@@ -24,7 +28,8 @@ def whole_plant(plant, page):
         horn = page.locator(".horn")
         other.kill("g2")
         plant.baton("set", "-l", "1", "R03-M206.TRIP=1")
-        expect(page.locator('[data-alarm="SYS-GATEWAY-g2"]')).to_contain_text("line-02")
+        stands = re.compile("line-02.*Gateway g2 is silent.*Unacknowledged")
+        expect(page.locator('[data-alarm="SYS-GATEWAY-g2"]')).to_contain_text(stands)
         expect(page.locator('[data-alarm="R03-XA206"]')).to_contain_text("The agitator has tripped")
         assert page.evaluate("() => beeps") == 0
         horn.click()
