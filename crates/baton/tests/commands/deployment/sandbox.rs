@@ -4,13 +4,18 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use super::package::succeed;
-use super::service::setting;
+use super::service::{command_line, setting};
 use crate::harness::peer;
+
+/// glibc tries this when it first shrinks a thread's heap, and shrinks it all the same if it is hidden.
+const OVERCOMMIT: &str = "\"/proc/sys/vm/overcommit_memory\"";
 
 pub struct Sandbox {
     calls: BTreeSet<String>,
     families: String,
     writable: Vec<String>,
+    /// Whether the program itself could be the one that opens [`OVERCOMMIT`].
+    names_overcommit: bool,
 }
 
 impl Sandbox {
@@ -27,10 +32,13 @@ impl Sandbox {
             ("var/log", "LogsDirectory"),
             ("run", "RuntimeDirectory"),
         ];
+        let mut search = peer("grep");
+        search.args(["-qF", "overcommit_memory"]).arg(&command_line(root, unit)[0]);
         Self {
             calls: &system_calls(allowed) - &system_calls(&denied[1..]),
             families: setting(root, unit, "RestrictAddressFamilies").concat(),
             writable: keys.into_iter().flat_map(directories).collect(),
+            names_overcommit: search.status().unwrap().code() != Some(1),
         }
     }
 
@@ -38,7 +46,10 @@ impl Sandbox {
         let is_writable = self.writable.iter().any(|dir| arguments.contains(dir));
         match call {
             "socket" => self.families.contains(arguments.split(',').next().unwrap()),
-            "openat" if arguments.contains("O_RDONLY") => !arguments.contains("\"/proc/sys"),
+            "openat" if arguments.contains("O_RDONLY") => {
+                let is_glibcs = arguments.contains(OVERCOMMIT) && !self.names_overcommit;
+                is_glibcs || !arguments.contains("\"/proc/sys")
+            }
             "openat" | "mkdir" | "rename" | "unlink" => is_writable,
             "mmap" | "mprotect" => !arguments.contains("PROT_WRITE|PROT_EXEC"),
             _ => self.calls.contains(call),
