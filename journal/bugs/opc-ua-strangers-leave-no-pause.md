@@ -12,5 +12,6 @@ The share is counted in processor time, so on a host that gives the thread less 
 **What failed.** [The same symptom was first put down to the test alone](an-opc-ua-test-fails-on-a-busy-host.md).
 
 **Test.** `strangers_who_have_waited_for_their_share_still_leave_a_pause_between_them`. The story that showed it is unchanged.
+With the adapter on one core beside one to four busy programs, a write took over four seconds in two runs of four before the fix. After it all four passed, and in the two that were timed the slowest of 1,228 writes took 0.66 s.
 
 **Cost.** None.
