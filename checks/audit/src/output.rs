@@ -284,14 +284,16 @@ pub(crate) fn gap_over(records: &Records, limit: Duration) -> Option<String> {
     })
 }
 
-/// A pair leaves that to its devices' watchdogs, so its last word is that a lease has run out.
+/// A pair leaves that to its devices' watchdogs, so its last word is that a lease has run out, or that it has started again.
 fn ends_in_safe_state(section: &Section<'_>) -> bool {
     let last_cycle =
         |log: &&GatewayLog| log.records.iter().rfind(|it| it.is_cycle()).map(|it| it.t);
     let Some(log) = section.logs().map(|it| it.1).max_by_key(last_cycle) else { return false };
     let mut since_last_cycle = log.records.iter().rev().take_while(|record| !record.is_cycle());
     since_last_cycle.any(|record| match record.event {
-        LogEvent::WindowClosed { why: Closure::Expired, .. } => section.gateways.len() > 1,
+        LogEvent::WindowClosed { why: Closure::Expired, .. } | LogEvent::Start { .. } => {
+            section.gateways.len() > 1
+        }
         ref other => *other == LogEvent::SafeState,
     })
 }

@@ -9,6 +9,9 @@ use crate::Trip;
 
 /// By value. A choice's are in the catalog, and are not here.
 pub fn names(line: &Line, point: PointId) -> BTreeMap<i32, String> {
+    if let Some(choices) = line.choices_of_parameter(point) {
+        return choices;
+    }
     let domain = line.catalog.domain(point);
     if !domain.is_whole || !domain.choices.is_empty() {
         return BTreeMap::new();

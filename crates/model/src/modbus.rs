@@ -269,13 +269,20 @@ impl Device {
             let has_its_own = it.manners.has_own_connection || self.manners.has_own_connection;
             it.address == self.address && it.name != self.name && !has_its_own
         };
+        // A miss resets the connection.
+        let pauses = all
+            .iter()
+            .filter(shares)
+            .chain([self])
+            .map(|it| it.manners.connect_pause + it.manners.request_pause);
+        let pause = pauses.max().unwrap_or_default();
         let timeouts = |are_written| {
             let is_of_the_kind =
                 move |it: &&Self| it.written_addresses().next().is_some() == are_written;
-            all.iter().filter(shares).filter(is_of_the_kind).map(|it| it.timeout)
+            all.iter().filter(shares).filter(is_of_the_kind).map(move |it| it.timeout + pause)
         };
         let held_up = timeouts(true).chain(timeouts(false).max()).sum::<Duration>();
-        cycle * FEED_WITHIN_CYCLES + self.timeout + held_up
+        cycle * FEED_WITHIN_CYCLES + self.timeout + held_up.max(pause)
     }
 }
 

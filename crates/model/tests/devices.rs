@@ -197,4 +197,6 @@ fn a_watchdog_must_outlast_a_neighbours_timeout() {
     // Two cycles, its own timeout, and the rack's.
     assert!(with(450).unwrap_err().to_string().contains("share its connection"));
     with(451).unwrap();
+    let pausing = "heartbeat = 100\nwatchdog_ms = 1000\nconnect_pause_ms = 1000\nport = 5020";
+    assert!(with_meter("[0, 100]", pausing, "", "").is_err());
 }

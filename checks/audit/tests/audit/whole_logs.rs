@@ -175,6 +175,9 @@ fn a_file_that_was_emptied_or_has_lost_its_beginning_fails_the_audit() {
 fn a_pair_whose_last_lease_has_run_out_has_a_gap_with_no_end() {
     let lapsed = ("g1/1.jsonl", driven("g1", 1..=3) + &event(4, "window_closed"));
     let spare = start_with("g1b", json!({"partner_of": "g1"}));
+    let restarted =
+        driven("g1", 1..=3) + &start_with("g1", json!({"boot": "next", "t": 4_000_000_000_u64}));
+    assert!(!is_within(60, &[("g1/1.jsonl", restarted), ("g1b/1.jsonl", spare.clone())]));
     let idle = spare.clone() + &event(4, "window_closed");
     assert!(!is_within(60, &[lapsed.clone(), ("g1b/1.jsonl", idle)]));
     assert!(is_within(60, &[lapsed, ("g1b/1.jsonl", spare + &cycle(5, "a", 1))]));

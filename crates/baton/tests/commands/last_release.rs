@@ -91,6 +91,8 @@ fn a_batch_a_force_records_and_history_outlast_an_upgrade_from_the_last_release(
     assert!(site.ok("force list").contains("K1-PH"));
     restart_in_turn(&plant, true);
     assert_is_whole();
+    site.ok("backup new.json");
+    old(site, "restore new.json --dry-run --skip-unfit").unwrap();
     site.ok("upgrade finish --yes");
     // Each now reads what it has stored under the new protocol.
     restart_in_turn(&plant, false);

@@ -17,7 +17,7 @@ use baton_os::clock::{deadline_in, moment, since};
 use baton_os::threads::Timer;
 use tokio_modbus::{ExceptionCode, Request, Response};
 
-use self::overdue::Overdue;
+use self::overdue::{Markers, Overdue};
 use super::channels::{self, Block};
 use super::mailbox::Inputs;
 use super::serial;
@@ -41,8 +41,7 @@ pub struct Connection {
     rests_until: Deadline,
     /// Once the unit is known to be on a serial bus, be that behind a bridge.
     overdue: Option<Overdue>,
-    /// Which of the two markers is tried next. Some units ignore what they ought to refuse.
-    marker: bool,
+    markers: Markers,
     /// Whether the device itself has answered since this was last cleared.
     pub has_answered: bool,
 }
@@ -82,7 +81,7 @@ impl Connection {
         };
         Ok(Self {
             overdue,
-            marker: false,
+            markers: Markers::default(),
             device,
             server,
             timer: Timer::new()?,
@@ -99,6 +98,7 @@ impl Connection {
             self.server = old.server.clone();
         }
         self.unanswered = old.unanswered;
+        self.markers = old.markers;
         self.overdue = old.overdue.or(self.overdue.take());
         Arc::ptr_eq(&self.server, &old.server)
     }
@@ -214,14 +214,23 @@ impl Connection {
         may_leave: &mut impl FnMut() -> bool,
     ) -> Result<Option<Vec<Answer<Response>>>> {
         while self.overdue.as_ref().is_some_and(|it| it.could_pass_for(read)) {
-            let marker = &overdue::markers(read)[usize::from(self.marker)];
-            let answer = self.ask(from_ref(marker), None, &mut *may_leave).await;
+            let marker = self.markers.next(read);
+            let answer =
+                self.ask(from_ref(marker.as_ref().unwrap_or(read)), None, &mut *may_leave).await;
             if self.unanswered > 0 || answer.is_err() {
-                self.marker = !self.marker;
+                self.markers.missed += usize::from(marker.is_some());
                 return answer;
             }
+            self.markers.were_answered |= marker.is_some();
+            if marker.is_none() {
+                // All that such a unit allows is to throw one answer away, and wait for another.
+                self.overdue = Some(Overdue::default());
+                self.rests_until = deadline_in(self.device.timeout / 2);
+            }
         }
-        self.call(from_ref(read), None, may_leave).await
+        let answer = self.call(from_ref(read), None, may_leave).await;
+        self.markers.are_reads_answered |= answer.is_ok() && self.unanswered == 0;
+        answer
     }
 
     async fn call(

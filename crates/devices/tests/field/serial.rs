@@ -142,3 +142,20 @@ fn an_adapters_echo_is_not_taken_for_bits() {
         (0..24).map(|bit| 100.0 * f32::from([0xE8_u8, 0xE8, 0xF8][bit / 8] >> (bit % 8) & 1));
     gateway.until("they are read", |it| it.readings.values().copied().eq(bits.clone()));
 }
+
+#[test]
+fn a_unit_that_ignores_markers_is_sent_none_after_a_lost_answer() {
+    let (mut known, (tell, told)) = (0, std::sync::mpsc::channel());
+    let mut gateway = start_with(&METER.replace("1000", "200"), move |request| {
+        let is_known = request[1] == 4 && request[5] == 1;
+        if known == 5 {
+            _ = tell.send(is_known);
+        }
+        known += usize::from(is_known);
+        if is_known && known != 5 { answer(request) } else { Vec::new() }
+    });
+    gateway.until("it is asked again", |_| {
+        told.try_recv().inspect(|is_known| assert!(is_known)).is_ok()
+    });
+    read_both_rightly(&mut gateway);
+}

@@ -328,7 +328,7 @@ fn check_watchdog(table: &file::Device, line: &Line) -> Checked<()> {
         watchdog > quickest,
         name,
         "the watchdog of {name} could trip if the units that share its connection stopped answering",
-        "set it, and watchdog_ms, to over {ms} ms, or lower their timeout_ms"
+        "set it, and watchdog_ms, to over {ms} ms, or lower their timeout_ms and pauses"
     );
     Ok(())
 }

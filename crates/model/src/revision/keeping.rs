@@ -141,6 +141,20 @@ fn choices(line: &Line) -> BTreeMap<PointId, Members<'_>> {
     all
 }
 
+impl Line {
+    /// The members of the enumeration that a recipe's parameter stands for, by their numbers.
+    pub fn choices_of_parameter(&self, point: PointId) -> Option<BTreeMap<i32, String>> {
+        let point = self.recipe_parameters().find(|&it| it == point)?;
+        Some(
+            choices(self)
+                .get(&point)?
+                .iter()
+                .map(|(name, value)| (*value, name.to_string()))
+                .collect(),
+        )
+    }
+}
+
 fn members((variable, point): (&Variable, PointId)) -> Option<(PointId, Members<'_>)> {
     let Kind::Enumeration(members) = &variable.kind else { return None };
     Some((point, &members.0))

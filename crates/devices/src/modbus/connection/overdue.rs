@@ -39,8 +39,26 @@ impl Overdue {
     }
 }
 
+/// What a unit has made of markers. Some ignore every read that they ought to refuse.
+#[derive(Default)]
+pub struct Markers {
+    pub missed: usize,
+    pub were_answered: bool,
+    pub are_reads_answered: bool,
+}
+
+impl Markers {
+    /// There is none for a unit that has answered reads, but neither marker.
+    pub fn next(&self, read: &Request<'_>) -> Option<Request<'static>> {
+        let both = markers(read);
+        let are_in_vain =
+            self.missed >= both.len() && self.are_reads_answered && !self.were_answered;
+        both.into_iter().nth(self.missed % 2).filter(|_| !are_in_vain)
+    }
+}
+
 /// Two reads whose answers cannot pass for this one's: of another length, and of another table.
-pub fn markers(read: &Request<'_>) -> [Request<'static>; 2] {
+fn markers(read: &Request<'_>) -> [Request<'static>; 2] {
     use Request::*;
     let other = |count: u16, in_a_step: u16| if count > in_a_step { 1 } else { in_a_step + 1 };
     match *read {
