@@ -121,6 +121,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Blocks that connect](decisions/blocks-that-connect.md): a loop without an output reads its users' points, so no wire back is ever drawn or forgotten. *Current.*
 - [Blocks run in the order of their dependencies](decisions/blocks-run-in-order.md): sort them and cut each circle once, so that a start waits only for links that lag. *Current.*
 - [Every output has an owner](decisions/every-output-has-an-owner.md): one sweep puts to rest what no logic claims, and a phase has one account of time. *Current.*
+- [Alarms keep their own time](decisions/alarms-keep-their-own-time.md). *Current.*
+- [Why a loop does not listen](decisions/why-a-loop-does-not-listen.md). *Current.*
 
 ## Running it
 
@@ -159,6 +161,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A list of tokens names the lists that it was made from](decisions/a-token-list-names-its-ancestors.md): so an old directory cannot undo a revocation. *Current.*
 - [No limit keeps a stop out](decisions/no-limit-keeps-a-stop-out.md): a stop is exempt from its token's limits, and a panic fails only its request. *Current.*
 - [What a revision keeps](decisions/what-a-revision-keeps.md): the plan runs on the holder's state, and what cannot be carried is refused. *Current.*
+- [What the fixes of 0.3.0 cost](decisions/what-the-fixes-of-0-3-cost.md). *Current.*
 
 ## What operators see
 

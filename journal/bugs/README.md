@@ -29,6 +29,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [The judge takes steps that missed the valve for a bump](the-judge-takes-missed-steps-for-a-bump.md)
 - [A browser test outran its own search](a-browser-test-outran-its-search.md)
 - [The storms never drew seven hazards](the-storms-never-drew-seven-hazards.md)
+- [A test counted the line's own entries as writes](a-test-counts-the-lines-own-entries-as-writes.md)
+- [Two mixed storms with pairs](two-mixed-storms-with-pairs.md)
 
 ## Saved data is lost
 
@@ -291,6 +293,16 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [Two answers at once lose one](two-answers-at-once-lose-one.md)
 - [Two engineers gave one valve to two lines](two-lines-drive-one-valve.md)
 - [Two tags become one in an interlock](two-tags-become-one-in-an-interlock.md)
+- [A master in manual lost its output](a-master-in-manual-loses-its-output.md)
+- [A sampled loop missed its samples](a-sampled-loop-misses-its-samples.md)
+- [A sampled loop never acted if its analyser rested](a-sampled-loop-never-acts-if-its-analyser-rests.md)
+- [A takeover restarted a master's ramp](a-takeover-restarts-a-masters-ramp.md)
+- [A trimmed ratio of no flow held its valve](a-trimmed-ratio-of-no-flow-holds-its-valve.md)
+- [An abort leaves a blind loop's feed open](an-abort-leaves-a-blind-loops-feed-open.md)
+- [An abort leaves a dribbling feed open](an-abort-leaves-a-dribbling-feed-open.md)
+- [An override out of service held its valve open](an-override-out-of-service-holds-its-valve-open.md)
+- [One bad reading handed a valve to its override](one-bad-reading-hands-a-valve-to-its-override.md)
+- [One bad reading restarted a master's ramp](one-bad-reading-restarts-a-masters-ramp.md)
 
 ## An epoch falls, or output is late
 
@@ -375,6 +387,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A dead holder's late renewal holds up its successor](a-late-renewal-holds-up-a-successor.md)
 - [A gateway's restart was shown as a takeover](a-gateways-restart-is-shown-as-a-takeover.md)
 - [A switch just after a takeover forgets the state](a-switch-just-after-a-takeover-forgets-the-state.md)
+- [A revision after a takeover blanks values](a-revision-after-a-takeover-blanks-values.md)
+- [Outgoing voters leave the line dark](outgoing-voters-leave-the-line-dark.md)
 
 ## An answer is wrong
 
@@ -529,6 +543,39 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [The plan overlooked a returning value](the-plan-overlooks-a-returning-value.md)
 - [`baton watch` called a lost line good](watch-calls-a-lost-line-good.md)
 - [`baton watch` kept the catalog of its start](watch-keeps-the-catalog-of-its-start.md)
+- [A bad sector in the records was never mended](a-bad-sector-in-the-records-is-never-mended.md)
+- [A blackout restarted an alarm's delay](a-blackout-restarts-an-alarms-delay.md)
+- [A bridge's pause starves a watchdog](a-bridges-pause-starves-a-watchdog.md)
+- [A stop in chunks got 429](a-chunked-stop-gets-429.md)
+- [A dead gateway blocked an edit of another unit](a-dead-gateway-blocks-an-unrelated-edit.md)
+- [A dead thermometer leaves the kettle's steam on](a-dead-thermometer-leaves-the-kettles-steam-on.md)
+- [A dose completes on a NaN setpoint](a-dose-completes-on-a-nan-setpoint.md)
+- [A dose completes with a dead meter](a-dose-completes-with-a-dead-meter.md)
+- [A dose completes with its loop in manual](a-dose-completes-with-its-loop-in-manual.md)
+- [A dose counts on behind an interlock](a-dose-counts-on-behind-an-interlock.md)
+- [A flood hid a new raising and a bad sensor](a-flood-hides-a-new-raising-and-a-bad-sensor.md)
+- [A flood lost an alarm](a-flood-loses-an-alarm.md)
+- [A hold shuts the purge it asked for](a-hold-shuts-the-purge-it-asked-for.md)
+- [A hold waits for a frozen timer](a-hold-waits-for-a-frozen-timer.md)
+- [A removed pump stayed on after its rack briefly refused writes](a-refused-safe-value-counts-as-taken.md)
+- [A respelt unit dropped a survivor's write](a-respelt-unit-drops-a-survivors-write.md)
+- [A directory from before its own token was revoked was shut out](a-restored-directory-is-shut-out.md)
+- [A restored recipe's choice changes its meaning](a-restored-recipe-choice-changes-its-meaning.md)
+- [A revocation on a stopped line was lost](a-revocation-on-a-stopped-line-is-lost.md)
+- [A stopped line of release 0.2.0 could not be removed](a-safe-line-cannot-be-removed.md)
+- [A shelving named nobody](a-shelving-names-nobody.md)
+- [A survivor with a slow disk took no write](a-slow-survivor-takes-no-write.md)
+- [A stirred hold uses up a timed dose](a-stirred-hold-uses-up-a-timed-dose.md)
+- [A survivor with a bad disk dropped a stop](a-survivor-with-a-bad-disk-drops-a-stop.md)
+- [A survivor's records gave false old values](a-survivors-records-give-false-old-values.md)
+- [A trimmed ratio in manual changed by itself](a-trimmed-ratio-in-manual-changes-by-itself.md)
+- [The audit passes a dark pair whose writer was killed](an-audit-passes-a-pair-whose-writer-was-killed.md)
+- [An expired force is told again](an-expired-force-is-told-again.md)
+- [Asking an element for NaN faults](asking-an-element-for-nan-faults.md)
+- [One flipped bit spread a false record](one-flipped-bit-spreads-a-false-record.md)
+- [One lost frame blinds a meter for 7 s](one-lost-frame-blinds-a-meter.md)
+- [The last release refuses a new backup](the-last-release-refuses-a-new-backup.md)
+- [`baton records` did not say that a write had no majority](the-records-command-hides-a-missing-majority.md)
 
 ## Security, crashes and hangs
 

@@ -11,7 +11,7 @@ use serde_json::Value;
 use crate::guide;
 use crate::harness::{Plant, Site, copy_tree, eventually, text};
 
-const KEPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/peers/last-release");
+pub const KEPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/peers/last-release");
 
 fn old(site: &Site, arguments: &str) -> Result<String, String> {
     let mut command = Command::new(format!("{KEPT}/baton"));

@@ -1,0 +1,148 @@
+//! Open bugs that a script shows on real processes, in a network namespace of its own. It exits with 3 if its bug shows.
+
+use std::path::Path;
+use std::process::Command;
+
+use baton_known::still_fails;
+
+use crate::harness::{Site, text};
+use crate::last_release::KEPT;
+
+/// A busy machine can keep a story from reaching its trigger.
+const TRIES: usize = 3;
+
+/// The scripts make their namespaces as root, and some start the last release.
+fn can_run() -> bool {
+    let has_namespaces =
+        Command::new("unshare").args(["-n", "true"]).status().is_ok_and(|it| it.success());
+    let can_run = has_namespaces && Path::new(KEPT).exists();
+    if !can_run {
+        eprintln!("This checks nothing without root and `scripts/build-last-release`.");
+    }
+    can_run
+}
+
+fn assert_is_sound(script: &str) {
+    let site = Site::new();
+    for _ in 0..TRIES {
+        let mut command = Command::new("python3");
+        command.arg(format!("{}/tests/open/{script}.py", env!("CARGO_MANIFEST_DIR")));
+        command.env("BATON", env!("CARGO_BIN_EXE_baton")).env("BATON_OLD", format!("{KEPT}/baton"));
+        let ended = command
+            .env("PYTHONDONTWRITEBYTECODE", "1")
+            .current_dir(site.path(""))
+            .output()
+            .unwrap();
+        let said = text(ended.stdout) + &text(ended.stderr);
+        assert!(ended.status.code() != Some(3), "{said}");
+        eprintln!("{said}");
+    }
+}
+
+#[test]
+fn a_half_dead_network_is_called_sound() {
+    if can_run() {
+        still_fails("a-half-dead-network-is-called-sound", "BUG:", || {
+            assert_is_sound("networks/a-half-dead-network-is-called-sound")
+        });
+    }
+}
+
+#[test]
+fn a_remade_line_is_refused_by_its_rack() {
+    if can_run() {
+        still_fails("a-remade-line-is-refused-by-its-rack", "BUG:", || {
+            assert_is_sound("networks/a-remade-line-is-refused-by-its-rack")
+        });
+    }
+}
+
+#[test]
+fn a_recipe_never_tries_the_sound_network() {
+    if can_run() {
+        still_fails("a-recipe-never-tries-the-sound-network", "BUG:", || {
+            assert_is_sound("networks/a-recipe-never-tries-the-sound-network")
+        });
+    }
+}
+
+#[test]
+fn a_console_link_leads_to_the_dead_network() {
+    if can_run() {
+        still_fails("a-console-link-leads-to-the-dead-network", "BUG:", || {
+            assert_is_sound("networks/a-console-link-leads-to-the-dead-network")
+        });
+    }
+}
+
+#[test]
+fn a_saved_interlock_is_wiped_by_the_next_write() {
+    if can_run() {
+        still_fails("a-saved-interlock-is-wiped-by-the-next-write", "BUG:", || {
+            assert_is_sound("control/a-saved-interlock-is-wiped-by-the-next-write")
+        });
+    }
+}
+
+#[test]
+fn a_returning_choice_opens_the_acid_valve() {
+    if can_run() {
+        still_fails("a-returning-choice-opens-the-acid-valve", "BUG:", || {
+            assert_is_sound("racks/a-returning-choice-opens-the-acid-valve")
+        });
+    }
+}
+
+#[test]
+fn a_returning_value_changes_its_unit_unsaid() {
+    if can_run() {
+        still_fails("a-returning-value-changes-its-unit-unsaid", "BUG:", || {
+            assert_is_sound("racks/a-returning-value-changes-its-unit-unsaid")
+        });
+    }
+}
+
+#[test]
+fn an_old_lines_token_opens_a_later_line() {
+    if can_run() {
+        still_fails("an-old-lines-token-opens-a-later-line", "BUG:", || {
+            assert_is_sound("racks/an-old-lines-token-opens-a-later-line")
+        });
+    }
+}
+
+#[test]
+fn an_unfinished_upgrade_leaves_a_removed_pump_on() {
+    if can_run() {
+        still_fails("an-unfinished-upgrade-leaves-a-removed-pump-on", "BUG:", || {
+            assert_is_sound("racks/an-unfinished-upgrade-leaves-a-removed-pump-on")
+        });
+    }
+}
+
+#[test]
+fn a_late_answer_opens_a_lone_units_valve() {
+    if can_run() {
+        still_fails("a-late-answer-opens-a-lone-units-valve", "BUG:", || {
+            assert_is_sound("racks/a-late-answer-opens-a-lone-units-valve")
+        });
+    }
+}
+
+#[test]
+fn a_slow_written_neighbour_trips_a_pump() {
+    if can_run() {
+        still_fails("a-slow-written-neighbour-trips-a-pump", "BUG:", || {
+            assert_is_sound("racks/a-slow-written-neighbour-trips-a-pump")
+        });
+    }
+}
+
+#[test]
+fn a_respelt_unit_drops_a_survivors_write() {
+    if can_run() {
+        still_fails("a-respelt-unit-drops-a-survivors-write", "BUG:", || {
+            assert_is_sound("survivors/a-respelt-unit-drops-a-survivors-write")
+        });
+    }
+}

@@ -1,0 +1,20 @@
+# What the fixes of 0.3.0 cost
+
+The fixes were kept whatever they cost, so they were measured together, and not one by one. Release 0.2.0 (`9bb2423c`) and `cfa6bd36` ran in turn on an otherwise idle machine of 32 cores.
+That commit lacks the fixes of masters and alarms, and those that tests of the fixes led to.
+
+```sh
+baton bench --lines 60 --copies mixed --case steady,kill,stall --seconds 25 --rounds 1 --json
+```
+
+| Run | Cores | MiB | Gap, median and worst of 120, ms | Saved write, median and p99, ms | Seconds that its cores waited for the host |
+|---|--:|--:|---|---|--:|
+| old | 9.10 | 1,612 | 108, 168 | 3.1, 5.7 | 3.0 |
+| new | 10.10 | 1,757 | 105, 152 | 3.2, 12.8 | 1.3 |
+| old | 9.02 | 1,611 | 104, 138 | 3.0, 5.5 | 1.4 |
+| new | 10.64 | 1,756 | 115, 168 | 3.4, 29.4 | 11.0 |
+| old | 10.03 | 1,616 | 106, 145 | 3.4, 7.9 | 2.4 |
+| new | 9.51 | 1,758 | 106, 165 | 3.0, 5.6 | 0.8 |
+
+Every audit was clean, and no write of the steady case failed. Memory has risen by 9%. The median of cores has risen by 11%, though the ranges overlap. The gap is no different.
+The slowest writes were worse in two runs of three. That is not traced. A guess is that records are now synced as they come, and not once a second.
