@@ -31,6 +31,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [The storms never drew seven hazards](the-storms-never-drew-seven-hazards.md)
 - [A test counted the line's own entries as writes](a-test-counts-the-lines-own-entries-as-writes.md)
 - [Two mixed storms with pairs](two-mixed-storms-with-pairs.md)
+- [A test of the console takes an old alarm for its own](a-console-test-takes-an-old-alarm-for-its-own.md)
+- [A test of the units' sandbox blames a node for glibc](a-sandbox-test-blames-a-node-for-glibc.md)
 
 ## Saved data is lost
 
@@ -303,6 +305,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [An override out of service held its valve open](an-override-out-of-service-holds-its-valve-open.md)
 - [One bad reading handed a valve to its override](one-bad-reading-hands-a-valve-to-its-override.md)
 - [One bad reading restarted a master's ramp](one-bad-reading-restarts-a-masters-ramp.md)
+- [A late answer opens a lone unit's valve](a-late-answer-opens-a-lone-units-valve.md)
+- [A returning choice opens the acid valve](a-returning-choice-opens-the-acid-valve.md)
+- [A slow written neighbour trips a pump](a-slow-written-neighbour-trips-a-pump.md)
+- [An unfinished upgrade leaves a removed pump on](an-unfinished-upgrade-leaves-a-removed-pump-on.md)
 
 ## An epoch falls, or output is late
 
@@ -389,6 +395,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A switch just after a takeover forgets the state](a-switch-just-after-a-takeover-forgets-the-state.md)
 - [A revision after a takeover blanks values](a-revision-after-a-takeover-blanks-values.md)
 - [Outgoing voters leave the line dark](outgoing-voters-leave-the-line-dark.md)
+- [A short stall darkens a rack for 15 s](a-short-stall-darkens-a-rack-for-15-s.md)
 
 ## An answer is wrong
 
@@ -576,6 +583,14 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [One lost frame blinds a meter for 7 s](one-lost-frame-blinds-a-meter.md)
 - [The last release refuses a new backup](the-last-release-refuses-a-new-backup.md)
 - [`baton records` did not say that a write had no majority](the-records-command-hides-a-missing-majority.md)
+- [A console link leads to the dead network](a-console-link-leads-to-the-dead-network.md)
+- [A half-dead network is called sound](a-half-dead-network-is-called-sound.md)
+- [A recipe never tries the sound network](a-recipe-never-tries-the-sound-network.md)
+- [A line that is made again is refused by its rack](a-remade-line-is-refused-by-its-rack.md)
+- [A returning value changes its unit](a-returning-value-changes-its-unit-unsaid.md)
+- [A saved interlock is wiped by the next write](a-saved-interlock-is-wiped-by-the-next-write.md)
+- [A short freeze kills the only gateway](a-short-freeze-kills-the-only-gateway.md)
+- [OPC UA strangers hold up a client that has signed in](opc-ua-strangers-leave-no-pause.md)
 
 ## Security, crashes and hangs
 
@@ -647,3 +662,4 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [Removing a gateway ended every copy, and none started again](removing-a-gateway-kills-every-copy.md)
 - [No node started after a revision had reordered the nodes](reordered-copies-never-start-again.md)
 - [Writing a count of alarms killed every copy](writing-an-alarm-count-kills-every-copy.md)
+- [An old token for one line opens a later one](an-old-lines-token-opens-a-later-line.md)

@@ -146,3 +146,21 @@ fn a_respelt_unit_drops_a_survivors_write() {
         });
     }
 }
+
+#[test]
+fn a_short_stall_darkens_a_rack_for_15_s() {
+    if can_run() {
+        still_fails("a-short-stall-darkens-a-rack-for-15-s", "BUG:", || {
+            assert_is_sound("racks/a-short-stall-darkens-a-rack-for-15-s")
+        });
+    }
+}
+
+#[test]
+fn a_short_freeze_kills_the_only_gateway() {
+    if can_run() {
+        still_fails("a-short-freeze-kills-the-only-gateway", "BUG:", || {
+            assert_is_sound("racks/a-short-freeze-kills-the-only-gateway")
+        });
+    }
+}
