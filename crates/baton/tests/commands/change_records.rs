@@ -129,7 +129,8 @@ fn the_writes_that_are_under_way_when_a_copy_is_stopped_are_on_record() {
     let body = json!({ "points": { RECIPE: 5 } }).to_string();
     let mut clients = Vec::new();
     // A few of the pending entries are the line's own, such as the record of a takeover.
-    eventually(|| {
+    let most_own = 20;
+    let pending = eventually(|| {
         clients.extend([(); 25].map(|()| send("POST /v1/write", &body)));
         let mut metrics = String::new();
         send("GET /metrics", "").read_to_string(&mut metrics).unwrap();
@@ -147,5 +148,6 @@ fn the_writes_that_are_under_way_when_a_copy_is_stopped_are_on_record() {
     let all = block_on(a.records(&query)).unwrap().records;
     let saved =
         all.iter().filter_map(|it| it.points.get(RECIPE)).filter(|it| it.value == 5.0).count();
-    assert!(records(&plant, "c").len() >= saved.max(1), "some of {saved} are not on record");
+    let under_way = saved.max(pending - most_own);
+    assert!(records(&plant, "c").len() >= under_way, "some of {under_way} are not on record");
 }

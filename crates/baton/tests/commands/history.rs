@@ -284,17 +284,18 @@ fn a_bad_question_gets_a_clear_answer_and_only_a_history_may_mend() {
 #[test]
 fn at_its_limit_a_history_drops_the_oldest_and_says_so() {
     let plant = plant_with(Site::new(), "", "disk_mib = 1");
-    after(2);
+    let from = after(2);
     plant.kill(&["b.history", "c.history"]);
-    // Its oldest file may be one second, fetched from a history that began sooner.
-    let from = ask(&plant.client("a"), SENSOR, &(0..=after(1))).unwrap()[0].0;
     eventually(|| {
         // Each start saves every point afresh, which soon fills it.
         plant.kill(&["a.history"]);
         plant.restart(&["a.history"]);
         sleep(Duration::from_millis(1500));
         let status = plant.site.status().to_string();
-        if status.contains("drops the oldest") { Ok(()) } else { Err(status) }
+        // The first file to go may be one second, fetched from a history that began sooner.
+        let has_gone = ask(&plant.client("a"), SENSOR, &(from..=after(0)))
+            .is_ok_and(|it| it.first().is_some_and(|it| it.0 > from));
+        if status.contains("drops the oldest") && has_gone { Ok(()) } else { Err(status) }
     });
     let until = after(2) - 1000;
     let samples = ask(&plant.client("a"), SENSOR, &(from..=until)).unwrap();
