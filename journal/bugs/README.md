@@ -33,6 +33,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [Two mixed storms with pairs](two-mixed-storms-with-pairs.md)
 - [A test of the console takes an old alarm for its own](a-console-test-takes-an-old-alarm-for-its-own.md)
 - [A test of the units' sandbox blames a node for glibc](a-sandbox-test-blames-a-node-for-glibc.md)
+- [A test of a migration asks two copies](a-test-of-a-migration-asks-two-copies.md)
 
 ## Saved data is lost
 

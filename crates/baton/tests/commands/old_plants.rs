@@ -69,13 +69,19 @@ fn a_plant_of_each_earlier_release_runs_once_it_is_migrated_and_takes_its_old_ba
 
 #[test]
 fn a_lock_out_outlasts_the_migration_and_a_survivors_start_starts_nothing() {
-    let Plant { site, .. } = &migrated("format-3-with-orders");
-    eventually(|| (site.value("T-M2.CMD") == 0.0).then_some(()).ok_or("it runs".into()));
-    eventually(|| site.value("T-M2.STATE").as_f64().ok_or("computed values".into()));
-    assert_eq!(
-        ["T-M1.TRIP", "T-M1.STATE", "T-M2.STATE"].map(|name| site.value(name)),
-        [1.0, TRIPPED, TRIPPED]
-    );
+    let plant = migrated("format-3-with-orders");
+    eventually(|| (plant.site.value("T-M2.CMD") == 0.0).then_some(()).ok_or("it runs".into()));
+    // Computed values reach each copy in its own time, and a command may ask any of them.
+    for copy in ["a", "b", "c"] {
+        let value =
+            |name: &str| block_on(plant.client(copy).read(&[name])).unwrap().points[name].value;
+        eventually(|| value("T-M2.STATE").ok_or("computed values".into()));
+        assert_eq!(
+            ["T-M1.TRIP", "T-M1.STATE", "T-M2.STATE"].map(value),
+            [1.0, TRIPPED, TRIPPED].map(Some),
+            "at {copy}"
+        );
+    }
 }
 
 #[test]
