@@ -592,6 +592,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A saved interlock is wiped by the next write](a-saved-interlock-is-wiped-by-the-next-write.md)
 - [A short freeze kills the only gateway](a-short-freeze-kills-the-only-gateway.md)
 - [OPC UA strangers hold up a client that has signed in](opc-ua-strangers-leave-no-pause.md)
+- [Interventions move the lines of a batch's record](interventions-move-a-records-lines.md)
 
 ## Security, crashes and hangs
 

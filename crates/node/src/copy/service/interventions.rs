@@ -48,14 +48,11 @@ impl Service {
                 ..RecordLine::default()
             });
         }
-        for row in rows {
-            let above = record
-                .lines
-                .iter()
-                .rposition(|it| it.unix_ms <= row.unix_ms.max(Some(began)))
-                .unwrap_or(0);
-            record.lines.insert(above + 1, RecordLine { line: record.lines[above].line, ..row });
-        }
+        // They come with the batch's end, since all above that has been shown already.
+        let end =
+            record.lines.iter().rposition(|it| it.kind == "state").unwrap_or(record.lines.len());
+        let line = record.lines[..end].last().map(|it| it.line).unwrap_or_default();
+        record.lines.splice(end..end, rows.into_iter().map(|row| RecordLine { line, ..row }));
         Ok(())
     }
 
