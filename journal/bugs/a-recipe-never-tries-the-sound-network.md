@@ -6,8 +6,8 @@
 
 **Cause.** A short probe chooses the route, and a timeout does not change it.
 
-**Fix.** None yet, and none was tried.
+**Fix.** A change with a long body is preceded by a probe that fills a packet, and takes the route that answered that probe. Turning to the other route after a timeout was rejected: the repeat goes to the next copy, whose client would have to learn it all again.
 
-**Test.** `a_recipe_never_tries_the_sound_network`, which is expected to fail.
+**Test.** `a_long_change_takes_the_network_that_carries_long_packets`.
 
-**Cost.** None.
+**Cost.** On two networks, a round trip before each write of more than a few points.

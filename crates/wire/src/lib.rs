@@ -41,6 +41,7 @@ pub use liveness::{
 pub use pacer::{Pacer, QueueWatch, Room, Spacer};
 pub use reliable::{MAX_CARRIED, Outlook, Packet, ReliableTransport};
 pub use session::claimed_sender;
+pub use silence::FULL_DATAGRAM_EVERY;
 
 /// The first byte of every datagram. It stays as it is in later protocols, which greetings tell apart.
 pub const PROTOCOL_VERSION: u8 = 14;

@@ -165,8 +165,9 @@ impl Link {
             }
             return self.handle_greeting(greeting, outbox).map(|()| None);
         }
+        let length = datagram.len();
         let opened = self.open(now, network, datagram, outbox)?;
-        self.silence.hear(now, network, !matches!(opened, Opened::Twin));
+        self.silence.hear(now, network, length, !matches!(opened, Opened::Twin));
         Ok(match opened {
             Opened::Message(message) => Some(message),
             Opened::Twin | Opened::Fragment => None,

@@ -1,11 +1,14 @@
 //! Notices a network that has stopped carrying what one peer sends.
 //!
-//! Every datagram goes on both networks, so each is the other's probe, and nothing is sent for this.
+//! Every datagram goes on both networks, so each is the other's probe. Those of full length are also judged
+//! by themselves, since a network with too small an MTU carries all the others.
 //! It raises an alarm and no more: nothing is sent or accepted differently for it.
 
 use std::time::Duration;
 
 use baton_model::{LocalTime, Network};
+
+use crate::MAX_DATAGRAM;
 
 /// Longer than a ring takes to reconverge, and than any burst of a congested network.
 const SILENT_AFTER: Duration = Duration::from_secs(1);
@@ -14,8 +17,18 @@ const FEWEST_MISSED: u32 = 5;
 /// A link that has been idle for this long says nothing of the networks as they are now.
 const STALE_AFTER: Duration = Duration::from_secs(3);
 
+/// How often a link must carry a datagram of full length, for the loss of those to be noticed.
+pub const FULL_DATAGRAM_EVERY: Duration = Duration::from_secs(2);
+
 #[derive(Debug, Default)]
-pub(crate) struct Silence([Option<Missed>; 2]);
+pub(crate) struct Silence {
+    of_all: Misses,
+    of_full: Misses,
+}
+
+/// By network.
+#[derive(Debug, Default)]
+struct Misses([Option<Missed>; 2]);
 
 /// The datagrams that the other network has brought first, since this one last brought any.
 #[derive(Clone, Copy, Debug)]
@@ -27,7 +40,22 @@ struct Missed {
 
 impl Silence {
     /// `network` has brought an authentic datagram, which it had not brought before.
-    pub fn hear(&mut self, now: LocalTime, network: Network, is_first: bool) {
+    pub fn hear(&mut self, now: LocalTime, network: Network, length: usize, is_first: bool) {
+        self.of_all.hear(now, network, is_first);
+        if length == MAX_DATAGRAM {
+            self.of_full.hear(now, network, is_first);
+        }
+    }
+
+    /// The network that is silent while the other is not.
+    pub fn network(&self, now: LocalTime) -> Option<Network> {
+        let of_full = || self.of_full.network(now, STALE_AFTER + FULL_DATAGRAM_EVERY);
+        self.of_all.network(now, STALE_AFTER).or_else(of_full)
+    }
+}
+
+impl Misses {
+    fn hear(&mut self, now: LocalTime, network: Network, is_first: bool) {
         for (other, missed) in Network::BOTH.into_iter().zip(&mut self.0) {
             if other == network {
                 *missed = None;
@@ -38,11 +66,10 @@ impl Silence {
         }
     }
 
-    /// The network that is silent while the other is not.
-    pub fn network(&self, now: LocalTime) -> Option<Network> {
+    fn network(&self, now: LocalTime, stale_after: Duration) -> Option<Network> {
         Network::BOTH.into_iter().find(|network| {
             self.0[network.index()].is_some_and(|Missed { count, first, last }| {
-                count >= FEWEST_MISSED && last - first >= SILENT_AFTER && now - last < STALE_AFTER
+                count >= FEWEST_MISSED && last - first >= SILENT_AFTER && now - last < stale_after
             })
         })
     }

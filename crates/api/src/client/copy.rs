@@ -127,6 +127,11 @@ impl CopyClient {
         Self { routes, id, bearer, timeout, relayed: None, timing: None, clock: Arc::default() }
     }
 
+    /// The root of its API, on the network on which it last answered.
+    pub fn root(&self) -> &str {
+        self.routes.root()
+    }
+
     /// The same client, giving up on each request after `timeout`.
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {

@@ -19,6 +19,10 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const MOST_IDLE: usize = 24;
 /// A network that fails may say nothing, so once one has brought no answer for this long, a request takes the other too.
 const HEAD_START: Duration = Duration::from_millis(250);
+/// A body of up to so many bytes fits, with its headers, in a packet that any network carries.
+const SHORT_BODY: usize = 200;
+/// Fills a packet on Ethernet.
+const FULL_PACKET: usize = 1500;
 
 /// Whether a request does harm if it arrives twice.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -84,6 +88,11 @@ impl Routes {
         Self { routes: [first].into_iter().chain(second).collect(), current: Arc::default() }
     }
 
+    /// The root of the route that answered last.
+    pub fn root(&self) -> &str {
+        &self.routes[self.current.load(Ordering::Relaxed)].root
+    }
+
     /// The first response that any route brings, whatever its status.
     pub async fn send(
         &self,
@@ -91,42 +100,60 @@ impl Routes {
         request: impl Fn(&Route) -> RequestBuilder,
     ) -> Result<Response, Error> {
         if self.routes.len() == 1 {
-            return self.send_on(0, &request).await;
+            return self.send_on(0, request(&self.routes[0])).await;
         }
         if repeat == Repeat::Harmless {
-            return self.send_on_either(&request).await;
-        }
-        // What can be sent only once must not be spent on finding out which network works.
-        if !self.routes[self.current.load(Ordering::Relaxed)].has_just_answered() {
-            let probe = |route: &Route| route.request(Method::HEAD, "/").timeout(CONNECT_TIMEOUT);
-            drop(self.send_on_either(&probe).await);
+            return Ok(self.send_on_either(&request).await?.1);
         }
         let usual = self.current.load(Ordering::Relaxed);
-        match self.send_on(usual, &request).await {
-            Err(Error::NotSent(_)) => self.send_on(1 - usual, &request).await,
+        let as_usual = request(&self.routes[usual]);
+        let sound = self.sound_route(usual, body_length(&as_usual).unwrap_or(0)).await;
+        let first = if sound == usual { as_usual } else { request(&self.routes[sound]) };
+        match self.send_on(sound, first).await {
+            Err(Error::NotSent(_)) => {
+                self.send_on(1 - sound, request(&self.routes[1 - sound])).await
+            }
             result => result,
         }
     }
 
+    /// What can be sent only once must not be spent on finding out which network works. One may lose just the long packets.
+    async fn sound_route(&self, usual: usize, length: usize) -> usize {
+        if length <= SHORT_BODY && self.routes[usual].has_just_answered() {
+            return usual;
+        }
+        let filler = "x".repeat(if length <= SHORT_BODY { 0 } else { FULL_PACKET });
+        let probe = |route: &Route| {
+            route
+                .request(Method::HEAD, "/")
+                .header("baton-filler", &filler)
+                .timeout(CONNECT_TIMEOUT)
+        };
+        self.send_on_either(&probe).await.map_or(usual, |it| it.0)
+    }
+
+    /// Also says which has answered.
     async fn send_on_either(
         &self,
         request: &impl Fn(&Route) -> RequestBuilder,
-    ) -> Result<Response, Error> {
+    ) -> Result<(usize, Response), Error> {
         let usual = self.current.load(Ordering::Relaxed);
-        let [first, second] = [usual, 1 - usual].map(|route| self.send_on(route, request));
+        let [first, second] = [usual, 1 - usual].map(|route| async move {
+            Ok((route, self.send_on(route, request(&self.routes[route])).await?))
+        });
         race(first, self.routes[usual].silence(), second).await
     }
 
-    async fn send_on(
-        &self,
-        route: usize,
-        request: &impl Fn(&Route) -> RequestBuilder,
-    ) -> Result<Response, Error> {
-        let response = request(&self.routes[route]).send().await?;
+    async fn send_on(&self, route: usize, request: RequestBuilder) -> Result<Response, Error> {
+        let response = request.send().await?;
         *self.routes[route].answered() = Some(Instant::now());
         self.current.store(route, Ordering::Relaxed);
         Ok(response)
     }
+}
+
+fn body_length(request: &RequestBuilder) -> Option<usize> {
+    Some(request.try_clone()?.build().ok()?.body()?.as_bytes()?.len())
 }
 
 /// The first success. `second` begins when `first` has failed, or when `doubt` has come.
@@ -158,6 +185,11 @@ mod tests {
 
     /// A route to a server that answers at once, except to `/slow`; and a count of its connections.
     fn server() -> (Route, Arc<AtomicUsize>) {
+        server_for_up_to(usize::MAX)
+    }
+
+    /// It never gets a request of more bytes.
+    fn server_for_up_to(most: usize) -> (Route, Arc<AtomicUsize>) {
         let (listener, count) =
             (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<AtomicUsize>::default());
         let (root, theirs) = (format!("http://{}", listener.local_addr().unwrap()), count.clone());
@@ -165,8 +197,11 @@ mod tests {
             for mut stream in listener.incoming().flatten() {
                 theirs.fetch_add(1, Ordering::Relaxed);
                 thread::spawn(move || {
-                    let mut request = [0; 1024];
-                    while stream.read(&mut request).is_ok_and(|length| length > 0) {
+                    let mut request = [0; 8192];
+                    while let Ok(length @ 1..) = stream.read(&mut request) {
+                        if length > most {
+                            continue;
+                        }
                         thread::sleep(
                             HEAD_START * 4 * u32::from(request.starts_with(b"GET /slow")),
                         );
@@ -200,6 +235,18 @@ mod tests {
         let change = |route: &Route| route.request(Method::GET, "/slow").timeout(HEAD_START * 2);
         assert!(matches!(routes.send(Repeat::Never, change).await, Err(Error::NoAnswer(_))));
         assert_eq!(connections.load(Ordering::Relaxed), 0);
+    }
+
+    #[tokio::test]
+    async fn a_long_change_takes_the_network_that_carries_long_packets() {
+        let ((first, _), (second, _)) = (server_for_up_to(1000), server());
+        let sound = second.root.clone();
+        let routes = Routes::new(first, Some(second));
+        routes.send(Repeat::Harmless, |it| it.request(Method::GET, "/")).await.unwrap();
+        let change =
+            |it: &Route| it.request(Method::POST, "/").body(vec![0; 3000]).timeout(IDLE_TIMEOUT);
+        routes.send(Repeat::Never, change).await.unwrap();
+        assert_eq!(routes.root(), sound);
     }
 
     #[tokio::test]

@@ -105,6 +105,7 @@ impl PointThread {
                         self.records.archivist.hear(from, parcel);
                     }
                 }
+                Payload::Filler(_) => {}
                 Payload::Ping(port, heartbeat) => {
                     self.transport.send_to(now.local, from, port, &Payload::Pong(port, heartbeat))
                 }

@@ -81,6 +81,7 @@ impl PointThread {
                     | Payload::Presence(..)
                     | Payload::Tokens(_)
                     | Payload::Records(_)
+                    | Payload::Filler(_)
                     | Payload::Pong(..) => {}
                 }
             }

@@ -67,6 +67,7 @@ pub struct Transport {
     heard: BTreeMap<NodeId, LocalTime>,
     pub proofs: Proofs,
     is_drained: bool,
+    fillers_due: LocalTime,
 }
 
 impl Transport {
@@ -103,6 +104,7 @@ impl Transport {
             heard: BTreeMap::new(),
             proofs: Proofs::default(),
             is_drained: true,
+            fillers_due: LocalTime::default(),
         })
     }
 
@@ -198,7 +200,23 @@ impl Transport {
         if self.is_drained {
             self.proofs.emptied_at = now;
         }
+        self.post_fillers(now);
         payloads
+    }
+
+    /// A line may need datagrams of full length only in a takeover, which is too late to find that a network loses them.
+    fn post_fillers(&mut self, now: LocalTime) {
+        if now < self.fillers_due || self.line.protocol < 15 {
+            return;
+        }
+        self.fillers_due = now + baton_wire::FULL_DATAGRAM_EVERY;
+        let us = self.keys_in_use.owner();
+        let needs_one = |&peer: &NodeId| {
+            self.is_on_both(peer) && [us, peer].iter().any(|it| matches!(it, NodeId::Copy(_)))
+        };
+        for peer in Vec::from_iter(self.links().map(|it| it.0).filter(needs_one)) {
+            self.post(now, peer, &Payload::Filler(vec![0; MAX_DATAGRAM]));
+        }
     }
 
     /// Also says how many of the first came to the quiet port.
@@ -306,12 +324,13 @@ impl Transport {
 
     /// Where a network that both ends are on has fallen silent.
     pub fn silences(&self, now: LocalTime) -> Silences {
-        let is_on_both = |node| {
-            self.sockets.len() == 2
-                && self.line.roster().has(node)
-                && self.line.is_on(node, Network::Second)
-        };
-        self.endpoint.silences(now).filter(|&(node, _)| is_on_both(node)).collect()
+        self.endpoint.silences(now).filter(|&(node, _)| self.is_on_both(node)).collect()
+    }
+
+    fn is_on_both(&self, node: NodeId) -> bool {
+        self.sockets.len() == 2
+            && self.line.roster().has(node)
+            && self.line.is_on(node, Network::Second)
     }
 
     pub fn release_of(&self, node: NodeId) -> Option<Release> {

@@ -32,6 +32,8 @@ pub enum Payload {
     Ailments(Vec<baton_api::Ailment>),
     /// Between copies: of the records that one lacks.
     Records(super::records::RecordParcel),
+    /// Fills a datagram, to show that both networks carry those. Since protocol 15.
+    Filler(Vec<u8>),
 }
 
 /// The number of the revision that a node runs, and a [digest](baton_model::Digests) of what that says.

@@ -86,3 +86,16 @@ fn no_network_is_blamed_for_a_peer_that_is_idle_or_gone() {
     assert_eq!(pair.run(20, &[First]), Some(Second));
     assert_eq!(pair.run(40, &[]), None);
 }
+
+#[test]
+fn a_network_that_loses_only_full_datagrams_is_silent_until_it_brings_one() {
+    let mut pair = Pair::connected();
+    let mut probe = |networks: &[Network]| {
+        let full = pair.seal(A, &[0; baton_wire::MAX_DATAGRAM]).remove(0);
+        networks.iter().for_each(|&on| drop(pair.deliver_on(on, &full)));
+        pair.run(20, &Network::BOTH)
+    };
+    let found = Vec::from_iter((0..6).map(|_| probe(&[First])));
+    assert_eq!((found[1], found[5]), (None, Some(Second)));
+    assert_eq!(probe(&Network::BOTH), None);
+}
