@@ -40,3 +40,10 @@ fn addresses_that_make_no_sense_are_refused() {
         assert!(message.starts_with("line.toml:3:") && message.contains(words), "{message}");
     }
 }
+
+#[test]
+fn a_node_whose_networks_are_swapped_is_refused() {
+    let message = line([A, B, C, "address = ['10.0.2.4', '10.0.1.4']"]).unwrap_err().to_string();
+    assert!(message.contains("in opposite orders"), "{message}");
+    line([A, B, C, "address = ['10.0.1.4', '10.0.1.5']"]).unwrap();
+}

@@ -74,6 +74,7 @@ pub fn resolve(file: &File) -> Checked<(Vec<CopyConfig>, Vec<GatewayConfig>)> {
     let copies = file.copy.iter().map(|node| taken.copy(node, file)).collect::<Checked<_>>()?;
     let gateways =
         file.gateway.iter().map(|node| taken.gateway(node, file)).collect::<Checked<_>>()?;
+    check_none_swapped(file)?;
     Ok((copies, gateways))
 }
 
@@ -96,6 +97,29 @@ fn check_one_family(file: &File) -> Checked<()> {
             "{name} is on {theirs} and {first} on {ours}, so neither would hear the other",
             "give {name} an {ours} `address`"
         );
+    }
+    Ok(())
+}
+
+/// A file has no netmasks, so this goes by the usual ones.
+fn check_none_swapped(file: &File) -> Checked<()> {
+    let subnet = |address| match address {
+        IpAddr::V4(it) => u128::from(it.to_bits() >> 8),
+        IpAddr::V6(it) => it.to_bits() >> 64,
+    };
+    let mut earlier = BTreeMap::new();
+    for node in file.copy.iter().chain(&file.gateway) {
+        let Addresses { first, second: Some(second) } = *node.address.get_ref() else { continue };
+        let (name, first, second) = (&node.name, subnet(first), subnet(second));
+        if let Some(other) = earlier.get(&(second, first)) {
+            require!(
+                first == second,
+                &node.address,
+                "{name} and {other} have their two networks in opposite orders",
+                "put every node's address on network 1 first"
+            );
+        }
+        earlier.insert((first, second), name);
     }
     Ok(())
 }
