@@ -21,6 +21,13 @@ pub const UNITS: [&str; 4] = [
     "baton-gateway@line-01.g1",
 ];
 
+macro_rules! runbook {
+    ($name:literal) => {
+        include_str!(concat!("../../../../../docs/runbooks/", $name, ".md"))
+    };
+}
+pub(super) use runbook;
+
 pub struct Hosts {
     pub services: BTreeMap<String, Service>,
     _device: Running,

@@ -6,3 +6,4 @@ mod runbooks;
 mod sandbox;
 mod service;
 mod supervision;
+mod walk;

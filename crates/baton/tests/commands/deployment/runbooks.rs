@@ -2,14 +2,8 @@
 
 use std::fs;
 
-use super::hosts::Hosts;
+use super::hosts::{Hosts, runbook};
 use crate::harness::files_under;
-
-macro_rules! runbook {
-    ($name:literal) => {
-        include_str!(concat!("../../../../../docs/runbooks/", $name, ".md"))
-    };
-}
 
 /// The line is whole, and has the setpoint that it was given at its first start.
 fn assert_recovered(hosts: Hosts) {

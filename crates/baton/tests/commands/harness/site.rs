@@ -15,6 +15,9 @@ use tempfile::TempDir;
 
 use super::{eventually, send, text};
 
+/// Set for a test that runs in a network of its own.
+const IS_APART: &str = "BATON_TEST_IS_APART";
+
 static PLANTS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
 /// The tests mostly wait, so even a small machine runs six. A larger one leaves each over two cores.
@@ -42,6 +45,24 @@ impl Site {
         Self::taking(plants_at_once())
     }
 
+    /// Runs the calling test in a network of its own. It may filter that, and its addresses are not loopback's, so they need TLS.
+    pub fn apart(test: impl FnOnce()) {
+        if std::env::var_os(IS_APART).is_some() {
+            return test();
+        }
+        let _place = Self::new();
+        let ended = Command::new("unshare")
+            .args(["--map-root-user", "--net", "sh", "-ec"])
+            .arg("ip link set lo up; ip address add 10.0.0.1/8 dev lo; exec \"$0\" --exact $1")
+            .arg(std::env::current_exe().unwrap())
+            .arg(thread::current().name().unwrap())
+            .env(IS_APART, "1")
+            .output()
+            .unwrap();
+        let said = text(ended.stdout) + &text(ended.stderr);
+        assert!(said.contains("ok. 1 passed"), "{said}");
+    }
+
     fn taking(places: usize) -> Self {
         let is_full = |taken: &mut usize| *taken + places > plants_at_once();
         *PLANTS.1.wait_while(PLANTS.0.lock().unwrap(), is_full).unwrap() += places;
@@ -52,7 +73,8 @@ impl Site {
     }
 
     pub fn address(&self, host: u8) -> String {
-        format!("127.34.{}.{host}", self.block)
+        let network = if std::env::var_os(IS_APART).is_some() { 10 } else { 127 };
+        format!("{network}.34.{}.{host}", self.block)
     }
 
     /// The flag that keeps a plant inside our block.
