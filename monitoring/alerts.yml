@@ -104,7 +104,7 @@ groups:
           remedy: "Restart it before another fails."
 
       - alert: BatonCopyNotServing
-        expr: max by (line, copy) (baton_state{state=~"catching_up|provisional"}) == 1
+        expr: max by (line, copy) (baton_state{state="catching_up"}) == 1
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -6,8 +6,8 @@
 
 **Cause.** The link always has a copy's first address.
 
-**Fix.** None yet, and none was tried.
+**Fix.** The link has the address at which the copy answered. So has the one in `processes.json`, when that is renewed.
 
-**Test.** `a_console_link_leads_to_the_dead_network`, which is expected to fail.
+**Test.** `a_console_link_leads_to_the_address_that_answered`.
 
 **Cost.** None.

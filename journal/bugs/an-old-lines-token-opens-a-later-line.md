@@ -6,8 +6,8 @@
 
 **Cause.** In a plant of one line, that release kept nothing to tell it from a token for the whole plant.
 
-**Fix.** None yet, and none was tried.
+**Fix.** In a plant of one line, each token on a list that does not say what it was made for counts as made for that line. The manifest's own goes to every line.
 
-**Test.** `an_old_lines_token_opens_a_later_line`, which is expected to fail.
+**Test.** `a_later_line_takes_no_token_that_the_last_release_may_have_made_for_one_line`.
 
-**Cost.** None.
+**Cost.** A token that 0.2.0 made for the whole of such a plant must be made again for a later line. `baton line add` names the tokens that the new line has.

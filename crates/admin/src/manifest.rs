@@ -152,8 +152,13 @@ impl Manifest {
     /// Gives `console` a new code, which lasts until it is used. `dir` is where `baton init` ran.
     pub fn renew_console_link(&mut self, dir: &Path) -> Result<()> {
         let first = self.processes.iter().find(|process| process.kind == Kind::Copy);
-        self.console =
-            first.context("a plant needs a line")?.console_link(dir, &self.token, None, None)?;
+        self.console = first.context("a plant needs a line")?.console_link(
+            dir,
+            None,
+            &self.token,
+            None,
+            None,
+        )?;
         Ok(())
     }
 
@@ -344,11 +349,13 @@ impl Process {
     pub fn console_link(
         &self,
         plant: &Path,
+        answered_at: Option<&str>,
         token: &str,
         expires: Option<SystemTime>,
         list: Option<&str>,
     ) -> Result<String> {
-        let root = self.http.as_ref().context("only a copy serves the console")?;
+        let root =
+            answered_at.or(self.http.as_deref()).context("only a copy serves the console")?;
         // A browser sends no fragment to the server, so the code stays out of every access log.
         Ok(format!("{root}/#code={}", sign_in_code(&self.node_dir(plant), token, expires, list)?))
     }

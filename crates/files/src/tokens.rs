@@ -46,6 +46,8 @@ pub struct TokenList {
     pub tokens: ApiTokens,
     /// The names of those that were made for this line alone.
     pub local: BTreeSet<String>,
+    /// Whether it is of a release that did not note those.
+    pub lacks_local: bool,
     /// As it travels. Nobody has checked the signature yet.
     pub signed: Option<Signed>,
     /// The line that it is for.
@@ -157,6 +159,7 @@ impl TokenList {
         Ok(Self {
             follows: words_after(FOLLOWS).flat_map(str::parse).collect(),
             local: words_after(LOCAL).map(String::from).collect(),
+            lacks_local: !text.contains(LOCAL.trim_end()),
             number: heading.and_then(|it| it.0.parse().ok()).unwrap_or(0),
             tokens: ApiTokens::from_text(text)?,
             signed: signed.map(Signed),

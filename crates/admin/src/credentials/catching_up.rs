@@ -72,7 +72,9 @@ impl Credentials {
         signed
             .is_signed(|text, by| editions.any(|it| it.plants_key().verify(text, by)))
             .then_some(())?;
-        TokenList::from_signed(signed).filter(|it| it.line == Some(keys.line_identity()))
+        let list =
+            TokenList::from_signed(signed).filter(|it| it.line == Some(keys.line_identity()))?;
+        Some(self.with_reach(list))
     }
 
     async fn list_at(&self, copy: &Process, bearers: &[String]) -> Option<TokenList> {

@@ -20,7 +20,8 @@ impl Credentials {
         for copy in self.manifest.copies(line) {
             let client = CopyClient::new(copy, token).with_timeout(PATIENCE);
             if let Ok(answer) = client.get::<Value>("/sign-in").await {
-                link = Some(copy.console_link(&self.dir, token, None, answer["list"].as_str())?);
+                let (root, list) = (Some(client.root()), answer["list"].as_str());
+                link = Some(copy.console_link(&self.dir, root, token, None, list)?);
                 break;
             }
         }

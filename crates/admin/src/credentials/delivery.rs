@@ -20,6 +20,13 @@ use crate::manifest::Process;
 
 /// Copies read their files every second.
 const PATIENCE: Duration = Duration::from_secs(5);
+const SHUT_OUT: &str = ", which refuses the token in processes.json";
+
+enum Delivery {
+    Accepted,
+    Unconfirmed,
+    ShutOut,
+}
 
 impl Credentials {
     /// Gives the copies of these lines the tokens that are here, and names those that may not have them.
@@ -34,9 +41,14 @@ impl Credentials {
         // Even if that fails, the operator needs to know where.
         let distributed = self.distribute();
         let behind = self.deliver_tokens(lines, PATIENCE).await?;
+        let advice = if behind.iter().all(|it| it.contains(SHUT_OUT)) {
+            "if another directory has revoked that token, use that one, or put a valid engineer's token in processes.json"
+        } else {
+            "see that each is running on a sound disk"
+        };
         ensure!(
             behind.is_empty(),
-            "what was withdrawn may still work at {}: see that each is running on a sound disk, and run this again. \
+            "what was withdrawn may still work at {}: {advice}, and run this again. \
              Without plant.key, copy their shares first",
             behind.join(", ")
         );
@@ -48,8 +60,12 @@ impl Credentials {
         let deliver = async |line: &&str| {
             let list = self.token_list(line)?;
             let ask = async |copy: &Process| {
-                let has_them = self.comes_to_accept(copy, &list, &bearers, patience).await?;
-                anyhow::Ok((!has_them).then(|| format!("{} ({})", copy.process_id(), copy.address)))
+                let why = match self.deliver_to(copy, &list, &bearers, patience).await? {
+                    Delivery::Accepted => return Ok(None),
+                    Delivery::Unconfirmed => "",
+                    Delivery::ShutOut => SHUT_OUT,
+                };
+                anyhow::Ok(Some(format!("{} ({}{why})", copy.process_id(), copy.address)))
             };
             try_join_all(self.manifest.copies(line).map(ask)).await
         };
@@ -61,13 +77,13 @@ impl Credentials {
         Ok(behind)
     }
 
-    async fn comes_to_accept(
+    async fn deliver_to(
         &self,
         copy: &Process,
         list: &TokenList,
         bearers: &[String],
         patience: Duration,
-    ) -> Result<bool> {
+    ) -> Result<Delivery> {
         let clients = Vec::from_iter(
             bearers.iter().map(|it| CopyClient::new(copy, it).with_timeout(patience)),
         );
@@ -85,7 +101,9 @@ impl Credentials {
                 }
             }
             match clients[0].get::<TokensInForce>("/v1/tokens").await {
-                Ok(theirs) if theirs.fingerprint == wanted && !theirs.unsaved => return Ok(true),
+                Ok(theirs) if theirs.fingerprint == wanted && !theirs.unsaved => {
+                    return Ok(Delivery::Accepted);
+                }
                 Ok(theirs)
                     if self.verified(&copy.line, &theirs).is_some_and(|it| !list.replaces(&it)) =>
                 {
@@ -96,10 +114,12 @@ impl Credentials {
                 }
                 // It will read them when it runs, unless its disk has a list that they know nothing of.
                 Err(Error::NotSent(_)) if reads_our_files && is_stopped(copy) => {
-                    return Ok(self.list_kept_by(copy).is_none_or(|it| list.replaces(&it)));
+                    let will = self.list_kept_by(copy).is_none_or(|it| list.replaces(&it));
+                    return Ok(if will { Delivery::Accepted } else { Delivery::Unconfirmed });
                 }
-                _ if Instant::now() >= deadline => return Ok(false),
-                _ => sleep(POLL).await,
+                _ if Instant::now() < deadline => sleep(POLL).await,
+                Err(Error::Refused { status: 401, .. }) => return Ok(Delivery::ShutOut),
+                _ => return Ok(Delivery::Unconfirmed),
             }
         }
     }

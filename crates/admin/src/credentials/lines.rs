@@ -72,7 +72,9 @@ impl Credentials {
         let lists = lists.collect::<Result<Vec<_>>>()?;
         let mut common = lists.first().map(|it| it.tokens.0.clone()).unwrap_or_default();
         common.retain(|name, grant| {
-            lists.iter().all(|it| it.tokens.0.get(name) == Some(grant) && !it.local.contains(name))
+            let is_local = lists.iter().any(|it| it.local.contains(name))
+                && !grant.is_for(&self.manifest.token);
+            !is_local && lists.iter().all(|it| it.tokens.0.get(name) == Some(grant))
         });
         for (_, _, name) in self.manifest.nodes().flat_map(|copy| self.adapters_beside(copy)) {
             common.remove(&name);

@@ -32,7 +32,15 @@ impl Credentials {
     }
 
     pub(super) fn token_list(&self, line: &str) -> Result<TokenList> {
-        read_text(&self.line_dir(line).api_tokens(), TokenList::from_text)
+        Ok(self.with_reach(read_text(&self.line_dir(line).api_tokens(), TokenList::from_text)?))
+    }
+
+    /// In a plant of one line, any token of release 0.2.0 may have been made for that line alone.
+    pub(super) fn with_reach(&self, mut list: TokenList) -> TokenList {
+        if list.lacks_local && self.manifest.lines().len() == 1 {
+            list.local = list.tokens.0.keys().cloned().collect();
+        }
+        list
     }
 
     /// Makes a token that is good on these lines once it has been [spread](Self::spread). It is kept

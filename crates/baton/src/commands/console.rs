@@ -26,17 +26,20 @@ pub fn run(Args { expires_in, target, format }: Args) -> Result<ExitCode> {
     let manifest = target.manifest()?;
     let line = target.line.as_deref().or(manifest.lines().first().copied());
     let line = find_line(&manifest, line)?;
-    let (running, list) = block_on(async {
+    let (running, root, list) = block_on(async {
         let client = LineClient::new(&manifest, line);
         let Some(running) = client.statuses().await.iter().position(Result::is_ok) else {
-            return Ok((0, Value::Null));
+            return Ok((0, None, Value::Null));
         };
-        Ok((running, client.copies()[running].get("/sign-in").await.unwrap_or_default()))
+        let copy = &client.copies()[running];
+        let list = copy.get("/sign-in").await.unwrap_or_default();
+        Ok((running, Some(copy.root().to_owned()), list))
     })?;
     let copy = manifest.copies(line).nth(running).context("the line has no copies")?;
     let expires = SystemTime::now().checked_add(expires_in);
     let plant = plant_dir(target.plant.as_deref());
-    let link = copy.console_link(plant, &manifest.token, expires, list["list"].as_str());
+    let link =
+        copy.console_link(plant, root.as_deref(), &manifest.token, expires, list["list"].as_str());
     let link = link.context("a link can be made only where `baton init` ran")?;
     format.report(&json!({ "console": link }), &link)?;
     Ok(ExitCode::SUCCESS)

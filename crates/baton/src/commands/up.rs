@@ -267,7 +267,8 @@ async fn link_that_names_a_list(manifest: &Manifest, dir: &Path) -> Option<Strin
     let list = timeout(LINK_PATIENCE, asking).await.ok()??;
     let mut latest = Manifest::load(dir).ok()?;
     let copy = manifest.copies(line).next()?;
-    latest.console = copy.console_link(dir, &latest.token, None, Some(&list)).ok()?;
+    let root = Some(client.copies().first()?.root());
+    latest.console = copy.console_link(dir, root, &latest.token, None, Some(&list)).ok()?;
     drop(latest.save(dir));
     Some(latest.console)
 }

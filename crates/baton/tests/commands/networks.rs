@@ -1,12 +1,13 @@
 //! A plant on two networks, and its clients. The drills cut the networks themselves.
 
 use std::net::{TcpListener, TcpStream};
+use std::process::Command;
 use std::time::Duration;
 
 use baton_admin::client::CopyClient;
 use baton_admin::manifest::Process;
 
-use crate::harness::{Plant, RECIPE, SMALL, Site, block_on};
+use crate::harness::{Plant, RECIPE, SMALL, Site, block_on, text};
 
 /// A client of copy a, whose way over the first network ends at `host`.
 fn misled_client(plant: &Plant, host: u8) -> CopyClient {
@@ -47,4 +48,31 @@ fn hosts_on_two_networks_need_a_second_address_each() {
     site.ok(&format!("{init} --second-addresses {}", list([11, 12, 13])));
     let second = site.manifest().processes[0].second_address().unwrap();
     assert_eq!(second.to_string(), site.address(11));
+}
+
+#[test]
+fn a_console_link_leads_to_the_address_that_answered() {
+    let plant = Plant::start("--networks 2");
+    let (site, copy) = (&plant.site, plant.process("a"));
+    let mut misled = site.manifest();
+    misled.processes[0].http = Some(format!("http://{}:7400", site.address(200)));
+    misled.save(&site.path("plant")).unwrap();
+    let link = site.ok("console");
+    assert!(link.starts_with(&format!("{}/#code=", copy.second_http().unwrap())), "{link}");
+}
+
+#[test]
+fn a_network_that_loses_only_long_datagrams_is_noticed_on_an_idle_line() {
+    Site::apart(|| {
+        let plant = Plant::start("--networks 2");
+        let nft = |rules: &str| assert!(Command::new("nft").arg(rules).status().unwrap().success());
+        let second = plant.process("b").second_address().unwrap();
+        nft("add table t; add chain t c { type filter hook input priority 0; }");
+        nft(&format!("add rule t c ip daddr {second} meta length > 1000 drop"));
+        plant.site.wait_for_health("degraded");
+        let status = text(plant.site.output("status").stdout);
+        assert!(status.contains("network 2 is silent"), "{status}");
+        nft("flush ruleset");
+        plant.site.wait_for_health("healthy");
+    });
 }

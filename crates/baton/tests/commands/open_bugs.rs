@@ -40,37 +40,10 @@ fn assert_is_sound(script: &str) {
 }
 
 #[test]
-fn a_half_dead_network_is_called_sound() {
-    if can_run() {
-        still_fails("a-half-dead-network-is-called-sound", "BUG:", || {
-            assert_is_sound("networks/a-half-dead-network-is-called-sound")
-        });
-    }
-}
-
-#[test]
 fn a_remade_line_is_refused_by_its_rack() {
     if can_run() {
         still_fails("a-remade-line-is-refused-by-its-rack", "BUG:", || {
             assert_is_sound("networks/a-remade-line-is-refused-by-its-rack")
-        });
-    }
-}
-
-#[test]
-fn a_recipe_never_tries_the_sound_network() {
-    if can_run() {
-        still_fails("a-recipe-never-tries-the-sound-network", "BUG:", || {
-            assert_is_sound("networks/a-recipe-never-tries-the-sound-network")
-        });
-    }
-}
-
-#[test]
-fn a_console_link_leads_to_the_dead_network() {
-    if can_run() {
-        still_fails("a-console-link-leads-to-the-dead-network", "BUG:", || {
-            assert_is_sound("networks/a-console-link-leads-to-the-dead-network")
         });
     }
 }
@@ -98,15 +71,6 @@ fn a_returning_value_changes_its_unit_unsaid() {
     if can_run() {
         still_fails("a-returning-value-changes-its-unit-unsaid", "BUG:", || {
             assert_is_sound("racks/a-returning-value-changes-its-unit-unsaid")
-        });
-    }
-}
-
-#[test]
-fn an_old_lines_token_opens_a_later_line() {
-    if can_run() {
-        still_fails("an-old-lines-token-opens-a-later-line", "BUG:", || {
-            assert_is_sound("racks/an-old-lines-token-opens-a-later-line")
         });
     }
 }

@@ -141,13 +141,34 @@ fn a_restored_directory_whose_token_was_revoked_gets_another() {
 }
 
 #[test]
-fn a_restored_directory_whose_token_was_revoked_needs_no_disk_of_a_copy() {
+fn a_distant_directory_whose_token_was_revoked_is_told_so_and_works_with_a_valid_one() {
     let mut works = Works::start(&[north()]);
-    works.site.ok("token add leaver --role operator");
+    let leaver = works.site.ok("token add leaver --role operator");
+    let first = works.site.manifest().token;
     works.copy_the_directory();
     works.site.ok("token revoke engineer");
-    let outcome = works.run("token revoke leaver --plant other");
-    baton_known::still_fails("a-distant-restored-directory-is-shut-out", "may still work", || {
-        outcome.unwrap();
-    });
+    let refusal = works.run("token revoke leaver --plant other").unwrap_err();
+    assert!(refusal.contains("put a valid engineer's token in processes.json"), "{refusal}");
+
+    let list = works.site.path("other/processes.json");
+    let mended = fs::read_to_string(&list).unwrap().replace(&first, &works.site.manifest().token);
+    fs::write(list, mended).unwrap();
+    works.run("token revoke leaver --plant other").unwrap();
+    assert_eq!([leaver, first].map(|it| works.takers("north", &it)), [0, 0]);
+}
+
+#[test]
+fn a_later_line_takes_no_token_that_the_last_release_may_have_made_for_one_line() {
+    let mut works = Works::start(&[north()]);
+    let path = works.site.path("plant/lines/north/api-tokens.toml");
+    let mut tokens = TokenList::from_text(&fs::read_to_string(&path).unwrap()).unwrap().tokens;
+    let bob = baton_files::provision::new_api_token();
+    tokens.0.insert("bob".into(), baton_files::tokens::Grant::new(&bob, Role::Operator, None));
+    fs::write(path, tokens.to_text()).unwrap();
+    let ann = works.site.ok("token add ann --role operator");
+    works.run(&format!("line add {}", works.file(&south()))).unwrap();
+    works.restart();
+    let tokens = [bob, ann, works.site.manifest().token];
+    assert_eq!(tokens.each_ref().map(|it| works.takers("north", it)), [3, 3, 3]);
+    assert_eq!(tokens.map(|it| works.takers("south", &it)), [0, 3, 3]);
 }
