@@ -46,6 +46,16 @@ export async function units(points, sight) {
 }
 
 /**
+ * The `as` of a force or of a batch's start. Until a line's upgrade is finished, a copy may refuse one.
+ * @type {<T>(line: Line, units: T) => T | undefined}
+ */
+export function meantIn(line, units) {
+  return line.revisions?.protocol >= FIRST_PROTOCOL_WITH_UNITS ? units : undefined;
+}
+
+const FIRST_PROTOCOL_WITH_UNITS = 15;
+
+/**
  * The `if` of a write. A survivor can judge none, and must still be operated.
  * @type {(line: Line, sight?: Sight) => Promise<Record<string, string | null> | undefined>}
  */

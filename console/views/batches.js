@@ -6,6 +6,7 @@ import { Live } from "../model/live.js";
 import { orderBatch, refuse } from "../model/orders.js";
 import { Poll } from "../model/polls.js";
 import { onlyFor } from "../model/roles.js";
+import { meantIn } from "../model/sight.js";
 import { Mistake, valuesOf } from "../model/typing.js";
 import { noSuchTag, notice, waiting } from "./frame.js";
 import { recordPanel } from "./batch-record.js";
@@ -77,7 +78,8 @@ function starter(line, { unit, recipes, batches }, chosen) {
   const start = () => {
     const parameters = typedIn(line, unit, document.querySelector("form.recipe"), recipe.parameters);
     chosen.number = undefined;
-    if (parameters) orderBatch(line, unit, number, "Start", { order: "start", recipe: recipe.name, parameters });
+    const as = meantIn(line, Object.fromEntries(recipe.parameters.map((it) => [it.name, it.unit])));
+    if (parameters) orderBatch(line, unit, number, "Start", { order: "start", recipe: recipe.name, parameters, as });
   };
   const key = `${unit} ${recipe.name} ${number}`;
   const onsubmit = (/** @type {Event} */ event) => event.preventDefault();

@@ -5,6 +5,7 @@ import { sentence, span, timeOfDay, unit } from "../format.js";
 import { ask, refuse } from "../model/orders.js";
 import { onlyFor } from "../model/roles.js";
 import { announce, persist, repeat } from "../model/tasks.js";
+import { meantIn } from "../model/sight.js";
 import { Mistake, readAsMeant, valuesOf } from "../model/typing.js";
 import { disarm, flag, guarded, panel, table } from "./widgets.js";
 
@@ -118,7 +119,8 @@ function impose(line, draft, isBypass, field) {
   try {
     const value = isBypass ? undefined : valueOf(draft, field);
     const what = isBypass ? `Bypass ${subject}` : `Force ${subject} to ${value}`;
-    ask(line, subject, what, "/v1/forces", { subject, value, duration_ms: Number(minutes) * 60_000 });
+    const as = isBypass ? undefined : meantIn(line, field?.unit);
+    ask(line, subject, what, "/v1/forces", { subject, value, as, duration_ms: Number(minutes) * 60_000 });
   } catch (error) {
     if (!(error instanceof Mistake)) throw error;
     refuse(line, subject, `“${typed}” for ${subject}`, error.message);

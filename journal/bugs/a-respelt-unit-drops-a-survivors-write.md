@@ -1,14 +1,13 @@
 # A respelt unit dropped a survivor's write
 
-**Found by** an outside test. A survivor opened a valve and died. The majority then changed that point's unit from `pct` to `percent`. The valve shut, though the plan said that nothing would move.
+**Found by** an outside test. A survivor opened a valve and died. The majority then changed that point's unit from `pct` to `percent`. The valve shut, and the write was lost, though its record and a repeat called it made.
 
-**Cause.** A point with a new unit is saved anew, and that beats an unsaved write. The plan's trial left those values out, since they read as before.
+**Cause.** A point with a new unit was saved anew to give it a new version, and that beat an unsaved write.
 
-**Fix.** The trial saves them too, so the plan names the move.
+**Fix.** The log renews the version without writing: see [the decision](../decisions/a-value-keeps-its-meaning.md). The plan also refuses to renumber a survivor's choice on which control runs.
 
-**Still open.** The write is dropped, and neither its record nor a repeat's answer says so. To keep it, the log would have to tell a renewal from a write, which is a new format. And a respelling looks like any other change of unit, after which the number would be wrong.
-Saving the holder's value with the revision was no answer: a state that is a cycle old could undo a saved write.
+**What failed.** The first fix only had the plan name the move. Saving the holder's value with the revision was no answer either: a state that is a cycle old could undo a saved write.
 
-**Test.** `a_plan_names_the_move_when_a_new_unit_ends_a_survivors_unsaved_write`.
+**Tests.** `a_survivors_write_outlasts_a_renewal_under_a_new_version`, and `a_new_unit_ends_a_survivors_unsaved_write_only_during_an_upgrade_and_the_plan_says_so`.
 
-**Cost.** None.
+**Cost.** A new operation of protocol 15, so it holds only once an upgrade is finished.

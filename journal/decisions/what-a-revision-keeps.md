@@ -27,6 +27,8 @@ Outside tests found seventeen faults around revisions, with three causes.
 
 ## Costs
 
+[A later design](a-value-keeps-its-meaning.md) has ended the first two.
+
 - A point that nobody has written counts as written once its unit changes and its number does not. Later values in the file then do not move it, which the plan says.
 - If such a point's number changes with its unit, it keeps the version of a point never written. Only `as` then tells the two meanings apart.
 - A change of one unit ends all OPC UA sessions of the line.

@@ -40,7 +40,12 @@ fn present(line: &Line, trial: &Trial) -> Present {
         .ids()
         .filter(|&id| line.catalog.kind(id) != PointKind::Written || trial.is_saved(id));
     let value = |id| Some((line.catalog.point(id).name.into(), trial.read(Binding::Point(id))?));
-    Present { values: ids.filter_map(value).collect(), control: trial.control_state() }
+    Present {
+        values: ids.filter_map(value).collect(),
+        control: trial.control_state(),
+        is_whole: true,
+        ..Present::default()
+    }
 }
 
 /// Plans a revision, makes it, and checks that the outputs and the values are as the plan said.

@@ -163,6 +163,9 @@ pub enum BatchOrder {
         /// Any that are left out have their initial values.
         #[serde(default)]
         parameters: BTreeMap<String, f64>,
+        /// Nothing starts unless each of these parameters has that unit.
+        #[serde(rename = "as", default, skip_serializing_if = "BTreeMap::is_empty")]
+        units: BTreeMap<String, String>,
     },
     /// Has it wait, in a safe condition.
     Hold {},

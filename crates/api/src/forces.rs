@@ -16,6 +16,9 @@ pub struct ForceRequest {
     /// For how long.
     #[schema(minimum = 1000, maximum = 86_400_000)]
     pub duration_ms: u64,
+    /// Nothing changes unless this is the unit of the value.
+    #[serde(rename = "as", default, skip_serializing_if = "Option::is_none")]
+    pub meant: Option<String>,
 }
 
 /// A force or a bypass to end.

@@ -102,6 +102,8 @@ pub enum Operation {
     Adopt(Box<Adoption>),
     /// A [`Self::Confirm`] of every register.
     ConfirmAll,
+    /// Gives a new version to each of these registers that has not had that renewal, and writes nothing.
+    Renew(Vec<(Register, baton_model::Renewal)>),
 }
 
 /// One write that a survivor took without a majority.
@@ -224,6 +226,7 @@ impl Operation {
                 reply.values.iter().map(|it| it.register).chain(keys.iter().map(|it| it.0)),
             ),
             Self::Revise(revise) => Box::new(revise.registers()),
+            Self::Renew(renewals) => Box::new(renewals.iter().map(|it| it.0)),
             Self::Raise(register, _) => Box::new([*register].into_iter()),
             Self::Act(_, dose) => Box::new([dose.actuator].into_iter()),
             Self::Adopt(it) => Box::new(it.writes.iter().flat_map(|it| &it.values).map(|it| it.0)),

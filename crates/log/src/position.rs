@@ -108,7 +108,7 @@ impl Mark {
 
 /// A value's place in its register's order. Its text sorts as it does.
 ///
-/// The last part is zero, and is left out of the text, unless [a survivor wrote the value](Self::of_survivor).
+/// The last part is zero, and is left out of the text, unless [a survivor wrote the value](Self::of_survivor), or nobody did.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -127,6 +127,16 @@ impl Version {
     /// That of whatever the entry at this position writes.
     pub fn of(position: Position) -> Self {
         Self(Self::ABOVE_COUNTERS.saturating_add(position.view.0), 0, position.index, 0)
+    }
+
+    /// That of a register that was never written, once its meaning has changed in this [edit](baton_model::Renewal::edit).
+    pub(crate) fn unwritten(edit: u32) -> Self {
+        Self(0, 0, 0, edit.into())
+    }
+
+    /// Whether it is that of a value which somebody has written.
+    pub fn is_written(self) -> bool {
+        self > Self::unwritten(u32::MAX)
     }
 
     /// That of a survivor's write with this serial. It lies between the entry of `after` and the next.

@@ -330,7 +330,7 @@ pub(crate) fn position_in(first_name: &str, name: &str) -> Option<u32> {
 
 /// A name's stem, and the width and value of the number that ends it. In this order no name of
 /// another family can come between two of one family.
-fn sort_key(name: &str) -> (&str, usize, u32) {
+pub(crate) fn sort_key(name: &str) -> (&str, usize, u32) {
     let width = name.bytes().rev().take(MAX_DIGITS).take_while(u8::is_ascii_digit).count();
     let (stem, digits) = name.split_at(name.len() - width);
     (stem, width, digits.bytes().fold(0, |number, digit| number * 10 + u32::from(digit - b'0')))
@@ -340,7 +340,7 @@ fn hash_of_stem(name: &str) -> u32 {
     fingerprint_of_bytes(sort_key(name).0.as_bytes()) as u32
 }
 
-fn spell(first_name: &str, members: Range<u32>) -> String {
+pub(crate) fn spell(first_name: &str, members: Range<u32>) -> String {
     let (stem, width, first) = sort_key(first_name);
     let mut names = String::with_capacity(first_name.len() * members.len());
     for number in members.map(|at| first + at) {

@@ -37,6 +37,7 @@ impl Line {
             revision: _,
             // Only a revision changes these.
             membership: _,
+            renewals: _,
             protocol: _,
             // It follows from the catalog.
             journal: _,

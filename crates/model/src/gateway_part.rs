@@ -18,7 +18,7 @@ impl Line {
         self.simulation.responses.retain(|it| sensors.contains(&it.sensor.0));
         self.simulation.responses.shrink_to_fit();
         (self.motors, self.calculations, self.programs, self.batch_units) = Default::default();
-        (self.sources, self.graphics) = Default::default();
+        (self.sources, self.graphics, self.renewals) = Default::default();
     }
 }
 

@@ -22,6 +22,8 @@ pub struct Line {
     pub predates_identities: bool,
     /// The revision that its ids are of.
     pub revision: RevisionId,
+    /// The written points whose numbers meant something else under an earlier revision. They come from its deed.
+    pub renewals: std::collections::BTreeMap<PointId, crate::Renewal>,
     /// The newest [protocol](crate::Release) whose formats its nodes may send and store.
     pub protocol: u8,
     /// Its timing.

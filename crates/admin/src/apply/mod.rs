@@ -93,13 +93,15 @@ impl Running {
         let mut others = statuses.iter().flat_map(|it| it.peers.iter().chain(&it.gateways));
         let do_files_differ = file.is_some() && others.any(|it| it.other_file);
         let revision = file.or_else(|| Some(newest.as_ref()?.revision.clone()));
+        let meanings = newest.as_ref().map(|it| it.meanings.clone()).unwrap_or_default();
+        let is_whole = statuses.iter().all(|it| it.peers.len() < statuses.len());
         Ok(Self {
             revision: revision.context("the copy's revision makes no sense")?,
             logged: logged.max(newest.as_ref().map_or(0, |it| it.revision.number())),
             newest,
             signed,
             identity,
-            present: Present { values: dormant, ..Present::default() },
+            present: Present { dormant, meanings, is_whole, ..Present::default() },
             heard: statuses
                 .iter()
                 .flat_map(|it| it.peers.iter().chain(&it.gateways))
@@ -249,6 +251,7 @@ impl Proposal {
             stale.push(revision);
         }
         stale.into_iter().for_each(|it| deed.supersede(it));
+        deed.meanings.clone_from(&plan.meanings);
         Self { plan, deed, drafts, concerned: Default::default(), given_up_before: None }
     }
 

@@ -288,6 +288,7 @@ impl<'a> NodeChange<'a> {
         deed.supersede_all_that(agreed);
         if has_the_text && !had_the_text {
             deed.settled.clone_from(&agreed.settled);
+            deed.meanings.clone_from(&agreed.meanings);
         }
         Ok(deed)
     }

@@ -52,10 +52,12 @@ pub async fn propose_while_stopped(
     let claims = &file.line.claims_beyond(&old);
     Taker { dir, line: line.name(), claims, are_isolated }.ask_the_others().await?;
     let next = replaces.next_while_stopped(&file.text, &file.line)?;
+    last.meanings.check_returning(&file.line, |_, _| true)?;
+    let present = Present { meanings: last.meanings.clone(), ..Present::default() };
     // The trial changes over between two cycles, so it needs one timing.
     let old = Line { timing: file.line.timing, ..old };
     let (was, now) = ((replaces.text(), &old), (next.text(), &next.line()?));
-    let plan = Plan::between(was, now, &Present::default());
+    let plan = Plan::between(was, now, &present);
     let applied = applied_now(&next, author.into(), plan.summary());
     let deed = Deed::new(last.identity, Some(last), [replaces, next], applied);
     Ok(Proposal::in_place_of(dirs, plan, deed))

@@ -11,10 +11,11 @@ mod present;
 mod text;
 mod values;
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use baton_control::Reset;
-use baton_model::{Keeping, Line, Refusal, Renumbering, Revision, Step};
+use baton_model::{Keeping, Line, Meanings, Refusal, Renumbering, Revision, Step};
 use serde::Serialize;
 
 pub use self::addresses::Leaving;
@@ -47,6 +48,9 @@ pub struct Plan {
     /// If it changes the nodes, what each of its revisions does.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub steps: Vec<String>,
+    /// What its deed is to remember.
+    #[serde(skip)]
+    pub meanings: Meanings,
 }
 
 impl Plan {
@@ -69,7 +73,6 @@ impl Plan {
         check_serving(&old, &new, serving)?;
         let steps =
             if said.len() == 1 && old.membership == new.membership { Vec::new() } else { said };
-        Keeping(&old, &new).check(|id| present.value(&old, id), &present.control.forces)?;
         // A state is laid out as the line's protocol has it.
         let protocol = if present.control.sections.is_empty() {
             old.protocol
@@ -77,6 +80,7 @@ impl Plan {
             present.control.protocol
         };
         let [old, new] = [old, new].map(|it| Line { protocol, ..it });
+        check_in_use(&old, &new, present)?;
         let plan = Self::between((running.text(), &old), (next.text(), &new), present);
         Ok((next, Self { steps, ..plan }))
     }
@@ -89,10 +93,10 @@ impl Plan {
         twin.cycle();
         let settled = values::settled(old, new, present);
         // These read as before, but replace an absent survivor's writes, on which control may still run.
-        let renewed = Keeping(old, new).renewed(|id| present.value(old, id));
-        let renewed = renewed.iter().filter_map(|it| Some((new.catalog.find(&it.point)?, it.to)));
+        let again = Keeping(old, new).rewritten(|id| present.value(old, id));
+        let again = again.iter().filter_map(|it| Some((new.catalog.find(&it.point)?, it.to)));
         let returning = values::returning(old, new, present);
-        let saved = BTreeMap::from_iter(renewed.chain(returning).chain(settled.clone()));
+        let saved = BTreeMap::from_iter(again.chain(returning).chain(settled.clone()));
         let mut revised = twin.revised(new, &Vec::from_iter(saved));
         revised.freeze(|id| present.value(new, id));
         for _ in 0..CYCLES {
@@ -106,6 +110,7 @@ impl Plan {
             leaving: addresses::leaving(old, new),
             moves: outputs::moves((old, &twin), (new, &revised)),
             steps: Vec::new(),
+            meanings: present.meanings.after(old, new),
             doubts: outputs::doubts(old, new, present, &values),
             values,
         }
@@ -118,6 +123,18 @@ impl Plan {
             Fate::Takes(_) | Fate::Overrides(_) | Fate::Keeps(_) => None,
         })
     }
+}
+
+fn check_in_use(old: &Line, new: &Line, present: &Present) -> Result<(), Refusal> {
+    Keeping(old, new).check(|id| present.value(old, id), &present.control.forces)?;
+    let is_dormant = |tag: &str, number: i32| present.dormant.get(tag) == Some(&number.into());
+    present.meanings.check_returning(new, is_dormant)?;
+    // Control may run on a choice that only an absent survivor has.
+    let twin = LazyCell::new(|| Trial::resumed(old, &present.control, |id| present.value(old, id)));
+    Keeping(old, new).check_choices(|id, number| {
+        let number = f64::from(number);
+        number != old.catalog.initial(id) && twin.runs_on(id, number)
+    })
 }
 
 fn check_serving(old: &Line, line: &Line, serving: &[&str]) -> Result<(), Refusal> {

@@ -43,6 +43,8 @@ pub enum Doubt {
     Unfound(String),
     /// No copy has given the state of this gateway's blocks.
     NoState(String),
+    /// This point goes from the one unit to the other, and a stopped or absent copy may have a value for it.
+    Unconverted(String, [String; 2]),
 }
 
 /// An actuator that goes is put in its safe state, unless another takes its terminal over. A new one is listed unless it would be in its own.
@@ -98,6 +100,7 @@ pub fn doubts(old: &Line, new: &Line, present: &Present, values: &[Value]) -> Ve
                 .filter_map(|was| of_trip(was, new, Trip::of(present.value(old, was.trip)?)?)),
         )
         .chain(unstarted)
+        .chain(super::values::unknown(old, new, present))
         .chain(unfound.map(|it| Doubt::Unfound(tag(Binding::Actuator(it.0)))))
         .chain(unknown.map(|it| Doubt::NoState(it.into())))
         .chain(

@@ -3,16 +3,22 @@
 use std::collections::BTreeMap;
 
 use baton_api::ControlState;
-use baton_model::{Line, PointId, PointKind, Release};
+use baton_model::{Line, Meanings, PointId, PointKind, Release};
 
 use crate::client::{LineClient, Quality, Reading};
 
 /// The state on which a revision is tried. The default is that of a line which does not run.
 #[derive(Clone, Debug, Default)]
 pub struct Present {
-    /// By tag: each good reading or computed value, and each value that has been saved, even for a point that has
-    /// gone since. A written point that has only the file's value is left out.
+    /// By tag: each good reading or computed value, and each value that has been saved.
+    /// A written point that has only the file's value is left out.
     pub values: BTreeMap<String, f64>,
+    /// The saved values of the written points that have gone since.
+    pub dormant: BTreeMap<String, f64>,
+    /// What those meant.
+    pub meanings: Meanings,
+    /// Whether every copy is serving. If not, a point may have a value that is none of these.
+    pub is_whole: bool,
     /// What its holder remembers.
     pub control: ControlState,
 }
@@ -22,9 +28,12 @@ impl Present {
     pub fn note(&mut self, line: &Line, readings: impl IntoIterator<Item = (String, Reading)>) {
         let value = |(tag, reading): (String, Reading)| {
             let counts = match line.catalog.kind(line.catalog.find(&tag)?) {
-                PointKind::Written => {
-                    reading.version.as_ref()?.contains(|it: char| it.is_alphanumeric() && it != '0')
-                }
+                PointKind::Written => reading
+                    .version
+                    .as_ref()?
+                    .split('-')
+                    .take(3)
+                    .any(|it| it.contains(|it| it != '0')),
                 _ => reading.quality != Quality::Bad,
             };
             Some((tag, reading.latest().filter(|_| counts)?))
@@ -43,6 +52,8 @@ impl Present {
     }
 
     pub(super) fn value(&self, line: &Line, id: PointId) -> Option<f64> {
-        self.values.get(line.catalog.point(id).name).copied()
+        let point = line.catalog.point(id);
+        let dormant = self.dormant.get(point.name).filter(|_| point.kind == PointKind::Written);
+        dormant.or(self.values.get(point.name)).copied()
     }
 }

@@ -106,6 +106,12 @@ fn doubt(doubt: &Doubt) -> (&String, String) {
         Doubt::NoState(gateway) => {
             (gateway, "the state of its blocks is not known, so other outputs may move".into())
         }
+        Doubt::Unconverted(tag, [was, now]) => (
+            tag,
+            format!(
+                "any value that a stopped or absent copy has in `{was}` IS NOT CONVERTED, and will count in `{now}`"
+            ),
+        ),
         Doubt::LostTrip(tag) => {
             (tag, "is tripped or locked out, which no motor of another tag inherits".into())
         }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_model::{Binding, Command, Line, PointId, PointKind, Steps};
 use serde::Serialize;
 
-use super::Present;
 use super::outputs::unstarted;
+use super::{Doubt, Present};
 use crate::trial::Trial;
 
 /// A written point that the revision bears on.
@@ -73,8 +73,7 @@ pub fn fates(
     unlisted.extend(unstarted(old, new, present).map(|it| it.command));
     let value = |(was, id, now)| {
         let file = new.catalog.initial(id);
-        let before = old.catalog.find(new.catalog.point(id).name).map(|it| old.catalog.unit(it));
-        let units = before.map(|it| [it, new.catalog.unit(id)]).filter(|it| it[0] != it[1]);
+        let units = units(old, new, present, id);
         let fate = match settled.binary_search_by_key(&id, |it| it.0) {
             Ok(at) => Fate::Settled(settled[at].1),
             _ if units.is_some() && (file == now || present.value(new, id).is_some()) => {
@@ -101,6 +100,34 @@ pub fn fates(
     in_both(old, new, present).filter_map(value).collect()
 }
 
+/// Those whose unit changes, and for which a number may be saved, or may yet be, that the plan does not know.
+pub fn unknown(old: &Line, new: &Line, present: &Present) -> Vec<Doubt> {
+    let written = new.catalog.range_of(PointKind::Written).map(PointId);
+    let doubt = |id| {
+        let units = units(old, new, present, id)?.map(String::from);
+        Some(Doubt::Unconverted(new.catalog.name(id), units))
+    };
+    written.filter(|_| !present.is_whole).filter_map(doubt).collect()
+}
+
+/// The unit that a written point last had and its new one, if they differ. A dormant value whose unit is not known has none.
+fn units<'a>(
+    old: &'a Line,
+    new: &'a Line,
+    present: &'a Present,
+    id: PointId,
+) -> Option<[&'a str; 2]> {
+    let tag = new.catalog.point(id).name;
+    let before = (written_in(old, tag).map(|it| old.catalog.unit(it)))
+        .or_else(|| present.meanings.unit_of_absent(tag))
+        .or_else(|| present.dormant.contains_key(tag).then_some(""))?;
+    Some([before, new.catalog.unit(id)]).filter(|it| it[0] != it[1])
+}
+
+fn written_in(line: &Line, tag: &str) -> Option<PointId> {
+    line.catalog.find(tag).filter(|&it| line.catalog.kind(it) == PointKind::Written)
+}
+
 /// The old file's value, the new id and the present value of each written point that both have, or that comes back
 /// with a value from an earlier revision, by its new id.
 fn in_both(
@@ -109,11 +136,10 @@ fn in_both(
     present: &Present,
 ) -> impl Iterator<Item = (Option<f64>, PointId, f64)> {
     new.catalog.range_of(PointKind::Written).map(PointId).filter_map(|id| {
-        let was = old.catalog.find(new.catalog.point(id).name);
-        if was.is_some_and(|was| old.catalog.kind(was) != PointKind::Written) {
-            return None;
+        let tag = new.catalog.point(id).name;
+        match written_in(old, tag).map(|was| old.catalog.initial(was)) {
+            Some(was) => Some((Some(was), id, present.value(new, id).unwrap_or(was))),
+            None => Some((None, id, *present.dormant.get(tag)?)),
         }
-        let was = was.map(|was| old.catalog.initial(was));
-        Some((was, id, present.value(new, id).or(was)?))
     })
 }

@@ -95,6 +95,11 @@ impl<'a> Trial<'a> {
         next
     }
 
+    /// Whether any section's state has this value of a point, saved or not.
+    pub(crate) fn runs_on(&self, id: PointId, value: f64) -> bool {
+        self.parts.iter().any(|it| it.section.read(&it.state, id) == Some(value))
+    }
+
     /// Whether anyone, control included, has written this point.
     pub fn is_saved(&self, id: PointId) -> bool {
         self.saved.contains_key(&id)
@@ -119,9 +124,10 @@ impl Part {
 
 #[cfg(test)]
 mod tests {
-    use baton_model::{LogPosition, Serial, Setting};
+    use baton_model::{LogPosition, Refusal, Revision, Serial, Setting};
 
     use super::*;
+    use crate::init::LineFile;
     use crate::plan::{Move, Plan, Present};
 
     const LINE: &str = "name = 'l'
@@ -131,23 +137,51 @@ mod tests {
         name = 'U'
         gateways = ['g']
         points = [{ name = 'HAND', unit = 'pct', span = [0, 100] }]
-        actuators = [{ name = 'VALVE', safe = 0, follows = 'HAND' }]";
+        actuators = [{ name = 'VALVE', safe = 0, follows = 'HAND' }]
+        programs = [{ name = 'MIX', file = 'mix.st' }]";
+    const MIX: &str = "TYPE Stuff : (Nothing, Acid, Base); END_TYPE
+        PROGRAM Mix VAR_INPUT Feed : Stuff; END_VAR VAR_OUTPUT Sour : BOOL; END_VAR Sour := Feed = Acid; END_PROGRAM";
 
-    #[test]
-    fn a_plan_names_the_move_when_a_new_unit_ends_a_survivors_unsaved_write() {
-        let text = LINE.replace("pct", "percent");
-        let [old, new] = [LINE, &text].map(|it| Line::parse("line.toml", it).unwrap());
-        let mut trial = Trial::new(&old);
+    fn file((from, to): (&str, &str)) -> LineFile {
+        let (text, sources) = (LINE.replace(from, to), [("mix.st".into(), MIX.replace(from, to))]);
+        let line = Line::parse_with("line.toml", &text, &sources.into()).unwrap();
+        LineFile { text, line, saved: Vec::new() }
+    }
+
+    /// Control runs on a write that only an absent survivor has.
+    fn on_unsaved(line: &Line, tag: &str, value: f64) -> Present {
+        let mut trial = Trial::new(line);
         trial.cycle();
-        let unsaved = Setting::new(40.0, LogPosition::UNSAVED, Writer::Client(None));
+        let unsaved = Setting::new(value, LogPosition::UNSAVED, Writer::Client(None));
         let unsaved = Setting { serial: Serial { token: 1, count: 1 }, ..unsaved };
         let writes =
-            Writes::new(trial.position(), vec![(old.catalog.find("U-HAND").unwrap(), unsaved)]);
+            Writes::new(trial.position(), vec![(line.catalog.find(tag).unwrap(), unsaved)]);
         let Part { settings, section, .. } = &mut trial.parts[0];
-        settings.update_alone(section, &old.catalog, &writes);
+        settings.update_alone(section, &line.catalog, &writes);
         trial.cycle();
-        let present = Present { control: trial.control_state(), ..Present::default() };
-        let plan = Plan::between((LINE, &old), (&text, &new), &present);
-        assert_eq!(plan.moves, [Move { actuator: "U-VALVE".into(), from: Some(40.0), to: 0.0 }]);
+        Present { control: trial.control_state(), ..Present::default() }
+    }
+
+    #[test]
+    fn a_new_unit_ends_a_survivors_unsaved_write_only_during_an_upgrade_and_the_plan_says_so() {
+        let moves = |protocol| {
+            let [old, new] = [("", ""), ("pct", "percent")].map(file);
+            let [was, now] = [old.line, new.line].map(|it| Line { protocol, ..it });
+            let present = on_unsaved(&was, "U-HAND", 40.0);
+            Plan::between((&old.text, &was), (&new.text, &now), &present).moves
+        };
+        assert_eq!(moves(15), []);
+        assert_eq!(moves(14), [Move { actuator: "U-VALVE".into(), from: Some(40.0), to: 0.0 }]);
+    }
+
+    #[test]
+    fn a_choice_that_only_an_absent_survivor_has_is_not_renumbered_under_control() {
+        let [old, new] = [("", ""), ("Acid, Base", "Water, Acid, Base")].map(file);
+        let running = Revision::first(&old.text, &old.line);
+        let plan = |feed| {
+            let present = on_unsaved(&old.line, "U-MIX.Feed", feed);
+            Plan::of_revision(&running, &new, &present, &["a", "b"]).map(drop)
+        };
+        assert!(matches!([0.0, 2.0].map(plan), [Ok(()), Err(Refusal::Choice { number: 2, .. })]));
     }
 }

@@ -84,7 +84,8 @@ async fn current(target: &Target) -> Result<CopyClient> {
 /// It goes to one copy only. A repeat could undo a stop that has ended the first.
 async fn impose(subject: String, value: Option<f64>, terms: Terms) -> Result<Vec<StandingForce>> {
     let duration_ms = terms.span.as_millis().try_into().unwrap_or(u64::MAX);
-    Ok(current(&terms.target).await?.force(&ForceRequest { subject, value, duration_ms }).await?)
+    let request = ForceRequest { subject, value, duration_ms, meant: None };
+    Ok(current(&terms.target).await?.force(&request).await?)
 }
 
 async fn list_interlocks(target: &Target, format: Format) -> Result<ExitCode> {

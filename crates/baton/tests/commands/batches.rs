@@ -126,7 +126,11 @@ fn the_first_of_two_operators_wins_and_a_survivor_ends_a_batch_but_resumes_none(
     let start = async |at: usize| {
         let parameters = [("Urea".into(), 300.0 + at as f64)].into();
         clients[at]
-            .order_batch("K1", 2, &BatchOrder::Start { recipe: "UF".into(), parameters })
+            .order_batch(
+                "K1",
+                2,
+                &BatchOrder::Start { recipe: "UF".into(), parameters, units: [].into() },
+            )
             .await
     };
     let at_once: [_; 2] = block_on(async { tokio::join!(start(0), start(1)) }).into();

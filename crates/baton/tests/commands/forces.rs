@@ -65,8 +65,12 @@ fn a_force_that_is_mistaken_forbidden_or_against_a_lock_out_is_refused_with_its_
     ] {
         site.fails(&format!("force {arguments}"), complaint);
     }
-    let request =
-        ForceRequest { subject: "R01-FV101".into(), value: Some(5.0), duration_ms: 60_000 };
+    let request = ForceRequest {
+        subject: "R01-FV101".into(),
+        value: Some(5.0),
+        duration_ms: 60_000,
+        meant: None,
+    };
     let answer = block_on(plant.client_as("a", "ann --role operator").force(&request));
     assert!(matches!(answer, Err(Error::Refused { status: 403, .. })), "{answer:?}");
     assert_eq!(site.json("force list"), json!({"forces": []}));

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::books::Books;
 use super::lost_merges::LostMerges;
 use super::merges::EnteredSlips;
+use super::renewals::Renewals;
 use super::spent::SpentKeys;
 use crate::{Position, Register};
 
@@ -21,6 +22,7 @@ pub(super) struct Annex {
     pub spent: SpentKeys,
     pub lost_merges: LostMerges,
     pub slips: EnteredSlips,
+    pub renewals: Renewals,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,15 +41,17 @@ enum Part {
     Spent(SpentKeys),
     LostMerges(LostMerges),
     Slips(EnteredSlips),
+    Renewals(Renewals),
 }
 
 impl From<Annex> for Stored {
-    fn from(Annex { revision, books, spent, lost_merges, slips }: Annex) -> Self {
+    fn from(Annex { revision, books, spent, lost_merges, slips, renewals }: Annex) -> Self {
         let parts = [
             (books != Books::default()).then_some(Part::Books(books)),
             (spent.len() > 0).then_some(Part::Spent(spent)),
             (lost_merges != LostMerges::default()).then_some(Part::LostMerges(lost_merges)),
             (slips != EnteredSlips::default()).then_some(Part::Slips(slips)),
+            (!renewals.is_empty()).then_some(Part::Renewals(renewals)),
         ];
         match Vec::from_iter(parts.into_iter().flatten()) {
             parts if parts.is_empty() => revision.map_or(Self::Empty, Self::Revision),
@@ -71,6 +75,7 @@ impl From<Stored> for Annex {
                 Part::Spent(spent) => annex.spent = spent,
                 Part::LostMerges(lost) => annex.lost_merges = lost,
                 Part::Slips(slips) => annex.slips = slips,
+                Part::Renewals(renewals) => annex.renewals = renewals,
             }
         }
         annex

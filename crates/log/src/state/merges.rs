@@ -131,9 +131,9 @@ impl State {
         if self.has_judged_at(register, serial, replaced) {
             return;
         }
-        if !self.beats(register, replaced) {
-            let (present, own) =
-                (self.at(register).version, Version::of_survivor(replaced, serial));
+        if !self.beats(register, value, replaced) {
+            let present = self.at(register).version.max(self.renewed_at(register));
+            let own = Version::of_survivor(replaced, serial);
             self.write(register, value, change);
             // Its client has been told that version. But readers may have seen later ones that a reseed has given up.
             let reseed = own.position().unwrap_or_default().view.reseed();

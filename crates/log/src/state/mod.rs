@@ -12,6 +12,7 @@ mod names;
 mod notes;
 mod orders;
 mod recent;
+mod renewals;
 mod revisions;
 mod spent;
 #[cfg(test)]
@@ -167,6 +168,8 @@ pub struct Change {
     pub entered: Vec<(Ledger, BookLine)>,
     /// Those of control's values that their registers already had.
     pub unchanged: Vec<(Register, f64)>,
+    /// The registers that it gave a new version and did not write, [as they now read](State::as_read).
+    pub renewed: Vec<(Register, Cell)>,
 }
 
 /// What one life of a copy may still ask about. No clock decides when a request is forgotten, so none lands twice.
@@ -310,7 +313,7 @@ impl State {
         (self.cells.len() + self.orders.len() + self.annex.spent.len()) * 40
             + (self.keys.len() + self.annex.slips.len() + self.actions.len()) * 60
             + self.revision().map_or(0, |(_, signed)| signed.0.len())
-            + self.annex.lost_merges.tokens().len() * 40
+            + (self.annex.lost_merges.tokens().len() + self.annex.renewals.len()) * 40
             + self.annex.books.weight()
     }
 
@@ -364,6 +367,7 @@ impl State {
             book: None,
             entered: Vec::new(),
             unchanged: Vec::new(),
+            renewed: Vec::new(),
         };
         match &entry.content {
             Content::InSync(in_sync) => self.in_sync = *in_sync,
@@ -458,6 +462,7 @@ impl State {
                 self.order(values, conditions.iter().map(|it| it.1).max(), terms, change)?;
             }
             Operation::Revise(revise) => self.revise(revise, change)?,
+            Operation::Renew(renewals) => self.renew(renewals, change),
             Operation::Append(append) => {
                 let added = self.annex.books.append(append)?;
                 change.book = (!added.is_empty()).then(|| append.book.clone());
@@ -502,7 +507,8 @@ impl State {
     }
 
     fn check(&self, conditions: &[(Register, Version)]) -> Result<(), Refusal> {
-        let failed = conditions.iter().find(|&&(register, seen)| self.at(register).version != seen);
+        let failed =
+            conditions.iter().find(|&&(register, seen)| self.as_read(register).version != seen);
         failed.map_or(Ok(()), |&(register, _)| Err(Refusal::Condition(register)))
     }
 
@@ -524,9 +530,10 @@ impl State {
         change.values.push((register, value));
     }
 
-    /// Whether a write that no survivor took has come since this version.
-    fn beats(&self, register: Register, replaced: Version) -> bool {
+    /// Whether a write that no survivor took has come since this version, or the value has lost its meaning.
+    fn beats(&self, register: Register, value: f64, replaced: Version) -> bool {
         self.at(register).version > replaced && self.merged(register).is_none()
+            || self.is_void(register, value, replaced)
     }
 
     /// If a survivor wrote a register's value: its serial, and the version of the entry that saved it.
@@ -540,8 +547,11 @@ impl State {
     }
 
     /// The register of one of a merge's values, if that value would now lose.
-    pub(crate) fn beaten(&self, (name, _, replaced): &(String, f64, Version)) -> Option<Register> {
-        self.register(name).filter(|&it| self.beats(it, *replaced))
+    pub(crate) fn beaten(
+        &self,
+        (name, value, replaced): &(String, f64, Version),
+    ) -> Option<Register> {
+        self.register(name).filter(|&it| self.beats(it, *value, *replaced))
     }
 
     /// Whether a survivor's write of this register has been judged, by itself or with a later one.

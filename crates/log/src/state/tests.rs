@@ -6,6 +6,7 @@ use crate::history::History;
 mod books;
 mod notes;
 mod orders;
+mod renewals;
 mod revisions;
 
 const X: Register = Register(0);

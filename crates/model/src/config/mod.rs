@@ -126,6 +126,7 @@ fn resolve(file: &file::File, seated: Option<&Nodes>, read: sources::Reader<'_>)
         name: names::plain(&file.name)?.to_owned(),
         identity: None,
         predates_identities: false,
+        renewals: Default::default(),
         protocol: crate::Release::THIS.newest,
         revision: RevisionId::OF_A_FILE,
         timing: timing::resolve(&file.timing)?,

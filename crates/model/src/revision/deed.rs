@@ -9,7 +9,7 @@ use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
 
 use crate::modbus::Claim;
-use crate::{Declined, Identity, Line, Release, Revision, RevisionId};
+use crate::{Declined, Identity, Line, Meanings, Release, Revision, RevisionId};
 
 /// No token of the arbiter's begins with this.
 const PURPOSE: &[u8] = b"baton revision 1\n";
@@ -34,9 +34,12 @@ pub struct Deed {
     /// That to which the line's last upgrade was finished, or zero. Like the revision's nodes, it follows the rest.
     #[serde(skip)]
     pub protocol: u8,
-    /// The devices that the next revision is to take, which no other line may meanwhile. They come last, and no node needs them.
+    /// The devices that the next revision is to take, which no other line may meanwhile. No node needs them.
     #[serde(skip)]
     pub claims: Vec<Claim>,
+    /// What its points meant before. That comes last.
+    #[serde(skip)]
+    pub meanings: Meanings,
 }
 
 /// A deed with the parts that follow it.
@@ -71,7 +74,7 @@ pub struct Applied {
 pub struct Signed(pub Vec<u8>);
 
 impl Deed {
-    /// The one that follows the line's `last`. It settles nothing yet.
+    /// The one that follows the line's `last`. It settles nothing yet, and changes no meaning.
     pub fn new(
         identity: Option<Identity>,
         last: Option<Self>,
@@ -79,7 +82,8 @@ impl Deed {
         applied: Applied,
     ) -> Self {
         let protocol = last.as_ref().map_or(0, |it| it.protocol);
-        let (mut history, mut files) = last.map(|it| (it.history, it.files)).unwrap_or_default();
+        let (mut history, mut files, meanings) =
+            last.map(|it| (it.history, it.files, it.meanings)).unwrap_or_default();
         history.push(applied);
         history.drain(..history.len().saturating_sub(MOST_REMEMBERED));
         files.extend([replaces.digest(), revision.digest()]);
@@ -92,6 +96,7 @@ impl Deed {
             files,
             protocol,
             claims: Vec::new(),
+            meanings,
         }
     }
 
@@ -138,21 +143,17 @@ impl Deed {
         (self.identity == identity).then_some(()).ok_or(Declined::Foreign)?;
         let protocol = self.protocol.max(file.protocol);
         Release::THIS.speaks(protocol).then_some(()).ok_or(Declined::Protocol(protocol))?;
-        Ok(Line {
-            identity,
-            predates_identities,
-            revision: self.id(),
-            protocol,
-            ..self.revision.line()?
-        })
+        let line = self.revision.line()?;
+        let renewals = self.meanings.renewals(&line);
+        Ok(Line { identity, predates_identities, revision: self.id(), protocol, renewals, ..line })
     }
 
     /// Packs it, and has that signed.
     pub fn signed(&self, sign: impl FnOnce(&[u8]) -> [u8; 64]) -> Signed {
         let stored = (self, &self.revision.nodes, self.protocol);
-        let plain = match self.claims.is_empty() {
+        let plain = match self.claims.is_empty() && self.meanings == Meanings::default() {
             true => postcard::to_stdvec(&stored),
-            false => postcard::to_stdvec(&(stored, &self.claims)),
+            false => postcard::to_stdvec(&(stored, &self.claims, &self.meanings)),
         };
         let plain = plain.expect("a deed is plain data");
         let text = [PURPOSE, &compress_to_vec(&plain, Signed::DEFLATE_LEVEL)].concat();
@@ -175,9 +176,9 @@ impl Signed {
         let packed = self.0.split_first_chunk::<64>()?.1.strip_prefix(PURPOSE)?;
         let plain = decompress_to_vec_with_limit(packed, LARGEST_UNPACKED).ok()?;
         // Earlier deeds end sooner, and zeros stand for what they lack.
-        let ((mut deed, nodes, protocol), claims): (StoredDeed, _) =
-            postcard::from_bytes(&[&*plain, &[0; 3]].concat()).ok()?;
+        let ((mut deed, nodes, protocol), claims, meanings): (StoredDeed, _, _) =
+            postcard::from_bytes(&[&*plain, &[0; 5]].concat()).ok()?;
         (deed.revision.nodes, deed.protocol, deed.claims) = (nodes, protocol, claims);
-        Some(deed)
+        Some(Deed { meanings, ..deed })
     }
 }

@@ -1,13 +1,13 @@
 //! What a revision keeps of what is in use: saved values, batches and forces.
 //!
 //! A tag that stays keeps its number. Where that would come to mean something else, the revision is refused, or the
-//! number is saved anew so that no client can miss the change.
+//! point is [renewed](Renewal) so that no client can miss the change.
 
 use std::collections::BTreeMap;
 
 use baton_logic::{Kind, Role, Variable};
 
-use super::{Refusal, Settlement};
+use super::{Refusal, Renewal, Settlement};
 use crate::{BatchState, BatchUnit, Force, ForceKind, Given, Line, PointId, PointKind, Recipe};
 
 type Members<'a> = &'a [(String, i32)];
@@ -33,53 +33,48 @@ impl Keeping<'_> {
     /// The values that must be saved again with the revision, though they read the same before and after it.
     /// `saved` has, by old id, what the log holds for each point that has been written.
     ///
-    /// One with another unit or other choices needs a new version, to fail the conditions of those who read it before.
     /// One that only reads as fitting, since a stopped line was narrowed, would come back under a wider span.
-    pub fn renewed(self, saved: impl Fn(PointId) -> Option<f64>) -> Vec<Settlement> {
+    /// And until a line's upgrade is finished, only a write can give a new version to one with another meaning.
+    pub fn rewritten(self, saved: impl Fn(PointId) -> Option<f64>) -> Vec<Settlement> {
         let (old, new) = (&self.0.catalog, &self.1.catalog);
         let [before, after] = [self.0, self.1].map(choices);
-        let renewed = |was| {
+        let is_renewed_by_writing = self.1.protocol < Renewal::SINCE_PROTOCOL;
+        let rewritten = |was| {
             let point = old.point(was).name;
             let id = new.find(point).filter(|&it| new.kind(it) == PointKind::Written)?;
             let from = old.as_used(was, saved(was).unwrap_or(old.initial(was)));
+            let needs_version = is_renewed_by_writing
+                && (old.unit(was), before.get(&was)) != (new.unit(id), after.get(&id));
             let is_due = match saved(was) {
-                Some(held) => {
-                    old.unit(was) != new.unit(id)
-                        || before.get(&was) != after.get(&id)
-                        || new.as_used(id, held) != from
-                }
-                None => old.unit(was) != new.unit(id) && new.initial(id) == from,
+                Some(held) => needs_version || new.as_used(id, held) != from,
+                None => needs_version && !after.contains_key(&id) && new.initial(id) == from,
             };
             let to = new.domain(id).admit(from).ok().filter(|_| is_due)?;
             Some(Settlement { point: point.into(), from, to })
         };
-        old.range_of(PointKind::Written).map(PointId).filter_map(renewed).collect()
+        old.range_of(PointKind::Written).map(PointId).filter_map(rewritten).collect()
     }
 
     /// A saved choice is a number. It cannot be converted, since the log and each gateway change over at their own
     /// moments, and a program would act on the wrong member in between.
-    pub(super) fn check_choices(
-        self,
-        may_be_saved: impl Fn(PointId, i32) -> bool,
-    ) -> Result<(), Refusal> {
+    pub fn check_choices(self, may_be_saved: impl Fn(PointId, i32) -> bool) -> Result<(), Refusal> {
         let now = choices(self.1);
         for (was, members) in choices(self.0) {
             let point = self.0.catalog.name(was);
             let Some(now) = self.1.catalog.find(&point).and_then(|it| now.get(&it)) else {
                 continue;
             };
-            let is_known = |name: &str| members.iter().any(|it| it.0.eq_ignore_ascii_case(name));
-            // A member that has only been renamed is the same choice.
-            let is_renumbered = |(name, number): &(String, i32)| {
-                now.iter().any(|it| match it.0.eq_ignore_ascii_case(name) {
-                    true => it.1 != *number,
-                    false => it.1 == *number && is_known(&it.0) && !members.contains(it),
-                })
-            };
-            let mut saved = members.iter().filter(|it| may_be_saved(was, it.1));
-            if let Some((choice, number)) = saved.find(|it| is_renumbered(it)).cloned() {
-                return Err(Refusal::Choice { point, choice, number });
-            }
+            check_members(&point, [members, now], |number| may_be_saved(was, number))?;
+        }
+        Ok(())
+    }
+
+    /// The same as [`Self::check`] for a stopped line, of which nobody can say what is saved or which batch it is making.
+    pub(super) fn check_while_stopped(self) -> Result<(), Refusal> {
+        self.check_choices(|_, _| true)?;
+        for unit in &self.0.batch_units {
+            let lost = unit.recipes.iter().find_map(|it| self.lost_parameter(unit, it));
+            lost.map_or(Ok(()), |it| Err(Refusal::ParameterWhileStopped(it)))?;
         }
         Ok(())
     }
@@ -95,23 +90,49 @@ impl Keeping<'_> {
         }
     }
 
-    /// A batch whose recipe goes altogether is held until that is back.
     fn check_parameters(self, unit: &BatchUnit, was: &Recipe) -> Result<(), Refusal> {
+        if let Some(parameter) = self.lost_parameter(unit, was) {
+            return Err(Refusal::Parameter { unit: unit.name.clone(), parameter });
+        }
+        // Its own values are not those that are saved for the next batch.
+        self.check_choices(|point, _| was.parameters.iter().any(|it| it.1 == point))
+    }
+
+    /// A batch whose recipe goes altogether is held until that is back.
+    fn lost_parameter(self, unit: &BatchUnit, was: &Recipe) -> Option<String> {
         let units = self.1.batch_units.iter().filter(|it| it.name == unit.name);
-        let Some(now) = units.flat_map(|it| &it.recipes).find(|it| it.name == was.name) else {
-            return Ok(());
-        };
+        let now = units.flat_map(|it| &it.recipes).find(|it| it.name == was.name)?;
         let (old, new) = (&self.0.catalog, &self.1.catalog);
         let stays = |(name, point): &(String, PointId)| {
             now.parameters.iter().any(|it| it.0 == *name && new.unit(it.1) == old.unit(*point))
         };
-        let lost = was.parameters.iter().find(|it| !stays(it));
-        lost.map_or(Ok(()), |it| {
-            Err(Refusal::Parameter { unit: unit.name.clone(), parameter: old.name(it.1) })
-        })?;
-        // Its own values are not those that are saved for the next batch.
-        self.check_choices(|point, _| was.parameters.iter().any(|it| it.1 == point))
+        was.parameters.iter().find(|it| !stays(it)).map(|it| old.name(it.1))
     }
+}
+
+pub(super) fn check_members(
+    point: &str,
+    [was, now]: [Members<'_>; 2],
+    may_be_saved: impl Fn(i32) -> bool,
+) -> Result<(), Refusal> {
+    match renumbered(was, now).find(|it| may_be_saved(it.1)).cloned() {
+        Some((choice, number)) => Err(Refusal::Choice { point: point.into(), choice, number }),
+        None => Ok(()),
+    }
+}
+
+/// The members whose numbers no longer stand for them. One that has only been renamed is the same choice.
+pub(super) fn renumbered<'a>(
+    was: Members<'a>,
+    now: Members<'a>,
+) -> impl Iterator<Item = &'a (String, i32)> {
+    let is_known = |name: &str| was.iter().any(|it| it.0.eq_ignore_ascii_case(name));
+    was.iter().filter(move |(name, number)| {
+        now.iter().any(|it| match it.0.eq_ignore_ascii_case(name) {
+            true => it.1 != *number,
+            false => it.1 == *number && is_known(&it.0) && !was.contains(it),
+        })
+    })
 }
 
 impl BatchUnit {
@@ -125,7 +146,7 @@ impl BatchUnit {
 }
 
 /// The written points that stand for an enumeration: programs' inputs, and the parameters that steps give to phases'.
-fn choices(line: &Line) -> BTreeMap<PointId, Members<'_>> {
+pub(super) fn choices(line: &Line) -> BTreeMap<PointId, Members<'_>> {
     let inputs = line.programs.iter().flat_map(|it| it.variables());
     let inputs = inputs.filter(|it| line.catalog.kind(it.1) == PointKind::Written);
     let mut all = BTreeMap::from_iter(inputs.filter_map(members));

@@ -6,6 +6,7 @@
 mod deed;
 mod farewell;
 mod keeping;
+mod meanings;
 mod nodes;
 mod refusal;
 mod renumbering;
@@ -22,6 +23,7 @@ pub(crate) use self::deed::StoredDeed;
 pub use self::deed::{Applied, Deed, Settlement, Signed};
 pub use self::farewell::Farewell;
 pub use self::keeping::Keeping;
+pub use self::meanings::{Meanings, Renewal};
 pub(crate) use self::nodes::Nodes;
 pub use self::nodes::{Admission, Fate, Membership};
 pub use self::refusal::Refusal;
@@ -87,8 +89,7 @@ impl Revision {
     /// The same for a line that is stopped, whose timing can change too.
     pub fn next_while_stopped(&self, text: &str, line: &Line) -> Result<Self, Refusal> {
         let old = Line { timing: line.timing, ..self.line()? };
-        // Nobody can say what is saved.
-        Keeping(&old, line).check_choices(|_, _| true)?;
+        Keeping(&old, line).check_while_stopped()?;
         self.next_from(&old, text, line)
     }
 

@@ -53,6 +53,11 @@ pub enum Refusal {
     )]
     Parameter { unit: String, parameter: String },
     #[error(
+        "an unfinished batch may have been started with {0}, which would be removed, renamed or given another \
+         unit; nothing was changed: start the line, and make that change then"
+    )]
+    ParameterWhileStopped(String),
+    #[error(
         "{0} is forced, and would have another unit; nothing was changed: release it, and apply again"
     )]
     Forced(String),

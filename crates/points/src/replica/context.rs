@@ -16,7 +16,7 @@ use super::link::Link;
 use super::peers::Peers;
 use super::revisions::Revisions;
 use crate::registers::{Purpose, Registers};
-use crate::{OUT_OF_SYNC_AFTER, Recovered, Standing, Ticket, Version};
+use crate::{OUT_OF_SYNC_AFTER, Recovered, Standing, Ticket};
 
 #[derive(Clone, Debug)]
 pub(super) struct Context {
@@ -108,9 +108,22 @@ impl Context {
     pub fn cell(&self, point: PointId) -> Cell {
         let cell =
             self.registers.of(Purpose::Point(point)).and_then(|it| self.log.state().cell(it));
-        let initial =
-            || Cell { version: Version::INITIAL, value: self.line.catalog.initial(point) };
-        cell.filter(|it| it.version != Version::INITIAL).unwrap_or_else(initial)
+        self.or_initial(point, cell.unwrap_or_default())
+    }
+
+    /// The same, with the version that [readers get](baton_log::State::as_read).
+    pub fn as_read(&self, point: PointId) -> Cell {
+        let (state, register) = (self.log.state(), self.registers.of(Purpose::Point(point)));
+        let register = register.filter(|&it| state.cell(it).is_some());
+        self.or_initial(point, register.map(|it| state.as_read(it)).unwrap_or_default())
+    }
+
+    /// Puts the file's value in a cell that nobody has written.
+    pub fn or_initial(&self, point: PointId, cell: Cell) -> Cell {
+        match cell.version.is_written() {
+            true => cell,
+            false => Cell { value: self.line.catalog.initial(point), ..cell },
+        }
     }
 
     /// What our uncommitted entries write, if they are committed. Those that will be refused write nothing.

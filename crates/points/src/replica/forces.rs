@@ -75,7 +75,8 @@ impl Replica {
             return Err(Error::ConditionAtSurvivor);
         }
         let operation = Operation::Append(self.control.forces.followed_by(next));
-        let request = Request { note: Some(note.into()), ..operation.into() };
+        let revision = Some(self.cx.revisions.settled());
+        let request = Request { note: Some(note.into()), revision, ..operation.into() };
         self.writes.submit(&mut self.cx, request, deadline)
     }
 }

@@ -35,6 +35,7 @@ mod opening;
 mod peers;
 mod reads;
 mod refills;
+mod renewals;
 mod reports;
 mod reseeds;
 mod revisions;

@@ -174,8 +174,14 @@ fn entry_for(
             return Err(Error::Condition(ours));
         }
         values.insert(point, to);
-        conditions.push((register, cell.version));
+        conditions.push((register, state.as_read(register).version));
     }
+    // A choice that is written meanwhile may be one whose number goes to another.
+    let renumbered = line.renewals.iter().filter(|it| !it.1.void.is_empty());
+    let renumbered = renumbered.filter_map(|(&point, renewal)| {
+        register(point).filter(|&it| !state.has_renewed(it, renewal))
+    });
+    conditions.extend(renumbered.map(|it| (it, state.as_read(it).version)));
     values.extend(line.marks(|point| values.get(&point).copied()));
     let narrowed = narrowed(&cx.line, line).filter(|it| !values.contains_key(it));
     let bounds = narrowed.filter_map(|it| Some((line.catalog.domain(it).into(), register(it)?)));

@@ -343,6 +343,14 @@ impl Replica {
             }
         }
         let cx = &mut self.cx;
+        for &(register, cell) in &change.renewed {
+            if let Some(point) = cx.registers.point(register) {
+                self.shown.show(&self.disk, wait, point, cx.or_initial(point, cell));
+            }
+        }
+        if !change.renewed.is_empty() {
+            super::renewals::ask(cx);
+        }
         action.into_iter().for_each(|id| self.actions.follow(cx, id));
         if is_merge && !values.is_empty() {
             cx.effects.report(Event::WritingAgain(values.len()));
@@ -369,10 +377,11 @@ impl Replica {
         self.survivor.refresh(cx);
         let wait = (disk.next_save(), self.freshness.current_at(cx));
         for point in cx.written_points() {
-            self.shown.show(disk, wait, point, cx.cell(point));
+            self.shown.show(disk, wait, point, cx.as_read(point));
             self.writes.note_rival(cx, point);
         }
         self.actions.follow_all(cx);
+        super::renewals::ask(cx);
         cx.effects.push(Effect::Recorded(crate::Recorded::Unknown));
     }
 
@@ -381,13 +390,14 @@ impl Replica {
         self.declare();
     }
 
-    /// Asks for the registers that our configuration needs and the log lacks.
+    /// Asks for the registers and renewals that our configuration needs and the log lacks.
     pub(super) fn declare(&mut self) {
         let cx = &mut self.cx;
         cx.chores.retain(|it| !matches!(it, Operation::Declare(_)));
         if let Some(names) = cx.registers.undeclared.chunks(MOST_DECLARED).next() {
             cx.chores.add(Operation::Declare(names.into()));
         }
+        super::renewals::ask(cx);
         self.follow_eras();
     }
 }

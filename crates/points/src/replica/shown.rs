@@ -40,7 +40,7 @@ impl Shown {
     pub fn new(cx: &Context) -> Self {
         Self {
             values: cx.written_points().map(|it| cx.cell(it).value).collect(),
-            versions: cx.written_points().map(|it| cx.cell(it).version).collect(),
+            versions: cx.written_points().map(|it| cx.as_read(it).version).collect(),
             groups: VecDeque::new(),
             level_at: None,
         }
@@ -50,12 +50,7 @@ impl Shown {
     pub fn revise(&mut self, cx: &Context, transition: &Transition) {
         let cell = |point| {
             let shown = transition.back.point(point).and_then(|it| self.get(it));
-            match shown.unwrap_or_else(|| cx.cell(point)) {
-                Cell { version, .. } if version == Version::INITIAL => {
-                    Cell { version, value: cx.line.catalog.initial(point) }
-                }
-                written => written,
-            }
+            cx.or_initial(point, shown.unwrap_or_else(|| cx.as_read(point)))
         };
         let cells = Vec::from_iter(cx.written_points().map(cell));
         self.values = cells.iter().map(|it| it.value).collect();
@@ -63,6 +58,7 @@ impl Shown {
         for group in &mut self.groups {
             group.cells = transition.ids.keys(std::mem::take(&mut group.cells));
             group.cells.retain(|point, it| {
+                *it = cx.or_initial(*point, *it);
                 it.version.max(self.versions.get(point.index())) > Version::INITIAL
             });
         }

@@ -125,6 +125,8 @@ impl Writes {
             }
             return survivor.write(cx, &values, &dates(cx, &values, heard), (key, note, deadline));
         }
+        let is_outdated = |it: &&(PointId, _)| super::renewals::owed(cx, it.0).is_some();
+        conditions.iter().find(is_outdated).map_or(Ok(()), |it| Err(Error::Condition(it.0)))?;
         cx.link.check_for_queue()?;
         let conditions =
             conditions.into_iter().map(|(point, seen)| Ok((register_of(cx, point)?, seen)));

@@ -135,7 +135,8 @@ impl Session<'_> {
                 });
                 let parameters = parameters.collect::<Result<_>>()?;
                 let number = self.unit.batches.first().map_or(0, |it| it.number) + 1;
-                return self.order(number, BatchOrder::Start { recipe, parameters }).await;
+                let start = BatchOrder::Start { recipe, parameters, units: Default::default() };
+                return self.order(number, start).await;
             }
             Command::Hold => BatchOrder::Hold {},
             Command::Resume => BatchOrder::Restart { line: self.batch()?.line },

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::json;
 
 use super::{APPLY, Skid};
-use crate::harness::block_on;
+use crate::harness::{block_on, eventually};
 
 #[test]
 fn what_a_batch_a_program_or_a_force_relies_on_changes_only_once_it_is_out_of_use() {
@@ -76,4 +76,73 @@ fn a_bypass_stays_with_its_interlock_when_another_is_put_before_it() {
     skid.site().fails("force release T-P1.INTERLOCK1", "neither forced nor bypassed");
     skid.site().ok("force release T-P1.INTERLOCK2");
     skid.wait_for("T-P1", 0.0);
+}
+
+impl Skid {
+    /// A write of this point, on condition of the version that it has now.
+    fn conditional(&self, point: &str) -> serde_json::Value {
+        let read = block_on(self.plant.client("a").read(&[point])).unwrap();
+        json!({"points": {point: 1}, "if": {point: read.points[point].version}})
+    }
+}
+
+#[test]
+fn a_value_that_has_been_away_comes_back_in_no_other_meaning_unnoticed() {
+    let (skid, program) = (Skid::start(), r#"programs = [{ name = "MIX", file = "mix.st" }]"#);
+    assert_eq!(skid.write(json!({"points": {"T-COOK": 110, "T-MIX.Feed": 2}})), 200);
+    let meant = skid.conditional("T-COOK");
+    skid.edit(program, "# out");
+    skid.revise("COOK", "AWAY");
+    skid.revise("°F", "°C");
+    let plan = skid.revise("AWAY", "COOK");
+    assert!(plan.contains("T-COOK: 110 °F IS NOT CONVERTED, and becomes 110 °C"), "{plan}");
+    assert_eq!(skid.write(meant), 412);
+
+    skid.edit("# out", program);
+    skid.edit("Acid, Base", "Water, Acid, Base");
+    skid.site().fails(APPLY, "T-MIX.Feed can hold Base");
+    skid.revise("Water, Acid, Base", "Acid, Base, Water");
+    assert_eq!(skid.site().value("T-MIX.Feed"), 2.0);
+}
+
+#[test]
+fn a_condition_fails_after_a_change_of_unit_though_nobody_wrote_the_point_or_the_line_was_stopped()
+{
+    let skid = Skid::start();
+    let meant = skid.conditional("T-COOK");
+    skid.revise(r#""°F""#, r#""°C", initial = 38"#);
+    assert_eq!(skid.write(meant), 412);
+    let plan = skid.revise("initial = 38", "initial = 39");
+    assert!(plan.contains("T-COOK: 38 becomes the file's 39"), "{plan}");
+    assert_eq!(skid.site().value("T-COOK"), 39.0);
+    let write_afresh = || {
+        let status = || skid.write(skid.conditional("T-COOK"));
+        eventually(|| (status() == 200).then_some(()).ok_or("a new version".into()))
+    };
+    write_afresh();
+
+    let meant = skid.conditional("T-COOK");
+    skid.plant.supervisor.stop_all(Duration::ZERO);
+    skid.edit("°C", "K");
+    let plan = skid.site().ok(&format!("{APPLY} --stopped"));
+    assert!(plan.contains("in `°C` IS NOT CONVERTED, and will count in `K`"), "{plan}");
+    skid.edit(r#""Kg", span"#, r#""Kg", unit = "lb", span"#);
+    skid.site().fails(&format!("{APPLY} --stopped"), "T-GLUE.Kg");
+    skid.plant.supervisor.start_all().unwrap();
+    skid.site().wait_for_health("healthy");
+    assert_eq!(skid.write(meant), 412);
+    write_afresh();
+}
+
+#[test]
+fn a_force_or_a_batch_that_was_meant_in_the_old_unit_is_refused() {
+    let skid = Skid::start();
+    skid.edit(r#""Kg", span"#, r#""Kg", unit = "lb", span"#);
+    skid.revise("L/min", "m3/h");
+    let force = |unit| json!({"subject": "T-FT", "value": 40, "duration_ms": 60_000, "as": unit});
+    let forced = ["L/min", "m3/h"].map(|it| skid.post("/v1/forces", force(it)));
+    assert_eq!(forced, [412, 200]);
+    let start = |unit| json!({"order": "start", "recipe": "GLUE", "parameters": {"Kg": 500}, "as": {"Kg": unit}});
+    let started = ["", "lb"].map(|it| skid.post("/v1/batches/T/1", start(it)));
+    assert_eq!(started, [412, 200]);
 }

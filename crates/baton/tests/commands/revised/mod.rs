@@ -61,7 +61,11 @@ impl Skid {
 
     /// Returns the status of its answer.
     fn write(&self, body: Value) -> u16 {
-        match block_on(self.plant.client("a").call::<Value>(Method::POST, "/v1/write", &body)) {
+        self.post("/v1/write", body)
+    }
+
+    fn post(&self, path: &str, body: Value) -> u16 {
+        match block_on(self.plant.client("a").call::<Value>(Method::POST, path, &body)) {
             Ok(_) => 200,
             Err(Error::Refused { status, .. }) => status,
             Err(error) => panic!("{error}"),

@@ -7,6 +7,7 @@ use baton_model::{Force, ForceKind, ForcePhase, Forceable, Issued, Line, Now, as
 use baton_points::{Error, Ledger};
 
 use super::points::{enlist, open_state, wait_for};
+use super::writes::check_meant;
 use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{Change, Outcome};
@@ -39,11 +40,15 @@ impl Service {
 
     /// Saves a force, and waits until control has taken it.
     pub async fn force(&self, caller: &Caller, request: &ForceRequest, terms: &Terms) -> Standing {
-        find(self.latest().line(), &request.subject)?;
+        // A revision may get into the log ahead of it.
+        let (service, mut pinned) = (self.latest(), request.clone());
+        if let ForceKind::Sensor(id) = find(service.line(), &request.subject)?.kind {
+            pinned.meant.get_or_insert_with(|| service.line().catalog.unit(id).into());
+        }
         let work = async {
             let mut id = 0;
             self.edit_forces(terms, |thread, now, table| {
-                let force = draft(thread, now, caller, request)?;
+                let force = draft(thread, now, caller, &pinned)?;
                 let span = humantime::format_duration(Duration::from_millis(request.duration_ms));
                 let text = format!("{} for {span}", describe(&thread.line, &force));
                 id = force.id;
@@ -101,6 +106,7 @@ impl Service {
             })?;
             match wait_for(answer).await {
                 Err(Error::Overtaken) if began.elapsed() < PATIENCE => {}
+                Err(Error::Revised) if self.await_revision(began + PATIENCE).await => {}
                 result => return result.map(drop).map_err(|error| self.refusal(error)),
             }
         }
@@ -137,10 +143,12 @@ fn draft(
     caller: &Caller,
     request: &ForceRequest,
 ) -> Result<Force, Refusal> {
-    let (line, ForceRequest { subject, value, duration_ms }) = (&*thread.line, request);
+    let (line, ForceRequest { subject, value, duration_ms, meant }) = (&*thread.line, request);
     let Forceable { kind, gateway, key, .. } = find(line, subject)?;
     let value =
         fit(line, kind, *value).map_err(|why| Refusal::Invalid(format!("{subject} {why}")))?;
+    let unit = if let ForceKind::Sensor(id) = kind { line.catalog.unit(id) } else { "%" };
+    meant.iter().try_for_each(|meant| check_meant(subject, as_shown(value), unit, meant))?;
     if !(Force::SHORTEST..=Force::LONGEST).contains(&Duration::from_millis(*duration_ms)) {
         return Err(Refusal::Invalid("a force lasts from 1 s to 24 h".into()));
     }

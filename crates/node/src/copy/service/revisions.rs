@@ -171,17 +171,18 @@ impl Service {
         self.look(|thread, now| check_voters(thread, &line, now))?;
         let service = self.latest();
         let began = Instant::now();
+        let hand_in = |thread: &mut PointThread, now| {
+            if open_state(thread, now)? != State::Serving || thread.replica.status(now).cut_off {
+                return Err(Error::TooLate);
+            }
+            let values = with_rewritten(thread, &line, &settled);
+            let ticket = thread.replica.handle_apply(now, signed.clone(), &line, &values)?;
+            Ok(enlist(ticket, &mut thread.writes))
+        };
         let result = loop {
-            self.look(|thread, now| check_in_use(thread, &line, now))?;
             let answer = self.change(|thread, now| {
-                if open_state(thread, now)? != State::Serving || thread.replica.status(now).cut_off
-                {
-                    return Err(Error::TooLate);
-                }
-                let values = with_renewed(thread, &line, &settled);
-                let ticket = thread.replica.handle_apply(now, signed.clone(), &line, &values)?;
-                Ok(enlist(ticket, &mut thread.writes))
-            });
+                check_in_use(thread, &line, now).map(|()| hand_in(thread, now))
+            })?;
             let is_as_planned = answer.is_ok();
             match wait_for(answer).await {
                 // A write has got in first, and it may be of a value that the plan does not rest on.
@@ -213,10 +214,10 @@ fn check_in_use(thread: &PointThread, next: &Line, now: Now) -> Result<(), Refus
 }
 
 /// All the values that are saved with a revision.
-fn with_renewed(thread: &PointThread, next: &Line, settled: &[Settlement]) -> Vec<Settlement> {
+fn with_rewritten(thread: &PointThread, next: &Line, settled: &[Settlement]) -> Vec<Settlement> {
     let planned = BTreeSet::from_iter(settled.iter().map(|it| &it.point));
-    let renewed = Keeping(&thread.line, next).renewed(|point| saved(thread, point)).into_iter();
-    renewed.filter(|it| !planned.contains(&it.point)).chain(settled.iter().cloned()).collect()
+    let rewritten = Keeping(&thread.line, next).rewritten(|point| saved(thread, point)).into_iter();
+    rewritten.filter(|it| !planned.contains(&it.point)).chain(settled.iter().cloned()).collect()
 }
 
 fn saved(PointThread { replica, .. }: &PointThread, point: PointId) -> Option<f64> {

@@ -35,6 +35,20 @@ fn survivors_remark(caller: &Caller, request: &WriteRequest) -> Remark {
     Remark::new(RecordKind::Write, point, text).by(caller)
 }
 
+/// Refuses a value whose meaning is not what its client had in mind.
+pub(super) fn check_meant(
+    name: &str,
+    value: f64,
+    meaning: &str,
+    meant: &str,
+) -> Result<(), Refusal> {
+    (meaning == meant).then_some(()).ok_or_else(|| {
+        Refusal::Changed(format!(
+            "{name} would take {value} as `{meaning}`, and not as `{meant:.80}`; nothing was changed, look at the point again"
+        ))
+    })
+}
+
 impl Service {
     /// Writes a batch, and waits until it is saved.
     pub async fn write(
@@ -137,10 +151,15 @@ impl Service {
             {
                 break result;
             }
+            let meant = Vec::from_iter(batch.iter().map(|it| self.meaning(it.0, it.1)));
             self = self.latest();
             let needs;
             ((batch, needs), deadline) = (self.batch_of(request)?, write.deadline);
             self.require(caller, needs)?;
+            batch
+                .iter()
+                .zip(&meant)
+                .try_for_each(|(it, meant)| self.check_meaning(it.0, it.1, meant))?;
         };
         self.lock().metrics.count_write(&result, began.elapsed());
         match result {
@@ -224,17 +243,21 @@ impl Service {
         if meant.len() < request.meanings.len() {
             return Err(Refusal::Invalid("`as` may name only points that are written".into()));
         }
-        for (name, value, meant) in meant {
-            let point = self.find(name)?;
-            let states = self.names_of_codes(point);
-            let meaning = meaning_of(value, self.line().catalog.unit(point), &states);
-            if meaning != meant {
-                return Err(Refusal::Changed(format!(
-                    "{name} would take {value} as `{meaning}`, and not as `{meant:.80}`; nothing was changed, look at the point again"
-                )));
-            }
-        }
-        Ok(())
+        meant.into_iter().try_for_each(|it| self.check_meaning(self.find(it.0)?, it.1, it.2))
+    }
+
+    fn check_meaning(&self, point: PointId, value: f64, meant: &str) -> Result<(), Refusal> {
+        check_meant(
+            self.line().catalog.point(point).name,
+            value,
+            &self.meaning(point, value),
+            meant,
+        )
+    }
+
+    /// What a write's `as` must say of this value.
+    pub(super) fn meaning(&self, point: PointId, value: f64) -> String {
+        meaning_of(value, self.line().catalog.unit(point), &self.names_of_codes(point)).into()
     }
 
     fn conditions(&self, request: &WriteRequest) -> Result<Vec<(PointId, Version)>, Refusal> {

@@ -13,6 +13,7 @@ use baton_model::{BatchState, BatchUnit, Line, PointId, Recipe};
 use baton_points::Book;
 
 use super::points::open_state;
+use super::writes::check_meant;
 use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 
@@ -95,8 +96,11 @@ impl Service {
             }
             verdict()?;
             let points = values.iter().map(|&(id, it)| (line.catalog.point(id).name.into(), it));
+            // A revision may have come while it waited for its turn.
+            let meanings =
+                values.iter().map(|it| (line.catalog.name(it.0), self.meaning(it.0, it.1)));
             let request =
-                WriteRequest { points: points.collect(), conditions, meanings: Default::default() };
+                WriteRequest { points: points.collect(), conditions, meanings: meanings.collect() };
             match self.write(caller, request, Terms { key: None, ..terms.clone() }).await {
                 Err(Refusal::Changed(_)) if asked_at.elapsed() < PATIENCE * 2 => {
                     tokio::time::sleep(LOOK_EVERY).await
@@ -179,7 +183,7 @@ fn is_taken(record: &BatchRecord, order: &BatchOrder, caller: &str) -> bool {
     let (batch, lines) = (&record.batch, || record.lines.iter());
     let is_callers = |it: &api::RecordLine| it.by.as_ref().is_none_or(|by| by == caller);
     match order {
-        BatchOrder::Start { recipe, parameters } => {
+        BatchOrder::Start { recipe, parameters, .. } => {
             batch.recipe.as_ref() == Some(recipe)
                 && parameters.iter().all(|(name, it)| batch.parameters.get(name) == Some(it))
                 && lines().find(|it| it.kind == "order").is_some_and(is_callers)
@@ -272,15 +276,17 @@ fn values_for(
         BatchOrder::Answer { line, value } => {
             vec![(points.prompt, *line as f64), (points.answer, *value)]
         }
-        BatchOrder::Start { recipe: name, parameters: given } => {
+        BatchOrder::Start { recipe: name, parameters: given, units } => {
             let recipe = unit.recipes.iter().find(|it| it.name == *name);
             let recipe = recipe.ok_or_else(|| {
                 let known = Vec::from_iter(unit.recipes.iter().map(|it| &*it.name)).join(", ");
                 Refusal::Invalid(format!("{} has no recipe {name:.80}; it has {known}", unit.name))
             })?;
             let parameters = listed(line, recipe).parameters;
-            if let Some(unknown) =
-                given.keys().find(|&name| parameters.iter().all(|it| it.name != *name))
+            if let Some(unknown) = given
+                .keys()
+                .chain(units.keys())
+                .find(|&name| parameters.iter().all(|it| it.name != *name))
             {
                 let known: Vec<_> = parameters.iter().map(|it| &*it.name).collect();
                 return Err(Refusal::Invalid(format!(
@@ -289,6 +295,9 @@ fn values_for(
                 )));
             }
             let values = parameters.iter().map(|it| *given.get(&it.name).unwrap_or(&it.initial));
+            for (it, value) in parameters.iter().zip(values.clone()) {
+                check_meant(&it.name, value, &it.unit, units.get(&it.name).unwrap_or(&it.unit))?;
+            }
             recipe
                 .parameters
                 .iter()
