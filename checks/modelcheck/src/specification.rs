@@ -81,8 +81,10 @@ pub enum Guarantee {
     UpsetIsNeverUndone,
     /// G10: no step is committed whose scan is too old.
     NoOldInput,
-    /// The two gateways of a pair never both have a command's write on its way.
+    /// No gateway writes a device beside another, be that its partner, its successor or another line's.
     OneWriter,
+    /// A gateway that runs, and still has its devices, shuts what it has left on.
+    NothingIsLeftOn,
     /// A gateway obeys no revision older than one that it has obeyed, in any life.
     RevisionsNeverFall,
 }

@@ -128,6 +128,11 @@ impl Gate {
         inquiry.floor(self.newest_token)
     }
 
+    /// Whether a majority of copies that may vote has answered this life, if only during its silence.
+    pub fn is_answered(&self) -> bool {
+        self.inquiry.as_ref().is_none_or(|it| it.answered_at.is_some())
+    }
+
     /// Whether anybody can command us. A token needs no floor.
     pub(super) fn is_ready(&self) -> bool {
         self.floor().is_some() || self.token.is_some()

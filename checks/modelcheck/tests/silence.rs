@@ -1,0 +1,36 @@
+//! A gateway that crashes, is cut off or is replaced, at any step.
+
+mod common;
+
+use baton_modelcheck::Guarantee::{NothingIsLeftOn, OneWriter};
+use baton_modelcheck::silence::{Rule, Silence};
+
+const RACK: Silence = Silence::BASE;
+const WITHOUT_HEARTBEAT: Silence = Silence { has_heartbeat: false, ..RACK };
+
+#[test]
+fn a_gateway_shuts_what_it_left_on_and_never_writes_beside_its_successor() {
+    common::holds(RACK);
+}
+
+#[test]
+fn with_no_heartbeat_it_writes_beside_its_successor_only_once_and_only_what_it_left_on() {
+    common::holds(Silence { excused: 1, ..WITHOUT_HEARTBEAT });
+}
+
+#[test]
+fn with_no_heartbeat_to_write_and_not_to_write_each_break_a_guarantee() {
+    common::breaks(OneWriter, WITHOUT_HEARTBEAT);
+    common::breaks(
+        NothingIsLeftOn,
+        Silence { without: Some(Rule::PaysItsDebts), ..WITHOUT_HEARTBEAT },
+    );
+}
+
+common::each_rule_is_needed! {
+    without_doubt_at_a_start: StartsUnconfirmed keeps OneWriter in RACK;
+    without_an_end_to_confirmations: ConfirmationLapses keeps OneWriter in RACK;
+    without_a_look: LooksFirst keeps OneWriter in RACK;
+    without_the_note_on_disk: OwesOnlyItsOwn keeps OneWriter in RACK;
+    without_debts: PaysItsDebts keeps NothingIsLeftOn in RACK;
+}
