@@ -35,11 +35,6 @@ Now the devices' thread does not start, and every order waits. A gateway that ch
 A majority's answer does not end the wait at once, since an emptied copy answers too. Nor does a fresh log, since the revision may have come in the seconds that the gateway was down.
 The cost is that a crashed dose is closed, and a watchdog fed, later: by a handshake and a round trip, or by a cycle if a copy is away.
 
-## What remains
+## What became of the waits
 
-`an-unheard-gateway-trusts-its-own-map`. In both histories a gateway dies during a dose, and later starts on its own disk with no copy running.
-
-1. Nothing was applied meanwhile. It must close the valve.
-2. A revision gave that address to a heater, before the copies stopped. It must not write there.
-
-The only running node has the same disk, log and share in both, and hears nothing.
+They left a gateway that heard no copy writing by an old map. [A gateway now keeps silent](a-gateway-keeps-silent.md) instead.

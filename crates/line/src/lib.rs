@@ -21,7 +21,7 @@ pub use courier::{Courier, CourierEffect, Parcel};
 pub use driver::{Driver, DriverEffect, DriverRevision, Trace};
 pub use gateway::{
     Gateway, GatewayEffect, GatewayRevision, HolderHistory, Inputs, LONGEST_LEAVE, LoggedAction,
-    LoggedActions, MapDoubt, Reach, RecentActions, Record, Rescans, Tenure,
+    LoggedActions, MapDoubt, Reach, RecentActions, Record, Rescans, Standing, Tenure,
 };
 pub use message::{Command, Computed, HaltAnswer, Message, Scan};
 pub use turns::{CachePatch, Heartbeat, Permit, Spare};

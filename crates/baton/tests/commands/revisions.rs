@@ -463,20 +463,6 @@ fn a_blank_gateway_that_hears_only_a_survivor_is_driven_by_the_newest_map() {
     wait_for_heat(heater);
 }
 
-// Limit: an-unheard-gateway-trusts-its-own-map
-#[test]
-fn a_gateway_that_missed_a_revision_and_hears_no_copy_closes_doses_by_its_own_map() {
-    let plant = Plant::start("--modbus");
-    plant.kill(&["g1"]);
-    plant.site.wait_for_health("degraded");
-    let first = plant.rewire();
-    plant.kill(&["a", "b", "c"]);
-    plant.put_back(&first);
-    let heater = plant.watch_the_heater();
-    plant.restart(&["g1"]);
-    eventually(|| heater().contains(&0.0).then_some(()).ok_or("the pump's old address".into()));
-}
-
 // Limit: a-survivor-drives-a-forgotten-revision
 #[test]
 fn a_survivor_drives_an_old_revision_only_if_its_gateways_have_forgotten_the_new_one_too() {

@@ -30,6 +30,26 @@ pub struct Orders {
     /// The gateway's own moves, by position. They overrule the command, so they are the later word.
     pub retreats: BTreeMap<usize, Retreat>,
     pub pairing: Option<Pairing>,
+    pub warrant: Warrant,
+}
+
+/// What the gateway may do with no command.
+#[derive(Clone, Default, PartialEq)]
+pub enum Warrant {
+    /// Not even read.
+    #[default]
+    None,
+    /// End what earlier lives may have left on, which is all but the outputs `at_rest`.
+    /// While the last one's confirmation `runs_until`, there has been no time for a successor.
+    Unconfirmed { at_rest: Arc<BTreeSet<usize>>, runs_until: Deadline },
+    /// Anything until then, and afterwards end what this life has left on.
+    Until(Deadline),
+}
+
+impl Warrant {
+    pub fn was_confirmed(&self) -> bool {
+        matches!(self, Self::Until(_))
+    }
 }
 
 /// Where a paired gateway stands.

@@ -39,15 +39,15 @@ use baton_model::{
 use baton_os::clock::{deadline_in, left_until, moment, since};
 use baton_os::threads::{self, Waker, Wakeups};
 use baton_os::tripwire::DeadMansSwitch;
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, Handle};
 
 use self::connection::Connection;
 pub use self::connection::read_device;
 use self::link::Link;
-use self::mailbox::{Command, Mailbox, Orders, Pairing, Retreat};
+use self::mailbox::{Command, Mailbox, Orders, Pairing, Retreat, Warrant};
 use self::remote::Remote;
 use self::retired::Retirement;
-pub use self::retired::{DrivenDevice, driven_devices};
+pub use self::retired::{DrivenDevice, Seen, driven_devices};
 use self::server::{Caller, Servers};
 
 /// A device takes a timer, and a socket unless it shares one. A pair's socket is open twice.
@@ -56,6 +56,8 @@ const FILES_FOR_A_DEVICE: usize = 2;
 const OTHER_FILES: usize = 128;
 /// How often an uncalled spare tries a device that answers.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// For how many times `hold_ms` a confirmation lasts. That leaves as long again for the safe state.
+const CONFIRMED_FOR_HOLDS: u32 = 2;
 
 /// A gateway's devices, as its drive thread sees them.
 pub struct Modbus {
@@ -81,8 +83,7 @@ pub struct Modbus {
     /// All that the `modbus` thread passes orders on to.
     mailboxes: Arc<ArcSwap<Vec<Arc<Mailbox>>>>,
     drive_waker: Waker,
-    /// Present until the `modbus` thread runs it.
-    idle: Option<Runtime>,
+    warrant: Warrant,
 }
 
 impl Modbus {
@@ -94,13 +95,18 @@ impl Modbus {
         drive_waker: &Waker,
         priority: Option<u8>,
     ) -> Result<Self> {
-        let mut modbus = Self::unconnected(line, gateway, drive_waker)?;
-        modbus.connect(priority)?;
+        let mut modbus = Self::silent(line, gateway, drive_waker, priority)?;
+        modbus.confirm();
         Ok(modbus)
     }
 
-    /// The same, but no device hears anything, and all orders wait, until [`Self::connect`].
-    pub fn unconnected(line: &Line, gateway: GatewayId, drive_waker: &Waker) -> Result<Self> {
+    /// The same, but no device hears anything, and all orders wait, until [`Self::confirm`] or [`Self::watch`].
+    pub fn silent(
+        line: &Line,
+        gateway: GatewayId,
+        drive_waker: &Waker,
+        priority: Option<u8>,
+    ) -> Result<Self> {
         let (configs, caller) = routes(line, gateway);
         reserve_files(configs.len(), caller)?;
         let runtime = Builder::new_current_thread().enable_io().build()?;
@@ -121,28 +127,51 @@ impl Modbus {
             former: Vec::new(),
             mailboxes: Arc::default(),
             drive_waker: drive_waker.clone(),
-            idle: None,
+            warrant: Warrant::None,
         };
         for (link, connection) in modbus.map(line, gateway, configs)? {
             runtime.spawn(link.run(connection));
         }
-        modbus.idle = Some(runtime);
+        let wakeups = {
+            let _timers_are_its_own = runtime.enter();
+            Wakeups::new(modbus.waker.clone())?
+        };
+        if modbus.pairing.is_some() {
+            runtime.spawn(let_go_if_frozen(modbus.mailboxes.clone(), modbus.timing));
+        }
+        let passing_on = pass_on_orders(wakeups, modbus.mailboxes.clone());
+        threads::spawn_urgent("modbus", priority, move || runtime.block_on(passing_on))?;
         Ok(modbus)
     }
 
-    /// Starts the `modbus` thread, unless it runs.
-    pub fn connect(&mut self, priority: Option<u8>) -> Result<()> {
-        let Some(runtime) = self.idle.take() else { return Ok(()) };
-        let wakeups = {
-            let _timers_are_its_own = runtime.enter();
-            Wakeups::new(self.waker.clone())?
-        };
-        if self.pairing.is_some() {
-            runtime.spawn(let_go_if_frozen(self.mailboxes.clone(), self.timing));
+    /// The devices are known to be this gateway's, under this map. Each command says the same.
+    pub fn confirm(&mut self) {
+        self.give_warrant(self.confirmation());
+    }
+
+    /// They may be. So they are read, and retreats end what may have been left on, which is all but the outputs `at_rest`.
+    /// An earlier life was last commanded so long `ago`.
+    pub fn watch(&mut self, at_rest: BTreeSet<usize>, ago: Duration) {
+        let runs_until = deadline_in((self.timing.hold * CONFIRMED_FOR_HOLDS).saturating_sub(ago));
+        self.give_warrant(Warrant::Unconfirmed { at_rest: at_rest.into(), runs_until });
+    }
+
+    /// They are not, and hear nothing more.
+    pub fn fall_silent(&mut self) {
+        self.give_warrant(Warrant::None);
+    }
+
+    fn confirmation(&self) -> Warrant {
+        Warrant::Until(deadline_in(self.timing.hold * CONFIRMED_FOR_HOLDS))
+    }
+
+    fn give_warrant(&mut self, warrant: Warrant) {
+        for Remote { mailbox, orders, .. } in &mut self.devices {
+            orders.warrant = warrant.clone();
+            mailbox.order(orders);
         }
-        let passing_on = pass_on_orders(wakeups, self.mailboxes.clone());
-        threads::spawn_urgent("modbus", priority, move || runtime.block_on(passing_on))?;
-        Ok(())
+        self.warrant = warrant;
+        self.waker.wake();
     }
 
     /// Takes these for its devices, and gives a link for each that has yet to run.
@@ -163,7 +192,11 @@ impl Modbus {
             let mailbox = Arc::new(Mailbox::new(&config, &ours.inputs, self.drive_waker.clone()));
             let connection = Connection::new(config.clone(), self.servers.of(&config))?;
             self.owners.extend(config.outputs.iter().map(|&(position, _)| (position, links.len())));
-            let orders = Orders { pairing: self.pairing, ..Orders::default() };
+            let orders = Orders {
+                pairing: self.pairing,
+                warrant: self.warrant.clone(),
+                ..Orders::default()
+            };
             self.devices.push(Remote::new(config.clone(), mailbox.clone(), orders));
             links
                 .push((Link::new(config, actuators, &modulated, line.timing, mailbox), connection));
@@ -219,7 +252,7 @@ impl Modbus {
 
     fn command(&mut self, devices: Range<usize>, outputs: &[f32]) {
         let Some(until) = self.permit else { return };
-        self.last_order += 1;
+        (self.last_order, self.warrant) = (self.last_order + 1, self.confirmation());
         self.settled.set(self.settled.get().min(devices.start));
         let (number, outputs) = (self.last_order, Arc::<[f32]>::from(outputs));
         for Remote { config, mailbox, orders, report, .. } in &mut self.devices[devices] {
@@ -232,6 +265,7 @@ impl Modbus {
                 orders.pairing.is_none() || config.is_written() && mailbox.report().is_reached;
             let command = Command { number, outputs, given_at: moment(), until, read_back };
             orders.command = (read_back > 0 && takes_it).then_some(command);
+            orders.warrant = self.warrant.clone();
             mailbox.order(orders);
         }
         let command = Command { number, outputs, given_at: moment(), until, read_back: 0 };

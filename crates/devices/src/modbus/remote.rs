@@ -104,8 +104,11 @@ impl Remote {
         self.mailbox.file(renumbered(&old.mailbox.report()));
         self.report = renumbered(&old.report).into();
         self.mailbox.inherit_readings(&old.mailbox, back);
-        let retreats = places.keys(old.orders.retreats.clone());
-        self.orders = Orders { command: None, retreats, ..old.orders.clone() };
+        let was_confirmed = old.orders.warrant.was_confirmed();
+        let retreats =
+            places.keys(old.orders.retreats.clone().into_iter().filter(|_| was_confirmed));
+        let warrant = self.orders.warrant.clone();
+        self.orders = Orders { command: None, retreats, warrant, ..old.orders.clone() };
         self.mailbox.order(&self.orders);
         (self.oldest_reading, self.late_scans, self.called_at) =
             (old.oldest_reading, old.late_scans, old.called_at);

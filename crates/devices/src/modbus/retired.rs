@@ -4,7 +4,7 @@
 //! each is given its safe value once, which takes no lease. A paired gateway does need a command's permit:
 //! out of its turn, a revision that it has not heard of may have given the output back to its partner.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -36,6 +36,12 @@ pub struct DrivenDevice {
     timeout: Duration,
     manners: Manners,
     outputs: Vec<DrivenOutput>,
+    /// The number of the revision that had them.
+    #[serde(default)]
+    pub revision: u64,
+    /// The digest of the revision under which they were given up, and left to a person.
+    #[serde(default)]
+    pub abandoned_under: Option<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +50,20 @@ struct DrivenOutput {
     table: Table,
     address: u16,
     safe_words: Vec<u16>,
+    #[serde(default)]
+    seen: Seen,
+}
+
+/// What a gateway has seen of an output, in all its lives.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Seen {
+    /// Its device has never shown it, so its address may be a mistake.
+    Never,
+    /// It had its safe value, and has not been moved since.
+    AtRest,
+    /// It may be on.
+    #[default]
+    InUse,
 }
 
 /// The devices whose outputs a gateway drives.
@@ -53,7 +73,13 @@ pub fn driven_devices(line: &Line, gateway: GatewayId) -> Vec<DrivenDevice> {
         let safe = actuator.when_retired();
         let (table, address) = (channel.table, channel.address);
         let safe_words = words::encode(channel, safe).collect();
-        DrivenOutput { actuator: actuator.name.clone(), table, address, safe_words }
+        DrivenOutput {
+            actuator: actuator.name.clone(),
+            table,
+            address,
+            safe_words,
+            seen: Seen::InUse,
+        }
     };
     let driven = |device: &Device| DrivenDevice {
         name: device.name.clone(),
@@ -63,6 +89,8 @@ pub fn driven_devices(line: &Line, gateway: GatewayId) -> Vec<DrivenDevice> {
         timeout: device.timeout,
         manners: device.manners,
         outputs: device.outputs.iter().map(output).collect(),
+        revision: line.revision.number,
+        abandoned_under: None,
     };
     let devices = line.gateways[gateway.index()].devices.iter();
     devices.filter(|device| !device.outputs.is_empty()).map(driven).collect()
@@ -72,6 +100,30 @@ impl DrivenDevice {
     /// What the line's file called it.
     pub fn name(&self) -> &str {
         &self.name
+    }
+
+    /// Notes what has been seen of each of its actuators.
+    pub fn note(&mut self, seen: &BTreeMap<String, Seen>) {
+        for output in &mut self.outputs {
+            output.seen = seen.get(&output.actuator).copied().unwrap_or_default();
+        }
+    }
+
+    /// For each of its actuators, what an `earlier` list says of that address.
+    pub fn seen_in(&self, earlier: &[Self]) -> Vec<(&str, Seen)> {
+        let same =
+            earlier.iter().filter(|it| (&it.address, it.unit_id) == (&self.address, self.unit_id));
+        let listed = BTreeMap::from_iter(
+            same.flat_map(|it| &it.outputs).map(|it| ((it.table, it.address), it)),
+        );
+        let seen = |output: &DrivenOutput| match listed.get(&(output.table, output.address)) {
+            Some(it) if it.seen == Seen::AtRest && it.safe_words != output.safe_words => {
+                Seen::InUse
+            }
+            Some(it) => it.seen,
+            None => Seen::Never,
+        };
+        self.outputs.iter().map(|it| (&*it.actuator, seen(it))).collect()
     }
 
     /// Those of its addresses that none of these devices writes, if there are any.
@@ -280,11 +332,11 @@ impl Retirement {
     }
 }
 
-/// Whether the device has no such address, or the safe value there. One that is locked refuses a write in the same words.
+/// Whether the device has no such address, or the safe value there. One that is locked refuses in the same words.
 async fn has_nothing_on(connection: &mut Connection, output: &DrivenOutput) -> bool {
     match connection.read(&[output.block()], || ()).await.as_deref() {
         Ok([Ok(words)]) => *words == output.safe_words,
-        Ok([Err(IllegalFunction | IllegalDataAddress)]) => true,
+        Ok([Err(IllegalFunction | IllegalDataAddress)]) => output.seen == Seen::Never,
         _ => false,
     }
 }

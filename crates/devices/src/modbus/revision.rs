@@ -11,6 +11,7 @@ use baton_model::{GatewayId, Transition};
 
 use super::connection::Connection;
 use super::link::Link;
+use super::mailbox::Warrant;
 use super::remote::Remote;
 use super::{Modbus, reserve_files, routes};
 
@@ -44,6 +45,7 @@ impl Places {
 
 impl Modbus {
     /// Goes on with the new revision's map. A command that has yet to leave is withdrawn.
+    /// If the old map was never confirmed, so are its retreats, and the devices are left in silence.
     pub fn revise(&mut self, transition: &Transition, gateway: GatewayId) -> Result<()> {
         let line = &transition.new;
         let positions = transition.positions(line.section_of(gateway));
@@ -54,6 +56,9 @@ impl Modbus {
         let (configs, caller) = routes(line, gateway);
         reserve_files(configs.len(), caller)?;
         self.servers = self.servers.revised(&configs, caller);
+        if !self.warrant.was_confirmed() {
+            self.warrant = Warrant::None;
+        }
         let links = self.map(line, gateway, configs)?;
         for ((link, connection), device) in links.into_iter().zip(&mut self.devices) {
             let Some(before) = take_predecessor(&mut old, &device.config) else {

@@ -1,42 +1,46 @@
-//! When a gateway that has just started may use its map of addresses.
+//! Whether a gateway that has just started may use its map of addresses.
 //!
-//! A heartbeat, the end of a dose and the safe state take no command, so nothing else checks that a revision has
-//! not put another actuator there.
+//! A heartbeat, the end of a dose and the safe state take no command, so nothing else checks that a revision has not put
+//! another actuator there, or another gateway in its place. No wait settles that: only the copies' word does.
 
-use std::time::Duration;
-
-use baton_model::{Line, LocalTime};
+use baton_model::Line;
 
 use crate::Courier;
 
-/// What a gateway knows of its earlier lives, while it has yet to trust its map. Any command that it obeys ends that too.
+/// What a gateway knows of its earlier lives, until its map is confirmed. Any command that it obeys confirms that too.
 #[derive(Clone, Copy, Debug)]
 pub struct MapDoubt {
-    /// When it started.
-    pub since: LocalTime,
-    /// The revision of the last cycle in its log, and how long before that was.
-    pub last_cycle: Option<(u64, Duration)>,
+    /// The revision of the last cycle in its log.
+    pub logged: Option<u64>,
     /// Whether its data directory is whole.
     pub has_disk: bool,
 }
 
+/// What is known of a map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It is the line's.
+    Confirmed,
+    /// An earlier life may have left outputs on by it.
+    Unconfirmed,
+    /// It is out of date, or is only a blank machine's file. The devices' watchdogs see to the outputs.
+    Unfounded,
+}
+
 impl MapDoubt {
-    /// When the map of `line` is to be trusted, on what the copies have said so far.
-    pub fn ends(&self, line: &Line, courier: &Courier) -> Option<LocalTime> {
-        let logged = self.last_cycle.map_or(0, |(revision, _)| revision);
-        if logged.max(courier.newest_known()) > line.revision.number {
-            return None;
+    /// That of the map of `line`, on what the copies have said so far. An emptied copy names a revision too, so a mere
+    /// majority counts only if the gateway [`is_answered`](super::Gateway::is_answered) by one that may vote.
+    pub fn standing(&self, line: &Line, courier: &Courier, is_answered: bool) -> Standing {
+        let (heard, voters) = (courier.copies_heard(), line.roster().voters);
+        if self.logged.unwrap_or(0).max(courier.newest_known()) > line.revision.number {
+            Standing::Unfounded
+        } else if voters.all().without(heard).is_empty() || is_answered && voters.is_majority(heard)
+        {
+            Standing::Confirmed
+        } else if self.has_disk || self.logged.is_some() {
+            Standing::Unconfirmed
+        } else {
+            Standing::Unfounded
         }
-        let (heard, roster, timing) = (courier.copies_heard(), line.roster(), line.timing);
-        let wait = match self.last_cycle {
-            _ if roster.voters.all().without(heard).is_empty() => Duration::ZERO,
-            // A dose may be running, and the watchdogs may not have tripped yet.
-            Some((_, age)) if age < timing.hold * 2 => timing.cycle,
-            // A blank machine has only its file, of any age. The devices' watchdogs see to the outputs.
-            None if !self.has_disk && !roster.voters.is_majority(heard) => return None,
-            // The rest of its silence is for reading the devices.
-            _ => timing.lease / 2,
-        };
-        Some(self.since + wait)
     }
 }

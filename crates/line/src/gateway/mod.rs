@@ -36,7 +36,7 @@ use baton_points::{ACTION_RETENTION, Refill};
 
 use self::actuators::Actuators;
 use self::dose::Ended;
-pub use self::doubt::MapDoubt;
+pub use self::doubt::{MapDoubt, Standing};
 use self::handing_over::Advance;
 use self::history::HistoryKeeper;
 pub use self::history::{HolderHistory, Tenure};
@@ -233,6 +233,11 @@ impl Gateway {
     /// sooner. Otherwise a gateway that kept restarting would feed its devices' watchdogs for ever.
     pub fn handle_uncommanded(&mut self, span: Duration) {
         self.actuators.shorten_hold(span);
+    }
+
+    /// Whether a majority of copies that may vote has answered this life.
+    pub fn is_answered(&self) -> bool {
+        self.gate.is_answered()
     }
 
     /// Whether it is time to scan the I/O and call [`Self::handle_scan`].

@@ -121,7 +121,7 @@ impl Gateway {
         Some(transition)
     }
 
-    /// It has just changed over, and [none of its moves](super::MapDoubt) has been made. So no resting or safe value
+    /// It has just changed over, from a map that was [never confirmed](super::MapDoubt). So no resting or safe value
     /// of the revision that it started on is to outlast that.
     pub fn handle_false_start(&mut self, now: Now, outputs: &[f32]) {
         self.actuators.take_as_found(

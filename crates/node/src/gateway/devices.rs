@@ -1,10 +1,10 @@
 //! A gateway's devices, real or simulated. It leaves safe the outputs that its last life or its last revision had,
-//! and that it no longer has. Until its map [is trusted](baton_line::MapDoubt), no device hears from it.
+//! and that it no longer has. What they hear from it depends on [the standing of its map](Standing).
 
-use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::sync::mpsc;
+use std::time::Duration;
 
 use anyhow::Result;
 use baton_api::Leftovers;
@@ -12,19 +12,20 @@ use baton_devices::{DrivenDevice, Modbus, driven_devices};
 use baton_files::disk::OutputsFile;
 use baton_files::layout::LineDir;
 use baton_files::load;
+use baton_line::Standing;
 use baton_model::{Deadline, Duty, GatewayId, Io, Line, LocalTime, Transition};
-use baton_os::clock::{deadline_in, left_until, moment};
-use baton_os::threads::{self, Waker};
+use baton_os::clock::{deadline_in, left_until, moment, since};
+use baton_os::threads::Waker;
 
 use super::leftovers::Retirements;
+use super::output_list::{self, Left, Note};
+use super::rest::Rest;
 use super::simulated::Simulated;
+use super::uncommanded::LastCycle;
 use crate::node::Node;
 
 /// In percent. A device rounds what it is given.
 const NEAR_ENOUGH: f32 = 1.0;
-
-/// Outputs that have left the map, each with the number by which the gateway's disk lists them.
-type Left = Vec<(usize, DrivenDevice)>;
 
 pub struct Devices {
     me: GatewayId,
@@ -42,7 +43,13 @@ pub struct Devices {
     /// Whether the safe state has been ordered since the last command, and what the disk was last told of that.
     pub is_retreating: bool,
     is_marked_safe: Option<bool>,
-    /// Present until the map is trusted.
+    rest: Rest,
+    /// As the devices have been told it.
+    standing: Standing,
+    /// When the gateway started, and how long after its last command.
+    started: Deadline,
+    was_away: Duration,
+    /// Present until it has begun to leave safe what earlier lives had.
     doubted: Option<Remap>,
 }
 
@@ -52,33 +59,29 @@ pub struct Mapper {
     line_dir: LineDir,
     /// What the disk says that earlier lives may have left on.
     listed: Vec<DrivenDevice>,
+    logged: Option<LastCycle>,
 }
 
 /// The outputs of one revision, and those that it lacks.
 pub struct Remap {
+    before: Vec<DrivenDevice>,
     driven: Vec<DrivenDevice>,
     of_last_revision: Vec<DrivenDevice>,
     of_earlier_lives: Vec<DrivenDevice>,
-}
-
-/// For the thread that keeps the list of outputs on disk.
-enum Note {
-    Mapped(Vec<DrivenDevice>, Left),
-    /// An address that has been left safe may be put to another use, and must not be written again.
-    Ended(usize),
-    AreSafe(bool),
+    /// As those left them.
+    rest: Rest,
 }
 
 pub fn start(
     node: &Node,
     me: GatewayId,
     data: &Path,
+    logged: Option<LastCycle>,
     drive_waker: &Waker,
 ) -> Result<(Devices, Mapper)> {
-    let (file, (notes, noted)) = (OutputsFile::new(data), mpsc::channel());
-    let mapper = Mapper { me, line_dir: node.line_dir.clone(), listed: file.load() };
-    let remap = mapper.map(Vec::new(), &node.line);
-    keep_list(file, noted)?;
+    let file = OutputsFile::new(data);
+    let mapper = Mapper { me, line_dir: node.line_dir.clone(), listed: file.load(), logged };
+    let (mut remap, notes) = (mapper.map(Vec::new(), &node.line), output_list::keep(file)?);
     let is_simulated = node.line.behind(me).devices.is_empty();
     let mut devices = Devices {
         me,
@@ -92,33 +95,14 @@ pub fn start(
         retirements: Retirements::default(),
         is_retreating: false,
         is_marked_safe: None,
+        rest: std::mem::take(&mut remap.rest),
+        standing: Standing::Unfounded,
+        started: moment(),
+        was_away: mapper.logged.as_ref().map_or(Duration::MAX, |it| it.age),
         doubted: Some(remap),
     };
     devices.open(node, Vec::new())?;
     Ok((devices, mapper))
-}
-
-fn keep_list(file: OutputsFile, noted: mpsc::Receiver<Note>) -> Result<()> {
-    let (mut driven, mut left, mut are_safe) = (Vec::new(), BTreeMap::new(), false);
-    let take = move |note| {
-        match note {
-            Note::Mapped(now, more) => {
-                driven = now;
-                left.extend(more);
-            }
-            Note::Ended(number) => _ = left.remove(&number),
-            Note::AreSafe(now) => are_safe = now,
-        }
-        let listed = Vec::from_iter(driven.iter().chain(left.values()));
-        let marked = file.mark_as_safe(are_safe && left.is_empty());
-        if let Err(error) = marked.and(file.save(&listed)) {
-            tracing::warn!(
-                "cannot note the outputs, so one that leaves the map may stay on: {error}"
-            );
-        }
-    };
-    threads::spawn("outputs", move || noted.into_iter().for_each(take))?;
-    Ok(())
 }
 
 impl Mapper {
@@ -137,36 +121,73 @@ impl Mapper {
             line.gateways[me.index()].devices = vec![left.device()];
             line
         };
-        let [of_last_revision, mut of_earlier_lives] = [before, self.listed.clone()].map(|all| {
-            let left = all.into_iter().filter_map(|it| it.without(&line.behind(self.me).devices));
-            Vec::from_iter(left.filter(|it| line.device_shared_with(me, &it.device()).is_none()))
-        });
+        let [of_last_revision, mut of_earlier_lives] =
+            [before.clone(), self.listed.clone()].map(|all| {
+                let left =
+                    all.into_iter().filter_map(|it| it.without(&line.behind(self.me).devices));
+                let left = left
+                    .filter(|it| it.abandoned_under.is_none_or(|it| it == line.revision.digest));
+                Vec::from_iter(
+                    left.filter(|it| line.device_shared_with(me, &it.device()).is_none()),
+                )
+            });
         // Another line gets a device only once we have let go of it, unless we were switched off.
         of_earlier_lives
             .retain(|it| load::check_devices(&self.line_dir, &with_only(it), me).is_ok());
-        Remap { driven: driven_devices(line, me), of_last_revision, of_earlier_lives }
+        let (driven, actuators) = (driven_devices(line, me), line.actuators_of(me));
+        let mut rest = Rest::listed(actuators, &driven, &self.listed);
+        self.logged.iter().for_each(|it| rest.correct_by(it, line.revision.number, actuators));
+        Remap { before, driven, of_last_revision, of_earlier_lives, rest }
     }
 }
 
 impl Devices {
-    /// Does all that has waited for this.
-    pub fn trust_the_map(&mut self, node: &Node) -> Result<()> {
-        let remap = self.doubted.take().expect("it is trusted once");
-        let mut left = self.note(remap.driven, remap.of_earlier_lives);
-        if node.line.partner(self.me).is_some() {
-            for (_, device) in &left {
+    /// Call it often. Until the map is confirmed the copies get a while to answer, before any device hears a word.
+    pub fn take_standing(&mut self, node: &Node, standing: Standing) -> Result<()> {
+        let (timing, started) = (node.line.timing, self.started);
+        let is_due = |wait| standing != Standing::Unconfirmed || since(started) >= wait;
+        if standing != self.standing && is_due(timing.cycle) {
+            self.standing = standing;
+            self.tell_the_standing();
+        }
+        let remap =
+            self.doubted.take_if(|_| standing != Standing::Unfounded && is_due(timing.lease / 2));
+        let Some(remap) = remap else { return Ok(()) };
+        let mut left = self.note(&node.line, remap.driven, remap.of_earlier_lives);
+        let is_paired = node.line.partner(self.me).is_some();
+        for (number, device) in
+            left.extract_if(.., |it| is_paired || it.1.abandoned_under.is_some())
+        {
+            if device.abandoned_under.is_none() {
                 device.abandon();
-                _ = self.retirements.begin(device.name()).set(false);
             }
-            self.forget(std::mem::take(&mut left));
+            _ = self.retirements.begin(device.name()).set(false);
+            _ = self.notes.send(Note::Abandoned(number));
         }
         self.open(node, left)
     }
 
+    fn tell_the_standing(&mut self) {
+        let Some(modbus) = &mut self.modbus else { return };
+        match self.standing {
+            Standing::Confirmed => modbus.confirm(),
+            Standing::Unconfirmed => {
+                modbus.watch(self.rest.at_rest(), self.was_away.saturating_add(since(self.started)))
+            }
+            Standing::Unfounded => modbus.fall_silent(),
+        }
+    }
+
     /// Goes on under the revision that `node` now has.
-    pub fn revise(&mut self, node: &Node, transition: &Transition, remap: Remap) -> Result<()> {
-        // Its orders, which are by the old map, go with it.
-        self.modbus.take_if(|_| self.doubted.is_some());
+    pub fn revise(&mut self, node: &Node, transition: &Transition, mut remap: Remap) -> Result<()> {
+        let [old, new] =
+            [&transition.old, &transition.new].map(|it| it.actuators_of(it.section_of(self.me)));
+        let seen = self.rest.by_name(old);
+        remap.before.iter_mut().chain(&mut remap.of_last_revision).for_each(|it| it.note(&seen));
+        self.rest = Rest::listed(new, &remap.driven, &remap.before);
+        if self.standing != Standing::Confirmed {
+            (self.standing, self.rest) = (Standing::Unfounded, std::mem::take(&mut remap.rest));
+        }
         self.modbus.iter_mut().try_for_each(|it| it.revise(transition, self.me))?;
         self.simulated.iter_mut().for_each(|it| it.revise(transition, self.me));
         let simulate = || Simulated::new(&node.line, self.me, self.drive_waker.clone());
@@ -176,8 +197,10 @@ impl Devices {
             *doubted = remap;
             return self.open(node, Vec::new());
         }
-        self.retirements.forget_the_ended();
-        let mut left = self.note(remap.driven, remap.of_last_revision);
+        if transition.old.revision.digest != transition.new.revision.digest {
+            self.retirements.forget_the_ended();
+        }
+        let mut left = self.note(&node.line, remap.driven, remap.of_last_revision);
         if !self.writes {
             let partners = (std::mem::take(&mut left), deadline_in(node.line.timing.hold));
             let (earlier, _) = std::mem::replace(&mut self.partners, partners);
@@ -221,29 +244,54 @@ impl Devices {
         }
     }
 
-    fn open(&mut self, node: &Node, left: Left) -> Result<()> {
-        let modbus = match &mut self.modbus {
-            Some(modbus) => modbus,
-            None if self.simulated.is_some() && left.is_empty() => return Ok(()),
-            none => none.insert(Modbus::unconnected(&node.line, self.me, &self.drive_waker)?),
-        };
-        if self.doubted.is_none() {
-            modbus.connect(node.priority)?;
+    /// Call it before the devices are given these outputs.
+    pub fn note_order(&mut self, line: &Line, now: LocalTime, outputs: &[f32]) {
+        let actuators = line.actuators_of(line.section_of(self.me));
+        if self.simulated.is_none() && self.rest.order(now, actuators, outputs) {
+            self.save_rest(line);
         }
+    }
+
+    /// Has the disk say which outputs have come to rest. None does behind a pair, since the partner may move it.
+    pub fn note_rest(&mut self, line: &Line, now: LocalTime, is_lost: impl Fn(usize) -> bool) {
+        let Some(modbus) = self.modbus.as_ref().filter(|_| self.simulated.is_none()) else {
+            return;
+        };
+        let found = |at| modbus.last_move(at).filter(|_| !is_lost(at)).map(|it| it.value);
+        let calm = line.partner(self.me).is_none().then_some(line.timing.hold);
+        let actuators = line.actuators_of(line.section_of(self.me));
+        if self.rest.see((now, calm), actuators, found) && self.doubted.is_none() {
+            self.save_rest(line);
+        }
+    }
+
+    fn save_rest(&self, line: &Line) {
+        let actuators = line.actuators_of(line.section_of(self.me));
+        _ = self.notes.send(Note::Seen(self.rest.by_name(actuators)));
+    }
+
+    fn open(&mut self, node: &Node, left: Left) -> Result<()> {
+        if self.modbus.is_none() && (self.simulated.is_none() || !left.is_empty()) {
+            self.modbus =
+                Some(Modbus::silent(&node.line, self.me, &self.drive_waker, node.priority)?);
+            self.tell_the_standing();
+        }
+        let Some(modbus) = &mut self.modbus else { return Ok(()) };
         left.into_iter().try_for_each(|(number, device)| {
             let (notes, outcome) = (self.notes.clone(), self.retirements.begin(device.name()));
             modbus.retire(device, move |is_safe| {
                 _ = outcome.set(is_safe);
-                _ = notes.send(Note::Ended(number));
+                _ = notes.send(if is_safe { Note::Ended(number) } else { Note::Abandoned(number) });
             })
         })
     }
 
     /// Has the disk keep track of both, and numbers those that have left.
-    fn note(&mut self, driven: Vec<DrivenDevice>, left: Vec<DrivenDevice>) -> Left {
+    fn note(&mut self, line: &Line, driven: Vec<DrivenDevice>, left: Vec<DrivenDevice>) -> Left {
         let left = Vec::from_iter((self.numbered..).zip(left));
         self.numbered += left.len();
-        _ = self.notes.send(Note::Mapped(driven, left.clone()));
+        _ = self.notes.send(Note::Mapped(line.revision.digest, driven, left.clone()));
+        self.save_rest(line);
         left
     }
 

@@ -9,7 +9,9 @@ use std::path::PathBuf;
 
 use baton_control::Readout;
 use baton_files::disk::{DataDir, EpochSaver};
-use baton_line::{Gateway, GatewayEffect, Inputs, LoggedActions, Message, Reach, Record, Rescans};
+use baton_line::{
+    Gateway, GatewayEffect, Inputs, LoggedActions, Message, Reach, Record, Rescans, Standing,
+};
 use baton_model::{BootId, Epoch, GatewayId, Move, Now, PointId};
 use baton_os::clock::{SystemClock, host_time, time_of_day};
 use baton_os::random;
@@ -202,12 +204,15 @@ impl DriveThread {
                 GatewayEffect::Permit(until) => {
                     self.io.permit(until.map(|until| self.clock.deadline(until)));
                 }
-                GatewayEffect::Move(outputs, None) => {
-                    self.trust_the_map();
+                GatewayEffect::Move(outputs, only) => {
+                    self.take_standing(Standing::Confirmed);
                     self.io.is_retreating = false;
-                    self.io.write(&outputs);
+                    self.io.note_order(&self.node.line, now.local, &outputs);
+                    match only {
+                        Some(only) => self.io.write_one(&outputs, only),
+                        None => self.io.write(&outputs),
+                    }
                 }
-                GatewayEffect::Move(outputs, Some(only)) => self.io.write_one(&outputs, only),
                 GatewayEffect::Retreat(moves) => self.io.retreat(&moves),
                 GatewayEffect::Duty(duty) => {
                     self.io.set_duty(duty);
@@ -257,6 +262,7 @@ impl DriveThread {
         let percent =
             Vec::from_iter(outputs.map(|(&it, is_lost)| if is_lost { f32::NAN } else { it }));
         self.io.note_safe_state(&self.node.line, percent.iter().any(|it| it.is_nan()));
+        self.io.note_rest(&self.node.line, now, |position| percent[position].is_nan());
         let outputs = Outputs { revision: self.node.line.revision, at: now, percent };
         self.scans.send(News::Scan(scanned, outputs));
         self.scans.flush();

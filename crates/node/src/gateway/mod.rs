@@ -8,8 +8,10 @@ mod log;
 mod logged_actions;
 mod logged_latches;
 mod meter;
+mod output_list;
 mod outputs;
 mod point_thread;
+mod rest;
 mod siblings;
 mod simulated;
 mod uncommanded;
@@ -72,13 +74,13 @@ pub fn start(mut node: Node, options: &NodeOptions) -> Result<(PointThread, Leav
     };
     let mut clock = SystemClock::start();
     let leaving = Leaving::new(node.line.partner(me).is_some(), drive_waker.clone());
-    let (io, mapper) = devices::start(&node, me, &data.path, &drive_waker)?;
     let last_cycle = uncommanded::last_cycle(&log_dir);
     let has_disk = data.epoch_file.load().is_some();
-    let doubt = MapDoubt { since: clock.now().local, last_cycle, has_disk };
+    let doubt = MapDoubt { logged: last_cycle.as_ref().map(|it| it.revision), has_disk };
     // A partner may have been commanded since.
     let alone = last_cycle.filter(|_| node.line.partner(me).is_none());
-    let last_command = alone.map(|(_, ago)| (doubt.since, ago));
+    let last_command = alone.as_ref().map(|it| (clock.now().local, it.age));
+    let (io, mapper) = devices::start(&node, me, &data.path, alone, &drive_waker)?;
     let drive_thread = DriveThread {
         leaving: leaving.clone(),
         me,

@@ -3,6 +3,7 @@
 mod doses;
 mod doubt;
 mod replaced;
+mod silence;
 mod starts;
 mod watchdogs;
 
@@ -36,6 +37,11 @@ struct Rig {
 
 impl Rig {
     fn idle() -> Self {
+        Self::with(&format!("heartbeat = {HEARTBEAT}"))
+    }
+
+    /// `keys` are more for the rack.
+    fn with(keys: &str) -> Self {
         let site = Site::new();
         let [a, b, c, g1, address] = [1, 2, 3, 4, 5].map(|host| site.address(host));
         let rack = Rack::at(&address);
@@ -67,7 +73,7 @@ impl Rig {
             gateway = "g1"
             address = "{address}"
             port = {port}
-            heartbeat = {HEARTBEAT}
+            {keys}
             inputs = [{inputs}]
             outputs = [{outputs}]"#
         );

@@ -5,7 +5,7 @@ use crate::harness::copy_tree;
 use crate::members::Newcomers;
 
 /// Moves a node that has died, and keeps its machine's files under `old`.
-fn replace<'a>(rig: &'a Rig, node: &str) -> Newcomers<'a> {
+pub(super) fn replace<'a>(rig: &'a Rig, node: &str) -> Newcomers<'a> {
     let (site, mut newcomers) = (&rig.plant.site, Newcomers::of(&rig.plant));
     rig.plant.kill(&[node]);
     let line = "plant/lines/line-01";
@@ -57,19 +57,6 @@ fn a_replaced_gateway_that_boots_again_after_a_rotation_stops_and_leaves_the_pum
 #[test]
 fn a_replaced_copy_that_boots_again_is_told_so_and_stops() {
     assert_that_it_stops_and_troubles_no_device("copy", "c", false);
-}
-
-// Limit: a-replaced-gateway-hears-nobody
-#[test]
-fn a_replaced_gateway_that_reaches_its_devices_and_no_node_writes_its_safe_state() {
-    let rig = Rig::idle();
-    let newcomers = replace(&rig, "g1");
-    rig.start_pump();
-    newcomers.started[0].kill(&id("g1")).unwrap();
-    rig.plant.kill(&["a", "b", "c"]);
-    assert_eq!(rig.rack.state().value(PUMP), 10_000);
-    let _repaired = rig.plant.site.spawn("gateway old/plant/lines/line-01/g1");
-    rig.wait_for_output(PUMP, 0);
 }
 
 #[test]

@@ -62,7 +62,7 @@ fn keep_crashing(lost: &[&str]) {
     let beats = Arc::new(AtomicUsize::new(0));
     let counter = beats.clone();
     rig.rack.reply(move |request| {
-        counter.fetch_add(request.writes(HEARTBEAT).is_some().into(), Ordering::SeqCst);
+        counter.fetch_add((request.first == HEARTBEAT).into(), Ordering::SeqCst);
         Reply::Serve
     });
     // Each life lasts for a few cycles, which is far less than the hold.

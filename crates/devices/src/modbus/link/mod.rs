@@ -9,6 +9,7 @@ mod access;
 mod paired;
 mod polling;
 mod requests;
+mod silence;
 mod succession;
 mod writing;
 
@@ -57,6 +58,9 @@ pub struct Link {
     /// When the last round began.
     round_at: Deadline,
     beat: u16,
+    last_beat_taken: Option<u16>,
+    /// Present while its gateway is not confirmed.
+    watch: Option<silence::Watch>,
     /// By position: where an output is put when nobody controls it.
     fallbacks: BTreeMap<usize, f32>,
     /// The positions of those that take actions.
@@ -106,6 +110,8 @@ impl Link {
             poll_took: Duration::ZERO,
             round_at: moment(),
             beat: 0,
+            last_beat_taken: None,
+            watch: None,
             fallbacks: (positions.clone())
                 .filter_map(|at| Some((at, actuators[at].fallback()?)))
                 .collect(),
@@ -136,7 +142,9 @@ impl Link {
     pub async fn run(mut self, mut connection: Connection) {
         let mut tried_for = Round::default();
         loop {
-            while self.mailbox.orders().round() == tried_for && !self.mailbox.is_relieved() {
+            while (self.mailbox.orders().round() == tried_for || self.keeps_away())
+                && !self.mailbox.is_relieved()
+            {
                 self.await_news(&mut connection, None).await;
             }
             if self.mailbox.is_relieved() {
@@ -154,15 +162,18 @@ impl Link {
                     tried_for = Round::default();
                 }
             }
+            if self.keeps_away() {
+                self.step_away(&mut connection).await;
+            }
         }
     }
 
-    /// Returns once a revision has relieved it.
+    /// Returns once a revision has relieved it, or it is to keep away.
     async fn serve(&mut self, connection: &mut Connection) -> Result<()> {
         if !self.leaves_the_device_alone() {
-            connection.open().await?;
+            connection.open().await.inspect_err(|_| self.lose_sight())?;
         }
-        while !self.mailbox.is_relieved() {
+        while !self.mailbox.is_relieved() && !self.keeps_away() {
             (self.polled_for, self.round_at) = (self.mailbox.orders().round(), moment());
             connection.has_answered = false;
             self.make_round(connection).await?;
@@ -179,6 +190,7 @@ impl Link {
         if self.is_out_of_turn() || self.pair.has_left {
             return self.make_round_out_of_turn(connection).await;
         }
+        self.look_for_another_writer(connection).await.inspect_err(|_| self.lose_sight())?;
         if self.knowledge.is_sure() {
             self.poll(connection).await?;
             self.look_for_an_earlier_lifes_writes(connection).await?;
@@ -292,6 +304,7 @@ impl Link {
         }
         let found = self.read_outputs(connection).await?;
         self.knowledge.note_read_back(&found, began);
+        self.weigh_the_outputs();
         let is_there =
             |at, value| self.knowledge.value(at) == Some(value) && !self.knowledge.is_astray(at);
         self.owed.retain(|&position, value| !is_there(position, *value));
@@ -351,7 +364,7 @@ impl Link {
             self.is_down = false;
             tracing::info!("device {} is in reach", self.device.name);
         }
-        let is_stuck = !self.owed.is_empty() && self.reach != Reach::Good;
+        let is_stuck = !self.due().is_empty() && self.reach != Reach::Good;
         self.starving_since = is_stuck.then(|| self.starving_since.unwrap_or_else(moment));
         let answers = has_answered || self.reach == Reach::Good;
         let is_uncontrolled = answers && self.lost().len() == self.device.outputs.len();

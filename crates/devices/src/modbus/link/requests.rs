@@ -91,7 +91,10 @@ impl Link {
         for &(at, _) in block.channels {
             self.pair.doses.extend(self.knowledge.is_a_dose(at, value_at(at)).then_some(at));
             match result {
-                Ok(Written::Taken) => self.knowledge.note_written(at, value_at(at), sent, is_blind),
+                Ok(Written::Taken) => {
+                    self.knowledge.note_written(at, value_at(at), sent, is_blind);
+                    self.note_paid(at);
+                }
                 _ => self.knowledge.note_failed(at, value_at(at)),
             }
         }
@@ -105,7 +108,11 @@ impl Link {
 
     /// Feeds the watchdog on the gateway's own account, which one with a partner never does.
     pub(super) async fn feed(&mut self, connection: &mut Connection) -> Result<()> {
-        if self.pairing().is_some() { Ok(()) } else { self.beat(connection, Purpose::Own).await }
+        if self.pairing().is_some() || !self.has_the_device() {
+            Ok(())
+        } else {
+            self.beat(connection, Purpose::Own).await
+        }
     }
 
     /// Writes the heartbeat, unless the device owes its watchdog a retreat.
@@ -120,6 +127,7 @@ impl Link {
         self.beat = self.beat.wrapping_add(1);
         let (sent, result) = self.write_registers(connection, first, &[self.beat], purpose).await;
         if let (Some(sent), Written::Taken) = (sent, result?) {
+            self.last_beat_taken = Some(self.beat);
             self.knowledge.note_fed(sent);
         }
         Ok(())
@@ -170,7 +178,13 @@ impl Link {
                 }
                 Purpose::Own => !was_unbroken || self.knowledge.is_unbroken(),
                 Purpose::Blind => true,
-            } && permit.is_none_or(|until| left_until(until) > self.device.timeout);
+            } && match permit {
+                Some(until) => left_until(until) > self.device.timeout,
+                None if block.channels.is_empty() => {
+                    self.has_the_device() || !self.due().is_empty()
+                }
+                None => block.channels.iter().all(|&(at, _)| self.may_retreat(at)),
+            };
             sent = may_leave.then_some(now);
             may_leave
         };
@@ -188,8 +202,11 @@ impl Link {
 
     /// With no heartbeat, any request that the device serves feeds whatever watchdog it has. A pair's
     /// watchdog goes unfed between commands, but each command feeds it first, and then looks for a trip.
+    /// Nor does a link that is [silent](super::silence) feed it.
     pub(super) fn is_kept_sure_by_reads(&self) -> bool {
-        self.device.heartbeat.is_none() || self.pairing().is_some()
+        self.device.heartbeat.is_none()
+            || self.pairing().is_some()
+            || self.watch.is_some() && !self.has_the_device()
     }
 
     fn note_served(&mut self, sent: Deadline) {

@@ -19,10 +19,13 @@ impl Link {
             == (device.heartbeat, device.turn)
             && self.device.inputs.iter().map(|it| it.1).eq(device.inputs.iter().map(|it| it.1))
             && self.device.outputs.iter().map(|it| &it.1).eq(device.outputs.iter().map(|it| &it.1));
+        // Nothing that was ordered by a map which was never confirmed outlasts it.
+        let is_confirmed = self.mailbox.orders().warrant.was_confirmed();
         let pair = self.pair.renumbered(&places);
         let link = Self {
             refusals: if has_the_same_map { self.refusals } else { refusals },
-            owed: places.keys(self.owed),
+            owed: places.keys(self.owed.into_iter().filter(|_| is_confirmed)),
+            watch: self.watch.filter(|_| is_confirmed).map(|it| it.renumbered(&places)),
             device,
             timing,
             mailbox,

@@ -271,7 +271,7 @@ impl Link {
     pub(super) async fn write_retreats(&mut self, connection: &mut Connection) -> Result<()> {
         self.take_retreats();
         // A dose's verdict waits until its end has been seen.
-        while !self.owed.is_empty() && self.knowledge.is_unbroken() {
+        while !self.due().is_empty() && self.knowledge.is_unbroken() {
             let mut ends = self.device.outputs.clone();
             ends.retain(|(at, _)| self.dosed.contains(at) && self.owed.contains_key(at));
             if !self.write_owed(connection).await? {
@@ -305,6 +305,9 @@ impl Link {
         }
         if self.pairing().is_some() {
             return Ok(());
+        }
+        if !self.has_the_device() {
+            return self.look_for_late_writes(connection).await;
         }
         self.repeat_retreats(connection).await?;
         if witnesses.is_empty() { Ok(()) } else { self.feed_by_a_write(connection).await }
@@ -370,11 +373,16 @@ impl Link {
         self.drop_retreats_that_a_pair_forbids();
     }
 
-    /// Returns whether the device has now taken every retreat.
+    /// The retreats that are owed, and may be made.
+    pub(super) fn due(&self) -> BTreeMap<usize, f32> {
+        self.owed.iter().filter(|it| self.may_retreat(*it.0)).map(|(&at, &it)| (at, it)).collect()
+    }
+
+    /// Returns whether the device has now taken every retreat that is due.
     pub(super) async fn write_owed(&mut self, connection: &mut Connection) -> Result<bool> {
         self.take_retreats();
         self.write_some(connection, &self.owed.clone(), Purpose::Own).await?;
-        Ok(self.owed.is_empty())
+        Ok(self.due().is_empty())
     }
 
     /// The same without a read-back. The watchdog may have tripped, so only safe values are written.
@@ -382,7 +390,7 @@ impl Link {
         let safe =
             self.owed.iter().map(|(&at, &value)| (at, self.knowledge.safe(at).unwrap_or(value)));
         self.write_some(connection, &safe.collect(), Purpose::Blind).await?;
-        Ok(self.owed.is_empty())
+        Ok(self.due().is_empty())
     }
 
     /// The link's own requests have kept the device's watchdog from tripping, so it does that job.
@@ -407,7 +415,8 @@ impl Link {
         purpose: Purpose,
     ) -> Result<()> {
         let mut outputs = self.device.outputs.clone();
-        outputs.retain(|(position, _)| values.contains_key(position));
+        outputs
+            .retain(|(position, _)| values.contains_key(position) && self.may_retreat(*position));
         if !outputs.is_empty() && !self.name_the_turn(connection, purpose).await? {
             return Ok(());
         }

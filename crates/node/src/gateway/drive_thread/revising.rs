@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use baton_line::{Courier, GatewayRevision, Inputs, MapDoubt, Message};
+use baton_line::{Courier, GatewayRevision, Inputs, MapDoubt, Message, Standing};
 use baton_model::{Duty, GatewayId, LocalTime};
 use baton_os::clock::host_time;
 use baton_os::threads::Waker;
@@ -21,7 +21,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(2);
 
 pub struct Revising {
     pub courier: Courier,
-    /// Present until the devices may be spoken to.
+    /// Present until the map is confirmed.
     doubt: Option<MapDoubt>,
     reviser: Reviser<(GatewayRevision, Extras)>,
     /// Those that no life of the gateway has yet.
@@ -90,8 +90,8 @@ impl DriveThread {
             self.try_to_change_over(life, inputs)?;
         }
         self.tend_devices(None);
-        let deadline = self.weigh_doubt().into_iter().fold(life.gateway.deadline(), LocalTime::min);
-        let deadline = self.revising.courier.deadline_or(deadline);
+        self.weigh_doubt(life.gateway.is_answered());
+        let deadline = self.revising.courier.deadline_or(life.gateway.deadline());
         Ok(if life.gateway.has_revision_waiting() {
             deadline.min(now.local + LOOK_EVERY)
         } else {
@@ -121,14 +121,10 @@ impl DriveThread {
         self.decide(life, |_, _| {})
     }
 
-    /// Trusts the map if the time has come, and otherwise says when it will.
-    fn weigh_doubt(&mut self) -> Option<LocalTime> {
-        let ends = self.revising.doubt?.ends(&self.node.line, &self.revising.courier)?;
-        if self.clock.now().local < ends {
-            return Some(ends);
-        }
-        self.trust_the_map();
-        None
+    fn weigh_doubt(&mut self, is_answered: bool) {
+        let Revising { doubt, courier, .. } = &self.revising;
+        let standing = doubt.map(|it| it.standing(&self.node.line, courier, is_answered));
+        self.take_standing(standing.unwrap_or(Standing::Confirmed));
     }
 
     /// A gateway that can begin no life still owes the safe state, so it still asks the copies.
@@ -143,25 +139,21 @@ impl DriveThread {
             }
         }
         run_courier(courier, now, &mut self.transport, |offer| reviser.offer(offer));
-        self.weigh_doubt();
+        self.weigh_doubt(false);
     }
 
-    pub(super) fn trust_the_map(&mut self) {
-        if !self.transport.has_left() && self.revising.doubt.take().is_some() {
-            self.io.trust_the_map(&self.node).expect("the system has room for the devices");
-        }
+    pub(super) fn take_standing(&mut self, standing: Standing) {
+        let standing = if self.transport.has_left() { Standing::Unfounded } else { standing };
+        self.revising.doubt.take_if(|_| standing == Standing::Confirmed);
+        self.io.take_standing(&self.node, standing).expect("the system has room for the devices");
     }
 
     /// The log has just said that the safe state is due.
     pub(super) fn explain_any_doubt(&self) {
-        if self
-            .revising
-            .doubt
-            .is_some_and(|it| it.ends(&self.node.line, &self.revising.courier).is_none())
-        {
+        if self.revising.doubt.is_some() {
             tracing::warn!(
-                "the safe state is left to the devices' watchdogs until the copies answer, since a \
-                 revision may have changed the addresses"
+                "a revision may have changed the addresses, so until the copies answer, whatever this \
+                 gateway has not left on itself is left to the devices' watchdogs"
             );
         }
     }

@@ -65,13 +65,26 @@ fn a_gateway_that_restarts_still_says_that_it_gave_up_on_a_rack() {
     let list = works.site.path("plant/lines/north/g1/data/outputs");
     eventually(|| {
         let list = fs::read_to_string(&list).unwrap();
-        if list.contains("skid0") { Err(list) } else { Ok(()) }
+        if list.contains(r#""abandoned_under":null"#) { Err(list) } else { Ok(()) }
     });
     works.restart();
-    let outcome = works.apply("plant", &hasty);
-    baton_known::still_fails("a-restart-forgets-an-abandoned-rack", "no `on skid0`", || {
-        assert_refused(outcome, "on skid0");
-    });
+    assert_refused(works.apply("plant", &hasty), "on skid0");
+    works.apply("plant --isolated", &hasty.with(1, "g2")).unwrap();
+    works.restart();
+    works.apply("plant", &hasty.with(2, "g1")).unwrap();
+    works.apply("plant", &hasty).unwrap();
+}
+
+#[test]
+fn a_rack_that_refuses_reads_too_lacks_an_output_only_if_it_never_showed_it() {
+    const ILLEGAL_ADDRESS: u8 = 2;
+    let mut works = Works::start(&[north().with(0, "g1")]);
+    works.wait_until_open(0);
+    works.racks[1].reply(|_| Reply::Refuse(ILLEGAL_ADDRESS));
+    drop(works.apply("plant", &north().with(0, "g1").with(1, "g1")));
+    works.apply("plant", &north().with(0, "g1")).unwrap();
+    works.racks[0].reply(|_| Reply::Refuse(ILLEGAL_ADDRESS));
+    assert_refused(works.apply("plant", &north()), "on skid0");
 }
 
 #[test]
