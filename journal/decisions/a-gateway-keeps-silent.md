@@ -12,7 +12,7 @@ A heartbeat, the end of a dose and the safe state take no command. A gateway tha
 | unconfirmed | otherwise, if it has a disk or a log | reads its devices, and writes no heartbeat. When a dose's end or the safe state is due, it writes only outputs that it has not seen at rest since it last moved them |
 | unfounded | if it is blank, knows of a later revision, or has had its farewell | sends its devices nothing |
 
-An unconfirmed link first watches its device for about 0.4 s, unless its last life was commanded under two holds ago. A heartbeat that changes twice, or an output that has left its rest, shows another writer. The link then hangs up until it is confirmed, since even reads can feed a watchdog or take an only connection.
+An unconfirmed link looks at its device in every round. It writes only after three of them, or six if it has just woken, or one if its last life was commanded under two holds ago. A heartbeat that changes twice, or an output that has left its rest, shows another writer. The link then hangs up until it is confirmed, since even reads can feed a watchdog or take an only connection.
 A heartbeat that reads as the link left it shows the opposite. So through a long outage a running gateway goes on feeding such a device, and no latching watchdog trips.
 
 What is at rest is noted in the file `outputs`, beside each command that ends it, and a hold after each stop. The log's last cycle overrules the note, for a crash between the two. With no note, as after 0.2.0, everything may be on.
@@ -29,13 +29,13 @@ The model is `silence`. Each of its five rules has a story in which leaving it o
 | Match each output's exact value | A successor goes on from the values that it finds |
 | Take any moving output for a stranger's | A noisy or slow read-back would keep a valve open |
 | Neither read nor write until confirmed | Nobody would see the sensors before granting a token, and the survivor's first step would find every device lost |
-| Always watch for 0.4 s | Built first. A gateway that crashed every 0.4 s never got to shut its pump, and its reads could feed the watchdog |
+| Always look for 0.4 s | Built first. A gateway that crashed every 0.4 s never got to shut its pump, and its reads could feed the watchdog |
 | Any majority confirms | An emptied copy and one that missed the revision are a majority |
 
 ## What it costs
 
 - A gateway that starts with no majority no longer feeds heartbeats, so those watchdogs trip. Its safe state was due by then anyway.
-- If it was down for over two holds, it closes a crashed dose after about 0.6 s, where that took 0.45.
+- One that wakes from a pause of over two holds gives a device with no heartbeat its safe state half a second later.
 - An output that a hand or a reset puts on, while no copy confirms the gateway, passes for a successor's, unless the heartbeat is still the gateway's own. That device is then left to its watchdog.
 - One small file is synced, off the drive thread, when a real output starts or has rested.
 

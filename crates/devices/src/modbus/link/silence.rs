@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use baton_model::Deadline;
 use baton_model::modbus::{FEED_WITHIN_CYCLES, Table};
-use baton_os::clock::{deadline_in, left_until, moment, since};
+use baton_os::clock::{deadline_in, left_until, moment};
 
 use super::{Link, Reach};
 use crate::modbus::channels::Block;
@@ -23,10 +23,10 @@ const BEATS_OF_A_STRANGER: u32 = 2;
 pub(super) struct Watch {
     /// The outputs that are known not to have been left on.
     at_rest: BTreeSet<usize>,
-    /// The heartbeat as it was last read, how often that has changed, and since when it has not.
+    /// The heartbeat as it was last read, how often that has changed, and in how many readings since it has not.
     beat: Option<u16>,
     changes: u32,
-    still_since: Deadline,
+    readings: u32,
     sight: Sight,
     /// Until when that holds.
     until: Deadline,
@@ -118,14 +118,14 @@ impl Link {
             return Ok(());
         }
         let beat = self.read_the_heartbeat(connection).await?;
-        let is_quick = matches!(self.mailbox.orders().warrant, Warrant::Unconfirmed { runs_until, .. } if !left_until(runs_until).is_zero());
+        let enough = self.readings_needed();
         let (timing, watch) = (self.timing, self.watch.as_mut().expect("it has begun"));
         let has_changed =
             std::mem::replace(&mut watch.beat, beat).is_some_and(|it| Some(it) != beat);
         if has_changed || left_until(watch.until).is_zero() {
-            watch.still_since = moment();
+            watch.readings = 0;
         }
-        let beats_within = timing.cycle * (FEED_WITHIN_CYCLES + 1) + self.device.timeout;
+        watch.readings = watch.readings.saturating_add(1);
         // The last may have landed unanswered. A stranger's count passes ours, but has been seen on its way.
         let is_ours =
             self.last_beat_taken.is_some_and(|taken| [taken, self.beat].map(Some).contains(&beat));
@@ -136,10 +136,7 @@ impl Link {
             Sight::OnlyUs
         } else if watch.changes >= BEATS_OF_A_STRANGER {
             Sight::Stranger
-        } else if is_quick && watch.changes == 0
-            || since(watch.still_since) > beats_within.max(timing.lease / 3)
-        {
-            // Any copy in reach has also had time to speak.
+        } else if watch.readings >= enough && !has_changed {
             Sight::Nobody
         } else {
             Sight::Unclear
@@ -147,14 +144,24 @@ impl Link {
         Ok(())
     }
 
+    /// So many rounds without a change show that nobody drives the device.
+    fn readings_needed(&self) -> u32 {
+        match self.mailbox.orders().warrant {
+            Warrant::Unconfirmed { runs_until, .. } if !left_until(runs_until).is_zero() => 1,
+            // A gateway that keeps crashing has no time for more. Any other goes on looking until its hold ends.
+            Warrant::Unconfirmed { .. } => FEED_WITHIN_CYCLES + 1,
+            // After a pause its safe state is due at once, and the copies must have time to speak.
+            _ => (FEED_WITHIN_CYCLES + 1) * 2,
+        }
+    }
+
     fn begin_to_watch(&mut self) {
         let at_rest = match &self.mailbox.orders().warrant {
             Warrant::Unconfirmed { at_rest, .. } => BTreeSet::clone(at_rest),
             _ => BTreeSet::new(),
         };
-        let [still_since, until] = [moment(); 2];
-        let sight = Sight::Unclear;
-        self.watch = Some(Watch { at_rest, beat: None, changes: 0, still_since, sight, until });
+        let (sight, until) = (Sight::Unclear, moment());
+        self.watch = Some(Watch { at_rest, beat: None, changes: 0, readings: 0, sight, until });
         self.weigh_the_outputs();
     }
 
