@@ -21,6 +21,8 @@ pub struct AlarmQueue {
     backlogs: Box<[Backlog]>,
     /// The first that had to wait in the last step.
     first: Cell<u64>,
+    /// The states of protocol 14 have no [`Backlog::changed`].
+    keeps_no_changes: bool,
 }
 
 /// What has happened to a group of alarms while they waited, with a bit for each.
@@ -41,7 +43,12 @@ impl AlarmQueue {
             Backlog { shared_timer, due: layout.cell(), changed: layout.added_cell() }
         };
         let backlogs = blocks.chunks(GROUP).map(backlog).collect();
-        Self { blocks: blocks.into(), backlogs, first: layout.cell() }
+        Self {
+            blocks: blocks.into(),
+            backlogs,
+            first: layout.cell(),
+            keeps_no_changes: layout.line.protocol < 15,
+        }
     }
 
     pub fn run(&self, scan: &mut Scan<'_>) {
@@ -58,7 +65,7 @@ impl AlarmQueue {
                 Wait::default()
             } else {
                 first_to_wait.get_or_insert(at as u64);
-                block.watch(scan, wait)
+                block.watch(scan, wait, self.keeps_no_changes)
             };
             backlog.keep(&mut scan.next.state, bit, wait);
         }
