@@ -107,3 +107,47 @@ fn an_acknowledgement_covers_no_later_loss_of_memory() {
         plant.site.ok("acknowledge SYS-APPROXIMATE");
     }
 }
+
+fn of_one_unit(tables: &str) -> Plant {
+    let site = Site::new();
+    let node = |name, host| format!("{{ name = '{name}', address = '{}' }}", site.address(host));
+    let (copies, gateway) = ([node("a", 1), node("b", 2), node("c", 3)].join(","), node("g1", 4));
+    let file = format!("name = 'line-01'\ncopy = [{copies}]\ngateway = [{gateway}]\n[[unit]]\nname = 'T'\ngateways = ['g1']
+        sensors = [{{ name = 'S', span = [0, 100], simulate = {{ start = 50, lag_s = 1 }} }}]
+        points = [{{ name = 'P', span = [0, 100], initial = 50 }}]\n{tables}");
+    fs::write(site.path("unit.toml"), file).unwrap();
+    site.ok("init plant --from unit.toml");
+    Plant::run(site)
+}
+
+#[test]
+fn an_acknowledgement_of_an_alarm_that_many_share_covers_no_newcomer() {
+    let motors = String::from_iter((1..=53).map(|it| format!("{{ actuator = 'M{it:02}' }},")));
+    let plant = of_one_unit(&format!(
+        "actuators = [{{ name = 'M{{01..53}}', safe = 0 }}]\nmotors = [{motors}]"
+    ));
+    let site = &plant.site;
+    site.ok(&format!("set{}", String::from_iter((1..=52).map(|it| format!(" T-M{it:02}.TRIP=2")))));
+    site.wait_for_row("records SYS-TRIPS", &["raised"]);
+    site.ok("acknowledge SYS-TRIPS");
+    site.ok("set T-M53.TRIP=2");
+    site.wait_for_row("alarms", &["unacknowledged", "SYS-TRIPS"]);
+}
+
+#[test]
+fn an_acknowledgement_covers_no_later_fault_of_a_loop() {
+    let plant = of_one_unit(
+        "actuators = [{ name = 'FV', safe = 0 }]
+         calculations = [{ name = 'RATIO', value = '2500 / P', span = [0, 100] }]
+         loops = [{ name = 'TIC', pv = 'RATIO', actuator = 'FV', setpoint = 60, gain = 1, integral_s = 5, derivative_s = 1 }]",
+    );
+    let site = &plant.site;
+    site.ok("set T-P=1e-20");
+    site.wait_for_row("records SYS-FAULT", &["raised"]);
+    site.ok("set T-P=50");
+    site.ok("acknowledge SYS-FAULT-T-TIC");
+    site.ok("set T-TIC.MODE=1");
+    site.wait_for_row("get T-TIC.ACTUAL", &["(auto)"]);
+    site.ok("set T-P=1e-20");
+    site.wait_for_row("alarms", &["unacknowledged", "SYS-FAULT-T-TIC"]);
+}

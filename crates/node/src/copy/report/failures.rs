@@ -19,7 +19,7 @@ const MOST_OF_A_KIND: usize = 50;
 #[derive(Default)]
 pub struct BadSensors {
     once: BTreeSet<PointId>,
-    twice: BTreeSet<PointId>,
+    pub(super) twice: BTreeSet<PointId>,
 }
 
 impl BadSensors {

@@ -1,14 +1,15 @@
 //! Notices when the cause of an alarm that stands has come again. An acknowledgement of the first must not cover the second.
 //!
-//! A motor can be reset and trip again between two looks, a force can replace another, and the alarm of a loss of
-//! memory stands for minutes.
+//! A motor or a loop can be reset and fail again between two looks, a force can replace another, one alarm can stand
+//! for many sensors or motors, and that of a loss of memory stands for minutes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_api::SystemAlarm;
-use baton_model::Now;
+use baton_model::{Now, PointId};
 use baton_points::Version;
 
+use super::failures::BadSensors;
 use crate::copy::point_thread::PointThread;
 use crate::copy::records::unix_ms;
 
@@ -25,33 +26,28 @@ pub struct Recurrences {
 }
 
 struct Sighting {
-    cause: Cause,
+    causes: BTreeSet<Cause>,
     seen_ms: u64,
-    /// When it took the place of another.
+    /// When one of them came that the last look had not seen.
     recurred_ms: Option<u64>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Cause {
-    Trip(Version),
+    /// Control has written this of a motor or a loop.
+    Failure(PointId, Version),
+    Sensor(PointId),
     Force(u32),
 }
 
 impl Recurrences {
-    pub fn look(&mut self, thread: &PointThread, now: Now) {
+    pub fn look(&mut self, thread: &PointThread, bad: &BadSensors, now: Now) {
         let seen_ms = unix_ms();
-        let trips = thread.line.motors.iter().filter_map(|motor| {
-            let trip = thread.replica.read(now, &[motor.trip]).ok()?.pop()?;
-            let version = trip.version.filter(|_| trip.value != Some(0.0))?;
-            Some((format!("SYS-TRIP-{}", motor.name), Cause::Trip(version)))
-        });
-        let forces = thread.replica.forces().iter().filter(|it| it.phase.is_open());
-        let forces = forces.map(|it| (format!("SYS-FORCE-{}", it.subject), Cause::Force(it.id)));
-        for (name, cause) in trips.chain(forces) {
-            let last = self.causes.get(&name);
-            let recurred_ms =
-                last.and_then(|it| if it.cause == cause { it.recurred_ms } else { Some(seen_ms) });
-            self.causes.insert(name, Sighting { cause, seen_ms, recurred_ms });
+        for (name, causes) in causes(thread, bad, now) {
+            let recurred_ms = self.causes.get(&name).and_then(|last| {
+                if causes.is_subset(&last.causes) { last.recurred_ms } else { Some(seen_ms) }
+            });
+            self.causes.insert(name, Sighting { causes, seen_ms, recurred_ms });
         }
         self.causes.retain(|_, it| it.seen_ms.abs_diff(seen_ms) < KEPT_FOR_MS);
         let ago = thread.history.approximate_starts(now.local).map(|(_, ago)| ago).min();
@@ -67,4 +63,31 @@ impl Recurrences {
         };
         alarm.raised_unix_ms.is_some() && alarm.raised_unix_ms < caused_ms
     }
+}
+
+/// By the name of the alarm that they would raise.
+fn causes(thread: &PointThread, bad: &BadSensors, now: Now) -> BTreeMap<String, BTreeSet<Cause>> {
+    let mut all = BTreeMap::<_, BTreeSet<_>>::new();
+    let mut note = |name: String, cause| all.entry(name).or_default().insert(cause);
+    let failure = |point, is_zero: bool| {
+        let reading = thread.replica.read(now, &[point]).ok()?.pop()?;
+        let version = reading.version.filter(|_| (reading.value == Some(0.0)) == is_zero)?;
+        Some(Cause::Failure(point, version))
+    };
+    for motor in &thread.line.motors {
+        let Some(trip) = failure(motor.trip, false) else { continue };
+        note(format!("SYS-TRIP-{}", motor.name), trip);
+        note("SYS-TRIPS".into(), trip);
+    }
+    for block in thread.history.faulted_loops(&thread.line) {
+        let Some(fault) = failure(block.points.mode, true) else { continue };
+        note(format!("SYS-FAULT-{}", block.name), fault);
+    }
+    for force in thread.replica.forces().iter().filter(|it| it.phase.is_open()) {
+        note(format!("SYS-FORCE-{}", force.subject), Cause::Force(force.id));
+    }
+    for &sensor in &bad.twice {
+        note("SYS-SENSORS".into(), Cause::Sensor(sensor));
+    }
+    all
 }

@@ -63,8 +63,9 @@ impl Service {
 
     async fn look_over(&self) {
         let leads = self.look(|thread, now| {
-            self.recorder().bad_sensors.look(thread, now);
-            self.recorder().recurrences.look(thread, now);
+            let Recorder { bad_sensors, recurrences, .. } = &mut *self.recorder();
+            bad_sensors.look(thread, now);
+            recurrences.look(thread, bad_sensors, now);
             let points = thread.replica.status(now);
             points.leader == Some(thread.me) && !points.cut_off
         });
