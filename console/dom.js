@@ -14,17 +14,26 @@ export function h(selector, ...children) {
 }
 
 export function draw(parent, children) {
+  const keys = new Set(children.map(keyOf));
+  const staying = new Map([...parent.children].map((node) => [keyOf(node.drawn), node]).filter(([key]) => key != null && keys.has(key)));
   children.forEach((wanted, at) => {
+    const kept = staying.get(keyOf(wanted));
+    // To move an element would take its focus, so those that go make way for it.
+    while (kept && keyOf(parent.childNodes[at].drawn) != null && !keys.has(keyOf(parent.childNodes[at].drawn))) parent.childNodes[at].remove();
     const present = parent.childNodes[at];
-    const node = fits(present, wanted) ? present : create(parent, wanted);
+    const node = [present, kept].find((it) => fits(it, wanted)) ?? create(parent, wanted);
+    staying.delete(keyOf(wanted));
     update(node, wanted);
     if (!present) parent.append(node);
+    else if (node !== present && staying.has(keyOf(present.drawn))) present.before(node);
     else if (node !== present) present.replaceWith(node);
   });
   while (parent.childNodes.length > children.length) parent.lastChild.remove();
 }
 
-// A new `key` gives a new element, so a value typed for one point is never sent to another.
+const keyOf = (wanted) => wanted?.attributes?.key;
+
+// An element follows its `key`, and a new one gives a new element. So what is typed for one point stays, and is never sent to another.
 function fits(node, wanted) {
   return node && node.drawn?.tag === wanted?.tag && node.drawn?.attributes.key === wanted?.attributes?.key;
 }

@@ -1,28 +1,52 @@
 // The horn. It sounds while an alarm of any line is unacknowledged, until it is silenced, and again for the next.
 
-import { tally } from "./alarms.js";
+import { needsAcknowledging, systemAlarms } from "./alarms.js";
 import { announce } from "./tasks.js";
 
 /** @typedef {import("./line.js").Line} Line */
+/**
+ * What is unacknowledged: how many process alarms, the latest raising of one, and the system's own, by name.
+ * @typedef {{ count: number, raising: string, system: Map<string, Raising> }} Awaiting
+ * @typedef {{ state: string, priority: string, raised_unix_ms: number | null }} Raising
+ */
 
 const EVERY_MS = 1000;
 const [BEEP_S, PITCH_HZ, LOUDNESS] = [0.35, 660, 0.2];
 
 let plant = { lines: /** @type {Line[]} */ ([]) };
 let audio = /** @type {AudioContext | undefined} */ (undefined);
-/** For each line, how many unacknowledged alarms somebody has heard of. */
-const heard = /** @type {Map<Line, number>} */ (new Map());
+/** For each line, what somebody has heard of. */
+const heard = /** @type {Map<Line, Awaiting>} */ (new Map());
 
 export const isHornOn = () => localStorage.getItem("horn") === "on";
 
-/** @type {(line: Line) => number} */
-const awaiting = (line) => tally([line]).unacknowledged;
+/** @type {(line: Line) => Awaiting} */
+const awaiting = (line) => ({
+  count: line.overview?.process_alarms?.unacknowledged ?? 0,
+  raising: line.overview?.latest_raising ?? "",
+  system: new Map(systemAlarms(line).filter(needsAcknowledging).map((alarm) => [alarm.name, alarm])),
+});
+
+/**
+ * A raising gets its time only once it is saved.
+ * @type {(now: Raising, then: Raising | undefined) => boolean}
+ */
+const isNew = (now, then) =>
+  now.priority !== then?.priority ||
+  (then.state === "returned" && now.state !== "returned") ||
+  (now.raised_unix_ms ?? 0) > (then.raised_unix_ms ?? Infinity);
+
+/** @type {(line: Line) => boolean} */
+function hasNews(line) {
+  const [now, then] = [awaiting(line), heard.get(line) ?? { count: 0, raising: "", system: new Map() }];
+  return now.count > then.count || now.raising > then.raising || [...now.system].some(([name, it]) => isNew(it, then.system.get(name)));
+}
 
 /** A browser plays nothing until its page has been touched, so after a reload the horn is `blocked`. */
 export function hornState() {
   if (!isHornOn()) return "off";
   if (audio?.state !== "running") return "blocked";
-  return plant.lines.some((line) => awaiting(line) > (heard.get(line) ?? 0)) ? "sounding" : "on";
+  return plant.lines.some(hasNews) ? "sounding" : "on";
 }
 
 /** Silences it if it sounds, and otherwise turns it on or off. */
@@ -40,8 +64,8 @@ export function keepHorn(ours) {
   addEventListener("click", wake);
   wake();
   setInterval(() => {
-    const known = plant.lines.filter((line) => heard.has(line) && line.overview);
-    known.forEach((line) => heard.set(line, Math.min(heard.get(line) ?? 0, awaiting(line))));
+    const known = plant.lines.filter((line) => line.overview?.process_alarms && !hasNews(line));
+    known.forEach((line) => heard.set(line, awaiting(line)));
     if (audio && hornState() === "sounding") beep(audio);
   }, EVERY_MS);
 }

@@ -10,6 +10,7 @@ import { Places } from "./places.js";
 import { flag, link, panel, reading, symbol, table } from "./widgets.js";
 
 const SHELVES_H = [0.25, 1, 8, 24];
+const MOST_IN_A_WRITE = 2000;
 const HOUR_MS = 3_600_000;
 
 export function alarmsPage(line, signal) {
@@ -31,7 +32,10 @@ export function alarmsPanel(standing, quality, places, { showsLines = false } = 
 function acknowledge(line, alarms) {
   const what = (some) => `Acknowledge ${some.length === 1 ? some[0].name : plural(some.length, "alarm")}`;
   const [system, process] = [alarms.filter(({ note }) => note), alarms.filter(({ acknowledge }) => acknowledge)];
-  if (process.length) write(line, what(process), Object.fromEntries(process.map(({ acknowledge }) => [acknowledge.point, 1])));
+  for (let at = 0; at < process.length; at += MOST_IN_A_WRITE) {
+    const some = process.slice(at, at + MOST_IN_A_WRITE);
+    write(line, what(some), Object.fromEntries(some.map(({ acknowledge }) => [acknowledge.point, 1])));
+  }
   const names = system.map(({ name }) => name);
   if (!canSave(line)) system.forEach(acknowledgeHere);
   else if (names.length) ask(line, String(names), what(system), "/v1/acknowledge", { alarms: names });

@@ -55,6 +55,9 @@ pub struct Overview {
     pub process_alarms: Option<AlarmCount>,
     /// How far that count can be trusted, as the `quality` of `/v1/alarms` says.
     pub alarm_quality: Option<Quality>,
+    /// The newest version of `.ACTIVE` among those that are active and unacknowledged. Each raising brings a higher one.
+    #[serde(default)]
+    pub latest_raising: Option<String>,
 }
 
 /// One holder's time at the head of the line, as the gateways saw it.

@@ -58,24 +58,6 @@ fn a_saved_interlock_is_wiped_by_the_next_write() {
 }
 
 #[test]
-fn a_returning_choice_opens_the_acid_valve() {
-    if can_run() {
-        still_fails("a-returning-choice-opens-the-acid-valve", "BUG:", || {
-            assert_is_sound("racks/a-returning-choice-opens-the-acid-valve")
-        });
-    }
-}
-
-#[test]
-fn a_returning_value_changes_its_unit_unsaid() {
-    if can_run() {
-        still_fails("a-returning-value-changes-its-unit-unsaid", "BUG:", || {
-            assert_is_sound("racks/a-returning-value-changes-its-unit-unsaid")
-        });
-    }
-}
-
-#[test]
 fn an_unfinished_upgrade_leaves_a_removed_pump_on() {
     if can_run() {
         still_fails("an-unfinished-upgrade-leaves-a-removed-pump-on", "BUG:", || {
@@ -98,15 +80,6 @@ fn a_slow_written_neighbour_trips_a_pump() {
     if can_run() {
         still_fails("a-slow-written-neighbour-trips-a-pump", "BUG:", || {
             assert_is_sound("racks/a-slow-written-neighbour-trips-a-pump")
-        });
-    }
-}
-
-#[test]
-fn a_respelt_unit_drops_a_survivors_write() {
-    if can_run() {
-        still_fails("a-respelt-unit-drops-a-survivors-write", "BUG:", || {
-            assert_is_sound("survivors/a-respelt-unit-drops-a-survivors-write")
         });
     }
 }

@@ -95,6 +95,46 @@ def long_summary(plant, page):
     expect(page.get_by_role("region", name="Revisions")).to_contain_text(re.compile(r"Removed \w+ T-SPARE2, T-SPARE3"))
 
 
+def typed_amount(plant, page):
+    go(page, "line-01/batches")
+    urea = page.get_by_label("Urea", exact=True)
+    urea.fill("333")
+    file = plant.directory.parent / "examples/resin-kettle/kettle.toml"
+    plain = file.read_text()
+    with_lot = plain.replace("parameters = [", 'parameters = [{ name = "Lot", span = [0, 9], initial = 1 },')
+    for text, count in [(with_lot, 1), (plain, 0)]:
+        file.write_text(text)
+        plant.baton("apply", "plant", file, "--yes")
+        expect(page.get_by_label("Lot", exact=True)).to_have_count(count)
+        expect(urea).to_have_value("333")
+        expect(urea).to_be_focused()
+
+
+def worse_alarm(plant, page):
+    quick = "on_delay_s = 0, off_delay_s = 0"
+    high = f'{{ name = "LAH", when = "SPARE2 > 80", unless = "SPARE2 > 90", {quick}, text = "High" }}'
+    over = f'{{ name = "LAHH", when = "SPARE2 > 90", {quick}, text = "Over" }}'
+    revise(plant, "skid.toml", "alarms = [", f"alarms = [{high}, {over},")
+    # On a busy machine the system's own alarms would sound the horn too.
+    calm = {"system_alarms": [], "returned_alarms": []}
+    page.route("**/v1/overview", lambda route: route.fulfill(response=(it := route.fetch()), json=it.json() | calm))
+    go(page, "line-01/alarms")
+    horn = page.locator(".horn")
+    horn.click()
+    for level, name in [(85, "T-LAH"), (50, None), (85, "T-LAH"), (95, "T-LAHH")]:
+        plant.baton("set", f"T-SPARE2={level}")
+        if name:
+            eventually(lambda name=name: plant.value(f"{name}.ACTIVE") == 1, "the alarm")
+            for _ in range(2):
+                page.wait_for_event("requestfinished", lambda it: it.url.endswith("/v1/overview"))
+            expect(horn).to_have_text("Silence")
+            horn.click()
+        else:
+            expect(page.locator('tr.returned[data-alarm="T-LAH"]')).to_be_visible()
+        expect(horn).to_have_text("Horn on")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 with Plant(sys.argv[2]) as plant, browser(plant.manifest["console"]) as page:
     expect(page.locator(".bar")).to_be_visible()
     globals()[sys.argv[1]](plant, page)

@@ -141,3 +141,16 @@ fn of_two_operators_the_first_starts_a_batch_whose_record_names_what_was_forced(
         format!("--from {KETTLE}")
     });
 }
+
+#[test]
+fn a_typed_amount_stays_while_a_parameter_before_it_comes_and_goes() {
+    in_a_browser_at("revisions.py", "typed_amount", |site| {
+        put_kettle(site);
+        format!("--from {KETTLE}")
+    });
+}
+
+#[test]
+fn a_silenced_horn_sounds_for_an_alarm_that_comes_again_or_takes_anothers_place() {
+    at_the_skid("revisions.py", "worse_alarm", "");
+}

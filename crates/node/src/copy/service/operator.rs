@@ -51,7 +51,28 @@ impl Service {
         let line = self.line();
         let (process_alarms, alarm_quality) =
             self.at_panel(|panel, quality| (count_alarms(line, panel), quality())).ok().unzip();
-        Overview { process_alarms, alarm_quality, ..self.set_aside(self.overview_of_system()) }
+        let latest_raising = self.latest_raising().map(|it| it.to_string());
+        Overview {
+            process_alarms,
+            alarm_quality,
+            latest_raising,
+            ..self.set_aside(self.overview_of_system())
+        }
+    }
+
+    fn latest_raising(&self) -> Option<points::Version> {
+        let alarms = self.line().alarms.iter();
+        let raised = self
+            .at_panel(|panel, _| {
+                Vec::from_iter(
+                    alarms
+                        .filter(|it| panel.state(it) == AlarmState::Unacknowledged)
+                        .map(|it| it.active),
+                )
+            })
+            .ok()?;
+        let readings = self.look(|thread, now| thread.replica.read(now, &raised)).ok()?;
+        readings.iter().filter_map(|it| it.version).max()
     }
 
     /// The same, without the process alarms, and with none set aside.
@@ -84,6 +105,7 @@ impl Service {
                 shelved_alarms: Vec::new(),
                 process_alarms: None,
                 alarm_quality: None,
+                latest_raising: None,
             };
             overview.system_alarms = system_alarms::all(
                 line,
