@@ -49,7 +49,7 @@ Format 3 names no plant. [We had thought](../bugs/an-old-plant-took-another-old-
 But a version carries its writer's random boot id, and so does an action's stamp. Two files that share one are of one plant. A file that shares none with most others, and whose values would win, stops the migration until a person decides.
 That also catches a foreign disk beside a lost one. It replaced `origins`, two fields of each greeting, two messages and a state of a starting copy.
 
-It cannot help if most disks are foreign, or if ours never had a write and the foreign one calls none saved. Both look like a plant with its own disks.
+It cannot help if most disks are foreign [and ours look stale](../bugs/a-foreign-old-disk-passes-for-ours.md), or if ours never had a write and the foreign one calls none saved. Both look like a plant with its own disks.
 
 ## Tried
 

@@ -269,7 +269,9 @@ impl Planner<'_> {
             self.plan.summary.keeps_logs = true;
             return copies.iter().zip(&disks).try_for_each(|(&it, disk)| self.pass_over(it, disk));
         }
-        let verdicts = judge(&files, memories, |at| own.contains(&copies[at].into()))
+        let fences = line.roster().gateway_ids().map(|it| self.old_epoch(it.into()));
+        let fence = fences.collect::<Result<Vec<_>>>()?.into_iter().flatten().max();
+        let verdicts = judge(&files, (memories, fence), |at| own.contains(&copies[at].into()))
             .map_err(|at| self.may_be_foreign(copies[at]))?;
         let is_order = |name: &str, value| {
             line.catalog.find(name).is_some_and(|it| line.gateway_ordered_by(it, value).is_some())
@@ -329,9 +331,9 @@ impl Planner<'_> {
 
     fn may_be_foreign(&self, copy: CopyId) -> anyhow::Error {
         anyhow!(
-            "{} may be another plant's: it names no plant and shares no write with most of the \
-             other copies, but its values would replace theirs. If it is, empty it. If you are sure \
-             that it is this plant's, add `--own {}.{}`",
+            "{} may be another plant's, or the other copies' disks may be: none names its plant, they \
+             share no write, and its values would replace theirs. Empty whichever are not this \
+             plant's. If you are sure that this one is, add `--own {}.{}`",
             (self.data)(copy.into()).display(),
             self.line.name,
             self.line.name_of(copy)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_log::Version;
-use baton_model::{BootId, LocalTime, Outcome, Stamp};
+use baton_model::{BootId, Epoch, LocalTime, Outcome, Stamp};
 
 use crate::merge::{Merged, merge};
 use crate::old::{Action, Batch, Entry, Loss, Name, PointFile, Record, Reseeds};
@@ -45,7 +45,7 @@ fn empty() -> PointFile {
 }
 
 fn verdicts(files: &[PointFile]) -> Result<Vec<Verdict>, usize> {
-    judge(files, &[], |_| false)
+    judge(files, (&[], None), |_| false)
 }
 
 fn merged(files: &[PointFile]) -> Merged {
@@ -142,7 +142,7 @@ fn an_action_has_the_most_that_any_disk_knows_of_it() {
 fn a_disk_of_which_another_node_remembers_more_is_old() {
     let mut files = [file(&[]), file(&[]), empty()];
     assert!(are_enough(&verdicts(&files).unwrap()));
-    assert_eq!(judge(&files, &[vec![1, 0, 0]], |_| false), Ok(vec![Old, Sound, Empty]));
+    assert_eq!(judge(&files, (&[vec![1, 0, 0]], None), |_| false), Ok(vec![Old, Sound, Empty]));
     files[0].label.remembered = vec![0, 1, 1];
     assert_eq!(verdicts(&files), Ok(vec![Sound, Old, Empty]));
     assert!(!are_enough(&[Sound, Old, Empty]) && are_enough(&[Sound, Sound, Old, Empty]));
@@ -157,7 +157,7 @@ fn a_foreign_disk_that_names_no_plant_is_refused_whatever_it_calls_its_newer_wri
         for second in [file(&[]), empty()] {
             let files = [file(&[]), second, holding(std::slice::from_ref(&record))];
             assert_eq!(verdicts(&files), Err(2), "{files:?}");
-            assert_eq!(judge(&files, &[], |at| at == 2).unwrap()[2], Sound);
+            assert_eq!(judge(&files, (&[], None), |at| at == 2).unwrap()[2], Sound);
         }
     }
 }
@@ -186,9 +186,21 @@ fn a_plants_first_write_is_kept_though_only_one_disk_has_it() {
     assert_eq!(value("x", &[file(&[]), empty(), holding(&[])]), Some(1.0));
 }
 
+#[test]
+fn most_disks_do_not_outvote_one_that_saw_the_gateways_last_epoch_or_is_vouched_for() {
+    let ours = file(&[Record::Shown(Name::Epoch("g1".into()), Version(9, 7, 0, 0), 0.0)]);
+    let theirs = holding(&[shown("x", foreign(2), 2.0)]);
+    let files = [theirs.clone(), theirs, ours];
+    assert_eq!(judge(&files, (&[], Some(Epoch(9))), |_| false), Err(0));
+    assert_eq!(judge(&files, (&[], None), |at| at == 2), Err(0));
+    let outvoted = Ok(vec![Sound, Sound, Unrelated]);
+    assert_eq!(judge(&files, (&[], Some(Epoch(9))), |at| at == 0), outvoted);
+    assert_eq!(judge(&files, (&[], Some(Epoch(17))), |_| false), outvoted);
+}
+
 // Limit: a-foreign-old-disk-passes-for-ours
 #[test]
-fn foreign_disks_pass_for_ours_if_they_are_most_or_if_no_disk_has_a_saved_write() {
+fn foreign_disks_pass_for_ours_if_ours_have_no_write() {
     let theirs = holding(&[shown("y", foreign(1), 2.0)]);
     assert_eq!(value("y", &[theirs.clone(), theirs, holding(&[])]), Some(2.0));
     let unsaved = holding(&[Record::Pending(batch("y", foreign(1), 2.0))]);

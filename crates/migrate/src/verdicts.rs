@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_log::Version;
+use baton_model::Epoch;
 use serde::Serialize;
 
 use crate::old::{Entry, Loss, Name, PointFile, Record};
@@ -31,22 +32,28 @@ pub enum Verdict {
     Current,
 }
 
-/// Judges each copy's file. `elsewhere` has the positions that each gateway remembers, and `is_own` says which files
-/// a person vouches for. Fails with the place of a file whose values would count, and which may be another plant's.
+/// Judges each copy's file. `elsewhere` has the positions that each gateway remembers, and `fence` is the highest of theirs.
+/// `is_own` says which files a person vouches for. Fails with the place of a file whose values would count, and which may be another plant's.
 pub fn judge(
     files: &[PointFile],
-    elsewhere: &[Vec<u64>],
+    (elsewhere, fence): (&[Vec<u64>], Option<Epoch>),
     is_own: impl Fn(usize) -> bool,
 ) -> Result<Vec<Verdict>, usize> {
     let families = families(files);
-    let is_ours = |family: &BTreeSet<usize>| {
-        2 * family.len() > files.len()
-            || family.iter().any(|&it| files[it].names_its_plant || is_own(it))
+    let has_writes = |at: usize| !boots(&files[at]).is_empty();
+    let is_known = |at: usize| files[at].names_its_plant || is_own(at);
+    // A disk may share no write with the others because it was away for long. But not one that saw the gateways' last epoch.
+    let is_witness = |at: usize| {
+        has_writes(at) && (is_known(at) || fence.is_some() && last_epoch(&files[at]) == fence)
     };
-    if let Some(family) = families.iter().find(|it| !is_ours(it) && is_doubtful(files, it)) {
+    let is_ours = |family: &BTreeSet<usize>| {
+        let is_disputed = (0..files.len()).any(|at| !family.contains(&at) && is_witness(at));
+        2 * family.len() > files.len() && !is_disputed || family.iter().any(|&it| is_known(it))
+    };
+    let doubtful = families.iter().filter(|it| !is_ours(it) && is_doubtful(files, it));
+    if let Some(family) = doubtful.min_by_key(|it| it.len()) {
         return Err(*family.first().expect("a family has a member"));
     }
-    let has_writes = |at: usize| !boots(&files[at]).is_empty();
     let knows_ours = (0..files.len()).any(|at| is_ours(&families[at]) && has_writes(at));
     let is_unrelated = |at: usize| knows_ours && !is_ours(&families[at]) && has_writes(at);
     let related = files.iter().enumerate().filter(|it| !is_unrelated(it.0));
@@ -109,6 +116,11 @@ fn is_doubtful(files: &[PointFile], family: &BTreeSet<usize>) -> bool {
         && (others_have_writes && sound > 0 || claims_saved && 2 * sound >= files.len())
 }
 
+fn last_epoch(file: &PointFile) -> Option<Epoch> {
+    let eras = file.records.iter().flat_map(values).filter(|it| matches!(it.0, Name::Epoch(_)));
+    eras.map(|it| Epoch(it.1.0)).max()
+}
+
 fn boots(file: &PointFile) -> BTreeSet<u64> {
     let versions = file.records.iter().flat_map(points).map(|it| it.1);
     let of_writes = versions.filter(|it| it.1 < CONTROL).map(|it| it.2);
@@ -122,12 +134,15 @@ fn boots(file: &PointFile) -> BTreeSet<u64> {
 
 /// The written points in a record.
 fn points(record: &Record) -> impl Iterator<Item = (&Name, Version)> {
-    let all = match record {
+    values(record).into_iter().filter(|it| matches!(it.0, Name::Point(_)))
+}
+
+fn values(record: &Record) -> Vec<(&Name, Version)> {
+    match record {
         Record::Shown(name, version, _) => vec![(name, *version)],
         Record::Pending(batch) | Record::Unsaved(batch) => {
             batch.values.iter().map(|it| (&it.0, batch.version)).collect()
         }
         _ => Vec::new(),
-    };
-    all.into_iter().filter(|it| matches!(it.0, Name::Point(_)))
+    }
 }

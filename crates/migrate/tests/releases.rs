@@ -328,3 +328,20 @@ fn a_late_log_of_format_7_gets_no_higher_ceiling_than_the_others_have() {
     plant.migrate();
     assert_eq!(plant.log("c").state().ceiling(), plant.log("a").state().ceiling());
 }
+
+#[test]
+fn two_foreign_disks_are_refused_beside_the_plants_own_even_if_that_is_vouched_for() {
+    for [ours, theirs] in [[RELEASES[0], RELEASES[1]], [RELEASES[1], RELEASES[0]]] {
+        let plant = Plant::of(ours);
+        ["lines/bar/b", "lines/bar/c"].into_iter().for_each(|it| plant.put_back(theirs, it));
+        plant.assert_refused("may be another plant's");
+        let line = load_line(&plant.dir()).unwrap();
+        let (data, own) = (|node| plant.data(line.name_of(node)), line.node_named("a").unwrap());
+        match Plan::make(&line, &[plant.dir()], &data, &[own]) {
+            Ok(plan) => {
+                assert_eq!([1, 2].map(|at| plan.summary.disks[at].found), [Verdict::Unrelated; 2])
+            }
+            Err(why) => assert!(why.to_string().contains("b/data may be another plant's"), "{why}"),
+        }
+    }
+}

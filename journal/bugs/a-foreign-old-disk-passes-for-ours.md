@@ -1,0 +1,16 @@
+# Foreign old disks outvoted the plant's own
+
+**Found by** a review of the limits, which called this one a trade.
+
+**How it showed.** Two of three disks of format 3 were another plant's. If their versions were higher, the migration left the plant's own disk out as stale, and took their values. If not, it stopped and blamed the plant's own disk, and `--own` for that one then merged both plants.
+
+**Cause.** Disks that shared a write and were a majority always counted as ours.
+
+**Fix.** They do not count as ours beside an unrelated disk that a person vouches for, or that saw the last epoch in the gateways' fences, and so is not stale. The migration stops until a person says which are ours.
+
+**What remains a limit.** Nothing on such a disk comes from a key. If the plant's own disks have no write, or missed its last epoch, they look just like a copy that was away or an old image, which the runbook migrates unasked. A foreign unsaved write on a line that never had one looks like its own survivor's first.
+To ask whenever two disks share no write would refuse those. To compare with a backup would refuse a plant that has none, or that has saved a write since. And a disk's epoch above the gateway's fence proves nothing, since the gateway's disk may be the old one.
+
+**Tests.** `most_disks_do_not_outvote_one_that_saw_the_gateways_last_epoch_or_is_vouched_for`, and `two_foreign_disks_are_refused_beside_the_plants_own_even_if_that_is_vouched_for`.
+
+**Cost.** None for disks that share a write.
