@@ -25,9 +25,24 @@ impl Keeping<'_> {
     ) -> Result<(), Refusal> {
         self.check_choices(|point, choice| value(point) == Some(choice.into()))?;
         forces.iter().filter(|it| it.phase.is_open()).try_for_each(|it| self.check_force(it))?;
-        let units = self.0.batch_units.iter();
-        let mut batches = units.filter_map(|unit| Some((unit, unit.recipe_in_use(&value)?)));
-        batches.try_for_each(|(unit, recipe)| self.check_parameters(unit, recipe))
+        let is_used = |&(unit, recipe): &(&BatchUnit, &Recipe)| {
+            let next = value(unit.points.number).map(|last| last + 1.0);
+            unit.recipe_in_use(&value).is_some_and(|it| it.name == recipe.name)
+                || next.is_some() && value(recipe.start) == next
+        };
+        self.recipes().filter(is_used).try_for_each(|it| self.check_parameters(it.0, it.1))
+    }
+
+    /// By old id, the written points of which a write could overturn that verdict.
+    pub fn at_stake(self) -> Vec<PointId> {
+        let choices =
+            self.enumerations().filter(|it| renumbered(it.1[0], it.1[1]).next().is_some());
+        let recipes = self.recipes().filter(|it| self.check_parameters(it.0, it.1).is_err());
+        choices.map(|it| it.0).chain(recipes.map(|it| it.1.start)).collect()
+    }
+
+    fn recipes(&self) -> impl Iterator<Item = (&BatchUnit, &Recipe)> {
+        self.0.batch_units.iter().flat_map(|unit| unit.recipes.iter().map(move |it| (unit, it)))
     }
 
     /// The values that must be saved again with the revision, though they read the same before and after it.
@@ -58,15 +73,17 @@ impl Keeping<'_> {
     /// A saved choice is a number. It cannot be converted, since the log and each gateway change over at their own
     /// moments, and a program would act on the wrong member in between.
     pub fn check_choices(self, may_be_saved: impl Fn(PointId, i32) -> bool) -> Result<(), Refusal> {
+        self.enumerations().try_for_each(|(was, members)| {
+            check_members(&self.0.catalog.name(was), members, |number| may_be_saved(was, number))
+        })
+    }
+
+    /// Each point that stands for one in both revisions, by old id, with its members in each.
+    fn enumerations(&self) -> impl Iterator<Item = (PointId, [Members<'_>; 2])> {
         let now = choices(self.1);
-        for (was, members) in choices(self.0) {
-            let point = self.0.catalog.name(was);
-            let Some(now) = self.1.catalog.find(&point).and_then(|it| now.get(&it)) else {
-                continue;
-            };
-            check_members(&point, [members, now], |number| may_be_saved(was, number))?;
-        }
-        Ok(())
+        choices(self.0).into_iter().filter_map(move |(was, members)| {
+            Some((was, [members, now.get(&self.1.catalog.find(&self.0.catalog.name(was))?)?]))
+        })
     }
 
     /// The same as [`Self::check`] for a stopped line, of which nobody can say what is saved or which batch it is making.

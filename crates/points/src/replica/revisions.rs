@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use baton_log::{Bounds, Operation, Register, Revise};
-use baton_model::{Line, Now, PointId, PointKind, Settlement, Signed, Transition};
+use baton_model::{Keeping, Line, Now, PointId, PointKind, Settlement, Signed, Transition};
 
 use super::Replica;
 use super::context::Context;
@@ -176,12 +176,9 @@ fn entry_for(
         values.insert(point, to);
         conditions.push((register, state.as_read(register).version));
     }
-    // A choice that is written meanwhile may be one whose number goes to another.
-    let renumbered = line.renewals.iter().filter(|it| !it.1.void.is_empty());
-    let renumbered = renumbered.filter_map(|(&point, renewal)| {
-        register(point).filter(|&it| !state.has_renewed(it, renewal))
-    });
-    conditions.extend(renumbered.map(|it| (it, state.as_read(it).version)));
+    let at_stake = Keeping(&cx.line, line).at_stake().into_iter();
+    let at_stake = at_stake.filter_map(|it| cx.registers.of(Purpose::Point(it)));
+    conditions.extend(at_stake.map(|it| (it, state.as_read(it).version)));
     values.extend(line.marks(|point| values.get(&point).copied()));
     let narrowed = narrowed(&cx.line, line).filter(|it| !values.contains_key(it));
     let bounds = narrowed.filter_map(|it| Some((line.catalog.domain(it).into(), register(it)?)));
