@@ -109,6 +109,8 @@ impl Slot {
     /// The second word, from its low bits up. The token's number has the rest.
     const AUTHOR_BITS: u32 = 2;
     const COUNT_BITS: u32 = 36;
+    /// In the author's bits, where it reads as [`Author::Log`].
+    const OUTDATED: u64 = (1 << Self::AUTHOR_BITS) - 1;
 
     pub fn initial(self) -> f64 {
         f64::from_ne_bytes(self.initial)
@@ -135,6 +137,15 @@ impl Slot {
         let count = serial.count.min((1 << Self::COUNT_BITS) - 1);
         let serial = u64::from(serial.token) << Self::COUNT_BITS | count;
         state.set(self.provenance(), serial << Self::AUTHOR_BITS | author as u64);
+    }
+
+    /// Whether its value is that of an earlier revision's file, and it has not been set since.
+    pub fn is_outdated(self, state: &State) -> bool {
+        state.get(self.provenance()) & Self::OUTDATED == Self::OUTDATED
+    }
+
+    pub fn mark_outdated(self, state: &mut State) {
+        state.set(self.provenance(), state.get(self.provenance()) | Self::OUTDATED);
     }
 
     fn provenance(self) -> Cell<u64> {

@@ -84,7 +84,7 @@ pub struct Settings {
     alone: Option<(LogPosition, BTreeMap<u32, Setting>)>,
     /// Whether any survivor has had time to save its writes. Those that the log still lacks then give way to it.
     pub is_complete: bool,
-    /// Whether this copy drives under a token. Its log may then lack saved writes, so it corrects no state.
+    /// Whether this copy drives under a token. Its log may then lack saved writes, so it corrects only an earlier file's values.
     pub is_surviving: bool,
 }
 
@@ -364,8 +364,8 @@ impl Settings {
             || held.author == Author::Survivor && self.is_complete)
             && held.value != saved.value
             && Some(self.through) >= position
-            && self.alone.is_none()
-            && !self.is_surviving;
+            && (self.alone.is_none() && !self.is_surviving
+                || slot.is_outdated(state) && self.latest(slot.index).is_none());
         let is_new = Some(saved.position) > position;
         // An order that the state has passed once must not be carried out again.
         let saved = if is_new { saved } else { saved.undated() };

@@ -20,7 +20,7 @@ use self::naming::Names;
 pub(crate) use self::naming::Naming;
 pub(crate) use self::scope::Scope;
 use crate::alarm_queue::AlarmQueue;
-use crate::layout::{Layout, Slot};
+use crate::layout::{Author, Layout, Slot};
 use crate::owners::driven;
 use crate::program::Memory;
 use crate::state::Cell;
@@ -36,6 +36,8 @@ pub struct Carry {
     start: State,
     words: Moves<Cell<u64>>,
     settings: Moves<Slot>,
+    /// Under an earlier protocol, some nodes would carry other bits.
+    marks_outdated: bool,
     memories: Moves<Memory>,
     queues: (AlarmQueue, AlarmQueue),
     queued: Moves<usize>,
@@ -85,6 +87,7 @@ impl Carry {
             start,
             words,
             settings: settings.collect(),
+            marks_outdated: new.layout.line.protocol >= 15,
             memories: programs(&old, &new)
                 .map(|(_, from, to)| (from.clone(), to.clone()))
                 .collect(),
@@ -112,7 +115,15 @@ impl Carry {
     pub fn apply(&self, old: &State) -> State {
         let mut new = self.start.clone();
         self.words.iter().for_each(|&(from, to)| _ = new.set(to, old.get(from)));
-        self.settings.iter().for_each(|&(from, to)| to.set(&mut new, from.get(old)));
+        for &(from, to) in &self.settings {
+            let held = from.get(old);
+            to.set(&mut new, held);
+            let is_a_files =
+                from.is_outdated(old) || (held.author, held.value) == (Author::Log, from.initial());
+            if self.marks_outdated && is_a_files && held.value != to.initial() {
+                to.mark_outdated(&mut new);
+            }
+        }
         for (from, to) in &self.memories {
             to.store(&mut new, &to.code.carried(&from.code, &from.load(old)));
         }
