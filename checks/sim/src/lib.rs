@@ -9,6 +9,7 @@ pub mod log;
 mod agenda;
 mod clock;
 mod disk;
+mod editor;
 mod fault;
 mod field;
 mod history;
@@ -24,6 +25,7 @@ mod thread;
 mod world;
 
 pub use disk::Damage;
+pub use editor::{Edit, Editor, Replacement};
 pub use fault::{Fault, FaultId, Links, Plane};
 pub use field::Device;
 pub use history::History;

@@ -66,8 +66,9 @@ impl Revising {
         revising
     }
 
+    /// A point that has been removed gets an id that no line has.
     pub fn id_of(&self, point: PointId) -> PointId {
-        renamed(point, &self.first, &self.line).expect("revisions only add points")
+        renamed(point, &self.first, &self.line).unwrap_or(PointId(u32::MAX))
     }
 
     /// Gives back an input that is the machine's to take.

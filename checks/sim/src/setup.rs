@@ -109,6 +109,8 @@ pub struct Setup {
     pub amendments: &'static [(&'static str, &'static str)],
     /// Whether its nodes can take revisions.
     pub is_revised: bool,
+    /// The seed of their edits, if those are random and of every kind.
+    pub edits: Option<u64>,
     /// If its copies come and go: how many it is made with. `copies` must then count every seat. It must take revisions.
     pub first_copies: Option<u8>,
     /// The longest that a healthy disk takes to sync.
@@ -142,6 +144,7 @@ impl Default for Setup {
             has_kettle: false,
             amendments: &[],
             is_revised: false,
+            edits: None,
             first_copies: None,
             sync_time: Duration::from_millis(2),
             encodes: true,

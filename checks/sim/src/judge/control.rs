@@ -109,6 +109,7 @@ impl Judge {
 
     pub fn revision_prepared(&mut self, line: &std::sync::Arc<Line>) {
         self.control.references.iter_mut().for_each(|it| it.add_revision(line));
+        self.units.note(&self.line, line);
     }
 
     pub fn revision_obeyed(&self, section: GatewayId) -> u64 {
@@ -381,7 +382,7 @@ impl Judge {
     }
 
     /// Whether the line may rightly have lost this write by `t`.
-    fn may_be_gone(&self, call: CallId, t: Time) -> bool {
+    pub(super) fn may_be_gone(&self, call: CallId, t: Time) -> bool {
         self.misled_since <= t || self.given_up.iter().any(|&(at, last)| at <= t && call <= last)
     }
 

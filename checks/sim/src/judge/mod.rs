@@ -11,6 +11,7 @@ mod pairs;
 mod prefix;
 mod reference;
 mod scrutiny;
+mod units;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -66,6 +67,7 @@ pub(crate) struct Judge {
     /// Every force that was asked for, and when.
     forces: Vec<(Time, baton_model::Force)>,
     control: Control,
+    units: units::Units,
     scrutiny: Option<Scrutiny>,
     outages: BTreeMap<NodeId, FaultId>,
     windows: BTreeMap<GatewayId, Epoch>,
@@ -110,6 +112,7 @@ impl Judge {
             exchanges: Vec::new(),
             forces: Vec::new(),
             control: Control::new(&line, tanks),
+            units: units::Units::default(),
             scrutiny: scrutinises.then(Scrutiny::default),
             outages: BTreeMap::new(),
             windows: BTreeMap::new(),

@@ -45,6 +45,12 @@ impl Prefix {
         }
     }
 
+    /// A point's last write up to this position.
+    pub fn last_write(&self, point: PointId, through: LogPosition) -> Option<(LogPosition, f64)> {
+        let last = self.log.range((point, LogPosition::default())..=(point, through)).next_back();
+        last.map(|(&(_, position), &value)| (position, value))
+    }
+
     pub fn check(
         &mut self,
         [first, line]: [&Line; 2],
@@ -67,12 +73,14 @@ impl Prefix {
             let Some(point) = renamed(own, line, first).filter(|it| !self.kept.contains(it)) else {
                 continue;
             };
-            let last =
-                self.log.range((point, LogPosition::default())..=(point, position)).next_back();
-            let owed =
-                last.map_or(first.catalog.initial(point), |it| first.catalog.as_used(point, *it.1));
+            let last = self.last_write(point, position);
+            let owed = last.map_or(line.catalog.initial(own), |it| line.catalog.as_used(own, it.1));
             let used = section.read(next, own).unwrap_or(f64::NAN);
-            if used != owed && !self.excused.contains(&(point, used.to_bits())) {
+            // A holder that is behind its state cannot tell an earlier file's value from a write that it lacks.
+            let may_be_written = last.is_none()
+                && step.through < section.position(parent)
+                && section.read(parent, own) == Some(used);
+            if used != owed && !may_be_written && !self.excused.contains(&(point, used.to_bits())) {
                 let name = first.catalog.point(point).name;
                 return Err(format!("has {used} for {name}, and the log {owed} at {position:?}"));
             }

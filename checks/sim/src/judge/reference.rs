@@ -1,6 +1,7 @@
 //! One controller that never fails, for each gateway. It takes the steps that went into the obeyed
 //! commands, and every output must be the same as its own, bit for bit.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,19 +59,39 @@ impl Reference {
             .or_insert_with(|| (line.clone(), Section::new(line, self.gateway)));
     }
 
-    /// Takes a step from a state of any revision, or from the blank one.
+    /// Takes a step from a state of any revision, or from the blank one. A node carries its state through each
+    /// revision that it takes up, and may skip any. So any of those ways will do.
     fn step(&self, parent: Option<(u64, &State)>, trace: &Trace) -> State {
-        let (line, section) = &self.sections[&trace.revision.number];
-        match parent {
-            None => section.step(&section.blank(), &trace.step).state,
-            Some((revision, state)) if revision == trace.revision.number => {
-                section.step(state, &trace.step).state
+        let to = trace.revision.number;
+        let step = |parent: Option<(u64, &State)>| {
+            self.sections[&to].1.step(&self.carried(parent, to), &trace.step).state
+        };
+        let direct = step(parent);
+        let Some((from, state)) = parent.filter(|it| it.0 < to && direct != *trace.state) else {
+            return direct;
+        };
+        let mut ways = vec![(from, state.clone())];
+        for (&via, _) in self.sections.range(from + 1..to) {
+            for at in 0..ways.len() {
+                let way = (via, self.carried(Some((ways[at].0, &ways[at].1)), via).into_owned());
+                ways.extend((!ways.contains(&way)).then_some(way));
             }
+        }
+        let mut others = ways.iter().map(|it| step(Some((it.0, &it.1))));
+        others.find(|it| *it == *trace.state).unwrap_or(direct)
+    }
+
+    /// Such a state, as this revision lays it out.
+    fn carried<'a>(&self, state: Option<(u64, &'a State)>, to: u64) -> Cow<'a, State> {
+        let (line, section) = &self.sections[&to];
+        match state {
+            None => Cow::Owned(section.blank()),
+            Some((revision, state)) if revision == to => Cow::Borrowed(state),
             Some((revision, state)) => {
                 let old = &self.sections[&revision].0;
                 let carry =
                     Carry::between(old, line, &Renumbering::between(old, line), self.gateway);
-                section.step(&carry.expect("the gateway stays").apply(state), &trace.step).state
+                Cow::Owned(carry.expect("the gateway stays").apply(state))
             }
         }
     }
@@ -106,10 +127,10 @@ impl Reference {
     pub fn check_prefix(&self, line: &Line, id: StateId, prefix: &mut Prefix) -> Finding {
         let (trace, next) = &self.steps[&id];
         let (own, section) = &self.sections[&trace.revision.number];
-        let blank = section.blank();
-        // No revision here moves the words that say how far a state has taken the log.
-        let parent = trace.parent.map_or(&blank, |id| &self.steps[&id].1);
-        prefix.check([line, own], section, &trace.step, [parent, next])
+        let parent =
+            trace.parent.map(|id| &self.steps[&id]).map(|it| (it.0.revision.number, &it.1));
+        let parent = self.carried(parent, trace.revision.number);
+        prefix.check([line, own], section, &trace.step, [&parent, next])
     }
 
     /// The scans behind the steps that a command would commit, its own first.
@@ -154,8 +175,8 @@ impl Reference {
             self.revision = self.steps[&id].0.revision.number;
             return Err(format!("G9: {id:?} comes from {at:?}, and forgets {last:?}"));
         }
-        for (nth, trace) in steps.into_iter().rev().enumerate() {
-            let parent = (is_exact || nth > 0).then_some((self.revision, &self.state));
+        for trace in steps.into_iter().rev() {
+            let parent = trace.parent.and(Some((self.revision, &self.state)));
             (self.state, self.revision) = (self.step(parent, trace), trace.revision.number);
         }
         Ok((self.state.outputs(self.sections[&self.revision].1.actuators()), !is_exact))

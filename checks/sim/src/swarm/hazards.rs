@@ -93,6 +93,8 @@ pub enum Hazard {
     DeadCopies,
     /// The line has logic, and engineers force its sensors, motors and valves, and bypass its interlocks.
     Forces,
+    /// As [`Self::Revisions`], with random edits of units, spans, tuning, interlocks and programs, and blocks that go and return.
+    Edits,
     /// The seed draws any of [`Self::MIXED`], each in one seed of three.
     Mixed,
 }
@@ -132,6 +134,7 @@ impl Hazard {
         Self::Members,
         Self::Forces,
         Self::Mixed,
+        Self::Edits,
     ];
 
     /// What a search has unless it is told otherwise.
@@ -212,7 +215,8 @@ impl Hazards {
         setup.has_logic =
             self.drawn.contains(&Hazard::Logic) || self.drawn.contains(&Hazard::Forces);
         setup.has_programs = self.drawn.contains(&Hazard::Programs);
-        setup.is_revised = self.drawn.contains(&Hazard::Revisions);
+        setup.edits = self.drawn.contains(&Hazard::Edits).then(|| self.dice.seed());
+        setup.is_revised = self.drawn.contains(&Hazard::Revisions) || setup.edits.is_some();
         if self.drawn.contains(&Hazard::Members) {
             (setup.first_copies, setup.copies, setup.is_revised) =
                 (Some(setup.copies), baton_model::Roster::MOST_COPIES as u8, true);
@@ -281,7 +285,7 @@ impl Hazards {
                         Hazard::Programs => self.give_order(world, PROGRAM_ORDERS),
                         Hazard::Pairs => self.strike_a_pair(world),
                         Hazard::Forces => self.force(world),
-                        Hazard::Revisions => self.apply(world),
+                        Hazard::Revisions | Hazard::Edits => self.apply(world),
                         Hazard::Members => self.change_members(world),
                         Hazard::LateWrites => self.delay_write(world),
                         Hazard::Noise

@@ -1,6 +1,7 @@
 //! One line and all that surrounds it: hosts, network, disks and true time.
 
 mod action_log;
+mod editions;
 mod effects;
 mod faults;
 mod forces;
@@ -50,6 +51,7 @@ pub struct World {
     rng: Rng,
     agenda: Agenda<Event>,
     hosts: Vec<Host>,
+    editions: Option<editions::Editions>,
     members: Option<members::Members>,
     networks: Vec<Network>,
     clogged: Vec<(Link, Datagram)>,
@@ -108,6 +110,7 @@ impl World {
                 .map(|node| Host::new(&setup, &line, &tanks, node, seed))
                 .collect(),
             lasting_queue: None,
+            editions: None,
             members: None,
             now: Time(0),
             rng: Rng::with_seed(seed),

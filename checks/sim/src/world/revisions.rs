@@ -8,6 +8,7 @@ use baton_line::{CourierEffect, DriverRevision, GatewayRevision, Message};
 use baton_model::{CopyId, GatewayId, Line, NodeId, Signed, Transition, Writes};
 use baton_points::Notice;
 
+use super::editions::Editions;
 use super::{World, trace};
 use crate::revising::{News, Revising, number_of, renamed};
 use crate::thread::Input;
@@ -22,6 +23,10 @@ impl World {
         let Some(running) = self.revision_at(copy.into()) else { return };
         if self.members.is_some() && self.propose(copy, running).is_none() {
             return;
+        }
+        if let Some(seed) = self.setup.edits.filter(|_| self.members.is_none()) {
+            let editions = self.editions.get_or_insert_with(|| Editions::new(&self.setup, seed));
+            editions.follow(&self.setup, running);
         }
         trace!(self, Story, Some(copy.into()), "is asked to apply revision {}", running + 1);
         let news = News::Apply(Arc::unwrap_or_clone(self.line_of(running + 1)).into());
@@ -43,10 +48,11 @@ impl World {
     }
 
     pub(super) fn line_of(&self, revision: u64) -> Arc<Line> {
-        match &self.members {
-            Some(members) => members.line(revision).clone(),
-            None if revision == 1 => self.line.clone(),
-            None => self.setup.revision(revision).into(),
+        match (&self.members, &self.editions) {
+            (Some(members), _) => members.line(revision).clone(),
+            _ if revision == 1 => self.line.clone(),
+            (_, Some(editions)) => editions.line(revision).clone(),
+            _ => self.setup.revision(revision).into(),
         }
     }
 

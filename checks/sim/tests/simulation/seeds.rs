@@ -31,6 +31,14 @@ fn revisions_change_no_output_and_reach_every_node_through_any_storm() {
 }
 
 #[test]
+fn edits_of_every_kind_keep_every_promise_through_any_storm() {
+    run_all(0..100, EDITING);
+    run_all(0..50, &[Hazard::Edits, Hazard::Pairs, Hazard::Forces]);
+}
+
+const EDITING: &[Hazard] = &[Hazard::Edits, Hazard::Logic, Hazard::Programs];
+
+#[test]
 fn pairs_keep_every_promise_and_lose_their_memory_only_as_promised_through_any_storm() {
     let summary = run_all(0..400, &[Hazard::BASIC, &[Hazard::Pairs]].concat());
     let Compared { takeovers, approximate_starts, .. } = summary.compared;

@@ -36,7 +36,7 @@ pub(super) struct Named {
 
 impl Named {
     /// One that we did not compute.
-    pub fn given(id: Option<StateId>, state: State) -> Self {
+    pub fn given(id: Option<StateId>, state: impl Into<Arc<State>>) -> Self {
         let (state, age_before) = (state.into(), Duration::ZERO);
         Self { id, state, made_at: None, moment: None, age_before }
     }

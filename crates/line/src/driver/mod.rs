@@ -71,6 +71,8 @@ pub struct Trace {
     pub revision: RevisionId,
     /// The state that it made.
     pub id: StateId,
+    /// Its words.
+    pub state: Arc<baton_control::State>,
     /// The state that it began from. `None` is the blank one.
     pub parent: Option<StateId>,
     /// Its inputs.

@@ -455,8 +455,9 @@ impl Task {
         };
         let read = scan.earlier_by(input_lag);
         let moment = step.through.and(Some(moment)).filter(|_| is_refreshed);
+        let state = Arc::new(stepped.state);
         lineage.push(
-            Named { made_at: Some(now), moment, ..Named::given(Some(id), stepped.state) },
+            Named { made_at: Some(now), moment, ..Named::given(Some(id), state.clone()) },
             read,
         );
         self.last = Some(Answer { id, scan, computed: Some(computed), holds: 0 });
@@ -465,6 +466,7 @@ impl Task {
             gateway: self.gateway,
             revision: self.line.revision,
             id,
+            state,
             parent,
             step,
             is_refreshed,

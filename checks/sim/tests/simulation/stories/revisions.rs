@@ -106,3 +106,20 @@ fn a_dose_runs_on_through_revisions_and_only_once() {
     assert_eq!((story.times(Path::ActionRun), story.times(Path::ActionCut)), (1, 0));
     story.end_on(4);
 }
+
+/// The judge holds each step's settings against its revision's file.
+#[test]
+fn a_survivor_takes_the_new_files_values_though_no_majority_has_driven_that_revision() {
+    over_seeds(16, |seed| {
+        let mut story = Story::driven(Setup { edits: Some(seed), has_logic: true, ..revisable() });
+        let apart = story.part(&[G1, G2], &[A, B, C]);
+        story.wait(200);
+        story.world.apply(copy(B));
+        story.wait(2_000);
+        story.inject_at(&[A, B], Fault::PowerCut);
+        story.heal(apart);
+        story.make_survivor(C);
+        assert!(story.obeys(2));
+        story.end();
+    });
+}

@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_admin::init::LineFile;
+use baton_sim::{Edit, Editor, Replacement};
 use fastrand::Rng;
 
 use super::{APPLY, FILES, Skid};
 
-/// Each is made in whichever direction it can be.
-const EDITS: [&[[&str; 2]]; 13] = [
+const EDITS: &[Edit] = &[
     &[["LEVEL > 95", "LEVEL > 50"]],
-    &[["HAND", "KNOB"]],
     &[["HAND", "KNOB"]],
     &[["address = 0, raw = [0, 10000]", "address = 0, raw = [0, 5000]"]],
     &[
@@ -70,11 +69,8 @@ impl Skid {
         }
     }
 
-    fn toggle(&self, edit: &[[&str; 2]]) {
-        let is_forward = FILES.iter().any(|it| self.text(it.0).contains(edit[0][0]));
-        for &[one, other] in edit {
-            if is_forward { self.edit(one, other) } else { self.edit(other, one) }
-        }
+    fn replace(&self, all: Vec<Replacement>) {
+        all.into_iter().for_each(|[from, to]| self.edit(from, to));
     }
 }
 
@@ -82,8 +78,9 @@ impl Skid {
 fn a_plan_foresees_the_moves_that_come_of_a_bypass_a_returning_value_new_wiring_and_a_batch() {
     let skid = Skid::start();
     WORK[..6].iter().for_each(|it| drop(skid.site().ok(it)));
-    for edit in &EDITS[..6] {
-        skid.toggle(edit);
+    let mut editor = Editor::new(EDITS);
+    for at in [0, 1, 1, 2, 3, 4] {
+        skid.replace(editor.toggle(at));
         skid.assert_as_forecast(APPLY);
     }
 }
@@ -93,10 +90,10 @@ fn a_plan_foresees_the_moves_that_come_of_a_bypass_a_returning_value_new_wiring_
 fn random_edits_of_a_line_at_work_move_just_what_their_plans_say() {
     let seed = std::env::var("BATON_SEED").map_or(1, |it| it.parse().unwrap());
     let (skid, mut random) = (Skid::start(), Rng::with_seed(seed));
+    let mut editor = Editor::new(EDITS);
     for _ in 0..5 {
         WORK.iter().filter(|_| random.bool()).for_each(|it| drop(skid.site().output(it)));
-        random.choose_multiple(&EDITS[2..], 2).into_iter().for_each(|it| skid.toggle(it));
-        EDITS[..1].iter().filter(|_| random.bool()).for_each(|it| skid.toggle(it));
+        skid.replace(editor.draw(&mut random));
         skid.assert_as_forecast(APPLY);
     }
     skid.plant.supervisor.stop_all(Duration::ZERO);
