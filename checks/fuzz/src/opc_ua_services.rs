@@ -131,7 +131,7 @@ async fn open_adapter() -> Client {
     let point = CatalogPoint {
         steers_program: false,
         moves: None,
-        parameter: false,
+        usage: None,
         name,
         kind: Kind::Written,
         unit,

@@ -235,7 +235,7 @@ impl Catalog {
             states: BTreeMap::new(),
             steers_program: false,
             moves: None,
-            parameter: false,
+            usage: None,
             role: None,
         }));
         self.points.extend(points);
@@ -276,9 +276,10 @@ pub struct CatalogPoint {
     /// An actuator that follows this written point or is switched by it, however indirectly.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moves: Option<String>,
-    /// Whether it is a parameter of a batch's recipe.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub parameter: bool,
+    /// What it is for, if it is a written point: a `setting`, a `mode` that can move machinery, a `trip`, or a `record` that no backup keeps.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub usage: Option<baton_model::Usage>,
     /// The least role that may write it, if it is a written point.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub role: Option<Role>,

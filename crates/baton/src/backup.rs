@@ -8,6 +8,7 @@ use std::time::SystemTime;
 use anyhow::{Result, bail};
 use baton_admin::client::{Catalog, CatalogPoint, CopyClient, Kind, Reading, Readings, State};
 use baton_admin::files;
+use baton_model::Usage;
 use serde::{Deserialize, Serialize};
 
 use crate::points;
@@ -33,11 +34,17 @@ pub struct Backup {
 
 impl Backup {
     pub fn now(line: &str, catalog: &Catalog, mut points: BTreeMap<String, f64>) -> Self {
-        points.retain(|name, value| *value != 0.0 || !name.ends_with(".TRIP"));
         let taken = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
         // A trip is named after its interlock's text, and no restore writes one of those.
-        let meant = catalog.points.iter().filter(|it| purpose(it) != Some(Purpose::Trip));
-        let meanings = meant.filter_map(|it| {
+        let (trips, meant): (Vec<_>, Vec<_>) =
+            catalog.points.iter().partition(|it| usage(it) == Some(Usage::Trip));
+        // It has only those that stand, so it can never release one.
+        for trip in trips {
+            if points.get(&trip.name) == Some(&0.0) {
+                points.remove(&trip.name);
+            }
+        }
+        let meanings = meant.into_iter().filter_map(|it| {
             Some((it.name.clone(), meaning(it, *points.get(&it.name)?).to_owned()))
         });
         let meanings = meanings.filter(|it| !it.1.is_empty()).collect();
@@ -82,36 +89,27 @@ pub fn file_in(folder: &Path, line: &str) -> PathBuf {
 
 /// The points that a backup has.
 pub fn names_in(catalog: &Catalog) -> Vec<&str> {
-    let is_kept = |point: &&_| purpose(point).is_some_and(|it| it != Purpose::Record);
+    let is_kept = |point: &&_| usage(point).is_some_and(|it| it != Usage::Record);
     catalog.points.iter().filter(is_kept).map(|point| &*point.name).collect()
 }
 
-/// What it means to give a written point an old value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
-    /// A setpoint, a recipe or tuning.
-    Setting,
-    /// A loop's mode or manual output, a motor's command or a program's input: this can start machinery.
-    Mode,
-    /// A motor's trip or lock-out. A backup has only those that stand, so it can never release one.
-    Trip,
-    /// An alarm, its journal, or control's own notes. An old value would be a lie.
-    Record,
+/// What a written point is for.
+pub fn usage(point: &CatalogPoint) -> Option<Usage> {
+    point.usage.or_else(|| (point.kind == Kind::Written).then(|| usage_in_0_2(point)))
 }
 
-/// Only the points of blocks have a dot in their names.
-pub fn purpose(point: &CatalogPoint) -> Option<Purpose> {
-    (point.kind == Kind::Written).then(|| match point.name.split_once('.').map(|(_, end)| end) {
-        _ if point.parameter => Purpose::Setting,
-        _ if point.steers_program => Purpose::Mode,
-        None | Some("SP" | "RATIO" | "RAMP" | "GAIN" | "TI" | "TD" | "FF") => Purpose::Setting,
+/// An upgrade begins with a backup, from copies whose catalog does not say. These are all the names that they have.
+fn usage_in_0_2(point: &CatalogPoint) -> Usage {
+    match point.name.split_once('.').map(|(_, end)| end) {
+        _ if point.steers_program => Usage::Setting,
+        None | Some("SP" | "RATIO" | "RAMP" | "GAIN" | "TI" | "TD" | "FF") => Usage::Setting,
         Some("LIMIT" | "DEADBAND" | "ONDELAY" | "OFFDELAY" | "LAG" | "LEAD" | "DELAY") => {
-            Purpose::Setting
+            Usage::Setting
         }
-        Some("MODE" | "MAN" | "CMD") => Purpose::Mode,
-        Some("TRIP") => Purpose::Trip,
-        Some(_) => Purpose::Record,
-    })
+        Some("MODE" | "MAN" | "CMD") => Usage::Mode,
+        Some("TRIP") => Usage::Trip,
+        Some(_) => Usage::Record,
+    }
 }
 
 /// The copy's state, and the settings that control uses, leaving out any that are only last known. `copy` is the line's

@@ -27,6 +27,20 @@ pub enum PointKind {
     Measured(GatewayId),
 }
 
+/// What a point is for. Whatever declares one must say so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Usage {
+    /// A setpoint, a recipe, tuning or a program's input. It moves machinery only [if some goes by it](crate::Line::points_that_move).
+    Setting,
+    /// A loop's mode or manual output, or a motor's command. It can always move machinery.
+    Mode,
+    /// A motor's trip or lock-out.
+    Trip,
+    /// What was so or was ordered at one moment: a reading, an alarm, an order to one batch, or control's own notes. An old value would be a lie.
+    Record,
+}
+
 /// What the catalog says of one point.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Point<'a> {
@@ -34,6 +48,8 @@ pub struct Point<'a> {
     pub name: &'a str,
     /// Who gives it values.
     pub kind: PointKind,
+    /// What it is for.
+    pub usage: Usage,
     /// Its engineering unit.
     pub unit: &'a str,
     /// The low end of its span.
@@ -76,6 +92,7 @@ struct Family {
 #[derive(Clone, Debug)]
 struct Traits {
     kind: PointKind,
+    usage: Usage,
     unit: Box<str>,
     span: (f64, f64),
     steps: Steps,
@@ -88,11 +105,11 @@ impl Catalog {
     pub(crate) fn of_families<'a>(families: impl Iterator<Item = (Point<'a>, u32)>) -> Self {
         let mut catalog = Self::default();
         let mut known = HashMap::new();
-        for (Point { name, kind, unit, min, max, steps, initial }, count) in families {
-            let key = (kind, unit, steps, [min, max, initial].map(f64::to_bits));
+        for (Point { name, kind, usage, unit, min, max, steps, initial }, count) in families {
+            let key = (kind, usage, unit, steps, [min, max, initial].map(f64::to_bits));
             let traits = *known.entry(key).or_insert_with(|| {
                 let (unit, span) = (unit.into(), (min, max));
-                catalog.traits.push(Traits { kind, unit, span, steps, initial });
+                catalog.traits.push(Traits { kind, usage, unit, span, steps, initial });
                 catalog.traits.len() as u32 - 1
             });
             catalog.append(name, count, traits);
@@ -113,8 +130,9 @@ impl Catalog {
         let of_kind = |&(kind, _): &(PointKind, u32)| {
             let ids = self.range_of(kind);
             if kind != wanted {
-                let (name, steps) = ("?000000000", Steps::Any);
-                let blank = Point { name, kind, unit: "", min: 0.0, max: 0.0, steps, initial: 0.0 };
+                let (name, usage, steps) = ("?000000000", Usage::Record, Steps::Any);
+                let blank =
+                    Point { name, kind, usage, unit: "", min: 0.0, max: 0.0, steps, initial: 0.0 };
                 return vec![(blank, ids.len() as u32)];
             }
             let families = self.families.iter().filter(|it| ids.contains(&it.ids.start));
@@ -154,8 +172,9 @@ impl Catalog {
     }
 
     fn member<'a>(&'a self, family: &Family, name: &'a str) -> Point<'a> {
-        let &Traits { kind, ref unit, span: (min, max), steps, initial } = self.traits_of(family);
-        Point { name, kind, unit, min, max, steps, initial }
+        let &Traits { kind, usage, ref unit, span: (min, max), steps, initial } =
+            self.traits_of(family);
+        Point { name, kind, usage, unit, min, max, steps, initial }
     }
 
     /// A point's name, for one who goes through many. Nothing stays in memory.
@@ -170,6 +189,11 @@ impl Catalog {
     /// Who gives this point its values.
     pub fn kind(&self, id: PointId) -> PointKind {
         self.traits_of(self.family_of(id)).kind
+    }
+
+    /// What this point is for.
+    pub fn usage(&self, id: PointId) -> Usage {
+        self.traits_of(self.family_of(id)).usage
     }
 
     /// The low and high ends of this point's span.

@@ -56,7 +56,7 @@ pub use blocks::{
     Tracking, Tunable, value_of,
 };
 pub use book::{Append, BookLine, OpenBooks};
-pub use catalog::{Catalog, Point, PointKind};
+pub use catalog::{Catalog, Point, PointKind, Usage};
 pub use config::{
     ConfigError, Descriptions, Diagnostic, Entries, entries, example, has_device_at, with_addresses,
 };

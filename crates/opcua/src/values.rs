@@ -129,7 +129,7 @@ mod tests {
             states,
             steers_program: false,
             moves: None,
-            parameter: false,
+            usage: None,
             role: None,
         };
         let taken = |number: f32| {

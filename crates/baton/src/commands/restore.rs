@@ -10,11 +10,11 @@ use anyhow::{Context, Result, bail, ensure};
 use baton_admin::client::{Catalog, CatalogPoint, CopyClient, LineClient, MAX_BATCH, State, Write};
 use baton_admin::files;
 use baton_control::Trip;
-use baton_model::Command;
+use baton_model::{Command, Usage};
 use serde::Serialize;
 use serde_json::json;
 
-use crate::backup::{self, Backup, Purpose};
+use crate::backup::{self, Backup};
 use crate::block_on;
 use crate::print::{self, Format, count};
 use crate::target::Target;
@@ -47,7 +47,7 @@ pub struct Args {
     format: Format,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Copy, Serialize)]
 struct Change<'a> {
     point: &'a str,
     from: Option<f64>,
@@ -105,8 +105,8 @@ fn restore(args: &Args) -> Result<(serde_json::Value, String)> {
             |point| Change { point, from: present.get(point).copied(), to: backup.points[point] };
         let (same, differing): (Vec<_>, Vec<_>) =
             names.into_iter().map(change).partition(|it| it.from == Some(it.to));
-        warn_of_outputs_that_stay(copy, &backup, &same).await?;
-        let running = motors_not_stopped(copy, &differing).await?;
+        warn_of_outputs_that_stay(copy, &backup, &only(Usage::Mode, &catalog, &same)).await?;
+        let running = motors_not_stopped(copy, &only(Usage::Trip, &catalog, &differing)).await?;
         let effects = effects(&catalog);
         let (changes, left_out): (Vec<_>, Vec<_>) = differing.into_iter().partition(|change| {
             args.with_modes
@@ -161,11 +161,10 @@ fn choose<'a>(args: &Args, backup: &'a Backup, catalog: &Catalog) -> Result<Vec<
     let known: BTreeMap<_, _> = catalog.points.iter().map(|point| (&point.name, point)).collect();
     let mut names = Vec::new();
     for (name, value) in &backup.points {
-        match purpose_if_fit(backup, known.get(name).copied(), *value) {
-            // A program's input may be a recipe, so one that differs is named later.
-            Ok(Purpose::Mode) if !args.with_modes && !known[name].steers_program => {}
+        match usage_if_fit(backup, known.get(name).copied(), *value) {
+            Ok(Usage::Mode) if !args.with_modes => {}
             // Any other cause of a trip would be a lie. It left its motor's command at stop.
-            Ok(Purpose::Trip) if Trip::of(*value) != Some(Trip::LockedOut) => {}
+            Ok(Usage::Trip) if Trip::of(*value) != Some(Trip::LockedOut) => {}
             Ok(_) => names.push(name.as_str()),
             Err(why) if args.skip_unfit => {
                 print::warning(format!("leaving out {name} = {value}: {why}"));
@@ -178,22 +177,28 @@ fn choose<'a>(args: &Args, backup: &'a Backup, catalog: &Catalog) -> Result<Vec<
     Ok(names)
 }
 
-fn purpose_if_fit(
+fn usage_if_fit(
     backup: &Backup,
     point: Option<&CatalogPoint>,
     value: f64,
-) -> Result<Purpose, String> {
+) -> Result<Usage, String> {
     let point = point.ok_or("there is no such point")?;
     backup.check_meaning(&point.name, backup::meaning(point, value))?;
     point.domain().admit(value).map_err(|misfit| format!("it {misfit}"))?;
-    let purpose = backup::purpose(point).filter(|&purpose| purpose != Purpose::Record);
-    match purpose.ok_or("it is not a setting")? {
-        Purpose::Trip if value == 0.0 => Err("a restore resets no trip".into()),
-        purpose => Ok(purpose),
+    let usage = backup::usage(point).filter(|&usage| usage != Usage::Record);
+    match usage.ok_or("it is not a setting")? {
+        Usage::Trip if value == 0.0 => Err("a restore resets no trip".into()),
+        usage => Ok(usage),
     }
 }
 
-/// Of the motors that these changes would lock out.
+fn only<'a>(usage: Usage, catalog: &Catalog, changes: &[Change<'a>]) -> Vec<Change<'a>> {
+    let points = catalog.points.iter().filter(|it| backup::usage(it) == Some(usage));
+    let names = BTreeSet::from_iter(points.map(|it| &*it.name));
+    changes.iter().filter(|it| names.contains(it.point)).copied().collect()
+}
+
+/// Of the motors that these trips would lock out.
 async fn motors_not_stopped(copy: &CopyClient, changes: &[Change<'_>]) -> Result<BTreeSet<String>> {
     let command = |change: &Change| Some(format!("{}.CMD", change.point.strip_suffix(".TRIP")?));
     let commands = Vec::from_iter(changes.iter().filter_map(command));

@@ -32,11 +32,7 @@ pub fn part(service: &Service, tags: &str) -> Body {
 }
 
 fn uses(line: &Line) -> Uses {
-    Uses {
-        moving: line.points_that_move(),
-        steering: line.points_that_steer_programs(),
-        parameters: line.recipe_parameters().collect(),
-    }
+    Uses { moving: line.points_that_move(), steering: line.points_that_steer_programs() }
 }
 
 /// In requests. It is made after its request has been served, and so must be paid for beforehand.
@@ -58,11 +54,10 @@ pub fn body(service: Service) -> Body {
     Body::from_stream(futures_util::stream::iter(pieces.map(Ok::<_, Infallible>)))
 }
 
-/// What written points are for.
+/// What goes by written points.
 struct Uses {
     moving: BTreeMap<PointId, ActuatorId>,
     steering: BTreeSet<PointId>,
-    parameters: BTreeSet<PointId>,
 }
 
 fn piece(service: &Service, start: usize, uses: &Uses) -> String {
@@ -91,13 +86,13 @@ fn point(service: &Service, id: PointId, uses: &Uses) -> CatalogPoint {
         states,
         steers_program: uses.steering.contains(&id),
         moves: uses.moving.get(&id).map(|it| service.line().actuators[it.index()].name.clone()),
-        parameter: uses.parameters.contains(&id),
+        usage: (kind == Kind::Written).then(|| catalog.usage(id)),
         role,
     }
 }
 
 fn count(tally: AlarmTally) -> CatalogPoint {
-    let (unit, min, choices, states, steers_program, moves, parameter, role) = Default::default();
+    let (unit, min, choices, states, steers_program, moves, usage, role) = Default::default();
     let (name, description, kind, max) =
         (tally.name(), tally.description(), Kind::Computed, MANY_ALARMS);
     CatalogPoint {
@@ -112,7 +107,7 @@ fn count(tally: AlarmTally) -> CatalogPoint {
         states,
         steers_program,
         moves,
-        parameter,
+        usage,
         role,
     }
 }

@@ -2,13 +2,15 @@
 
 use super::conditions::{Threshold, Watched};
 use super::error::{Checked, require};
-use super::families::{self, Family, Scale};
+use super::families::{self, COMPUTED, Family, Scale, written};
 use super::file::{self, Name, Number, Positive, Safe};
 use super::names::{self, Pattern};
 use super::programs::{self, Programs};
 use super::scope::Unit;
 use crate::strict::Pair;
-use crate::{Actuator, Alarm, Catalog, Command, Journal, Line, Mode, Motor, PointKind, Steps};
+use crate::{
+    Actuator, Alarm, Catalog, Command, Journal, Line, Mode, Motor, PointKind, Steps, Usage,
+};
 
 /// A command for all of a gateway's actuators must fit in one message.
 const MAX_ACTUATORS: usize = 4_000;
@@ -100,21 +102,21 @@ fn actuators(unit: &Unit<'_>, table: &file::Actuator, line: &mut Line) -> Checke
 }
 
 fn points<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
-    let mut declare = |at: &'a Name, kind, scale: Scale<'a>, initial: Option<Number>| {
+    let mut declare = |at: &'a Name, (kind, usage), scale: Scale<'a>, initial: Option<Number>| {
         let pattern = Pattern::parse(at)?;
         let (first, count) = (unit.tag(pattern.first()), pattern.count());
         let initial = initial.map_or(scale.min, |number| number.0);
-        families.push(Family { at, first, count, kind, scale, initial });
+        families.push(Family { at, first, count, kind, usage, scale, initial });
         Checked::Ok(())
     };
     for file::Point { name, unit, span, initial, .. } in &unit.table.points {
-        declare(name, PointKind::Written, Scale::new(name, unit, *span)?, *initial)?;
+        declare(name, written(Usage::Setting), Scale::new(name, unit, *span)?, *initial)?;
     }
     for file::Calculation { name, unit, span, .. } in &unit.table.calculations {
         names::plain(name)?;
-        declare(name, PointKind::Computed, Scale::new(name, unit, *span)?, None)?;
+        declare(name, COMPUTED, Scale::new(name, unit, *span)?, None)?;
     }
-    let measured = PointKind::Measured(unit.gateway);
+    let measured = (PointKind::Measured(unit.gateway), Usage::Record);
     for file::Sensor { name, unit, span, .. } in &unit.table.sensors {
         declare(name, measured, Scale::new(name, unit, *span)?, None)?;
     }
@@ -176,15 +178,15 @@ fn alarm_tuning<'a>(
             Scale { min: -file::LARGEST, steps: Steps::Any, ..Scale::up_to(file::LARGEST) }
         }
     };
-    block.written("LIMIT", scale, limit);
+    block.written("LIMIT", Usage::Setting, scale, limit);
     block.slack("DEADBAND", (scale.unit, (scale.max - scale.min) / TUNING_RANGE), table.deadband);
     Ok(())
 }
 
 fn journal<'a>(at: &'a Name, first: &str) -> Family<'a> {
     let scale = Scale { min: Journal::BLANK, ..Scale::up_to(LARGEST_WHOLE) };
-    let (kind, count) = (PointKind::Written, Journal::LENGTH);
-    Family { at, first: first.into(), count, kind, scale, initial: Journal::BLANK }
+    let ((kind, usage), count) = (written(Usage::Record), Journal::LENGTH);
+    Family { at, first: first.into(), count, kind, usage, scale, initial: Journal::BLANK }
 }
 
 /// Declares the points that one block brings with it.
@@ -206,10 +208,15 @@ impl<'a, 'b> Block<'a, 'b> {
         };
         let output_limits = table.output_limits.map(|ends| Pair(ends.0.map(|end| Number(end.0))));
         let output = limited(Scale::PERCENT, output_limits)?;
-        self.written("SP", limited(measured, table.setpoint_limits)?, table.setpoint.0);
+        self.written(
+            "SP",
+            Usage::Setting,
+            limited(measured, table.setpoint_limits)?,
+            table.setpoint.0,
+        );
         let modes = Scale::choices(&Mode::NAMES[..=highest as usize]);
-        self.written("MODE", modes, table.mode.unwrap_or(highest).value());
-        self.written("MAN", output, output.min);
+        self.written("MODE", Usage::Mode, modes, table.mode.unwrap_or(highest).value());
+        self.written("MAN", Usage::Mode, output, output.min);
         self.tuning("GAIN", "", Some(table.gain));
         self.tuning("TI", "s", table.integral_s);
         self.tuning("TD", "s", table.derivative_s);
@@ -222,7 +229,12 @@ impl<'a, 'b> Block<'a, 'b> {
             } else {
                 (end.min(0.0), end.max(0.0))
             };
-            self.written("FF", Scale { unit: "", min, max, steps: Steps::Any }, gain);
+            self.written(
+                "FF",
+                Usage::Setting,
+                Scale { unit: "", min, max, steps: Steps::Any },
+                gain,
+            );
         }
         if let Some(file::Ratio { of, initial, limits }) = &table.ratio {
             let scale = Scale::new(at, "", *limits)?;
@@ -232,10 +244,12 @@ impl<'a, 'b> Block<'a, 'b> {
                 "a ratio is set either by operators or by a master",
                 "give it `initial`, or give the loop `master`"
             );
-            initial.iter().for_each(|initial| self.written("RATIO", scale, initial.0));
+            initial
+                .iter()
+                .for_each(|initial| self.written("RATIO", Usage::Setting, scale, initial.0));
         }
         if table.latch {
-            self.written("HELD", Scale::choices(FLAG), 0.0);
+            self.written("HELD", Usage::Record, Scale::choices(FLAG), 0.0);
         }
         self.computed("OUT", Scale::PERCENT);
         self.computed("WSP", measured);
@@ -250,6 +264,7 @@ impl<'a, 'b> Block<'a, 'b> {
         if let Some(Positive(delay)) = table.dead_time_s {
             self.written(
                 "DELAY",
+                Usage::Setting,
                 Scale { unit: "s", min: 0.0, max: 2.0 * delay, steps: Steps::Any },
                 delay,
             );
@@ -259,33 +274,48 @@ impl<'a, 'b> Block<'a, 'b> {
     fn motor(mut self, table: &file::Motor) {
         let highest = if table.auto.is_some() { Command::Auto } else { Command::Run };
         let command = table.command.unwrap_or(Command::Stop);
-        self.written("CMD", Scale::choices(&Command::NAMES[..=highest as usize]), command.value());
+        self.written(
+            "CMD",
+            Usage::Mode,
+            Scale::choices(&Command::NAMES[..=highest as usize]),
+            command.value(),
+        );
         let trips = Scale::up_to(Motor::FIRST_INTERLOCK + Motor::MAX_INTERLOCKS as u8);
-        self.written("TRIP", trips, 0.0);
-        self.written("LOCKED", trips, 0.0);
+        self.written("TRIP", Usage::Trip, trips, 0.0);
+        self.written("LOCKED", Usage::Record, trips, 0.0);
         // Earlier releases kept it only for automatic motors. Any other may be running without it.
         let is_held = command == Command::Stop && table.auto.is_some();
-        self.written("HELD", Scale::choices(FLAG), u8::from(is_held).into());
+        self.written("HELD", Usage::Record, Scale::choices(FLAG), u8::from(is_held).into());
         if table.auto.is_some() {
-            self.written("ON", Scale::choices(FLAG), 0.0);
+            self.written("ON", Usage::Record, Scale::choices(FLAG), 0.0);
         }
         self.computed("STATE", Scale::choices(Motor::STATES));
     }
 
     fn alarm(mut self) {
         let hours = Scale { unit: "h", min: 0.0, max: Alarm::LONGEST_SHELF_H, steps: Steps::Any };
-        self.written("ACTIVE", Scale::choices(&["clear", "active", "suppressed"]), 0.0);
-        self.written("ACKED", Scale::choices(FLAG), 1.0);
-        self.written("SHELVE", hours, 0.0);
-        self.written("SHELVED", hours, 0.0);
-        self.written("TAKEN", Scale { min: Alarm::AWAITS_ACKNOWLEDGEMENT, ..hours }, 0.0);
+        self.written(
+            "ACTIVE",
+            Usage::Record,
+            Scale::choices(&["clear", "active", "suppressed"]),
+            0.0,
+        );
+        self.written("ACKED", Usage::Record, Scale::choices(FLAG), 1.0);
+        self.written("SHELVE", Usage::Record, hours, 0.0);
+        self.written("SHELVED", Usage::Record, hours, 0.0);
+        self.written(
+            "TAKEN",
+            Usage::Record,
+            Scale { min: Alarm::AWAITS_ACKNOWLEDGEMENT, ..hours },
+            0.0,
+        );
     }
 
     fn tuning(&mut self, suffix: &str, unit: &'a str, value: Option<Positive>) {
         if let Some(Positive(value)) = value {
             let (min, max) = (value / TUNING_RANGE, value * TUNING_RANGE);
             let scale = Scale { unit, min, max, steps: Steps::Any };
-            self.written(suffix, scale, value);
+            self.written(suffix, Usage::Setting, scale, value);
         }
     }
 
@@ -298,20 +328,31 @@ impl<'a, 'b> Block<'a, 'b> {
     ) {
         if let Some(file::NotNegative(value)) = value {
             let max = roomy.max(value * TUNING_RANGE);
-            self.written(suffix, Scale { unit, min: 0.0, max, steps: Steps::Any }, value);
+            self.written(
+                suffix,
+                Usage::Setting,
+                Scale { unit, min: 0.0, max, steps: Steps::Any },
+                value,
+            );
         }
     }
 
-    fn written(&mut self, suffix: &str, scale: Scale<'a>, initial: f64) {
-        self.point(suffix, PointKind::Written, scale, initial);
+    fn written(&mut self, suffix: &str, usage: Usage, scale: Scale<'a>, initial: f64) {
+        self.point(suffix, written(usage), scale, initial);
     }
 
     fn computed(&mut self, suffix: &str, scale: Scale<'a>) {
-        self.point(suffix, PointKind::Computed, scale, scale.min);
+        self.point(suffix, COMPUTED, scale, scale.min);
     }
 
-    fn point(&mut self, suffix: &str, kind: PointKind, scale: Scale<'a>, initial: f64) {
+    fn point(
+        &mut self,
+        suffix: &str,
+        (kind, usage): (PointKind, Usage),
+        scale: Scale<'a>,
+        initial: f64,
+    ) {
         let first = format!("{}.{suffix}", self.tag);
-        self.families.push(Family { at: self.at, first, count: 1, kind, scale, initial });
+        self.families.push(Family { at: self.at, first, count: 1, kind, usage, scale, initial });
     }
 }

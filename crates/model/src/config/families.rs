@@ -3,7 +3,7 @@
 use super::error::{Checked, Mistake, require};
 use super::file::{Name, Number};
 use crate::strict::Pair;
-use crate::{Catalog, Line, Point, PointId, PointKind, Steps};
+use crate::{Catalog, Line, Point, PointId, PointKind, Steps, Usage};
 
 const MAX_POINTS: u64 = 5_000_000;
 
@@ -13,8 +13,17 @@ pub struct Family<'a> {
     pub first: String,
     pub count: u32,
     pub kind: PointKind,
+    pub usage: Usage,
     pub scale: Scale<'a>,
     pub initial: f64,
+}
+
+/// The kind and the usage of a point that control computes.
+pub const COMPUTED: (PointKind, Usage) = (PointKind::Computed, Usage::Record);
+
+/// The same for one that is written.
+pub const fn written(usage: Usage) -> (PointKind, Usage) {
+    (PointKind::Written, usage)
 }
 
 impl Family<'_> {
@@ -62,7 +71,8 @@ impl<'a> Scale<'a> {
 pub fn number(families: &mut [Family<'_>]) -> Checked<Catalog> {
     families.sort_by_key(|family| family.kind);
     let (mut total, most_written) = (0, Line::MOST_WRITTEN_POINTS);
-    for &Family { at, ref first, count, kind, scale: Scale { min, max, .. }, initial } in &*families
+    for &Family { at, ref first, count, kind, scale: Scale { min, max, .. }, initial, .. } in
+        &*families
     {
         total += u64::from(count);
         require!(total <= MAX_POINTS, at, "too many points", "keep to {MAX_POINTS}");
@@ -81,8 +91,8 @@ pub fn number(families: &mut [Family<'_>]) -> Checked<Catalog> {
         );
     }
     let catalog = Catalog::of_families(families.iter().map(|family| {
-        let Family { kind, scale: Scale { unit, min, max, steps }, initial, .. } = *family;
-        (Point { name: &family.first, kind, unit, min, max, steps, initial }, family.count)
+        let Family { kind, usage, scale: Scale { unit, min, max, steps }, initial, .. } = *family;
+        (Point { name: &family.first, kind, usage, unit, min, max, steps, initial }, family.count)
     }));
     match catalog.duplicate() {
         Some(id) => Err(duplicate(&catalog, families, id)),

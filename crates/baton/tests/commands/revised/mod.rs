@@ -3,6 +3,7 @@
 mod following;
 mod forecasts;
 mod meanings;
+mod usages;
 
 use std::fs;
 

@@ -5,14 +5,14 @@ use strum::VariantNames;
 
 use super::super::declare::LARGEST_WHOLE;
 use super::super::error::{Checked, require};
-use super::super::families::{Family, Scale};
+use super::super::families::{COMPUTED, Family, Scale, written};
 use super::super::file::{self, LARGEST, Name};
 use super::super::names::{self, Pattern};
 use super::super::scope::Unit;
 use super::{Programs, bind, recipes, scale_of};
 use crate::{
-    Alarm, BatchPoints, BatchState, BatchUnit, Binding, Comparison, HoldCause, Line, Phase,
-    PointKind, Prompt, Steps,
+    Alarm, BatchPoints, BatchState, BatchUnit, Binding, Comparison, HoldCause, Line, Phase, Prompt,
+    Steps, Usage,
 };
 
 const ANY: Scale<'_> = Scale { unit: "", min: -LARGEST, max: LARGEST, steps: Steps::Any };
@@ -31,10 +31,10 @@ pub fn declare<'a>(
     if !unit.table.makes_batches() {
         return Ok(());
     }
-    let mut declare = |at: &'a Name, tag: String, kind, scale: Scale<'a>, initial| {
-        families.push(Family { at, first: unit.tag(tag), count: 1, kind, scale, initial });
+    let mut declare = |at: &'a Name, tag: String, (kind, usage), scale: Scale<'a>, initial| {
+        families.push(Family { at, first: unit.tag(tag), count: 1, kind, usage, scale, initial });
     };
-    let (written, computed) = (PointKind::Written, PointKind::Computed);
+    let (order, computed) = (written(Usage::Record), COMPUTED);
     let (state, number) =
         (Scale::choices(BatchState::VARIANTS), Scale::up_to(BatchUnit::LAST_NUMBER));
     for table in &unit.table.phases {
@@ -55,20 +55,26 @@ pub fn declare<'a>(
         }
     }
     for file::Recipe { name: recipe, parameters, steps } in &unit.table.recipes {
-        declare(recipe, format!("{}.START", plain(recipe)?), written, number, 0.0);
+        declare(recipe, format!("{}.START", plain(recipe)?), order, number, 0.0);
         for file::Point { name, unit, span, initial, .. } in parameters {
             let (tag, scale) =
                 (format!("{recipe}.{}", plain(name)?), Scale::new(name, unit, *span)?);
-            declare(name, tag, written, scale, initial.map_or(scale.min, |it| it.0));
+            declare(
+                name,
+                tag,
+                written(Usage::Setting),
+                scale,
+                initial.map_or(scale.min, |it| it.0),
+            );
         }
         for file::Step { name, .. } in steps {
             declare(name, format!("{recipe}-{}.STATE", plain(name)?), computed, state, 0.0);
         }
     }
     let own = [
-        (&["HOLD", "STOP", "ABORT"][..], written, number),
-        (&["RESTART", "PROMPT"], written, Scale::up_to(LARGEST_WHOLE)),
-        (&["ANSWER"], written, ANY),
+        (&["HOLD", "STOP", "ABORT"][..], order, number),
+        (&["RESTART", "PROMPT"], order, Scale::up_to(LARGEST_WHOLE)),
+        (&["ANSWER"], order, ANY),
         (&["NUMBER"], computed, number),
         (&["STATE"], computed, state),
         (&["CAUSE"], computed, Scale::choices(HoldCause::VARIANTS)),

@@ -12,13 +12,13 @@ use baton_logic::{External, Kind, Role, Scalar, Source, Variable};
 pub use bind::resolve;
 
 use super::error::{Checked, Mistake};
-use super::families::{Family, Scale};
+use super::families::{COMPUTED, Family, Scale, written};
 use super::file::{self, LARGEST};
 use super::names::{self, Pattern};
 use super::scope::Unit;
 use super::sources::{STRUCTURED_TEXT, key_of};
 use crate::fingerprint::fingerprint;
-use crate::{PointKind, Sources, Steps, Stop, value_of};
+use crate::{Sources, Steps, Stop, Usage, value_of};
 
 /// So many of a program's own variables are points, for the console. Each takes a share of the displayed values.
 const MOST_VISIBLE: usize = 64;
@@ -68,15 +68,15 @@ impl Programs {
         families: &mut Vec<Family<'a>>,
     ) {
         let (at, tag, code) = (&table.name, unit.tag(&table.name), &self.get(table).code);
-        let mut declare = |first, kind, scale, initial| {
-            families.push(Family { at, first, count: 1, kind, scale, initial });
+        let mut declare = |first, (kind, usage), scale, initial| {
+            families.push(Family { at, first, count: 1, kind, usage, scale, initial });
         };
         let stops = Scale { min: Stop::SPAN.0, ..Scale::up_to(Stop::SPAN.1) };
         for suffix in ["CODE", "LOCKED"] {
-            declare(format!("{}.{suffix}", alarm_tag(&tag)), PointKind::Written, stops, 0.0);
+            declare(format!("{}.{suffix}", alarm_tag(&tag)), written(Usage::Record), stops, 0.0);
         }
         for external in code.externals().iter().filter(|it| is_own_actuator(unit, it)) {
-            declare(format!("{tag}.{}", external.name), PointKind::Computed, Scale::PERCENT, 0.0);
+            declare(format!("{tag}.{}", external.name), COMPUTED, Scale::PERCENT, 0.0);
         }
         let initial = code.initial();
         for (_, variable) in published(code) {
@@ -84,9 +84,9 @@ impl Programs {
             let shown = variable.kind.scalar().zip(variable.number(&initial));
             match shown.filter(|_| variable.role == Role::Input) {
                 Some((scalar, initial)) => {
-                    declare(name, PointKind::Written, scale, value_of(scalar, initial))
+                    declare(name, written(Usage::Setting), scale, value_of(scalar, initial))
                 }
-                None => declare(name, PointKind::Computed, scale, scale.min),
+                None => declare(name, COMPUTED, scale, scale.min),
             }
         }
     }

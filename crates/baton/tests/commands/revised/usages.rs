@@ -1,0 +1,18 @@
+//! A backup goes by what a point is for, whatever it is called.
+
+use super::Skid;
+
+#[test]
+fn parameters_and_inputs_with_the_names_of_blocks_points_are_backed_up_and_restored() {
+    let skid = Skid::start();
+    let site = skid.site();
+    let more = ["TRIP", "MODE", "MAN"].map(|it| format!("{{ name = '{it}', span = [0, 9] }}, "));
+    skid.edit("Feed : Stuff;", "Feed : Stuff; TRIP : INT;");
+    skid.revise("parameters = [", &format!("parameters = [{}", more.concat()));
+    site.ok("backup saved.json");
+    site.ok("set T-GLUE.TRIP=3 T-MIX.TRIP=4");
+    site.ok("restore saved.json");
+    assert_eq!(["T-GLUE.TRIP", "T-MIX.TRIP"].map(|it| site.value(it)), [0.0, 4.0]);
+    site.ok("restore saved.json --with-modes");
+    assert_eq!(site.value("T-MIX.TRIP"), 0.0);
+}
