@@ -454,6 +454,7 @@ mod tests {
                     revision: baton_model::RevisionId::OF_A_FILE,
                     gateway,
                     id,
+                    state: baton_control::Section::new(&line, gateway).blank().into(),
                     parent,
                     step,
                     is_refreshed: true,

@@ -7,7 +7,7 @@ use baton_admin::init::LineFile;
 use baton_sim::{Edit, Editor, Replacement};
 use fastrand::Rng;
 
-use super::{APPLY, FILES, Skid};
+use super::{APPLY, Skid};
 
 const EDITS: &[Edit] = &[
     &[["LEVEL > 95", "LEVEL > 50"]],
