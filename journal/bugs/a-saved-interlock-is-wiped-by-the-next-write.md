@@ -6,8 +6,8 @@
 
 **Cause.** A step takes all new writes before any block runs.
 
-**Fix.** None yet, and none was tried.
+**Fix.** Interlocks, tracking and alarms test their condition after each write that the step takes (`Test::has_held`). A motor counts only those since it had its command. To keep the halting value for one more cycle was argued, and not built: it would tear a batch that clears the interlock and starts the motor.
 
-**Test.** `a_saved_interlock_is_wiped_by_the_next_write`, which is expected to fail.
+**Test.** `pulsed_halts.rs`.
 
-**Cost.** None.
+**Cost.** A holder keeps the last 32 writes of each such point. An expression's inputs have only those, and [not the log's last halts](a-snapshot-hides-a-pulsed-abort.md), since no copy can tell which of their values halt.

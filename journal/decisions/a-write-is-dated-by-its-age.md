@@ -1,5 +1,7 @@
 # A write is dated by its age
 
+[Witnesses](a-write-has-witnesses.md) have replaced this.
+
 **Choice.** A write lifts [a pin](a-halt-pins-its-point.md) if its copy had a later stamp of the gateway. Failing that, the holder asks every copy how old the write is, and counts back from the present scan by the oldest answer. A date that is counted on from an old stamp can now only keep a halt.
 
 ## The problem

@@ -12,7 +12,6 @@ pub mod ceiling;
 pub mod chain;
 pub mod claims;
 pub mod commit;
-pub mod dating;
 pub mod drift;
 pub mod ending;
 pub mod eras;
@@ -35,6 +34,7 @@ pub mod standing_in;
 pub mod surveys;
 pub mod token;
 pub mod vouching;
+pub mod witnesses;
 
 mod explore;
 mod faults;

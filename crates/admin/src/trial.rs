@@ -205,6 +205,7 @@ impl<'a> Trial<'a> {
                 is_new: self.life == 1,
             },
             sample_age: Duration::ZERO,
+            made_at: Default::default(),
             downtime: Duration::ZERO,
             remote: section
                 .remote_points()

@@ -73,6 +73,7 @@ impl Gateway {
                 is_new: true,
             },
             sample_age: Duration::ZERO,
+            made_at: Default::default(),
             downtime: Duration::ZERO,
             remote: vec![None::<Aged>; self.section.remote_points().count()],
             offers: Vec::new(),

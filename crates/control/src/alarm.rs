@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 use crate::State;
 use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
-use crate::scan::{Millis, Order, Scan};
+use crate::scan::{Millis, Order, Scan, Turn};
 use crate::state::Cell;
 use crate::watch::{Timer, Watch};
 
@@ -115,6 +115,7 @@ impl AlarmBlock {
     pub fn new(layout: &mut Layout<'_>, number: u16, config: &Alarm) -> Self {
         let _named = layout.name(Scope::Alarm(config));
         let mut when = Watch::new(layout, &config.when);
+        when.test.watch_each_write(layout);
         when.test.movable_limit = config.limit.map(|point| layout.slot(point));
         Self {
             number,
@@ -252,7 +253,9 @@ impl AlarmBlock {
         if !was_active && self.when.is_first_since_loss(scan) {
             self.changing.preset(scan, delay_s);
         }
-        let holds = self.when.check(scan, deadband, true);
+        let has_held =
+            !was_active && !scan.is_start && self.when.test.has_held(scan, Turn::default());
+        let holds = self.when.check(scan, deadband, true).map(|it| it || has_held);
         let suppressed = self.unless.as_ref().map_or(Some(false), |it| it.check(scan, 0.0, false));
         let suppressed = suppressed.unwrap_or(before == SUPPRESSED);
         // A reading in doubt neither starts the delay nor starts it again.

@@ -14,7 +14,6 @@ mod blocks;
 mod calculation;
 mod carry;
 pub mod codes;
-mod dating;
 mod dynamics;
 mod force;
 mod journal;

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 use crate::carry::Scope;
 use crate::layout::{Author, Layout, Signal, Slot};
 use crate::order::Halt;
-use crate::scan::{Millis, Room, Scan};
+use crate::scan::{Millis, Room, Scan, Turn};
 use crate::state::Cell;
 use crate::watch::{GRACE_S, Guards, Timer, Verdict, Watch};
 use crate::{Latches, Shown, State};
@@ -223,13 +223,25 @@ impl MotorBlock {
         [&self.command, &self.trip].iter().any(|it| it.is_news(scan) && scan.is_written(it.mark))
     }
 
+    /// From which of this step's turns on it has had its command. A program gives one after all of them.
+    fn commanded_since(&self, scan: &Scan<'_>) -> Option<Turn> {
+        let was_stopped = Command::of(self.command.point.value(scan.before)) == Command::Stop;
+        match scan.write(self.command.point) {
+            Some(written) if scan.is_start => Some(written.turn),
+            Some(written) if was_stopped || self.command.is_news(scan) => Some(written.since),
+            None if was_stopped && self.forced(scan) != Some(true) || scan.is_start => None,
+            _ => Some(Turn::default()),
+        }
+    }
+
     pub fn run(&self, scan: &mut Scan<'_>) {
         self.take_programs_order(scan);
         self.take_force_to_stop(scan);
         let (upset, is_known) = (scan.upset(self.actuator), scan.get(self.state).is_some());
         let is_long_lost = self.lost.has_lasted(scan, upset.is_lost, GRACE_S);
         scan.set(self.is_sound, !upset.is_lost);
-        let (interlocks, permissives) = (self.interlocks.check(scan), self.permissives.check(scan));
+        let interlocks = self.interlocks.check_since(scan, self.commanded_since(scan));
+        let permissives = self.permissives.check(scan);
         if let Some(cause) = self.trip_before_the_start(scan) {
             self.latch(scan, Some(cause));
         }

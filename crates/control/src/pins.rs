@@ -1,14 +1,14 @@
 //! Gives a halt that has gone round the log its place in the log's order.
 //!
 //! Such a halt is a survivor's, or could not be saved. The log may still bring writes from before it, and cannot refuse
-//! them. So the halt *pins* its point: until the log shows the halt's own entry, only a write that is dated later counts.
-//! From that entry on, positions decide again.
+//! them. So the halt *pins* its point: until the log shows the halt's own entry, only a later write counts, as its
+//! [`Witnesses`] or an order's date show. From that entry on, positions decide again.
 //!
 //! A key that leaves its pin is [spent](crate::spent).
 
 use std::collections::BTreeMap;
 
-use baton_model::{Halts, KeyId, PointId, fingerprint_of_bytes};
+use baton_model::{DriveTime, Epoch, Halts, KeyId, PointId, Witnesses, fingerprint_of_bytes};
 
 use crate::carry::Scope;
 use crate::layout::Layout;
@@ -40,10 +40,17 @@ struct Pin {
     key: Cell<u64>,
     /// [When](SpentKeys::now) that key came.
     keyed_at: [Cell<u64>; 2],
-    /// The index of a write that the state has passed, and that may yet lift the halt by its age.
-    undecided: Cell<u64>,
+    /// The two halves of the [`DriveTime`] of the step that set `at`. Protocol 14 has the first word, and no use for it.
+    made_at: [Cell<u64>; 2],
     /// Stands for its point's name, which no revision changes. It is never zero.
     tag: u64,
+}
+
+impl Pin {
+    fn made_at(&self, state: &State) -> DriveTime {
+        let [micros, epoch] = self.made_at.map(|it| state.get(it));
+        DriveTime { epoch: Epoch(epoch), micros }
+    }
 }
 
 impl Pins {
@@ -58,7 +65,7 @@ impl Pins {
                 at: layout.cell(),
                 is_survivors: layout.cell(),
                 key: layout.cell(),
-                undecided: layout.cell(),
+                made_at: [layout.cell(), layout.added_cell()],
                 keyed_at: [layout.cell(), layout.cell()],
                 tag: fingerprint_of_bytes(layout.line.catalog.point(point).name.as_bytes()) | 1,
             });
@@ -107,13 +114,29 @@ impl Pins {
             && self.halts.halts(point, value, value)
     }
 
-    pub fn is_undecided(&self, state: &State, point: PointId, index: u64) -> bool {
-        index != 0 && self.pins.get(&point).is_some_and(|pin| state.get(pin.undecided) == index)
+    /// Whether a write that has these witnesses is later than the point's last such halt. The point has last had a
+    /// survivor's write under the `token` of this number.
+    pub fn precedes(
+        &self,
+        state: &State,
+        point: PointId,
+        token: u32,
+        witnesses: &Witnesses,
+    ) -> bool {
+        self.pins.get(&point).is_none_or(|pin| {
+            witnesses.follow(pin.made_at(state))
+                || state.get(pin.is_survivors) && (1..=witnesses.last_token).contains(&token)
+        })
     }
 
-    pub fn set_undecided(&self, scan: &mut Scan<'_>, point: PointId, index: Option<u64>) {
-        let Some(pin) = self.pins.get(&point) else { return };
-        scan.set(pin.undecided, index.unwrap_or(0));
+    /// Whether the point's last such halt is known to be from before this epoch.
+    pub fn predates(&self, state: &State, point: PointId, epoch: Epoch) -> bool {
+        self.pins.get(&point).is_some_and(|it| (Epoch(1)..epoch).contains(&it.made_at(state).epoch))
+    }
+
+    /// Whether this value halts all that any other of the point's does.
+    pub fn lifts_nothing(&self, point: PointId, value: f64) -> bool {
+        self.halts.readers_of(point).next().is_some() && !self.halts.may_lift(point, value)
     }
 
     /// The section takes this change of a point.
@@ -134,6 +157,11 @@ impl Pins {
         }
         for pin in self.halted_by(point, to) {
             scan.set(pin.at, scan.now);
+            let ([micros, epoch], made_at) = (pin.made_at, scan.step.made_at);
+            if epoch.exists() {
+                scan.set(micros, made_at.micros);
+                scan.set(epoch, made_at.epoch.0);
+            }
             scan.set(pin.is_survivors, route == Route::Survivor);
         }
     }

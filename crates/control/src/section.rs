@@ -20,7 +20,6 @@ use crate::alarm::AlarmBlock;
 use crate::alarm_queue::AlarmQueue;
 use crate::blocks::Block;
 use crate::carry::{Naming, Scope};
-use crate::dating;
 use crate::force::Forces;
 use crate::layout::{Author, Held, Layout, Mirror, Signal, Slot, Source};
 use crate::motor::MotorBlock;
@@ -510,13 +509,12 @@ impl Section {
             let author = if held.value == value { author } else { held.author };
             return slot.set(&mut scan.next.state, Held { author, serial, ..held });
         }
-        self.pins.set_undecided(scan, point, None);
         let is_later =
-            matches!(route, Route::Unsaved(_)) || self.follows_any_pin(scan, point, offer);
+            matches!(route, Route::Unsaved(_)) || self.follows_any_pin(scan, (point, held), offer);
         if !is_later && self.pins.holds(scan, point, held.value) {
-            // Control takes the write back, and so saves the halt after it.
-            return slot
-                .set(&mut scan.next.state, Held { author: Author::Control, serial, ..held });
+            // Control saves the halt after the write.
+            let value = if self.pins.lifts_nothing(point, value) { value } else { held.value };
+            return slot.set(&mut scan.next.state, Held { value, author: Author::Control, serial });
         }
         self.pins.note(scan, point, [held.value, value], route);
         let issued = self.issued(scan, setting.issued().filter(|_| is_later));
@@ -537,26 +535,26 @@ impl Section {
     }
 
     /// Whether a write is known to be later than the point's last halt that went round the log.
-    fn follows_any_pin(&self, scan: &mut Scan<'_>, point: PointId, offer: &Offer) -> bool {
-        let halted_at = self.pins.bar(&scan.next.state, point, offer.route);
+    fn follows_any_pin(
+        &self,
+        scan: &Scan<'_>,
+        (point, held): (PointId, Held),
+        offer: &Offer,
+    ) -> bool {
+        let (state, token) = (&scan.next.state, held.serial.token);
+        // A survivor's next write may come only as its merge.
+        let route = if offer.setting.serial > held.serial { Route::Survivor } else { offer.route };
+        let halted_at = self.pins.bar(state, point, route);
         let time_of = |date| Some(scan.ago(self.relief.age_of(scan, date)?));
-        if halted_at == 0 || offer.setting.issued().and_then(time_of) >= Some(halted_at) {
-            return true;
+        match &offer.witnesses {
+            _ if halted_at == 0 => true,
+            Some(witnesses) => self.pins.precedes(state, point, token, witnesses),
+            // A survivor's write has a date only for as long as its token lasts.
+            None => offer.setting.issued().is_some_and(|date| {
+                time_of(date) >= Some(halted_at)
+                    || offer.route == Route::Survivor
+                        && self.pins.predates(state, point, scan.step.made_at.epoch)
+            }),
         }
-        let dates = offer.reckoned.iter().copied().filter_map(time_of);
-        let dates = dates.clone().min().zip(dates.max());
-        if let Some(is_later) = dates.and_then(|it| dating::is_later(&self.timing, it, halted_at)) {
-            return is_later;
-        }
-        let held = self.read(&scan.next.state, point).filter(|&it| it != offer.setting.value);
-        if offer.reckoned.is_empty() || !held.is_some_and(|it| self.pins.holds(scan, point, it)) {
-            return false;
-        }
-        let is_later = offer.age.is_some_and(|age| scan.ago(age) >= halted_at);
-        if !is_later && !offer.is_age_final {
-            self.pins.set_undecided(scan, point, Some(offer.setting.position.index));
-            scan.next.undecided.push((point, offer.setting.position));
-        }
-        is_later
     }
 }

@@ -4,10 +4,9 @@
 //! replies. This is where a holder finds what the state lacks of the log, and what the log lacks of the state.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use baton_model::{
-    Alarm, Catalog, Halts, Issued, KeyId, LogPosition, PointId, Serial, Setting, Writer, Writes,
+    Alarm, Catalog, Halts, KeyId, LogPosition, PointId, Serial, Setting, Witnesses, Writer, Writes,
 };
 use fixedbitset::FixedBitSet;
 
@@ -30,16 +29,12 @@ pub struct Offer {
     pub setting: Setting,
     /// How it has come.
     pub route: Route,
-    /// The longest ago that it can have been given, if the holder has asked.
-    pub age: Option<Duration>,
-    /// Whether it can learn no better.
-    pub is_age_final: bool,
     /// The first write that it only repeats, if the section has missed that one too.
     pub(crate) repeats: Option<Turn>,
     /// The clients' writes that it has replaced before the section could take them, if the point's block is shown those.
     pub(crate) hidden: Vec<Setting>,
-    /// Its [reckoned](Issued::reckoned) dates.
-    pub(crate) reckoned: Vec<Issued>,
+    /// Its place among the steps, if it could lift a halt.
+    pub(crate) witnesses: Option<Witnesses>,
 }
 
 /// How the log has come to hold a point's halt that went round it.
@@ -76,8 +71,10 @@ pub struct Settings {
     repeated: BTreeMap<u32, Vec<Turn>>,
     /// The last writes by clients of each point whose every write counts.
     each: BTreeMap<u32, Vec<Setting>>,
-    /// The reckoned dates of those last writes.
-    reckoned: BTreeMap<u32, Vec<Issued>>,
+    /// The last halts of such points, which the log keeps however many writes have followed.
+    fleeting: BTreeMap<u32, Vec<Setting>>,
+    /// The witnesses of each point's last write.
+    witnesses: BTreeMap<u32, Witnesses>,
     /// The indices of the last entries that may be halts.
     halts: BTreeSet<u64>,
     /// What a survivor runs on beyond those, and the last entry that it holds.
@@ -96,9 +93,7 @@ impl Offer {
             index: section.index_of(point)?,
             setting,
             route: Route::Unsaved(key),
-            age: None,
-            is_age_final: false,
-            reckoned: Vec::new(),
+            witnesses: None,
             repeats: None,
             hidden: Vec::new(),
         })
@@ -114,7 +109,8 @@ impl Settings {
             saved: vec![None; section.settings.len()],
             repeated: BTreeMap::new(),
             each: BTreeMap::new(),
-            reckoned: BTreeMap::new(),
+            fleeting: BTreeMap::new(),
+            witnesses: BTreeMap::new(),
             halts: BTreeSet::new(),
             alone: None,
             is_complete: false,
@@ -139,9 +135,10 @@ impl Settings {
                 self.halts.insert(setting.position.index);
                 (self.halts.len() > MOST_SPENT).then(|| self.halts.pop_first());
             }
-            _ = match writes.reckoned.get(&point) {
-                Some(dates) => self.reckoned.insert(index, dates.clone()),
-                None => self.reckoned.remove(&index),
+            self.fleeting.extend(writes.halts.get(&point).map(|it| (index, it.clone())));
+            _ = match writes.witnesses.get(&point) {
+                Some(witnesses) => self.witnesses.insert(index, witnesses.clone()),
+                None => self.witnesses.remove(&index),
             };
         }
     }
@@ -200,8 +197,7 @@ impl Settings {
         let held = self.alone.as_ref().map_or(self.through, |it| it.0.max(self.through));
         let position = section.position(state).max(section.ahead(state).filter(|&it| it > held));
         let offer = |&(_, slot): &(_, Slot)| {
-            let undecided = || Some((self.undecided(section, state, slot)?, Route::Log));
-            let (setting, route) = self.lacked_by(slot, state, position).or_else(undecided)?;
+            let (setting, route) = self.lacked_by(slot, state, position)?;
             let taken = (position.unwrap_or_default(), slot.get(state).serial);
             let is_missed = |turn: &Turn| turn.0 > taken.0 || turn.1 > taken.1;
             let repeats =
@@ -214,27 +210,17 @@ impl Settings {
                 };
                 is_new && (it.position, it.serial) < (setting.position, setting.serial)
             };
-            let hidden = self
-                .each
+            let each = self.each.get(&slot.index).into_iter().flatten();
+            let is_untold = |halt: &&Setting| each.clone().all(|it| it.position != halt.position);
+            let untold = self.fleeting.get(&slot.index).into_iter().flatten().filter(is_untold);
+            let mut hidden = Vec::from_iter(untold.chain(each.clone()).filter(is_hidden).copied());
+            hidden.sort_by_key(|it| (it.position, it.serial));
+            let witnesses = self
+                .witnesses
                 .get(&slot.index)
-                .into_iter()
-                .flatten()
-                .filter(is_hidden)
-                .copied()
-                .collect();
-            let reckoned =
-                self.reckoned.get(&slot.index).filter(|_| setting.position <= self.through);
-            let reckoned = reckoned.cloned().unwrap_or_default();
-            Some(Offer {
-                index: slot.index,
-                setting,
-                route,
-                age: None,
-                is_age_final: false,
-                repeats,
-                hidden,
-                reckoned,
-            })
+                .filter(|_| setting.position <= self.through)
+                .cloned();
+            Some(Offer { index: slot.index, setting, route, repeats, hidden, witnesses })
         };
         section.settings.iter().filter_map(offer).collect()
     }
@@ -283,8 +269,7 @@ impl Settings {
                     || held.author == Author::Survivor && halts.halts(point, saved, held.value))
                 && self
                     .lacked_by(slot, state, position)
-                    .is_none_or(|it| it.0.writer == Writer::Control)
-                && self.undecided(section, state, slot).is_none();
+                    .is_none_or(|it| it.0.writer == Writer::Control);
             // Another section may have had that serial too, and would take an unsaved halt for the survivor's write.
             let hides_serial =
                 held.author == Author::Control && !slot.is_kept && self.alone.is_none();
@@ -315,14 +300,6 @@ impl Settings {
             (differs && self.lacked_by(slot, state, position).is_none()).then_some((point, missed))
         };
         section.settings.iter().filter_map(missed).collect()
-    }
-
-    /// The point's last write, if `state` has passed it, and has neither taken it nor taken it back.
-    fn undecided(&self, section: &Section, state: &State, slot: Slot) -> Option<Setting> {
-        let (index, pins) = (slot.index as usize, &section.pins);
-        let saved =
-            self.saved[index].as_deref().filter(|_| slot.get(state).author == Author::Control)?;
-        pins.is_undecided(state, section.settings[index].0, saved.position.index).then_some(*saved)
     }
 
     /// A blank state has no `position`, and lacks every write.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Forces, KeyId, LogPosition, Loops, OpenBooks, PointId, Stamp};
+use baton_model::{DriveTime, Forces, KeyId, LogPosition, Loops, OpenBooks, PointId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Offer, Placed, State};
@@ -137,6 +137,8 @@ pub struct Step {
     pub sample: Sample,
     /// The longest ago that it can have been taken.
     pub sample_age: Duration,
+    /// When the holder makes it.
+    pub made_at: DriveTime,
     /// The time since the state's last scan, on the holder's clock, if that is known.
     pub downtime: Duration,
     /// The newest that is known of each of [`Section::remote_points`](crate::Section::remote_points).
@@ -172,8 +174,6 @@ pub struct Stepped {
     pub faulted: Loops,
     /// How long before the scan the oldest good value from behind another gateway may have been read.
     pub remote_lag: Duration,
-    /// The writes that may yet lift a halt, once their [age](Offer::age) is known.
-    pub undecided: Vec<(PointId, LogPosition)>,
 }
 
 impl From<State> for Stepped {
@@ -184,7 +184,6 @@ impl From<State> for Stepped {
             forced: Vec::new(),
             faulted: Loops::default(),
             remote_lag: Duration::ZERO,
-            undecided: Vec::new(),
         }
     }
 }

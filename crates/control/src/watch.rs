@@ -5,7 +5,7 @@ use baton_model::{Comparison, Condition, ForceKey, Formula};
 use crate::State;
 use crate::carry::Scope;
 use crate::layout::{Layout, Signal, Slot};
-use crate::scan::{Millis, Scan};
+use crate::scan::{Millis, Scan, Turn};
 use crate::state::Cell;
 
 /// How long a point may have no good value before that counts as the worst case. A device that
@@ -96,6 +96,44 @@ impl Test {
         self.formula.as_ref().map_or_else(|| scan.value(self.signal), |it| it.value(scan))
     }
 
+    /// Has the section shown each write of the points that it reads, so that it can tell if it [has held](Self::has_held).
+    pub fn watch_each_write(&self, layout: &mut Layout<'_>) {
+        for slot in self.settings() {
+            layout.settings[slot.index as usize].1.shows_each = true;
+        }
+    }
+
+    /// Whether it held after one of this step's writes, from the turn `since` on, though the next may have ended that.
+    pub fn has_held(&self, scan: &Scan<'_>, since: Turn) -> bool {
+        if scan.written.is_empty() {
+            return false;
+        }
+        let limit = self.movable_limit.map_or(self.limit, |slot| scan.setting(slot));
+        let holds_at = |turn| {
+            let read = |it: &Signal| match it.setting() {
+                Some(slot) => scan
+                    .setting_at(slot, turn)
+                    .or((!scan.is_start).then(|| slot.value(scan.before))),
+                None => scan.value(*it),
+            };
+            let value = match &self.formula {
+                Some(it) => it.formula.value(it.inputs.iter().map(read)),
+                None => read(&self.signal),
+            };
+            value.is_some_and(|it| self.comparison.holds(it, limit, 0.0))
+        };
+        self.settings()
+            .flat_map(|it| scan.writes(it))
+            .any(|it| it.turn >= since && holds_at(it.turn))
+    }
+
+    /// The written points that it reads.
+    fn settings(&self) -> impl Iterator<Item = Slot> {
+        let signals =
+            self.formula.as_ref().map_or(std::slice::from_ref(&self.signal), |it| &it.inputs);
+        signals.iter().filter_map(|it| it.setting())
+    }
+
     /// Whether it holds, if that is known.
     pub fn holds(&self, scan: &Scan<'_>) -> Option<bool> {
         self.holds_within(scan, 0.0)
@@ -160,22 +198,35 @@ impl Guards {
     }
 
     pub fn interlocks(layout: &mut Layout<'_>, block: &str, conditions: &[Condition]) -> Self {
-        let keys = conditions.iter().map(|condition| ForceKey::of_interlock(block, condition));
-        layout.interlocks.extend(keys.clone());
-        let watches = conditions.iter().map(|condition| Watch::new(layout, condition));
-        Self { watches: watches.zip(keys).collect(), adverse: true }
+        let guards = Self { adverse: true, ..Self::permissives(layout, block, conditions) };
+        guards.watches.iter().for_each(|it| it.0.test.watch_each_write(layout));
+        guards
     }
 
     pub fn permissives(layout: &mut Layout<'_>, block: &str, conditions: &[Condition]) -> Self {
-        Self { adverse: false, ..Self::interlocks(layout, block, conditions) }
+        let keys = conditions.iter().map(|condition| ForceKey::of_interlock(block, condition));
+        layout.interlocks.extend(keys.clone());
+        let watches = conditions.iter().map(|condition| Watch::new(layout, condition));
+        Self { watches: watches.zip(keys).collect(), adverse: false }
     }
 
+    /// An interlock that a write has set counts for this step, even if the next has cleared it. A blank state cannot
+    /// tell how long ago that was.
     pub fn check(&self, scan: &mut Scan<'_>) -> Verdict {
+        self.check_since(scan, (!scan.is_start).then(Turn::default))
+    }
+
+    /// The same, but only for the writes from this turn on.
+    pub fn check_since(&self, scan: &mut Scan<'_>, since: Option<Turn>) -> Verdict {
+        let since = since.filter(|_| self.adverse);
         let mut verdict = Verdict::Clear;
         for (position, (watch, key)) in self.watches.iter().enumerate().rev() {
             match watch.check(scan, 0.0, self.adverse) {
                 _ if scan.bypassed.contains(key) => {}
                 Some(holds) if holds == self.adverse => verdict = Verdict::Obstacle(position),
+                _ if since.is_some_and(|it| watch.test.has_held(scan, it)) => {
+                    verdict = Verdict::Obstacle(position)
+                }
                 None if verdict == Verdict::Clear => verdict = Verdict::Unknown,
                 _ => {}
             }

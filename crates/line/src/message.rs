@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_control::{Patch, Sample};
 use baton_lease::{Cause, Proof, Report};
 use baton_model::{Action, ActionId, BootId, Epoch, GatewayId, Loops, Outcome, RevisionId, Stamp};
-use baton_points::{Halt, Refill};
+use baton_points::{Halt, Refill, Testimony};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +77,10 @@ pub enum Message {
     WouldShow(Option<StateId>),
     /// Between two nodes' [couriers](crate::Courier).
     Parcel(Parcel),
+    /// From a copy that has a write which could lift a halt, to every copy.
+    WantWitnesses(Stamp),
+    /// The answer.
+    Testimony(Testimony),
 }
 
 /// How far the holder has got with a halt that could not be saved.

@@ -8,7 +8,7 @@ use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::message::LARGE;
-use crate::{Adoption, InSync, Note, Reply, Revise, Terms, UsedIds, Version, View};
+use crate::{Adoption, Halting, InSync, Note, Reply, Revise, Terms, UsedIds, Version, View};
 
 /// Something that has a value: a written point, or a stream's era. A register is
 /// [declared](Operation::Declare) by name and keeps its number for good, whatever the configuration says later.
@@ -104,6 +104,17 @@ pub enum Operation {
     ConfirmAll,
     /// Gives a new version to each of these registers that has not had that renewal, and writes nothing.
     Renew(Vec<(Register, baton_model::Renewal)>),
+    /// An [`Self::Order`] that halts something, or could lift a halt.
+    Halting {
+        /// As there.
+        values: Vec<(Register, f64)>,
+        /// As there.
+        conditions: Vec<(Register, Version)>,
+        /// As there.
+        terms: Box<Terms>,
+        /// Which of its values do.
+        halting: Box<Halting>,
+    },
 }
 
 /// One write that a survivor took without a majority.
@@ -204,7 +215,12 @@ pub(crate) fn checksum_and_size(earlier: u32, value: &impl Serialize) -> (u32, u
 impl Operation {
     /// Its values, if it is a client's write.
     pub fn written(&self) -> Option<&[(Register, f64)]> {
-        let (Self::Write { values, .. } | Self::Order { values, .. }) = self else { return None };
+        let (Self::Write { values, .. }
+        | Self::Order { values, .. }
+        | Self::Halting { values, .. }) = self
+        else {
+            return None;
+        };
         Some(values)
     }
 
@@ -218,6 +234,16 @@ impl Operation {
         match self {
             Self::Write { values, conditions } | Self::Order { values, conditions, .. } => {
                 Box::new(values.iter().map(|it| it.0).chain(conditions.iter().map(|it| it.0)))
+            }
+            Self::Halting { values, conditions, halting, .. } => {
+                let named = halting.fleeting.iter().chain(&halting.lifting).copied();
+                Box::new(
+                    values
+                        .iter()
+                        .map(|it| it.0)
+                        .chain(conditions.iter().map(|it| it.0))
+                        .chain(named),
+                )
             }
             Self::Confirm(registers) => Box::new(registers.iter().copied()),
 

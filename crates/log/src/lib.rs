@@ -55,9 +55,9 @@ pub use position::{Mark, Position, Version, View};
 pub use quorum::{InSync, Trust};
 pub use replica::{Replica, Status};
 pub use state::{
-    ALL_BOOKS_BYTES, Adoption, BOOK_BYTES, Book, Bounds, Cell, Change, KEY_HONOURED, Ledger,
-    LogTime, MOST_ACTIONS, MOST_KEYS, Note, RETENTION, Refusal, Replacement, Replied, Reply,
-    Revise, Slip, Spent, State, Terms, UsedIds, Verdict,
+    ALL_BOOKS_BYTES, Adoption, BOOK_BYTES, Book, Bounds, Cell, Change, Halting, KEY_HONOURED,
+    Ledger, LogTime, MOST_ACTIONS, MOST_KEYS, Note, RETENTION, Refusal, Replacement, Replied,
+    Reply, Revise, Slip, Spent, State, Terms, UsedIds, Verdict,
 };
 pub use store::{Loss, OpenError, Recovered, Save, Store, convert_format_7, is_format_7};
 pub use versions::Versions;

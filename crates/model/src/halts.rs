@@ -87,9 +87,35 @@ impl Halts {
         self.readers.retain(|it| is_wanted(it.0));
     }
 
-    /// If a write can lift a halt of this point however late it comes, the gateways on whose clocks its time is
-    /// [reckoned](crate::Issued::reckoned). That tells them whether it came after a halt which went round the log.
-    pub fn reckoned_by(&self, point: PointId) -> impl Iterator<Item = GatewayId> {
+    /// Whether this write is a halt that the next could hide from control, since it leaves no [mark](Line::marks).
+    pub fn is_fleeting(&self, point: PointId, value: f64) -> bool {
+        if self.is_plain(point) {
+            return false;
+        }
+        let stops = |it: &Use| {
+            matches!(it, Use::Condition(test) if test.purpose != Purpose::Permissive)
+                && it.bars(value)[0]
+        };
+        match self.roles.get(&point) {
+            Some(role) => matches!(role, Role::Batch { .. }) && self.stops(point, value),
+            None => self.uses.get(&point).is_some_and(|uses| uses.iter().any(stops)),
+        }
+    }
+
+    /// Whether this write could lift some halt of its point, however late it comes.
+    pub fn may_lift(&self, point: PointId, value: f64) -> bool {
+        if self.is_plain(point) || self.readers_of(point).next().is_none() {
+            return false;
+        }
+        let frees = |it: &Use| !matches!(it, Use::Opaque) && !it.bars(value)[0];
+        match self.roles.contains_key(&point) {
+            true => !self.stops(point, value),
+            false => self.uses[&point].iter().any(frees),
+        }
+    }
+
+    /// If some write of this point could, the gateways whose blocks use it.
+    pub fn readers_of(&self, point: PointId) -> impl Iterator<Item = GatewayId> {
         let readers = self.readers.range((point, GatewayId(0))..);
         readers.take_while(move |it| it.0 == point).map(|it| it.1)
     }
@@ -104,7 +130,7 @@ impl Halts {
             ) => [Some(point), Some(other)],
             Some(Role::Command | Role::Fault) => [Some(point), None],
             Some(Role::Mark | Role::Acknowledged | Role::Shelve) | None => {
-                [self.reckoned_by(point).next().and(Some(point)), None]
+                [self.readers_of(point).next().and(Some(point)), None]
             }
         };
         halted.into_iter().flatten()

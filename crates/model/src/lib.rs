@@ -43,6 +43,7 @@ mod system_alarms;
 mod text;
 mod time;
 mod timing;
+mod witnesses;
 pub mod words;
 
 pub use account::{Access, Account, Proof, Unreached};
@@ -89,6 +90,7 @@ pub use system_alarms::{AlarmTally, SystemAlarmKind};
 pub use text::read_text;
 pub use time::{Clock, Deadline, LocalTime, Now, PatientTime, Stamp};
 pub use timing::Timing;
+pub use witnesses::{DriveTime, Witnesses};
 
 /// What this crate decodes, for `checks/formats` to describe.
 #[derive(serde::Deserialize)]

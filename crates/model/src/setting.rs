@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Alarm, Command, Epoch, GatewayId, Line, PointId, Stamp};
+use crate::{Alarm, Command, Epoch, GatewayId, Line, PointId, Stamp, Witnesses};
 
 /// An entry's place in the line's log. Committed entries sort as they were applied.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,8 +70,10 @@ pub struct Writes {
     pub through: LogPosition,
     /// Oldest first. A write may be left out if a later one is of the same point.
     pub settings: Vec<(PointId, Setting)>,
-    /// The [reckoned](Issued::reckoned) dates of each point's last write among them, if it has any.
-    pub reckoned: BTreeMap<PointId, Vec<Issued>>,
+    /// Those of each point's last write among them, if it has any.
+    pub witnesses: BTreeMap<PointId, Witnesses>,
+    /// Each of those points' last [halts that a later write could hide](crate::Halts::is_fleeting), oldest first.
+    pub halts: BTreeMap<PointId, Vec<Setting>>,
     /// The points on which these end what a survivor ran on beyond the log.
     pub lifted: BTreeSet<PointId>,
 }
@@ -114,7 +116,7 @@ impl Setting {
 }
 
 impl Writes {
-    /// Writes that have no reckoned dates.
+    /// Writes of which no more is known.
     pub fn new(through: LogPosition, settings: Vec<(PointId, Setting)>) -> Self {
         Self { through, settings, ..Self::default() }
     }
@@ -147,15 +149,9 @@ impl Issued {
         Self(boot << Self::TIME_BITS | (stamp.millis() % (1 << Self::TIME_BITS)))
     }
 
-    /// A date that only orders a write against a halt, and starts nothing: a gateway's last stamp however old, that
-    /// stamp counted on by a copy's clock, or the copy's own.
-    pub fn reckoned(stamp: Stamp) -> Self {
-        Self(Self::after(stamp).0 | Self::RECKONED)
-    }
-
-    /// If it is such a date, the same to compare with.
-    pub fn as_reckoned(self) -> Option<Self> {
-        (self.0 & Self::RECKONED != 0).then_some(Self(self.0 & !Self::RECKONED))
+    /// Whether it is one of the estimates that protocol 14 adds to some writes. Those are passed over.
+    pub fn is_reckoned(self) -> bool {
+        self.0 & Self::RECKONED != 0
     }
 
     /// How long before `stamp` it was, unless it is from another life of the gateway.

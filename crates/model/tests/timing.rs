@@ -159,3 +159,22 @@ fn an_order_must_have_the_time_to_wait_behind_starts_that_read_across_gateways()
     assert_eq!(with("action_deadline_ms", 1650), None);
     assert_eq!(with("max_input_age_ms", 5000).unwrap(), "raise action_deadline_ms to 10650");
 }
+
+#[test]
+fn the_last_start_of_a_long_row_across_gateways_must_be_able_to_meet_its_deadline() {
+    let row = |length: u32| {
+        String::from_iter((1..=length).map(|at| {
+            let permissives = if at == 1 { String::new() } else { format!("'K{}-N.STATE = 1'", at - 1) };
+            format!(
+                "[[unit]]\nname = 'K{at}'\ngateways = ['g{}']\nactuators = [{{ name = 'N', safe = 0 }}]
+                 motors = [{{ actuator = 'N', permissives = [{permissives}] }}]\n",
+                1 + at % 2
+            )
+        }))
+    };
+    let with = |ms, length| {
+        remedy(parse(&[("action_deadline_ms".into(), ms)].into(), APART, &row(length)))
+    };
+    assert_eq!(with(5000, 60).unwrap(), "raise action_deadline_ms to 9400");
+    assert_eq!([with(9400, 60), with(5000, 30)], [None, None]);
+}

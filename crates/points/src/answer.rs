@@ -217,6 +217,12 @@ pub enum Error {
         "the block's gateway is not heard; nothing was changed, give the order when it is back"
     )]
     OrderTooLate,
+    /// The batch could lift a halt, and nobody can say whether it comes before or after one.
+    #[error(
+        "this write could lift a stop that is hidden from this copy, since its gateway is not driven and a copy \
+         does not answer; nothing was changed, write it again when either is back"
+    )]
+    Unwitnessed,
     /// Only written points take writes.
     #[error("the point is measured or computed, and cannot be written")]
     NotWritable(PointId),

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::time::Duration;
 
 use baton_model::{
-    Action, ActionId, Append, Copies, CopyId, Epoch, ForcePhase, Forces, GatewayId, KeyId,
-    LoggedCeiling, OpenBooks, Outcome, PointId, Reply, RevisionId, Stamp, Transition, Writes,
+    Action, ActionId, Append, Copies, CopyId, DriveTime, Epoch, ForcePhase, Forces, GatewayId,
+    KeyId, LoggedCeiling, OpenBooks, Outcome, PointId, Reply, RevisionId, Stamp, Transition,
+    Writes,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Refill};
+use crate::Refill;
 
 /// How far a copy's points can be trusted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,18 +67,17 @@ pub struct SavedKeys {
     pub new: Vec<(u64, KeyId)>,
 }
 
-/// What one copy knows of the age of a point's last write.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct WriteAge {
-    /// The stamp of the [question](Request::WantAge).
+/// Where one copy's control stands, for a write's [`Witnesses`](baton_model::Witnesses).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Testimony {
+    /// The stamp of the [question](Notice::WantWitnesses).
     pub asked: Stamp,
-    /// The write's entry.
-    pub position: Position,
-    /// For how long the copy has known of it, on its own clock.
-    #[serde(deserialize_with = "baton_model::bounded::span")]
-    pub age: Duration,
-    /// Whether the copy took it from its client, or appended it. Any other may have heard of it long afterwards.
-    pub is_whole: bool,
+    /// All the steps that the copy has made, in any life, lie before this. None that it will make does.
+    pub time: DriveTime,
+    /// Whether it drives under a token.
+    pub is_surviving: bool,
+    /// By gateway, its last step that has been obeyed.
+    pub obeyed: Vec<DriveTime>,
 }
 
 /// From the point plane to the side of the copy that drives.
@@ -118,8 +117,8 @@ pub enum Notice {
     Keys(SavedKeys),
     /// These are now all the unsaved halts of which the log knows that they have been carried out.
     Spent(BTreeSet<(PointId, KeyId)>),
-    /// A copy's answer to a [`Request::WantAge`].
-    Age(CopyId, PointId, WriteAge),
+    /// Ask every copy for its [`Testimony`].
+    WantWitnesses(Stamp),
     /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings.
     Refreshed(Epoch),
     /// The same, for the writes that these copies helped to save. They are not yet a majority.
@@ -163,8 +162,8 @@ pub enum Request {
     Revised,
     /// The [`Halt`] of this id has been carried out.
     Halted(Stamp),
-    /// Ask every copy how old the last writes of these points are.
-    WantAge(Stamp, Vec<PointId>),
+    /// A copy's answer to a [`Notice::WantWitnesses`].
+    Testimony(CopyId, Testimony),
     /// What the network can spare has changed.
     Room(baton_wire::Room),
     /// A gateway has said how an action ended.
@@ -199,9 +198,6 @@ impl Request {
                 *cutoffs = ids.keys(std::mem::take(cutoffs));
                 *values =
                     values.iter().filter_map(|it| Some((ids.point(it.0)?, it.1, it.2))).collect();
-            }
-            Self::WantAge(_, points) => {
-                *points = points.iter().filter_map(|&it| ids.point(it)).collect()
             }
             Self::InUse(writes) => *writes = ids.writes(writes),
             _ => {}

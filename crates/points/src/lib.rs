@@ -40,7 +40,7 @@ pub use baton_log::{
     Register, Replacement, Save, Version, View,
 };
 pub use effect::{Basis, Effect, Event, Recorded};
-pub use exchange::{Halt, Notice, Request, SavedKeys, Standing, WriteAge};
+pub use exchange::{Halt, Notice, Request, SavedKeys, Standing, Testimony};
 pub use landmarks::Landmarks;
 pub use message::Message;
 pub use positions::KnownPositions;

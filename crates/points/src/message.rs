@@ -1,12 +1,14 @@
 //! What travels on the point plane.
 
+use std::time::Duration;
+
 use baton_log::Register;
 use baton_model::{BootId, RevisionId, Stamp};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
 use crate::stream::{Delivery, Mark, Receipt};
-use crate::{Landmarks, Position, Standing, WriteAge};
+use crate::{Landmarks, Position, Standing};
 
 /// Everything that one node has to say to another at one moment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,10 +82,19 @@ pub(crate) enum Part {
     Remembered { positions: Vec<Position>, vouches: bool, landmarks: Landmarks },
     /// From a gateway, with every scan: I have not heard you for a while.
     Unheard,
-    /// From the holder: how old is this register's last write?
+    /// Only release 0.2.0 asks this. It gets no answer.
     WantAge { asked: Stamp, register: Register },
-    /// The answer.
+    /// Only that release answers so.
     Age { register: Register, age: WriteAge },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct WriteAge {
+    asked: Stamp,
+    position: Position,
+    #[serde(deserialize_with = "baton_model::bounded::span")]
+    age: Duration,
+    is_whole: bool,
 }
 
 impl Part {

@@ -116,6 +116,10 @@ impl Judge {
         self.control.references[section.index()].revision
     }
 
+    pub(super) fn setting_in_use(&self, section: GatewayId, point: PointId) -> Option<f64> {
+        self.control.references[section.index()].read(&self.line, point)
+    }
+
     pub fn compared(&self) -> Compared {
         self.control.compared
     }
@@ -200,6 +204,7 @@ impl Judge {
             Err(what) => return self.accuse(t, format!("{what} at {name}")),
         };
         self.check_revision(t, gateway, epoch, revision);
+        self.check_lifts(t, gateway, is_approximate);
         if is_approximate != is_announced && last.is_some() {
             self.accuse(
                 t,
@@ -435,6 +440,7 @@ mod tests {
             let step = Step {
                 sample,
                 sample_age: Duration::ZERO,
+                made_at: Default::default(),
                 downtime: Duration::ZERO,
                 remote: Vec::new(),
                 offers: Vec::new(),

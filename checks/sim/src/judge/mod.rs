@@ -5,6 +5,7 @@ mod calls;
 mod control;
 mod devices;
 mod forces;
+mod halts;
 mod logs;
 mod machinery;
 mod pairs;
@@ -68,6 +69,7 @@ pub(crate) struct Judge {
     forces: Vec<(Time, baton_model::Force)>,
     control: Control,
     units: units::Units,
+    halted: halts::Halted,
     scrutiny: Option<Scrutiny>,
     outages: BTreeMap<NodeId, FaultId>,
     windows: BTreeMap<GatewayId, Epoch>,
@@ -113,6 +115,7 @@ impl Judge {
             forces: Vec::new(),
             control: Control::new(&line, tanks),
             units: units::Units::default(),
+            halted: halts::Halted::new(&line),
             scrutiny: scrutinises.then(Scrutiny::default),
             outages: BTreeMap::new(),
             windows: BTreeMap::new(),
@@ -304,6 +307,7 @@ impl Judge {
     /// Everything that was wrong, and the audit's report.
     pub fn conclude(mut self, until: Time) -> (Vec<String>, Report) {
         self.check_setpoints();
+        self.check_replies(until);
         self.record_exchanges(until);
         let (roster, timing) = (self.line.roster(), self.line.timing);
         let partners =

@@ -189,6 +189,12 @@ impl Reference {
         Some([section.read(&self.state, motor.command)?, section.read(&self.state, motor.trip)?])
     }
 
+    /// The value of one of this line's points in the last state that was obeyed.
+    pub fn read(&self, line: &Line, point: PointId) -> Option<f64> {
+        let (own, section) = &self.sections[&self.revision];
+        section.read(&self.state, renamed(point, line, own)?)
+    }
+
     /// The sensors behind other gateways that a step has used as good, with the values that it used.
     pub fn remote_readings(&self, line: &Line, id: StateId) -> Vec<(PointId, GatewayId, f32)> {
         let (own, section) = &self.sections[&self.steps[&id].0.revision.number];

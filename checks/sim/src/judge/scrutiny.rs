@@ -156,6 +156,7 @@ impl Judge {
 
     pub fn scrutinise_notice(&mut self, t: Time, copy: CopyId, notice: &Notice) {
         self.control.prefix.told(notice);
+        self.halted.told(notice);
         let finding = self.scrutiny.as_mut().map_or(Ok(()), |s| s.is_told(copy, notice));
         self.note(t, finding.map_err(|what| format!("at {copy:?}, {what}")));
     }

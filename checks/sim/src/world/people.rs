@@ -70,6 +70,7 @@ impl World {
             &points[..points.len().min(8)]
         );
         let write = Write { values: points.iter().copied().zip(values(call)).collect(), ..terms };
+        self.judge.write_begun(call, &write);
         let views = self.lease_status(copy).map(|status| status.gateways).unwrap_or_default();
         let writers = self.line.sections().map(|it| GatewayView::of_writer(&views, &self.line, it));
         let stamps = writers.map(|view| view.map(|it| (it.report.quote.stamp, it.age))).collect();

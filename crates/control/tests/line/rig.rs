@@ -417,6 +417,7 @@ impl Rig {
                 is_new: gateway.life == 1,
             },
             sample_age: Duration::ZERO,
+            made_at: Default::default(),
             downtime: self.downtime,
             remote: section.remote_points().map(remote).collect(),
             offers: self.settings[at].offers(section, &self.last[at].state),

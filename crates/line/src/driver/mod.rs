@@ -4,7 +4,6 @@ pub(crate) mod bequest;
 mod chains;
 mod claim;
 mod currency;
-mod dating;
 mod forces;
 mod halts;
 mod lineage;
@@ -23,10 +22,10 @@ use std::time::Duration;
 use baton_control::{Journal, Section, Settings, Step};
 use baton_lease::{self as lease, Cause, Certificate, Elector, Event, Notary, Report};
 use baton_model::{
-    Action, BootId, CopyId, Duty, Epoch, GatewayId, Halts, Line, LocalTime, NodeId, Now, OpenBooks,
-    PointId, PointKind, Reply, RevisionId, Stamp, Timing, Writes,
+    Action, BootId, CopyId, DriveTime, Duty, Epoch, GatewayId, Halts, Line, LocalTime, NodeId, Now,
+    OpenBooks, PointId, PointKind, Reply, RevisionId, Stamp, Timing, Writes,
 };
-use baton_points::{Halt, Notice, Request, Standing};
+use baton_points::{Halt, Notice, Request, Standing, Testimony};
 use baton_wire::{Packet, Room};
 
 use self::bequest::{Awaiting, Bequest, Giving};
@@ -254,6 +253,10 @@ impl Driver {
                 HaltAnswer::Echo(stamp) => self.asking.note_stamp(id, copy, stamp),
                 HaltAnswer::Done => self.request(Request::Halted(id)),
             },
+            (NodeId::Copy(copy), Message::WantWitnesses(asked)) => self.testify(now, copy, asked),
+            (NodeId::Copy(copy), Message::Testimony(it)) => {
+                self.request(Request::Testimony(copy, it))
+            }
             (NodeId::Gateway(_), Message::Outcome(id, outcome))
                 if self.pending_actions.hear(&id, outcome) =>
             {
@@ -304,11 +307,9 @@ impl Driver {
             }
             Notice::Halts(halts) => self.asking.replace(halts),
             Notice::Keys(keys) => self.taking.note_keys(keys),
-            Notice::Age(from, point, age) => {
-                let Some(waited) = age.asked.age(self.boot, now.local) else { return };
-                for task in &mut self.tasks {
-                    let Some(point) = task.own_id(point) else { continue };
-                    task.inquiries.hear(now.local - waited, from, point, age);
+            Notice::WantWitnesses(asked) => {
+                for copy in self.line.roster().copy_ids() {
+                    self.tell_copy(now, copy, Message::WantWitnesses(asked));
                 }
             }
             Notice::Spent(keys) => self.taking.spent = keys,
@@ -426,6 +427,14 @@ impl Driver {
         }
     }
 
+    /// A copy that is starting cannot yet say what its earlier lives may have done.
+    fn testify(&mut self, now: Now, to: CopyId, asked: Stamp) {
+        let Some(time) = self.elector.drive_time(now.local) else { return };
+        let obeyed = self.tasks.iter().map(|task| task.obeyed).collect();
+        let testimony = Testimony { asked, time, is_surviving: self.elector.has_token(), obeyed };
+        self.tell_copy(now, to, Message::Testimony(testimony));
+    }
+
     /// That may be this one.
     fn tell_copy(&mut self, now: Now, to: CopyId, message: Message) {
         match to == self.me {
@@ -504,6 +513,7 @@ impl Driver {
             Some(Followed::Committed(states)) => {
                 if let Some(made_at) = states.last().and_then(|state| state.made_at) {
                     self.elector.handle_obeyed(writer, epoch, made_at);
+                    self.tasks[gateway.index()].obeyed = DriveTime::new(epoch, made_at);
                 }
                 for state in &states {
                     let task = &self.tasks[gateway.index()];
@@ -547,10 +557,6 @@ impl Driver {
             let trace = task.answer(now, timing, context, &mut self.transfers);
             let trace = trace.filter(|_| self.is_traced);
             self.effects.extend(trace.map(|trace| DriverEffect::Trace(trace.into())));
-            let in_doubt = task.inquiries.open();
-            let question = (!in_doubt.is_empty())
-                .then(|| Request::WantAge(Stamp::new(self.boot, now), in_doubt));
-            self.effects.extend(question.map(|it| DriverEffect::Points(task.for_points(it))));
         }
         let in_flight_for = self.least_repeat(now);
         let task = &mut self.tasks[gateway.index()];

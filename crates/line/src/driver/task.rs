@@ -9,14 +9,13 @@ use std::time::Duration;
 use baton_control::{Aged, Offer, Placed, Section, Settings, State, Step, Stepped};
 use baton_lease::{Cause, Certificate, Lease, Proof, Report, Start};
 use baton_model::{
-    BootId, CopyId, Epoch, Forces, GatewayId, Halts, KeyId, Line, LocalTime, OpenBooks, PointId,
-    Stamp, Timing,
+    BootId, CopyId, DriveTime, Epoch, Forces, GatewayId, Halts, KeyId, Line, LocalTime, OpenBooks,
+    PointId, Stamp, Timing,
 };
 
 pub(super) use self::revision::Successor;
 use super::bequest::{Bequest, Giving};
 use super::chains::Moment;
-use super::dating::Inquiries;
 use super::lineage::{Lineage, Named};
 use super::reporter::Reporter;
 use super::staging::{self, Arrears, Staging};
@@ -94,7 +93,8 @@ pub(super) struct Task {
     staging: Staging,
     arrears: Arrears,
     pub reporter: Reporter,
-    pub inquiries: Inquiries,
+    /// When we made the last of our steps that the gateway has obeyed.
+    pub obeyed: DriveTime,
     /// The last name that we gave to a command or a snapshot.
     last_id: StateId,
     last: Option<Answer>,
@@ -172,7 +172,7 @@ impl Task {
             staging: Staging::Idle,
             arrears: Arrears::default(),
             reporter: Reporter::default(),
-            inquiries: Inquiries::default(),
+            obeyed: DriveTime::default(),
             last_id: StateId { epoch: Epoch::NONE, cycle: 0 },
             last: None,
         }
@@ -585,6 +585,7 @@ impl Task {
         let mut step = Step {
             sample: scan.sample.clone(),
             sample_age: age.unwrap_or(Duration::MAX).max(now - *came),
+            made_at: DriveTime::new(epoch, now),
             downtime: parent.age(now).unwrap_or_default(),
             books: context.books,
             remote: context.remote,
@@ -596,15 +597,8 @@ impl Task {
             unsettled: context.unsettled,
             forces: context.forces,
         };
-        self.inquiries.close(now, &self.line);
-        for offer in &mut step.offers {
-            let write = (self.section.point_of(offer), offer.setting.position);
-            offer.age = self.inquiries.age(now, timing, write);
-            offer.is_age_final = self.inquiries.is_over(write);
-        }
         step.offers.extend(context.unsaved_halts);
         let stepped = self.section.step(&parent.state, &step);
-        self.inquiries.begin(now, &stepped.undecided);
         let to = (self.writer.into(), epoch);
         let (timeout, is_lossy) = (scan.report.response_timeout, scan.in_flight_for.is_zero());
         let outlook = transfer::outlook(timeout, is_lossy, timeout >= timing.cycle);

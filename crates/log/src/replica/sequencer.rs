@@ -179,9 +179,9 @@ impl Turn {
 /// Those that a request gives its number.
 fn registers_of(node: &Node, request: &Request) -> Vec<Register> {
     match &request.operation {
-        Operation::Write { values, .. } | Operation::Order { values, .. } => {
-            values.iter().map(|it| it.0).collect()
-        }
+        Operation::Write { values, .. }
+        | Operation::Order { values, .. }
+        | Operation::Halting { values, .. } => values.iter().map(|it| it.0).collect(),
         Operation::Confirm(_) | Operation::Adopt(_) => request.operation.registers().collect(),
         Operation::ConfirmAll => {
             (0..node.history.state().registers() as u32).map(Register).collect()

@@ -7,6 +7,7 @@ use baton_model::{KeyId, Signed};
 use serde::{Deserialize, Serialize};
 
 use super::books::Books;
+use super::halts::LastHalts;
 use super::lost_merges::LostMerges;
 use super::merges::EnteredSlips;
 use super::renewals::Renewals;
@@ -23,6 +24,7 @@ pub(super) struct Annex {
     pub lost_merges: LostMerges,
     pub slips: EnteredSlips,
     pub renewals: Renewals,
+    pub halts: LastHalts,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,16 +44,18 @@ enum Part {
     LostMerges(LostMerges),
     Slips(EnteredSlips),
     Renewals(Renewals),
+    Halts(LastHalts),
 }
 
 impl From<Annex> for Stored {
-    fn from(Annex { revision, books, spent, lost_merges, slips, renewals }: Annex) -> Self {
+    fn from(Annex { revision, books, spent, lost_merges, slips, renewals, halts }: Annex) -> Self {
         let parts = [
             (books != Books::default()).then_some(Part::Books(books)),
             (spent.len() > 0).then_some(Part::Spent(spent)),
             (lost_merges != LostMerges::default()).then_some(Part::LostMerges(lost_merges)),
             (slips != EnteredSlips::default()).then_some(Part::Slips(slips)),
             (!renewals.is_empty()).then_some(Part::Renewals(renewals)),
+            (!halts.is_empty()).then_some(Part::Halts(halts)),
         ];
         match Vec::from_iter(parts.into_iter().flatten()) {
             parts if parts.is_empty() => revision.map_or(Self::Empty, Self::Revision),
@@ -74,6 +78,7 @@ impl From<Stored> for Annex {
                 Part::RepliedHalts(_) => {}
                 Part::Spent(spent) => annex.spent = spent,
                 Part::LostMerges(lost) => annex.lost_merges = lost,
+                Part::Halts(halts) => annex.halts = halts,
                 Part::Slips(slips) => annex.slips = slips,
                 Part::Renewals(renewals) => annex.renewals = renewals,
             }

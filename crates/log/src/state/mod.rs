@@ -5,6 +5,7 @@ mod annex;
 mod books;
 mod cells;
 mod gap;
+mod halts;
 mod keys;
 mod lost_merges;
 mod merges;
@@ -31,6 +32,7 @@ pub use self::books::{ALL_BOOKS_BYTES, BOOK_BYTES, Book};
 use self::cells::Cells;
 use self::gap::Gap;
 pub use self::gap::UsedIds;
+pub use self::halts::Halting;
 use self::keys::Keys;
 pub use self::keys::{KEY_HONOURED, MOST_KEYS};
 pub(crate) use self::merges::Adopted;
@@ -457,9 +459,13 @@ impl State {
                 change.values.reserve(values.len());
                 values.iter().for_each(|&(register, value)| self.write(register, value, change));
             }
-            Operation::Order { values, conditions, terms } => {
+            Operation::Order { values, conditions, terms }
+            | Operation::Halting { values, conditions, terms, .. } => {
                 self.check(conditions)?;
                 self.order(values, conditions.iter().map(|it| it.1).max(), terms, change)?;
+                if let Operation::Halting { halting, .. } = operation {
+                    self.note_halting(halting, change.position);
+                }
             }
             Operation::Revise(revise) => self.revise(revise, change)?,
             Operation::Renew(renewals) => self.renew(renewals, change),

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{Epoch, Issued, LogPosition, Serial, Setting, Writer};
+use baton_model::{Epoch, Issued, LogPosition, Serial, Setting, Witnesses, Writer};
 use serde::{Deserialize, Serialize};
 
 use super::{Change, Refusal, State};
@@ -25,7 +25,7 @@ pub struct Terms {
     pub overlap_ms: u32,
     /// The registers whose values are orders.
     pub orders: Vec<Register>,
-    /// When it was given, on the clock of each register's gateway. Any [reckoned](Issued::reckoned) dates may repeat a register.
+    /// When it was given, on the clock of each register's gateway. Any [reckoned](Issued::is_reckoned) dates may repeat a register.
     pub dates: Vec<(Register, Issued)>,
     /// The registers that take no order from before it.
     pub voids: Vec<Register>,
@@ -72,6 +72,8 @@ enum Origin {
     Dates(Box<[Issued]>),
     /// What control wrote under a token.
     SurvivorsReply,
+    /// A client's write that could lift a halt, and its date if it is an order.
+    Witnessed(Option<Issued>, Box<Witnesses>),
 }
 
 impl Origin {
@@ -80,6 +82,7 @@ impl Origin {
             Self::Order(date) => std::slice::from_ref(date),
             Self::Reply(_) | Self::SurvivorsReply => &[],
             Self::Dates(dates) => dates,
+            Self::Witnessed(date, _) => date.as_slice(),
         }
     }
 }
@@ -139,17 +142,27 @@ impl State {
             writer: match self.orders.origins.get(&register) {
                 None => Writer::Client(None),
                 Some(Origin::Reply(_) | Origin::SurvivorsReply) => Writer::Control,
-                Some(dated) => Writer::Client(
-                    dated.dates().iter().copied().find(|it| it.as_reckoned().is_none()),
-                ),
+                Some(dated) => {
+                    Writer::Client(dated.dates().iter().copied().find(|it| !it.is_reckoned()))
+                }
             },
         })
     }
 
-    /// The [reckoned](Issued::reckoned) dates of a register's last write.
-    pub fn reckoned(&self, register: Register) -> Vec<Issued> {
-        let dates = self.orders.origins.get(&register).map_or(&[][..], Origin::dates);
-        dates.iter().filter_map(|it| it.as_reckoned()).collect()
+    /// Those of a register's last write.
+    pub fn witnesses(&self, register: Register) -> Option<&Witnesses> {
+        let Origin::Witnessed(_, witnesses) = self.orders.origins.get(&register)? else {
+            return None;
+        };
+        Some(witnesses)
+    }
+
+    /// These registers have just been written.
+    pub(super) fn note_witnesses(&mut self, registers: &[Register], witnesses: &Witnesses) {
+        for &register in registers {
+            let date = self.setting(register).and_then(|it| it.issued());
+            self.orders.origins.insert(register, Origin::Witnessed(date, witnesses.clone().into()));
+        }
     }
 
     /// Writes the values, unless one is an order from before a halt. `named` is the latest version in its conditions.
@@ -161,7 +174,7 @@ impl State {
         change: &mut Change,
     ) -> Result<(), Refusal> {
         let (reckoned, dates): (Vec<_>, _) =
-            terms.dates.iter().copied().partition(|it| it.1.as_reckoned().is_some());
+            terms.dates.iter().copied().partition(|it| it.1.is_reckoned());
         let mut dates = BTreeMap::from_iter(dates);
         for register in &terms.orders {
             if let Some(halt) = self.orders.halts.get(register) {

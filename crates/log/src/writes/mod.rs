@@ -375,7 +375,7 @@ impl Open {
             *attempt = Attempt { view: moment.view, begun: node.now(), ..Attempt::default() };
             // A new leader's first word may have stood in a queue, and would date an order too early.
             let is_undated = matches!(&self.request.operation,
-                Operation::Order { terms, .. } if terms.given.0 < moment.view && !terms.orders.is_empty());
+                Operation::Order { terms, .. } | Operation::Halting { terms, .. } if terms.given.0 < moment.view && !terms.orders.is_empty());
             self.repeat = if is_undated { Repeat::begun(&node.timer) } else { Repeat::default() };
         }
         let timeout = if leader == node.me.copy {
@@ -428,7 +428,8 @@ impl Open {
         (self.was_forwarded, attempt.flight) = (true, attempt.flight.max(Flight::OnItsWay));
         // Others may hold a large request already, and every copy of it must be the same.
         if self.size + RECOUNT_BYTES <= LARGE
-            && let Operation::Order { terms, .. } = &mut Arc::make_mut(&mut self.request).operation
+            && let Operation::Order { terms, .. } | Operation::Halting { terms, .. } =
+                &mut Arc::make_mut(&mut self.request).operation
             && terms.given.0 < moment.view
         {
             terms.recounted = terms.recounted.max(moment.log_time_back_at(self.begun));

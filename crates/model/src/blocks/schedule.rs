@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::{DiGraph, NodeIndex};
+use petgraph::visit::DfsPostOrder;
 
-use crate::{BlockId, Described, Line, PointId, Reading};
+use crate::{BlockId, Described, GatewayId, Line, PointId, Reading};
 
 /// A line's blocks, in an order in which each gateway runs its own. Alarms that no block reads are left
 /// out: they run last.
@@ -45,6 +46,31 @@ impl Schedule {
     /// The same, if only what comes from behind another gateway counts.
     pub fn after_gateways(&self) -> Vec<bool> {
         self.downstream_of(|_, is_local| !is_local)
+    }
+
+    /// The gateway of each stretch of the row of blocks that crosses most often on its way to a motor or a station.
+    pub fn longest_row(&self) -> Vec<GatewayId> {
+        let mut graph = DiGraph::<(), ()>::new();
+        self.blocks.iter().for_each(|_| _ = graph.add_node(()));
+        for (links, reader) in self.links.iter().zip(0..) {
+            graph.extend_with_edges(links.iter().map(|it| (reader, it.source as u32)));
+        }
+        // A source that has no row yet closes a circle.
+        let (mut rows, mut search) =
+            (vec![Vec::new(); self.blocks.len()], DfsPostOrder::empty(&graph));
+        for start in graph.node_indices() {
+            search.move_to(start);
+            while let Some(at) = search.next(&graph).map(NodeIndex::index) {
+                let gateway = self.blocks[at].gateway;
+                let before = self.links[at].iter().map(|it| rows[it.source].as_slice());
+                let before = before.map(|it| it.strip_suffix(&[gateway]).unwrap_or(it));
+                rows[at] =
+                    [before.max_by_key(|it| it.len()).unwrap_or_default(), &[gateway]].concat();
+            }
+        }
+        let may_wait = |it: &Described| matches!(it.id, BlockId::Motor(_) | BlockId::Station(_));
+        let rows = rows.into_iter().zip(&self.blocks).filter(|it| may_wait(it.1));
+        rows.map(|it| it.0).max_by_key(Vec::len).unwrap_or_default()
     }
 
     fn downstream_of(&self, counts: impl Fn(&Link, bool) -> bool) -> Vec<bool> {

@@ -98,7 +98,9 @@ fn parse_or_review(
     let line = parse(file_name, text, (|_| None, None), read).map_err(|first| {
         review::all(file_name, text, |file| resolve(file, None, read).map(drop)).unwrap_or(first)
     })?;
-    restart::check(text).map_err(|mistake| mistake.locate(file_name, text))?;
+    restart::check(text)
+        .and_then(|()| timing::check_rows(&line, text))
+        .map_err(|mistake| mistake.locate(file_name, text))?;
     Ok(line)
 }
 

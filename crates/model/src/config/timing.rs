@@ -8,7 +8,7 @@ use toml::Spanned;
 
 use super::error::{Checked, Mistake};
 use super::file;
-use crate::{Condition, Line, Motor, PointKind, Timing};
+use crate::{Condition, Gateways, Line, Motor, PointKind, Timing};
 
 /// Time daemons slew a clock by up to 8.3% by default, so no line may assume much less.
 const LEAST_DRIFT_PERCENT: u32 = 10;
@@ -28,6 +28,8 @@ const RENEWAL_CYCLES: u128 = 2;
 const ORDER_CYCLES: u128 = 3;
 /// A device is read after one scan, for use in the next.
 const DEVICE_READING_CYCLES: u128 = 2;
+/// For the age of the date that an order is given, for saving it, and for the first step.
+const CYCLES_BEFORE_A_ROW: u32 = 5;
 /// A value from behind another gateway may be two cycles old, and is judged on a slow clock. This is
 /// in hundredths of a cycle, and comes to three cycles at the least drift.
 const REMOTE_VALUE_CENTICYCLES: u128 = 270;
@@ -185,6 +187,26 @@ fn longest_queue(line: &Line) -> Duration {
     } else {
         Duration::ZERO
     }
+}
+
+/// Checks that the last of a row's starts is in time if all are given at once. A revision that is already saved runs all the same.
+///
+/// A crossing takes a cycle for the step to be confirmed, and then waits for the next gateway's scan. At worst, a round
+/// of all the row's gateways takes one cycle less than two for each.
+pub fn check_rows(line: &Line, text: &str) -> Checked<()> {
+    let row = line.schedule().longest_row();
+    let (crossings, gateways) = (row.len().saturating_sub(1), Gateways::from_iter(row).len());
+    let cycles = 2 * crossings - crossings / gateways.max(1);
+    let least = line.timing.cycle * (cycles as u32 + CYCLES_BEFORE_A_ROW);
+    if crossings < 2 || line.timing.action_deadline >= least {
+        return Ok(());
+    }
+    let problem = format!(
+        "a row of blocks crosses gateways {crossings} times, so its last start could expire, even on a sound line"
+    );
+    let remedy = format!("raise action_deadline_ms to {}", least.as_millis());
+    let keys = toml::from_str::<file::File>(text).expect("it has been parsed before").timing;
+    Err(blame(&keys, &[&keys.action_deadline_ms], problem, remedy))
 }
 
 /// Checks that a line's inputs are good while nothing fails, which depends on where they come from.

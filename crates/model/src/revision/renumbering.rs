@@ -51,7 +51,8 @@ impl Renumbering {
         Writes {
             through: writes.through,
             settings: self.keys(writes.settings.iter().copied()),
-            reckoned: self.keys(writes.reckoned.clone()),
+            witnesses: self.keys(writes.witnesses.clone()),
+            halts: self.keys(writes.halts.clone()),
             lifted: writes.lifted.iter().filter_map(|&it| self.point(it)).collect(),
         }
     }

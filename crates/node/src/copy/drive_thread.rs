@@ -66,8 +66,9 @@ impl Merge for ToDrive {
 impl Merge for Writes {
     fn merge(&mut self, next: Self) -> Option<Self> {
         self.through = next.through;
-        next.settings.iter().for_each(|(point, _)| _ = self.reckoned.remove(point));
-        self.reckoned.extend(next.reckoned);
+        next.settings.iter().for_each(|(point, _)| _ = self.witnesses.remove(point));
+        self.witnesses.extend(next.witnesses);
+        self.halts.extend(next.halts);
         self.lifted.extend(next.lifted);
         queue::merge_by_key(&mut self.settings, next.settings, |it| it.0);
         self.settings.sort_by_key(|it| it.1.position);
@@ -177,24 +178,24 @@ impl DriveThread {
 
 #[cfg(test)]
 mod tests {
-    use baton_model::{BootId, Issued, LocalTime, LogPosition, PointId, Setting, Stamp, Writer};
+    use baton_model::{LogPosition, PointId, Setting, Witnesses, Writer};
 
     use super::*;
 
     #[test]
-    fn writes_that_wait_for_a_stalled_drive_thread_keep_the_dates_of_each_points_last() {
-        let dates = vec![Issued::reckoned(Stamp::new(BootId(1), LocalTime::default()))];
+    fn writes_that_wait_for_a_stalled_drive_thread_keep_the_witnesses_of_each_points_last() {
+        let witnesses = Witnesses { times: Vec::new(), last_token: 1 };
         let writes = |index, dated| {
             let through = LogPosition { view: 1, index };
             let setting = Setting::new(1.0, through, Writer::Client(None));
             let settings = vec![(PointId(0), setting), (PointId(1), setting)];
             Writes {
-                reckoned: [(PointId(dated), dates.clone())].into(),
+                witnesses: [(PointId(dated), witnesses.clone())].into(),
                 ..Writes::new(through, settings)
             }
         };
         let mut waiting = writes(1, 0);
         assert_eq!(waiting.merge(writes(2, 1)), None);
-        assert_eq!(waiting.reckoned, writes(2, 1).reckoned);
+        assert_eq!(waiting.witnesses, writes(2, 1).witnesses);
     }
 }

@@ -106,11 +106,16 @@ impl Control {
 
     fn writes(&self, cx: &Context, settings: Vec<(PointId, Setting)>) -> Writes {
         let special = settings.iter().filter(|it| !cx.halts.is_plain(it.0));
-        let reckoned = special.filter_map(|&(point, _)| {
-            cx.halts.reckoned_by(point).next()?;
-            Some((point, cx.log.state().reckoned(cx.registers.of(Purpose::Point(point))?)))
-        });
-        Writes { reckoned: reckoned.collect(), ..Writes::new(self.through, settings) }
+        let special = special.filter_map(|it| Some((it.0, cx.registers.of(Purpose::Point(it.0))?)));
+        let state = cx.log.state();
+        let witnesses =
+            special.clone().filter_map(|it| Some((it.0, state.witnesses(it.1)?.clone())));
+        let halts = special.filter_map(|it| Some((it.0, state.last_halts(it.1)?)));
+        Writes {
+            witnesses: witnesses.collect(),
+            halts: halts.collect(),
+            ..Writes::new(self.through, settings)
+        }
     }
 
     /// Tells it of a new revision, with every setting under the new ids.

@@ -85,7 +85,7 @@ impl Halts {
         let Some(halt) = halt.filter(|_| !left.is_zero()) else { return begun };
         let (ticket, due) = match begun {
             Ok(ticket) => (ticket, now + OVERDUE_AFTER.min(left / 2)),
-            Err(Error::CatchingUp | Error::Busy | Error::Swamped)
+            Err(Error::CatchingUp | Error::Busy | Error::Swamped | Error::Unwitnessed)
                 if self.open.len() < MOST_AT_ONCE =>
             {
                 (cx.ticket(), now)

@@ -4,7 +4,7 @@
 //! | Role | Owns |
 //! |---|---|
 //! | [`writes`], [`dated`], [`actions`] | the clients that wait for the log |
-//! | [`halts`], [`ages`] | their stops, which get through even if the log fails them, and what may lift those |
+//! | [`halts`], [`witnesses`] | their stops, which get through even if the log fails them, and what may lift those |
 //! | [`chores`] | our own operations, until they are saved |
 //! | [`shown`], [`freshness`], [`reads`] | what readers get, and how old it may be |
 //! | [`control`], [`forces`], [`ceiling`] | what control and the lease have been told |
@@ -16,7 +16,6 @@
 //! | [`link`], [`peers`] | the way to the others, and what they say of themselves |
 
 mod actions;
-mod ages;
 mod bookmark;
 mod books;
 mod ceiling;
@@ -46,6 +45,7 @@ mod streams;
 mod survivor;
 #[cfg(test)]
 mod tests;
+mod witnesses;
 mod writes;
 
 use std::sync::Arc;
@@ -56,7 +56,6 @@ use baton_model::{ActionId, BootId, CopyId, Line, LocalTime, NodeId, Now, PointI
 
 use self::actions::Actions;
 pub use self::actions::Command;
-use self::ages::Ages;
 pub use self::bookmark::Bookmark;
 use self::ceiling::Ceiling;
 use self::context::Context;
@@ -89,7 +88,6 @@ pub struct Replica {
     cx: Context,
     writes: Writes,
     halts: Halts,
-    ages: Ages,
     actions: Actions,
     shown: Shown,
     freshness: Freshness,
@@ -124,7 +122,6 @@ impl Replica {
         let mut replica = Self {
             writes: Writes::default(),
             halts: Halts::default(),
-            ages: Ages::default(),
             actions: Actions::default(),
             shown: Shown::new(&cx),
             freshness: Freshness::new(now.local),
@@ -280,6 +277,7 @@ impl Replica {
         log.into_iter()
             .chain(start)
             .chain(self.writes.dated.deadline())
+            .chain(self.writes.hearings.deadline())
             .chain(self.cx.link.deadline())
             .chain(self.cx.log.pacer().deadline())
             .fold(self.next_tick, LocalTime::min)

@@ -6,7 +6,7 @@ use baton_log::{ADOPTION_PROTOCOL, Cell, Change, Operation};
 use baton_model::{BootId, CopyId, GatewayId};
 
 use super::reseeds::Reseed;
-use super::{Replica, ages, control, writes};
+use super::{Replica, control, writes};
 use crate::message::{Condition, Message, Part};
 use crate::registers::{Purpose, Registers};
 use crate::stream::{Delivery, Mark};
@@ -84,8 +84,7 @@ impl Replica {
             }
             Part::Page { stream, delivery } => self.take_page(stream, &delivery),
             Part::Newest { stream, mark } => self.take_newest(stream, mark),
-            Part::WantAge { asked, register } => self.ages.answer(cx, from, asked, register),
-            Part::Age { register, age } => ages::tell(cx, from, register, age),
+            Part::WantAge { .. } | Part::Age { .. } => {}
             Part::Report { .. } | Part::Remembered { .. } | Part::Unheard => {
                 cx.effects.report(Event::Misfit(from.into()))
             }
@@ -135,9 +134,7 @@ impl Replica {
             }
             Request::Revised => cx.revisions.note_driver_revised(),
             Request::RaiseCeiling(to) => self.ceiling.raise(cx, to),
-            Request::WantAge(asked, points) => {
-                points.into_iter().for_each(|it| self.ages.ask(cx, asked, it))
-            }
+            Request::Testimony(from, it) => self.writes.hearings.hear(cx, from, &it),
             Request::Halted(id) => self.halts.note_done(id),
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);
@@ -215,6 +212,7 @@ impl Replica {
         if !self.start.has_begun() {
             self.advance_start(&self.cx.log.status());
         }
+        self.writes.advance(&mut self.cx);
         // The rest of a start waits for our disk.
         let is_starting = self.condition.public_standing < Standing::Serving;
         if is_starting && self.cx.log.has_input() && self.cx.log.status().is_serving {
@@ -321,7 +319,6 @@ impl Replica {
     }
 
     fn apply(&mut self, change: Change) {
-        self.ages.note(&self.cx, &change);
         super::books::announce_records(&mut self.cx, &change);
         let Change { position, through, values, own_versions, is_merge, lost, action, .. } = change;
         let current_at = self.freshness.current_at(&self.cx);

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_log::{
-    ADOPTION_PROTOCOL, Key, LONGEST_WAIT, Operation, Refusal, Register, Request, Terms, Verdict,
+    ADOPTION_PROTOCOL, Halting, Key, LONGEST_WAIT, Operation, Refusal, Register, Request, Terms,
+    Verdict,
 };
-use baton_model::{Issued, Line, LocalTime, PointId, PointKind, Stamp};
+use baton_model::{Issued, Line, LocalTime, PointId, PointKind, Stamp, Witnesses};
 
 use super::context::Context;
 use super::dated::Dated;
 use super::survivor::Survivor;
+use super::witnesses::{self, Hearings};
 use crate::registers::Purpose;
 use crate::{Effect, Error, MAX_BATCH, Ticket, Version, Write, Written};
 
@@ -29,6 +31,7 @@ pub(super) struct Writes {
     /// The keys of all that have one.
     keys: BTreeMap<Ticket, Key>,
     pub dated: Dated,
+    pub hearings: Hearings,
 }
 
 impl Writes {
@@ -89,6 +92,7 @@ impl Writes {
 
     fn answer(&mut self, cx: &mut Context, ticket: Ticket, result: Result<Written, Error>) {
         self.dated.close(ticket);
+        self.hearings.close(ticket);
         self.keys.remove(&ticket);
         let write = self.keyed.remove(&ticket).filter(|_| matches!(result, Err(Error::Spent(_))));
         let first = write.and_then(|it| replied_verdict(cx, &it));
@@ -123,7 +127,10 @@ impl Writes {
             if !conditions.is_empty() {
                 return Err(Error::ConditionAtSurvivor);
             }
-            return survivor.write(cx, &values, &dates(cx, &values, heard), (key, note, deadline));
+            let mut dates = dates(cx, &values, heard);
+            let lifting = values.iter().filter(|it| cx.halts.may_lift(*it.0, *it.1));
+            dates.extend(lifting.filter_map(|it| Some((*it.0, last_date(cx, *it.0, heard)?.0))));
+            return survivor.write(cx, &values, &dates, (key, note, deadline));
         }
         let is_outdated = |it: &&(PointId, _)| super::renewals::owed(cx, it.0).is_some();
         conditions.iter().find(is_outdated).map_or(Ok(()), |it| Err(Error::Condition(it.0)))?;
@@ -162,17 +169,48 @@ impl Writes {
     ) -> Result<Ticket, Error> {
         let longest = cx.now.local + LONGEST_WAIT;
         let deadline = deadline.map_or(longest, |it| it.min(longest));
+        let is_repeat =
+            request.key.as_ref().is_some_and(|it| cx.log.state().verdict_under(it).is_some());
+        if is_repeat || witnesses::lifting(&request).is_empty() {
+            let overtaken =
+                if is_repeat { Vec::new() } else { self.hearings.overtaken_by(cx, &request) };
+            overtaken.into_iter().for_each(|(ticket, error)| self.answer(cx, ticket, Err(error)));
+            let ticket = cx.ticket();
+            return self.pass_on(cx, ticket, request, deadline);
+        }
+        self.hearings.open(cx, request, deadline)
+    }
+
+    /// Passes on the writes that have their witnesses, and asks for the others'.
+    pub fn advance(&mut self, cx: &mut Context) {
+        for (ticket, request, deadline) in self.hearings.take_ended(cx) {
+            if let Err(error) = request.and_then(|it| self.pass_on(cx, ticket, it, deadline)) {
+                self.answer(cx, ticket, Err(error));
+            }
+            self.release(cx);
+        }
+        self.hearings.ask(cx);
+    }
+
+    fn pass_on(
+        &mut self,
+        cx: &mut Context,
+        ticket: Ticket,
+        request: Request,
+        deadline: LocalTime,
+    ) -> Result<Ticket, Error> {
         if request.since.is_some() {
-            return self.dated.hold(cx.ticket(), request, deadline);
+            return self.dated.hold(ticket, request, deadline);
         }
         let theirs = cx.log.submit(cx.now, request, deadline)?;
-        Ok(*self.tickets.entry(theirs).or_insert(cx.ticket()))
+        self.tickets.insert(theirs, ticket);
+        Ok(ticket)
     }
 
     pub fn abandon(&mut self, cx: &mut Context, ticket: Ticket) {
         let submitted = self.tickets.extract_if(.., |_, ours| *ours == ticket).next();
         submitted.iter().for_each(|it| cx.log.handle_hang_up(it.0));
-        if submitted.is_some() || self.dated.holds(ticket) {
+        if submitted.is_some() || self.dated.holds(ticket) || self.hearings.holds(ticket) {
             self.answer(cx, ticket, Err(Error::NoMajority));
             self.release(cx);
         }
@@ -284,19 +322,19 @@ fn dates(
     values.keys().filter_map(date).collect()
 }
 
-/// For each gateway where a write of this point may lift a halt: its last stamp, and the least that its clock can now
-/// read. Our own stamp goes too, so that we can tell the write's [age](super::ages).
-fn reckoned(
-    cx: &Context,
-    point: PointId,
-    heard: &Stamps,
-) -> impl Iterator<Item = (PointId, Issued)> {
-    let theirs = cx.halts.reckoned_by(point).filter_map(|gateway| {
-        let (stamp, age) = (*heard.get(gateway.index())?)?;
-        Some([stamp, stamp.later_by(cx.line.timing.least_on_another_clock(age))])
-    });
-    let ours = cx.halts.reckoned_by(point).next().map(|_| Stamp::new(cx.boot, cx.now.local));
-    theirs.flatten().chain(ours).map(move |stamp| (point, Issued::reckoned(stamp)))
+/// The last stamp of the gateway where a write of this point could lift a halt, and how long ago it came.
+fn last_date(cx: &Context, point: PointId, heard: &Stamps) -> Option<(Issued, Duration)> {
+    let (stamp, age) = (*heard.get(cx.halts.readers_of(point).next()?.index())?)?;
+    Some((Issued::after(stamp), age))
+}
+
+/// Protocol 14 has no witnesses, so a write that could lift a halt is dated as an order is. Without a date it is refused,
+/// unless no copy can be driving unseen.
+fn date_of_a_lift(cx: &Context, point: PointId, heard: &Stamps) -> Result<Option<Issued>, Error> {
+    let last = last_date(cx, point, heard);
+    let is_heard = last.is_some_and(|it| it.1 < cx.line.timing.lease);
+    let are_all_in_reach = cx.peers.in_reach(cx.now.local).count() >= cx.others().count();
+    (is_heard || are_all_in_reach).then(|| last.map(|it| it.0)).ok_or(Error::Unwitnessed)
 }
 
 fn are_plain(cx: &Context, batch: &BTreeMap<PointId, f64>) -> bool {
@@ -315,22 +353,37 @@ fn operation(
         return Ok(Operation::Write { values, conditions });
     }
     let dated = batch.iter().filter(|it| cx.registers.dated_by(*it.0).is_some());
-    let mut dates = Vec::from_iter(dates(cx, batch, heard));
-    dates.extend(batch.keys().flat_map(|&point| reckoned(cx, point, heard)));
-    if dates.is_empty() && dated.clone().next().is_none() {
+    let register = |point| cx.registers.of(Purpose::Point(point));
+    let lifting = batch.iter().filter(|it| cx.halts.may_lift(*it.0, *it.1));
+    let fleeting = batch.iter().filter(|it| cx.halts.is_fleeting(*it.0, *it.1));
+    let (mut dates, mut halting) = (dates(cx, batch, heard), None);
+    if cx.line.protocol < Witnesses::PROTOCOL {
+        for (&point, _) in lifting {
+            dates.extend(date_of_a_lift(cx, point, heard)?.map(|it| (point, it)));
+        }
+    } else if lifting.clone().chain(fleeting.clone()).next().is_some() {
+        halting = Some(Halting {
+            fleeting: fleeting.filter_map(|it| register(*it.0)).collect(),
+            lifting: lifting.filter_map(|it| register(*it.0)).collect(),
+            witnesses: None,
+        });
+    }
+    if halting.is_none() && dates.is_empty() && dated.clone().next().is_none() {
         return Ok(Operation::Write { values, conditions });
     }
-    let register = |point| cx.registers.of(Purpose::Point(point));
     let orders = dated.clone().filter(|&(&point, &value)| !cx.halts.is_never_late(point, value));
     let voids =
         dated.flat_map(|(&point, &value)| cx.halts.voids(point, value)).filter_map(register);
-    let terms = Terms {
+    let terms = Box::new(Terms {
         given: cx.log.time(cx.now),
         recounted: None,
         overlap_ms: (cx.line.timing.cycle * OVERLAP_CYCLES).as_millis() as u32,
         orders: orders.filter_map(|it| register(*it.0)).collect(),
-        dates: dates.iter().filter_map(|&(point, date)| Some((register(point)?, date))).collect(),
+        dates: dates.iter().filter_map(|(&point, &date)| Some((register(point)?, date))).collect(),
         voids: voids.collect(),
-    };
-    Ok(Operation::Order { values, conditions, terms: terms.into() })
+    });
+    Ok(match halting {
+        Some(it) => Operation::Halting { values, conditions, terms, halting: it.into() },
+        None => Operation::Order { values, conditions, terms },
+    })
 }

@@ -100,6 +100,7 @@ mod point_files;
 mod points;
 mod previews;
 mod pulls;
+mod pulsed_halts;
 mod put_back;
 mod recipes;
 mod returning;

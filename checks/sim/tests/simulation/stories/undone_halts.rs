@@ -152,12 +152,23 @@ fn a_halt_that_is_repeated_at_a_holder_which_lacks_its_key_takes_back_no_later_w
 /// A is the survivor beside a hidden majority. The station is safe at the top of its span, since the judge takes a
 /// station's zero for its first value.
 pub(super) fn surviving() -> (Story, Vec<FaultId>) {
+    surviving_without(&[])
+}
+
+/// The same, once the others have saved these writes without A.
+pub(super) fn surviving_without(missed: &[(&str, f64)]) -> (Story, Vec<FaultId>) {
     let amendments = &[
         (r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['RCP0001 > 0.5']"),
         (r#"safe = "hold", follows"#, "safe = 100, follows"),
     ];
     let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
-    let cut = story.part(&[A, G1, G2], &[B, C]);
+    story.plane = Some(Plane::Points);
+    let mut cut = story.part(&[A], &[B, C]);
+    for &value in missed {
+        assert!(unsaved_halts::answer_to(&mut story, B, &[value]).saved().is_some());
+    }
+    story.plane = None;
+    cut.extend(story.part(&[A, G1, G2], &[B, C]));
     story.survive(A, false);
     (story, cut)
 }
@@ -166,80 +177,50 @@ pub(super) fn surviving() -> (Story, Vec<FaultId>) {
 const SPAN: f64 = 100_000.0;
 const SURVIVORS: [(&str, [f64; 2]); 3] = [("T1-HS", [1.0, SPAN]), SETTINGS[1], SETTINGS[2]];
 
-/// What a point comes to once the survivor A has met a hidden majority, after these writes 4 s apart.
-fn after_a_token(point: &str, writes: [(NodeId, f64); 2], late_ms: u64) -> Option<f64> {
-    let (mut story, cut) = surviving();
-    for (at, value) in writes {
-        story.wait(4_000);
-        let write = story.order(at, &[(point, value)]);
-        assert!(!matches!(story.await_answer(write), Answer::Failed(_)));
-    }
-    story.wait(late_ms);
-    story.heal(cut);
-    story.wait(10_000);
-    let value = story.value_at(B, point);
-    story.end();
-    value
-}
-
 #[test]
 fn an_earlier_write_does_not_undo_a_survivors_halt_of_a_station_an_interlock_or_a_loop() {
     for (point, [lifted, halt]) in SURVIVORS {
         for late_ms in [300, 8_000] {
-            let value = after_a_token(point, [(B, lifted), (A, halt)], late_ms);
-            assert_eq!(value, Some(halt), "the halt of {point} was undone");
+            let (mut story, cut) = surviving_without(&[(point, lifted)]);
+            story.wait(4_000);
+            story.order(A, &[(point, halt)]);
+            story.wait(late_ms);
+            story.heal(cut);
+            story.wait(10_000);
+            assert_eq!(story.value_at(B, point), Some(halt), "the halt of {point} was undone");
+            story.end();
         }
     }
 }
 
 #[test]
-fn a_survivors_halt_gives_way_to_a_later_write_by_a_majority_that_hears_no_gateway() {
+fn a_survivors_halt_gives_way_to_a_later_write_that_is_given_as_the_majority_returns() {
     for (point, [lifted, halt]) in SURVIVORS {
-        for late_ms in [300, 8_000] {
-            let value = after_a_token(point, [(A, halt), (B, lifted)], late_ms);
-            assert_eq!(value, Some(lifted), "{point} was taken back");
+        for dies in [false, true] {
+            let (mut story, cut) = surviving();
+            story.order(A, &[(point, halt)]);
+            story.wait(1_000);
+            if dies {
+                story.kill(&[A]);
+            }
+            story.heal(cut);
+            let mut tries =
+                (0..3).map(|_| unsaved_halts::answer_to(&mut story, B, &[(point, lifted)]));
+            assert!(tries.any(|it| it.saved().is_some()));
+            story.wait(10_000);
+            assert_eq!(story.value_at(B, point), Some(lifted), "{point} was taken back");
+            story.end();
         }
     }
 }
 
-/// The hidden majority opens the station a second after the survivor's halt, and stays hidden for so long.
-fn after_a_blind_write(hidden_for_ms: u64) -> Story {
-    let (mut story, cut) = surviving();
-    story.wait(10_000);
-    story.order(A, &[("T1-HS", SPAN)]);
-    story.wait(1_000);
-    let later = story.order(B, &[("T1-HS", 1.0)]);
-    assert!(story.await_answer(later).saved().is_some());
-    story.wait(hidden_for_ms);
-    story.heal(cut);
-    story
-}
-
-// Limit: a-blind-majoritys-write-yields-to-a-halt
 #[test]
-fn a_write_that_may_be_older_on_a_gateways_clock_yields_to_a_survivors_halt() {
-    assert_that_it_stays_at(after_a_blind_write(10_000), STATION, 100.0);
-}
-
-#[test]
-fn a_blind_write_lifts_an_earlier_halt_if_the_gateways_next_stamp_shows_that_it_is_later() {
-    let mut story = after_a_blind_write(0);
-    story.wait(10_000);
-    let value = story.value_at(B, "T1-HS").expect("the line has healed");
-    story.end();
-    assert_eq!(value, 1.0, "the later write was taken back");
-}
-
-#[test]
-fn an_earlier_write_does_not_undo_a_survivors_halt_though_the_gateway_was_paused_before_both() {
-    let (mut story, cut) = surviving();
+fn an_earlier_write_does_not_undo_a_survivors_halt_though_the_gateway_was_paused_between_them() {
+    let (mut story, cut) = surviving_without(&[("T1-RCP0001", 0.0)]);
     let pause = [Fault::ClockRate(G1, -100), Fault::Stall(G1, None)].map(|it| story.inject(it));
     story.wait(10_000);
     story.heal(pause.concat());
-    story.wait(2_000);
-    let missed = story.order(B, &[("T1-RCP0001", 0.0)]);
-    assert!(story.await_answer(missed).saved().is_some());
-    story.wait(1_000);
+    story.wait(3_000);
     story.order(A, &[("T1-RCP0001", 1.0)]);
     story.wait(10_000);
     assert_eq!(story.holder(), Some(A));
@@ -247,6 +228,37 @@ fn an_earlier_write_does_not_undo_a_survivors_halt_though_the_gateway_was_paused
     story.wait(10_000);
     let value = story.value_at(B, "T1-RCP0001").expect("the line has healed");
     assert_eq!(value, 1.0, "the halt was undone");
+}
+
+#[test]
+fn a_survivors_write_lifts_a_halt_that_could_not_be_saved_before_its_token() {
+    let mut story = line();
+    story.part(&[A], &[B, C]);
+    let halt = story.order(A, &[("T1-RCP0001", 1.0)]);
+    assert_eq!(story.await_answer(halt), Answer::Failed(Error::HaltedUnsaved));
+    story.kill(&[B, C]);
+    story.survive(A, false);
+    story.wait(2_000);
+    story.order(A, &[("T1-RCP0001", 0.0)]);
+    story.wait(1_000);
+    story.order(A, &[("T1-M.TRIP", 0.0), ("T1-M.CMD", 1.0)]);
+    story.within(1_000, |story| story.outputs(G1)[MOTOR] == 100.0);
+}
+
+#[test]
+fn a_survivors_write_lifts_its_own_halt_though_control_gets_it_only_once_it_is_saved() {
+    let (mut story, cut) = surviving();
+    story.order(A, &[("T1-RCP0001", 1.0)]);
+    story.wait(1_000);
+    let unheard = story.part(&[A], &[G1]);
+    let lift = unsaved_halts::answer_to(&mut story, A, &[("T1-RCP0001", 0.0)]);
+    assert!(matches!(lift, Answer::Written(_)));
+    story.heal(cut);
+    story.wait(5_000);
+    story.heal(unheard);
+    story.wait(10_000);
+    assert_eq!(story.value_at(B, "T1-RCP0001"), Some(0.0), "the later write was taken back");
+    story.end();
 }
 
 /// A hidden majority saves a reset and a start. The survivor halts the motor, and hears of them within their deadline.
@@ -293,10 +305,8 @@ fn a_survivors_stop_that_lost_its_merge_is_saved_and_a_later_start_counts() {
 #[test]
 fn an_earlier_write_never_moves_a_valve_that_a_survivor_has_made_safe_even_if_that_dies() {
     for dies in [false, true] {
-        let (mut story, cut) = surviving();
+        let (mut story, cut) = surviving_without(&[("T1-HS", 1.0)]);
         story.wait(2_000);
-        let missed = story.order(B, &[("T1-HS", 1.0)]);
-        assert!(story.await_answer(missed).saved().is_some());
         story.order(A, &[("T1-HS", SPAN)]);
         story.wait(500);
         if dies {

@@ -105,16 +105,3 @@ fn a_batch_whose_parameter_was_renamed_while_the_line_was_down_is_not_resumed() 
     rig.run(1.0);
     assert_eq!(state(&rig), Held);
 }
-
-/// The rig's successor gets only each point's last write, as one that has caught up by a snapshot does.
-#[test]
-fn a_pulsed_abort_counts_at_a_holder_that_has_only_a_snapshot() {
-    baton_known::still_fails("a-snapshot-hides-a-pulsed-abort", "the abort was lost", || {
-        let mut rig = started("", &[]);
-        rig.set("K-BATCH.ABORT", 1.0);
-        rig.set("K-BATCH.ABORT", 0.0);
-        rig.take_over();
-        rig.run(1.0);
-        assert_eq!(state(&rig), Aborted, "the abort was lost");
-    });
-}

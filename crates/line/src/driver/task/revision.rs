@@ -10,7 +10,6 @@ use baton_model::{Catalog, Halts, PointId, Transition, Writes};
 use baton_points::Request;
 
 use super::Task;
-use crate::driver::dating::Inquiries;
 use crate::driver::reporter::Reporter;
 use crate::driver::staging::{Arrears, Staging};
 use crate::transfer::Snapshot;
@@ -107,7 +106,7 @@ impl Task {
             .for_each(|it| it.carry(&carry));
         (self.scan, self.inputs, self.last) = (None, None, None);
         (self.staging, self.arrears) = (Staging::Idle, Arrears::default());
-        (self.reporter, self.inquiries) = (Reporter::default(), Inquiries::default());
+        self.reporter = Reporter::default();
         Some(positions)
     }
 }

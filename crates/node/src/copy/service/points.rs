@@ -246,6 +246,7 @@ impl Service {
             | Error::GatewayUnheard
             | Error::ActionAtSurvivor
             | Error::ActionWhileCutOff
+            | Error::Unwitnessed
             | Error::OrderTooLate => Refusal::Unavailable(words),
         }
     }

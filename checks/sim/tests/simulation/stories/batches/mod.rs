@@ -373,3 +373,21 @@ fn a_scale_that_is_zeroed_while_a_batch_is_held_shows_in_its_record_and_lets_no_
     kettle.zeroed_kg = 0.0;
     kettle.finish_with_the_right_weights();
 }
+
+#[test]
+fn an_abort_that_is_cleared_at_once_counts_at_a_holder_that_has_only_a_snapshot() {
+    let mut kettle = Kettle::new(false, 0);
+    kettle.start(1, [1_500, 400, 50]);
+    kettle.run_until(20_000, |it| it.state() == BatchState::Running);
+    let unheard = kettle.story.part(&[G1, G2], &[A, B, C]);
+    for value in [1.0, 0.0] {
+        let answer = unsaved_halts::answer_to(&mut kettle.story, A, &[("K1-BATCH.ABORT", value)]);
+        assert!(answer.saved().is_some());
+    }
+    for node in [A, B, C] {
+        kettle.story.restart_with(node, Damage::Empty);
+        kettle.story.wait(5_000);
+    }
+    kettle.story.heal(unheard);
+    kettle.run_until(20_000, |it| matches!(it.state(), BatchState::Aborting | BatchState::Aborted));
+}

@@ -492,25 +492,23 @@ fn a_long_row_starts_though_each_motor_is_behind_another_gateway_than_the_last()
     assert_eq!(running_of_a_row(line, tank_of, 0), 30, "some stay off");
 }
 
-// Limit: a-long-row-across-gateways-expires
 #[test]
-fn the_end_of_a_row_that_crosses_gateways_sixty_times_is_visibly_taken_back() {
+fn a_row_that_crosses_gateways_sixty_times_starts_within_the_least_deadline_that_is_accepted() {
     let name = |at: u32| format!("T{}-K{at}", 1 + at % 2);
     let motors = with_motors(60, "interlocks = []", |at| match at {
         1 => "interlocks = []".into(),
         _ => format!("permissives = ['{}.STATE = 1']", name(at - 1)),
     });
-    let mut story = line(3, motors, 0);
-    story.start_each((1..=60).map(name));
-    story.wait(10_000);
-    assert!(story.runs(&name(30)) && !story.runs(&name(60)));
-    for name in (1..=60).map(name) {
-        assert_eq!(
-            story.value_at(B, &format!("{name}.CMD")),
-            Some(story.runs(&name).into()),
-            "{name}"
-        );
-    }
+    let amendments = &*[motors, &[("[[unit]]", "[timing]\naction_deadline_ms = 9400\n[[unit]]")]]
+        .concat()
+        .leak();
+    over_seeds(4, |seed| {
+        let mut story = line(3, amendments, seed);
+        let commands = Vec::from_iter((1..=60).map(|at| name(at) + ".CMD"));
+        story.save_at(B, &Vec::from_iter(commands.iter().map(|it| (it.as_str(), 1.0))));
+        story.wait(12_000);
+        assert_eq!((1..=60).map(name).find(|it| !story.runs(it)), None);
+    });
 }
 
 /// A program starts Q for `GO`, unless a written point forbids that. Q needs P, which a stop of N trips.

@@ -1,0 +1,66 @@
+//! Control misses no saved halt, even if the next write clears it before any step.
+
+use super::unsaved_halts::{START, answer_to, runs};
+use super::*;
+
+const PULSE: [(&str, f64); 2] = [("T1-RCP0001", 1.0), ("T1-RCP0001", 0.0)];
+const PLAIN: &str = "interlocks = ['RCP0001 > 0.5']";
+
+fn line(interlocks: &'static str) -> Story {
+    let alarm = "alarms = [{ name = 'A1', when = 'RCP0001 > 0.5', on_delay_s = 0, off_delay_s = 0, text = '1' },";
+    let amendments =
+        vec![(r#"interlocks = ["T1-TE > 98"]"#, interlocks), ("alarms = [", alarm)].leak();
+    Story::steady(Setup { has_logic: true, is_revised: true, amendments, ..Setup::default() }, 0)
+}
+
+fn running(interlocks: &'static str) -> Story {
+    let mut story = line(interlocks);
+    story.order(A, &[START]);
+    story.within(1_000, runs);
+    story
+}
+
+/// Whether the motor runs once a single step has taken all these writes, and what follows them.
+fn runs_after(mut story: Story, writes: &[(&str, f64)], then: fn(&mut Story)) -> bool {
+    let unheard = story.part(&[G1, G2], &[A, B, C]);
+    for &write in writes {
+        assert!(answer_to(&mut story, A, &[write]).saved().is_some());
+    }
+    then(&mut story);
+    story.heal(unheard);
+    story.wait(2_000);
+    let runs = runs(&mut story);
+    assert_eq!(story.value_at(B, PULSE[1].0), Some(0.0));
+    story.end();
+    runs
+}
+
+#[test]
+fn an_interlock_that_is_set_and_cleared_between_two_steps_trips_its_motor() {
+    for interlocks in
+        [PLAIN, "interlocks = ['2 * RCP0001 + RCP0002 > 1']", "interlocks = ['A1.ACTIVE = 1']"]
+    {
+        assert!(runs_after(running(interlocks), &PULSE[1..], |_| {}), "{interlocks}");
+        assert!(!runs_after(running(interlocks), &PULSE, |_| {}), "{interlocks}");
+    }
+}
+
+#[test]
+fn such_an_interlock_stops_a_start_from_before_it_and_none_from_after_it() {
+    assert!(!runs_after(line(PLAIN), &[START, PULSE[0], PULSE[1]], |_| {}));
+    assert!(runs_after(line(PLAIN), &[PULSE[0], PULSE[1], START], |_| {}));
+}
+
+#[test]
+fn such_an_interlock_counts_though_a_revision_leaves_the_holder_only_each_points_last_write() {
+    let revise_twice = |story: &mut Story| {
+        for number in [2, 3] {
+            story.world.apply(copy(B));
+            story.within(500, |it| {
+                [A, B, C].iter().all(|&at| it.world.revision_at(at) == Some(number))
+            });
+        }
+    };
+    assert!(runs_after(running(PLAIN), &PULSE[1..], revise_twice));
+    assert!(!runs_after(running(PLAIN), &PULSE, revise_twice));
+}

@@ -1,0 +1,51 @@
+//! What the log keeps of a write that halts something, or could lift a halt. A snapshot has only each register's last
+//! value, and control must miss no halt by that.
+
+use std::collections::BTreeMap;
+
+use baton_model::{Setting, Witnesses, Writer};
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use crate::{Position, Register};
+
+/// Of each register, the last halts of so many different values are kept.
+const MOST_VALUES: usize = 8;
+
+/// Oldest first.
+pub(super) type LastHalts = BTreeMap<Register, Vec<(Position, f64)>>;
+
+/// What a write has to do with halts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Halting {
+    /// The registers whose values are halts that the next write could hide.
+    pub fleeting: Vec<Register>,
+    /// Those whose values could lift a halt.
+    pub lifting: Vec<Register>,
+    /// It has them if there are any of those.
+    pub witnesses: Option<Witnesses>,
+}
+
+impl State {
+    /// A register's last [fleeting](Halting::fleeting) halts, oldest first, if it has had any.
+    pub fn last_halts(&self, register: Register) -> Option<Vec<Setting>> {
+        let halts = self.annex.halts.get(&register)?.iter();
+        Some(
+            halts
+                .map(|&(at, value)| Setting::new(value, at.into(), Writer::Client(None)))
+                .collect(),
+        )
+    }
+
+    /// The entry at this position has just written its values.
+    pub(super) fn note_halting(&mut self, halting: &Halting, position: Position) {
+        for &register in &halting.fleeting {
+            let value = self.at(register).value;
+            let halts = self.annex.halts.entry(register).or_default();
+            halts.retain(|it| it.1 != value);
+            halts.push((position, value));
+            halts.drain(..halts.len().saturating_sub(MOST_VALUES));
+        }
+        halting.witnesses.iter().for_each(|it| self.note_witnesses(&halting.lifting, it));
+    }
+}
