@@ -33,6 +33,7 @@ impl Line {
             // Nodes of two lines have no keys in common.
             identity: _,
             predates_identities: _,
+            ceded: _,
             // Each message names its own.
             revision: _,
             // Only a revision changes these.

@@ -20,6 +20,8 @@ pub struct Line {
     pub identity: Option<Identity>,
     /// Whether an earlier release made it, so that its gateways' logs, and disks that await migration, may name no identity.
     pub predates_identities: bool,
+    /// The devices that it has ceded, as [its deed](crate::Deed::former_devices) has them.
+    pub ceded: Vec<(crate::modbus::Claim, u64)>,
     /// The revision that its ids are of.
     pub revision: RevisionId,
     /// The written points whose numbers meant something else under an earlier revision. They come from its deed.

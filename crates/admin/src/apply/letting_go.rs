@@ -47,23 +47,33 @@ impl Words {
         self.0.iter().filter_map(|it| *it.nodes.get(node)?).max()
     }
 
-    /// Until a line's upgrade is finished, its gateways tell only which revision they run.
+    /// Until a line's upgrade is finished, its gateways do not say that they stop. What they owe is inferred from their
+    /// faults, and copies of release 0.2.0 tell only which revision they run.
     pub fn tell_of_leftovers(&self) -> bool {
         self.0.iter().all(|it| it.protocol >= Leftovers::SINCE_PROTOCOL)
     }
 
-    /// `last` is the last revision in which the section had the outputs.
-    fn hindrance(&self, line: &Line, section: GatewayId, last: u64) -> Option<Hindrance> {
+    fn hindrance(
+        &self,
+        GivenUp { line, last, sections }: &GivenUp,
+        section: GatewayId,
+    ) -> Option<Hindrance> {
         let names = line.partner(section).into_iter().chain([section]).map(|it| line.name_of(it));
         let runs = names.filter_map(|it| self.revision_of(it)).max();
-        match (self.last_of(line.name_of(section)).filter(|it| it.revision > last), runs) {
+        let (word, given_up) =
+            (self.last_of(line.name_of(section)), &sections[line.name_of(section)]);
+        let counts =
+            |name: &String| self.tell_of_leftovers() || given_up.iter().any(|it| it.name == *name);
+        match (word.filter(|it| it.revision > *last), runs) {
             (Some(it), _) if !it.abandoned.is_empty() => {
                 Some(Hindrance::HasAbandoned(it.abandoned.clone()))
             }
-            (Some(it), _) if it.owed.is_empty() => None,
+            (Some(it), _) if !it.owed.iter().any(counts) => None,
             (_, None) => Some(Hindrance::Unheard),
             (Some(it), _) => Some(Hindrance::Owes(it.owed.clone())),
-            (None, Some(runs)) if runs > last && !self.tell_of_leftovers() => None,
+            (None, Some(runs)) if runs > *last && word.is_none() && !self.tell_of_leftovers() => {
+                None
+            }
             (None, _) => Some(Hindrance::Behind),
         }
     }
@@ -92,21 +102,25 @@ impl GivenUp {
     }
 
     /// Waits until each gateway has said that those outputs are safe, and that it writes them no more. If gateways
-    /// and devices that are out of reach `are_isolated`, it waits only for what may yet come.
-    pub async fn await_word(&self, client: &LineClient, are_isolated: bool) -> Result<()> {
-        let (line, began) = (&self.line, Instant::now());
+    /// and devices that are out of reach `are_isolated`, it waits only for what may yet come, and returns the devices of the rest.
+    pub async fn await_word(&self, client: &LineClient, are_isolated: bool) -> Result<Vec<Claim>> {
+        let (line, began, mut unsettled) = (&self.line, Instant::now(), Vec::new());
         // One that has been told to stop had let go before.
         let is_due = |&it: &GatewayId| {
             self.sections.contains_key(line.name_of(it))
                 && line.member_named(line.name_of(it)).is_some()
         };
         for section in line.sections().filter(is_due) {
-            while let Some(hindrance) = Words::of(client).await.hindrance(line, section, self.last)
-            {
+            while let Some(hindrance) = Words::of(client).await.hindrance(self, section) {
                 let is_late = began.elapsed() > PATIENCE;
                 match hindrance {
-                    Hindrance::Unheard | Hindrance::HasAbandoned(_) if are_isolated => break,
-                    Hindrance::Owes(_) if are_isolated && is_late => break,
+                    Hindrance::HasAbandoned(_) if are_isolated => break,
+                    Hindrance::Unheard | Hindrance::Owes(_)
+                        if are_isolated && (is_late || hindrance == Hindrance::Unheard) =>
+                    {
+                        unsettled.extend_from_slice(&self.sections[line.name_of(section)]);
+                        break;
+                    }
                     Hindrance::Unheard | Hindrance::Behind | Hindrance::Owes(_) if !is_late => {
                         sleep(LOOK_EVERY).await
                     }
@@ -114,7 +128,7 @@ impl GivenUp {
                 }
             }
         }
-        Ok(())
+        Ok(unsettled)
     }
 }
 

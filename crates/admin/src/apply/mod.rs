@@ -200,11 +200,15 @@ impl Running {
         Ok(Proposal { concerned, given_up_before, ..Proposal::in_place_of(dirs, plan, deed) })
     }
 
-    /// Waits until the gateways have let go of the outputs that its last text took from them.
-    pub async fn await_letting_go(&self, line: &LineClient, are_isolated: bool) -> Result<()> {
+    /// Waits until the gateways have let go of the outputs that its last text took from them. Returns the devices of those that `are_isolated`.
+    pub async fn await_letting_go(
+        &self,
+        line: &LineClient,
+        are_isolated: bool,
+    ) -> Result<Vec<Claim>> {
         match self.given_up()? {
             Some(given_up) => given_up.await_word(line, are_isolated).await,
-            None => Ok(()),
+            None => Ok(Vec::new()),
         }
     }
 
@@ -219,16 +223,21 @@ impl Running {
 
     /// Makes the plant's files and lists say what the line now runs. Returns the nodes that it has listed.
     pub fn write_nodes(&self, dir: &Path) -> Result<Vec<String>> {
+        let file = self.write_text(dir)?;
+        if !self.revision.lists_its_nodes() {
+            return Ok(Vec::new());
+        }
+        Credentials::open_in_turn(dir)?.follow_nodes(&file.line.name)
+    }
+
+    /// The same for the files alone.
+    fn write_text(&self, dir: &Path) -> Result<LineFile> {
         let file = LineFile {
             text: self.revision.text().into(),
             line: self.revision.line()?,
             saved: Vec::new(),
         };
-        self.write_files(dir, &Manifest::load(dir)?, &file)?;
-        if !self.revision.lists_its_nodes() {
-            return Ok(Vec::new());
-        }
-        Credentials::open_in_turn(dir)?.follow_nodes(&file.line.name)
+        self.write_files(dir, &Manifest::load(dir)?, &file).map(|()| file)
     }
 
     /// Finishes what an earlier command may have left undone. See [`Proposal::apply`].
@@ -276,17 +285,19 @@ impl Proposal {
         key: &ArbiterKey,
         are_isolated: bool,
     ) -> Result<()> {
+        let mut deed = self.deed.clone();
         if let Some(earlier) = &self.given_up_before {
-            earlier.await_word(line, are_isolated).await.context("nothing was changed")?;
+            let unsettled = earlier.await_word(line, are_isolated).await;
+            deed.former_devices.unsettled.extend(unsettled.context("nothing was changed")?);
         }
-        save(line, &self.deed, key).await
+        save(line, &deed, key).await
     }
 
     /// Waits until the gateways have let go of the outputs that it takes from them.
     pub async fn await_letting_go(&self, line: &LineClient, are_isolated: bool) -> Result<()> {
         let deed = self.deed.clone();
         let given_up = tokio::task::spawn_blocking(move || GivenUp::by(&deed)).await??;
-        given_up.await_word(line, are_isolated).await
+        given_up.await_word(line, are_isolated).await.map(drop)
     }
 
     /// Makes the plant's lists name the machines as `file` does. Its own files must have been written.

@@ -144,7 +144,7 @@ impl<'a> NodeChange<'a> {
         }
         self.line.choose_copy().await;
         await_nodes(&self.line, self.number, |_| ()).await?;
-        running.await_letting_go(&self.line, self.are_isolated).await?;
+        let unsettled = running.await_letting_go(&self.line, self.are_isolated).await?;
         let Some(step) = step else { return Ok(Progress::Awaits(Vec::new())) };
         let (line, words) = (running.revision.line()?, Words::of(&self.line).await);
         if matches!(step, Step::Dismiss(_)) && !words.tell_of_leftovers() {
@@ -172,12 +172,12 @@ impl<'a> NodeChange<'a> {
                 claims: &claims,
                 are_isolated: self.are_isolated,
             };
-            if let Err(refusal) = taker.ask_the_others().await {
+            if let Err(refusal) = taker.take_from_the_others(&self.author()?).await {
                 self.claim(running, "give up the claim".into(), Vec::new()).await?;
                 bail!(Unsettled(format!("{refusal:#}")));
             }
         }
-        let deed = self.sent.take().map_or_else(|| self.deed_for(running, &step), Ok)?;
+        let deed = self.sent.take().map_or_else(|| self.deed_for(running, &step, unsettled), Ok)?;
         let deed = self.sent.insert(deed);
         if next.history.is_some() {
             check_past_stays(&self.line, &line, &next).await?;
@@ -252,7 +252,7 @@ impl<'a> NodeChange<'a> {
         nodes.into_iter().collect()
     }
 
-    fn deed_for(&self, running: Running, step: &Step) -> Result<Deed> {
+    fn deed_for(&self, running: Running, step: &Step, unsettled: Vec<Claim>) -> Result<Deed> {
         let (credentials, name) = (Credentials::open_in_turn(self.dir)?, self.line.name());
         let key = |node| Ok((node, credentials.key_for_newcomer(name, node)?));
         let keys = step
@@ -286,6 +286,8 @@ impl<'a> NodeChange<'a> {
             applied,
         );
         deed.supersede_all_that(agreed);
+        deed.former_devices.unsettled.retain(|it| !unsettled.contains(it));
+        deed.former_devices.unsettled.extend(unsettled);
         if has_the_text && !had_the_text {
             deed.settled.clone_from(&agreed.settled);
             deed.meanings.clone_from(&agreed.meanings);

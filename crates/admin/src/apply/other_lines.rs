@@ -15,9 +15,9 @@ use baton_model::{Line, Revision, has_device_at};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 
-use super::Running;
 use super::progress::LOOK_EVERY;
 use super::stopped::{is_locked, newest_on_disk};
+use super::{Running, await_nodes, plants_key};
 use crate::client::{LINES_AT_ONCE, LineClient};
 use crate::credentials::REMOVED;
 use crate::manifest::Manifest;
@@ -37,18 +37,45 @@ pub struct Taker<'a> {
     pub are_isolated: bool,
 }
 
+/// A line with a gateway that was declared isolated, and has yet to let go of these devices.
+struct Giver {
+    client: LineClient,
+    running: Running,
+    unsettled: Vec<Claim>,
+}
+
 impl Taker<'_> {
     /// Checks that no other line of the plant has any of them.
     pub async fn ask_the_others(&self) -> Result<()> {
+        self.givers().await.map(drop)
+    }
+
+    /// The same, and has each line cede those that one of its gateways would otherwise write on its return.
+    pub async fn take_from_the_others(&self, author: &str) -> Result<()> {
+        for Giver { client, running, unsettled } in self.givers().await? {
+            let summary = format!("cede {} to {}", names(&unsettled), self.line);
+            let mut deed = running.repeated(author.into(), summary);
+            let number = deed.revision.number();
+            deed.former_devices.unsettled.retain(|it| !unsettled.contains(it));
+            deed.former_devices.ceded.extend(unsettled.into_iter().map(|it| (it, number)));
+            super::save(&client, &deed, &plants_key(self.dir)?).await?;
+            await_nodes(&client, number, |_| ()).await?;
+            Running::of(&client).await?.write_text(self.dir)?;
+        }
+        Ok(())
+    }
+
+    async fn givers(&self) -> Result<Vec<Giver>> {
         if self.claims.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let manifest = &Manifest::load(self.dir)?;
         let each = stream::iter(manifest.lines()).map(|other| self.ask(manifest, other));
-        each.buffer_unordered(LINES_AT_ONCE).try_collect().await
+        let answers: Vec<_> = each.buffer_unordered(LINES_AT_ONCE).try_collect().await?;
+        Ok(answers.into_iter().flatten().collect())
     }
 
-    async fn ask(&self, manifest: &Manifest, other: &str) -> Result<()> {
+    async fn ask(&self, manifest: &Manifest, other: &str) -> Result<Option<Giver>> {
         let (client, began) = (LineClient::new(manifest, other), Instant::now());
         loop {
             let is_late = began.elapsed() > PATIENCE;
@@ -56,21 +83,26 @@ impl Taker<'_> {
                 Ok(running) => {
                     self.check_knows_every_line(manifest, &running).await?;
                     if other == self.line {
-                        return Ok(());
+                        return Ok(None);
                     }
                     let claimed = self.check_claims_of(other, &running);
                     // Of two that see each other's claims, the first by name waits for the other to withdraw.
                     if claimed.is_ok() || other < self.line || is_late {
                         claimed?;
-                        return self.check_running(&client, &running).await;
+                        let unsettled = self.check_running(&client, &running).await?;
+                        return Ok((!unsettled.is_empty()).then_some(Giver {
+                            client,
+                            running,
+                            unsettled,
+                        }));
                     }
                 }
-                Err(_) if other == self.line => return Ok(()),
+                Err(_) if other == self.line => return Ok(None),
                 Err(_)
                     if is_stopped_here(self.dir, manifest, other)
                         || is_late && self.are_isolated =>
                 {
-                    return self.check_disks(manifest, other);
+                    return self.check_disks(manifest, other).map(|()| None);
                 }
                 Err(_) => ensure!(
                     !is_late,
@@ -105,18 +137,23 @@ impl Taker<'_> {
         })
     }
 
-    async fn check_running(&self, client: &LineClient, running: &Running) -> Result<()> {
+    /// Returns the devices that it must cede.
+    async fn check_running(&self, client: &LineClient, running: &Running) -> Result<Vec<Claim>> {
         let other = client.name();
         self.check_revision(other, &running.revision)?;
-        let Some(deed) = &running.newest else { return self.check_file(other) };
+        let Some(deed) = &running.newest else {
+            return self.check_file(other).map(|()| Vec::new());
+        };
         self.check_revision(other, &deed.revision)?;
+        let mut unsettled = deed.former_devices.unsettled.clone();
         if self.may_be_in(deed.replaces.text())
             && let Some(mut given_up) = running.given_up()?
         {
             given_up.sections.retain(|_, claims| self.check_apart(other, claims).is_err());
-            given_up.await_word(client, self.are_isolated).await?;
+            unsettled.extend(given_up.await_word(client, self.are_isolated).await?);
         }
-        Ok(())
+        unsettled.retain(|it| self.check_apart(other, std::slice::from_ref(it)).is_err());
+        Ok(unsettled)
     }
 
     fn check_disks(&self, manifest: &Manifest, other: &str) -> Result<()> {

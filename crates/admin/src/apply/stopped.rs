@@ -63,6 +63,15 @@ pub async fn propose_while_stopped(
     Ok(Proposal::in_place_of(dirs, plan, deed))
 }
 
+impl Proposal {
+    /// Call it before the files of a stopped line are written.
+    pub async fn take_devices(&self, dir: &Path, author: &str, are_isolated: bool) -> Result<()> {
+        let new = self.deed.revision.line()?;
+        let claims = &new.claims_beyond(&self.deed.replaces.line()?);
+        Taker { dir, line: &new.name, claims, are_isolated }.take_from_the_others(author).await
+    }
+}
+
 /// The newest of a line's revisions in the plant's directory, its shares, and any disks of its nodes that are here.
 pub(crate) fn newest_on_disk(dir: &Path, manifest: &Manifest, line: &str) -> Option<Deed> {
     let dirs = dirs_of(dir, manifest, line);

@@ -30,7 +30,7 @@ impl Credentials {
         self.check_ports(&self.manifest.lines(), lines.iter().map(|it| &it.line))?;
         for LineFile { line: line @ Line { name, .. }, .. } in lines {
             Taker { dir: &self.dir, line: name, claims: &line.claims(), are_isolated }
-                .ask_the_others()
+                .take_from_the_others("baton line add")
                 .await?;
             ensure!(
                 self.paths_of(name).is_empty(),

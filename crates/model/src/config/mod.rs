@@ -128,6 +128,7 @@ fn resolve(file: &file::File, seated: Option<&Nodes>, read: sources::Reader<'_>)
         name: names::plain(&file.name)?.to_owned(),
         identity: None,
         predates_identities: false,
+        ceded: Vec::new(),
         renewals: Default::default(),
         protocol: crate::Release::THIS.newest,
         revision: RevisionId::OF_A_FILE,

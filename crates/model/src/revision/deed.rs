@@ -37,9 +37,21 @@ pub struct Deed {
     /// The devices that the next revision is to take, which no other line may meanwhile. No node needs them.
     #[serde(skip)]
     pub claims: Vec<Claim>,
-    /// What its points meant before. That comes last.
+    /// What its points meant before.
     #[serde(skip)]
     pub meanings: Meanings,
+    /// What has become of the devices that were taken from isolated gateways. That comes last.
+    #[serde(skip)]
+    pub former_devices: FormerDevices,
+}
+
+/// Devices that a line gave up on a person's word, since their gateway could give none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FormerDevices {
+    /// Those of earlier texts than the last two, to which it may yet give safe values.
+    pub unsettled: Vec<Claim>,
+    /// Those that another line has been given, each with the revision which said so. No gateway writes them by an earlier map.
+    pub ceded: Vec<(Claim, u64)>,
 }
 
 /// A deed with the parts that follow it.
@@ -82,8 +94,9 @@ impl Deed {
         applied: Applied,
     ) -> Self {
         let protocol = last.as_ref().map_or(0, |it| it.protocol);
-        let (mut history, mut files, meanings) =
-            last.map(|it| (it.history, it.files, it.meanings)).unwrap_or_default();
+        let (mut history, mut files, meanings, former_devices) = last
+            .map(|it| (it.history, it.files, it.meanings, it.former_devices))
+            .unwrap_or_default();
         history.push(applied);
         history.drain(..history.len().saturating_sub(MOST_REMEMBERED));
         files.extend([replaces.digest(), revision.digest()]);
@@ -97,6 +110,7 @@ impl Deed {
             protocol,
             claims: Vec::new(),
             meanings,
+            former_devices,
         }
     }
 
@@ -145,15 +159,28 @@ impl Deed {
         Release::THIS.speaks(protocol).then_some(()).ok_or(Declined::Protocol(protocol))?;
         let line = self.revision.line()?;
         let renewals = self.meanings.renewals(&line);
-        Ok(Line { identity, predates_identities, revision: self.id(), protocol, renewals, ..line })
+        Ok(Line {
+            identity,
+            predates_identities,
+            revision: self.id(),
+            protocol,
+            renewals,
+            ceded: self.former_devices.ceded.clone(),
+            ..line
+        })
     }
 
     /// Packs it, and has that signed.
     pub fn signed(&self, sign: impl FnOnce(&[u8]) -> [u8; 64]) -> Signed {
         let stored = (self, &self.revision.nodes, self.protocol);
-        let plain = match self.claims.is_empty() && self.meanings == Meanings::default() {
+        let plain = match self.claims.is_empty()
+            && self.meanings == Meanings::default()
+            && self.former_devices == FormerDevices::default()
+        {
             true => postcard::to_stdvec(&stored),
-            false => postcard::to_stdvec(&(stored, &self.claims, &self.meanings)),
+            false => {
+                postcard::to_stdvec(&(stored, &self.claims, &self.meanings, &self.former_devices))
+            }
         };
         let plain = plain.expect("a deed is plain data");
         let text = [PURPOSE, &compress_to_vec(&plain, Signed::DEFLATE_LEVEL)].concat();
@@ -176,9 +203,9 @@ impl Signed {
         let packed = self.0.split_first_chunk::<64>()?.1.strip_prefix(PURPOSE)?;
         let plain = decompress_to_vec_with_limit(packed, LARGEST_UNPACKED).ok()?;
         // Earlier deeds end sooner, and zeros stand for what they lack.
-        let ((mut deed, nodes, protocol), claims, meanings): (StoredDeed, _, _) =
-            postcard::from_bytes(&[&*plain, &[0; 5]].concat()).ok()?;
+        let ((mut deed, nodes, protocol), claims, meanings, former_devices): (StoredDeed, _, _, _) =
+            postcard::from_bytes(&[&*plain, &[0; 7]].concat()).ok()?;
         (deed.revision.nodes, deed.protocol, deed.claims) = (nodes, protocol, claims);
-        Some(Deed { meanings, ..deed })
+        Some(Deed { meanings, former_devices, ..deed })
     }
 }

@@ -97,6 +97,13 @@ impl Line {
         ours
     }
 
+    /// Whether another line has been given a device, since a gateway had it under that revision.
+    pub fn has_ceded(&self, gateway: GatewayId, device: &Device, revision: u64) -> bool {
+        let ours = Reached { device, from: self.gateways[gateway.index()].lease.first().ip() };
+        let mut since = self.ceded.iter().filter(|it| it.1 > revision);
+        since.any(|(it, _)| ours.clashes_with(Reached { device: &it.device(), from: it.from }))
+    }
+
     /// The devices on which a `later` revision takes an output, a heartbeat or a bus from a section, by that section's name.
     pub fn given_up_in(&self, later: &Self) -> BTreeMap<String, Vec<Claim>> {
         let of = |section: GatewayId| {

@@ -85,8 +85,8 @@ impl PointThread {
                 Payload::Points(message) | Payload::Heard(message) => {
                     self.replica.handle_message(now, from, message)
                 }
-                Payload::Telemetry(telemetry) => {
-                    self.files.hear(from, telemetry.file_digest);
+                Payload::Telemetry(mut telemetry) => {
+                    self.files.hear_telemetry(&self.line, (from, now.local), &mut telemetry);
                     self.metrics.gateways.hear(from, *telemetry);
                 }
                 Payload::Presence(digest, is_drained) => {

@@ -1,6 +1,7 @@
 //! A gateway's devices, real or simulated. It leaves safe the outputs that its last life or its last revision had,
 //! and that it no longer has. What they hear from it depends on [the standing of its map](Standing).
 
+use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::sync::mpsc;
@@ -13,7 +14,9 @@ use baton_files::disk::OutputsFile;
 use baton_files::layout::LineDir;
 use baton_files::load;
 use baton_line::Standing;
-use baton_model::{Deadline, Duty, GatewayId, Io, Line, LocalTime, Transition};
+use baton_model::{
+    Deadline, DeviceFault, Duty, GatewayId, Io, Line, LocalTime, RevisionId, Transition,
+};
 use baton_os::clock::{deadline_in, left_until, moment, since};
 use baton_os::threads::Waker;
 
@@ -127,6 +130,7 @@ impl Mapper {
                     all.into_iter().filter_map(|it| it.without(&line.behind(self.me).devices));
                 let left = left
                     .filter(|it| it.abandoned_under.is_none_or(|it| it == line.revision.digest));
+                let left = left.filter(|it| !line.has_ceded(me, &it.device(), it.revision));
                 Vec::from_iter(
                     left.filter(|it| line.device_shared_with(me, &it.device()).is_none()),
                 )
@@ -228,6 +232,15 @@ impl Devices {
     pub fn leftovers(&mut self, line: &Line, now: LocalTime) -> Option<Leftovers> {
         let waiting = self.doubted.iter().flat_map(|it| &it.of_earlier_lives).map(|it| it.name());
         self.writes.then(|| self.retirements.report((line, self.me), now, waiting))?
+    }
+
+    /// For the copies.
+    pub fn all_faults(&self, line: &Line) -> Vec<(String, DeviceFault)> {
+        let mut faults = BTreeMap::from_iter(self.faults());
+        if line.protocol < Leftovers::SINCE_PROTOCOL && line.revision != RevisionId::OF_A_FILE {
+            faults.extend(self.retirements.as_faults());
+        }
+        faults.into_iter().collect()
     }
 
     /// Has the disk say whether the devices have taken the safe state, since there may be no copy left to tell.

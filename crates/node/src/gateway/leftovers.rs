@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use baton_api::Leftovers;
-use baton_model::{GatewayId, Line, LocalTime};
+use baton_model::{DeviceFault, GatewayId, Line, LocalTime};
 
 const TELL_EVERY: Duration = Duration::from_secs(1);
 /// So many devices of each kind fit in a datagram.
@@ -29,6 +29,15 @@ impl Retirements {
     /// The next revision is made only once a person has seen to those that were given up.
     pub fn forget_the_ended(&mut self) {
         self.all.retain(|(_, outcome)| outcome.get().is_none());
+    }
+
+    /// Those that are owed or given up, as faults of devices, which is all that the copies understand until the line's upgrade is finished.
+    pub fn as_faults(&self) -> impl Iterator<Item = (String, DeviceFault)> {
+        self.all.iter().filter_map(|(name, outcome)| match outcome.get() {
+            None => Some((name.clone(), DeviceFault::RefusesWrites)),
+            Some(false) => Some((name.clone(), DeviceFault::Silent)),
+            Some(true) => None,
+        })
     }
 
     /// What the copies are to be told, if it is news or due again. Those that are `waiting` have yet to begin.

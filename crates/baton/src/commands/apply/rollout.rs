@@ -107,7 +107,7 @@ impl Rollout<'_> {
         let absent = await_nodes(line, number, tell).await?;
         match &job.work {
             Work::Apply(proposal) => proposal.await_letting_go(line, self.are_isolated).await?,
-            Work::Finish(running) => running.await_letting_go(line, self.are_isolated).await?,
+            Work::Finish(running) => drop(running.await_letting_go(line, self.are_isolated).await?),
         }
         if !absent.is_empty() {
             print::warning(format!("{name}: {} will take it up on returning", absent.join(", ")));

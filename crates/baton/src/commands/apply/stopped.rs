@@ -47,6 +47,7 @@ pub async fn change(
     print::confirm(manner.yes, "Apply this?", "nothing was changed")?;
     for Job { line, file, work, outcome, .. } in &jobs {
         let Work::Apply(proposal) = work else { unreachable!("each has a proposal") };
+        proposal.take_devices(dir, &author, manner.isolated).await?;
         keep_drafts(line.name(), proposal)?;
         proposal.write_files(dir, manifest, file, &key)?;
         let first = if is_split(dir) { " Copy the shares to their hosts first." } else { "" };

@@ -85,6 +85,15 @@ fn a_gateway_that_has_only_just_fallen_silent_neither_loses_a_skid_nor_moves() {
 
 #[test]
 fn a_gateway_that_was_declared_isolated_leaves_alone_a_skid_that_has_passed_to_another_line() {
+    pass_a_skid_on(&[north()]);
+}
+
+#[test]
+fn an_isolated_gateway_leaves_a_skid_alone_that_passed_on_several_edits_after_its_removal() {
+    pass_a_skid_on(&[north(), north().with(1, "g2"), north()]);
+}
+
+fn pass_a_skid_on(edits: &[Layout]) {
     let mut works = Works::start(&[north().with(0, "g1"), south()]);
     works.wait_until_open(0);
     works.supervisor.kill(&ProcessId::new("north", "g1")).unwrap();
@@ -93,14 +102,12 @@ fn a_gateway_that_was_declared_isolated_leaves_alone_a_skid_that_has_passed_to_a
     fs::remove_dir_all(works.site.path("other/lines/south")).unwrap();
     let [from, to] = ["plant", "other"].map(|it| works.site.path(it).join("lines/north/g1/data"));
     fs::rename(from, to).unwrap();
-    for line in [north(), south().with(0, "g1")] {
-        works.apply("plant --isolated", &line).unwrap();
+    for line in edits.iter().chain([&south().with(0, "g1")]) {
+        works.apply("plant --isolated", line).unwrap();
     }
     works.take_writers(0);
     let _returned = works.site.spawn("gateway other/lines/north/g1");
     works.apply("plant", &north()).unwrap();
     let (writers, old) = (works.take_writers(0), works.site.address(north().gateways[0].1));
-    baton_known::still_fails("an-isolated-gateway-writes-on-its-return", "it has written", || {
-        assert!(!writers.contains(&old.parse().unwrap()), "it has written: {writers:?}");
-    });
+    assert!(!writers.contains(&old.parse().unwrap()), "it has written: {writers:?}");
 }
