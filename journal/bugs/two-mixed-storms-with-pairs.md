@@ -2,9 +2,7 @@
 
 **Open.** The simulator found both in 12,000 seeds from 20000000 that mixed every hazard. No fix has been built. Each seed is a test that is expected to fail, and neither has a story yet.
 
-**`a-spare-goes-back-a-revision`, seed 20001135.** The writers changed to revision 2 while their spares were unheard, and then lost power with the holder. The next holder had just heard of revision 2, yet drove each spare under revision 1.
-`Task::admits` refuses an older revision only to a gateway that holds no state, and a spare holds the one that it was last sent.
-Refusing every paired gateway that is behind would also withhold stops from a writer that is only slow to change over. The rule should cover just a writer whose turn began while it was behind.
+**`a-spare-goes-back-a-revision`, seed 20001135,** has since been [fixed](a-spare-goes-back-a-revision.md).
 
 **`a-switch-hides-a-late-stop`, seed 20002319.** A writer started a motor in its last command before a switch. A write that it had given up earlier landed 4 ms into its partner's turn, and stopped the motor.
 The next command followed what was read back for that device's other outputs, but ran the motor again, 40 ms after it stopped, with no new order.

@@ -81,7 +81,7 @@ impl Driver {
             self.change_over(gateway);
             successor.settings.update(&successor.section, &next.transition.new.catalog, writes);
             successor.unsettled = self.chains.chained_motors(gateway);
-            self.tasks[gateway.index()].successor = Some(successor.into());
+            self.tasks[gateway.index()].fall_behind(successor);
             self.effects.push_back(DriverEffect::Send(gateway.into(), Message::WantHistory));
         }
         (self.line, self.read_remotely) = (next.transition.new.clone(), next.read_remotely);

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use baton_control::{Carry, Section, Settings, State};
-use baton_model::{Catalog, Halts, PointId, Transition, Writes};
+use baton_model::{Catalog, Duty, Halts, PointId, Transition, Writes};
 use baton_points::Request;
 
 use super::Task;
@@ -76,9 +76,9 @@ impl Task {
     }
 
     /// Whether we may answer a scan. A gateway that holds no state may have obeyed the newest revision in an
-    /// earlier life, so it is driven by no other.
+    /// earlier life, and so may the partner of one that is called. Neither is driven by any other.
     pub fn admits(&mut self, scan: &Scan) -> bool {
-        if scan.revision != self.line.revision || self.successor.is_some() && scan.state.is_none() {
+        if scan.revision != self.line.revision || self.successor.is_some() && begins_anew(scan) {
             return false;
         }
         // A state that is carried by way of a revision can differ from one that is carried past it.
@@ -91,6 +91,12 @@ impl Task {
             self.last = None;
         }
         scan.sample.inputs.len() == self.line.gateways[self.gateway.index()].inputs.len()
+    }
+
+    /// There is a later revision, so a scan that has yet to be answered is judged again.
+    pub fn fall_behind(&mut self, successor: Successor) {
+        self.successor = Some(successor.into());
+        self.scan.take_if(|it| begins_anew(&it.0));
     }
 
     /// Goes on under the successor, if there is one.
@@ -109,4 +115,8 @@ impl Task {
         self.reporter = Reporter::default();
         Some(positions)
     }
+}
+
+fn begins_anew(scan: &Scan) -> bool {
+    scan.state.is_none() || scan.report.pair.is_some_and(|it| it.duty != Duty::Writer)
 }
