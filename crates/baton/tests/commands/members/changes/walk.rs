@@ -1,12 +1,39 @@
-//! Random changes of nodes and lines, some from an old directory and some with a node frozen. After each, the power fails.
+//! Random changes of nodes and lines, some from an old directory and most with a fault. After each, the power fails.
 //!
-//! `BATON_SEED=7` takes another walk.
+//! Every kind of change is dealt to one of a few short walks, which run at once. `BATON_SEED=7` deals otherwise.
 
+use baton_rack::scripted::Reply;
 use fastrand::Rng;
 
 use super::*;
 
-const STEPS: usize = 8;
+const STEPS: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Change {
+    AddCopy,
+    RemoveCopy,
+    MoveCopy,
+    AddGateway,
+    RemoveGateway,
+    MoveGateway,
+    Reorder,
+    FreeSkid,
+    PassSkid,
+    StealSkid,
+    AddLine,
+    RemoveLine,
+}
+
+/// All but a copy's strike at the skid that the change concerns.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    None,
+    FrozenCopy,
+    FrozenGateway,
+    IsolatedGateway,
+    SlowRack,
+}
 
 struct Walk {
     works: Works,
@@ -17,81 +44,167 @@ struct Walk {
 }
 
 impl Walk {
-    fn step(&mut self) {
+    fn step(&mut self, change: Change) {
+        if self.writers().iter().all(Option::is_none) {
+            self.finish(&self.lines[0].with(0, &self.lines[0].gateways[0].0));
+            self.judge(&[None; SKIDS]);
+        }
+        if change == Change::RemoveLine && self.lines.len() == 2 {
+            self.step(Change::AddLine);
+        }
         let before = self.writers();
-        match self.rng.usize(..8) {
-            0 if self.lines.len() == 2 => self.add_a_line(),
-            0 | 1 if self.lines.len() == 3 => self.remove_a_line(),
-            _ => self.change_a_line(),
+        match change {
+            Change::AddLine => self.add_a_line(),
+            Change::RemoveLine => self.remove_a_line(),
+            _ => self.change_a_line(change),
         }
         self.judge(&before);
         self.works.restart();
         self.judge(&self.writers());
     }
 
+    /// It first asks for a skid that is taken.
     fn add_a_line(&mut self) {
-        let first_host = self.hosts.nth(4).unwrap() - 4;
-        let west = Layout::new("west", first_host).with(self.rng.usize(..SKIDS), "g1");
-        eprintln!("add {west:?}");
-        let outcome = self.works.run(&format!("line add {}", self.works.file(&west)));
-        assert_eq!(outcome.is_ok(), self.is_fair(&west), "{outcome:?}");
-        self.lines.extend(outcome.map(|_| west));
+        let name = if self.lines.len() == 2 { "west" } else { "east" };
+        let (mut line, writers) =
+            (Layout::new(name, self.hosts.nth(4).unwrap() - 4), self.writers());
+        let taken = line.with(writers.iter().position(Option::is_some).unwrap(), "g1");
+        assert_refused(
+            self.works.run(&format!("line add {}", self.works.file(&taken))),
+            "two holders",
+        );
+        line.skids.extend(writers.iter().position(Option::is_none).map(|it| (it, "g1".into())));
+        self.works.run(&format!("line add {}", self.works.file(&line))).unwrap();
+        self.lines.push(line);
     }
 
     /// As the guide says to, under a supervisor other than `baton up`.
     fn remove_a_line(&mut self) {
-        let west = self.lines.pop().unwrap();
-        eprintln!("remove {west:?}");
-        for (copy, _) in &west.copies {
-            self.works.supervisor.kill(&ProcessId::new(west.name, copy)).unwrap();
+        let line = self.lines.pop().unwrap();
+        for (copy, _) in &line.copies {
+            self.works.supervisor.kill(&ProcessId::new(line.name, copy)).unwrap();
         }
-        self.works.run("line remove west --yes").unwrap();
+        self.works.run(&format!("line remove {} --yes", line.name)).unwrap();
     }
 
-    fn change_a_line(&mut self) {
-        let at = self.rng.usize(..self.lines.len());
-        let old = self.lines[at].clone();
-        let new =
-            std::iter::repeat_with(|| self.edited(old.clone())).find(|it| *it != old).unwrap();
-        // Newcomers' keys are made in the directory, and only the first one's nodes are run.
-        let keeps_its_nodes = (&old.copies, &old.gateways) == (&new.copies, &new.gateways);
-        let dir = if keeps_its_nodes && self.rng.bool() { "other" } else { "plant" };
-        let nodes = Vec::from_iter(old.copies.iter().chain(&old.gateways));
-        let frozen = self.rng.choice(nodes).filter(|_| self.rng.bool());
-        eprintln!("from {dir}, with {frozen:?} frozen: {new:?}");
-        let outcome = match frozen {
-            Some((node, _)) => self
-                .works
-                .with_frozen(old.name, node, |it| it.apply(&format!("{dir} --no-wait"), &new)),
-            None => self.works.apply(dir, &new),
+    /// It goes as far as it can while the fault stands, and is finished afterwards.
+    fn change_a_line(&mut self, change: Change) {
+        let driven = Vec::from_iter((0..SKIDS).filter(|&it| self.writers()[it].is_some()));
+        let skid = self.rng.choice(driven).unwrap();
+        let old = self.lines.iter().find(|it| it.skids.contains_key(&skid)).unwrap().clone();
+        let faults = [
+            Fault::None,
+            Fault::FrozenCopy,
+            Fault::FrozenGateway,
+            Fault::IsolatedGateway,
+            Fault::SlowRack,
+        ];
+        let lets_go =
+            [Change::RemoveGateway, Change::MoveGateway, Change::FreeSkid, Change::PassSkid]
+                .contains(&change);
+        let fault = *self.rng.choice(&faults[if lets_go { 2..5 } else { 0..3 }]).unwrap();
+        let node = match fault {
+            Fault::FrozenCopy => &self.rng.choice(&old.copies).unwrap().0,
+            _ => &old.skids[&skid],
         };
-        if !self.is_fair(&new) {
-            return assert!(outcome.is_err(), "{outcome:?}");
+        let (node, mut edits) =
+            (ProcessId::new(old.name, node), self.edits(change, old.clone(), skid));
+        eprintln!("{change:?} with {fault:?} at {node}: {edits:?}");
+        self.strike(fault, &node, &old);
+        while let Some(new) = edits.first().filter(|it| self.attempt(it, fault)).cloned() {
+            self.note(&new);
+            edits.remove(0);
         }
-        self.lines[at] = new.clone();
-        if !outcome.as_ref().is_ok_and(|it| it.contains("runs revision")) {
-            assert!(frozen.is_some() || dir == "other", "{outcome:?}");
-            eventually(|| self.works.apply("plant", &new));
+        // It may have been unlisted.
+        match fault {
+            Fault::IsolatedGateway if self.works.supervisor.pid(&node).is_none() => {
+                drop(self.works.supervisor.start(&node))
+            }
+            _ => drop(self.works.supervisor.resume(&node)),
+        }
+        edits.iter().filter(|_| change != Change::StealSkid).for_each(|it| self.finish(it));
+    }
+
+    fn edits(&mut self, change: Change, mut line: Layout, skid: usize) -> Vec<Layout> {
+        let (host, copy) = (self.hosts.next().unwrap(), self.rng.usize(..line.copies.len()));
+        let gateway = line.gateways.iter().position(|it| it.0 == line.skids[&skid]).unwrap();
+        let others = Vec::from_iter(self.lines.iter().filter(|it| it.name != line.name));
+        let taker = self.rng.choice(others).map(|it| it.with(skid, &it.gateways[0].0)).unwrap();
+        match change {
+            Change::AddCopy => line.copies.push((format!("c{host}"), host)),
+            Change::RemoveCopy => drop(line.copies.remove(copy)),
+            Change::MoveCopy => line.copies[copy].1 = host,
+            Change::AddGateway => line.gateways.push((format!("g{host}"), host)),
+            Change::RemoveGateway => line = line.without(&line.gateways[gateway].0),
+            Change::MoveGateway => line.gateways[gateway].1 = host,
+            Change::Reorder => {
+                [&mut line.copies, &mut line.gateways].into_iter().for_each(|it| it.rotate_left(1))
+            }
+            Change::StealSkid => return vec![taker],
+            _ => drop(line.skids.remove(&skid)),
+        }
+        if line.copies.len() < 3 {
+            line.copies.push((format!("c{host}"), host));
+        }
+        [line].into_iter().chain((change == Change::PassSkid).then_some(taker)).collect()
+    }
+
+    fn strike(&self, fault: Fault, node: &ProcessId, line: &Layout) {
+        let skids = line.skids.iter().filter(|it| *it.1 == node.id);
+        let racks = Vec::from_iter(skids.map(|it| self.works.racks[*it.0].clone()));
+        match fault {
+            Fault::None => {}
+            Fault::FrozenCopy | Fault::FrozenGateway => self.works.supervisor.pause(node).unwrap(),
+            Fault::IsolatedGateway => {
+                self.works.supervisor.kill(node).unwrap();
+                // Its last write may be waiting at the rack.
+                thread::sleep(Duration::from_millis(500));
+                racks.iter().for_each(|it| it.state().put(0, 0));
+            }
+            Fault::SlowRack => {
+                racks.iter().for_each(|it| it.reply(|_| Reply::Ignore));
+                thread::spawn(move || {
+                    (thread::sleep(Duration::from_secs(3)), racks.iter().for_each(Rack::mend))
+                });
+            }
         }
     }
 
-    fn edited(&mut self, mut line: Layout) -> Layout {
-        let (skid, host) = (self.rng.usize(..SKIDS), self.hosts.next().unwrap());
-        let [copy, gateway] = [&line.copies, &line.gateways].map(|it| self.rng.usize(..it.len()));
-        match self.rng.usize(..13) {
-            0 if line.copies.len() < 5 => line.copies.push((format!("c{host}"), host)),
-            1 if line.copies.len() > 3 => drop(line.copies.remove(copy)),
-            2 => line.copies[copy].1 = host,
-            3 => line.gateways.push((format!("g{host}"), host)),
-            4 if line.gateways.len() > 1 => return line.without(&line.gateways[gateway].0),
-            5 => line.gateways[gateway].1 = host,
-            6 => [&mut line.copies, &mut line.gateways]
-                .into_iter()
-                .for_each(|it| self.rng.shuffle(it)),
-            7..10 => drop(line.skids.remove(&skid)),
-            _ => return line.with(skid, &line.gateways[gateway].0),
+    /// Says whether the command has claimed success.
+    fn attempt(&mut self, new: &Layout, fault: Fault) -> bool {
+        // Newcomers' keys are made in the directory, and only the first one's nodes are run.
+        let keeps_its_nodes = self
+            .lines
+            .iter()
+            .any(|old| (&old.copies, &old.gateways) == (&new.copies, &new.gateways));
+        let dir = if keeps_its_nodes && self.rng.bool() { "other" } else { "plant" };
+        let flags = match fault {
+            Fault::IsolatedGateway => "--isolated",
+            Fault::FrozenCopy | Fault::FrozenGateway => "--no-wait",
+            Fault::None | Fault::SlowRack => "",
+        };
+        let outcome = self.works.apply(&format!("{dir} {flags}"), new);
+        let may_fail = flags == "--no-wait" || dir == "other" || !self.is_fair(new);
+        assert!(outcome.is_ok() || may_fail, "{outcome:?}");
+        outcome.is_ok_and(|it| it.contains("runs revision"))
+    }
+
+    fn finish(&mut self, new: &Layout) {
+        eventually(|| self.works.apply("plant", new));
+        self.note(new);
+    }
+
+    /// A command has succeeded, so what nobody is to write must be safe already.
+    fn note(&mut self, new: &Layout) {
+        assert!(self.is_fair(new), "it took a skid that was not free");
+        *self.lines.iter_mut().find(|it| it.name == new.name).unwrap() = new.clone();
+        self.assert_that_free_skids_are_safe();
+    }
+
+    fn assert_that_free_skids_are_safe(&self) {
+        for skid in (0..SKIDS).filter(|&it| self.writers()[it].is_none()) {
+            assert_eq!(self.works.valve(skid), 0, "skid {skid} was left open");
         }
-        line
     }
 
     /// Whether it takes no skid that another gateway or line has.
@@ -112,12 +225,10 @@ impl Walk {
         (0..SKIDS).map(|skid| self.lines.iter().find_map(|it| host_in(it, skid))).collect()
     }
 
-    /// A skid that nobody is to write is safe already. One that has changed hands has done so once.
+    /// A skid that has changed hands has done so once.
     fn judge(&self, before: &[Option<IpAddr>]) {
+        self.assert_that_free_skids_are_safe();
         let now = self.writers();
-        for skid in (0..SKIDS).filter(|&it| now[it].is_none()) {
-            assert_eq!(self.works.valve(skid), 0, "skid {skid} was left open");
-        }
         for skid in 0..SKIDS {
             now[skid].inspect(|_| self.works.wait_until_open(skid));
             let writers = self.works.take_writers(skid);
@@ -130,10 +241,31 @@ impl Walk {
 
 #[test]
 fn through_random_changes_a_skid_has_one_writer_and_is_safe_without_one() {
-    let seed = std::env::var("BATON_SEED").map_or(9, |it| it.parse().unwrap());
-    let lines = vec![north().with(0, "g1"), south().with(1, "g2")];
-    let mut walk =
-        Walk { works: Works::start(&lines), lines, rng: Rng::with_seed(seed), hosts: 30.. };
-    walk.works.copy_the_directory();
-    (0..STEPS).for_each(|_| walk.step());
+    use Change::*;
+    let mut rng = Rng::with_seed(std::env::var("BATON_SEED").map_or(1, |it| it.parse().unwrap()));
+    let mut deck = [
+        AddCopy,
+        RemoveCopy,
+        MoveCopy,
+        AddGateway,
+        RemoveGateway,
+        MoveGateway,
+        Reorder,
+        FreeSkid,
+        PassSkid,
+        StealSkid,
+        AddLine,
+        RemoveLine,
+    ];
+    rng.shuffle(&mut deck);
+    thread::scope(|scope| {
+        for (hand, rng) in deck.chunks(STEPS).map(|it| (it, rng.fork())) {
+            scope.spawn(move || {
+                let lines = vec![north().with(0, "g1"), south().with(1, "g2")];
+                let mut walk = Walk { works: Works::start(&lines), lines, rng, hosts: 30.. };
+                walk.works.copy_the_directory();
+                hand.iter().for_each(|&change| walk.step(change));
+            });
+        }
+    });
 }
