@@ -11,7 +11,7 @@ Outside tests gave one valve two writers in three ways, and left machinery on af
 | a gateway that moves has stopped | the same report, under the revision that dismisses it |
 | no other line has a device | each line's running revision, from a majority, and its gateways' reports if its last text gave the device up |
 | no other line is taking it | to save its own claim first, and then see none of theirs |
-| a removed line is safe | a mark on each gateway's disk, since no copy is left |
+| a removed line is safe | a mark on each gateway's disk, since no copy is left. For a pair, or a disk on another machine, it reads the devices |
 
 Otherwise it fails, unless a person says `--isolated`.
 
@@ -19,7 +19,7 @@ No revision follows another until the gateways have let go of what that one took
 
 Letting go never has to be taken back, so its report need not be fresh, and a copy keeps the last one, on its disk if nothing is owed. Of a pair only the writer reports, since a spare writes nothing without a permit.
 
-A claim is a revision with the same files, and a list of devices at the deed's end. Only commands read that, so nodes of 0.2.0 carry it. Each line saves before it reads, and both are linearizable, so of two claimants at least one sees the other. If both do, the later name withdraws and the earlier waits for that. There is no model of this: it changes no rule of the lease or the log.
+A claim is a revision with the same files, and a list of devices at the deed's end. Only commands read that, so nodes of 0.2.0 carry it. Each line saves before it reads, and both are linearizable, so of two claimants at least one sees the other. If both do, the later name withdraws and the earlier waits for that. The model is `claims`.
 
 ## Options
 
@@ -40,7 +40,6 @@ A new device takes one more revision if the plant has several lines, and a few r
 
 ## What remains
 
-- The report needs protocol 15. Until an upgrade is finished, a command knows only that the gateway runs the revision, and waits a second.
-- A command finds lines in its own directory and in the shares of the copies that it asks. It cannot know of one that was added from elsewhere, on machines of its own, until those shares are copied.
-- A gateway that was declared isolated gives what it had the safe value once when it returns, unless it can tell that the device has passed on.
-- A gateway forgets at a restart that it gave up on a device.
+- The report needs protocol 15. Until then the copies [infer it](../bugs/an-unfinished-upgrade-leaves-a-removed-pump-on.md), but not that a gateway stops.
+- A command cannot know of a line that was added from elsewhere [while no older line's copy was in reach](../bugs/a-line-from-another-directory-is-not-asked.md), until the shares are copied.
+- A line with no majority cannot [cede a device](../bugs/an-isolated-gateway-writes-on-its-return.md).

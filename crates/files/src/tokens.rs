@@ -48,6 +48,8 @@ pub struct TokenList {
     pub local: BTreeSet<String>,
     /// Whether it is of a release that did not note those.
     pub lacks_local: bool,
+    /// The lines that have been added beside this one. A host's share, or another directory, may know nothing of them.
+    pub neighbours: BTreeSet<String>,
     /// As it travels. Nobody has checked the signature yet.
     pub signed: Option<Signed>,
     /// The line that it is for.
@@ -59,6 +61,7 @@ const HEADING: &str = "# Token list ";
 const SIGNATURE: &str = "# Signed ";
 const FOLLOWS: &str = "# Follows ";
 const LOCAL: &str = "# For this line alone: ";
+const NEIGHBOURS: &str = "# Beside ";
 const MOST_FOLLOWED: usize = 100;
 
 /// A SHA-256.
@@ -132,9 +135,10 @@ impl TokenList {
     /// The text of the file. Without the plant's key, it counts only where it is put.
     pub fn text(&self, line: Identity, key: Option<&ArbiterKey>) -> String {
         let follows = Vec::from_iter(self.follows.iter().map(u64::to_string)).join(" ");
+        let neighbours = Vec::from_iter(self.neighbours.iter().cloned()).join(" ");
         let local = self.tokens.0.keys().filter(|it| self.local.contains(*it));
         let text = format!(
-            "{HEADING}{} of {}\n{FOLLOWS}{follows}\n{LOCAL}{}\n{}",
+            "{HEADING}{} of {}\n{FOLLOWS}{follows}\n{NEIGHBOURS}{neighbours}\n{LOCAL}{}\n{}",
             self.number,
             String::from(line),
             Vec::from_iter(local.cloned()).join(" "),
@@ -158,6 +162,7 @@ impl TokenList {
         };
         Ok(Self {
             follows: words_after(FOLLOWS).flat_map(str::parse).collect(),
+            neighbours: words_after(NEIGHBOURS).map(String::from).collect(),
             local: words_after(LOCAL).map(String::from).collect(),
             lacks_local: !text.contains(LOCAL.trim_end()),
             number: heading.and_then(|it| it.0.parse().ok()).unwrap_or(0),

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use baton_api::Directory;
 use baton_files::layout::PlantDir;
+use baton_files::tokens::TokenList;
 use baton_model::modbus::Claim;
 use baton_model::{Line, Revision, has_device_at};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -18,7 +19,7 @@ use tokio::time::sleep;
 use super::progress::LOOK_EVERY;
 use super::stopped::{is_locked, newest_on_disk};
 use super::{Running, await_nodes, plants_key};
-use crate::client::{LINES_AT_ONCE, LineClient};
+use crate::client::{LINES_AT_ONCE, LineClient, TokensInForce};
 use crate::credentials::REMOVED;
 use crate::manifest::Manifest;
 
@@ -117,9 +118,12 @@ impl Taker<'_> {
 
     async fn check_knows_every_line(&self, manifest: &Manifest, running: &Running) -> Result<()> {
         let Directory { lines, .. } = running.copy.get("/v1/plant").await?;
+        let TokensInForce { list, .. } = running.copy.get("/v1/tokens").await?;
+        let added =
+            list.and_then(|it| TokenList::from_signed(it.signed()?)).unwrap_or_default().neighbours;
         // A host's share may be older than a removal.
         let was_removed = |name: &str| fs::exists(self.dir.join(REMOVED).join(format!("{name}.1")));
-        for name in lines.keys().filter(|it| !self.are_isolated && *it != self.line) {
+        for name in lines.keys().chain(&added).filter(|it| !self.are_isolated && *it != self.line) {
             ensure!(
                 manifest.lines().contains(&&**name) || was_removed(name)?,
                 "the plant has a line {name}, which this directory lacks, and which may drive {}; nothing was \

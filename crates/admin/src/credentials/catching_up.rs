@@ -106,6 +106,7 @@ impl Credentials {
         );
         ours.tokens = ApiTokens(tokens);
         ours.local = latest.iter().flat_map(|it| it.local.clone()).collect();
+        ours.neighbours = latest.iter().flat_map(|it| it.neighbours.clone()).collect();
         self.publish_list(line, ours, held)
     }
 }

@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use baton_files::RELOAD_EVERY;
 use baton_files::tokens::TokenList;
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
 use super::{Credentials, POLL};
-use crate::client::{CopyClient, Error, TokensInForce};
+use crate::client::{CopyClient, Error, LineClient, STATUS_TIMEOUT, TokensInForce};
 use crate::files;
 use crate::init::is_split;
 use crate::manifest::Process;
@@ -34,6 +34,20 @@ impl Credentials {
         let distributed = self.distribute();
         let behind = self.deliver_tokens(lines, RELOAD_EVERY * 5 / 4).await;
         distributed.and(behind)
+    }
+
+    /// Gives each copy its list once, and does not wait for those that are away. They fetch it from the others.
+    pub(super) async fn offer_tokens(&self, lines: &[&str]) -> Result<()> {
+        let offer = async |line: &&str| {
+            let Some(signed) = &self.token_list(line)?.signed else { return Ok(()) };
+            let client = LineClient::new(&self.manifest, line);
+            let give = async |it: &CopyClient| {
+                it.clone().with_timeout(STATUS_TIMEOUT).give_tokens(&signed.into()).await
+            };
+            join_all(client.copies().iter().map(give)).await;
+            anyhow::Ok(())
+        };
+        try_join_all(lines.iter().map(offer)).await.map(drop)
     }
 
     /// Fails, and names the copies, unless all of these lines accept just the tokens that are here.

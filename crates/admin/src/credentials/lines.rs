@@ -1,4 +1,4 @@
-//! Adds lines to a plant, which may be running. No file of its other lines changes.
+//! Adds lines to a plant, which may be running. Its other lines are only told their names.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -47,7 +47,29 @@ impl Credentials {
                 .for_each(|it| drop(fs::remove_dir_all(it)));
             self.manifest = before;
         })?;
-        init::write_lists(&self.dir, &self.manifest)
+        init::write_lists(&self.dir, &self.manifest)?;
+        self.tell_the_neighbours(|neighbours| {
+            neighbours.extend(lines.iter().map(|it| it.line.name.clone()));
+            true
+        })
+        .await
+    }
+
+    /// A list of tokens reaches the running copies by itself, and so tells any directory that asks them which lines it lacks.
+    pub(super) async fn tell_the_neighbours(
+        &mut self,
+        changes: impl Fn(&mut BTreeSet<String>) -> bool,
+    ) -> Result<()> {
+        self.catch_up_with_tokens(None).await?;
+        let mut changed = Vec::new();
+        for line in self.manifest.lines() {
+            let mut list = self.token_list(line)?;
+            if changes(&mut list.neighbours) {
+                self.publish_list(line, list, &[])?;
+                changed.push(line);
+            }
+        }
+        self.offer_tokens(&changed).await
     }
 
     /// Checks that new lines fit together, and beside the ports of `others`. Only those themselves know their devices.

@@ -4,11 +4,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use baton_devices::is_in_its_safe_state;
 use baton_files::disk::OutputsFile;
 use baton_files::layout::PlantDir;
 use baton_files::log_files;
-use baton_model::{Line, Timing};
+use baton_model::modbus::{Device, Place};
+use baton_model::{Actuator, Line};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tokio::time::sleep;
@@ -31,7 +33,7 @@ impl Credentials {
     /// The copies go first, so that the gateways put the actuators in their safe state. Nothing is
     /// deleted: returns the folder to which the line's keys, disks and logs have been moved.
     ///
-    /// Unless its devices `are_isolated`, it fails where a gateway on this machine has not seen them take the safe state.
+    /// Unless its devices `are_isolated`, it fails where they have not been seen to take the safe state.
     pub async fn remove_line(&mut self, name: &str, are_isolated: bool) -> Result<PathBuf> {
         self.check_removable(name)?;
         let statuses = LineClient::new(&self.manifest, name).statuses().await;
@@ -42,14 +44,19 @@ impl Credentials {
         );
         self.check_seen_safe(name, |it| !are_isolated && !is_locked(&it.data))
             .context("nothing was changed")?;
-        let timing = self.timing_of(name).await.unwrap_or_default();
+        let line = self.last_of(name).await.ok();
+        let timing = line.as_ref().map(|it| it.timing).unwrap_or_default();
         self.unlist(name, |it| matches!(it.kind, Kind::Copy | Kind::Adapter(_))).await?;
         let deadline = Instant::now() + timing.on_another_clock(timing.hold) + RETREATING;
         while self.not_seen_safe(name).any(|it| is_locked(&it.data)) && Instant::now() < deadline {
             sleep(POLL).await;
         }
         self.check_seen_safe(name, |_| !are_isolated)?;
+        if let Some(line) = line.filter(|_| !are_isolated) {
+            self.look_at_devices(&line, deadline).await?;
+        }
         self.unlist(name, |_| true).await?;
+        self.tell_the_neighbours(|neighbours| neighbours.remove(name)).await?;
 
         let place = self.place_aside(name)?;
         for path in self.paths_of(name) {
@@ -58,20 +65,60 @@ impl Credentials {
         Ok(place)
     }
 
-    /// It only limits a wait.
-    async fn timing_of(&self, name: &str) -> Result<Timing> {
+    /// The line as it last ran.
+    async fn last_of(&self, name: &str) -> Result<Line> {
         let running =
             Running::of(&LineClient::new(&self.manifest, name)).await.map(|it| it.revision);
         let revision = running
             .ok()
             .or_else(|| Some(newest_on_disk(&self.dir, &self.manifest, name)?.revision));
-        Ok(revision
-            .map_or_else(|| Line::load(self.line_dir(name).config()), |it| it.line())?
-            .timing)
+        Ok(revision.map_or_else(|| Line::load(self.line_dir(name).config()), |it| it.line())?)
+    }
+
+    /// Reads the devices for which no disk here can speak: those of a pair, or of a gateway on another machine.
+    async fn look_at_devices(&self, line: &Line, deadline: Instant) -> Result<()> {
+        let is_simulated = |device: &Device| {
+            let mut racks = self.manifest.devices(&line.name);
+            racks.any(|it| matches!(device.address, Place::Tcp(at) if at.ip() == it.address))
+        };
+        for gateways in self.manifest.sections(&line.name) {
+            let is_unproven = gateways.len() > 1 || !gateways[0].data.exists();
+            let section = line.sections().find(|&it| line.name_of(it) == gateways[0].id);
+            let Some(section) = section
+                .filter(|_| is_unproven && gateways.iter().any(|it| self.may_have_driven(it)))
+            else {
+                continue;
+            };
+            for device in line
+                .behind(section)
+                .devices
+                .iter()
+                .filter(|it| !it.outputs.is_empty() && !is_simulated(it))
+            {
+                let is_here = gateways.iter().any(|it| it.data.exists());
+                await_the_safe_state((device, is_here), line.actuators_of(section), deadline).await.with_context(|| {
+                    format!(
+                        "{} of {} has not been seen to take the safe state. Run this again where it can be \
+                         reached; or make it safe yourself, and say so with --isolated",
+                        device.name, line.name
+                    )
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// One whose first disk has yet to be moved to its host has not.
+    fn may_have_driven(&self, gateway: &Process) -> bool {
+        let disk = format!("{}.{}", gateway.line, gateway.id);
+        match gateway.data.exists() {
+            true => !OutputsFile::new(&gateway.data).load::<IgnoredAny>().is_empty(),
+            false => !init::folders_of_hosts(&self.dir).1.iter().any(|it| it.join(&disk).exists()),
+        }
     }
 
     /// The gateways with a disk here that run, or have driven devices, and have not seen the safe state since. A pair
-    /// leaves that to the devices' watchdogs.
+    /// keeps no such note.
     fn not_seen_safe<'a>(&'a self, line: &'a str) -> impl Iterator<Item = &'a Process> {
         self.manifest.sections(line).filter(|it| it.len() == 1).flatten().filter(|it| {
             let outputs = OutputsFile::new(&it.data);
@@ -164,6 +211,27 @@ impl Credentials {
             sleep(POLL).await;
         }
         Ok(())
+    }
+}
+
+/// It waits only for a watchdog that has a heartbeat, since reads may feed any other.
+async fn await_the_safe_state(
+    (device, is_here): (&Device, bool),
+    actuators: &[Actuator],
+    deadline: Instant,
+) -> Result<()> {
+    let is_private = device.network.is_some() || matches!(device.address, Place::Serial(_));
+    ensure!(is_here || !is_private, "only its gateway's machine reaches it");
+    loop {
+        let why = match is_in_its_safe_state(device, actuators).await {
+            Ok(true) => return Ok(()),
+            Ok(false) => anyhow!("an output is still on"),
+            Err(error) => error,
+        };
+        if device.heartbeat.is_none() || Instant::now() >= deadline {
+            return Err(why);
+        }
+        sleep(POLL).await;
     }
 }
 

@@ -249,7 +249,7 @@ impl DriveThread {
             let is_simulated = self.node.line.behind(self.me).devices.is_empty();
             self.telemetry.post(Box::new(Telemetry {
                 is_simulated,
-                faulty_devices: self.io.faults(),
+                faulty_devices: self.io.all_faults(&self.node.line),
                 silences: self.transport.silences(now),
                 ..telemetry
             }));

@@ -1,5 +1,7 @@
 //! A device passes to another gateway or line only once its writer has let go.
 
+use baton_files::layout::PlantDir;
+
 use super::*;
 
 const CLASH: &str = "two holders would drive it";
@@ -58,6 +60,9 @@ fn a_directory_that_lacks_a_line_gives_no_line_a_device() {
     let mut works = Works::start(&[north()]);
     works.copy_the_directory();
     works.run(&format!("line add {}", works.file(&south().with(0, "g1")))).unwrap();
+    // The hosts of north have not been given their new shares.
+    let [old, new] = ["other", "plant"].map(|it| PlantDir::new(works.site.path(it)).directory());
+    fs::copy(old, new).unwrap();
     assert_refused(
         works.apply("other", &north().with(0, "g1")),
         "south, which this directory lacks",

@@ -134,3 +134,52 @@ fn a_stopped_gateway_is_judged_by_its_log_only_if_it_keeps_no_marks() {
     fs::remove_file(mark.with_extension("unsafe")).unwrap();
     works.site.ok("line remove south --yes");
 }
+
+#[test]
+fn a_line_whose_gateway_is_on_another_machine_is_removed_only_once_its_rack_reads_as_safe() {
+    let works = Works::start(&[north(), south().with(0, "g1")]);
+    works.wait_until_open(0);
+    works.supervisor.stop_all(Duration::ZERO);
+    fs::remove_dir_all(works.site.path("plant/lines/south/g1/data")).unwrap();
+    works.site.fails("line remove south --yes", "an output is still on");
+    works.racks[0].state().put(0, 0);
+    works.site.ok("line remove south --yes");
+}
+
+#[test]
+fn a_paired_line_is_removed_only_once_its_watchdog_has_tripped() {
+    let mut works = Works::start(&[north()]);
+    let path = works.site.path(&works.file(&south().with(0, "g1")));
+    let partner = format!(
+        "heartbeat = 9\n[[gateway]]\nname = 'g1b'\npartner_of = 'g1'\naddress = '{}'",
+        works.site.address(20)
+    );
+    fs::write(&path, fs::read_to_string(&path).unwrap() + &partner).unwrap();
+    works.run("line add south.toml").unwrap();
+    works.wait_until_open(0);
+    works.supervisor.stop_all(Duration::ZERO);
+    let rack = works.racks[0].clone();
+    thread::spawn(move || (thread::sleep(Duration::from_secs(3)), rack.state().put(0, 0)));
+    works.site.ok("line remove south --yes");
+    assert_eq!(works.valve(0), 0);
+}
+
+#[test]
+fn before_an_upgrade_is_finished_a_removal_also_counts_on_the_gateways_word() {
+    let mut works = Works::made(&[north().with(0, "g1").with(1, "g2")]);
+    let keys = works.site.path("plant/lines/north/public-keys.toml");
+    let text = fs::read_to_string(&keys).unwrap();
+    fs::write(keys, text.replace("protocol = ", "# ")).unwrap();
+    works.restart();
+    assert!(works.site.ok("upgrade status").contains("14"));
+    works.wait_until_open(0);
+    works.apply("plant", &north().with(0, "g1")).unwrap();
+    assert_eq!(works.valve(1), 0);
+
+    works.supervisor.kill(&ProcessId::new("north", "g2")).unwrap();
+    works.site.wait_for_health("degraded");
+    works.racks[0].reply(|_| Reply::Ignore);
+    assert_refused(works.apply("plant", &north()), "on skid0");
+    works.apply("plant --isolated", &north()).unwrap();
+    works.restart();
+}
