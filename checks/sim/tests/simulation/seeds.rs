@@ -165,9 +165,7 @@ fn the_mixed_storms_that_once_failed_pass() {
 
 #[test]
 fn a_spare_that_has_missed_a_revision_takes_its_section_back_to_no_older_one() {
-    baton_known::still_fails("a-spare-goes-back-a-revision", "old revision", || {
-        run_all([20_001_135].into_iter(), &Hazard::usual());
-    });
+    run_all([20_001_135].into_iter(), &Hazard::usual());
 }
 
 #[test]
