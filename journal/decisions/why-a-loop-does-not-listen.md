@@ -1,5 +1,7 @@
 # Why a loop does not listen
 
+[A later design](a-loop-says-that-it-has-left.md) has replaced this one.
+
 **The problem.** Outside tests moved valves by 38 to 60 points with half a second of a bad reading, or one second of tracking. The same stories were sound with `cascade`.
 An outer loop asks its inner one whether it is still in step. A master or an override saw only `.ACTUAL`, and took every scan in which nobody listened for a restart.
 

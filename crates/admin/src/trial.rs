@@ -191,6 +191,10 @@ impl<'a> Trial<'a> {
         Part { gateway, process, section, settings, state, upsets, found }: &Part,
     ) -> Step {
         let read = |id| self.read(Binding::Point(id)).map(|value| value as f32);
+        let tell = |(id, of): (_, GatewayId)| {
+            let Part { section, state, .. } = &self.parts[of.index()];
+            Some(Aged { value: read(id), stance: section.stance(state, id), age: Duration::ZERO })
+        };
         let inputs = self.line.gateways[gateway.index()].inputs.iter();
         let safe = (0..section.actuators() as u16).filter(|_| self.life > 1).collect();
         let readback = Readback { outputs: process.outputs().to_vec(), safe, latches: None };
@@ -207,10 +211,7 @@ impl<'a> Trial<'a> {
             sample_age: Duration::ZERO,
             made_at: Default::default(),
             downtime: Duration::ZERO,
-            remote: section
-                .remote_points()
-                .map(|(id, _)| Some(Aged { value: read(id), age: Duration::ZERO }))
-                .collect(),
+            remote: section.remote_points().map(tell).collect(),
             offers: settings.offers(section, state),
             through: settings.through(section, state),
             books: self.books.clone(),

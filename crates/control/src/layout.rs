@@ -13,7 +13,7 @@ use baton_model::{
 use crate::carry::{Naming, Scope};
 use crate::program::{Memory, Variable};
 use crate::state::Cell;
-use crate::{State, scan};
+use crate::{Stance, State, scan};
 
 /// The most words of one loop that change in every cycle, apart from its actuators'.
 const BUSY_WORDS_OF_A_LOOP: usize = 6;
@@ -172,6 +172,8 @@ pub struct Layout<'a> {
     /// For each point that takes orders, when control last made earlier ones void.
     pub cutoffs: BTreeMap<PointId, Cell<u64>>,
     pub mirrors: Vec<(PointId, GatewayId, Mirror)>,
+    /// By each loop's `.ACTUAL`, whichever section has that loop.
+    pub stances: BTreeMap<PointId, Cell<Stance>>,
     /// The conditions that can be bypassed.
     pub interlocks: Vec<ForceKey>,
     pub naming: Naming,
@@ -194,6 +196,7 @@ impl<'a> Layout<'a> {
             settings: Vec::new(),
             cutoffs: BTreeMap::new(),
             mirrors: Vec::new(),
+            stances: BTreeMap::new(),
             interlocks: Vec::new(),
             naming,
         };
@@ -344,6 +347,14 @@ impl<'a> Layout<'a> {
     /// Where a block says whether it can vouch for its `.OUT` or its `.STATE`.
     pub fn soundness(&self, point: PointId) -> Cell<bool> {
         self.soundness[&point]
+    }
+
+    /// That of the loop which has this `.ACTUAL`.
+    pub fn stance(&mut self, point: PointId) -> Cell<Stance> {
+        let _named = self.name(Scope::Point(point));
+        let cell = self.stances.get(&point).copied().unwrap_or_else(|| self.added_cell());
+        self.stances.insert(point, cell);
+        cell
     }
 
     /// One of a block's own written points.

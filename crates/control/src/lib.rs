@@ -41,6 +41,7 @@ pub use carry::{Carry, Reset};
 pub use journal::Journal;
 pub use motor::{MotorState, Trip};
 pub use pid::{Pid, Stuck, Tuning};
+pub use pid_loop::Stance;
 pub use section::{Readout, Section, Shown};
 pub use settings::{Offer, Placed, Route, Settings};
 pub use state::{Patch, State};

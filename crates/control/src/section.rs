@@ -27,7 +27,7 @@ use crate::owners::Owners;
 use crate::pins::Pins;
 use crate::scan::{Millis, Scan, Upset, Written};
 use crate::state::Cell;
-use crate::{AlarmState, Offer, Placed, Route, State, Step, Stepped};
+use crate::{AlarmState, Offer, Placed, Route, Stance, State, Step, Stepped};
 
 /// After a longer silence than this many cycles, the error seen now says little of the time between.
 const LONGEST_STEP_CYCLES: u32 = 5;
@@ -64,6 +64,7 @@ pub struct Section {
     pub(crate) settings: Box<[(PointId, Slot)]>,
     cutoffs: BTreeMap<PointId, Cell<Millis>>,
     mirrors: Vec<(PointId, GatewayId, Mirror)>,
+    stances: BTreeMap<PointId, Cell<Stance>>,
     /// These run in the order in which they stand here.
     blocks: Box<[Block]>,
     pub(crate) owners: Owners,
@@ -151,6 +152,7 @@ impl Section {
             settings: std::mem::take(&mut layout.settings).into(),
             cutoffs: std::mem::take(&mut layout.cutoffs),
             mirrors: std::mem::take(&mut layout.mirrors),
+            stances: std::mem::take(&mut layout.stances),
         }
     }
 
@@ -251,6 +253,11 @@ impl Section {
     /// The value in `state` of a point that it computes or uses, if that is good.
     pub fn read(&self, state: &State, point: PointId) -> Option<f64> {
         self.signal_of(point)?.read(state, &[])
+    }
+
+    /// What another section is told beside this point's value.
+    pub fn stance(&self, state: &State, point: PointId) -> Stance {
+        self.stances.get(&point).map(|&it| state.get(it)).unwrap_or_default()
     }
 
     /// Its computed points, always in the same order.
@@ -457,12 +464,13 @@ impl Section {
         let oldest = oldest.saturating_sub(millis(scan.step.sample_age));
         // The stamps say when the scans were really taken, but only within one life of the gateway.
         let taken = scan.get(self.header.taken).saturating_add(CLOCK_START);
-        for ((.., mirror), remote) in self.mirrors.iter().zip(&scan.step.remote) {
+        for ((point, _, mirror), remote) in self.mirrors.iter().zip(&scan.step.remote) {
             let kept_for = taken.saturating_sub(scan.get(mirror.read_at));
             let is_young = kept_for.saturating_add(millis(scan.step.sample_age)) < oldest;
             match remote.filter(|remote| millis(remote.age) < oldest) {
                 Some(remote) => {
                     scan.set(mirror.value, remote.value);
+                    self.stances.get(point).into_iter().for_each(|&it| scan.set(it, remote.stance));
                     scan.set(mirror.read_at, taken.saturating_sub(millis(remote.age) + ROUNDED_MS));
                 }
                 None if !scan.is_new_life && is_young => {}

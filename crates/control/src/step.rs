@@ -126,6 +126,8 @@ mod packed {
 pub struct Aged {
     /// The value, if it is good.
     pub value: Option<f32>,
+    /// A loop's, if the point is its `.ACTUAL`.
+    pub stance: crate::Stance,
     /// The longest ago that it can have been read.
     pub age: Duration,
 }

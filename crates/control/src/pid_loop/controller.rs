@@ -44,7 +44,7 @@ pub struct Controller {
     feedforward: Option<Feedforward>,
     sampler: Option<Sampler>,
     /// How the selector that it feeds chooses, if it feeds one.
-    select: Option<Select>,
+    pub select: Option<Select>,
 
     /// When it last started from an output, while its memory still fits the output.
     in_step_since: Cell<Millis>,

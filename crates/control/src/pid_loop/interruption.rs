@@ -1,8 +1,7 @@
 //! Where a loop goes on from, when something has interrupted it or the loops below it.
 
-use baton_model::Mode;
+use baton_model::{Mode, Select};
 
-use super::listener::Absence;
 use super::{Downstream, HANDSHAKE_S, LoopBlock, Others};
 use crate::scan::{Scan, Upset};
 use crate::watch::GRACE_S;
@@ -13,21 +12,44 @@ impl LoopBlock {
     pub(super) fn keep_in_step(&self, scan: &mut Scan<'_>, mode: Mode, upset: Upset) {
         let target = self.target(scan);
         let controls = matches!(mode, Mode::Auto | Mode::Cascade);
-        // Between samples a loop stands still anyway, so to be without a reading then is no pause.
-        let awaits_sample = |mode| self.controller.is_sampled() && mode == Mode::Manual;
-        let is_long_pause =
-            self.paused.has_lasted(scan, !controls && !awaits_sample(mode), GRACE_S);
+        let is_paused = !controls && !self.awaits_sample(scan);
+        let is_long_pause = self.paused.has_lasted(scan, is_paused, GRACE_S);
         let was_outage = upset.is_moved || upset.was_safe || scan.gap > scan.timing.hold;
         if target == Mode::Manual || target != Mode::of(self.target_mode.value(scan.before)) {
             self.controller.forget(scan);
         } else if was_outage || self.is_adrift(scan) || is_long_pause || mode == Mode::Tracking {
             self.controller.fall_out_of_step(scan);
         }
-        let was_idle = !controls
-            || self.paused.since(scan.before).is_some()
-            || !scan.is_start && awaits_sample(self.mode(scan.before));
+        let was_idle = !controls || self.was_paused(scan);
         if was_outage || was_idle && !self.controller.is_in_step(scan) {
             self.follow_measurement(scan);
+        }
+    }
+
+    pub(super) fn was_paused(&self, scan: &Scan<'_>) -> bool {
+        let last = scan.before.get(self.mode).map(|it| Mode::of(it.into()));
+        last.is_some_and(|it| !matches!(it, Mode::Auto | Mode::Cascade))
+    }
+
+    /// Between samples a loop stands still anyway. So to be without a reading then restarts neither it nor those above.
+    pub(super) fn awaits_sample(&self, scan: &Scan<'_>) -> bool {
+        match (self.mode(&scan.next.state), &self.downstream) {
+            (Mode::Manual, _) => self.controller.is_sampled(),
+            (Mode::Initializing, Downstream::Inner(inner)) => inner.awaits_sample(scan),
+            (Mode::Initializing, Downstream::Others(others)) => {
+                others.stances(scan).any(|it| it.awaits_sample && !it.is_out_of_step)
+            }
+            _ => false,
+        }
+    }
+
+    pub(super) fn ramp_between_samples(&self, scan: &mut Scan<'_>) {
+        if self.target(scan) == Mode::Auto
+            && self.controller.is_in_step(scan)
+            && self.awaits_sample(scan)
+            && let Some(next) = self.setpoint.next(scan, Mode::Auto, None)
+        {
+            self.setpoint.follow(scan, next);
         }
     }
 
@@ -44,13 +66,10 @@ impl LoopBlock {
         // What it has found is its own, once the loop below has worked to it.
         let was_heard = !scan.is_start && self.mode(scan.before) == Mode::Manual;
         let is_found = was_heard && !scan.get(self.is_suspended) && !self.is_limit_by_hand(scan);
-        if self.outage.as_ref().is_some_and(|it| it.is_recent(scan, &self.listeners)) {
-            scan.set(self.is_placed, false);
-        } else if is_found && !matches!(self.downstream, Downstream::Legs(_)) {
+        if is_found && !matches!(self.downstream, Downstream::Legs(_)) {
             scan.set(self.is_placed, true);
         }
-        let is_forced = self.outage.as_ref().is_some_and(|it| it.is_only_a_force(scan));
-        let is_held = is_manual && scan.get(self.is_placed) && !upset.was_safe;
+        let is_held = scan.get(self.is_placed) && self.may_hold(scan, upset);
         let waits = mode == Mode::Initializing && !self.controller.is_in_step(scan);
         match &self.downstream {
             Downstream::Legs(_)
@@ -64,10 +83,20 @@ impl LoopBlock {
                 self.note_output(scan, output);
             }
             Downstream::Legs(_) => {}
-            // A limit that an operator has set by hand is not to become the valve's position.
-            Downstream::Others(Others::Selector { .. }) if is_held => {}
-            Downstream::Others(_)
-                if is_held && (is_forced || self.listeners.absence(scan) < Absence::TakenOut) => {}
+            Downstream::Others(_) if is_held => {}
+            // A limit that was only found gives way to an operator or the safe state, and never closes in.
+            Downstream::Others(owner)
+                if self.is_limit_by_hand(scan) && scan.read(self.output).is_some() =>
+            {
+                let both = scan.read(self.output).zip(owner.standing(scan));
+                if let Some((ours, valve)) = both.filter(|_| owner.have_left(scan)) {
+                    let is_floor = self.controller.select == Some(Select::High);
+                    self.note_output(
+                        scan,
+                        if is_floor { ours.min(valve) } else { ours.max(valve) },
+                    );
+                }
+            }
             Downstream::Others(others) => {
                 let follows = waits || scan.read(self.output).is_none();
                 if let Some(output) = others.standing(scan).filter(|_| follows) {
@@ -81,8 +110,7 @@ impl LoopBlock {
                 // What tracking asked for must not undo the safe state.
                 scan.set(self.is_suspended, scan.get(self.is_suspended) || upset.was_safe);
             }
-            // The loop below has only been interrupted, and nobody has taken it out of cascade.
-            Downstream::Inner(inner) if is_held && inner.target(scan) == Mode::Cascade => {}
+            Downstream::Inner(_) if is_held => {}
             Downstream::Inner(inner) => {
                 if waits || self.is_adrift(scan) {
                     scan.set(self.is_parked, false);
@@ -93,8 +121,15 @@ impl LoopBlock {
         }
     }
 
+    /// Whether it is in manual, and the loops that it feeds are at most interrupted. It then obeys `.MAN` too.
+    pub(super) fn may_hold(&self, scan: &Scan<'_>, upset: Upset) -> bool {
+        self.target(scan) == Mode::Manual
+            && !matches!(self.downstream, Downstream::Legs(_))
+            && !self.is_left(scan, upset)
+    }
+
     /// Whether it is an override in manual. No actuator shows where its output stands: only `.MAN` does.
-    pub(super) fn is_limit_by_hand(&self, scan: &Scan<'_>) -> bool {
+    fn is_limit_by_hand(&self, scan: &Scan<'_>) -> bool {
         matches!(self.others(), Some(Others::Selector { .. })) && self.target(scan) == Mode::Manual
     }
 
@@ -122,9 +157,8 @@ impl LoopBlock {
         match &self.downstream {
             Downstream::Legs(_) => false,
             Downstream::Inner(inner) => !inner.controller.is_in_step(scan),
-            Downstream::Others(_) => {
-                self.mode(&scan.next.state) == Mode::Initializing
-                    && self.listeners.absence(scan) > Absence::Paused
+            Downstream::Others(others) => {
+                self.mode(&scan.next.state) == Mode::Initializing && others.will_start_again(scan)
             }
         }
     }

@@ -3,19 +3,22 @@
 //! An outer loop owns its inner one. A cycle first settles the modes from the inside out, since a
 //! loop can work only if the one below is listening, and then computes from the outside in.
 
+mod blind;
 mod controller;
 mod interruption;
-mod listener;
 mod others;
 mod rest;
 mod setpoint;
+mod stance;
 
 use baton_model::{LoopPoints, Mode, Remote, Target};
 
+use self::blind::Above;
 use self::controller::{Controller, Fault};
-use self::listener::{Listeners, Outage};
 use self::others::{Limits, Others};
 use self::setpoint::Setpoint;
+use self::stance::Return;
+pub use self::stance::Stance;
 use crate::carry::Scope;
 use crate::layout::{Layout, Signal, Slot, Source};
 use crate::order::Cutoff;
@@ -54,10 +57,12 @@ pub struct LoopBlock {
     setpoint: Setpoint,
     controller: Controller,
     downstream: Downstream,
-    listeners: Listeners,
-    outage: Option<Outage>,
+    above: Box<[Above]>,
+    to_master: Option<Return>,
 
     mode: Cell<Option<f32>>,
+    /// Only a loop that another feeds keeps one.
+    stance: Cell<Stance>,
     output: Source,
     bad_input: Timer,
     /// How long it has been kept from controlling.
@@ -137,8 +142,12 @@ impl LoopBlock {
                 Target::Followers(all) => Downstream::Others(Others::followers(layout, all)),
                 Target::Selector(at) => Downstream::Others(Others::selector(layout, *at)),
             },
-            listeners: Listeners::of_feeder(layout, &config.target),
-            outage: Outage::of_master(layout, number),
+            above: Above::all(layout, number),
+            to_master: Return::of_follower(layout, config),
+            stance: match is_fed || matches!(config.remote, Some(Remote::Outer)) {
+                true => layout.stance(config.points.actual_mode),
+                false => Cell::ABSENT,
+            },
         }
     }
 
@@ -159,8 +168,8 @@ impl LoopBlock {
     }
 
     pub fn run(&self, scan: &mut Scan<'_>) {
-        self.settle(scan);
-        self.compute(scan, None);
+        let upset = self.settle(scan);
+        self.compute(scan, None, upset);
     }
 
     /// A value that someone chose is shown exactly, and one that moves by itself within a deadband.
@@ -214,6 +223,7 @@ impl LoopBlock {
             Downstream::Others(_) => Upset::default(),
         };
         self.take_programs_mode(scan);
+        scan.set(self.stance, self.stance_after(scan, upset));
         let mode = self.actual_mode(scan, upset);
         scan.set(self.mode, Some(mode.value() as f32));
         scan.set(self.is_sound, !upset.is_lost && !scan.get(self.is_faulted));
@@ -235,12 +245,7 @@ impl LoopBlock {
         if forced {
             self.tracked_actuators.iter().for_each(|&actuator| scan.claim(actuator));
         }
-        // A gateway that has restarted does not know whether its last life went safe.
-        let was_safe = upset.was_safe
-            || upset.is_moved
-                && !scan.is_start
-                && upset.forced_to.is_none()
-                && self.legs().is_some_and(|it| it.stand_safe(scan));
+        let was_safe = self.was_safe(scan, upset);
         let latched = self.latches && (long_bad || forced || was_safe);
         // A sensor that stays bad does not latch it again, or no operator could move the output.
         if latched && (forced || was_safe || target != Mode::Manual) {
@@ -253,14 +258,29 @@ impl LoopBlock {
             Downstream::Others(others) => !others.are_listening(scan),
         };
         let waits = self.awaits_feeders(scan, upset) && target != Mode::Manual;
+        let is_cut_off = is_unheard || upset.is_lost || upset.forced_to.is_some();
+        let is_clear = tracking == Verdict::Clear && !latched;
+        let is_free = is_clear && !is_cut_off && !upset.is_moved && !upset.was_safe;
+        let is_returning = self.awaits_master(scan, is_free, good);
+        let stance = scan.get(self.stance);
+        let is_limited = is_free && !waits && !good && !stance.is_overruled;
+        scan.set(self.stance, Stance { is_limited, ..stance });
         match () {
             _ if forced => Mode::Tracking,
-            _ if is_unheard || upset.is_lost || upset.forced_to.is_some() || waits => {
-                Mode::Initializing
-            }
-            _ if latched || !good || tracking == Verdict::Unknown => Mode::Manual,
+            _ if is_cut_off || waits => Mode::Initializing,
+            _ if !is_clear || !good => Mode::Manual,
+            _ if is_returning => Mode::Initializing,
             _ => target,
         }
+    }
+
+    /// A gateway does not know of a device's watchdog, nor whether its own last life went safe.
+    fn was_safe(&self, scan: &Scan<'_>, upset: Upset) -> bool {
+        upset.was_safe
+            || upset.is_moved
+                && !scan.is_start
+                && upset.forced_to.is_none()
+                && self.legs().is_some_and(|it| it.stand_safe(scan))
     }
 
     /// A latch can be set while nothing is saved, as when the power is failing, and it need leave no
@@ -277,12 +297,12 @@ impl LoopBlock {
     }
 
     /// `outer` is the output of the loop above, if there is one.
-    fn compute(&self, scan: &mut Scan<'_>, outer: Option<f64>) {
+    fn compute(&self, scan: &mut Scan<'_>, outer: Option<f64>, upset: Upset) {
         let mode = self.mode(&scan.next.state);
         let moved = match mode {
             Mode::Manual => self.manual_move(scan),
             Mode::Auto | Mode::Cascade => self.control(scan, mode, outer).ok(),
-            Mode::Initializing if self.is_limit_by_hand(scan) => self.manual_move(scan),
+            Mode::Initializing if self.may_hold(scan, upset) => self.unheard_move(scan, upset),
             Mode::Initializing => self.retreat(scan),
             Mode::Tracking => self.tracked_output,
         };
@@ -291,6 +311,10 @@ impl LoopBlock {
         } else {
             moved.into_iter().for_each(|output| self.place(scan, output));
             self.controller.pause(scan);
+            self.ramp_between_samples(scan);
+        }
+        if (mode, moved) == (Mode::Manual, None) {
+            self.heed_guards(scan);
         }
         if let (Mode::Manual, Some(_), Downstream::Legs(legs)) = (mode, moved, &self.downstream) {
             legs.note_order(scan, scan.issued(self.manual).unwrap_or_default());
@@ -309,7 +333,8 @@ impl LoopBlock {
         }
         let is_held = u8::from(scan.get(self.latched_at) != 0).into();
         self.held.into_iter().for_each(|held| scan.reply(held, is_held));
-        self.inner().into_iter().for_each(|inner| inner.compute(scan, scan.read(self.output)));
+        self.note_stance(scan, upset, mode == Mode::Manual && moved.is_some());
+        self.inner().into_iter().for_each(|it| it.compute(scan, scan.read(self.output), upset));
     }
 
     /// A write to `.MAN` is an order to move, and not a standing position: otherwise a change to
@@ -350,7 +375,7 @@ impl LoopBlock {
             passed_over_by,
             stuck: self.stuck_downstream(scan),
             was_unheard: scan.is_start || self.mode(scan.before) == Mode::Initializing,
-            was_paused: self.paused.since(scan.before).is_some(),
+            was_paused: self.was_paused(scan),
         };
         let output = self.controller.run(scan, &demand, self.limits.fixed)?;
         self.setpoint.follow(scan, demand.setpoint);

@@ -1,13 +1,15 @@
 //! What a loop sees of loops that it does not own: a master's followers, or the loop whose selector it feeds.
 //!
-//! It reads their points as any block would, so they may be behind other gateways.
+//! It reads only their points and their stances, so they may be behind other gateways.
 
 use baton_model::{Loop, Mode, Select};
 
+use super::Stance;
 use super::setpoint::Scaling;
 use crate::layout::{Layout, Signal};
 use crate::pid::Stuck;
 use crate::scan::Scan;
+use crate::state::Cell;
 
 /// The range of a loop's output.
 #[derive(Debug)]
@@ -21,12 +23,18 @@ pub struct Limits {
 #[derive(Debug)]
 pub enum Others {
     Followers(Box<[Follower]>),
-    Selector { mode: Signal, output: Signal },
+    Selector { owner: Listener, output: Signal },
+}
+
+#[derive(Debug)]
+pub struct Listener {
+    mode: Signal,
+    stance: Cell<Stance>,
 }
 
 #[derive(Debug)]
 pub struct Follower {
-    mode: Signal,
+    listener: Listener,
     setpoint: Signal,
     scaling: Scaling,
     output: Signal,
@@ -72,7 +80,7 @@ impl Others {
         let follower = |&at: &usize| {
             let config = &layout.line.loops[at];
             Follower {
-                mode: layout.signal(config.points.actual_mode),
+                listener: Listener::new(layout, config),
                 setpoint: layout.signal(config.points.working_setpoint),
                 scaling: Scaling::new(layout, config),
                 output: layout.signal(config.points.output),
@@ -83,10 +91,10 @@ impl Others {
     }
 
     pub fn selector(layout: &mut Layout<'_>, at: usize) -> Self {
-        let points = layout.line.loops[at].points;
+        let config = &layout.line.loops[at];
         Self::Selector {
-            mode: layout.signal(points.actual_mode),
-            output: layout.signal(points.output),
+            owner: Listener::new(layout, config),
+            output: layout.signal(config.points.output),
         }
     }
 
@@ -94,21 +102,58 @@ impl Others {
     pub fn are_listening(&self, scan: &Scan<'_>) -> bool {
         match self {
             Self::Followers(all) => all.iter().any(|it| it.is_listening(scan)),
-            Self::Selector { mode, .. } => {
-                matches!(scan.raw(*mode).map(Mode::of), Some(Mode::Auto | Mode::Cascade))
+            Self::Selector { owner, .. } => {
+                matches!(owner.mode(scan), Some(Mode::Auto | Mode::Cascade))
+                    || owner.stance(scan).is_limited
             }
         }
     }
 
-    /// The output that would move nothing, or the first follower at least.
+    pub fn stances(&self, scan: &Scan<'_>) -> impl Iterator<Item = Stance> {
+        let (followers, owner) = match self {
+            Self::Followers(all) => (&all[..], None),
+            Self::Selector { owner, .. } => (&[][..], Some(owner)),
+        };
+        followers.iter().map(|it| &it.listener).chain(owner).map(|it| it.stance(scan))
+    }
+
+    /// Whether all have left, or one that had is the first to come back.
+    pub fn have_left(&self, scan: &Scan<'_>) -> bool {
+        let is_selector = matches!(self, Self::Selector { .. });
+        self.is_so_of_the_next(scan, |it| if is_selector { it.is_overruled } else { it.has_left })
+    }
+
+    pub fn will_start_again(&self, scan: &Scan<'_>) -> bool {
+        self.have_left(scan) || self.is_so_of_the_next(scan, |it| it.is_out_of_step)
+    }
+
+    /// Whether none listens, and this is so of whichever will do so first.
+    fn is_so_of_the_next(&self, scan: &Scan<'_>, is_so: impl Fn(Stance) -> bool) -> bool {
+        !self.are_listening(scan)
+            && (self.stances(scan).all(&is_so)
+                || self.stances(scan).any(|it| it.is_returning && is_so(it)))
+    }
+
+    /// The output that would move nothing. Of several followers, that goes for the one that listens or comes back,
+    /// or else for the first. Of those that come back together, it goes for the one that asks for least.
     pub fn standing(&self, scan: &Scan<'_>) -> Option<f64> {
         match self {
             Self::Followers(all) => {
-                let listening = all.iter().filter(|it| it.is_listening(scan));
-                listening.chain(all).find_map(|it| it.scaling.percent(scan, scan.raw(it.setpoint)?))
+                let percent = |it: &Follower| it.scaling.percent(scan, scan.raw(it.setpoint)?);
+                let returning = all.iter().filter(|it| it.listener.stance(scan).is_returning);
+                (all.iter().filter(|it| it.is_listening(scan)).find_map(percent))
+                    .or_else(|| returning.filter_map(percent).reduce(f64::min))
+                    .or_else(|| all.iter().find_map(percent))
             }
             Self::Selector { output, .. } => scan.raw(*output),
         }
+    }
+
+    pub fn is_a_follower_lost(&self, scan: &Scan<'_>) -> bool {
+        let is_lost = |it: &Follower| {
+            it.listener.mode(scan).is_none() || it.listener.stance(scan).lacks_device
+        };
+        matches!(self, Self::Followers(all) if all.iter().any(is_lost))
     }
 
     /// Whether every output asks the same of them, as for ratios of no flow at all.
@@ -133,6 +178,25 @@ impl Others {
 
 impl Follower {
     fn is_listening(&self, scan: &Scan<'_>) -> bool {
-        scan.raw(self.mode).map(Mode::of) == Some(Mode::Cascade)
+        self.listener.mode(scan) == Some(Mode::Cascade)
+    }
+}
+
+impl Listener {
+    fn new(layout: &mut Layout<'_>, config: &Loop) -> Self {
+        let point = config.points.actual_mode;
+        Self { mode: layout.signal(point), stance: layout.stance(point) }
+    }
+
+    fn mode(&self, scan: &Scan<'_>) -> Option<Mode> {
+        scan.raw(self.mode).map(Mode::of)
+    }
+
+    /// One that is out of hearing has only paused. The states of protocol 14 keep no stance, so there any may have left.
+    fn stance(&self, scan: &Scan<'_>) -> Stance {
+        if !self.stance.exists() {
+            return Stance { is_overruled: true, has_left: true, ..Stance::default() };
+        }
+        self.mode(scan).map(|_| scan.get(self.stance)).unwrap_or_default()
     }
 }

@@ -3,7 +3,7 @@
 use baton_model::Mode;
 
 use super::{Downstream, LoopBlock};
-use crate::scan::Scan;
+use crate::scan::{Scan, Upset};
 
 impl LoopBlock {
     /// A move in manual that counts though the device is out of reach, since it may withdraw one that is still on its way.
@@ -15,6 +15,12 @@ impl LoopBlock {
         }
         let distance = legs.distance_from_safe(scan.read(self.output)?);
         self.manual_move(scan).filter(|&it| legs.distance_from_safe(it) <= distance)
+    }
+
+    /// A move of a loop that holds while those below are interrupted. No order for more may lie in wait for a device.
+    pub(super) fn unheard_move(&self, scan: &mut Scan<'_>, upset: Upset) -> Option<f64> {
+        let (is_lost, last) = (self.lacks_device(scan, upset), scan.read(self.output));
+        self.manual_move(scan).filter(|&it| !is_lost || Some(it) <= last)
     }
 
     /// Rest is a state. It is reached when the device is back or a force has ended, and lasts until the next order.
@@ -31,7 +37,7 @@ impl LoopBlock {
     }
 
     /// A loop below that an operator has taken out of cascade is theirs.
-    fn rest(&self, scan: &mut Scan<'_>) {
+    pub(super) fn rest(&self, scan: &mut Scan<'_>) {
         match &self.downstream {
             _ if self.mode(&scan.next.state) == Mode::Tracking => {}
             Downstream::Legs(legs) if legs.upset(scan).forced_to.is_some() => {}

@@ -108,6 +108,11 @@ impl Setpoint {
         (100.0 * (self.working(state) - min) / (max - min)).clamp(0.0, 100.0)
     }
 
+    /// The nearest that its limits allow.
+    pub fn nearest(&self, value: f64) -> f64 {
+        value.clamp(self.limits.0, self.limits.1)
+    }
+
     /// Makes this the working setpoint.
     pub fn follow(&self, scan: &mut Scan<'_>, value: f64) {
         scan.set(self.working, Some(value as f32));

@@ -210,3 +210,72 @@ fn a_trimmed_ratio_that_starts_with_no_wild_flow_shuts_its_valve() {
     rig.run(120.0);
     assert_eq!(rig.output("T-V"), 0.0);
 }
+
+#[test]
+fn an_override_in_manual_with_no_move_never_closes_in() {
+    let mut rig = with_loops(&format!("{{ {FLOW}, select_high = ['M'] }}, {{ {TOP} }}"));
+    let by_hand = |rig: &mut Rig, output, masters_mode| {
+        rig.set_together(&[("T-F.MODE", 0.0), ("T-F.MAN", output)], 0.0);
+        for (point, mode) in [("T-M.MODE", masters_mode), ("T-F.MODE", 1.0)] {
+            rig.run(1.0);
+            rig.set(point, mode);
+        }
+        rig.run(1.0);
+    };
+    by_hand(&mut rig, 10.0, 0.0);
+    rig.force("T-S1", 0.0);
+    rig.run(10.0);
+    blind(&mut rig, "T-S1", 0.4, 50.0);
+    by_hand(&mut rig, 70.0, 0.0);
+    assert_eq!(rig.get("T-M.OUT"), 10.0);
+    by_hand(&mut rig, 0.0, 0.0);
+    assert_eq!(rig.output("T-V"), 0.0);
+}
+
+#[test]
+fn an_override_acts_while_its_owner_is_blind_until_an_operator_moves_the_valve() {
+    let mut rig = with_loops(&format!("{{ {FLOW}, select_low = ['M'] }}, {{ {TOP} }}"));
+    rig.force("T-S2", 45.0);
+    blind(&mut rig, "T-S1", 9.0, f32::NAN);
+    assert_eq!(rig.output("T-V"), 40.0);
+    rig.force("T-S2", 90.0);
+    rig.run(0.3);
+    assert_eq!(rig.output("T-V"), 0.0);
+    rig.set("T-F.MAN", 30.0);
+    rig.run(5.0);
+    assert_eq!(rig.output("T-V"), 30.0);
+}
+
+#[test]
+fn tracking_above_a_blind_loop_puts_its_valve_to_rest() {
+    let shut = FLUSH.replace("100", "0");
+    for (outer, inner) in [(", cascade = 'F'", ""), ("", ", master = 'M'")] {
+        let mut rig = with_loops(&format!("{{ {TOP}, {shut}{outer} }}, {{ {FLOW}{inner} }}"));
+        blind(&mut rig, "T-S1", 9.0, f32::NAN);
+        assert_eq!(rig.output("T-V"), 40.0);
+        flush(&mut rig);
+        assert_eq!(rig.output("T-V"), 0.0, "{outer}{inner}");
+        rig.force("T-S2", 40.0);
+        blind(&mut rig, "T-S1", 0.0, 0.0);
+        rig.run(60.0);
+        assert!(rig.output("T-V") > 0.5, "{outer}{inner}");
+    }
+}
+
+#[test]
+fn an_analyser_that_rests_between_samples_delays_no_ramp() {
+    for (outer, inner, ramped) in
+        [(", cascade = 'F'", "", "M"), ("", ", master = 'M'", "M"), ("", ", master = 'M'", "F")]
+    {
+        let mut rig = with_loops(&format!(
+            "{{ {TOP}, ramp_per_min = 12{outer} }}, {{ {FLOW}, ramp_per_min = 12, sample = 'S1'{inner} }}"
+        ));
+        rig.set_together(
+            &[(&format!("T-{ramped}.MODE"), 1.0), (&format!("T-{ramped}.SP"), 60.0)],
+            0.0,
+        );
+        rig.run(0.5);
+        (0..6).for_each(|_| blind(&mut rig, "T-S1", 9.5, 50.0));
+        assert_eq!(rig.get(&format!("T-{ramped}.WSP")), 60.0, "{outer}{inner}");
+    }
+}

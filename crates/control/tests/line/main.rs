@@ -19,6 +19,7 @@ mod outages;
 mod owners;
 mod programs;
 mod reactor;
+mod returns;
 mod revisions;
 mod rig;
 mod strategies;

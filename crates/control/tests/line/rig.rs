@@ -251,11 +251,13 @@ impl Rig {
         _ = if is_lost { self.lost.insert(id) } else { self.lost.remove(&id) };
     }
 
-    /// The first gateway finds that something else has moved one of its actuators.
+    /// A gateway finds that something else has moved one of its actuators.
     pub fn find(&mut self, actuator: &str, output: f32) {
-        let gateway = &mut self.gateways[0];
+        let id = self.line.actuator_named(actuator).unwrap();
+        let at = self.line.actuators[id.index()].gateway.index();
+        let gateway = &mut self.gateways[at];
         let mut outputs = gateway.process.outputs().to_vec();
-        outputs[self.line.actuator_named(actuator).unwrap().index()] = output;
+        outputs[usize::from(id.0 - self.line.gateways[at].actuators.start)] = output;
         gateway.process.write(&outputs);
         (gateway.upsets, gateway.is_upset) = (gateway.upsets + 1, true);
     }
@@ -401,8 +403,10 @@ impl Rig {
             safe: positions().filter(|_| gateway.is_safe).map(|(_, at)| at).collect(),
             latches: gateway.latches.clone().map(Box::new),
         };
-        let remote =
-            |(point, _)| Some(Aged { value: Some(self.value(point) as f32), age: self.remote_age });
+        let remote = |(point, of): (_, GatewayId)| {
+            let stance = self.sections[of.index()].stance(&self.last[of.index()].state, point);
+            Some(Aged { value: Some(self.value(point) as f32), stance, age: self.remote_age })
+        };
         Step {
             sample: Sample {
                 taken: self.stamp(id, self.cycles),
@@ -449,6 +453,13 @@ impl Rig {
 
 fn cycles(seconds: f64) -> u32 {
     (seconds * 10.0).round() as u32
+}
+
+/// So many, or those that `BATON_SEEDS` names.
+pub fn seeds(count: u64) -> std::ops::Range<u64> {
+    let Ok(range) = std::env::var("BATON_SEEDS") else { return 0..count };
+    let (first, end) = range.split_once("..").expect("BATON_SEEDS is FIRST..END");
+    first.parse().unwrap()..end.parse().unwrap()
 }
 
 /// The largest difference between two sets of outputs.

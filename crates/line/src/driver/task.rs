@@ -375,10 +375,15 @@ impl Task {
                 let (state, age) = committed()?;
                 forced = self.section.forced_input(state, age, position);
             }
-            return Some(Aged { value: forced.or(Some(inputs[position])), age });
+            return Some(Aged {
+                value: forced.or(Some(inputs[position])),
+                stance: Default::default(),
+                age,
+            });
         }
         let (state, age) = committed()?;
-        Some(Aged { value: self.section.read(state, point).map(|value| value as f32), age })
+        let value = self.section.read(state, point).map(|value| value as f32);
+        Some(Aged { value, stance: self.section.stance(state, point), age })
     }
 
     /// Whether the next step begins from the blank state, or rests on one that did and is not committed.

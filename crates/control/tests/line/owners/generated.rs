@@ -274,9 +274,7 @@ impl Story {
 
 #[test]
 fn whatever_is_on_has_a_living_owner_and_each_complete_step_has_fed_what_it_says() {
-    let range = std::env::var("BATON_SEEDS").unwrap_or("0..200".into());
-    let (first, end) = range.split_once("..").expect("BATON_SEEDS is FIRST..END");
-    let (seeds, mut doses) = (first.parse::<u64>().unwrap()..end.parse().unwrap(), 0);
+    let (seeds, mut doses) = (crate::rig::seeds(200), 0);
     for (seed, is_rich) in seeds.clone().chain(HARD_SEEDS).flat_map(|it| [(it, false), (it, true)])
     {
         let mut story = Story::new(seed, is_rich);
