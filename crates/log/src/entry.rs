@@ -115,6 +115,8 @@ pub enum Operation {
         /// Which of its values do.
         halting: Box<Halting>,
     },
+    /// A [`Self::Revise`] that is refused if the table of forces has been changed since its line of this number.
+    ReviseUnlessForced(Box<Revise>, u64),
 }
 
 /// One write that a survivor took without a majority.
@@ -251,7 +253,9 @@ impl Operation {
             Self::KeyedReply(reply, keys) | Self::Spend(reply, keys) => Box::new(
                 reply.values.iter().map(|it| it.register).chain(keys.iter().map(|it| it.0)),
             ),
-            Self::Revise(revise) => Box::new(revise.registers()),
+            Self::Revise(revise) | Self::ReviseUnlessForced(revise, _) => {
+                Box::new(revise.registers())
+            }
             Self::Renew(renewals) => Box::new(renewals.iter().map(|it| it.0)),
             Self::Raise(register, _) => Box::new([*register].into_iter()),
             Self::Act(_, dose) => Box::new([dose.actuator].into_iter()),

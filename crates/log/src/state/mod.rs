@@ -468,6 +468,10 @@ impl State {
                 }
             }
             Operation::Revise(revise) => self.revise(revise, change)?,
+            Operation::ReviseUnlessForced(revise, seen) => {
+                self.check_forces(*seen)?;
+                self.revise(revise, change)?;
+            }
             Operation::Renew(renewals) => self.renew(renewals, change),
             Operation::Append(append) => {
                 let added = self.annex.books.append(append)?;

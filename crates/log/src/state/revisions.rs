@@ -5,7 +5,7 @@ use std::sync::Arc;
 use baton_model::{Domain, Signed};
 use serde::{Deserialize, Serialize};
 
-use super::{Cell, Change, Refusal, State};
+use super::{Cell, Change, Ledger, Refusal, State};
 use crate::{Register, Version};
 
 /// A revision, and all that takes effect with it.
@@ -58,6 +58,11 @@ impl State {
     /// The newest revision that the line has been given, and its number.
     pub fn revision(&self) -> Option<(u64, &Arc<Signed>)> {
         self.annex.revision.as_ref().map(|(number, signed)| (*number, signed))
+    }
+
+    pub(super) fn check_forces(&self, seen: u64) -> Result<(), Refusal> {
+        let last = self.book(Ledger::Forces.name()).and_then(|it| it.lines().next_back());
+        last.is_none_or(|it| it.number == seen).then_some(()).ok_or(Refusal::Overtaken)
     }
 
     pub(super) fn revise(&mut self, revise: &Revise, change: &mut Change) -> Result<(), Refusal> {

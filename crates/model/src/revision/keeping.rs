@@ -41,6 +41,13 @@ impl Keeping<'_> {
         choices.map(|it| it.0).chain(recipes.map(|it| it.1.start)).collect()
     }
 
+    /// Whether a new force could.
+    pub fn rests_on_forces(self) -> bool {
+        let (old, new) = (&self.0.catalog, &self.1.catalog);
+        let mut inputs = self.0.gateways.iter().flat_map(|it| &it.inputs);
+        inputs.any(|&id| new.find(&old.name(id)).is_some_and(|it| new.unit(it) != old.unit(id)))
+    }
+
     fn recipes(&self) -> impl Iterator<Item = (&BatchUnit, &Recipe)> {
         self.0.batch_units.iter().flat_map(|unit| unit.recipes.iter().map(move |it| (unit, it)))
     }

@@ -37,7 +37,7 @@ impl ForceTable {
         }
     }
 
-    fn next_number(&self) -> u64 {
+    pub fn next_number(&self) -> u64 {
         self.line.as_ref().map_or(0, |it| it.number) + 1
     }
 

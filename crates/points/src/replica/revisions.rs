@@ -69,8 +69,13 @@ impl Replica {
     ) -> Result<Ticket, Error> {
         self.take_input(now);
         self.opening.check_answering(&self.cx)?;
-        let revise = entry_for(&self.cx, signed, line, settled)?;
-        self.writes.submit(&mut self.cx, Operation::Revise(revise.into()).into(), None)
+        let revise = entry_for(&self.cx, signed, line, settled)?.into();
+        let ours = &*self.cx.line;
+        let operation = match ours.protocol >= 15 && Keeping(ours, line).rests_on_forces() {
+            true => Operation::ReviseUnlessForced(revise, self.control.forces.next_number() - 1),
+            false => Operation::Revise(revise),
+        };
+        self.writes.submit(&mut self.cx, operation.into(), None)
     }
 
     /// Goes on under a later revision. The driver must have been given it first.

@@ -35,3 +35,15 @@ fn a_value_that_was_written_after_the_plan_and_does_not_fit_refuses_the_revision
     assert_eq!(log.apply(revise(2, Some(new))).0.refusal, None);
     assert_eq!(log.state().at(X).value, 50.0);
 }
+
+#[test]
+fn a_force_that_its_copy_had_not_seen_refuses_a_revision_that_rests_on_the_forces() {
+    let (mut log, Operation::Revise(revise)) = (Log::new(), revise(2, None)) else {
+        unreachable!()
+    };
+    let lines = vec![BookLine { number: 1, unix_ms: 0, body: Default::default() }];
+    let book = Ledger::Forces.name().into();
+    log.apply(Operation::Append(baton_model::Append { book, lines, keep_from: None }));
+    let refusal = |seen| log.apply(Operation::ReviseUnlessForced(revise.clone(), seen)).0.refusal;
+    assert_eq!([0, 1].map(refusal), [Some(Refusal::Overtaken), None]);
+}

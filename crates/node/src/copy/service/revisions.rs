@@ -185,8 +185,9 @@ impl Service {
             })?;
             let is_as_planned = answer.is_ok();
             match wait_for(answer).await {
-                // A write has got in first, and it may be of a value that the plan does not rest on.
-                Err(Error::Condition(_)) if is_as_planned && began.elapsed() < LONGEST_WAIT => {}
+                // A write or a force has got in first, and it may be of a value that the plan does not rest on.
+                Err(Error::Condition(_) | Error::Overtaken)
+                    if is_as_planned && began.elapsed() < LONGEST_WAIT => {}
                 result => break result,
             }
         };
