@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Result, bail};
-use baton_admin::client::{Catalog, CatalogPoint, CopyClient, Kind, Reading, Readings, State};
+use baton_admin::client::{
+    Catalog, CatalogPoint, CopyClient, Kind, LineClient, Reading, Readings, State,
+};
 use baton_admin::files;
 use baton_model::Usage;
 use serde::{Deserialize, Serialize};
@@ -16,6 +18,8 @@ use crate::print::{Format, count};
 
 /// How often a larger line is read again, before we give up hope of finding it at rest.
 const REREADS: usize = 5;
+
+const FIRST_PROTOCOL_WITH_MEANINGS: u8 = 15;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,7 +37,11 @@ pub struct Backup {
 }
 
 impl Backup {
-    pub fn now(line: &str, catalog: &Catalog, mut points: BTreeMap<String, f64>) -> Self {
+    pub async fn now(
+        line: &LineClient,
+        catalog: &Catalog,
+        mut points: BTreeMap<String, f64>,
+    ) -> Result<Self> {
         let taken = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
         // A trip is named after its interlock's text, and no restore writes one of those.
         let (trips, meant): (Vec<_>, Vec<_>) =
@@ -47,8 +55,12 @@ impl Backup {
         let meanings = meant.into_iter().filter_map(|it| {
             Some((it.name.clone(), meaning(it, *points.get(&it.name)?).to_owned()))
         });
-        let meanings = meanings.filter(|it| !it.1.is_empty()).collect();
-        Self { line: line.into(), taken, last_known: false, points, meanings }
+        // Until its upgrade is finished, a line can go back to a release that refuses them.
+        let protocol = line.any(async |copy| copy.revisions().await).await?.protocol;
+        let meanings = meanings
+            .filter(|it| protocol >= FIRST_PROTOCOL_WITH_MEANINGS && !it.1.is_empty())
+            .collect();
+        Ok(Self { line: line.name().into(), taken, last_known: false, points, meanings })
     }
 
     /// Refuses a value that would now stand for something else.

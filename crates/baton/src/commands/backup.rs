@@ -11,8 +11,6 @@ use crate::block_on;
 use crate::print::{self, Format};
 use crate::target::Target;
 
-const FIRST_PROTOCOL_WITH_MEANINGS: u8 = 15;
-
 #[derive(clap::Args)]
 pub struct Args {
     /// The JSON file to write, or for a whole plant a folder. A file that is there already is replaced only by a whole backup
@@ -66,11 +64,6 @@ fn take(target: &Target) -> Result<Backup> {
         if let Some(name) = names.iter().find(|&&name| !points.contains_key(name)) {
             bail!("copy {} does not know the saved value of {name}: try again", copy.id());
         }
-        let mut backup = Backup::now(line.name(), &catalog, points);
-        // Until its upgrade is finished, a line can go back to a release that refuses them.
-        if copy.revisions().await?.protocol < FIRST_PROTOCOL_WITH_MEANINGS {
-            backup.meanings.clear();
-        }
-        Ok(backup)
+        Backup::now(&line, &catalog, points).await
     })
 }

@@ -93,6 +93,8 @@ fn a_batch_a_force_records_and_history_outlast_an_upgrade_from_the_last_release(
     assert_is_whole();
     site.ok("backup new.json");
     old(site, "restore new.json --dry-run --skip-unfit").unwrap();
+    site.ok("export values.json");
+    old(site, "restore values.json --from-export --dry-run --skip-unfit").unwrap();
     site.ok("upgrade finish --yes");
     // Each now reads what it has stored under the new protocol.
     restart_in_turn(&plant, false);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{ActuatorId, BlockId, Line, PointId, PointKind};
+use crate::{ActuatorId, BlockId, Line, PointId, PointKind, Usage};
 
 impl Line {
     /// Each written point that an actuator follows or is switched by, with one such actuator. A loop's setpoint is none.
@@ -23,17 +23,20 @@ impl Line {
         self.written_sources(read)
     }
 
-    /// The written points that programs and phases go by, other than those of other blocks, and recipes' parameters.
+    /// The settings that programs and phases go by, other than the parameters with which batches start.
     pub fn points_that_steer_programs(&self) -> BTreeSet<PointId> {
-        let (mut read, mut others) = (Vec::new(), BTreeSet::from_iter(self.recipe_parameters()));
+        let parameters = BTreeSet::from_iter(self.recipe_parameters());
+        let mut read = Vec::new();
         for block in self.every_block() {
-            if matches!(block.id, BlockId::Program(_) | BlockId::Batch(_)) {
-                read.extend(block.readings.iter().map(|it| (it.point, ())));
+            let points = block.readings.iter().map(|it| (it.point, ()));
+            match block.id {
+                BlockId::Program(_) => read.extend(points),
+                BlockId::Batch(_) => read.extend(points.filter(|it| !parameters.contains(&it.0))),
+                _ => {}
             }
-            others.extend(block.points);
         }
-        let sources = self.written_sources(read).into_keys().filter(|it| !others.contains(it));
-        sources.chain(self.programs.iter().flat_map(|it| it.settings(&self.catalog))).collect()
+        let sources = self.written_sources(read).into_keys();
+        sources.filter(|&it| self.catalog.usage(it) == Usage::Setting).collect()
     }
 
     /// They move nothing, since a batch keeps the values with which it started.
@@ -42,15 +45,20 @@ impl Line {
         recipes.flat_map(|it| &it.parameters).map(|it| it.1)
     }
 
-    /// Follows points back through calculations and alarms. Each that is written has the mark of one that led to it.
+    /// Follows points back through calculations, alarms and working setpoints. Each that is written has the mark of one that led to it.
     fn written_sources<T: Copy>(&self, mut left: Vec<(PointId, T)>) -> BTreeMap<PointId, T> {
         let calculations =
             self.calculations.iter().map(|it| (it.point, Vec::from_iter(it.inputs())));
         let mut inputs = BTreeMap::from_iter(calculations);
         for alarm in &self.alarms {
             let watched = alarm.unless.iter().chain([&alarm.when]).flat_map(|it| it.points());
-            inputs.insert(alarm.active, watched.copied().chain(alarm.limit).collect());
+            inputs.insert(
+                alarm.active,
+                watched.copied().chain(alarm.limit).chain(alarm.tuning()).collect(),
+            );
         }
+        let loops = self.loops.iter().map(|it| it.points);
+        inputs.extend(loops.map(|it| (it.working_setpoint, vec![it.setpoint])));
         let mut found = BTreeMap::new();
         while let Some((point, mark)) = left.pop() {
             if found.insert(point, mark).is_none() {

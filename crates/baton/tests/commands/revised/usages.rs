@@ -16,3 +16,19 @@ fn parameters_and_inputs_with_the_names_of_blocks_points_are_backed_up_and_resto
     site.ok("restore saved.json --with-modes");
     assert_eq!(site.value("T-MIX.TRIP"), 0.0);
 }
+
+#[test]
+fn a_plain_restore_leaves_out_a_setpoint_and_a_flag_that_a_program_goes_by() {
+    let skid = Skid::start();
+    let site = skid.site();
+    skid.edit("BASEV : BOOL;", r#"BASEV, SPARE : BOOL; Wanted AT "FIC.WSP" : REAL;"#);
+    skid.revise(
+        "BASEV := Feed = Base;",
+        "BASEV := Wanted > 0.0 OR SPARE; IF ACIDV THEN SPARE := FALSE; END_IF;",
+    );
+    site.ok("set T-SPARE=1");
+    site.ok("backup saved.json");
+    site.ok("set T-SPARE=0 T-FIC.SP=0 T-FIC.GAIN=2");
+    site.ok("restore saved.json");
+    assert_eq!(["T-SPARE", "T-FIC.SP", "T-FIC.GAIN"].map(|it| site.value(it)), [0.0, 0.0, 1.0]);
+}
