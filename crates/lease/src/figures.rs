@@ -101,7 +101,8 @@ pub fn holders_patience(
 /// Any longer, and a takeover that then waits out a lease would miss its 2 s.
 pub const LONE_LINK_CYCLES: u32 = 7;
 /// The same, if the holder may be renewing a lease all the while that a takeover must then wait out.
-pub const OUTWAITING_CYCLES: u32 = 3;
+/// Complaints begin just after a scan, and later come only with scans, so this is over at the third.
+pub const OUTWAITING_CYCLES: f64 = 2.5;
 
 /// Where a takeover waits out the lease, a mistaken one costs cycles and haste gains nothing.
 pub fn patience_when_waiting(timing: &Timing) -> Duration {

@@ -290,6 +290,15 @@ impl Detector {
         self.those(now, |_| true)
     }
 
+    /// Those that we have missed of each pair that may be dark: one is `unserved`, and we have missed its partner.
+    /// A successor may have to outwait that partner, which leaves no time for anyone to give it up.
+    pub fn missed_of_dark_pairs(&self, now: LocalTime, unserved: Gateways) -> Gateways {
+        let cycles = if self.is_quiet(now) { figures::MISSED_CYCLES } else { figures::DOWN_CYCLES };
+        let heard = self.those(now, |it| now - it.at < self.timing.cycle * cycles);
+        let pairs = unserved.iter().filter_map(|it| Some([it, (*self.partners.get(it.index())?)?]));
+        Gateways::from_iter(pairs.filter(|it| !heard.contains(it[1])).flatten()).without(heard)
+    }
+
     /// Whether we hear gateways, and none of them is ready.
     pub fn are_all_starting(&self, now: LocalTime) -> bool {
         self.audible(now).next().is_some() && self.reach(now).is_empty()
@@ -463,9 +472,9 @@ impl Detector {
         let unserved = unserved_for(least, patience / 2);
         let cycles = match self.must_outwait_a_partner(now) && self.is_quiet(now) {
             true => figures::OUTWAITING_CYCLES,
-            false => figures::LONE_LINK_CYCLES,
+            false => figures::LONE_LINK_CYCLES.into(),
         };
-        let span = figures::detection_cycle(cycle) * cycles / if is_early { 2 } else { 1 };
+        let span = figures::detection_cycle(cycle).mul_f64(cycles) / if is_early { 2 } else { 1 };
         // One gateway also complains while its commands come, if loss has cost it a renewal.
         let commanded = self.those(now, |it| it.uncommanded_for.is_some_and(|idle| idle < span));
         let lost = unserved_for(span, patience).without(commanded);

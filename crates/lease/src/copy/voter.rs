@@ -135,11 +135,13 @@ impl Voter {
             });
         let anyone_will_do = pre_vote.overdue && !has_just_signed;
         let its_worth = detector.worth(pre_vote.reach);
-        let we_reach_more =
-            detector.worth(detector.reach(now.local)) > its_worth && !anyone_will_do;
+        let missed = detector.missed_of_dark_pairs(now.local, pre_vote.unserved);
+        let we_reach_more = detector.worth(detector.reach(now.local).without(missed)) > its_worth
+            && !anyone_will_do;
         let holder_does_as_well = self.last_renewal(now.local, out).is_some_and(|renewal| {
             now.local - renewal.at < figures::renewal_is_believed_for(&out.timing)
-                && detector.worth(renewal.case.serving.without(pre_vote.unserved)) >= its_worth
+                && detector.worth(renewal.case.serving.without(pre_vote.unserved.with(missed)))
+                    >= its_worth
         });
         let is_taken =
             self.knows_takeover_under_way(now.local, (from, pre_vote.reach), detector, out);
