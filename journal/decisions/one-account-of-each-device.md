@@ -16,6 +16,10 @@ which a slow refusal reset, and which put off the switch that another device nee
 Nothing here bears on who may write. Permits and leases are unchanged, so their models are too. What can go wrong is that switching never ends, or ends in the wrong place,
 and `stories/pairs/devices.rs` enumerates that on the code that ships: 81 ways for two racks to serve two gateways, with and without `one_connection`.
 
+That left out devices that are mended, and [one such stayed dark](../bugs/a-short-stall-darkens-a-rack-for-15-s.md). So the model `accounts` now lets two devices change four times, with news late in any order.
+In 3.8 million states, switching always ends, and at the better gateway, as far as anything but a switch can show. Without the fix it finds that bug in ten steps.
+We first guessed at nine switches between two changes, and it found ten: a turn can end on old news before its writer has tried anything. That makes no circle, so a rule against it, which we had written, was dropped.
+
 ## Options
 
 Only the chosen ones were built.

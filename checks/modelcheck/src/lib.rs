@@ -6,6 +6,7 @@
 //!
 //! The models share no code with the product. `README.md` says what they leave out.
 
+pub mod accounts;
 pub mod action;
 pub mod bequest;
 pub mod ceiling;

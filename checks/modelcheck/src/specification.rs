@@ -85,6 +85,10 @@ pub enum Guarantee {
     OneWriter,
     /// A gateway that runs, and still has its devices, shuts what it has left on.
     NothingIsLeftOn,
+    /// A pair stops switching while its devices stay as they are.
+    SwitchingEnds,
+    /// It then has the writer that can command the most of them, as far as anything but a switch can show.
+    BetterGatewayWrites,
     /// A gateway obeys no revision older than one that it has obeyed, in any life.
     RevisionsNeverFall,
 }
