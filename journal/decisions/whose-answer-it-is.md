@@ -20,7 +20,7 @@ When a read's own shape is in the list, a *marker* of another shape goes first. 
 A port that has just been opened begins with one entry that fits anything.
 
 The list keeps eight. That is the one assumption, and it is also the way out for a unit that ignores both markers where it ought to refuse them: after eight timeouts the missed read is forgotten, and is made again.
-The same list serves units that share a TCP connection, or for which a bridge has once answered, since a bridge gives a late answer the id of whichever request waits. A lone unit behind a bridge that never says so is not covered.
+The same list serves every device on TCP, since a bridge gives a late answer the id of whichever request waits. At first it was kept only where a bridge was evident, and [a lone unit's valve opened](../bugs/a-late-answer-opens-a-lone-units-valve.md).
 
 On TCP, ids now count on through batches and connections, from a random start. The library begins at 0 on each connection, and has no way to set that, so single requests now use the framing that batches already had.
 

@@ -143,6 +143,15 @@ impl Account {
     }
 }
 
+/// What a paired gateway does about the devices that take only one connection.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Sharing {
+    /// Whether it is the writer, and no spare could use the connections if it froze.
+    pub is_irreplaceable: bool,
+    /// The places of those that it tries now and then though it is a spare, since the writer has lost them too.
+    pub retried: Vec<usize>,
+}
+
 /// How many devices of an [`Account`] have failed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unreached {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Account, Deadline, Epoch, PointId};
+use crate::{Account, Deadline, Epoch, PointId, Sharing};
 
 /// Two outputs this close, in percent, are the same but for a device's rounding.
 pub const ROUNDING: f32 = 0.5;
@@ -88,6 +88,9 @@ pub trait Io {
 
     /// Says until when a paired gateway may have the only connection of a device. It then hangs up, whatever becomes of this thread.
     fn keep_connections(&mut self, _until: Deadline) {}
+
+    /// Says how much the partner needs such connections.
+    fn share_connections(&mut self, _sharing: &Sharing) {}
 
     /// How much of its permit a command needs: until its last request has lately left, and a timeout.
     fn write_time(&self) -> Duration {

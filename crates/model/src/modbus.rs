@@ -22,6 +22,8 @@ pub const OVERRANGE: f64 = 0.1;
 pub const GOOD_FOR: f32 = 0.8;
 /// A device's watchdog is fed at each scan. On a slow one, no request leaves after this many cycles without.
 pub const FEED_WITHIN_CYCLES: u32 = 2;
+/// On a shared wire, a unit that is written may make so many requests before it waits again: any one, and its heartbeat.
+pub const REQUESTS_IN_A_ROW: u32 = 2;
 /// An epoch takes four registers and a turn two, each with its high word first.
 pub const TURN_REGISTERS: u16 = 6;
 
@@ -262,8 +264,18 @@ impl Device {
         cycle * FEED_WITHIN_CYCLES + self.timeout * 2
     }
 
-    /// The longest that it can go unfed if all its neighbours on a wire fail at once. Each that is written then has one timeout
-    /// ahead of it, and so has one of the rest. Its own is allowed for reading its outputs back.
+    /// The longest pause in its feeding after which its outputs still stand. Only a watchdog whose time is stated
+    /// is known to outlast what `all` its neighbours can cause.
+    pub fn longest_pause(&self, all: &[Self], cycle: Duration) -> Duration {
+        let among = |watchdog: Duration| {
+            watchdog.saturating_sub(self.timeout).min(self.quickest_watchdog_among(all, cycle))
+        };
+        (cycle * FEED_WITHIN_CYCLES + self.timeout)
+            .max(self.watchdog.map(among).unwrap_or_default())
+    }
+
+    /// The longest that it can go unfed however slow its neighbours on a wire are. Each that is written then has a row of requests
+    /// ahead of it, and one of the rest has one. Its own timeout is for the request that was waiting.
     pub fn quickest_watchdog_among(&self, all: &[Self], cycle: Duration) -> Duration {
         let shares = |it: &&Self| {
             let has_its_own = it.manners.has_own_connection || self.manners.has_own_connection;
@@ -281,7 +293,8 @@ impl Device {
                 move |it: &&Self| it.written_addresses().next().is_some() == are_written;
             all.iter().filter(shares).filter(is_of_the_kind).map(move |it| it.timeout + pause)
         };
-        let held_up = timeouts(true).chain(timeouts(false).max()).sum::<Duration>();
+        let rows = timeouts(true).map(|it| it * REQUESTS_IN_A_ROW);
+        let held_up = rows.chain(timeouts(false).max()).sum::<Duration>();
         cycle * FEED_WITHIN_CYCLES + self.timeout + held_up.max(pause)
     }
 }

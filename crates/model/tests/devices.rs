@@ -194,9 +194,9 @@ fn a_watchdog_must_outlast_a_neighbours_timeout() {
             format!("heartbeat = 100\nwatchdog_ms = {watchdog_ms}\ntimeout_ms = 50\nport = 5020");
         with_meter("[0, 100]", &text, "", "")
     };
-    // Two cycles, its own timeout, and the rack's.
-    assert!(with(450).unwrap_err().to_string().contains("share its connection"));
-    with(451).unwrap();
+    // Two cycles, its own timeout, and two of the rack's.
+    assert!(with(650).unwrap_err().to_string().contains("share its connection"));
+    with(651).unwrap();
     let pausing = "heartbeat = 100\nwatchdog_ms = 1000\nconnect_pause_ms = 1000\nport = 5020";
     assert!(with_meter("[0, 100]", pausing, "", "").is_err());
 }

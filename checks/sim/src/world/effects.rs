@@ -184,6 +184,7 @@ impl World {
             GatewayEffect::Duty(_)
             | GatewayEffect::Turn(_)
             | GatewayEffect::LimitRetreats(_)
+            | GatewayEffect::ShareConnections(_)
             | GatewayEffect::KeepConnections(_) => {}
             GatewayEffect::Send(to, message) => {
                 if let Message::Lease(baton_lease::Message::Vote { .. }) = message {

@@ -44,6 +44,11 @@ impl World {
         }
     }
 
+    /// Whether a paired gateway would soon be killed, if it froze with a device's only connection.
+    pub fn would_be_killed_if_frozen(&mut self, gateway: GatewayId) -> bool {
+        !self.field(gateway).devices.habits.sharing.is_irreplaceable
+    }
+
     /// How many commands a device has taken from either gateway of a pair.
     pub fn commands_taken(&mut self, gateway: GatewayId, device: Device) -> u64 {
         let both = self.line.partner(gateway).into_iter().chain([gateway]);
@@ -80,6 +85,9 @@ impl World {
             }
             GatewayEffect::KeepConnections(until) => {
                 self.field(gateway).devices.habits.connects_until = until
+            }
+            GatewayEffect::ShareConnections(ref sharing) => {
+                self.field(gateway).devices.habits.sharing = sharing.clone()
             }
             _ => {}
         }

@@ -170,7 +170,5 @@ fn a_spare_that_has_missed_a_revision_takes_its_section_back_to_no_older_one() {
 
 #[test]
 fn a_motor_that_a_late_write_stops_just_after_a_switch_stays_stopped() {
-    baton_known::still_fails("a-switch-hides-a-late-stop", "no order of its own", || {
-        run_all([20_002_319].into_iter(), &Hazard::usual());
-    });
+    run_all([20_002_319].into_iter(), &Hazard::usual());
 }

@@ -39,8 +39,8 @@ pub struct Connection {
     unanswered: u32,
     /// On a serial bus, a late answer would collide with the next request, so that waits until then.
     rests_until: Deadline,
-    /// Once the unit is known to be on a serial bus, be that behind a bridge.
-    overdue: Option<Overdue>,
+    /// Any server may be a bridge to a serial bus, and need not say so.
+    overdue: Overdue,
     markers: Markers,
     /// Whether the device itself has answered since this was last cleared.
     pub has_answered: bool,
@@ -56,11 +56,12 @@ pub fn is_from_bridge<T>(answer: &Answer<T>) -> bool {
 pub async fn read_device(stream: impl Stream, device: &Device) -> Result<Vec<f32>> {
     let (server, mut readings) = (Server::new(&[device], Caller::default()), vec![]);
     {
-        let wire = &mut server.turns.take(true).await.wire;
+        let wire = &mut server.turns.take(device, true).await.wire;
         wire.attach(stream, None);
         wire.next_id = 0;
     }
     let mut connection = Connection::new(Arc::new(device.clone()), server)?;
+    connection.overdue.forget();
     for together in Inputs::all_of(device, &[]).chunks(device.reads_at_once) {
         let requests = Vec::from_iter(together.iter().map(Inputs::request));
         for (inputs, words) in together.iter().zip(connection.read(&requests, || ()).await?) {
@@ -73,15 +74,24 @@ pub async fn read_device(stream: impl Stream, device: &Device) -> Result<Vec<f32
     Ok(readings)
 }
 
+fn read_of<T>(&Block { table, first, count, .. }: &Block<'_, T>) -> Request<'static> {
+    match table {
+        Table::Holding => Request::ReadHoldingRegisters(first, count),
+        Table::Input => Request::ReadInputRegisters(first, count),
+        Table::Coil => Request::ReadCoils(first, count),
+        Table::Discrete => Request::ReadDiscreteInputs(first, count),
+    }
+}
+
 impl Connection {
     pub fn new(device: Arc<Device>, server: Arc<Server>) -> io::Result<Self> {
-        let overdue = match device.manners.bus {
-            Some(_) => Some(Overdue::unknown()),
-            None => server.next_probe.is_some().then(Overdue::default),
-        };
+        let inputs = Vec::from_iter(device.inputs.iter());
+        let polls = channels::reads(&device, &inputs).map(|it| read_of(&it));
+        let markers =
+            Markers::among(channels::outputs(&device).map(|it| read_of(&it)).chain(polls));
         Ok(Self {
-            overdue,
-            markers: Markers::default(),
+            overdue: Overdue::unknown(device.reads_at_once),
+            markers,
             device,
             server,
             timer: Timer::new()?,
@@ -98,8 +108,8 @@ impl Connection {
             self.server = old.server.clone();
         }
         self.unanswered = old.unanswered;
-        self.markers = old.markers;
-        self.overdue = old.overdue.or(self.overdue.take());
+        self.markers.inherit(old.markers);
+        self.overdue.inherit(old.overdue);
         Arc::ptr_eq(&self.server, &old.server)
     }
 
@@ -109,7 +119,7 @@ impl Connection {
 
     /// Connects ahead of the first request, unless its server is connected already.
     pub async fn open(&mut self) -> Result<()> {
-        let mut turn = self.server.turns.take(self.is_urgent()).await;
+        let mut turn = self.server.turns.take(&self.device, self.is_urgent()).await;
         turn.wire.prepare(self.device.timeout, &mut self.timer).await
     }
 
@@ -119,8 +129,13 @@ impl Connection {
 
     /// Leaves the device to another client, until the next request.
     pub async fn close(&mut self) {
-        self.server.turns.take(true).await.wire.hang_up();
+        self.server.turns.take(&self.device, true).await.wire.hang_up();
         self.unanswered = 0;
+    }
+
+    /// The device may owe an answer to the partner, which a bridge would pass to us.
+    pub fn follow_another_client(&mut self) {
+        self.overdue.note_unknown();
     }
 
     /// Whether its last few requests have all failed to reach it, and none has since `has_answered` was cleared.
@@ -134,21 +149,12 @@ impl Connection {
         blocks: &[Block<'_, T>],
         mut on_leaving: impl FnMut(),
     ) -> Result<Vec<Answer<Vec<u16>>>> {
-        let request = |&Block { table, first, count, .. }: &Block<'_, T>| match table {
-            Table::Holding => Request::ReadHoldingRegisters(first, count),
-            Table::Input => Request::ReadInputRegisters(first, count),
-            Table::Coil => Request::ReadCoils(first, count),
-            Table::Discrete => Request::ReadDiscreteInputs(first, count),
-        };
         let mut may_leave = || {
             on_leaving();
             true
         };
-        let requests: Vec<_> = blocks.iter().map(request).collect();
-        let answers = match &requests[..] {
-            [request] => self.read_one(request, &mut may_leave).await,
-            _ => self.call(&requests, None, may_leave).await,
-        };
+        let answers =
+            self.read_all(&Vec::from_iter(blocks.iter().map(read_of)), &mut may_leave).await;
         let answers = answers.with_context(|| format!("reading {}", blocks[0]))?;
         let words = |response, count: u16| match response {
             Response::ReadHoldingRegisters(words) | Response::ReadInputRegisters(words) => words,
@@ -157,8 +163,15 @@ impl Connection {
             }
             _ => unreachable!("the answer has been matched with its request"),
         };
-        let answers = answers.expect("a read is never withheld").into_iter().zip(blocks);
+        let answers = answers.into_iter().zip(blocks);
         Ok(answers.map(|(answer, block)| answer.map(|it| words(it, block.count))).collect())
+    }
+
+    /// Reads only to see that the device answers, which an overdue answer shows as well as any.
+    pub async fn probe(&mut self, block: &Block<'_, ()>) -> Result<Answer<()>> {
+        let answers = self.call(&[read_of(block)], None, || true).await;
+        let answers = answers.with_context(|| format!("reading {block}"))?;
+        Ok(answers.expect("a read is never withheld").remove(0).map(drop))
     }
 
     /// Gives `None` if it was withheld, so that nothing has been written. It must not land after its `permit`.
@@ -182,6 +195,28 @@ impl Connection {
         Ok(answer
             .with_context(|| format!("{block} may yet be written"))?
             .map(|mut it| it.remove(0).map(drop)))
+    }
+
+    /// Reads go together while no overdue answer could pass for any of theirs. One that a bridge gives up
+    /// is overdue from then on, so those after it are made again.
+    async fn read_all(
+        &mut self,
+        requests: &[Request<'_>],
+        may_leave: &mut impl FnMut() -> bool,
+    ) -> Result<Vec<Answer<Response>>> {
+        let mut all = Vec::new();
+        while let rest @ [first, others @ ..] = &requests[all.len()..] {
+            let answers =
+                if others.is_empty() || rest.iter().any(|it| self.overdue.could_pass_for(it)) {
+                    self.read_one(first, may_leave).await?
+                } else {
+                    self.call(rest, None, &mut *may_leave).await?
+                };
+            let answers = answers.expect("a read is never withheld");
+            let believed = answers.iter().position(is_from_bridge).map_or(rest.len(), |at| at + 1);
+            all.extend(answers.into_iter().take(believed));
+        }
+        Ok(all)
     }
 
     /// A two-wire adapter may hear itself, so a read that has the very form of its answer is made in two parts.
@@ -213,24 +248,22 @@ impl Connection {
         read: &Request<'_>,
         may_leave: &mut impl FnMut() -> bool,
     ) -> Result<Option<Vec<Answer<Response>>>> {
-        while self.overdue.as_ref().is_some_and(|it| it.could_pass_for(read)) {
+        while self.overdue.could_pass_for(read) {
             let marker = self.markers.next(read);
             let answer =
                 self.ask(from_ref(marker.as_ref().unwrap_or(read)), None, &mut *may_leave).await;
             if self.unanswered > 0 || answer.is_err() {
-                self.markers.missed += usize::from(marker.is_some());
+                marker.iter().for_each(|it| self.markers.note_missed(it, answer.is_ok()));
                 return answer;
             }
-            self.markers.were_answered |= marker.is_some();
+            marker.iter().for_each(|it| self.markers.note_answered(it));
             if marker.is_none() {
                 // All that such a unit allows is to throw one answer away, and wait for another.
-                self.overdue = Some(Overdue::default());
+                self.overdue.forget();
                 self.rests_until = deadline_in(self.device.timeout / 2);
             }
         }
-        let answer = self.call(from_ref(read), None, may_leave).await;
-        self.markers.are_reads_answered |= answer.is_ok() && self.unanswered == 0;
-        answer
+        self.call(from_ref(read), None, may_leave).await
     }
 
     async fn call(
@@ -266,7 +299,7 @@ impl Connection {
             wait_until(**probe.insert(next.lock().await), &mut self.timer).await;
         }
         let is_urgent = self.is_urgent();
-        let mut turn = self.server.turns.take(is_urgent).await;
+        let mut turn = self.server.turns.take(&self.device, is_urgent).await;
         let wire = &mut turn.wire;
         wire.prepare(self.device.timeout, &mut self.timer).await?;
         let sent = moment();
@@ -276,12 +309,12 @@ impl Connection {
         let result = wire.exchange(&self.device, requests, &mut self.timer).await;
         let own = result.as_ref().ok().filter(|answers| !answers.iter().all(is_from_bridge));
         turn.note(since(sent), is_urgent && own.is_some());
-        if result.is_ok() && own.is_none() {
-            self.overdue.get_or_insert_default();
-        }
-        if let (Some(overdue), [request]) = (&mut self.overdue, requests) {
-            overdue.note_sent(request);
-            own.into_iter().for_each(|it| overdue.note_answered(request, it[0].is_err()));
+        for (at, request) in requests.iter().enumerate() {
+            self.overdue.note_sent(request);
+            if let Some(answer) = own.map(|it| &it[at]).filter(|it| !is_from_bridge(it)) {
+                self.overdue.note_answered(request, answer.is_err());
+                self.markers.has_been_heard = true;
+            }
         }
         if own.is_some() {
             (self.unanswered, self.has_answered) = (0, true);

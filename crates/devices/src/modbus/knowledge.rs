@@ -12,7 +12,7 @@ mod succession;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_model::modbus::{Channel, Device, FEED_WITHIN_CYCLES};
+use baton_model::modbus::{Channel, Device};
 use baton_model::words::rounded;
 use baton_model::{Actuator, Deadline, Move, ROUNDING, SHOWN_WITHIN, stands_safe};
 use baton_os::clock::{moment, since};
@@ -85,7 +85,7 @@ impl Knowledge {
         device: &Device,
         actuators: &[Actuator],
         modulated: &BTreeSet<usize>,
-        cycle: Duration,
+        longest_pause: Duration,
     ) -> Self {
         let wiring = |&(at, ref channel): &(usize, Channel)| {
             let (actuator, channel) = (&actuators[at], channel.clone());
@@ -95,8 +95,8 @@ impl Knowledge {
             (at, Wiring { channel, safe, off, rest, modulates, is_dosed })
         };
         Self {
-            longest_pause: cycle * FEED_WITHIN_CYCLES + device.timeout,
-            quickest_watchdog: device.quickest_watchdog(cycle),
+            longest_pause,
+            quickest_watchdog: longest_pause + device.timeout,
             wiring: device.outputs.iter().map(wiring).collect(),
             certainty: Certainty::Doubt,
             fed_at: None,

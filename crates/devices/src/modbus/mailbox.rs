@@ -31,6 +31,8 @@ pub struct Orders {
     pub retreats: BTreeMap<usize, Retreat>,
     pub pairing: Option<Pairing>,
     pub warrant: Warrant,
+    /// Whether a spare is to try the device's only connection.
+    pub is_retried: bool,
 }
 
 /// What the gateway may do with no command.
@@ -65,6 +67,8 @@ pub struct Pairing {
     /// Until when it may have a device's only connection, and until when the writer before it may.
     pub connects_until: Deadline,
     pub partner_connects_until: Deadline,
+    /// Whether no spare could use that connection.
+    pub is_irreplaceable: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -108,6 +112,7 @@ impl Pairing {
             retreats_until,
             connects_until,
             partner_connects_until,
+            is_irreplaceable: false,
         }
     }
 }

@@ -35,7 +35,7 @@ use arc_swap::ArcSwap;
 use baton_model::modbus::Device;
 use baton_model::{
     Account, Deadline, DeviceFault, Duty, Epoch, Finding, GatewayId, Io, Leg, Line, Loop, Move,
-    PointId, Target, Timing,
+    PointId, Sharing, Target, Timing,
 };
 use baton_os::clock::{deadline_in, left_until, moment, since};
 use baton_os::threads::{self, Waker, Wakeups};
@@ -60,6 +60,10 @@ const OTHER_FILES: usize = 128;
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// For how many times `hold_ms` a confirmation lasts. That leaves as long again for the safe state.
 const CONFIRMED_FOR_HOLDS: u32 = 2;
+/// A spare that tries a device's only connection leaves the scans between to the writer.
+const RETRY_EVERY_CYCLES: u32 = 3;
+/// For how many times `hold_ms` a watchdog is left to starve, which is ample for one of about `hold_ms`.
+const STARVE_FOR_HOLDS: u32 = 2;
 
 /// A gateway's devices, as its drive thread sees them.
 pub struct Modbus {
@@ -190,7 +194,8 @@ impl Modbus {
         (self.devices, self.owners, self.timing) = (Vec::new(), BTreeMap::new(), line.timing);
         self.outputs = actuators.iter().map(|actuator| actuator.rest).collect();
         let mut links = Vec::new();
-        for config in configs {
+        for (config, as_filed) in configs.into_iter().zip(&ours.devices) {
+            let times = (line.timing, as_filed.longest_pause(&ours.devices, line.timing.cycle));
             let mailbox = Arc::new(Mailbox::new(&config, &ours.inputs, self.drive_waker.clone()));
             let connection = Connection::new(config.clone(), self.servers.of(&config))?;
             self.owners.extend(config.outputs.iter().map(|&(position, _)| (position, links.len())));
@@ -200,8 +205,7 @@ impl Modbus {
                 ..Orders::default()
             };
             self.devices.push(Remote::new(config.clone(), mailbox.clone(), orders));
-            links
-                .push((Link::new(config, actuators, &modulated, line.timing, mailbox), connection));
+            links.push((Link::new(config, actuators, &modulated, times, mailbox), connection));
         }
         self.list_mailboxes();
         Ok(links)
@@ -328,6 +332,7 @@ async fn pass_on_orders(wakeups: Wakeups, mailboxes: Arc<ArcSwap<Vec<Arc<Mailbox
 }
 
 /// A frozen gateway cannot hang up. So while it has a device's only connection, the kernel is to end it when it should have.
+/// With no spare that would only lengthen the gap. One may yet come, so it is ended once the watchdogs have tripped anyway.
 async fn let_go_if_frozen(mailboxes: Arc<ArcSwap<Vec<Arc<Mailbox>>>>, timing: Timing) {
     let (switch, mut timer) =
         match DeadMansSwitch::new().and_then(|it| Ok((it, threads::Timer::new()?))) {
@@ -341,11 +346,15 @@ async fn let_go_if_frozen(mailboxes: Arc<ArcSwap<Vec<Arc<Mailbox>>>>, timing: Ti
     loop {
         let all = mailboxes.load_full();
         let keeper = all.iter().find(|it| it.report().keeps_a_partner_out);
-        let left =
-            keeper.and_then(|it| it.orders().pairing).map(|it| left_until(it.connects_until));
-        switch.hold(left.map(|left| left.max(timing.connection_kept_for()) + timing.cycle));
+        switch
+            .hold(keeper.and_then(|it| it.orders().pairing).map(|it| longest_freeze(it, &timing)));
         timer.sleep(timing.cycle).await;
     }
+}
+
+fn longest_freeze(pairing: Pairing, timing: &Timing) -> Duration {
+    let kept_for = left_until(pairing.connects_until).max(timing.connection_kept_for());
+    kept_for + if pairing.is_irreplaceable { timing.hold * STARVE_FOR_HOLDS } else { timing.cycle }
 }
 
 fn legs(of: &Loop) -> &[Leg] {
@@ -362,7 +371,7 @@ impl Io for Modbus {
         let is_idle = duty == Some(Duty::Spare)
             && self.pairing.is_some_and(|it| left_until(it.retreats_until).is_zero());
         let (is_called, mut is_early) = (duty == Some(Duty::Called), false);
-        let Timing { max_input_age, .. } = self.timing;
+        let Timing { max_input_age, cycle, .. } = self.timing;
         for device in &mut self.devices {
             let found = device.take_report(is_called, max_input_age);
             is_early |= is_called && !device.is_fresh(&device.report, max_input_age);
@@ -374,11 +383,12 @@ impl Io for Modbus {
                     self.outputs[position] = output.last_move.value;
                 }
             }
-            let is_probed = |scan| since(scan) + self.timing.cycle < PROBE_EVERY;
-            if !(is_idle
-                && device.report.is_reached
-                && device.orders.next_scan.is_some_and(is_probed))
-            {
+            let pause = match is_idle {
+                true if device.orders.is_retried => cycle * RETRY_EVERY_CYCLES - cycle / 2,
+                true if device.report.is_reached => PROBE_EVERY,
+                _ => Duration::ZERO,
+            };
+            if device.orders.next_scan.is_none_or(|scan| since(scan) + cycle >= pause) {
                 device.ask_for_readings(self.timing.cycle);
                 has_orders = true;
             }
@@ -495,6 +505,17 @@ impl Io for Modbus {
             device.orders.pairing = self.pairing;
             device.mailbox.order(&device.orders);
         }
+    }
+
+    fn share_connections(&mut self, sharing: &Sharing) {
+        for (at, device) in self.devices.iter_mut().enumerate() {
+            let is_retried = sharing.retried.contains(&at);
+            if !std::mem::replace(&mut device.orders.is_retried, is_retried) && is_retried {
+                device.ask_for_readings(self.timing.cycle);
+            }
+        }
+        self.change_pairing(|pairing| pairing.is_irreplaceable = sharing.is_irreplaceable);
+        self.waker.wake();
     }
 
     fn write_time(&self) -> Duration {

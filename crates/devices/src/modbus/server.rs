@@ -7,7 +7,7 @@ mod turns;
 
 use std::hash::{BuildHasher, RandomState};
 use std::io::ErrorKind;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,6 +65,30 @@ pub struct Wire {
     closed_after: Option<u32>,
     /// How many the server gives before it hangs up, if it has done so twice after as many.
     most_answers: Option<u32>,
+    sources: Sources,
+}
+
+/// Where its connections come from.
+///
+/// A server that has missed our reset may keep its only connection for us for ever. A call from that one's port ends it,
+/// since TCP then resets it again. A firewall may shun that port, so only every other try is made from it.
+#[derive(Default)]
+struct Sources {
+    latest: Option<SocketAddr>,
+    last_answered: Option<SocketAddr>,
+    is_its_turn: bool,
+}
+
+impl Sources {
+    fn next(&mut self) -> Option<SocketAddr> {
+        let source = self.last_answered.filter(|_| self.is_its_turn);
+        self.is_its_turn ^= true;
+        source
+    }
+
+    fn note_answer(&mut self) {
+        (self.last_answered, self.is_its_turn) = (self.latest, false);
+    }
 }
 
 struct Open {
@@ -129,6 +153,7 @@ impl Server {
             answers: 0,
             closed_after: None,
             most_answers: None,
+            sources: Sources::default(),
         };
         let next_probe = (units.len() > 1).then(|| Mutex::new(moment()));
         let manners = (caller.address, wire.connect_pause, wire.request_pause, bus);
@@ -151,7 +176,10 @@ impl Wire {
                 self.open = Some(Open { stream, tripwire: None });
             }
             (&Place::Tcp(socket), _) if self.open.is_none() => {
-                let stream = connect(self.caller.address, socket, timeout, timer).await?;
+                let stream =
+                    connect(self.caller.address, self.sources.next(), socket, timeout, timer)
+                        .await?;
+                self.sources.latest = Some(stream.local_addr()?);
                 let tripwire = self.caller.is_paired.then(|| Tripwire::new(stream.as_fd()));
                 self.attach(stream, tripwire.transpose()?);
                 wait_until(deadline_in(self.connect_pause), timer).await;
@@ -219,6 +247,7 @@ impl Wire {
             );
             Ok(answers)
         });
+        result.iter().for_each(|_| self.sources.note_answer());
         self.answers = self.answers.saturating_add(requests.len() as u32);
         // A write that met the hang-up might have been carried out or not, and could not be repeated.
         let is_kept = result.is_ok() && Some(self.answers) != self.most_answers;

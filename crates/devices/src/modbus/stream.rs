@@ -18,16 +18,18 @@ pub trait Stream: AsyncRead + AsyncWrite + std::fmt::Debug + Send + Unpin + 'sta
 
 impl<T: AsyncRead + AsyncWrite + std::fmt::Debug + Send + Unpin + 'static> Stream for T {}
 
-/// `ours` is the gateway's own address.
+/// `ours` is the gateway's own address. It calls from that of an `earlier` connection, if one is given.
 pub async fn connect(
     ours: Option<IpAddr>,
+    earlier: Option<SocketAddr>,
     device: SocketAddr,
     timeout: Duration,
     timer: &mut Timer,
 ) -> Result<TcpStream> {
     let socket = if device.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    if let Some(ours) = ours.filter(|ours| ours.is_ipv4() == device.is_ipv4() && is_local(device)) {
-        socket.bind((ours, 0).into())?;
+    let ours = ours.filter(|ours| ours.is_ipv4() == device.is_ipv4() && is_local(device));
+    if let Some(source) = earlier.or(ours.map(|ours| (ours, 0).into())) {
+        socket.bind(source)?;
     }
     let stream = tokio::select! {
         biased;

@@ -83,7 +83,8 @@ fn serve(listener: TcpListener, mut registers: [u8; 11]) {
                     *register = bytes[14];
                     bytes[7..12].to_vec()
                 } else {
-                    vec![READ_HOLDING, 2, 0, *register]
+                    [vec![READ_HOLDING, bytes[11] * 2], [0, *register].repeat(bytes[11].into())]
+                        .concat()
                 };
                 _ = device.write_all(&frame(&bytes, &body));
             }
@@ -95,10 +96,15 @@ fn stands_at(io: &Modbus, position: usize, value: f32) -> bool {
     io.last_move(position).is_some_and(|last| last.value == value)
 }
 
+/// The next but for markers, which are the only reads of two registers.
 fn request(device: &mut TcpStream) -> Vec<u8> {
     let mut bytes = [0; 260];
     let length = device.read(&mut bytes).unwrap();
-    bytes[..length].to_vec()
+    if (bytes[7], bytes[11]) != (READ_HOLDING, 2) {
+        return bytes[..length].to_vec();
+    }
+    answer(device, &bytes, &[READ_HOLDING, 4, 0, 0, 0, 0]);
+    request(device)
 }
 
 fn answer(device: &mut TcpStream, request: &[u8], body: &[u8]) {

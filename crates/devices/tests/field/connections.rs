@@ -189,3 +189,59 @@ fn no_transaction_id_is_used_again_on_the_next_connection() {
         assert!(matches!(ids.as_deref(), Some([first, second]) if first != second), "{ids:?}");
     }
 }
+
+#[test]
+fn a_slow_written_neighbour_does_not_go_ahead_of_each_request_between_two_heartbeats() {
+    let server = Rack::bridge();
+    let drive = format!("heartbeat = 9\nwatchdog_ms = 1500\ntimeout_ms = 400\n{SKID}");
+    let other = format!("heartbeat = 9\ntimeout_ms = 400\n{}", meter(2));
+    let mut gateway = Gateway::start(line(&server, 2, &[&drive, &other]));
+    gateway.until("both are read", |it| it.read_backs > 0 && it.io.faults().is_empty());
+    gateway.put(PUMP, 100.0);
+    let (tell, told) = std::sync::mpsc::channel();
+    server.reply(move |it| {
+        if it.origin.unit == 2 || it.writes(9).is_some() {
+            _ = tell.send(it.origin.unit);
+        }
+        if it.origin.unit == 2 {
+            Reply::ServeAfter(Duration::from_millis(250))
+        } else {
+            Reply::Serve
+        }
+    });
+    let mut turns = Vec::new();
+    gateway.until("the other has long been slow", |_| {
+        turns.extend(told.try_iter());
+        turns.iter().filter(|&&unit| unit == 2).count() > 12
+    });
+    // Five of its answers would take most of the watchdog's time.
+    assert!(turns.split(|&unit| unit == 1).all(|slow| slow.len() < 5), "{turns:?}");
+    gateway.put(VALVE, 40.0);
+}
+
+#[test]
+fn a_server_that_has_missed_our_reset_is_called_from_the_port_of_that_connection() {
+    use std::io::{Read, Write};
+    let door = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let text = text_of_line_at(door.local_addr().unwrap().port(), 1, &[&meter(1)]);
+    std::thread::spawn(move || {
+        let mut kept = None;
+        for (mut stream, from) in std::iter::from_fn(|| door.accept().ok()) {
+            let (value, most) = match kept {
+                None => (1, 3),
+                Some(kept) => (2, if kept == from { usize::MAX } else { 0 }),
+            };
+            let mut frame = [0; 12];
+            for _ in 0..most {
+                let Ok(()) = stream.read_exact(&mut frame) else { break };
+                let [high, low, .., unit, function, _, _, _, count] = frame;
+                let head = vec![high, low, 0, 0, 0, count * 2 + 3, unit, function, count * 2];
+                _ = stream.write_all(&[head, [0, value].repeat(count.into())].concat());
+                kept = Some(from);
+            }
+        }
+    });
+    let patient =
+        Line::parse("line.toml", &(text + "\ntimeout_ms = 10000\npoll_ms = 100")).unwrap();
+    Gateway::start(patient).until_it_reads("T-S01", 2.0);
+}

@@ -1,6 +1,7 @@
 //! A gateway's I/O, set up from a line's file, against devices with the habits of real ones.
 
 mod connections;
+mod late_answers;
 mod numbers;
 mod options;
 mod outputs;
@@ -51,6 +52,10 @@ fn line(server: &Rack, sensors: usize, devices: &[&str]) -> Line {
 }
 
 fn text_of_line(server: &Rack, sensors: usize, devices: &[&str]) -> String {
+    text_of_line_at(server.socket.port(), sensors, devices)
+}
+
+fn text_of_line_at(port: u16, sensors: usize, devices: &[&str]) -> String {
     let actuators = "
         actuators = [{ name = 'FV', safe = 0 }, { name = 'PUMP', safe = 0 }, { name = 'DOSE', safe = 0, actions = true }]
         loops = [{ name = 'FIC', pv = 'S01', actuator = 'FV', setpoint = 50, gain = 1 }]
@@ -67,7 +72,6 @@ fn text_of_line(server: &Rack, sensors: usize, devices: &[&str]) -> String {
         {actuators}"
     );
     for (unit, keys) in (1..).zip(devices) {
-        let port = server.socket.port();
         text += &format!(
             "\n[[modbus]]\nname = 'd{unit}'\ngateway = 'g1'\naddress = '127.0.0.1'\nport = {port}\nunit_id = {unit}\n{keys}"
         );

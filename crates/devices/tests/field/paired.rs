@@ -42,7 +42,7 @@ fn partners(rack: &Rack, device: &str) -> [Gateway; 2] {
 impl Gateway {
     /// Scans without commanding.
     #[track_caller]
-    fn idle_until(&mut self, mut holds: impl FnMut(&Self) -> bool) {
+    pub fn idle_until(&mut self, mut holds: impl FnMut(&Self) -> bool) {
         let began = Instant::now();
         while !holds(self) {
             assert!(began.elapsed() < PATIENCE, "it never came about: {:?}", self.io.faults());
@@ -67,7 +67,7 @@ impl Gateway {
         self.scan();
     }
 
-    fn valve_at_first_fresh_scan(&mut self) -> f32 {
+    pub fn valve_at_first_fresh_scan(&mut self) -> f32 {
         let began = Instant::now();
         while !self.io.is_fresh() {
             assert!(began.elapsed() < PATIENCE);

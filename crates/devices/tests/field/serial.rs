@@ -68,7 +68,7 @@ fn read_both_rightly(gateway: &mut Gateway) {
     gateway.until("both are read", |it| count_right_readings(it) == 2);
 }
 
-fn count_right_readings(gateway: &Gateway) -> usize {
+pub fn count_right_readings(gateway: &Gateway) -> usize {
     let good = gateway.readings.iter().filter(|(_, value)| !value.is_nan());
     let right = |tag: &str| if tag == "T-S01" { 11.0 } else { 22.0 };
     good.inspect(|(tag, value)| assert_eq!(**value, right(tag), "{tag}")).count()

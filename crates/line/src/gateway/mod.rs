@@ -30,7 +30,7 @@ use baton_lease::{
 };
 use baton_model::{
     Action, ActionId, BootId, CopyId, Cut, Duty, Epoch, Finding, GatewayId, Line, LocalTime, Move,
-    NodeId, Now, Outcome, Stamp,
+    NodeId, Now, Outcome, Sharing, Stamp,
 };
 use baton_points::{ACTION_RETENTION, Refill};
 
@@ -89,6 +89,8 @@ pub enum GatewayEffect {
     LimitRetreats(LocalTime),
     /// It may have the only connection of a device until this time.
     KeepConnections(LocalTime),
+    /// Its partner's need of such connections has changed.
+    ShareConnections(Sharing),
 }
 
 /// A copy asks after an action. With the holder's epoch, that is an order to run it.

@@ -327,7 +327,7 @@ fn check_watchdog(table: &file::Device, line: &Line) -> Checked<()> {
     require!(
         watchdog > quickest,
         name,
-        "the watchdog of {name} could trip if the units that share its connection stopped answering",
+        "the watchdog of {name} could trip if the units that share its connection were slow to answer",
         "set it, and watchdog_ms, to over {ms} ms, or lower their timeout_ms and pauses"
     );
     Ok(())

@@ -222,6 +222,7 @@ impl DriveThread {
                 GatewayEffect::LimitRetreats(until) => {
                     self.io.limit_retreats(self.clock.deadline(until))
                 }
+                GatewayEffect::ShareConnections(sharing) => self.io.share_connections(&sharing),
                 GatewayEffect::KeepConnections(until) => {
                     self.io.keep_connections(self.clock.deadline(until))
                 }

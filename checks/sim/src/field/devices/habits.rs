@@ -1,6 +1,6 @@
 //! Devices that refuse one gateway's writes, or take only one of a pair's connections. Stories alone have them.
 
-use baton_model::{Access, Duty, LocalTime, Proof};
+use baton_model::{Access, Duty, LocalTime, Proof, Sharing};
 
 use super::{Device, Devices};
 use crate::ms;
@@ -13,15 +13,19 @@ pub(crate) struct Habits {
     pub has_one_connection: [bool; 2],
     pub is_connected: [bool; 2],
     pub connects_until: LocalTime,
+    pub sharing: Sharing,
     pub commands_taken: [u64; 2],
 }
 
 impl Devices {
     /// Hangs up, or takes the connections that the partner has not. `now` is the gateway's time, if it runs.
     pub fn connect(&mut self, now: Option<LocalTime>, partners: [bool; 2]) -> [bool; 2] {
-        let may_connect = now.is_some_and(|it| it < self.habits.connects_until) && !self.is_spare();
+        let may_connect = |at| match self.is_spare() {
+            true => now.is_some() && self.habits.sharing.retried.contains(&at),
+            false => now.is_some_and(|it| it < self.habits.connects_until),
+        };
         self.habits.is_connected =
-            [0, 1].map(|at| may_connect && !partners[at] && !self.habits.is_cut_off[at]);
+            [0, 1].map(|at| may_connect(at) && !partners[at] && !self.habits.is_cut_off[at]);
         self.set_lost(self.habits.is_cut_off);
         self.habits.is_connected
     }

@@ -1,4 +1,4 @@
-//! The answers that a unit on a serial bus still owes.
+//! The answers that a unit still owes, in case it is on a serial bus.
 //!
 //! An answer there shows only its function and its length, and a bridge gives it the id of whichever request is
 //! waiting. But a unit answers in order, if at all. So an answer is its request's if no overdue one could look like it.
@@ -7,58 +7,101 @@ use std::collections::VecDeque;
 
 use tokio_modbus::Request;
 
-/// No unit keeps more requests than this waiting.
+/// No unit keeps more requests than this waiting, besides one batch.
 const MOST_KEPT: usize = 8;
 
 /// A function, and the bytes that a read gives.
 type Shape = (u8, u16);
 
-/// Oldest first. `None` stands for whatever an earlier process had asked.
-#[derive(Default)]
-pub struct Overdue(VecDeque<Option<Shape>>);
+pub struct Overdue {
+    /// Oldest first. `None` stands for whatever an earlier process, or the partner, had asked.
+    shapes: VecDeque<Option<Shape>>,
+    most: usize,
+}
 
 impl Overdue {
-    pub fn unknown() -> Self {
-        Self([None].into())
+    pub fn unknown(reads_at_once: usize) -> Self {
+        Self { shapes: [None].into(), most: MOST_KEPT + reads_at_once - 1 }
+    }
+
+    pub fn inherit(&mut self, old: Self) {
+        self.shapes = old.shapes;
+    }
+
+    pub fn forget(&mut self) {
+        self.shapes.clear();
     }
 
     pub fn could_pass_for(&self, request: &Request<'_>) -> bool {
-        self.0.iter().any(|it| it.is_none_or(|it| it == shape(request)))
+        self.shapes.iter().any(|it| it.is_none_or(|it| it == shape(request)))
+    }
+
+    pub fn note_unknown(&mut self) {
+        if !self.shapes.contains(&None) {
+            self.shapes.push_back(None);
+        }
     }
 
     pub fn note_sent(&mut self, request: &Request<'_>) {
-        self.0.drain(..self.0.len().saturating_sub(MOST_KEPT - 1));
-        self.0.push_back(Some(shape(request)));
+        self.shapes.drain(..self.shapes.len().saturating_sub(self.most - 1));
+        self.shapes.push_back(Some(shape(request)));
     }
 
     /// It may be the answer to the oldest request that it fits, so all later ones stay overdue. A refusal has no length.
     pub fn note_answered(&mut self, request: &Request<'_>, is_refused: bool) {
         let asked = shape(request);
         let fits = |it: Shape| it == asked || is_refused && it.0 == asked.0;
-        while self.0.pop_front().flatten().is_some_and(|it| !fits(it)) {}
+        while self.shapes.pop_front().flatten().is_some_and(|it| !fits(it)) {}
     }
 }
 
-/// What a unit has made of markers. Some ignore every read that they ought to refuse.
+/// The reads that go ahead of one whose answer would be in doubt. A unit's usual ones do best,
+/// since some ignore every read that they ought to refuse.
 #[derive(Default)]
 pub struct Markers {
-    pub missed: usize,
-    pub were_answered: bool,
-    pub are_reads_answered: bool,
+    /// The two shortest whose answers differ.
+    usual: Vec<Request<'static>>,
+    missed: usize,
+    /// Whether the unit has answered one that was made up, and whether anything.
+    takes_any: bool,
+    pub has_been_heard: bool,
 }
 
 impl Markers {
-    /// There is none for a unit that has answered reads, but neither marker.
+    pub fn among(reads: impl Iterator<Item = Request<'static>>) -> Self {
+        let mut usual = Vec::from_iter(reads);
+        usual.sort_by_key(|it| (shape(it).1, shape(it).0));
+        usual.dedup_by_key(|it| shape(it));
+        usual.truncate(2);
+        Self { usual, ..Self::default() }
+    }
+
+    pub fn inherit(&mut self, old: Self) {
+        *self = Self { usual: std::mem::take(&mut self.usual), ..old };
+    }
+
+    /// There is none if the usual ones all look alike, and the unit answers only those.
     pub fn next(&self, read: &Request<'_>) -> Option<Request<'static>> {
-        let both = markers(read);
-        let are_in_vain =
-            self.missed >= both.len() && self.are_reads_answered && !self.were_answered;
-        both.into_iter().nth(self.missed % 2).filter(|_| !are_in_vain)
+        let usual = self.usual.iter().find(|it| shape(it) != shape(read)).cloned();
+        let both = made_up(read);
+        let are_in_vain = self.missed >= both.len() && self.has_been_heard && !self.takes_any;
+        let all =
+            Vec::from_iter(usual.into_iter().chain(both.into_iter().filter(|_| !are_in_vain)));
+        self.missed.checked_rem(all.len()).map(|turn| all[turn].clone())
+    }
+
+    /// Silence is no fault of a usual one. But a bridge may have lost only a part of what it serves.
+    pub fn note_missed(&mut self, marker: &Request<'_>, is_from_bridge: bool) {
+        self.missed += usize::from(is_from_bridge || !self.usual.contains(marker));
+    }
+
+    pub fn note_answered(&mut self, marker: &Request<'_>) {
+        self.takes_any |= !self.usual.contains(marker);
     }
 }
 
 /// Two reads whose answers cannot pass for this one's: of another length, and of another table.
-fn markers(read: &Request<'_>) -> [Request<'static>; 2] {
+fn made_up(read: &Request<'_>) -> [Request<'static>; 2] {
     use Request::*;
     let other = |count: u16, in_a_step: u16| if count > in_a_step { 1 } else { in_a_step + 1 };
     match *read {

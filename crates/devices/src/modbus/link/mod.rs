@@ -22,16 +22,14 @@ use baton_model::modbus::Device;
 use baton_model::{Actuator, Deadline, DeviceFault, SHOWN_WITHIN, Timing};
 use baton_os::clock::{deadline_in, left_until, moment, since};
 
-use super::channels;
 use super::connection::{Connection, is_from_bridge};
 use super::knowledge::Knowledge;
 use super::mailbox::{Mailbox, Output, Report, Round};
 use super::refusals::Refusals;
+use super::{STARVE_FOR_HOLDS, channels};
 
 /// A poll is timed to end this long before the scan that wants it.
 const POLL_MARGIN: Duration = Duration::from_millis(10);
-/// For how many times `hold_ms` a watchdog is left to starve, which is ample for one of about `hold_ms`.
-const STARVE_FOR_HOLDS: u32 = 2;
 
 /// How far the device's outputs are in the link's hands.
 #[derive(Clone, Copy, PartialEq)]
@@ -98,12 +96,12 @@ impl Link {
         device: Arc<Device>,
         actuators: &[Actuator],
         modulated: &BTreeSet<usize>,
-        timing: Timing,
+        (timing, longest_pause): (Timing, Duration),
         mailbox: Arc<Mailbox>,
     ) -> Self {
         let positions = device.outputs.iter().map(|&(position, _)| position);
         Self {
-            knowledge: Knowledge::new(&device, actuators, modulated, timing.cycle),
+            knowledge: Knowledge::new(&device, actuators, modulated, longest_pause),
             refusals: Refusals::new(device.name.clone()),
             reach: Reach::Silent,
             polled_for: Round::default(),

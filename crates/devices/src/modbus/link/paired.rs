@@ -85,12 +85,19 @@ impl Link {
         self.pairing().is_some()
             && self.device.has_one_connection
             && self.owed.is_empty()
-            && (self.is_idle() || self.keeps_the_only_connection_for().is_none())
+            && self.keeps_the_only_connection_for().is_none()
     }
 
     pub(super) fn keeps_the_only_connection_for(&self) -> Option<Duration> {
         let until = self.pairing().filter(|_| self.device.has_one_connection)?.connects_until;
-        Some(left_until(until)).filter(|left| !left.is_zero())
+        let left = if self.is_idle() {
+            let orders = self.mailbox.orders();
+            let asked_for = orders.next_scan.filter(|_| orders.is_retried)?;
+            self.timing.connection_kept_for().saturating_sub(since(asked_for))
+        } else {
+            left_until(until)
+        };
+        Some(left).filter(|left| !left.is_zero())
     }
 
     /// Whether it scans with no holder's call, and so must do without the device.
@@ -123,7 +130,11 @@ impl Link {
             return Ok(());
         }
         // One value shows that a sound device is still there. After a failure, only every request shows that it is back.
-        let is_sound = !self.is_down && !self.refusals.refuses_any_read();
+        let is_retried = self.is_idle() && self.device.has_one_connection;
+        let is_sound = !self.is_down && !is_retried && !self.refusals.refuses_any_read();
+        if is_retried {
+            self.reach = Reach::Silent;
+        }
         if self.is_idle() {
             self.knowledge.leave_to_another();
             if is_sound {
@@ -151,9 +162,9 @@ impl Link {
         let any = outputs.chain(self.device.inputs.runs().iter().map(|run| &run.first)).next();
         let Some(channel) = any else { return Ok(()) };
         let (table, first, count) = (channel.table, channel.address, channel.format.width());
-        let block = [Block::<()> { table, first, count, channels: &[] }];
-        if let Err(why) = connection.read(&block, || ()).await?.remove(0) {
-            bail!("it will not give {}: {why}", block[0]);
+        let block = Block { table, first, count, channels: &[] };
+        if let Err(why) = connection.probe(&block).await? {
+            bail!("it will not give {block}: {why}");
         }
         Ok(())
     }
@@ -170,6 +181,9 @@ impl Link {
         // What this link last knew of them says nothing of where control wants them.
         positions.for_each(|at| self.knowledge.note_upset(at));
         self.pair.ran.clear();
+        if self.pair.call != self.polled_for.call {
+            connection.follow_another_client();
+        }
         self.read_back(connection).await?;
         Ok(self.knowledge.end_read_back())
     }

@@ -1,6 +1,7 @@
 //! A paired gateway knows what it can do with each device, and has a device's only connection only while it is wanted.
 
 use Proof::{Failed, FailedInPart, Proven, Untried};
+use baton_model::Sharing;
 
 use super::*;
 
@@ -131,4 +132,23 @@ fn a_device_may_lag_until_it_has_shown_a_move_at_once() {
         writer.wanted[VALVE] = writer.wanted[VALVE] % 90.0 + 5.0;
         writer.cycle();
     }
+}
+
+#[test]
+fn a_spare_tries_the_only_connection_while_it_is_told_to_and_proves_it_by_every_read() {
+    let (rack, [mut writer, mut spare]) = pair("one_connection = true");
+    rack.reply(mute_sensors);
+    spare.idle_for(2);
+    spare.io.share_connections(&Sharing { retried: vec![0], ..Sharing::default() });
+    spare.idle_until(|it| {
+        assert_eq!(it.access().reads, Untried);
+        rack.state().requests.iter().filter(|it| it.table == Input).count() >= 3
+    });
+    rack.mend();
+    spare.idle_until(|it| it.access().reads == Proven);
+    spare.io.share_connections(&Sharing::default());
+    spare.idle_until(|it| it.access().reads == Untried);
+    writer.call();
+    writer.idle_until(|it| it.access().reads == Proven);
+    assert!(writes(&rack).is_empty());
 }

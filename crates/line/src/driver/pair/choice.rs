@@ -63,7 +63,8 @@ impl Pair {
         let reason = reason.into_iter().fold(Reason::None, Ord::max);
         let is_free = cx.lease_for(self.partners[1 - writer].id) > self.kept_lease;
         if reason == Reason::ToSwitch && has_scanned && is_free && !self.lets_another_copy_try(cx) {
-            self.reach.note_switch(now, cx.timing);
+            let devices = &cx.line.behind(self.partners[writer].id).devices;
+            self.reach.note_switch(now, devices, cx.timing);
             self.switch(now, writer);
         } else if reason != Reason::None {
             self.partners[1 - writer].awaits_heartbeat |= now >= self.called_until;

@@ -20,6 +20,7 @@ mod permits;
 mod reach;
 mod watch;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_lease::{Elector, GatewayView, LeaseId, PairReport, Proof, Report, Turn};
@@ -142,9 +143,13 @@ impl Context<'_> {
     /// What a stop of each actuator looks like, by the word of the gateway that wrote last.
     fn stops(&self, gateway: GatewayId) -> Vec<Stop> {
         let actuators = self.line.actuators_of(self.line.section_of(gateway)).iter();
-        let mut stops = Vec::from_iter(
-            actuators.map(|it| Stop { at: it.fallback().unwrap_or(0.0), may_lag: false }),
-        );
+        let ids = self.line.behind(gateway).actuators.clone().map(usize::from);
+        let motors = BTreeSet::from_iter(self.line.motors.iter().map(|it| it.actuator.index()));
+        let mut stops = Vec::from_iter(actuators.zip(ids).map(|(it, id)| Stop {
+            at: it.fallback().unwrap_or(0.0),
+            may_lag: false,
+            is_a_motors: motors.contains(&id),
+        }));
         let stated = self.heard(gateway).and_then(|it| self.elector.accounts().behind(&it.report));
         let each = stated.into_iter().flat_map(|it| it.account.iter());
         for (access, device) in each.zip(&self.line.behind(gateway).devices) {
@@ -302,6 +307,9 @@ impl Pair {
             let read_at = watch.earliest(scan.sample.taken.earlier_by(scan.input_lag), cx.timing);
             let (read, stops) =
                 ((read_at.unwrap_or_default(), last), cx.stops(self.partners[1 - writer].id));
+            if self.outputs.may_hide_a_stop(cx.now.local, readback, read.0, &stops, cx.timing) {
+                return;
+            }
             self.outputs.explain(cx.now.local, readback, read, &stops, cx.timing);
         }
         // A heartbeat may have answered it.

@@ -43,6 +43,13 @@ struct Sent {
 pub(super) struct Stop {
     pub at: f32,
     pub may_lag: bool,
+    pub is_a_motors: bool,
+}
+
+impl Stop {
+    fn lag(&self) -> Duration {
+        if self.may_lag { SHOWN_WITHIN } else { Duration::ZERO }
+    }
 }
 
 impl Outputs {
@@ -98,6 +105,31 @@ impl Outputs {
         while self.sent.pop_front_if(is_old).is_some() {}
     }
 
+    /// Whether a motor reads as off though its start has been written, and the reading may be from before that showed.
+    /// Only a later one can tell that from a stop, after which it must not be started again.
+    pub fn may_hide_a_stop(
+        &self,
+        now: LocalTime,
+        found: &Readback,
+        read_at: LocalTime,
+        stops: &[Stop],
+        timing: &Timing,
+    ) -> bool {
+        let may_wait = self.written_at.is_some_and(|at| now - at < SHOWN_WITHIN + timing.cycle * 3);
+        let Some(written) = self.sent.iter().find(|it| may_wait && Some(it.id) == self.written)
+        else {
+            return false;
+        };
+        stops.iter().enumerate().filter(|(_, stop)| stop.is_a_motors).any(|(position, stop)| {
+            let is_off =
+                |outputs: &[f32]| outputs.get(position).is_some_and(|&it| stands_safe(it, stop.at));
+            let since = Some(read_at - timing.cycle - stop.lag());
+            is_off(&found.outputs)
+                && !is_off(&written.outputs)
+                && self.sent.iter().any(|it| it.replaced_at >= since && is_off(&it.outputs))
+        })
+    }
+
     /// Leaves in a read-back only what something other than a writer has done. It is from `read_at` or later.
     /// Commands after the `last` may be dropped, and one that had seen a watchdog's work would explain that.
     pub fn explain(
@@ -116,8 +148,7 @@ impl Outputs {
             |since| sent.clone().filter(move |it| it.replaced_at.is_none_or(|at| at >= since));
         for (position, output) in found.outputs.iter_mut().enumerate() {
             let stop = stops.get(position).filter(|it| stands_safe(*output, it.at));
-            let lag = if stop.is_none_or(|it| it.may_lag) { SHOWN_WITHIN } else { Duration::ZERO };
-            let since = read_at - timing.cycle - lag;
+            let since = read_at - timing.cycle - stop.map_or(SHOWN_WITHIN, Stop::lag);
             let mut given = possible(since).filter_map(|it| it.outputs.get(position));
             if given.any(|given| (given - *output).abs() <= ROUNDING)
                 || stop.is_none() && self.inherited_at.is_some_and(|at| at >= since)
@@ -160,7 +191,12 @@ mod tests {
     }
 
     fn is_explained(outputs: &Outputs, cycle: u64, value: f32) -> bool {
-        is_explained_with(Stop { at: 0.0, may_lag: true }, outputs, cycle, value)
+        is_explained_with(
+            Stop { at: 0.0, may_lag: true, is_a_motors: false },
+            outputs,
+            cycle,
+            value,
+        )
     }
 
     fn is_explained_with(stop: Stop, outputs: &Outputs, cycle: u64, value: f32) -> bool {
@@ -181,9 +217,26 @@ mod tests {
     #[test]
     fn a_stop_just_after_a_start_is_believed_of_a_device_that_shows_writes_at_once() {
         let explained = |may_lag| {
-            is_explained_with(Stop { at: 80.0, may_lag }, &shut(5, Duration::ZERO), 5, 80.0)
+            is_explained_with(
+                Stop { at: 80.0, may_lag, is_a_motors: false },
+                &shut(5, Duration::ZERO),
+                5,
+                80.0,
+            )
         };
         assert_eq!([true, false].map(explained), [true, false]);
+    }
+
+    #[test]
+    fn a_motor_that_reads_as_off_is_read_again_until_its_start_must_have_shown() {
+        let may_hide = |(may_lag, cycle)| {
+            let found = Readback { outputs: vec![80.0], safe: Vec::new(), latches: None };
+            let (stop, timing) =
+                (Stop { at: 80.0, may_lag, is_a_motors: true }, baton_model::example(3).timing);
+            shut(1, Duration::ZERO).may_hide_a_stop(at(cycle), &found, at(cycle), &[stop], &timing)
+        };
+        let cases = [(false, 1), (false, 3), (true, 11), (true, 13)];
+        assert_eq!(cases.map(may_hide), [true, false, true, false]);
     }
 
     #[test]

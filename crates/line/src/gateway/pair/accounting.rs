@@ -2,15 +2,16 @@
 //!
 //! A spare cannot try a write, nor a device's only connection. So what failed in its last turn goes on counting
 //! against it, or the two would take turns at a device that fails them both. That ends when the writer sees the
-//! device change, and otherwise after a time that grows with each turn in vain.
+//! device change, and otherwise after a time that grows with each turn in vain. A connection of which the writer says
+//! that it has no use is the exception: the spare tries that until the device answers.
 
 use std::time::Duration;
 
 use baton_lease::{self as lease, Statement};
-use baton_model::{Access, Account, GatewayId, LocalTime, NodeId, Proof};
+use baton_model::{Access, Account, GatewayId, LocalTime, NodeId, Proof, Sharing};
 
-use crate::Message;
-use crate::gateway::Gateway;
+use crate::gateway::{Gateway, GatewayEffect};
+use crate::{Message, Spare};
 
 /// For how many seconds a failure counts, after so many turns in a row that have ended with it.
 const COUNTS_FOR_S: [u64; 7] = [0, 1, 4, 15, 60, 240, 960];
@@ -30,8 +31,10 @@ pub(in crate::gateway) struct Accounting {
     /// How often that has changed, and the scans since it last did.
     edition: u64,
     scans: u32,
-    /// The last statement of the partner's.
-    partners: Option<Statement>,
+    /// The last statement of the partner's, and when it came.
+    partners: Option<(Statement, LocalTime)>,
+    /// What the I/O was last told.
+    sharing: Option<Sharing>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,8 +44,17 @@ struct Device {
     partners: Course,
     /// How many turns in a row have ended with its failure.
     turns_in_vain: usize,
-    /// The last of those failures, and when its turn ended.
-    failure: Option<(Access, LocalTime)>,
+    /// How many have begun after it had answered again.
+    false_hopes: usize,
+    failure: Option<Failure>,
+}
+
+/// How the last turn ended, and when.
+#[derive(Clone, Copy, Debug)]
+struct Failure {
+    access: Access,
+    at: LocalTime,
+    has_answered_since: bool,
 }
 
 /// How a device has lately served one gateway.
@@ -75,15 +87,49 @@ impl Course {
 
 impl Device {
     fn forgive(&mut self) {
-        (self.turns_in_vain, self.failure) = (0, None);
+        (self.turns_in_vain, self.false_hopes, self.failure) = (0, 0, None);
+    }
+
+    /// The proof that shows whether it answers: that of control's reads, unless it has only displays.
+    fn answers(&self, access: Access) -> Proof {
+        let failed = self.failure.map(|it| it.access).unwrap_or_default();
+        let reads = self.found.reads.max(failed.reads);
+        if reads == Proof::Proven { access.displays } else { access.reads }
+    }
+
+    fn find(&mut self, found: Access, is_writer: bool) {
+        self.found = found;
+        let Some(mut failure) = self.failure else { return };
+        let [was, is] = [failure.access, found].map(|it| self.answers(it));
+        failure.has_answered_since |= !is_writer && is != Proof::Untried && was.is_worse_than(is);
+        self.false_hopes += usize::from(is_writer && failure.has_answered_since);
+        self.failure = (!is_writer).then_some(failure);
+    }
+
+    /// Whether it was silent in our last turn, and we have since left its only connection.
+    fn awaits_an_answer(&self) -> bool {
+        let was_silent =
+            |it: Failure| self.answers(it.access) == Proof::Failed && !it.has_answered_since;
+        self.answers(self.found) == Proof::Untried && self.failure.is_some_and(was_silent)
+    }
+
+    fn fails_the_writer(&self) -> bool {
+        self.partners.is_writer && self.answers(self.partners.access) == Proof::Failed
     }
 
     fn access(&self, now: LocalTime) -> Access {
         let found = self.found;
-        let Some((failed, at)) = self.failure else { return found };
-        let answers_again =
-            failed.reads.is_worse_than(found.reads) && found.reads != Proof::Untried;
-        let step = self.turns_in_vain - 1 + if answers_again { 0 } else { UNTRIED_FROM };
+        let Some(Failure { access: failed, at, has_answered_since }) = self.failure else {
+            return found;
+        };
+        let step = if has_answered_since {
+            self.false_hopes
+        } else if self.awaits_an_answer() && !self.partners.is_writer {
+            // With no word from the writer, only another turn can try it.
+            self.turns_in_vain
+        } else {
+            self.turns_in_vain - 1 + UNTRIED_FROM
+        };
         if now - at >= Duration::from_secs(COUNTS_FOR_S[step.min(COUNTS_FOR_S.len() - 1)]) {
             return found;
         }
@@ -104,8 +150,7 @@ impl Accounting {
             if device.ours.follow(now, access, is_writer) {
                 device.forgive();
             }
-            device.found = access;
-            device.failure.take_if(|_| is_writer);
+            device.find(access, is_writer);
         }
         let account = self.devices.iter().map(|it| it.access(now)).collect();
         let is_news = self.account != account;
@@ -118,7 +163,8 @@ impl Accounting {
     pub fn end_turn(&mut self, now: LocalTime) {
         for device in self.devices.iter_mut().filter(|it| it.found.has_failed()) {
             device.turns_in_vain += 1;
-            device.failure = Some((device.found, now));
+            device.failure =
+                Some(Failure { access: device.found, at: now, has_answered_since: false });
         }
     }
 
@@ -128,7 +174,7 @@ impl Accounting {
     }
 
     fn hear_partner(&mut self, now: LocalTime, theirs: Statement) {
-        if self.partners.as_ref().is_some_and(|last| theirs.is_behind(last)) {
+        if self.partners.as_ref().is_some_and(|(last, _)| theirs.is_behind(last)) {
             return;
         }
         for (device, access) in self.devices.iter_mut().zip(theirs.account.iter()) {
@@ -136,7 +182,22 @@ impl Accounting {
                 device.forgive();
             }
         }
-        self.partners = Some(theirs);
+        self.partners = Some((theirs, now));
+    }
+
+    /// The places of the devices that a spare is to try. It must not take a connection from another unit that the writer has.
+    fn retried(&self, are_neighbours: impl Fn(usize, usize) -> bool) -> Vec<usize> {
+        let all = self.devices.iter().enumerate();
+        let is_free = |&at: &_| {
+            all.clone().all(|(other, it)| it.fails_the_writer() || !are_neighbours(at, other))
+        };
+        all.clone().filter(|(_, it)| it.awaits_an_answer()).map(|it| it.0).filter(is_free).collect()
+    }
+
+    /// The holder calls such a spare unable, but turns to it if the writer fails.
+    fn has_a_worse_partner(&self, heard_since: LocalTime) -> bool {
+        let lately = self.partners.as_ref().filter(|&&(_, at)| at >= heard_since);
+        lately.is_some_and(|(it, _)| !it.account.does_as_well_as(&self.account))
     }
 }
 
@@ -151,6 +212,24 @@ impl Gateway {
         if theirs.revision == self.line.revision {
             pair.accounting.hear_partner(now, theirs);
             self.update_the_account(now);
+            self.share_connections(now);
+        }
+    }
+
+    fn share_connections(&mut self, now: LocalTime) {
+        let Some(pair) = &mut self.pair else { return };
+        let address = |at: usize| self.line.behind(self.me).devices.get(at).map(|it| &it.address);
+        let lately = now - self.line.timing.cycle * TOLD_EVERY_SCANS * REPEATS;
+        let sharing = Sharing {
+            is_irreplaceable: pair.is_writer()
+                && pair.spare == Spare::Unable
+                && !pair.accounting.has_a_worse_partner(lately),
+            retried: pair.accounting.retried(|one, other| {
+                one == other || address(one).is_some_and(|it| Some(it) == address(other))
+            }),
+        };
+        if pair.accounting.sharing.replace(sharing.clone()).as_ref() != Some(&sharing) {
+            self.effects.push_back(GatewayEffect::ShareConnections(sharing));
         }
     }
 
@@ -166,6 +245,7 @@ impl Gateway {
             pair.lacks_readings = true;
         }
         let has_another_sum = pair.accounting.account.unreached() != before;
+        self.share_connections(now);
         if self.gate.report(now).idle.is_some() {
             self.tell_the_account(now);
             if has_another_sum {
@@ -176,6 +256,7 @@ impl Gateway {
 
     /// Call it with each scan.
     pub(in crate::gateway) fn repeat_the_account(&mut self, now: LocalTime) {
+        self.share_connections(now);
         let Some(pair) = self.pair.as_mut().filter(|_| self.gate.report(now).ready) else { return };
         let scans = &mut pair.accounting.scans;
         *scans = scans.wrapping_add(1);

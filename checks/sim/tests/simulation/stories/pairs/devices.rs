@@ -203,3 +203,51 @@ fn a_pair_whose_gateways_only_hear_the_holder_is_dark() {
         [false, false, true]
     );
 }
+
+#[test]
+fn a_holder_that_loses_a_whole_pair_is_replaced_in_time_though_their_machines_are_apart() {
+    over_seeds(8, |seed| {
+        let mut story = Story::of_pairs(paired(), Conditions::HEALTHY, seed);
+        story.part(&story.machine_of(B), &story.machine_of(C));
+        story.wait(4_000);
+        story.part(&[A], &[story.writer(G2), story.spare(G2)]);
+        story.wait(5_000);
+        assert!(story.gap_at_devices() < ms(2_000), "{seed}: {:?}", story.gap_at_devices());
+        story.end();
+    });
+}
+
+#[test]
+fn a_rack_with_one_connection_is_commanded_soon_after_a_stall_though_the_spare_cannot_reach_it() {
+    for (stall, are_apart) in
+        [(300, false), (300, true), (2_500, false), (9_000, false), (40_000, false)]
+    {
+        let mut story = doses::one_pair(stall);
+        let (writer, spare) = (story.writer(G1), story.spare(G1));
+        story.world.allow_one_connection(gateway(writer), RACKS[0]);
+        story.serve(spare, RACKS[0], Service::Silent);
+        if are_apart {
+            story.part(&[writer], &[spare]);
+        }
+        story.wait(2_000);
+        let stalled = story.inject(Fault::DeviceLost(gateway(writer), RACKS[0]));
+        assert!(story.gaps_at_racks(stall)[1] <= 300);
+        story.heal(stalled);
+        let gaps = story.gaps_at_racks(5_000);
+        assert!(gaps[0] < 1_700 && gaps[1] <= 300, "{stall}, {are_apart}: {gaps:?}");
+    }
+}
+
+#[test]
+fn a_frozen_writer_is_killed_only_for_a_spare_that_could_take_over() {
+    let mut story = doses::one_pair(0);
+    let (writer, spare) = (gateway(story.writer(G1)), story.spare(G1));
+    assert!(story.world.would_be_killed_if_frozen(writer));
+    let killed = story.kill(&[spare]);
+    story.wait(1_000);
+    assert!(!story.world.would_be_killed_if_frozen(writer));
+    story.serve(spare, Device::Pump, Service::Silent);
+    story.heal(killed);
+    story.wait(4_000);
+    assert!(story.world.would_be_killed_if_frozen(writer));
+}
