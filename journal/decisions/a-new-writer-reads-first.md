@@ -21,6 +21,18 @@ A timeout of over 100 ms still leaves some of the fourth, since a live gateway m
 
 Our guess for the original run is the fifth. The rack had a thread for each connection, and a withheld core can stop a sender, its timers and the thread that it has just woken.
 
+## With real starvation
+
+We later tried that guess on a rack with a thread for each connection, which noted when its kernel had received each write. For 160 s, threads were put in the idle class beside a busy loop, for 0.3 to 1 s at a time, on a host with a load of over 100.
+
+| Starved | Changes of writer | Writes that arrived after the new writer's | That were carried out after it |
+|---|--:|--:|--:|
+| The writer, or only its Modbus thread | 5 | 0 | 0 |
+| Half of the rack's threads | 15 | 0 | **7** |
+
+Those seven had arrived in order, and then waited in the rack for 49 to 112 ms. So the fifth way is real, and the gateway had done all that it could: it had reset the connection, and what has arrived can still be read.
+Five changes say little of the gateway. An earlier run, with SIGSTOP aimed at the write, had 29 and no late write.
+
 ## The rack hid the first
 
 It dropped a write whose connection had been reset, as small TCP stacks do. Linux does not: what has arrived can still be read. So the rack was kinder than many devices, and the earlier change only made it kinder.
