@@ -55,20 +55,23 @@ impl Words {
 
     fn hindrance(
         &self,
-        GivenUp { line, last, sections }: &GivenUp,
+        GivenUp { line, last, sections, .. }: &GivenUp,
         section: GatewayId,
     ) -> Option<Hindrance> {
         let names = line.partner(section).into_iter().chain([section]).map(|it| line.name_of(it));
         let runs = names.filter_map(|it| self.revision_of(it)).max();
         let (word, given_up) =
             (self.last_of(line.name_of(section)), &sections[line.name_of(section)]);
-        let counts =
-            |name: &String| self.tell_of_leftovers() || given_up.iter().any(|it| it.name == *name);
+        // A full list may have left one of ours out.
+        let has_any = |names: &BTreeSet<String>| {
+            names.len() >= Leftovers::MOST_NAMED
+                || given_up.iter().any(|it| names.contains(&it.name))
+        };
         match (word.filter(|it| it.revision > *last), runs) {
-            (Some(it), _) if !it.abandoned.is_empty() => {
+            (Some(it), _) if has_any(&it.abandoned) => {
                 Some(Hindrance::HasAbandoned(it.abandoned.clone()))
             }
-            (Some(it), _) if !it.owed.iter().any(counts) => None,
+            (Some(it), _) if !has_any(&it.owed) => None,
             (_, None) => Some(Hindrance::Unheard),
             (Some(it), _) => Some(Hindrance::Owes(it.owed.clone())),
             (None, Some(runs)) if runs > *last && word.is_none() && !self.tell_of_leftovers() => {
@@ -80,37 +83,76 @@ impl Words {
 }
 
 /// What a line's last text took from its gateways.
+#[derive(Clone)]
 pub(super) struct GivenUp {
     line: Line,
-    /// The revision before that text.
+    /// The revision before that text, and its number.
+    earlier: Line,
     last: u64,
+    /// Whether a person has said that those outputs are safe.
+    is_vouched_for: bool,
     pub sections: BTreeMap<String, Vec<Claim>>,
 }
 
 impl Running {
     pub(super) fn given_up(&self) -> Result<Option<GivenUp>> {
         let deed = self.newest.as_ref().filter(|it| it.revision == self.revision);
-        deed.map(GivenUp::by).transpose()
+        Ok(deed.map(GivenUp::by).transpose()?.filter(|it| !it.sections.is_empty()))
     }
 }
 
 impl GivenUp {
     pub fn by(deed: &baton_model::Deed) -> Result<Self> {
-        let line = deed.revision.line()?;
-        let sections = deed.replaces.line()?.given_up_in(&line);
-        Ok(Self { line, last: deed.replaces.number(), sections })
+        let (line, earlier) = (deed.revision.line()?, deed.replaces.line()?);
+        let sections = earlier.given_up_in(&line);
+        let last = deed.replaces.number();
+        Ok(Self {
+            line,
+            earlier,
+            last,
+            is_vouched_for: deed.former_devices.vouched_for == Some(last),
+            sections,
+        })
+    }
+
+    /// Waits until the line may go on to the `next` text, and returns the devices that remain unsettled. What that
+    /// gives back needs no word. Nor does what a person has vouched for, unless it passes to another gateway.
+    pub async fn make_way_for(
+        mut self,
+        next: &Line,
+        client: &LineClient,
+        are_isolated: bool,
+    ) -> Result<Vec<Claim>> {
+        let lost = self.earlier.given_up_in(next);
+        self.sections.retain(|section, claims| {
+            claims.retain(|it| lost.get(section).is_some_and(|lost| lost.contains(it)));
+            !claims.is_empty()
+        });
+        let taken = next.claims_beyond(&self.line);
+        let stay_free =
+            self.sections.values().all(|it| Claim::check_apart(("", it), ("", &taken)).is_ok());
+        self.await_word(client, are_isolated || self.is_vouched_for && stay_free).await
+    }
+
+    /// Whether a later command would ask a person again.
+    pub async fn lacks_a_word(&self, client: &LineClient) -> bool {
+        let words = Words::of(client).await;
+        !self.is_vouched_for && self.due().any(|it| words.hindrance(self, it).is_some())
+    }
+
+    /// One that has been told to stop had let go before.
+    fn due(&self) -> impl Iterator<Item = GatewayId> {
+        self.line.sections().filter(|&it| {
+            let name = self.line.name_of(it);
+            self.sections.contains_key(name) && self.line.member_named(name).is_some()
+        })
     }
 
     /// Waits until each gateway has said that those outputs are safe, and that it writes them no more. If gateways
     /// and devices that are out of reach `are_isolated`, it waits only for what may yet come, and returns the devices of the rest.
     pub async fn await_word(&self, client: &LineClient, are_isolated: bool) -> Result<Vec<Claim>> {
         let (line, began, mut unsettled) = (&self.line, Instant::now(), Vec::new());
-        // One that has been told to stop had let go before.
-        let is_due = |&it: &GatewayId| {
-            self.sections.contains_key(line.name_of(it))
-                && line.member_named(line.name_of(it)).is_some()
-        };
-        for section in line.sections().filter(is_due) {
+        for section in self.due() {
             while let Some(hindrance) = Words::of(client).await.hindrance(self, section) {
                 let is_late = began.elapsed() > PATIENCE;
                 match hindrance {

@@ -128,9 +128,10 @@ impl Running {
     /// The files that it ran before its last revision.
     pub fn previous(&self) -> Result<LineFile> {
         let newest = self.newest.as_ref().filter(|it| it.revision == self.revision);
-        let before = &newest
-            .context("the line runs its file, so there is no revision to take back")?
-            .replaces;
+        let newest =
+            newest.context("the line runs its file, so there is no revision to take back")?;
+        // To take back a claim is to give it up.
+        let before = if newest.claims.is_empty() { &newest.replaces } else { &newest.revision };
         Ok(LineFile {
             text: before.text().into(),
             line: before.line_as_written()?,
@@ -200,16 +201,28 @@ impl Running {
         Ok(Proposal { concerned, given_up_before, ..Proposal::in_place_of(dirs, plan, deed) })
     }
 
-    /// Waits until the gateways have let go of the outputs that its last text took from them. Returns the devices of those that `are_isolated`.
+    /// Waits until the gateways have let go of the outputs that its last text took from them. If that takes a person's
+    /// word that some `are_isolated`, it saves that. Returns the revision that the line then runs.
     pub async fn await_letting_go(
         &self,
+        (dir, author): (&Path, &str),
         line: &LineClient,
         are_isolated: bool,
-    ) -> Result<Vec<Claim>> {
-        match self.given_up()? {
-            Some(given_up) => given_up.await_word(line, are_isolated).await,
-            None => Ok(Vec::new()),
+    ) -> Result<u64> {
+        let Some(given_up) = self.given_up()? else { return Ok(self.revision.number()) };
+        given_up.await_word(line, are_isolated).await?;
+        if !(are_isolated && given_up.lacks_a_word(line).await) {
+            return Ok(self.revision.number());
         }
+        let running = Self::of(line).await?;
+        ensure!(
+            running.revision == self.revision,
+            "another revision of {} was applied meanwhile",
+            line.name()
+        );
+        let mut deed = running.repeated(author.into(), "vouch for the removed outputs".into());
+        deed.vouch();
+        save_aside(dir, line, &deed).await.map(|()| deed.revision.number())
     }
 
     /// The next revision, with the same files and nodes. A rollback still takes back the last edit.
@@ -286,8 +299,12 @@ impl Proposal {
         are_isolated: bool,
     ) -> Result<()> {
         let mut deed = self.deed.clone();
-        if let Some(earlier) = &self.given_up_before {
-            let unsettled = earlier.await_word(line, are_isolated).await;
+        if are_isolated {
+            deed.vouch();
+        }
+        if let Some(earlier) = self.given_up_before.clone() {
+            let next = &deed.revision.line()?;
+            let unsettled = earlier.make_way_for(next, line, are_isolated).await;
             deed.former_devices.unsettled.extend(unsettled.context("nothing was changed")?);
         }
         save(line, &deed, key).await
@@ -347,6 +364,13 @@ async fn save(line: &LineClient, deed: &Deed, key: &ArbiterKey) -> Result<()> {
         Signed::LARGEST >> 10
     );
     progress::save(line, &SignedRevision::from(&signed)).await
+}
+
+/// Saves a revision that changes no file, for which no plan was shown.
+async fn save_aside(dir: &Path, line: &LineClient, deed: &Deed) -> Result<()> {
+    save(line, deed, &plants_key(dir)?).await?;
+    await_nodes(line, deed.revision.number(), |_| ()).await?;
+    Running::of(line).await?.write_text(dir).map(drop)
 }
 
 fn applied_now(revision: &Revision, author: String, summary: String) -> Applied {

@@ -144,7 +144,7 @@ impl<'a> NodeChange<'a> {
         }
         self.line.choose_copy().await;
         await_nodes(&self.line, self.number, |_| ()).await?;
-        let unsettled = running.await_letting_go(&self.line, self.are_isolated).await?;
+        let unsettled = self.make_way(&running, step.as_ref()).await?;
         let Some(step) = step else { return Ok(Progress::Awaits(Vec::new())) };
         let (line, words) = (running.revision.line()?, Words::of(&self.line).await);
         if matches!(step, Step::Dismiss(_)) && !words.tell_of_leftovers() {
@@ -193,6 +193,16 @@ impl<'a> NodeChange<'a> {
             sleep(RETREATING).await;
         }
         Ok(Progress::Saved(step))
+    }
+
+    /// Waits for the gateways to let go of what is still given up after this step, and returns the devices of any that cannot.
+    async fn make_way(&self, running: &Running, step: Option<&Step>) -> Result<Vec<Claim>> {
+        let Some(given_up) = running.given_up()? else { return Ok(Vec::new()) };
+        let next = match step {
+            Some(Step::Text(_)) => &self.file.line,
+            _ => &running.revision.line()?,
+        };
+        given_up.make_way_for(next, &self.line, self.are_isolated).await
     }
 
     /// It waits for any `baton line add` in this directory, which asks the lines before it lists its own.
@@ -286,6 +296,9 @@ impl<'a> NodeChange<'a> {
             applied,
         );
         deed.supersede_all_that(agreed);
+        if self.are_isolated {
+            deed.vouch();
+        }
         deed.former_devices.unsettled.retain(|it| !unsettled.contains(it));
         deed.former_devices.unsettled.extend(unsettled);
         if has_the_text && !had_the_text {

@@ -16,9 +16,9 @@ use baton_model::{Line, Revision, has_device_at};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 
+use super::Running;
 use super::progress::LOOK_EVERY;
 use super::stopped::{is_locked, newest_on_disk};
-use super::{Running, await_nodes, plants_key};
 use crate::client::{LINES_AT_ONCE, LineClient, TokensInForce};
 use crate::credentials::REMOVED;
 use crate::manifest::Manifest;
@@ -59,9 +59,7 @@ impl Taker<'_> {
             let number = deed.revision.number();
             deed.former_devices.unsettled.retain(|it| !unsettled.contains(it));
             deed.former_devices.ceded.extend(unsettled.into_iter().map(|it| (it, number)));
-            super::save(&client, &deed, &plants_key(self.dir)?).await?;
-            await_nodes(&client, number, |_| ()).await?;
-            Running::of(&client).await?.write_text(self.dir)?;
+            super::save_aside(self.dir, &client, &deed).await?;
         }
         Ok(())
     }

@@ -165,6 +165,7 @@ pub async fn change(
             format: manner.format,
             waits: !manner.no_wait,
             are_isolated: manner.isolated,
+            author: &author,
         }
         .run(&jobs, pace)
         .await?;

@@ -48,6 +48,8 @@ pub struct Deed {
 /// Devices that a line gave up on a person's word, since their gateway could give none.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FormerDevices {
+    /// The last revision of which a person has said that all the outputs which the next text lacks are safe.
+    pub vouched_for: Option<u64>,
     /// Those of earlier texts than the last two, to which it may yet give safe values.
     pub unsettled: Vec<Claim>,
     /// Those that another line has been given, each with the revision which said so. No gateway writes them by an earlier map.
@@ -136,6 +138,11 @@ impl Deed {
         self.files.contains(&files)
     }
 
+    /// A person says that the outputs are safe which its revision lacks, and the one that it replaces had.
+    pub fn vouch(&mut self) {
+        self.former_devices.vouched_for = Some(self.replaces.number());
+    }
+
     /// What messages call its revision.
     pub fn id(&self) -> RevisionId {
         RevisionId { number: self.revision.number(), digest: self.revision.digest() }
@@ -204,7 +211,7 @@ impl Signed {
         let plain = decompress_to_vec_with_limit(packed, LARGEST_UNPACKED).ok()?;
         // Earlier deeds end sooner, and zeros stand for what they lack.
         let ((mut deed, nodes, protocol), claims, meanings, former_devices): (StoredDeed, _, _, _) =
-            postcard::from_bytes(&[&*plain, &[0; 7]].concat()).ok()?;
+            postcard::from_bytes(&[&*plain, &[0; 8]].concat()).ok()?;
         (deed.revision.nodes, deed.protocol, deed.claims) = (nodes, protocol, claims);
         Some(Deed { meanings, former_devices, ..deed })
     }

@@ -7,8 +7,6 @@ use baton_api::Leftovers;
 use baton_model::{DeviceFault, GatewayId, Line, LocalTime};
 
 const TELL_EVERY: Duration = Duration::from_secs(1);
-/// So many devices of each kind fit in a datagram.
-const MOST_NAMED: usize = 4;
 
 #[derive(Default)]
 pub struct Retirements {
@@ -52,8 +50,11 @@ impl Retirements {
         };
         let leftovers = Leftovers {
             revision: line.revision.number,
-            owed: those(None).chain(waiting.map(String::from)).take(MOST_NAMED).collect(),
-            abandoned: those(Some(false)).take(MOST_NAMED).collect(),
+            owed: those(None)
+                .chain(waiting.map(String::from))
+                .take(Leftovers::MOST_NAMED)
+                .collect(),
+            abandoned: those(Some(false)).take(Leftovers::MOST_NAMED).collect(),
             dismissed: line.membership.dismissed.contains(&me.into()),
         };
         // Last words cannot be repeated later.

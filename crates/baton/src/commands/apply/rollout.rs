@@ -24,6 +24,7 @@ pub struct Rollout<'a> {
     /// For new nodes to be started.
     pub waits: bool,
     pub are_isolated: bool,
+    pub author: &'a str,
 }
 
 impl Rollout<'_> {
@@ -105,10 +106,14 @@ impl Rollout<'_> {
         let tell =
             |done: &[String]| print::remark(format!("{name}: taken up by {}", done.join(", ")));
         let absent = await_nodes(line, number, tell).await?;
-        match &job.work {
-            Work::Apply(proposal) => proposal.await_letting_go(line, self.are_isolated).await?,
-            Work::Finish(running) => drop(running.await_letting_go(line, self.are_isolated).await?),
-        }
+        let number = match &job.work {
+            Work::Apply(proposal) => {
+                proposal.await_letting_go(line, self.are_isolated).await.map(|()| number)?
+            }
+            Work::Finish(running) => {
+                running.await_letting_go((self.dir, self.author), line, self.are_isolated).await?
+            }
+        };
         if !absent.is_empty() {
             print::warning(format!("{name}: {} will take it up on returning", absent.join(", ")));
         }

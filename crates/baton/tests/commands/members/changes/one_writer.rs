@@ -1,8 +1,13 @@
 //! A device passes to another gateway or line only once its writer has let go.
 
+use baton_admin::apply::plants_key;
+use baton_admin::client::LineClient;
+use baton_files::disk::RevisionFile;
 use baton_files::layout::PlantDir;
+use baton_model::Line;
 
 use super::*;
+use crate::harness::block_on;
 
 const CLASH: &str = "two holders would drive it";
 
@@ -115,4 +120,22 @@ fn pass_a_skid_on(edits: &[Layout]) {
     works.apply("plant", &north()).unwrap();
     let (writers, old) = (works.take_writers(0), works.site.address(north().gateways[0].1));
     assert!(!writers.contains(&old.parse().unwrap()), "it has written: {writers:?}");
+}
+
+#[test]
+fn a_rollback_of_a_claim_gives_that_up_and_takes_back_no_edit() {
+    let mut works = Works::start(&[north(), south()]);
+    works.apply("plant", &north().with(0, "g1")).unwrap();
+    let (site, manifest) = (&works.site, works.site.manifest());
+    let last = RevisionFile::new(&site.path("plant/lines/north")).load().unwrap().deed().unwrap();
+    let wanted = Line::load(site.path(&works.file(&north().with(1, "g1")))).unwrap();
+    let mut claim = last.clone();
+    (claim.revision, claim.claims) =
+        (last.revision.clone().above(last.revision.number()), wanted.claims());
+    let key = plants_key(&site.path("plant")).unwrap();
+    let signed = (&claim.signed(|text| key.sign(text))).into();
+    block_on(LineClient::new(&manifest, "north").any(async |it| it.apply(&signed).await)).unwrap();
+    eventually(|| works.run("rollback --line north --yes"));
+    works.apply("plant", &south().with(1, "g1")).unwrap();
+    works.wait_until_open(0);
 }

@@ -28,6 +28,28 @@ fn a_rack_that_never_answers_is_removed_only_on_a_persons_word() {
         assert_refused(works.apply("plant", &hasty), "on skid0");
     }
     works.apply("plant --isolated", &hasty).unwrap();
+    works.apply("plant", &hasty.with(1, "g1")).unwrap();
+}
+
+#[test]
+fn a_dead_gateway_that_was_declared_isolated_blocks_no_later_edit() {
+    let mut works = Works::start(&[north().with(0, "g1")]);
+    works.supervisor.kill(&ProcessId::new("north", "g1")).unwrap();
+    works.site.wait_for_health("degraded");
+    works.apply("plant --isolated", &north()).unwrap();
+    works.apply("plant", &north().with(1, "g2")).unwrap();
+}
+
+#[test]
+fn a_removal_that_has_failed_is_rolled_back_with_no_word_of_a_person() {
+    let mut works = Works::start(&[north().with(0, "g1")]);
+    works.wait_until_open(0);
+    works.racks[0].reply(|_| Reply::Ignore);
+    assert_refused(works.apply("plant", &north()), "on skid0");
+    works.racks[0].mend();
+    works.run("rollback --yes").unwrap();
+    works.site.ok("set S0-HAND=5");
+    eventually(|| (works.valve(0) == 5).then_some(()).ok_or("the valve".into()));
 }
 
 #[test]
@@ -128,6 +150,8 @@ fn a_stopped_gateway_is_judged_by_its_log_only_if_it_keeps_no_marks() {
     eventually(|| {
         (works.valve(0) == 0 && mark.exists()).then_some(()).ok_or("the safe state".into())
     });
+    // The copies wake as they are stopped, and could command it once more.
+    works.supervisor.kill(&ProcessId::new("south", "g1")).unwrap();
     works.supervisor.stop_all(Duration::ZERO);
     fs::rename(&mark, mark.with_extension("unsafe")).unwrap();
     works.site.fails("line remove south --yes", "g1 of south has not seen its devices");
