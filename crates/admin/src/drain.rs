@@ -104,8 +104,11 @@ impl Drain<'_> {
         let machines = agreed(&statuses);
         let lasting = |why| Some(Obstacle { why, will_pass: false });
         let Some(ours) = machines.iter().find(|it| it.name == self.machine) else {
-            return Ok(lasting(match &answers[0] {
-                Err(error) if statuses.is_empty() => format!("no copy answers ({error})"),
+            return Ok(lasting(match answers.first() {
+                None => {
+                    format!("its removal is not finished: run `baton line remove {}`", line.name())
+                }
+                Some(Err(error)) if statuses.is_empty() => format!("no copy answers ({error})"),
                 _ => "its copies know of no such machine".into(),
             }));
         };

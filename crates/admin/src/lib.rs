@@ -18,3 +18,4 @@ pub mod sheets;
 pub mod supervisor;
 pub mod survey;
 pub mod trial;
+pub mod unlisted;

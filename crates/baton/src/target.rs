@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use baton_admin::client::LineClient;
 use baton_admin::credentials::Credentials;
 use baton_admin::manifest::Manifest;
+use baton_admin::unlisted::check_lists_every_line;
 
 /// Where `up` puts a plant unless told otherwise.
 pub const DEFAULT_PLANT: &str = "plant";
@@ -34,6 +35,14 @@ impl Target {
         Ok(lines
             .map(|name| (name.into(), Self { line: Some(name.into()), ..self.clone() }))
             .collect())
+    }
+
+    /// Fails if the whole plant is meant, and the directory is older than one of its lines.
+    pub fn check_misses_no_line(&self) -> Result<()> {
+        if self.line.is_some() {
+            return Ok(());
+        }
+        crate::block_on(check_lists_every_line(&self.manifest()?, plant_dir(self.plant.as_deref())))
     }
 
     /// A client of the line, which tries a live copy first.
@@ -65,7 +74,13 @@ impl CredentialsTarget {
     }
 
     pub fn open(self) -> Result<(Credentials, Vec<String>)> {
-        let mut credentials = Credentials::open(plant_dir(self.plant.as_deref()), self.distribute)?;
+        let dir = plant_dir(self.plant.as_deref());
+        // A share lists all of its host's nodes, whatever their lines.
+        let touches_every_line = self.line.is_none() || self.distribute.is_some();
+        let mut credentials = Credentials::open(dir, self.distribute)?;
+        if touches_every_line {
+            crate::block_on(check_lists_every_line(credentials.manifest(), dir))?;
+        }
         let lines = match &self.line {
             Some(line) => vec![find_line(credentials.manifest(), Some(line))?],
             None => credentials.manifest().lines(),

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 const USUAL_RATE: NonZeroU32 = NonZeroU32::new(1000).unwrap();
 
 /// The bearer tokens that a line accepts, by the name of their owner.
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ApiTokens(pub BTreeMap<String, Grant>);
 
 /// What one token is good for.
@@ -36,7 +36,7 @@ pub struct Grant {
 }
 
 /// A line's tokens as its file has them: with a number that rises at each change, and the plant's signature.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct TokenList {
     /// That of a line's first list is zero.
     pub number: u64,

@@ -21,11 +21,12 @@ use crate::manifest::Process;
 /// Copies read their files every second.
 const PATIENCE: Duration = Duration::from_secs(5);
 const SHUT_OUT: &str = ", which refuses the token in processes.json";
+const UNSIGNED: &str = ", whose tokens were changed without plant.key: if that was in another directory, bring the key there";
 
 enum Delivery {
     Accepted,
-    Unconfirmed,
-    ShutOut,
+    /// With what is known of the cause.
+    Unconfirmed(&'static str),
 }
 
 impl Credentials {
@@ -74,10 +75,10 @@ impl Credentials {
         let deliver = async |line: &&str| {
             let list = self.token_list(line)?;
             let ask = async |copy: &Process| {
-                let why = match self.deliver_to(copy, &list, &bearers, patience).await? {
-                    Delivery::Accepted => return Ok(None),
-                    Delivery::Unconfirmed => "",
-                    Delivery::ShutOut => SHUT_OUT,
+                let Delivery::Unconfirmed(why) =
+                    self.deliver_to(copy, &list, &bearers, patience).await?
+                else {
+                    return Ok(None);
                 };
                 anyhow::Ok(Some(format!("{} ({}{why})", copy.process_id(), copy.address)))
             };
@@ -129,11 +130,16 @@ impl Credentials {
                 // It will read them when it runs, unless its disk has a list that they know nothing of.
                 Err(Error::NotSent(_)) if reads_our_files && is_stopped(copy) => {
                     let will = self.list_kept_by(copy).is_none_or(|it| list.replaces(&it));
-                    return Ok(if will { Delivery::Accepted } else { Delivery::Unconfirmed });
+                    return Ok(if will { Delivery::Accepted } else { Delivery::Unconfirmed("") });
                 }
                 _ if Instant::now() < deadline => sleep(POLL).await,
-                Err(Error::Refused { status: 401, .. }) => return Ok(Delivery::ShutOut),
-                _ => return Ok(Delivery::Unconfirmed),
+                Err(Error::Refused { status: 401, .. }) => {
+                    return Ok(Delivery::Unconfirmed(SHUT_OUT));
+                }
+                Ok(theirs) if theirs.list.is_none() && list.signed.is_some() => {
+                    return Ok(Delivery::Unconfirmed(UNSIGNED));
+                }
+                _ => return Ok(Delivery::Unconfirmed("")),
             }
         }
     }

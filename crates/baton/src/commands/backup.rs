@@ -21,7 +21,17 @@ pub struct Args {
     format: Format,
 }
 
-pub fn run(Args { file, target, format }: Args) -> Result<ExitCode> {
+pub fn run(args: Args) -> Result<ExitCode> {
+    let (target, path) = (args.target.clone(), args.file.clone());
+    let code = back_up(args)?;
+    // The lines that it knows are better backed up than not.
+    if path.is_dir() {
+        target.check_misses_no_line()?;
+    }
+    Ok(code)
+}
+
+fn back_up(Args { file, target, format }: Args) -> Result<ExitCode> {
     let lines = target.each_line()?;
     if lines.len() == 1 && !file.is_dir() && !file.to_string_lossy().ends_with('/') {
         take(&target)?.write(&file, format)?;

@@ -29,6 +29,9 @@ pub struct Args {
 }
 
 pub fn run(Args { machine, undo, wait, target, format }: Args) -> Result<ExitCode> {
+    if !undo {
+        target.check_misses_no_line()?;
+    }
     let manifest = target.manifest()?;
     let only = target.line.as_deref().map(|line| find_line(&manifest, Some(line))).transpose()?;
     let lines = only.map_or_else(|| manifest.lines(), |line| vec![line]);

@@ -49,24 +49,6 @@ fn a_remade_line_is_refused_by_its_rack() {
 }
 
 #[test]
-fn a_saved_interlock_is_wiped_by_the_next_write() {
-    if can_run() {
-        still_fails("a-saved-interlock-is-wiped-by-the-next-write", "BUG:", || {
-            assert_is_sound("control/a-saved-interlock-is-wiped-by-the-next-write")
-        });
-    }
-}
-
-#[test]
-fn an_unfinished_upgrade_leaves_a_removed_pump_on() {
-    if can_run() {
-        still_fails("an-unfinished-upgrade-leaves-a-removed-pump-on", "BUG:", || {
-            assert_is_sound("racks/an-unfinished-upgrade-leaves-a-removed-pump-on")
-        });
-    }
-}
-
-#[test]
 fn a_late_answer_opens_a_lone_units_valve() {
     if can_run() {
         still_fails("a-late-answer-opens-a-lone-units-valve", "BUG:", || {

@@ -18,6 +18,9 @@ use tokio::task::JoinHandle;
 use super::account::Account;
 use crate::node::{Live, Node};
 
+/// On the disk, in the place of a signature.
+const UNSIGNED: [u8; 64] = [0; 64];
+
 #[derive(Default)]
 pub(super) struct Accounts {
     pub by_digest: BTreeMap<Digest, Arc<Account>>,
@@ -37,8 +40,9 @@ pub(crate) struct TokenLists {
 #[derive(Default)]
 struct Known {
     own: Option<TokenList>,
-    /// The latest that is signed, wherever it came from. It outlasts an old share that is copied over the host's.
-    signed: Option<TokenList>,
+    /// The latest, wherever it came from. It outlasts an old share that is copied over the host's.
+    /// Only one that has been the copy's own file may lack a signature.
+    latest: Option<TokenList>,
     /// The number of the one that the disk has.
     kept: Option<u64>,
 }
@@ -49,13 +53,22 @@ impl TokenLists {
         let (kept, (in_force, known)) = (RevisionFile::of_tokens(data), Default::default());
         let (found, keys, line) = (kept.load(), node.keys.clone(), node.line.identity);
         let lists = Arc::new(Self { in_force, known, keys, line, file: kept.into() });
-        found.into_iter().for_each(|it| _ = lists.take(it));
-        lists.change(|known| known.kept = known.signed.as_ref().map(|it| it.number));
+        match found {
+            Some(it) if it.0.starts_with(&UNSIGNED) => TokenList::from_signed(it)
+                .into_iter()
+                .for_each(|it| lists.adopt(TokenList { signed: None, ..it })),
+            found => found.into_iter().for_each(|it| _ = lists.take(it)),
+        }
+        lists.change(|known| known.kept = known.latest.as_ref().map(|it| it.number));
 
         let (path, ours) = (node.line_dir.api_tokens(), lists.clone());
         node.housekeeping.watch(vec![path.clone()], move || {
             let own = read_text(&path, TokenList::from_text)?;
-            if own.signed.clone().and_then(|it| ours.take(it)).is_some() {
+            let taken = match own.signed.clone() {
+                Some(signed) => ours.take(signed),
+                None => (own.number > 0 && own.line == ours.line).then(|| ours.adopt(own.clone())),
+            };
+            if taken.is_some() {
                 let ours = ours.clone();
                 _ = threads::spawn("tokens", move || ours.keep());
             }
@@ -69,10 +82,13 @@ impl TokenLists {
                 let ours = ours.clone();
                 _ = threads::spawn("tokens", move || drop(ours.save()));
             }
-            if !Arc::ptr_eq(&std::mem::replace(&mut keys, ours.keys.load_full()), &keys) {
-                let is_void =
-                    |it: &mut TokenList| !it.signed.iter().any(|it| ours.is_the_plants(it));
-                ours.change(|known| drop(known.signed.take_if(is_void)));
+            let before = std::mem::replace(&mut keys, ours.keys.load_full());
+            if !Arc::ptr_eq(&before, &keys) {
+                let is_void = |it: &mut TokenList| match &it.signed {
+                    Some(signed) => !ours.is_the_plants(signed),
+                    None => before.editions() != keys.editions(),
+                };
+                ours.change(|known| drop(known.latest.take_if(is_void)));
             }
         });
         Ok(lists)
@@ -98,12 +114,14 @@ impl TokenLists {
 
     fn take(&self, signed: Signed) -> Option<()> {
         let list = TokenList::from_signed(Some(signed).filter(|it| self.is_the_plants(it))?)?;
-        (list.line == self.line).then(|| {
-            self.change(|known| {
-                if known.signed.as_ref().is_none_or(|it| list.replaces(it)) {
-                    known.signed = Some(list);
-                }
-            })
+        (list.line == self.line).then(|| self.adopt(list))
+    }
+
+    fn adopt(&self, list: TokenList) {
+        self.change(|known| {
+            if known.latest.as_ref().is_none_or(|it| list.replaces(it)) {
+                known.latest = Some(list);
+            }
         })
     }
 
@@ -122,8 +140,11 @@ impl TokenLists {
 
     fn save(&self) -> std::io::Result<()> {
         let file = lock(&self.file);
-        let latest =
-            lock(&self.known).signed.as_ref().and_then(|it| Some((it.number, it.signed.clone()?)));
+        let latest = lock(&self.known).latest.as_ref().and_then(|it| {
+            let unsigned =
+                || Some(Signed([&UNSIGNED, it.text(it.line?, None).as_bytes()].concat()));
+            Some((it.number, it.signed.clone().or_else(unsigned)?))
+        });
         let Some((number, signed)) = latest else { return Ok(()) };
         file.save(&signed).map(|()| lock(&self.known).kept = Some(number))
     }
@@ -132,8 +153,8 @@ impl TokenLists {
         let mut known = lock(&self.known);
         change(&mut known);
         // The file wins a tie, so an edit by hand counts.
-        let own = known.own.as_ref().filter(|own| known.signed.iter().all(|it| own.replaces(it)));
-        if let Some(latest) = own.or(known.signed.as_ref()) {
+        let own = known.own.as_ref().filter(|own| known.latest.iter().all(|it| own.replaces(it)));
+        if let Some(latest) = own.or(known.latest.as_ref()) {
             self.in_force.store(self.in_force.load().followed_by(latest).into());
         }
     }

@@ -172,3 +172,59 @@ fn a_later_line_takes_no_token_that_the_last_release_may_have_made_for_one_line(
     assert_eq!(tokens.each_ref().map(|it| works.takers("north", it)), [3, 3, 3]);
     assert_eq!(tokens.map(|it| works.takers("south", &it)), [0, 3, 3]);
 }
+
+#[test]
+fn a_revocation_without_the_plants_key_is_undone_by_no_directory_that_has_it() {
+    let mut works = Works::start(&[north()]);
+    let leaver = works.site.ok("token add leaver --role operator");
+    works.copy_the_directory();
+    fs::remove_file(works.site.path("plant/plant.key")).unwrap();
+    works.site.ok("token revoke leaver");
+    // Copying a share has the keys read again too.
+    let keys =
+        baton_files::layout::PlantDir::new(works.site.path("plant")).line("north").public_keys();
+    fs::write(&keys, fs::read_to_string(&keys).unwrap() + "\n").unwrap();
+    thread::sleep(baton_files::RELOAD_EVERY * 3);
+    let said = text(works.site.output("token add ann --role viewer --plant other").stderr);
+    assert_eq!(works.takers("north", &leaver), 0);
+    assert!(said.contains("changed without plant.key"), "{said}");
+
+    let [theirs, ours] =
+        ["other", "plant"].map(|it| works.site.path(&format!("{it}/lines/north/api-tokens.toml")));
+    let unsigned = fs::read(&ours).unwrap();
+    fs::copy(theirs, &ours).unwrap();
+    works.restart();
+    assert_eq!(works.takers("north", &leaver), 0);
+
+    fs::write(ours, unsigned).unwrap();
+    fs::copy(works.site.path("other/plant.key"), works.site.path("plant/plant.key")).unwrap();
+    let bob = works.site.ok("token add bob --role viewer");
+    assert_eq!([leaver, bob].map(|it| works.takers("north", &it)), [0, 3]);
+}
+
+#[test]
+fn a_directory_that_lacks_a_running_line_speaks_for_the_whole_plant_in_nothing() {
+    let mut works = Works::start(&[north()]);
+    works.site.ok("token add leaver --role operator");
+    works.copy_the_directory();
+    works.run(&format!("line add {}", works.file(&south()))).unwrap();
+    works.site.ok("status --wait 1m");
+    let machine = works.site.manifest().processes[0].machine();
+    for command in
+        ["token revoke leaver", "rotate --after-theft", "backup all/", &format!("drain {machine}")]
+    {
+        works.site.fails(
+            &format!("{command} --plant other"),
+            "has a line south, which this directory lacks",
+        );
+    }
+    works.site.ok("token revoke leaver --line north --plant other");
+    works
+        .site
+        .manifest()
+        .nodes()
+        .filter(|it| it.line == "south")
+        .for_each(|it| works.supervisor.terminate(&it.process_id()).unwrap());
+    eventually(|| works.run("line remove south --yes --isolated"));
+    works.site.ok("backup all/ --plant other");
+}
