@@ -146,3 +146,22 @@ fn a_force_or_a_batch_that_was_meant_in_the_old_unit_is_refused() {
     let started = ["", "lb"].map(|it| skid.post("/v1/batches/T/1", start(it)));
     assert_eq!(started, [412, 200]);
 }
+
+#[test]
+fn a_second_stopped_revision_revives_a_value() {
+    let skid = Skid::start();
+    skid.revise("setpoint = 50", "setpoint = 40");
+    skid.site().ok("set T-FIC.SP=90");
+    for (from, to) in [("gain = 1", "gain = 1, setpoint_limits = [0, 60]"), ("[0, 60]", "[0, 95]")]
+    {
+        skid.plant.supervisor.stop_all(Duration::ZERO);
+        skid.edit(from, to);
+        skid.site().ok(&format!("{APPLY} --stopped"));
+        skid.plant.supervisor.start_all().unwrap();
+        skid.site().wait_for_health("healthy");
+    }
+    let value = skid.site().value("T-FIC.SP");
+    baton_known::still_fails("a-second-stopped-revision-revives-a-value", "is back", || {
+        assert_eq!(value, 60.0, "the value that did not fit is back")
+    });
+}
