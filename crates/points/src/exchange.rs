@@ -119,6 +119,8 @@ pub enum Notice {
     Spent(BTreeSet<(PointId, KeyId)>),
     /// Ask every copy for its [`Testimony`].
     WantWitnesses(Stamp),
+    /// That copy has asked for ours by the point plane.
+    Summons(CopyId, Stamp),
     /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings.
     Refreshed(Epoch),
     /// The same, for the writes that these copies helped to save. They are not yet a majority.
@@ -164,6 +166,8 @@ pub enum Request {
     Halted(Stamp),
     /// A copy's answer to a [`Notice::WantWitnesses`].
     Testimony(CopyId, Testimony),
+    /// Our answer to that copy's [`Notice::Summons`].
+    Testify(CopyId, Testimony),
     /// What the network can spare has changed.
     Room(baton_wire::Room),
     /// A gateway has said how an action ended.

@@ -8,7 +8,7 @@ use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
 use crate::stream::{Delivery, Mark, Receipt};
-use crate::{Landmarks, Position, Standing};
+use crate::{Landmarks, Position, Standing, Testimony};
 
 /// Everything that one node has to say to another at one moment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -86,6 +86,10 @@ pub(crate) enum Part {
     WantAge { asked: Stamp, register: Register },
     /// Only that release answers so.
     Age { register: Register, age: WriteAge },
+    /// From a copy that has yet to get a write's witnesses by the lease plane.
+    WantWitnesses(Stamp),
+    /// The answer.
+    Testimony(Box<Testimony>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -253,7 +253,11 @@ impl Driver {
                 HaltAnswer::Echo(stamp) => self.asking.note_stamp(id, copy, stamp),
                 HaltAnswer::Done => self.request(Request::Halted(id)),
             },
-            (NodeId::Copy(copy), Message::WantWitnesses(asked)) => self.testify(now, copy, asked),
+            (NodeId::Copy(copy), Message::WantWitnesses(asked)) => {
+                if let Some(testimony) = self.testimony(now.local, asked) {
+                    self.tell_copy(now, copy, Message::Testimony(testimony));
+                }
+            }
             (NodeId::Copy(copy), Message::Testimony(it)) => {
                 self.request(Request::Testimony(copy, it))
             }
@@ -310,6 +314,11 @@ impl Driver {
             Notice::WantWitnesses(asked) => {
                 for copy in self.line.roster().copy_ids() {
                     self.tell_copy(now, copy, Message::WantWitnesses(asked));
+                }
+            }
+            Notice::Summons(copy, asked) => {
+                if let Some(testimony) = self.testimony(now.local, asked) {
+                    self.request(Request::Testify(copy, testimony));
                 }
             }
             Notice::Spent(keys) => self.taking.spent = keys,
@@ -428,11 +437,10 @@ impl Driver {
     }
 
     /// A copy that is starting cannot yet say what its earlier lives may have done.
-    fn testify(&mut self, now: Now, to: CopyId, asked: Stamp) {
-        let Some(time) = self.elector.drive_time(now.local) else { return };
+    fn testimony(&self, now: LocalTime, asked: Stamp) -> Option<Testimony> {
+        let time = self.elector.drive_time(now)?;
         let obeyed = self.tasks.iter().map(|task| task.obeyed).collect();
-        let testimony = Testimony { asked, time, is_surviving: self.elector.has_token(), obeyed };
-        self.tell_copy(now, to, Message::Testimony(testimony));
+        Some(Testimony { asked, time, is_surviving: self.elector.has_token(), obeyed })
     }
 
     /// That may be this one.

@@ -161,7 +161,10 @@ impl Replica {
         heard: &[Option<(Stamp, Duration)>],
     ) -> Result<Ticket, Error> {
         self.take_input(now);
-        let Self { cx, writes, survivor, .. } = self;
+        let Self { cx, writes, survivor, disk, .. } = self;
+        if cx.is_surviving() && cx.log.status().loss.is_some() {
+            survivor.follow(disk.remembered()[cx.me.index()].into());
+        }
         let mut write = write.into();
         writes::check(&cx.line, &write.values)?;
         let (halt, deadline) = (self.halts.find(cx, &mut write), write.deadline);

@@ -84,6 +84,8 @@ impl Replica {
             }
             Part::Page { stream, delivery } => self.take_page(stream, &delivery),
             Part::Newest { stream, mark } => self.take_newest(stream, mark),
+            Part::WantWitnesses(asked) => cx.effects.notify(Notice::Summons(from, asked)),
+            Part::Testimony(it) => self.writes.hearings.hear(cx, from, &it),
             Part::WantAge { .. } | Part::Age { .. } => {}
             Part::Report { .. } | Part::Remembered { .. } | Part::Unheard => {
                 cx.effects.report(Event::Misfit(from.into()))
@@ -135,6 +137,7 @@ impl Replica {
             Request::Revised => cx.revisions.note_driver_revised(),
             Request::RaiseCeiling(to) => self.ceiling.raise(cx, to),
             Request::Testimony(from, it) => self.writes.hearings.hear(cx, from, &it),
+            Request::Testify(to, it) => cx.link.send(to, Part::Testimony(it.into())),
             Request::Halted(id) => self.halts.note_done(id),
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);

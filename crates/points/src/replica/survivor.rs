@@ -44,7 +44,7 @@ struct Uncommitted {
 /// What lasts as long as the token.
 #[derive(Clone, Debug, Default)]
 struct Term {
-    /// The gateways' states have taken the log up to here, so our writes come later.
+    /// The gateways' states, or a disk that we have lost, had the log up to here, so our writes come later.
     follows: LogPosition,
     /// Each point's last write by a client, with its date.
     clients: BTreeMap<PointId, (Serial, Option<Issued>)>,
@@ -85,6 +85,11 @@ impl Survivor {
 
     pub fn points(&self) -> usize {
         self.overlay.len()
+    }
+
+    /// The entries up to here were saved before our next write, though we may lack them.
+    pub fn follow(&mut self, position: LogPosition) {
+        self.term.follows = self.term.follows.max(position);
     }
 
     /// Control has carried out these halts.
@@ -241,7 +246,7 @@ impl Survivor {
         cx: &mut Context,
         Writes { through, settings, .. }: Writes,
     ) {
-        self.term.follows = self.term.follows.max(through);
+        self.follow(through);
         let mut merges = BTreeMap::new();
         let settings = settings
             .into_iter()

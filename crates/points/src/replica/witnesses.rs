@@ -10,6 +10,7 @@ use baton_log::{Operation, Register, Request};
 use baton_model::{CopyId, DriveTime, Gateways, LocalTime, Stamp, Witnesses};
 
 use super::context::Context;
+use crate::message::Part;
 use crate::{Error, Notice, Testimony, Ticket};
 
 /// Questions travel on the leases' sockets, so writes that come closer together than this share one.
@@ -118,6 +119,14 @@ impl Hearings {
         }
         let stamp = Stamp::new(cx.boot, cx.now.local);
         self.asked_at = Some(cx.now.local);
+        // Either plane alone may be cut, so a repeat goes by both.
+        if self
+            .open
+            .values()
+            .any(|it| it.asked.and_then(|it| stamp.since(it)) >= Some(REPEAT_AFTER))
+        {
+            cx.others().for_each(|peer| cx.link.send(peer, Part::WantWitnesses(stamp)));
+        }
         self.open.values_mut().for_each(|it| _ = it.asked.get_or_insert(stamp));
         cx.effects.notify(Notice::WantWitnesses(stamp));
     }

@@ -149,6 +149,13 @@ fn such_a_write_is_saved_without_a_copy_or_without_the_gateways_and_a_stop_witho
 }
 
 #[test]
+fn such_a_write_is_saved_at_a_copy_whose_lease_plane_is_cut_off() {
+    let mut story = on_the_lease_plane(unsaved_halts::running());
+    story.part(&[B], &[A, C, G1, G2]);
+    lift_at(&mut story, B);
+}
+
+#[test]
 fn a_write_that_waits_for_its_witnesses_does_not_land_after_the_next_halt() {
     let mut story = unsaved_halts::running();
     story.kill(&[C]);

@@ -104,6 +104,16 @@ fn a_restarted_survivors_write_replaces_one_that_only_its_disk_remembers() {
     assert!(replaces_what_it_once_showed(|story| story.restart(&[C])));
 }
 
+#[test]
+fn a_survivors_write_replaces_one_that_it_has_lost_if_a_gateway_remembers_how_far_its_disk_had_come()
+ {
+    assert!(replaces_what_it_once_showed(|story| {
+        story.reconnect();
+        story.wait(2_000);
+        story.restart_with(C, Damage::Empty);
+    }));
+}
+
 /// The two that were away might as well have saved it after the survivor's.
 #[test]
 fn a_survivors_write_gives_way_to_one_that_it_showed_and_then_lost_with_its_disk() {
