@@ -10,6 +10,7 @@
 //! lines/LINE/public-keys.toml
 //! lines/LINE/api-tokens.toml
 //! lines/LINE/revision           the newest that was applied, as the plant's key signed it
+//! lines/LINE/floor              an epoch above which its gateways start, if a token has needed one
 //! lines/LINE/NODE/node.key      secret; only that node's host needs this directory
 //! lines/LINE/NODE/tls.pem       secret; a copy's key and certificate, if it speaks TLS
 //! lines/LINE/NODE/changes/      a copy's record of who changed what
@@ -122,6 +123,11 @@ impl LineDir {
     /// The digests of the bearer tokens that its copies accept.
     pub fn api_tokens(&self) -> PathBuf {
         self.0.join("api-tokens.toml")
+    }
+
+    /// An epoch above which its gateways start.
+    pub fn floor(&self) -> PathBuf {
+        self.0.join("floor")
     }
 
     /// The directory of one of its nodes.

@@ -434,5 +434,12 @@ fn write_files(
             write_file(&line_dir, file)?;
         }
     }
+    let plant = baton_files::layout::PlantDir::new(dir);
+    if let Some(records) = crate::arbiter::records_of(&plant, &file.line.name) {
+        files::create_dir(&records)?;
+        RevisionFile::new(&records)
+            .save(signed)
+            .context("cannot tell the arbiter of the revision")?;
+    }
     Ok(())
 }

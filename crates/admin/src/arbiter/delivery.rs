@@ -52,6 +52,7 @@ pub async fn request(
             let gateways = status.gateways.into_iter().map(|it| it.name);
             return Ok(Request {
                 petition,
+                revision: Some(status.revision),
                 names: [status.copy].into_iter().chain(gateways).collect(),
             });
         }

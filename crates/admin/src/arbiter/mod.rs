@@ -5,12 +5,16 @@
 //! need no key, so both papers can be carried as files.
 
 mod delivery;
+mod floor;
 mod signing;
 
 pub use baton_lease::{Petition, Token};
 pub use delivery::{await_gateway, deliver, request};
+pub use floor::note_token;
+pub(crate) use floor::raise_floor;
 use serde::{Deserialize, Serialize};
-pub use signing::{Arbiter, Proposal, Risk};
+pub use signing::{Arbiter, Proposal};
+pub(crate) use signing::{records_of, succeed_a_line};
 
 /// A petition, which knows nodes only by their seats, with the names that its survivor has for them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,4 +24,6 @@ pub struct Request {
     /// That of the survivor, and then those of its gateways in the order of their seats. The API itself gives none.
     #[serde(default)]
     names: Vec<String>,
+    /// The revision that the survivor runs. Nor does the API give this.
+    revision: Option<u64>,
 }

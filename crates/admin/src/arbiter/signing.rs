@@ -6,28 +6,27 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_files::layout::PlantDir;
-use baton_files::provision;
+use baton_files::{load, provision};
 use baton_lease::{Petition, Tally, Terms, Token};
 use baton_model::{Epoch, GatewayId, Line, NodeId};
 use baton_wire::ArbiterKey;
 use serde_json::json;
 
-use super::Request;
+use super::{Request, floor};
 use crate::files;
 
 /// A request is not signed, so whoever carries it can alter it. Honestly it is ahead of the arbiter's
 /// count only if records were lost. This many generations can be wasted thousands of times over.
 const MOST_UNCOUNTED_GENERATIONS: u32 = 16;
 
-/// Hourly tokens take over a day to use so many.
-const FEW_TOKENS: u64 = 32;
-
 /// The arbiter of one plant. It needs its own directory and the lines' configuration, and no more.
 pub struct Arbiter {
+    dir: PathBuf,
     plant: PlantDir,
     key: ArbiterKey,
     /// An epoch that the operator has seen the line reach.
     confirmed: Epoch,
+    accepts_old_revision: bool,
 }
 
 /// A petition that has been checked against the arbiter's own copy of the line's configuration.
@@ -40,17 +39,6 @@ pub struct Proposal {
     pub left_out: Vec<String>,
 }
 
-/// How a token could let a gateway's epoch fall.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Risk {
-    /// No gateway has been driven since it started, so its era rests on their disks.
-    RestsOnDisks,
-    /// Its era has room for only so many more.
-    FewLeft(u64),
-    /// It is in a generation that no fence has reached. A majority that has not heard of it stays below it.
-    OpensGeneration,
-}
-
 impl Arbiter {
     /// The arbiter whose key lies under `dir`.
     pub fn open(dir: &Path) -> Result<Self> {
@@ -61,7 +49,13 @@ impl Arbiter {
              with `baton arbiter request` and `baton arbiter deliver`",
             plant.arbiter_key().display()
         );
-        Ok(Self { key: provision::arbiter(&plant)?, plant, confirmed: Epoch::NONE })
+        Ok(Self {
+            key: provision::arbiter(&plant)?,
+            dir: dir.into(),
+            plant,
+            confirmed: Epoch::NONE,
+            accepts_old_revision: false,
+        })
     }
 
     /// Takes the operator's word that the line has reached this epoch, whatever the records say.
@@ -69,10 +63,15 @@ impl Arbiter {
         Self { confirmed: epoch.unwrap_or_default(), ..self }
     }
 
+    /// Says whether a survivor may drive though it has missed a revision.
+    pub fn accepting_old_revision(self, accepts_old_revision: bool) -> Self {
+        Self { accepts_old_revision, ..self }
+    }
+
     /// Checks a petition. A token is safe because *every* gateway co-signs its leases, so a gateway
     /// may be missing only if the operator has named it as `isolated`.
     pub fn consider(&self, request: Request, isolated: &[String]) -> Result<Proposal> {
-        let Request { mut petition, names } = request;
+        let Request { mut petition, names, revision } = request;
         let line = self.line_of(&petition)?;
         let survivor = line.copies.get(petition.survivor.index());
         let survivor = survivor.context("the request is from no copy of this line")?.name.clone();
@@ -90,6 +89,18 @@ impl Arbiter {
             "{survivor} or one of its gateways has not heard that the line's copies have changed. Give its host the \
              line's present directory, restart it, and ask again"
         );
+
+        let dir = self.plant.line(&line.name);
+        let deeds =
+            [dir.path(), &grants(&self.plant, &line.name)].map(|it| load::deed_in(&dir, it));
+        let applied = deeds.iter().flatten().map(|it| it.revision.number()).max().unwrap_or(0);
+        if let Some(old) = revision.filter(|&it| it < applied && !self.accepts_old_revision) {
+            bail!(
+                "{survivor} runs revision {old}, but revision {applied} has been applied, so it would drive by old \
+                 logic and wiring. Give its host the line's present directory, restart it, and ask again; or \
+                 give --accept-old-revision"
+            );
+        }
 
         let ours = petition.gateways.iter().map(|it| line.name_of(it));
         ensure!(
@@ -121,7 +132,7 @@ impl Arbiter {
     /// Signs a token in an epoch above that of every earlier token of this line that can have been used.
     pub fn sign(&self, proposal: &Proposal, duration: Duration, reseed: bool) -> Result<Token> {
         let _turn = self.take_turn()?;
-        let grants = self.grants(proposal.line());
+        let grants = grants(&self.plant, proposal.line());
         let terms = self.terms(proposal, duration, reseed)?;
         // Counted before it is signed: a crash can skip a number, but never repeat one.
         let record = json!({
@@ -131,18 +142,15 @@ impl Arbiter {
             "terms": terms,
         });
         files::write_json(&record_of(&grants, terms.number), &record)?;
+        if terms.epoch.opens_generation() {
+            floor::note(&self.dir, proposal.line(), terms.epoch)?;
+        }
         Ok(terms.sign(|text| self.key.sign(text).into()))
     }
 
-    /// What the operator should know before the next token is signed for this proposal.
-    pub fn risks(&self, proposal: &Proposal) -> Result<Vec<Risk>> {
-        let epoch = self.terms(proposal, Duration::ZERO, false)?.epoch;
-        if epoch.generation() > proposal.petition.fence.generation() {
-            return Ok(vec![Risk::OpensGeneration]);
-        }
-        let undriven = (!proposal.petition.is_any_driven).then_some(Risk::RestsOnDisks);
-        let few = Some(epoch.tokens_left()).filter(|&left| left < FEW_TOKENS).map(Risk::FewLeft);
-        Ok(undriven.into_iter().chain(few).collect())
+    /// Whether the next token for this proposal would open a generation.
+    pub fn opens_generation(&self, proposal: &Proposal) -> Result<bool> {
+        Ok(self.terms(proposal, Duration::ZERO, false)?.epoch.opens_generation())
     }
 
     fn terms(&self, proposal: &Proposal, duration: Duration, reseed: bool) -> Result<Terms> {
@@ -152,7 +160,8 @@ impl Arbiter {
 
     /// Our last token, unless the request is too far ahead of it to be believed.
     fn tally_for(&self, petition: &Petition) -> Result<Tally> {
-        let tally @ Tally { number: counted, .. } = tally(&self.grants(&petition.line))?;
+        let Tally { number, epoch } = tally(&grants(&self.plant, &petition.line))?;
+        let counted = number.max(load::floor(&self.plant.line(&petition.line)).generation());
         let believed = counted.max(self.confirmed.generation()) + MOST_UNCOUNTED_GENERATIONS;
         ensure!(
             petition.generation() <= believed,
@@ -162,11 +171,11 @@ impl Arbiter {
             petition.line,
             petition.generation(),
         );
-        Ok(tally)
+        Ok(Tally { number: counted, epoch })
     }
 
     fn line_of(&self, petition: &Petition) -> Result<Line> {
-        let line = baton_files::load::line_unverified(&self.plant.line(&petition.line))?;
+        let line = load::line_unverified(&self.plant.line(&petition.line))?;
         ensure!(line.name == petition.line, "the request is for another plant's line");
         Ok(line)
     }
@@ -176,10 +185,26 @@ impl Arbiter {
         turn.lock().context("cannot lock the arbiter's directory")?;
         Ok(turn)
     }
+}
 
-    fn grants(&self, line: &str) -> PathBuf {
-        self.plant.arbiter().join("grants").join(line)
+/// Has a new line's epochs, and its tokens', begin above those of the line whose place it takes.
+pub(crate) fn succeed_a_line(plant: &PlantDir, line: &str) -> Result<()> {
+    let epoch = floor::by_date(SystemTime::now());
+    // The arbiter's directory may be carried off without the line's files.
+    if let Some(records) = records_of(plant, line) {
+        let record = record_of(&records, epoch.generation());
+        files::write_json(&record, &json!({ "terms": { "epoch": epoch } }))?;
     }
+    floor::raise_floor(&plant.line(line), epoch)
+}
+
+/// Where the arbiter keeps its records of a line, if its key is in this plant.
+pub(crate) fn records_of(plant: &PlantDir, line: &str) -> Option<PathBuf> {
+    plant.arbiter_key().exists().then(|| grants(plant, line))
+}
+
+fn grants(plant: &PlantDir, line: &str) -> PathBuf {
+    plant.arbiter().join("grants").join(line)
 }
 
 impl Proposal {
@@ -243,7 +268,7 @@ mod tests {
             newest,
             stamps,
             fence: Epoch::NONE,
-            is_any_driven: false,
+            are_driven: false,
             gateways: Default::default(),
             voters: 0,
         }
@@ -251,7 +276,11 @@ mod tests {
 
     fn named(petition: Petition) -> Request {
         let gateways = petition.gateways.iter().map(|it| format!("g{}", it.0 + 1));
-        Request { names: ["b".into()].into_iter().chain(gateways).collect(), petition }
+        Request {
+            names: ["b".into()].into_iter().chain(gateways).collect(),
+            petition,
+            revision: None,
+        }
     }
 
     #[test]
@@ -261,6 +290,7 @@ mod tests {
         let is_signed = |names: &str| {
             let request = Request {
                 petition: petition.clone(),
+                revision: None,
                 names: names.split(' ').map(String::from).collect(),
             };
             Arbiter::open(dir.path()).unwrap().consider(request, &["g1".into()]).is_ok()
@@ -287,53 +317,76 @@ mod tests {
 
     const FENCE: Epoch = Epoch(8_201);
 
-    fn in_an_era(is_any_driven: bool) -> Petition {
-        Petition { fence: FENCE, is_any_driven, ..petition(&[0, 1, 2, 3], FENCE) }
+    fn in_an_era(are_driven: bool) -> Petition {
+        Petition {
+            fence: FENCE,
+            are_driven,
+            gateways: baton_model::Gateways::first(4),
+            ..petition(&[0, 1, 2, 3], FENCE)
+        }
     }
 
-    fn risks(dir: &TempDir, petition: Petition) -> Vec<Risk> {
-        let arbiter = Arbiter::open(dir.path()).unwrap();
-        arbiter.risks(&arbiter.consider(named(petition), &[]).unwrap()).unwrap()
+    fn noted(dir: &TempDir) -> Epoch {
+        load::floor(&PlantDir::new(dir.path()).line("line-01"))
     }
 
     #[test]
-    fn tokens_stay_in_their_era_though_gateways_have_just_started_or_are_left_out_or_they_reseed() {
+    fn tokens_for_gateways_that_are_all_at_work_stay_in_their_era_though_they_reseed() {
         let dir = plant();
         let arbiter = Arbiter::open(dir.path()).unwrap();
         let reseed = |proposal| arbiter.sign(&proposal, Duration::from_secs(60), true);
         let tokens = [
             grant(&dir, in_an_era(true), &[]),
-            grant(&dir, in_an_era(false), &[]),
-            grant(&dir, in_an_era(true), &["g4".into()]),
             arbiter.consider(named(in_an_era(true)), &[]).and_then(reseed),
         ];
-        let epochs = tokens.map(|token| token.unwrap().terms.epoch);
+        let [first, second] = tokens.map(|token| token.unwrap().terms.epoch);
+        assert!(FENCE < first && first < second && second < FENCE.next_era());
+        assert_eq!(noted(&dir), Epoch::NONE);
+    }
+
+    #[test]
+    fn a_token_opens_a_noted_generation_if_a_gateway_is_undriven_or_left_out_or_its_era_is_full() {
+        let dir = plant();
+        let full = Petition { fence: Epoch(8_192).rounds_later(1_023), ..in_an_era(true) };
+        let cases =
+            [(in_an_era(false), vec![]), (in_an_era(true), vec!["g4".into()]), (full, vec![])];
+        for (number, (petition, isolated)) in (1..).zip(cases) {
+            let epoch = grant(&dir, petition, &isolated).unwrap().terms.epoch;
+            assert_eq!([epoch, noted(&dir)], [Epoch::of_token(number, CopyId(1)); 2]);
+            // The note alone keeps the count.
+            fs::remove_dir_all(dir.path().join("arbiter/grants")).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_token_that_was_signed_elsewhere_is_noted_in_every_share_unless_it_was_altered() {
+        let dir = tempfile::tempdir().unwrap();
+        let manifest = init(dir.path(), &PlantOptions::default(), Path::new("baton")).unwrap();
+        let token = grant(&dir, in_an_era(false), &[]).unwrap();
+        fs::remove_file(PlantDir::new(dir.path()).line("line-01").floor()).unwrap();
+        crate::init::split_by_host(dir.path(), manifest, Path::new("baton")).unwrap();
+
+        let mut altered = token.clone();
+        altered.terms.epoch = Epoch::of_token(9, CopyId(1));
+        assert!(floor::note_token(dir.path(), &altered).is_err());
+        floor::note_token(dir.path(), &token).unwrap();
+        let shares = crate::init::folders_of_hosts(dir.path()).0;
+        let floors = shares.iter().map(|it| load::floor(&PlantDir::new(it).line("line-01")));
+        assert_eq!(Vec::from_iter(floors.chain([noted(&dir)])), [token.terms.epoch; 8]);
+    }
+
+    #[test]
+    fn an_arbiter_without_the_floor_of_a_remade_line_signs_above_it() {
+        let dir = plant();
+        let plant = PlantDir::new(dir.path());
+        succeed_a_line(&plant, "line-01").unwrap();
+        let first = noted(&dir).next_era();
+        fs::remove_file(plant.line("line-01").floor()).unwrap();
         assert!(
-            epochs.is_sorted_by(|a, b| a < b) && FENCE < epochs[0] && epochs[3] < FENCE.next_era()
+            grant(&dir, petition(&[0, 1, 2, 3], Epoch::NONE), &[]).unwrap().terms.epoch > first
         );
     }
 
-    #[test]
-    fn the_arbiter_warns_of_a_token_that_rests_on_disks_or_has_no_era() {
-        let dir = plant();
-        assert_eq!(risks(&dir, in_an_era(true)), []);
-        assert_eq!(risks(&dir, in_an_era(false)), [Risk::RestsOnDisks]);
-        assert_eq!(risks(&dir, petition(&[0, 1, 2, 3], FENCE)), [Risk::OpensGeneration]);
-    }
-
-    #[test]
-    fn the_arbiter_warns_before_an_era_is_full_and_then_still_signs() {
-        let dir = plant();
-        let after =
-            |rounds| Petition { fence: Epoch(8_192).rounds_later(rounds), ..in_an_era(true) };
-        assert_eq!(risks(&dir, after(990)), []);
-        assert_eq!(risks(&dir, after(991)), [Risk::FewLeft(31)]);
-        assert_eq!(risks(&dir, after(1_022)), [Risk::FewLeft(0)]);
-        assert_eq!(risks(&dir, after(1_023)), [Risk::OpensGeneration]);
-        assert!(grant(&dir, after(1_023), &[]).unwrap().terms.epoch.opens_generation());
-    }
-
-    /// Releases before floors opened a generation for any gateway that had just started, and the first had no eras.
     #[test]
     fn a_token_is_above_a_generation_in_the_records_of_an_earlier_release() {
         let last = Epoch::of_token(3, CopyId(2));
@@ -342,7 +395,6 @@ mod tests {
             let grants = dir.path().join("arbiter/grants/line-01");
             files::create_dir(&grants).unwrap();
             files::write_json(&record_of(&grants, 3), &json!({ "terms": terms })).unwrap();
-            assert_eq!(risks(&dir, in_an_era(false)), [Risk::OpensGeneration]);
             let Terms { number, epoch, .. } = grant(&dir, in_an_era(false), &[]).unwrap().terms;
             assert!(number == 4 && epoch > last && epoch.is_token());
         }

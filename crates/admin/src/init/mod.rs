@@ -169,7 +169,11 @@ impl LineFile {
         files::write_public(&line_dir.config(), text.as_bytes())?;
         files::write_sources(&line_dir, line)?;
         provision::line(&line_dir, line, signers, token)?;
-        if saved.is_empty() { Ok(()) } else { provision::saved_values(&line_dir, saved) }
+        if saved.is_empty() {
+            return Ok(());
+        }
+        crate::arbiter::succeed_a_line(plant, &line.name)?;
+        provision::saved_values(&line_dir, saved)
     }
 }
 

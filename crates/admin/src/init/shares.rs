@@ -12,10 +12,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use baton_files::disk::RevisionFile;
 use baton_files::layout::{LineDir, PlantDir};
+use baton_files::load;
 use baton_model::Line;
 
-use crate::files;
 use crate::manifest::{Kind, Manifest, Process};
+use crate::{arbiter, files};
 
 const SHARES: &str = "hosts";
 const FIRST_DISKS: &str = "first-start";
@@ -102,6 +103,7 @@ pub(crate) fn copy_line_files(from: &LineDir, to: &LineDir) -> Result<()> {
     if let Some(revision) = RevisionFile::new(from.path()).load() {
         RevisionFile::new(to.path()).save(&revision)?;
     }
+    arbiter::raise_floor(to, load::floor(from))?;
     fs::copy(from.config(), to.config())?;
     files::write_sources(to, &Line::load(from.config())?)?;
     fs::copy(from.public_keys(), to.public_keys())?;

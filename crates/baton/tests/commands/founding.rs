@@ -73,6 +73,9 @@ fn a_line_that_grows_by_the_runbook_moves_nothing_and_keeps_its_lock_outs() {
 
     plant.site.ok("set T-FEED.CMD=1");
     wait_for(&plant.site, "T-FEED.CMD", 0.0);
+    // A device with `turn` would refuse any other. The old line has had no token, and so no second generation.
+    let first = eventually(|| plant.commands("g1").into_iter().next().ok_or("a command".into()));
+    assert!(baton_model::Epoch(first.0).generation() > 0, "it is not above the old line's epochs");
     for (point, value) in
         [("T-TIC.SP", 65.0), ("T-FEED.TRIP", 1.0), ("T-PUMP.TRIP", 3.0), ("T-HIC.MODE", 0.0)]
     {

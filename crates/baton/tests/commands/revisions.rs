@@ -463,9 +463,8 @@ fn a_blank_gateway_that_hears_only_a_survivor_is_driven_by_the_newest_map() {
     wait_for_heat(heater);
 }
 
-// Limit: a-survivor-drives-a-forgotten-revision
 #[test]
-fn a_survivor_drives_an_old_revision_only_if_its_gateways_have_forgotten_the_new_one_too() {
+fn a_survivor_drives_an_old_revision_only_on_the_operators_word() {
     for (emptied, driven) in [(&["g1"][..], 2), (&["g1", "g2"], 1)] {
         let plant = Plant::start("");
         let first = fs::read(plant.site.path(FILE)).unwrap();
@@ -480,7 +479,12 @@ fn a_survivor_drives_an_old_revision_only_if_its_gateways_have_forgotten_the_new
             it if text(it.stdout.clone()).contains(&format!("runs revision {driven}")) => Ok(()),
             it => Err(format!("{it:?}")),
         });
-        plant.site.ok("arbiter grant plant --survivor c --yes");
+        let mut grant = String::from("arbiter grant plant --survivor c --yes");
+        if driven == 1 {
+            plant.site.fails(&grant, "c runs revision 1, but revision 2 has been applied");
+            grant += " --accept-old-revision";
+        }
+        plant.site.ok(&grant);
         plant.wait_for_command("g1", "c");
         plant.wait_until_obeyed("g1", if driven == 2 { &[1, 2] } else { &[1, 2, 1] });
     }

@@ -7,12 +7,12 @@ mod neighbours;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use baton_model::{Declined, Deed, Line, NodeId, Release, Signed};
+use baton_model::{Declined, Deed, Epoch, Line, NodeId, Release, Signed};
 use baton_wire::{Keyring, NodeKey, PublicKeys};
 
 pub use self::edits::check_applied;
 pub use self::neighbours::check_devices;
-use crate::disk::{RevisionFile, read_secret, read_text};
+use crate::disk::{RevisionFile, checked, read_secret, read_text};
 use crate::layout::LineDir;
 use crate::tls;
 use crate::tokens::ApiTokens;
@@ -34,6 +34,12 @@ pub fn file(dir: &LineDir) -> Result<(String, Line)> {
             Ok((revision.text().into(), revision.line()?))
         }
     }
+}
+
+/// The epoch above which the line's gateways start. Most lines have none.
+pub fn floor(dir: &LineDir) -> Epoch {
+    let epoch = checked::read(&dir.floor()).and_then(|text| text.parse().ok()).map(Epoch);
+    epoch.filter(|it| it.generation() <= Epoch::LAST_GENERATION).unwrap_or_default()
 }
 
 /// The revision that `folder` has of the line in `dir`. An earlier line of that name may have left one of its own there.
@@ -110,6 +116,7 @@ pub fn keys(dir: &LineDir, line: &Line, us: NodeId) -> Result<Keyring> {
         })
 }
 
-fn public_keys(dir: &LineDir) -> Result<PublicKeys> {
+/// Whom the line's nodes trust.
+pub fn public_keys(dir: &LineDir) -> Result<PublicKeys> {
     read_text(&dir.public_keys(), PublicKeys::from_text)
 }

@@ -18,6 +18,8 @@ pub(super) struct Inquiry {
     next_ask: LocalTime,
     /// The fence on its disk or in its log, unless both are lost.
     found: Option<Epoch>,
+    /// The epoch that its share says to start above.
+    noted: Epoch,
     /// Whether its machine has rebooted, or its log has been lost or put back, since its last life.
     was_interrupted: bool,
     answers: BTreeMap<CopyId, Recollection>,
@@ -36,6 +38,7 @@ impl Inquiry {
             silent_until: now.patient + silence,
             next_ask: now.local,
             found,
+            noted: Epoch::NONE,
             was_interrupted: false,
             answers: BTreeMap::new(),
             siblings: BTreeMap::new(),
@@ -71,7 +74,7 @@ impl Inquiry {
     /// Before a line's first election there is no era for a token to be in, and so no floor.
     fn floor(&self, token: Epoch) -> Option<Epoch> {
         let newest = self.promised().filter(|_| self.is_ready)?;
-        let newest = newest.max(self.found.unwrap_or_default()).max(token);
+        let newest = newest.max(self.found.unwrap_or_default()).max(token).max(self.noted);
         Some(if newest == Epoch::NONE { newest } else { newest.next_era() })
     }
 
@@ -120,6 +123,13 @@ impl Gate {
     /// More than our process has restarted: the log may lack its end. Call this before any other input.
     pub fn handle_interruption(&mut self) {
         self.inquiry.as_mut().expect("the log is read at the start").was_interrupted = true;
+    }
+
+    /// Our share says that an earlier life may have obeyed this epoch. It is no fence, since a lower token may be in
+    /// use. Call this before any other input.
+    pub fn handle_noted(&mut self, epoch: Epoch) {
+        self.inquiry.as_mut().expect("the share is read at the start").noted = epoch;
+        self.sanity_limit.extend_to(epoch);
     }
 
     /// The lowest epoch in which a majority may command us, once we know it.

@@ -201,6 +201,11 @@ impl Gateway {
         self.is_blank = false;
     }
 
+    /// The share says that an earlier life may have obeyed this epoch. Call this before any other input.
+    pub fn handle_noted(&mut self, epoch: Epoch) {
+        self.gate.handle_noted(epoch);
+    }
+
     /// The log is sure that these were the latches of the last command that was obeyed.
     pub fn handle_logged_latches(&mut self, mut latches: Latches) {
         // A scan has room for all that are ours, whatever the log says.

@@ -117,6 +117,7 @@ impl DriveThread {
         if let Some(epoch) = log::last_epoch_obeyed(&self.log_dir, &self.node.line) {
             gateway.handle_logged(epoch);
         }
+        gateway.handle_noted(baton_files::load::floor(&self.node.line_dir));
         if let Some(latches) = logged_latches::read(&self.log_dir, &self.node.line, self.me) {
             gateway.handle_logged_latches(latches);
         }

@@ -1,0 +1,45 @@
+# A generation is noted in the shares
+
+**Choice.** A token opens a generation unless it covers every gateway and each has been driven since it started. The arbiter notes that generation in `lines/LINE/floor`, in the plant and in every share, before anybody has the token.
+A starting gateway's [floor](floors.md) is above the note. No gateway waits, and no message changed. This replaces rules 3, 4 and 7 of floors, and the two limits of [unaided starts](what-unaided-starts-cost.md).
+
+## The problem
+
+An epoch could fall at a gateway in two ways: a token below an era that a disk had forgotten, and a majority below a generation that a second lost disk had hidden.
+The simulator kept its storms away from both, and the model excused them. A token that left a gateway out could also be below an epoch that a rack had seen, which then refused every write.
+
+The proof that one order must fall is sound, but it assumes that the gateway reads the same bytes at both starts. It has a third source beside its data and its log: its share, which a person brings to every new host.
+
+## Options
+
+| Option | Closes | Costs |
+|---|---|---|
+| Tokens stay in their era, as before | majorities, mostly | A token falls after one image, or one empty disk beside a sibling that was away |
+| A gateway that cannot vouch for its disk waits for every copy or for [a pass](admitting-a-gateway.md) | all but an image with no sign | A person and a new step whenever a machine with the only gateway is replaced, token or no token. A seal, to see that a disk is old. New messages |
+| **The note travels with the share** | every empty or old disk, even with no sign | The share must be the present one |
+| A gateway refuses a generation until its share has the note | the same, with no trust in a person | A copy to every host in the middle of an outage, before any output |
+| Epochs from the date | all | G1 would rest on clocks |
+
+The waits were judged on paper, and by what they cost in release 0.1.0. Either would darken a line in ordinary repairs, to keep a number from falling where no two copies drive at once.
+
+## The model
+
+`eras` now checks with no excuse that no epoch falls, and that a token is above all that any gateway has obeyed. Each start may have any disk, and an old share or the present one.
+It holds in 472,247 states with one gateway and two tokens, and in the other bounds too. It breaks in 5 steps if an undriven gateway opens no generation, in 3 if one that is left out opens none, and in 8 without the note.
+
+**What remains,** in 8 steps: the disk *and* the share both lack the generation, and the majority has not heard of it. The product also needs the log to be gone, and the survivor and every sibling to be out of reach or to have forgotten.
+An image of a whole machine is such a case. So is an emptied disk on a host that kept its old share, which a wait could catch. `nobody_can_tell_whether_a_token_or_a_majority_came_first_at_a_gateway_whose_share_goes_back_too` tells both histories.
+For a host with an old share this trades one order for the other: a token after a blackout used to stay in its era, and needed no note.
+
+Two rules stopped mattering to G1, since every token is now above all. A starting copy need not add its ceiling to the word of a gateway that only a token has driven, so that code is gone. A reseed still opens a generation, but no check needs it to.
+
+## What was wrong at first
+
+- The model's first excuse looked at one restart. It fell in 10 steps, by an empty disk with the present share and then an old share. It now asks what the gateway still knows.
+- The note cannot be a fence, nor count as a token that was obeyed. Its token may never have been used, so a lower one may be driving, and control's state may be exact.
+
+## Cost
+
+- A majority follows a generation only once its log has saved a ceiling there. So after a token for a rebooted machine beside a dead copy, the restarted copy's lent vote no longer gives 30 s more of output. A second token does.
+  To let voters sign just above a token with no ceiling would let a blackout hide those epochs, so it was not built.
+- A token that is signed and never used takes the line to its generation at the next start of a gateway. That election waits for one saved entry.
