@@ -95,4 +95,4 @@ pub use witnesses::{DriveTime, Witnesses};
 /// What this crate decodes, for `checks/formats` to describe.
 #[derive(serde::Deserialize)]
 #[allow(dead_code, reason = "only its shape is used")]
-pub struct Encodings(revision::StoredDeed);
+pub struct Encodings(revision::StoredDeed, Meanings);

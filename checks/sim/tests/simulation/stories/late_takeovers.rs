@@ -1,5 +1,7 @@
 //! Takeovers that have little of their 2 s to spare. These stories read the gateways' logs, and excuse nothing.
 
+use baton_lease::Event;
+
 use super::*;
 
 const G4_LIMIT: Duration = ms(2_000);
@@ -426,4 +428,49 @@ fn a_deaf_successor_whose_request_runs_out_binds_its_voters_no_further() {
     story.wait(2_000);
     assert!(story.longest_wait_at(G2) < G4_LIMIT, "{:?}", story.longest_wait_at(G2));
     story.end();
+}
+
+fn distant_line(slow: NodeId) -> Story {
+    let mut story = Story::steady(Setup { gateways: 3, ..Setup::default() }, 0);
+    story.inject(Fault::Network(DISTANT));
+    story.inject(Fault::ClockRate(slow, -10));
+    story.wait(2_000);
+    story
+}
+
+/// The silence of a copy on such a clock, in milliseconds.
+const SLOW_SILENCE: u64 = 1_667;
+
+/// A copy starts, and completes a majority. The only election must be over before it can vote.
+#[track_caller]
+fn assert_elected_during_the_silence(mut story: Story, gateways: &[NodeId]) {
+    story.forget();
+    story.wait(SLOW_SILENCE);
+    let before = story.reports(|event| matches!(event, Event::Elected(..))).len();
+    story.wait(2_000);
+    assert_eq!([before, story.reports(|event| matches!(event, Event::Elected(..))).len()], [1, 1]);
+    assert!(gateways.iter().all(|&gateway| story.longest_wait_at(gateway) < G4_LIMIT));
+    story.end();
+}
+
+/// G3 answers B, but has obeyed nobody since it started. So B will take its ceiling as promised.
+#[test]
+fn a_starting_copy_names_its_ceiling_early_beside_a_gateway_that_cannot_bear_witness() {
+    baton_known::still_fails("a-starting-copy-backs-a-claimant-late", "[1, 2]", || {
+        let mut story = distant_line(B);
+        story.go_without(C);
+        story.kill(&[B]);
+        story.wait(1_500);
+        story.respawn(G3);
+        story.wait(3_000);
+        story.start(&[B]);
+        assert_elected_during_the_silence(story, &[G1, G2, G3]);
+    });
+}
+
+#[test]
+fn a_late_renewal_holds_up_no_successor_if_the_holder_dies_while_the_gateway_starts() {
+    baton_known::still_fails("a-starting-copy-backs-a-claimant-late", "Fence", || {
+        renewals_come_late(1, 1_300);
+    });
 }

@@ -72,9 +72,9 @@ fn a_recovered_disk_is_not_taken_for_an_old_one() {
     story.wait(200);
     story.restart_with(B, Damage::Empty);
     story.expect(B, Standing::Serving);
-    story.kill(&[A]);
+    story.go_without(A);
     story.restart(&[B]);
-    story.wait(3_000);
+    story.expect(B, Standing::Serving);
     assert_eq!(story.status(B).loss, None);
     story.end();
 }

@@ -97,3 +97,17 @@ fn a_sound_disk_is_not_taken_for_an_old_one_because_it_has_dropped_an_uncommitte
         story.end();
     });
 }
+
+#[test]
+fn gateways_with_new_disks_let_a_line_restart_without_a_copy_that_is_out_of_sync() {
+    let mut story = Story::driven(Setup::default());
+    for node in story.gateways() {
+        story.restart_with(node, Damage::Empty);
+        story.wait(3_000);
+    }
+    story.go_without(A);
+    story.restart(&[B, C, G1, G2]);
+    story.wait(8_000);
+    [B, C].into_iter().for_each(|it| _ = story.expect(it, Standing::Serving));
+    story.end();
+}
