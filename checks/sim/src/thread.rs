@@ -192,6 +192,7 @@ impl Machine {
         match self {
             Self::Driver { driver, leaving_since } => {
                 if driver.deadline() <= now.local {
+                    driver.set_time_of_day(t - Time(0));
                     driver.handle_timeout(now);
                 }
                 outbox.extend(std::iter::from_fn(|| driver.poll_effect()).map(Output::Driver));

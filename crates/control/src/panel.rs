@@ -8,8 +8,8 @@ use std::borrow::Cow;
 use std::cmp::Reverse;
 
 use baton_model::{
-    Alarm, Command, Condition, Line, Loop, Mode, Motor, PointId, PointKind, Priority, Program,
-    Stop, Target, as_shown,
+    Alarm, Backlog, Command, Condition, Journal, JournalEntry, Line, Loop, Mode, Motor, PointId,
+    PointKind, Priority, Program, Stop, Target, as_shown,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -249,7 +249,20 @@ impl<'a, R: Source> Panel<'a, R> {
     /// The latest changes of alarm state, newest first.
     pub fn journal(&self) -> Vec<JournalRow<'a>> {
         let Some(ring) = self.line.journal else { return Vec::new() };
-        let entries = crate::journal::entries(ring, |id| self.setting(id));
+        self.rows_of(ring.entries(|id| self.setting(id)))
+    }
+
+    /// The same, followed by what a survivor has yet to save.
+    pub fn journal_with(&self, mut unsaved: Backlog) -> Vec<JournalRow<'a>> {
+        let Some(ring) = self.line.journal else { return Vec::new() };
+        let mut entries = ring.entries(|id| self.setting(id));
+        unsaved.sift(&entries, &Vec::from_iter(self.line.alarms.iter().map(Alarm::key)));
+        entries.extend(Vec::from_iter(unsaved.after(&entries)));
+        entries.drain(..entries.len().saturating_sub(Journal::LENGTH as usize));
+        self.rows_of(entries)
+    }
+
+    fn rows_of(&self, entries: Vec<JournalEntry>) -> Vec<JournalRow<'a>> {
         let keys: Vec<_> = self.line.alarms.iter().map(Alarm::key).collect();
         let rows = entries.into_iter().rev().map(|entry| {
             let alarm = entry.position_in(&keys).map(|position| &self.line.alarms[position]);
@@ -261,7 +274,7 @@ impl<'a, R: Source> Panel<'a, R> {
                     self.text(it, Some(entry.value.into()))
                 }),
                 priority: alarm.map_or(Priority::Low, |it| it.priority),
-                state: entry.state,
+                state: AlarmState::from_repr(entry.state.into()).unwrap_or(AlarmState::Normal),
                 value: Some(entry.value).filter(|value| value.is_finite()),
                 forced: entry.is_forced,
             }

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use baton_model::{
-    Action, ActionId, Append, Copies, CopyId, DriveTime, Epoch, ForcePhase, Forces, GatewayId,
-    KeyId, LoggedCeiling, OpenBooks, Outcome, PointId, Reply, RevisionId, Stamp, Transition,
-    Writes,
+    Action, ActionId, AlarmChange, Append, Copies, CopyId, DriveTime, Epoch, ForcePhase, Forces,
+    GatewayId, KeyId, LoggedCeiling, OpenBooks, Outcome, PointId, Reply, RevisionId, Stamp,
+    Transition, Writes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -156,6 +156,8 @@ pub enum Request {
     Save(Reply),
     /// And these, until it sees them in the [books](Notice::Books).
     Append(Append),
+    /// These are for the alarm journal. They come once.
+    Journal(Vec<AlarmChange>),
     /// Control has brought the forces of these ids so far. It says so until it sees that in the table.
     Forces(Vec<(u32, ForcePhase)>),
     /// A survivor's control runs on these. They came with a gateway's state, and bear its position.

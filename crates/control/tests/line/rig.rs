@@ -11,8 +11,8 @@ use baton_control::{
     Aged, Journal, Latches, Readback, Sample, Section, Settings, State, Step, Stepped,
 };
 use baton_model::{
-    BootId, CopyId, Epoch, GatewayId, Halts, Io, Issued, Line, LocalTime, LogPosition, Mode,
-    PointId, PointKind, Setting, Stamp, Writer, Writes,
+    Alarm, Backlog, BootId, CopyId, Epoch, GatewayId, Halts, Io, Issued, Line, LocalTime,
+    LogPosition, Mode, PointId, PointKind, Setting, Stamp, Writer, Writes,
 };
 use baton_plant::{Options, Simulator, generate};
 
@@ -39,7 +39,8 @@ pub struct Rig {
     epoch: Epoch,
     gateways: Vec<Gateway>,
     settings: Vec<Settings>,
-    journal: Option<Journal>,
+    journal: Journal,
+    backlog: Backlog,
     /// Each point's last write in the log.
     saved: BTreeMap<PointId, Setting>,
     halts: Halts,
@@ -145,7 +146,8 @@ impl Rig {
             epoch: Epoch::NONE,
             gateways: ids.map(gateway).collect(),
             settings: Vec::new(),
-            journal: None,
+            journal: Journal::of(&line),
+            backlog: Backlog::default(),
             saved: BTreeMap::new(),
             halts: Halts::new(&line),
             halted: BTreeMap::new(),
@@ -293,15 +295,12 @@ impl Rig {
     pub fn take_over(&mut self) {
         self.epoch = self.epoch.next_for(CopyId(0));
         self.settings = self.sections.iter().map(Settings::new).collect();
-        self.journal = Journal::of(&self.line);
+        (self.journal, self.backlog) = (Journal::of(&self.line), Backlog::default());
         self.tell(&Writes::new(self.position(), self.saved.clone().into_iter().collect()));
-        if let Some(journal) = &mut self.journal {
-            journal.begin(self.line.alarms.iter().map(|alarm| {
-                let at = alarm.gateway.index();
-                self.settings[at].alarm_state(&self.sections[at], alarm)
-            }));
-            journal.resume();
-        }
+        self.journal.begin(self.line.alarms.iter().map(|alarm| {
+            let at = alarm.gateway.index();
+            self.settings[at].alarm_state(&self.sections[at], alarm)
+        }));
         self.computed.clear();
     }
 
@@ -359,7 +358,6 @@ impl Rig {
     }
 
     fn tell(&mut self, writes: &Writes) {
-        self.journal.iter_mut().for_each(|journal| journal.update(writes));
         for (settings, section) in self.settings.iter_mut().zip(&self.sections) {
             settings.update(section, &self.line.catalog, writes);
         }
@@ -380,9 +378,17 @@ impl Rig {
 
         let time = Duration::from_secs(1_800_000_000) + self.line.timing.cycle * self.cycles as u32;
         let mut replies = self.settings[at].unsaved(section, &next.state, &self.halts);
-        if let Some(journal) = &mut self.journal {
-            journal.note(section, &next.state, Some(time));
-            replies.extend(journal.enter(self.epoch).values);
+        let changes = self.journal.note(section, &next.state, Some(time));
+        if let Some(ring) =
+            self.line.journal.filter(|_| !changes.is_empty() || !self.backlog.is_empty())
+        {
+            let entered = ring.entries(|it| self.saved.get(&it).map_or(0.0, |it| it.value));
+            let keys = Vec::from_iter(self.line.alarms.iter().map(Alarm::key));
+            self.backlog.add(&entered, self.counter, changes);
+            self.backlog.sift(&entered, &keys);
+            let batch = self.backlog.next_batch(&entered, &keys).into_iter();
+            let values = batch.flat_map(|it| ring.values_of(it));
+            replies.extend(values.map(|(point, value)| (point, value, Default::default())));
         }
         let lines = section.unsaved_lines(&next.state, Some(time)).into_iter();
         lines.filter(|_| !self.loses_saves).for_each(|it| it.add_to(&mut self.books));

@@ -97,8 +97,7 @@ pub struct Driver {
     /// By gateway, whether it has been asked for its history in this life.
     is_asked: Vec<bool>,
     transfers: Transfers,
-    journal: Option<Journal>,
-    journal_repeats_at: LocalTime,
+    journal: Journal,
     books: OpenBooks,
     time_of_day: Option<Duration>,
     /// A reading of the clock by which we vouch for a dose's length, and our own time then.
@@ -154,7 +153,6 @@ impl Driver {
             is_asked: vec![false; line.gateways.len()],
             transfers: Transfers::new(boot),
             journal: Journal::of(&line),
-            journal_repeats_at: now.local,
             books: OpenBooks::default(),
             time_of_day: None,
             host_time: (Stamp::new(boot, now.local), now.local),
@@ -323,7 +321,6 @@ impl Driver {
             }
             Notice::Spent(keys) => self.taking.spent = keys,
             Notice::Refreshed(epoch) if epoch > self.currency.refreshed => {
-                self.journal.iter_mut().for_each(Journal::resume);
                 self.currency.note_refreshed(now.local, epoch);
                 self.has_work |= self.follows_a_survivor();
             }
@@ -409,7 +406,6 @@ impl Driver {
     }
 
     fn note_writes(&mut self, writes: &Writes) {
-        self.journal.iter_mut().for_each(|journal| journal.update(writes));
         self.chains.note_writes(writes);
         self.taking.note_writes(writes);
     }
@@ -530,7 +526,7 @@ impl Driver {
                         self.chains.note_step(gateway, now);
                     } else {
                         self.chains.note_commit(task, gateway, state);
-                        self.note_alarms(now, epoch, gateway, state);
+                        self.note_alarms(gateway, state);
                     }
                 }
                 states.last().into_iter().for_each(|state| self.report(now, epoch, gateway, state));
@@ -751,24 +747,11 @@ impl Driver {
         }
     }
 
-    /// The journal's next entry is not known until the point plane has brought the last.
-    fn note_alarms(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId, committed: &Named) {
-        let Some(journal) = &mut self.journal else { return };
-        journal.note(&self.tasks[gateway.index()].section, &committed.state, self.time_of_day);
-        if self.currency.refreshed < epoch {
-            return;
-        }
-        let mut entries = journal.enter(epoch);
-        if now >= self.journal_repeats_at {
-            self.journal_repeats_at = now + reporter::REPEAT_AFTER;
-            entries = journal.unsaved(epoch);
-        }
-        self.save(entries);
-    }
-
-    fn save(&mut self, reply: Reply) {
-        if !reply.values.is_empty() {
-            self.request(Request::Save(reply));
+    fn note_alarms(&mut self, gateway: GatewayId, committed: &Named) {
+        let section = &self.tasks[gateway.index()].section;
+        let changes = self.journal.note(section, &committed.state, self.time_of_day);
+        if !changes.is_empty() {
+            self.request(Request::Journal(changes));
         }
     }
 
@@ -826,12 +809,10 @@ impl Driver {
     }
 
     fn begin_journal(&mut self) {
-        if let Some(journal) = &mut self.journal {
-            journal.begin(self.line.alarms.iter().map(|alarm| {
-                let (section, settings) = self.tasks[alarm.gateway.index()].newest();
-                settings.alarm_state(section, alarm)
-            }));
-        }
+        self.journal.begin(self.line.alarms.iter().map(|alarm| {
+            let (section, settings) = self.tasks[alarm.gateway.index()].newest();
+            settings.alarm_state(section, alarm)
+        }));
     }
 
     fn request_for(&mut self, gateway: GatewayId, request: Request) {

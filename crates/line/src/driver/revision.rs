@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use baton_control::{Carry, Journal, Section, Settings, State};
-use baton_model::{CopyId, Epoch, GatewayId, Halts, Line, Now, OpenBooks, Transition, Writes};
+use baton_model::{CopyId, GatewayId, Halts, Line, Now, OpenBooks, Transition, Writes};
 use baton_points::Request;
 
 use super::chains::Chains;
@@ -22,7 +22,7 @@ pub struct DriverRevision {
     successors: Vec<Successor>,
     read_remotely: BTreeSet<GatewayId>,
     chains: Chains,
-    journal: Option<Journal>,
+    journal: Journal,
 }
 
 impl DriverRevision {
@@ -92,9 +92,6 @@ impl Driver {
         self.chains.stand_by(now);
         self.note_writes(writes);
         self.begin_journal();
-        if self.currency.refreshed > Epoch::NONE {
-            self.journal.iter_mut().for_each(Journal::resume);
-        }
         self.request(Request::Revised);
     }
 

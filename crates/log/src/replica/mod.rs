@@ -522,6 +522,19 @@ impl Replica {
         self.unsaved.split().0
     }
 
+    /// Keeps these numbers on our own disk, in place of the last. No other copy gets them.
+    pub fn set_memo(&mut self, now: Now, memo: Vec<f64>) {
+        if memo != self.memo() {
+            self.handle_timeout(now);
+            self.unsaved.set_memo(memo);
+        }
+    }
+
+    /// What was last [so kept](Self::set_memo).
+    pub fn memo(&self) -> &[f64] {
+        self.unsaved.memo()
+    }
+
     /// The entries that may or may not be committed, with what each asks for. A reader should doubt the registers
     /// that they name.
     pub fn uncommitted(&self) -> impl Iterator<Item = (Position, &Request)> {

@@ -27,6 +27,9 @@ const DROPPED_AFTER: Duration = Duration::from_secs(3);
 /// One entry takes about so many bytes of writes. That is the largest recipe, and a little more.
 const USUAL_ROOM: usize = 64 << 10;
 
+/// The disk holds the memo as the last of the inherited merges. Its values have no names, so no release uses them.
+const MEMO: (u32, u64) = (0, u64::MAX);
+
 /// A write for a survivor to take.
 #[derive(Clone, Debug)]
 pub struct LoneWrite {
@@ -47,6 +50,7 @@ pub(crate) struct Unsaved {
     /// The serials of those that control has written in this life.
     replies: BTreeSet<(u32, u64)>,
     slips: Slips,
+    memo: Vec<f64>,
     /// Whether the line speaks [`ADOPTION_PROTOCOL`].
     adopts: bool,
     changes: u64,
@@ -102,13 +106,16 @@ fn is_inherited(merge: &Merge) -> bool {
 }
 
 impl Unsaved {
-    pub fn new(merges: Vec<Merge>, found: Vec<Slip>) -> Self {
+    pub fn new(mut merges: Vec<Merge>, found: Vec<Slip>) -> Self {
+        let memo = merges.extract_if(.., |it| it.serial == MEMO).flat_map(|it| it.values);
+        let memo = memo.map(|it| it.1).collect();
         let mut slips = Slips::default();
         found.into_iter().for_each(|it| slips.push(0, it));
         Self {
             merges,
             replies: BTreeSet::new(),
             slips,
+            memo,
             adopts: true,
             changes: 0,
             last: (0, 0),
@@ -140,7 +147,20 @@ impl Unsaved {
         let untried = BTreeSet::from_iter(
             self.syncing.iter().filter(|it| it.is_trying_disk()).map(|it| it.serial),
         );
-        self.merges.iter().filter(|it| !untried.contains(&it.serial)).cloned().collect()
+        let values = self.memo.iter().map(|&it| (String::new(), it, Version::INITIAL));
+        let memo =
+            (!self.memo.is_empty()).then(|| Merge { serial: MEMO, values: values.collect() });
+        let (inherited, written) = self.split();
+        let tried = written.iter().filter(|it| !untried.contains(&it.serial));
+        inherited.iter().chain(&memo).chain(tried).cloned().collect()
+    }
+
+    pub fn memo(&self) -> &[f64] {
+        &self.memo
+    }
+
+    pub fn set_memo(&mut self, memo: Vec<f64>) {
+        (self.memo, self.changes) = (memo, self.changes + 1);
     }
 
     /// For a file that has so many changes, or is new.

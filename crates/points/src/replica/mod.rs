@@ -8,6 +8,7 @@
 //! | [`chores`] | our own operations, until they are saved |
 //! | [`shown`], [`freshness`], [`reads`] | what readers get, and how old it may be |
 //! | [`control`], [`forces`], [`ceiling`] | what control and the lease have been told |
+//! | [`scribe`] | the changes of alarms, until the journal has them |
 //! | [`streams`], [`eras`] | measured and computed values |
 //! | [`revisions`] | the change from one revision of the line to the next |
 //! | [`start`], [`opening`] | how far a start has come |
@@ -39,6 +40,7 @@ mod reports;
 mod reseeds;
 mod revisions;
 mod routes;
+mod scribe;
 mod shown;
 mod start;
 mod streams;
@@ -69,6 +71,7 @@ use self::opening::Opening;
 use self::refills::Refills;
 use self::reports::Reports;
 use self::reseeds::Reseed;
+use self::scribe::Scribe;
 use self::shown::Shown;
 use self::start::Start;
 use self::streams::Streams;
@@ -102,6 +105,7 @@ pub struct Replica {
     survivor: Survivor,
     reseed: Reseed,
     refills: Refills,
+    scribe: Scribe,
     /// The save after which readers have all that was committed when we joined.
     catching_up_to: Option<SaveNumber>,
     /// What we last told our peers.
@@ -136,6 +140,7 @@ impl Replica {
             survivor: Survivor::default(),
             reseed: Reseed::default(),
             refills: Refills::default(),
+            scribe: Scribe::new(&cx),
             catching_up_to: None,
             condition: Condition { has_lost_data: loss.is_some(), ..Condition::default() },
             ticks: 0,

@@ -144,6 +144,7 @@ impl Replica {
             }
             Request::Save(reply) => control::save(cx, survivor, reply),
             Request::Append(lines) => super::books::append(cx, lines),
+            Request::Journal(changes) => self.scribe.take(cx, changes),
             Request::Forces(news) => self.control.forces.save_news(cx, &news),
             Request::InUse(in_use) => {
                 survivor.inherit_from_state(cx, in_use);
@@ -176,6 +177,7 @@ impl Replica {
 
         self.reseed.tick(cx, reports);
         self.refills.tick(cx);
+        self.scribe.tick(cx);
         reports.tick(cx, (&self.eras, &self.disk));
         if self.freshness.is_in_touch(cx, cx.now.local) {
             cx.effects.push(Effect::Notice(Notice::InTouch));
@@ -224,6 +226,7 @@ impl Replica {
         while self.start.has_begun() {
             let cx = &mut self.cx;
             cx.chores.submit(cx.now, &mut cx.log);
+            self.scribe.advance(cx, self.control.is_refreshing());
             if cx.log.is_relaxed() {
                 cx.log.set_present(self.start.present(cx));
             }
@@ -286,6 +289,7 @@ impl Replica {
             Answer(ticket, answer) => {
                 let result = writes::accepted(cx, answer);
                 cx.chores.take_answer(ticket, answer.is_ok());
+                self.scribe.take_answer(cx, ticket, result.is_ok());
                 self.writes.take_answer(cx, ticket, result);
                 self.actions.take_answer(cx, ticket, result);
                 self.survivor.take_answer(cx, ticket, result.map(drop));

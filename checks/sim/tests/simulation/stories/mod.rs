@@ -51,6 +51,7 @@ mod pumps;
 // G9, G10: a takeover changes nothing, and no old reading is used.
 mod batches;
 mod early_states;
+mod every_alarm_is_entered;
 mod exact_states;
 mod forces;
 mod lone_gateways;

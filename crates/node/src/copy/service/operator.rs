@@ -146,11 +146,12 @@ impl Service {
     /// The alarms, and their journal.
     pub fn alarms(&self) -> Result<Alarms<'_>, Refusal> {
         let system_journal = self.latest_in(Ledger::Alarms, JOURNAL_LENGTH);
+        let unsaved = self.look(|thread, _| thread.replica.survivors_alarms());
         self.at_panel(|panel, quality| Alarms {
             system_journal,
             quality: quality(),
             alarms: panel.alarms(),
-            journal: panel.journal(),
+            journal: panel.journal_with(unsaved),
         })
     }
 

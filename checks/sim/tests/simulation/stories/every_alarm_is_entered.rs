@@ -1,0 +1,123 @@
+//! Each change of an alarm gets one entry in the journal, however long it waits for a majority.
+
+use baton_control::AlarmState::{self, Acknowledged, Normal, Returned, Unacknowledged};
+use baton_control::panel::Panel;
+use baton_model::PointId;
+
+use super::*;
+
+const ONCE: [AlarmState; 2] = [Unacknowledged, Returned];
+
+fn line() -> Story {
+    let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
+    ["T1", "T2"].into_iter().for_each(|it| heat(&mut story, it, 50.0));
+    story
+}
+
+fn heat(story: &mut Story, tank: &str, degrees: f32) {
+    story.world.set_sensor(&format!("{tank}-TE"), degrees);
+    story.wait(2_500);
+}
+
+fn come_and_go(story: &mut Story, tank: &str, times: usize) {
+    [70.0, 50.0].repeat(times).into_iter().for_each(|it| heat(story, tank, it));
+}
+
+/// In the order of their times.
+fn entries(story: &mut Story, tank: &str) -> Vec<AlarmState> {
+    story.wait(8_000);
+    let line = story.world.line().clone();
+    let points = Vec::from_iter((0..line.catalog.len() as u32).map(PointId));
+    let readings = story.world.look(copy(B), &points).unwrap();
+    let mut rows = Panel::new(&line, |id: PointId| readings[id.index()].value).journal();
+    assert!(rows.is_sorted_by(|newer, older| newer.sequence == older.sequence + 1));
+    rows.sort_by_key(|it| it.unix_ms);
+    rows.into_iter().filter(|it| it.name == format!("{tank}-TAH")).map(|it| it.state).collect()
+}
+
+/// A drives on, and can save nothing.
+fn stop_saving(story: &mut Story) -> Vec<baton_sim::FaultId> {
+    let dead = story.kill(&[C]);
+    story.wait(3_000);
+    story.respawn(B);
+    story.wait(3_000);
+    dead
+}
+
+#[test]
+fn unsaved_changes_outlast_their_holders_next_election() {
+    let mut story = line();
+    let dead = stop_saving(&mut story);
+    come_and_go(&mut story, "T1", 3);
+    story.respawn(G1);
+    story.wait(3_000);
+    story.heal(dead);
+    assert_eq!(entries(&mut story, "T1"), ONCE.repeat(3));
+    story.end();
+}
+
+#[test]
+fn unsaved_changes_outlast_a_blackout() {
+    let mut story = line();
+    let dead = stop_saving(&mut story);
+    come_and_go(&mut story, "T1", 3);
+    story.restart(&[A, B, G1, G2]);
+    story.heal(dead);
+    assert!(entries(&mut story, "T1").starts_with(&ONCE.repeat(3)));
+    story.end();
+}
+
+#[test]
+fn a_holder_that_was_replaced_enters_what_its_successor_has_not() {
+    let mut story = line();
+    let dead = stop_saving(&mut story);
+    come_and_go(&mut story, "T1", 2);
+    let cut = story.part(&[A], &[B, C, G1, G2]);
+    story.heal(dead);
+    story.wait(3_000);
+    story.make_survivor(B);
+    come_and_go(&mut story, "T1", 1);
+    story.heal(cut);
+    assert_eq!(entries(&mut story, "T1"), ONCE.repeat(3));
+    story.end();
+}
+
+#[test]
+fn the_changes_that_two_survivors_saw_are_all_entered_though_they_restart() {
+    for restarts in [false, true] {
+        let mut story = line();
+        story.part(&[A], &[B, C]);
+        story.part(&[B], &[C]);
+        story.wait(3_000);
+        for (survivor, tank) in [(A, "T1"), (B, "T2")] {
+            story.make_survivor(survivor);
+            come_and_go(&mut story, tank, 1);
+        }
+        if restarts {
+            story.restart(&[A, B]);
+        }
+        story.reconnect();
+        assert_eq!(["T1", "T2"].map(|it| entries(&mut story, it)), [ONCE; 2]);
+        story.end();
+    }
+}
+
+#[test]
+fn an_acknowledgement_outlasts_a_blackout_unless_its_alarm_was_raised_again_unsaved() {
+    for is_raised_again in [false, true] {
+        let mut story = line();
+        heat(&mut story, "T1", 70.0);
+        story.order(B, &[("T1-TAH.ACKED", 1.0)]);
+        story.wait(1_000);
+        let dead = stop_saving(&mut story);
+        if is_raised_again {
+            [50.0, 70.0].into_iter().for_each(|it| heat(&mut story, "T1", it));
+        }
+        story.restart(&[A, B, G1, G2]);
+        story.heal(dead);
+        let all = [Unacknowledged, Acknowledged, Normal, Unacknowledged];
+        assert!(entries(&mut story, "T1").starts_with(&all[..if is_raised_again { 4 } else { 2 }]));
+        assert_eq!(story.value_at(B, "T1-TAH.ACKED"), Some(f64::from(!is_raised_again)));
+        story.end();
+    }
+}

@@ -1,0 +1,68 @@
+//! What a copy has seen of alarms is entered once, whoever has used the journal meanwhile.
+
+use baton_model::{AlarmChange, Backlog, JournalEntry};
+
+fn change(key: u64, state: u8, unix_ms: u64) -> AlarmChange {
+    let (key, unix_ms) = (Some(key), Some(unix_ms));
+    let entry =
+        JournalEntry { sequence: 0, unix_ms, alarm: 0, key, state, value: 0.0, is_forced: false };
+    AlarmChange { entry, found_over: None, saved_before: 0 }
+}
+
+/// Returns all that it has added to the ring.
+fn drain(backlog: &mut Backlog, ring: &mut Vec<JournalEntry>) -> Vec<JournalEntry> {
+    let mut all = Vec::new();
+    backlog.sift(ring, &[]);
+    while !backlog.is_empty() {
+        let batch = backlog.next_batch(ring, &[]);
+        ring.extend(&batch);
+        ring.drain(..ring.len().saturating_sub(500));
+        all.extend(batch);
+        backlog.sift(ring, &[]);
+    }
+    all
+}
+
+fn after_chatter(changes: u64) -> Vec<JournalEntry> {
+    let mut backlog = Backlog::default();
+    backlog.add(&[], 0, vec![change(7, 0, 10), change(7, 1, 11)]);
+    for pair in 0..changes / 2 {
+        backlog.add(&[], 0, vec![change(8, 0, 20 + pair), change(8, 1, 20 + pair)]);
+    }
+    drain(&mut Backlog::from_numbers(&backlog.to_numbers()), &mut Vec::new())
+}
+
+#[test]
+fn more_changes_than_the_ring_holds_are_all_entered_after_a_restart() {
+    assert!(after_chatter(1_600).iter().map(|it| it.sequence).eq(1..=1_602));
+}
+
+#[test]
+fn an_alarm_that_chatters_beyond_all_room_pushes_out_only_its_own_oldest_changes() {
+    let all = after_chatter(5_400);
+    assert_eq!(all.iter().filter(|it| it.key == Some(7)).count(), 2);
+    assert!((5_000..5_400).contains(&all.len()));
+    assert_eq!(all.last().unwrap().unix_ms, Some(2_719));
+}
+
+#[test]
+fn a_late_change_is_entered_unless_a_successor_found_the_alarm_so_and_hides_no_later_one() {
+    let (mut ring, [mut first, mut second]) = (Vec::new(), <[Backlog; 2]>::default());
+    let found =
+        |state, saved, at| vec![AlarmChange { found_over: Some(saved), ..change(7, state, at) }];
+    first.add(&ring, 0, vec![change(7, 0, 10), change(7, 1, 11)]);
+    second.add(&ring, 0, found(1, JournalEntry::NORMAL, 12));
+    assert_eq!(drain(&mut second, &mut ring).len(), 1);
+    assert!(drain(&mut first, &mut ring).iter().map(|it| (it.sequence, it.state)).eq([(2, 0)]));
+    second.add(&ring, 0, found(1, 1, 13));
+    assert_eq!(drain(&mut second, &mut ring), []);
+    second.add(&ring, 0, vec![change(7, 0, 14)]);
+    assert_eq!(drain(&mut second, &mut ring).len(), 1);
+}
+
+#[test]
+fn a_clock_that_goes_back_costs_a_holder_no_change() {
+    let (mut ring, mut backlog) = (Vec::new(), Backlog::default());
+    backlog.add(&ring, 0, (0..700).map(|it| change(7, (it % 2) as u8, 1_000 - it)).collect());
+    assert_eq!(drain(&mut backlog, &mut ring).len(), 700);
+}
