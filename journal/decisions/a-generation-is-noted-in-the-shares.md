@@ -33,6 +33,8 @@ For a host with an old share this trades one order for the other: a token after 
 
 Two rules stopped mattering to G1, since every token is now above all. A starting copy need not add its ceiling to the word of a gateway that only a token has driven, so that code is gone. A reseed still opens a generation, but no check needs it to.
 
+Old shares made the search of two gateways with a restart ten times as large, so it moved to the release check, with one new era where that had two. With its excuses deleted, the simulator passed seeds 0 to 2,499.
+
 ## What was wrong at first
 
 - The model's first excuse looked at one restart. It fell in 10 steps, by an empty disk with the present share and then an old share. It now asks what the gateway still knows.

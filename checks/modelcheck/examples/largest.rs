@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use baton_modelcheck::Budget::{AtMost, Unlimited};
 use baton_modelcheck::action::Actions;
+use baton_modelcheck::ceiling::Ceilings;
 use baton_modelcheck::eras::Eras;
 use baton_modelcheck::lease::{Leases, SlowWrites};
 use baton_modelcheck::log::reads::Reads;
@@ -51,13 +52,26 @@ fn main() -> ExitCode {
         check("token-four-gateways", Tokens { gateways: 4, tokens: 1, requests: 1, ..TOKENS }),
         check(
             "eras-two-gateways",
-            Eras { gateways: 2, tokens: 1, restarts: AtMost(1), ..Eras::BASE },
+            Eras { gateways: 2, eras: 1, tokens: 1, restarts: AtMost(1), ..Eras::BASE },
         ),
         check(
             "eras-reseeds",
             Eras { eras: 1, restarts: AtMost(1), outages: AtMost(2), reseeds: true, ..Eras::BASE },
         ),
         check("log-five-copies", Log { copies: 5, elections: 1, restarts: 2, ..Log::BASE }),
+        check("log-two-writes", Log { writes: 2, ..Log::BASE }),
+        check(
+            "log-replaced-copy",
+            Log {
+                copies: 4,
+                voters: Some([&[0, 1, 2], &[0, 1, 3]]),
+                elections: 1,
+                changes: 1,
+                restarts: 0,
+                ..Log::BASE
+            },
+        ),
+        check("ceiling-two-elections", Ceilings { log: Log::BASE, without: None }),
         check("log-four-copy-reseed", Strides(Log { copies: 4, ..reseed })),
         check("reads-two-elections", Reads { log: Log::BASE, copy: 0, without: None }),
         check("merges-five-writes", Merges { writes: 5, counts_lost_disks: false, without: None }),

@@ -19,11 +19,6 @@ fn a_lone_gateway_on_any_disk_is_driven_by_any_majority_and_no_epoch_falls() {
 }
 
 #[test]
-fn no_epoch_falls_at_either_of_two_gateways_though_a_token_leaves_one_out() {
-    common::holds(TWO);
-}
-
-#[test]
 fn a_second_token_is_above_all_that_the_first_ones_gateway_obeyed_though_it_leaves_that_one_out() {
     common::holds(Eras { tokens: 2, restarts: AtMost(0), disks: Disks::Kept, ..TWO });
 }
