@@ -34,6 +34,13 @@ const CLAIM_LASTS: Duration = Duration::from_secs(60);
 /// Meanwhile one that is beyond its share has so long to take each answer.
 const TIME_TO_GIVE_WAY: Duration = Duration::from_secs(1);
 
+/// A write of up to so many bytes may be a stop, so it has a turn and room of its own.
+pub const BRIEF_WRITE: usize = 4 << 10;
+/// About what one takes of the thread.
+const TIME_OF_A_WRITE: Duration = Duration::from_micros(100);
+/// So many are taken, whatever room their user's other requests hold.
+const SPARE_WRITES: usize = 32;
+
 /// The shares of all tokens.
 #[derive(Default)]
 pub struct Shares(Mutex<Vec<Weak<Share>>>);
@@ -43,11 +50,31 @@ pub struct Share {
     size: usize,
     owed: u32,
     in_hand: Arc<Semaphore>,
+    spare_writes: Arc<Semaphore>,
+    requests: Lane,
+    writes: Lane,
+    /// The weight that is kept free for it, and until when.
+    claim: Mutex<(usize, Instant)>,
+}
+
+struct Lane {
     /// The user's connections queue here, so that having many brings it nothing.
     queue: Semaphore,
     busy_until: Mutex<Instant>,
-    /// The weight that is kept free for it, and until when.
-    claim: Mutex<(usize, Instant)>,
+}
+
+impl Lane {
+    fn new() -> Self {
+        Self { queue: Semaphore::new(1), busy_until: Mutex::new(Instant::now()) }
+    }
+
+    async fn wait_for_turn(&self) {
+        let _first = self.queue.acquire().await;
+        let until = *lock(&self.busy_until);
+        if until > Instant::now() {
+            sleep_until(until.into()).await;
+        }
+    }
 }
 
 impl Shares {
@@ -71,18 +98,25 @@ impl Share {
     }
 
     fn new(all: Arc<Shares>, size: usize, owed: u32) -> Self {
-        let (in_hand, queue) = (Arc::new(Semaphore::new(size)), Semaphore::new(1));
-        let (busy_until, claim) = (Mutex::new(Instant::now()), Mutex::new((0, Instant::now())));
-        Self { all, size, owed, in_hand, queue, busy_until, claim }
+        let [in_hand, spare_writes] = [size, SPARE_WRITES].map(|it| Arc::new(Semaphore::new(it)));
+        let (requests, writes, claim) = (Lane::new(), Lane::new(), Mutex::new((0, Instant::now())));
+        Self { all, size, owed, in_hand, spare_writes, requests, writes, claim }
     }
 
     /// Returns once the time that the user has taken is paid for.
     pub async fn wait_for_turn(&self) {
-        let _first = self.queue.acquire().await;
-        let until = *lock(&self.busy_until);
-        if until > Instant::now() {
-            sleep_until(until.into()).await;
-        }
+        self.requests.wait_for_turn().await;
+    }
+
+    /// The same for a [brief write](BRIEF_WRITE), which waits only for the time of those before it.
+    pub async fn wait_to_write(&self) {
+        self.writes.wait_for_turn().await;
+        self.charge_to(&self.writes, TIME_OF_A_WRITE);
+    }
+
+    /// Makes room for a [brief write](BRIEF_WRITE).
+    pub fn admit_write(&self, weight: usize) -> Result<OwnedSemaphorePermit> {
+        self.spare_writes.clone().try_acquire_owned().or_else(|_| self.admit(weight))
     }
 
     /// Does work for the user, at its expense.
@@ -148,11 +182,15 @@ impl Share {
     }
 
     fn charge(&self, time: Duration) {
+        self.charge_to(&self.requests, time);
+    }
+
+    fn charge_to(&self, lane: &Lane, time: Duration) {
         let now = Instant::now();
         let rested = now.checked_sub(BURST).unwrap_or(now);
-        let is_busy = |other: &&Arc<Self>| *lock(&other.busy_until) > rested;
+        let is_busy = |other: &&Arc<Self>| *lock(&other.requests.busy_until) > rested;
         let others = self.all.beside(self).iter().filter(is_busy).count() as u32;
-        let mut until = lock(&self.busy_until);
+        let mut until = lock(&lane.busy_until);
         *until = rested.max(*until) + time * (self.owed + OWED_FOR_EACH * others);
     }
 }
@@ -192,13 +230,26 @@ mod tests {
     #[test]
     fn a_lone_user_reads_a_whole_line_without_waiting_and_then_gets_a_quarter_of_the_thread() {
         let (share, work) = (Arc::<Shares>::default().add(), Duration::from_secs(60));
-        *lock(&share.busy_until) -= work;
+        *lock(&share.requests.busy_until) -= work;
         drop(share.admit(50_000).unwrap());
-        assert!(*lock(&share.busy_until) <= Instant::now());
+        assert!(*lock(&share.requests.busy_until) <= Instant::now());
         let began = Instant::now();
         share.charge(work);
-        assert!(*lock(&share.busy_until) + BURST >= began + 4 * work);
+        assert!(*lock(&share.requests.busy_until) + BURST >= began + 4 * work);
         assert_eq!(pause_after(work, &[work]), 4 * work);
+    }
+
+    #[tokio::test]
+    async fn a_stop_has_its_turn_and_its_room_though_its_users_reads_have_taken_all() {
+        let share = Arc::<Shares>::default().add();
+        let _reads = Vec::from_iter(std::iter::from_fn(|| share.admit(1).ok()));
+        share.charge(Duration::from_secs(600));
+        tokio::select! {
+            biased;
+            () = share.wait_for_turn() => panic!("the reads are not paid for"),
+            () = share.wait_to_write() => assert!(share.admit_write(1).is_ok()),
+            () = sleep(Duration::from_secs(60)) => panic!("the stop waits for the reads"),
+        }
     }
 
     #[test]
@@ -253,9 +304,9 @@ mod tests {
         let users = Vec::from_iter((0..USERS).map(|_| shares.add()));
         users.iter().for_each(|user| user.charge(work));
         for user in &users {
-            let before = *lock(&user.busy_until);
+            let before = *lock(&user.requests.busy_until);
             user.charge(work);
-            assert!(*lock(&user.busy_until) - before > 2 * USERS * work);
+            assert!(*lock(&user.requests.busy_until) - before > 2 * USERS * work);
         }
         assert!(pause_after(work, &[work; USERS as usize]) > 2 * USERS * work);
         assert!(pause_after(Duration::from_micros(100), &[work; USERS as usize]) < crate::TICK);

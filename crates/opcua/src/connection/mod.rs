@@ -27,6 +27,7 @@ use crate::handshake::Handshake;
 use crate::lateness::{ClientClock, Upload};
 use crate::library::Library;
 use crate::nodes::Nodes;
+use crate::shares::BRIEF_WRITE;
 use crate::socket::Socket;
 use crate::subscriptions::Subscriptions;
 use crate::transport::chunk::{self, Hello, Message};
@@ -142,13 +143,22 @@ impl Connection<'_> {
     async fn handle_chunk(&mut self, chunk: Vec<u8>, came: Instant) -> Result<()> {
         let is_known = self.place.is_known();
         require_brevity(&chunk, is_known)?;
-        self.place.wait_for_turn().await;
+        // A brief request is opened first, to see which turn it waits for.
+        let is_brief = is_known && chunk.starts_with(b"MSGF") && chunk.len() <= 2 * BRIEF_WRITE;
+        if !is_brief {
+            self.place.wait_for_turn().await;
+        }
         let share = self.place.share();
         match &chunk[..3] {
             b"OPN" => self.open(chunk, is_known).await,
             b"CLO" => Err(StatusCode::BadConnectionClosed),
             _ => {
                 let request = share.spend(|| self.channel.handle_chunk(&chunk))?;
+                match &request {
+                    _ if !is_brief => {}
+                    Some(it) if requests::is_brief_write(&it.body) => share.wait_to_write().await,
+                    _ => self.place.wait_for_turn().await,
+                }
                 let has_room = self.place.keep_unfinished(self.channel.unfinished());
                 require(has_room, StatusCode::BadTcpNotEnoughResources)?;
                 let upload = Upload::with_chunk(self.upload, came, Instant::now());

@@ -15,6 +15,7 @@ use crate::handshake::{self, Ask};
 use crate::lateness::Sent;
 use crate::library::Library;
 use crate::sessions::Session;
+use crate::shares::BRIEF_WRITE;
 use crate::socket::CLOSED;
 use crate::subscriptions::{NewItems, Subscriptions};
 use crate::transport::chunk::Message;
@@ -36,6 +37,10 @@ pub struct Request<'a> {
     pub body: &'a [u8],
     /// When its client began to wait.
     pub sent: Option<Sent>,
+}
+
+pub fn is_brief_write(body: &[u8]) -> bool {
+    body.len() <= BRIEF_WRITE && messages::is_write(body)
 }
 
 impl Connection<'_> {
@@ -120,7 +125,10 @@ impl Connection<'_> {
         let (caller, token) = (raw.caller, &request.request_header().authentication_token);
         let session = lock(sessions).find(token, self.place.channel_id(), now)?;
         let weight = share.spend(|| weights::of(&request, size, tree, &services.library))?;
-        let room = share.admit(weight.work)?;
+        let room = match is_brief_write(raw.body) {
+            true => share.admit_write(weight.work)?,
+            false => share.admit(weight.work)?,
+        };
         let surplus = lock(sessions).keep_references(token, weight.references_kept, now)?;
         for token in &surplus {
             let request_header = handshake::header(token);

@@ -89,6 +89,11 @@ pub fn header_of(body: &[u8]) -> Result<RequestHeader> {
     guarded(body, |_, stream, context| Ok(RequestHeader::decode(stream, context)?))
 }
 
+/// Whether it calls itself a request of the Write service.
+pub fn is_write(body: &[u8]) -> bool {
+    guarded(body, |id, _, _| Ok(id == ObjectId::WriteRequest_Encoding_DefaultBinary)) == Ok(true)
+}
+
 /// The list of what a request asks for, which must be neither empty nor longer than `most`.
 pub(crate) fn operations<T>(asked: Option<Vec<T>>, most: usize) -> Result<Vec<T>> {
     let asked = asked.filter(|asked| !asked.is_empty()).ok_or(StatusCode::BadNothingToDo)?;
