@@ -20,6 +20,6 @@ Outside tests found six bugs in that, and the simulator two.
 **Formats.** The adoption, the slips and the heartbeat's word are of protocol 15. Slips follow a save in its frame, so a file without any has the bytes of format 8.
 Until an upgrade is finished, writes are merged singly and in order, and keys and records stay in the survivor's memory.
 
-**The cost.** A survivor's write takes two syncs on an idle disk. It keeps 32,768 slips, and the newest 16,384 keys among them. Beyond that the oldest records go.
+**The cost.** A survivor's write takes two syncs on an idle disk. It keeps the newest 32,768 keys, as many records of people's writes, and 1,024 of programs'.
 
-**What remains.** Keys that do not fit the entry with their values follow in the next ones. No model has adoptions: they judge each value by the merge's rule, which `merges` checks, and the simulator's storms run them.
+**What remains.** Keys that do not fit the entry with their values follow in the next ones. The model `adoptions` checks that, and shows that [a later write can appear first](../bugs/a-merge-shows-a-later-write-first.md).

@@ -294,7 +294,7 @@ fn feed_replica(
                 unix_ms: 0,
                 body: Vec::new(),
             };
-            return Some((CallId::UNHEEDED, replica.handle_forces(now, &table, note, None)));
+            return Some((CallId::UNHEEDED, replica.handle_forces(now, &table, None, note, None)));
         }
         Input::Act(call, Dose { id, pump, value, duration }, heard) => {
             let command = baton_points::Command { actuator: pump, value, duration };

@@ -57,7 +57,7 @@ pub use replica::{Replica, Status};
 pub use state::{
     ALL_BOOKS_BYTES, Adoption, BOOK_BYTES, Book, Bounds, Cell, Change, Halting, KEY_HONOURED,
     Ledger, LogTime, MOST_ACTIONS, MOST_KEYS, Note, RETENTION, Refusal, Replacement, Replied,
-    Reply, Revise, Slip, Spent, State, Terms, UsedIds, Verdict,
+    Reply, Revise, Slip, Spent, State, Terms, UsedIds, Verdict, Winners,
 };
 pub use store::{Loss, OpenError, Recovered, Save, Store, convert_format_7, is_format_7};
 pub use versions::Versions;

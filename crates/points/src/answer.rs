@@ -181,6 +181,12 @@ pub enum Error {
          changed. Use a new key if you want the write now"
     )]
     Spent(PointId),
+    /// A survivor took the first write under this key, and its value for this point has given way to a saved one.
+    #[error(
+        "a survivor took this write when it was first sent, and it has given way here to a value that a majority \
+         had saved; the repeat changed nothing. Read its points, and use a new key if you want the write now"
+    )]
+    Beaten(PointId),
     /// It was sent to no leader before its deadline.
     #[error("no leader could take this in time; nothing was changed")]
     TooLate,

@@ -88,8 +88,13 @@ fn was_written(
                 was_sent(source.write.call.begun)
                     && match source.write.answer {
                         WriteAnswer::InDoubt | WriteAnswer::Unsaved => true,
-                        // A copy may have stamped it twice, but answers with the last version.
-                        WriteAnswer::Saved => Some(version) < source.version,
+                        // A copy may have stamped it twice, but answers with the last version. And a reseed saves
+                        // again what its survivor had only from a gateway.
+                        WriteAnswer::Saved => {
+                            let begun = source.write.call.begun;
+                            Some(version) < source.version
+                                || verdicts.conditions.may_be_given_up(begun, call.ended)
+                        }
                         WriteAnswer::Refused => false,
                     }
             })

@@ -273,13 +273,17 @@ impl CopyClient {
     }
 
     /// Shelves a system alarm.
-    pub async fn shelve(&self, request: &crate::ShelveRequest) -> Result<crate::Overview, Error> {
-        self.change(Method::POST, "/v1/shelve", request, None).await
+    pub async fn shelve(
+        &self,
+        request: &crate::ShelveRequest,
+        key: &str,
+    ) -> Result<crate::Overview, Error> {
+        self.change(Method::POST, "/v1/shelve", request, Some(key)).await
     }
 
     /// Acknowledges system alarms.
-    pub async fn acknowledge(&self, alarms: &[&str]) -> Result<crate::Overview, Error> {
-        self.change(Method::POST, "/v1/acknowledge", &json!({ "alarms": alarms }), None).await
+    pub async fn acknowledge(&self, alarms: &[&str], key: &str) -> Result<crate::Overview, Error> {
+        self.change(Method::POST, "/v1/acknowledge", &json!({ "alarms": alarms }), Some(key)).await
     }
 
     /// Makes a force or a bypass, and gives all that stand.

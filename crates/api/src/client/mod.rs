@@ -13,4 +13,4 @@ pub use copy::{CopyClient, Endpoint, Error};
 pub use relay::Relay;
 pub use reqwest::Method;
 pub use watch::{LONGEST_SILENCE, Watch};
-pub use write::Write;
+pub use write::{Write, new_key};

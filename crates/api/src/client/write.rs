@@ -19,11 +19,16 @@ pub struct Write<'a> {
     pub(super) key: Option<String>,
 }
 
+/// A key that no other change has.
+pub fn new_key() -> String {
+    let random = generate::<[u8; 16]>(&SystemRandom::new()).expect("Linux has random numbers");
+    hex::encode(random.expose())
+}
+
 impl<'a> Write<'a> {
     /// A write of these values, under a new key.
     pub fn new(values: &'a [(impl AsRef<str>, f64)]) -> Self {
-        let random = generate::<[u8; 16]>(&SystemRandom::new()).expect("Linux has random numbers");
-        Self::without_key(values).with_key(&hex::encode(random.expose()))
+        Self::without_key(values).with_key(&new_key())
     }
 
     pub(super) fn without_key(values: &'a [(impl AsRef<str>, f64)]) -> Self {

@@ -35,7 +35,8 @@ pub fn run(Args { alarms, target }: Args) -> Result<ExitCode> {
             .each_ref()
             .map(|all| Vec::from_iter(all.iter().filter(is_meant).map(|it| &*it.name)));
         if !system.is_empty() {
-            line.any(async |copy| copy.acknowledge(&system).await).await?;
+            let key = baton_api::client::new_key();
+            line.any(async |copy| copy.acknowledge(&system, &key).await).await?;
         }
         let mut saved = true;
         if !process.is_empty() {

@@ -28,7 +28,8 @@ pub fn run(Args { alarm, span, target }: Args) -> Result<ExitCode> {
         let saved = if alarm.starts_with("SYS-") {
             let duration_ms = span.as_millis().try_into().unwrap_or(u64::MAX);
             let request = ShelveRequest { alarm: alarm.clone(), duration_ms };
-            line.any(async |copy| copy.shelve(&request).await).await?;
+            let key = baton_api::client::new_key();
+            line.any(async |copy| copy.shelve(&request, &key).await).await?;
             true
         } else {
             let values = [(format!("{alarm}.SHELVE"), span.as_secs_f64() / 3_600.0)];

@@ -38,6 +38,7 @@ mod lasting_records;
 mod late_writes;
 mod linearizability;
 mod linking;
+mod made_once;
 mod members;
 mod modbus;
 mod monitoring;

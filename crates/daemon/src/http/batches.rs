@@ -14,7 +14,7 @@ use utoipa_axum::routes;
 
 use super::Served;
 use super::fresh::FreshBody;
-use super::terms::DeadlineHeader;
+use super::terms::{DeadlineHeader, KeyHeader};
 
 pub fn documented() -> OpenApiRouter<Served> {
     OpenApiRouter::new().routes(routes!(batch_units)).routes(routes!(batch_record, order_batch))
@@ -76,7 +76,7 @@ async fn batch_record(
 
 /// Starts, holds, restarts, stops or aborts a batch, or answers its question. Safe to repeat, at any copy.
 #[utoipa::path(
-    post, path = "/v1/batches/{unit}/{number}", params(Which, DeadlineHeader), request_body = BatchOrder,
+    post, path = "/v1/batches/{unit}/{number}", params(Which, KeyHeader, DeadlineHeader), request_body = BatchOrder,
     responses((status = OK, body = BatchReceipt, description = "The order is saved.")),
 )]
 async fn order_batch(

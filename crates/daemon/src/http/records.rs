@@ -14,7 +14,7 @@ use utoipa_axum::routes;
 use super::Served;
 use super::fresh::FreshBody;
 use super::problem::JsonBody;
-use super::terms::DeadlineHeader;
+use super::terms::{DeadlineHeader, KeyHeader};
 
 type Standing = Result<Json<Vec<StandingForce>>, Problem>;
 
@@ -43,7 +43,7 @@ async fn records(
 
 /// Acknowledges system alarms, for everyone. It is safe to repeat, and passes over those that await none.
 #[utoipa::path(
-    post, path = "/v1/acknowledge", request_body = AcknowledgeRequest, params(DeadlineHeader),
+    post, path = "/v1/acknowledge", request_body = AcknowledgeRequest, params(DeadlineHeader, KeyHeader),
     responses((status = OK, body = Overview, description = "A majority has it on disk.")),
 )]
 async fn acknowledge(
@@ -57,7 +57,7 @@ async fn acknowledge(
 
 /// Sets a system alarm aside, for everyone. One that tells of lost control, doubtful writes or a force gets 409.
 #[utoipa::path(
-    post, path = "/v1/shelve", request_body = ShelveRequest, params(DeadlineHeader),
+    post, path = "/v1/shelve", request_body = ShelveRequest, params(DeadlineHeader, KeyHeader),
     responses((status = OK, body = Overview, description = "A majority has it on disk.")),
 )]
 async fn shelve(
@@ -80,7 +80,7 @@ async fn forces(State(service): State<Service>) -> Standing {
 
 /// Forces a sensor or an actuator, or bypasses an interlock, for a time. It takes an engineer.
 #[utoipa::path(
-    post, path = "/v1/forces", request_body = ForceRequest, params(DeadlineHeader),
+    post, path = "/v1/forces", request_body = ForceRequest, params(DeadlineHeader, KeyHeader),
     responses((status = OK, body = [StandingForce], description = "Control has taken it. These now stand.")),
 )]
 async fn force(
@@ -93,7 +93,7 @@ async fn force(
 
 /// Ends a force or a bypass.
 #[utoipa::path(
-    post, path = "/v1/forces/release", request_body = ReleaseRequest, params(DeadlineHeader),
+    post, path = "/v1/forces/release", request_body = ReleaseRequest, params(DeadlineHeader, KeyHeader),
     responses((status = OK, body = [StandingForce], description = "That is saved. These still stand.")),
 )]
 async fn release(

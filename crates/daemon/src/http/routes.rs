@@ -188,7 +188,7 @@ async fn act(
 
 /// Moves the line to another copy, and answers once that copy drives.
 #[utoipa::path(
-    post, path = "/v1/handover", request_body = HandoverRequest, params(DeadlineHeader),
+    post, path = "/v1/handover", request_body = HandoverRequest, params(KeyHeader, DeadlineHeader),
     responses((status = OK, body = Status, description = "The status.")),
 )]
 async fn handover(

@@ -28,7 +28,7 @@ pub struct DeadlineHeader(
 #[into_params(parameter_in = Header, names("Idempotency-Key"))]
 #[expect(dead_code)]
 pub struct KeyHeader(
-    /// The client's own name for this one write. A repeat with the same token gets the first one's answer,
+    /// The client's own name for this one change. A repeat with the same token changes nothing,
     /// at any copy but a survivor.
     #[param(nullable = false, pattern = "^[!-~]{1,128}$")]
     Option<String>,

@@ -480,7 +480,13 @@ impl Replica {
             return Err(Error::CatchingUp);
         }
         let deadline = Some(now.local + LONGEST_WAIT);
-        let write = LoneWrite { values: named, after: Version::INITIAL, deadline, slip: None };
+        let write = LoneWrite {
+            values: named,
+            after: Version::INITIAL,
+            is_restoring: false,
+            deadline,
+            slip: None,
+        };
         self.write_alone_by_name(now, token, write).map(|it| it.0)
     }
 

@@ -57,9 +57,24 @@ impl Key {
     pub fn id(&self) -> KeyId {
         id_of(&digest_of(&self.name), self.digest)
     }
+
+    /// The key for the note of the `nth` point of a write that has only halts, which were carried out unsaved.
+    /// Either those notes are entered, or the write's own. No other key's name has a space.
+    pub fn of_halt(&self, nth: usize) -> Self {
+        Self { name: format!("{} {nth}", self.name), ..*self }
+    }
 }
 
 impl State {
+    /// Whether the record that goes with this key has been made [under another](Key::of_halt).
+    pub(super) fn has_recorded(&self, key: &Key) -> bool {
+        let other = match key.name.split_once(' ') {
+            Some((write, _)) => self.keys.get(write),
+            None => self.keys.get(&key.of_halt(0).name),
+        };
+        other.is_some_and(|it| it.0 == key.digest && it.1.refusal.is_none() && !it.1.is_repeat)
+    }
+
     /// The keys that are honoured, oldest first, each with its first verdict.
     pub fn keys(&self) -> impl DoubleEndedIterator<Item = (KeyId, Verdict)> {
         self.keys.0.oldest_first().map(|(name, &(asked, first))| (id_of(name, asked), first))

@@ -25,6 +25,11 @@ impl LostMerges {
         })
     }
 
+    /// The registers at which this write was the last to give way.
+    pub fn of(&self, serial: (u32, u64)) -> impl Iterator<Item = Register> {
+        self.0.iter().filter(move |it| it.1.0 == serial).map(|it| *it.0)
+    }
+
     /// The token of each register's highest serial.
     pub fn tokens(&self) -> impl ExactSizeIterator<Item = u32> {
         self.0.values().map(|&((token, _), _)| token)

@@ -7,11 +7,18 @@ use serde::{Deserialize, Serialize};
 
 use super::keys::expire_as_keys;
 use super::recent::Recent;
-use super::{Cell, Change, Note, Replacement, State, Verdict};
+use super::{Cell, Change, Note, Refusal, Replacement, State, Verdict};
 use crate::{Key, Merge, Register, Version};
 
 /// The slips of so many tokens are known to have been entered.
 const MOST_TOKENS: usize = 256;
+
+/// A record names so many of the points that its write has lost, beyond those that it lists.
+const MOST_UNLISTED: usize = 100;
+
+/// By register, the value that stands in place of a survivor's, unless that is the file's. It follows the
+/// [`Replacement`] in the line of a survivor's write.
+pub type Winners = BTreeMap<Register, Option<f64>>;
 
 /// A survivor's next writes, which take effect together.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -80,6 +87,22 @@ impl State {
     pub(crate) fn has_entered(&self, slip: &Slip) -> bool {
         let (token, count) = slip.version.serial();
         self.annex.slips.last.get(&token) >= Some(&count)
+    }
+
+    /// The saved values to which this slip's write has given way. A slip need not list all of its points.
+    pub fn winners_over(&self, slip: &Slip) -> Winners {
+        let listed = slip.values.iter().filter_map(|&(ref name, _, value)| {
+            let is_beaten =
+                |&it: &_| self.beats(it, value, slip.version) && self.at(it).value != value;
+            self.register(name).filter(is_beaten)
+        });
+        let is_abridged = slip.more > 0 || slip.values.is_empty();
+        let others = is_abridged.then(|| self.annex.lost_merges.of(slip.version.serial()));
+        let winner = |it| Some(self.at(it)).filter(|it| it.version.is_written()).map(|it| it.value);
+        listed
+            .chain(others.into_iter().flatten().take(MOST_UNLISTED))
+            .map(|it| (it, winner(it)))
+            .collect()
     }
 
     pub(super) fn merge(&mut self, merge: &Merge, change: &mut Change) {
@@ -165,15 +188,17 @@ impl State {
             last.pop_first();
         }
         last.insert(token, count);
+        let winners = self.winners_over(slip);
         if let Some(key) = key.as_ref().filter(|it| self.verdict_under(it).is_none()) {
-            let verdict = Verdict { position, refusal: None, is_repeat: false };
+            let refusal = winners.keys().next().copied().map(Refusal::Beaten);
+            let verdict = Verdict { position, refusal, is_repeat: false };
             self.keys.insert(self.time, &key.name, (key.digest, verdict));
             self.annex.slips.versions.insert(self.time, key.id(), (position.index, version));
         }
         if let Some(note) = note {
             let values = values.iter().map(|it| (self.declare(&it.0, Cell::default()), it.1, it.2));
             let replacement = Replacement { version, values: values.collect(), more };
-            self.enter_note(note, Some(replacement), change);
+            self.enter_note(note, Some((replacement, winners)), change);
         }
     }
 }

@@ -36,7 +36,7 @@ pub use self::halts::Halting;
 use self::keys::Keys;
 pub use self::keys::{KEY_HONOURED, MOST_KEYS};
 pub(crate) use self::merges::Adopted;
-pub use self::merges::{Adoption, Slip};
+pub use self::merges::{Adoption, Slip, Winners};
 use self::names::Names;
 pub use self::notes::{Ledger, Note, Replacement};
 use self::orders::Orders;
@@ -137,12 +137,15 @@ pub enum Refusal {
     /// The line has a later revision than its request knew of.
     #[error("the line has been given another revision meanwhile; nothing was changed")]
     Revised,
-    /// A book has another line under one of these numbers.
+    /// A book has another line under one of these numbers. Its key stays free.
     #[error("the record has other lines in the place of these; nothing was changed")]
     Contradicted,
     /// Control has carried out its halt of this register, which has been written again since.
     #[error("this write's stop was carried out before, and has been lifted; nothing was changed")]
     Spent(Register),
+    /// A survivor took it, and its value for this register has given way to a saved one.
+    #[error("a survivor took this write, and it has given way to a saved one")]
+    Beaten(Register),
 }
 
 /// What one entry changed.
@@ -414,7 +417,7 @@ impl State {
     }
 
     fn judge(&mut self, copy: CopyId, request: &Request, change: &mut Change) -> Verdict {
-        let Request { key, note, since, revision, operation } = request;
+        let Request { key, since, revision, operation, .. } = request;
         let fresh = Verdict { position: change.position, refusal: None, is_repeat: false };
         if let Some(known) = key.as_ref().and_then(|key| self.verdict_under(key)) {
             return if known.is_repeat {
@@ -435,15 +438,16 @@ impl State {
             return Verdict { refusal: Some(Refusal::TooManyKeys), ..fresh };
         }
         let unspent = self.check_unspent(request);
-        let result = unspent.and_then(|()| self.perform_noted(operation, note.as_deref(), change));
+        let is_recorded = key.as_ref().is_some_and(|key| self.has_recorded(key));
+        let result = unspent.and_then(|()| self.perform_noted(request, is_recorded, change));
         let verdict = match result {
             Ok(()) => {
                 let is_repeat = matches!(operation, Operation::Act(..)) && change.action.is_none();
-                Verdict { is_repeat, ..fresh }
+                Verdict { is_repeat: is_repeat || is_recorded, ..fresh }
             }
             Err(refusal) => Verdict { refusal: Some(refusal), ..fresh },
         };
-        if let Some(key) = key {
+        if let Some(key) = key.as_ref().filter(|_| verdict.refusal != Some(Refusal::Contradicted)) {
             self.keys.insert(self.time, &key.name, (key.digest, verdict));
         }
         verdict

@@ -5,7 +5,7 @@ use baton_model::{Append, BookLine};
 use serde::{Deserialize, Serialize};
 
 use super::{Change, Refusal, State};
-use crate::{Operation, Register, Version};
+use crate::{Operation, Register, Request, Version};
 
 /// Room for the line of any program's write, so that none is moved as it grows.
 const USUAL_LINE: usize = 256;
@@ -101,23 +101,23 @@ impl Ledger {
 }
 
 impl State {
+    /// Carries out a request, and enters its note unless it `is_recorded` already.
     pub(super) fn perform_noted(
         &mut self,
-        operation: &Operation,
-        note: Option<&Note>,
+        Request { key, note, operation, .. }: &Request,
+        is_recorded: bool,
         change: &mut Change,
     ) -> Result<(), Refusal> {
-        let Some(note) = note else {
-            return self.perform(operation, change);
-        };
-        let replacement = operation
-            .written()
-            .map(|values| self.replacement(values, Version::of(change.position), note.ledger));
+        let replacement = operation.written().zip(note.as_deref()).map(|(values, note)| {
+            self.replacement(values, Version::of(change.position), note.ledger)
+        });
         self.perform(operation, change)?;
         // Its author went by a line so old that the book no longer has the next one to compare.
-        if matches!(operation, Operation::Append(_)) && change.book.is_none() {
+        let is_awaited = note.is_some() || key.is_some();
+        if is_awaited && matches!(operation, Operation::Append(_)) && change.book.is_none() {
             return Err(Refusal::Contradicted);
         }
+        let Some(note) = note else { return Ok(()) };
         if matches!(operation, Operation::Act(..)) && change.action.is_none() {
             return Ok(());
         }
@@ -134,14 +134,16 @@ impl State {
                 keep_from: None,
             });
         }
-        self.enter_note(note, replacement, change);
+        if !is_recorded {
+            self.enter_note(note, replacement, change);
+        }
         Ok(())
     }
 
     pub(super) fn enter_note(
         &mut self,
         note: &Note,
-        replacement: Option<Replacement>,
+        replacement: Option<impl Serialize>,
         change: &mut Change,
     ) {
         let mut line = Vec::with_capacity(USUAL_LINE);

@@ -2,7 +2,13 @@
 
 use std::collections::VecDeque;
 
-use crate::{MOST_KEYS, Slip};
+use crate::{Ledger, MOST_KEYS, Slip};
+
+/// So many keys are kept, and so many records of people's writes.
+const MOST_KEPT: usize = 2 * MOST_KEYS;
+/// More than the log keeps of programs' records.
+const MOST_BULK: usize = 1_024;
+const SWEPT_EVERY: usize = 2_048;
 
 /// What a save has of them: whether these are all or only the newest, and the slips.
 pub(crate) type SavedSlips = (bool, Vec<Slip>);
@@ -13,6 +19,8 @@ pub(super) struct Slips {
     all: VecDeque<(u64, Slip)>,
     /// A disk from before this change needs them all again.
     pub rewritten_at: u64,
+    /// How many have come since the last sweep.
+    unswept: usize,
 }
 
 impl Slips {
@@ -24,13 +32,29 @@ impl Slips {
         self.all.iter_mut().map(|it| &mut it.1)
     }
 
-    /// As many keys are kept as the log would keep, and as many records again.
     pub fn push(&mut self, change: u64, slip: Slip) {
-        if self.all.len() >= 2 * MOST_KEYS {
-            let keyless = self.iter().take(MOST_KEYS + 1).position(|it| it.key.is_none());
-            self.all.remove(keyless.unwrap_or(0));
-        }
         self.all.push_back((change, slip));
+        self.unswept += 1;
+        if self.unswept >= SWEPT_EVERY {
+            self.sweep();
+        }
+    }
+
+    /// Keys, people's records and programs' records each have their own room, so none pushes out another.
+    fn sweep(&mut self) {
+        let mut rooms = [MOST_KEPT, MOST_KEPT, MOST_BULK];
+        self.unswept = 0;
+        for (change, slip) in std::mem::take(&mut self.all).into_iter().rev() {
+            let is_bulk = slip.note.as_ref().map(|it| it.ledger == Ledger::Bulk);
+            let needs = [slip.key.is_some(), is_bulk == Some(false), is_bulk == Some(true)];
+            let mut has_room = false;
+            for (room, _) in rooms.iter_mut().zip(needs).filter(|it| it.1 && *it.0 > 0) {
+                (*room, has_room) = (*room - 1, true);
+            }
+            if has_room {
+                self.all.push_front((change, slip));
+            }
+        }
     }
 
     /// Returns whether any has gone.

@@ -37,6 +37,8 @@ pub struct LoneWrite {
     pub values: BTreeMap<String, f64>,
     /// It comes after this version, even if our log lacks that.
     pub after: Version,
+    /// Whether it only puts back what the line had at that version, and so gives way to any later write.
+    pub is_restoring: bool,
     /// If a client waits for it: when it is too late to begin. Such a write is taken back if it fails, and any other is kept.
     pub deadline: Option<LocalTime>,
     /// Its key and its record.
@@ -178,12 +180,12 @@ impl Unsaved {
         node: &mut Node,
         ticket: Ticket,
         token: u32,
-        LoneWrite { values, after, deadline, slip }: LoneWrite,
+        LoneWrite { values, after, is_restoring, deadline, slip }: LoneWrite,
     ) -> Result<Version, Error> {
         // The survivor runs on its uncommitted entries too, so it replaces those.
-        let earlier = self.split().1.last().and_then(|it| it.values.first()).map(|it| it.2);
-        let after =
-            after.max(Version::of(node.history.tip().position)).max(earlier.unwrap_or_default());
+        let earlier = self.split().1.iter().filter_map(|it| it.values.first()).map(|it| it.2);
+        let known = earlier.fold(Version::of(node.history.tip().position), Ord::max);
+        let after = if is_restoring { after } else { after.max(known) };
         let values = values.into_iter().map(|(name, value)| (name, value, after));
         let merge = Merge { serial: (token, self.last.1 + 1), values: values.collect() };
         if size_of(&Request::from(Operation::Merge(merge.clone()))) > LARGEST_REQUEST {
@@ -317,11 +319,22 @@ impl Unsaved {
 
     fn drop_beaten(&mut self, node: &mut Node) {
         let (state, mut beaten) = (node.history.state(), Vec::new());
+        // No leader will judge these values, so a slip that does not list all of its own must show one of them.
+        for slip in self.slips.iter_mut().filter(|it| state.winners_over(it).is_empty()) {
+            let at = self.merges.binary_search_by_key(&slip.version.serial(), |it| it.serial);
+            let mut values = at.into_iter().flat_map(|at| &self.merges[at].values);
+            if let Some((name, value, _)) =
+                values.find(|it| state.beaten(it).is_some_and(|at| state.at(at).value != it.1))
+            {
+                slip.values.push((name.clone(), None, *value));
+                slip.more = slip.more.saturating_sub(1);
+            }
+        }
         for merge in self.merges.iter_mut().filter(|it| !is_inherited(it)) {
             merge.values.retain(|it| state.beaten(it).map(|at| beaten.push((at, it.1))).is_none());
         }
         self.merges.retain(|it| !it.values.is_empty());
-        self.changes += 1;
+        self.rewrite_slips();
         node.report(Event::Beaten(beaten));
     }
 

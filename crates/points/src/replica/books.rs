@@ -17,8 +17,19 @@ impl Replica {
     /// Begins to save some lines, which no leader takes after the `deadline`. No answer comes: their author repeats
     /// them until it finds them in the book.
     pub fn handle_append(&mut self, now: Now, lines: Append, deadline: LocalTime) {
+        self.handle_append_once(now, None, lines, deadline);
+    }
+
+    /// The same, unless the key has been used.
+    pub fn handle_append_once(
+        &mut self,
+        now: Now,
+        key: Option<Key>,
+        lines: Append,
+        deadline: LocalTime,
+    ) {
         self.take_input(now);
-        _ = self.cx.log.submit(now, Operation::Append(lines).into(), deadline);
+        _ = self.cx.log.submit(now, Request { key, ..Operation::Append(lines).into() }, deadline);
     }
 
     /// Begins to save the note of something that had no entry. Its author repeats it until the key has a
@@ -39,11 +50,7 @@ impl Replica {
             );
         }
         let (version, is_same) = survivor.first_under(cx, key)?;
-        if is_same {
-            survivor.answer_again(cx, version).map(Ok)
-        } else {
-            Some(Err(Error::KeyReused))
-        }
+        if is_same { survivor.answer_again(cx, version) } else { Some(Err(Error::KeyReused)) }
     }
 
     /// The register by which a line of a book names a written point.

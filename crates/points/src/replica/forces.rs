@@ -1,6 +1,6 @@
 //! The table of forces. It is the last line of a book, so a change that went by an older one is refused.
 
-use baton_log::{Ledger, Note, Operation, Request};
+use baton_log::{Key, Ledger, Note, Operation, Request};
 use baton_model::{Append, BookLine, Force, ForcePhase, Forces, LocalTime, Now};
 
 use super::context::Context;
@@ -66,6 +66,7 @@ impl Replica {
         &mut self,
         now: Now,
         next: &[Force],
+        key: Option<Key>,
         note: Note,
         deadline: Option<LocalTime>,
     ) -> Result<Ticket, Error> {
@@ -76,7 +77,7 @@ impl Replica {
         }
         let operation = Operation::Append(self.control.forces.followed_by(next));
         let revision = Some(self.cx.revisions.settled());
-        let request = Request { note: Some(note.into()), revision, ..operation.into() };
+        let request = Request { key, note: Some(note.into()), revision, ..operation.into() };
         self.writes.submit(&mut self.cx, request, deadline)
     }
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_log::{Cell, Version};
-use baton_model::{LocalTime, LogPosition, Now, PointId};
+use baton_model::{LocalTime, Now, PointId};
 
 use super::Replica;
 use crate::stream::Sample;
@@ -114,9 +114,7 @@ impl Replica {
                 self.best_at(age)
             };
             Reading { value: Some(value), version: Some(version), quality, ..Reading::NONE }
-        } else if unsaved.is_some()
-            && self.survivor.get(point).is_some_and(|it| it.position != LogPosition::UNSAVED)
-        {
+        } else if unsaved.is_some() && self.survivor.has_only_found(point) {
             // No survivor has written it: it is the last that the line is known to have had.
             return Reading {
                 last_known: unsaved,

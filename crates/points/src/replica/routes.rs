@@ -141,6 +141,9 @@ impl Replica {
             Request::Halted(id) => self.halts.note_done(id),
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);
+                if epoch.is_token() {
+                    self.reseed.note_driven(cx.line.section_of(gateway));
+                }
             }
             Request::Save(reply) => control::save(cx, survivor, reply),
             Request::Append(lines) => super::books::append(cx, lines),
@@ -156,7 +159,7 @@ impl Replica {
             Request::Survive { number, reseed } => {
                 let number = self.reports.number_token(cx, (&self.eras, &self.disk), number);
                 survivor.begin(cx, number);
-                self.reseed = if reseed { Reseed::Allowed } else { Reseed::NotAllowed };
+                self.reseed = Reseed::new(cx, reseed);
                 self.refresh_survivor();
             }
             Request::StopSurviving => {
@@ -175,7 +178,7 @@ impl Replica {
         self.actions.tick(cx);
         self.start.tick(cx, reports);
 
-        self.reseed.tick(cx, reports);
+        self.reseed.tick(cx, reports, &mut self.survivor);
         self.refills.tick(cx);
         self.scribe.tick(cx);
         reports.tick(cx, (&self.eras, &self.disk));

@@ -11,12 +11,16 @@ use baton_model::{
 
 use super::context::Context;
 use crate::registers::Purpose;
-use crate::{Effect, Error, Notice, Position, Ticket, Version, Written};
+use crate::{Effect, Error, MAX_BATCH, Notice, Position, Ticket, Version, Written};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Survivor {
     /// What counts in place of the committed values.
     overlay: BTreeMap<PointId, Setting>,
+    /// Those of its points whose values we have only from a gateway's state.
+    borrowed: Vec<PointId>,
+    /// Our writes that only put such values back.
+    restored: BTreeSet<Serial>,
     /// The writes that would now lose to a saved one. Readers get them until they are judged, but control does not.
     beaten: BTreeSet<(PointId, Serial)>,
     /// Writes on their way to our own disk. They count only then, so that a restart does not take them back.
@@ -83,6 +87,13 @@ impl Survivor {
         self.overlay.get(&point).copied()
     }
 
+    /// Whether the overlay has a value for this point that no survivor has chosen.
+    pub fn has_only_found(&self, point: PointId) -> bool {
+        self.get(point).is_some_and(|it| {
+            it.position != LogPosition::UNSAVED || self.restored.contains(&it.serial)
+        })
+    }
+
     pub fn points(&self) -> usize {
         self.overlay.len()
     }
@@ -126,16 +137,19 @@ impl Survivor {
         if let Some(first) = self.syncing.values_mut().find(|it| it.version == version) {
             first.tickets.push(ticket);
         } else if let Some(answer) = self.answer_again(cx, version) {
-            cx.effects.push(Effect::Written(ticket, Ok(answer)));
+            cx.effects.push(Effect::Written(ticket, answer));
         }
         ticket
     }
 
     /// That answer, if it has come. Writes are merged in their order, so this one is saved once no later one is unsaved.
-    pub fn answer_again(&self, cx: &Context, version: Version) -> Option<Written> {
+    pub fn answer_again(&self, cx: &Context, version: Version) -> Option<Result<Written, Error>> {
         let saved = cx.log.unsaved().last().is_none_or(|it| it.serial < version.serial());
         let is_kept = self.syncing.values().all(|it| it.version != version);
-        is_kept.then_some(Written { version, saved, is_repeat: true })
+        let slip = cx.log.slips().find(|it| saved && it.version == version);
+        let mut winners = slip.into_iter().flat_map(|it| cx.log.state().winners_over(it));
+        let lost = winners.find_map(|it| cx.registers.point(it.0)).map(Error::Beaten);
+        is_kept.then(|| lost.map_or(Ok(Written { version, saved, is_repeat: true }), Err))
     }
 
     /// Takes a client's write.
@@ -217,9 +231,38 @@ impl Survivor {
         let named =
             values.iter().map(|(&it, &value)| (cx.line.catalog.point(it).name.into(), value));
         let token = cx.token.expect("only a survivor writes alone");
-        let write =
-            LoneWrite { values: named.collect(), after: Version::of(after.into()), deadline, slip };
+        let write = LoneWrite {
+            values: named.collect(),
+            after: Version::of(after.into()),
+            is_restoring: false,
+            deadline,
+            slip,
+        };
         Ok(cx.log.write_alone_by_name(cx.now, token, write)?)
+    }
+
+    /// A reseed gives up the entries that we lack, so what we run on of them becomes our own to save.
+    pub fn restore_borrowed(&mut self, cx: &mut Context) {
+        let Some(token) = cx.token.filter(|_| !self.borrowed.is_empty()) else { return };
+        self.lay(cx);
+        let (inherited, Term { clients, replies, .. }) = (inherited(cx), &mut self.term);
+        let unwritten = self
+            .borrowed
+            .iter()
+            .filter(|it| !clients.contains_key(it) && !replies.contains_key(it));
+        let mut all = Vec::from_iter(unwritten.map(|it| (inherited[it].position, *it)));
+        all.sort_unstable();
+        for batch in all.chunk_by(|a, b| a.0 == b.0).flat_map(|it| it.chunks(MAX_BATCH)) {
+            let values =
+                batch.iter().map(|it| (cx.line.catalog.name(it.1), inherited[&it.1].value));
+            let (values, after) = (values.collect(), Version::of(batch[0].0.into()));
+            let write = LoneWrite { values, after, is_restoring: true, deadline: None, slip: None };
+            // If we are full, the next tick tries again.
+            if let Ok((_, version)) = cx.log.write_alone_by_name(cx.now, token, write) {
+                replies.extend(batch.iter().map(|it| (it.1, serial_of(version))));
+                self.restored.insert(serial_of(version));
+            }
+        }
     }
 
     /// Our disk has a write, or has failed to take it in time.
@@ -326,13 +369,24 @@ impl Survivor {
                 })
                 .then_some((point, setting))
         };
-        let unsaved = Vec::from_iter(self.unsaved(cx));
+        let is_needless = |&(point, it, replaced): &(_, Setting, _)| {
+            self.restored.contains(&it.serial)
+                && (cx.cell(point).version > replaced || cx.cell(point).value == it.value)
+                && !uncommitted.contains_key(&point)
+        };
+        let unsaved = Vec::from_iter(self.unsaved(cx).filter(|it| !is_needless(it)));
         let beaten = unsaved
             .iter()
             .filter(|it| cx.cell(it.0).version > it.2 && cx.setting(it.0).serial.token == 0);
         self.beaten = beaten.map(|it| (it.0, it.1.serial)).collect();
         let unsaved = Vec::from_iter(unsaved.into_iter().filter_map(stands));
-        self.overlay = latest(uncommitted.clone().into_iter().chain(inherited).chain(unsaved));
+        let all = uncommitted.clone().into_iter().chain(inherited.clone()).chain(unsaved.clone());
+        self.overlay = latest(all);
+        let own = latest(unsaved.into_iter());
+        inherited.retain(|point, it| self.get(*point) == Some(*it) && own.get(point) != Some(it));
+        let logged = |point| uncommitted.get(&point).map_or(cx.cell(point).value, |it| it.value);
+        inherited.retain(|point, it| it.value != logged(*point));
+        self.borrowed = inherited.into_keys().collect();
     }
 
     /// The same, and tells control what has changed.

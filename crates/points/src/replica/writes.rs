@@ -276,6 +276,9 @@ pub(super) fn accepted(
         Some(Refusal::Spent(register)) => {
             cx.registers.point(register).map_or(Error::CatchingUp, Error::Spent)
         }
+        Some(Refusal::Beaten(register)) => {
+            cx.registers.point(register).map_or(Error::CatchingUp, Error::Beaten)
+        }
         Some(Refusal::Undeclared(_)) => Error::CatchingUp,
         Some(Refusal::Revised) => Error::Revised,
         Some(Refusal::KeyReused) => Error::KeyReused,

@@ -29,6 +29,8 @@ impl Story {
         self.world.damage(B, Damage::Empty);
         self.reconnect();
         away(self);
+        // Or else a reseed would have the last write from their states.
+        self.restart(&[G1, G2]);
         self.start(&[B]);
     }
 
@@ -36,7 +38,6 @@ impl Story {
     fn reseed_from_c_while_a_is_down(&mut self) {
         self.lose_all_but_c(|story| {
             story.inject(Fault::PowerCut(A));
-            story.restart(&[G1, G2]);
         });
         self.reseed_from_c();
     }

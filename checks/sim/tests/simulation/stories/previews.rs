@@ -128,9 +128,10 @@ fn an_inherited_setting_does_not_replace_a_later_one_that_a_gateway_has() {
 }
 
 #[test]
-fn a_reseed_ends_an_inherited_setting_that_it_gave_up() {
+fn a_reseed_keeps_what_its_own_survivor_inherited_and_ends_what_another_did() {
     for is_away in [false, true] {
-        let (mut story, _) = survivor_with_only_a_gateways_word();
+        let (mut story, saved) = survivor_with_only_a_gateways_word();
+        let kept = if is_away { 0.0 } else { saved };
         story.wait(1_000);
         story.blackout();
         story.reconnect();
@@ -141,9 +142,9 @@ fn a_reseed_ends_an_inherited_setting_that_it_gave_up() {
         story.wait(20_000);
         story.start_all();
         story.wait(20_000);
-        story.assert_that_all_show(0.0);
-        assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, 0.0);
-        assert_eq!(station_under_the_next_token(&mut story), 0.0);
+        story.assert_that_all_show(kept);
+        assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, kept);
+        assert_eq!(station_under_the_next_token(&mut story), kept);
     }
 }
 

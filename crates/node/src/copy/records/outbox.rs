@@ -28,6 +28,11 @@ impl Outbox {
         }
     }
 
+    /// When the note that waits under this key was made.
+    pub fn time_of(&self, key: &Key) -> Option<u64> {
+        self.0.iter().find(|it| it.0 == *key).map(|it| it.1.unix_ms)
+    }
+
     /// Repeats those that the log still lacks. A busy line may forget a key before its line, or the other way round.
     pub fn repeat(&mut self, now: Now, replica: &mut Replica) {
         let Ok(book) = replica.book(Ledger::Changes.name()) else { return };

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use baton_api::{Changed, Record, RecordKind};
 use baton_control::panel::Panel;
 use baton_model::{BookLine, Line};
-use baton_points::{Ledger, Recorded, Replacement, Replica};
+use baton_points::{Ledger, Recorded, Replacement, Replica, Winners};
 
 use super::{Gloss, Remark, alarm_text};
 
@@ -43,6 +43,21 @@ pub fn record(line: &Line, replica: &Replica, ledger: Ledger, entry: &BookLine) 
             None => more += 1,
         }
     }
+    for (register, winner) in winners(entry).into_iter().flatten().filter(|it| !gloss.is_mark(it.0))
+    {
+        let initial = || replica.point_in(register).map(|it| line.catalog.initial(it));
+        let Some((tag, value)) = replica.name_in(register).zip(winner.or_else(initial)) else {
+            continue;
+        };
+        let own = record
+            .points
+            .get(&tag)
+            .map(|it| it.words.clone().unwrap_or_else(|| format!("{} → {}", it.was, it.value)));
+        more = more.saturating_sub(own.is_none().into());
+        let own = own.unwrap_or_else(|| "written".into());
+        let words = Some(format!("{own}, until that gave way to the saved {value}"));
+        record.points.insert(tag, Changed { was: value, value, words });
+    }
     (record.more, record.version) = (Some(more).filter(|&it| it > 0), Some(version.to_string()));
     let acknowledges = |(tag, it): (&String, &Changed)| tag.ends_with(".ACKED") && it.value == 1.0;
     if !record.points.is_empty() && record.points.iter().all(acknowledges) {
@@ -51,6 +66,12 @@ pub fn record(line: &Line, replica: &Replica, ledger: Ledger, entry: &BookLine) 
         record.kind = RecordKind::Shelving;
     }
     Some(record)
+}
+
+/// What follows the replacement in the line of a survivor's write.
+fn winners(entry: &BookLine) -> Option<Winners> {
+    let all = postcard::from_bytes(super::split_gloss(&entry.body)?.1);
+    all.ok().map(|(_, _, winners): (Remark, Replacement, _)| winners)
 }
 
 fn of_journal(line: &Line, slots: &[[f64; 4]]) -> (Vec<Record>, bool) {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use baton_api::{ForceRequest, Interlocks, RecordKind, StandingForce, State};
 use baton_model::{Force, ForceKind, ForcePhase, Forceable, Issued, Line, Now, as_shown};
-use baton_points::{Error, Ledger};
+use baton_points::{Error, Key, Ledger};
 
 use super::points::{enlist, open_state, wait_for};
 use super::writes::check_meant;
@@ -46,17 +46,26 @@ impl Service {
             pinned.meant.get_or_insert_with(|| service.line().catalog.unit(id).into());
         }
         let work = async {
-            let mut id = 0;
-            self.edit_forces(terms, |thread, now, table| {
-                let force = draft(thread, now, caller, &pinned)?;
-                let span = humantime::format_duration(Duration::from_millis(request.duration_ms));
-                let text = format!("{} for {span}", describe(&thread.line, &force));
-                id = force.id;
-                admit(table, force)?;
-                Ok(Remark::new(RecordKind::Force, &request.subject, text).by(caller))
-            })
-            .await?;
-            self.await_taking(id).await
+            let (mut id, key) = (None, self.key_for(caller, terms, ("force", request)));
+            let is_new = self
+                .edit_forces_once(terms, key, |thread, now, table| {
+                    let force = draft(thread, now, caller, &pinned)?;
+                    let span =
+                        humantime::format_duration(Duration::from_millis(request.duration_ms));
+                    let text = format!("{} for {span}", describe(&thread.line, &force));
+                    id = Some(force.id);
+                    admit(table, force)?;
+                    Ok(Remark::new(RecordKind::Force, &request.subject, text).by(caller))
+                })
+                .await?;
+            let is_ours = |it: &Force| match id.filter(|_| is_new) {
+                Some(id) => it.id == id,
+                None => {
+                    (&it.subject, &*it.who) == (&request.subject, caller.name())
+                        && it.value == request.value.unwrap_or(0.0) as f32
+                }
+            };
+            self.await_taking(is_ours).await
         };
         self.on_behalf_of(caller, Role::Engineer, Change::Force(request), work, |_| Outcome::Done)
             .await
@@ -65,9 +74,10 @@ impl Service {
     /// Ends a force. Control does so in its next cycle.
     pub async fn release(&self, caller: &Caller, subject: &str, terms: &Terms) -> Standing {
         let work = async {
+            let key = self.key_for(caller, terms, ("release", subject));
             // A copy that has yet to hear of the force must not say that there is none.
             self.latest().confirm(&[]).await?;
-            self.edit_forces(terms, |thread, _, table| {
+            self.edit_forces_once(terms, key, |thread, _, table| {
                 let is_meant =
                     |it: &Force| name_of(&thread.line, it) == subject && it.phase.is_open();
                 let at = table.iter().position(is_meant);
@@ -87,10 +97,20 @@ impl Service {
     pub(super) async fn edit_forces(
         &self,
         terms: &Terms,
-        mut edit: impl FnMut(&PointThread, Now, &mut Vec<Force>) -> Result<Remark, Refusal>,
+        edit: impl FnMut(&PointThread, Now, &mut Vec<Force>) -> Result<Remark, Refusal>,
     ) -> Result<(), Refusal> {
+        self.edit_forces_once(terms, None, edit).await.map(drop)
+    }
+
+    /// The same, unless the key has been used. Returns whether it had not.
+    async fn edit_forces_once(
+        &self,
+        terms: &Terms,
+        key: Option<Key>,
+        mut edit: impl FnMut(&PointThread, Now, &mut Vec<Force>) -> Result<Remark, Refusal>,
+    ) -> Result<bool, Refusal> {
         let began = Instant::now();
-        loop {
+        while !self.is_repeat(key.as_ref())? {
             terms.check_deadline()?;
             let answer = self.change(|thread, now| {
                 if open_state(thread, now).map_err(unavailable)? == State::Survivor {
@@ -101,22 +121,26 @@ impl Service {
                 let mut table = thread.replica.forces().to_vec();
                 let note = edit(thread, now, &mut table)?.note(Ledger::Changes);
                 let deadline = terms.last_moment(&thread.clock, now.local);
-                let ticket = thread.replica.handle_forces(now, &table, note, Some(deadline));
+                let ticket =
+                    thread.replica.handle_forces(now, &table, key.clone(), note, Some(deadline));
                 Ok(ticket.map(|ticket| enlist(ticket, &mut thread.writes)))
             })?;
             match wait_for(answer).await {
                 Err(Error::Overtaken) if began.elapsed() < PATIENCE => {}
                 Err(Error::Revised) if self.await_revision(began + PATIENCE).await => {}
-                result => return result.map(drop).map_err(|error| self.refusal(error)),
+                result => {
+                    return result.map(|it| !it.is_repeat).map_err(|error| self.refusal(error));
+                }
             }
         }
+        Ok(false)
     }
 
-    async fn await_taking(&self, id: u32) -> Standing {
+    async fn await_taking(&self, is_ours: impl Fn(&Force) -> bool) -> Standing {
         let began = Instant::now();
         while began.elapsed() < PATIENCE {
             let phase = self.look(|thread, _| {
-                Some(thread.replica.forces().iter().find(|it| it.id == id)?.phase)
+                Some(thread.replica.forces().iter().rfind(|it| is_ours(it))?.phase)
             });
             match phase {
                 Some(ForcePhase::Asked) => tokio::time::sleep(LOOK_EVERY).await,

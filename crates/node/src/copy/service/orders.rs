@@ -35,8 +35,12 @@ impl Service {
             let words = format!("there is no copy {name:.80}; choose from {}", copies.join(", "));
             return Err(Refusal::Invalid(words));
         };
+        let key = self.key_for(caller, &terms, ("handover", name));
+        if self.is_repeat(key.as_ref())? {
+            return Ok(self.status());
+        }
         let (change, work) = (Change::Handover { to: name }, self.move_line(to, terms));
-        self.on_behalf_of(caller, Role::Engineer, change, work, |_| Outcome::Done).await
+        self.once_on_behalf_of((caller, key), Role::Engineer, change, work, |_| Outcome::Done).await
     }
 
     async fn move_line(&self, to: CopyId, terms: Terms) -> Result<Status, Refusal> {

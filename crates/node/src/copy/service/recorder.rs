@@ -29,7 +29,7 @@ const TOLD_AFTER_MS: u64 = 1_000;
 pub(super) struct Recorder {
     pub alarms: Remembered,
     pub bad_sensors: BadSensors,
-    outbox: Outbox,
+    pub outbox: Outbox,
     /// What the last look would have entered of alarms. Some stand for an instant in every takeover.
     suspected: Vec<Remark>,
     recurrences: Recurrences,

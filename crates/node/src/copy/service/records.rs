@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use baton_api::{Record, RecordKind, RecordQuery, Records};
 use baton_model::{Append, PointId};
-use baton_points::Ledger;
+use baton_points::{Key, Ledger};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -90,25 +90,33 @@ impl Service {
         terms: &Terms,
     ) -> Result<(), Refusal> {
         let work = async {
-            terms.check_deadline()?;
-            self.enter_in_alarms(terms, || self.latest().acknowledgements(caller, names)).await
+            let key = self.key_for(caller, terms, ("acknowledge", names));
+            self.enter_in_alarms(terms, key, || self.latest().acknowledgements(caller, names)).await
         };
         let change = Change::Acknowledgement { alarms: names.len() };
         self.on_behalf_of(caller, Role::Operator, change, work, |()| Outcome::Done).await
     }
 
-    /// Offers the log the lines that it is `owed`, until there are none.
+    /// Offers the log the lines that it is `owed`, until there are none, or the key has been used.
     pub(super) async fn enter_in_alarms(
         &self,
         terms: &Terms,
+        key: Option<Key>,
         owed: impl Fn() -> Result<Option<Append>, Refusal>,
     ) -> Result<(), Refusal> {
+        if !self.is_repeat(key.as_ref())? {
+            terms.check_deadline()?;
+        }
         let deadline = self.look(|thread, now| terms.last_moment(&thread.clock, now.local));
-        while let Some(lines) = owed()? {
+        while !self.is_repeat(key.as_ref())?
+            && let Some(lines) = owed()?
+        {
             if self.lock().clock.now().local >= deadline {
                 return Err(self.refusal(baton_points::Error::NoMajority));
             }
-            self.change(|thread, now| thread.replica.handle_append(now, lines, deadline));
+            self.change(|thread, now| {
+                thread.replica.handle_append_once(now, key.clone(), lines, deadline)
+            });
             tokio::time::sleep(REPEAT_EVERY).await;
         }
         Ok(())

@@ -22,9 +22,13 @@ impl Service {
     ) -> Result<(), Refusal> {
         let ShelveRequest { alarm, duration_ms } = request;
         let work = async {
+            let key = self.key_for(caller, terms, ("shelve", request));
+            if self.is_repeat(key.as_ref())? {
+                return Ok(());
+            }
             terms.check_deadline()?;
             let (raising, shelving) = self.latest().shelving(caller, request)?;
-            self.enter_in_alarms(terms, || {
+            self.enter_in_alarms(terms, key, || {
                 let books = alarms::books(&self.lock().replica);
                 let ([book, summaries], alarms) =
                     (books.map_err(|error| self.refusal(error))?, &mut self.recorder().alarms);

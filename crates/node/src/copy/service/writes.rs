@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use baton_api::{MAX_BATCH, RecordKind, State, WriteAnswer, WriteRequest, meaning_of};
 use baton_model::{Now, PointId, PointKind, Stamp};
+use baton_os::random;
 use baton_points::{self as points, Error, LONGEST_WAIT, Ledger, Version, Write};
 
 use super::keys::key_of;
@@ -131,15 +132,22 @@ impl Service {
     ) -> Result<points::Written, Refusal> {
         let (began, timeliness, mut deadline) = (Instant::now(), terms.check_deadline(), None);
         let ledger = ledger_of(caller);
+        // Even a stop that its client gave no key may land after it has been recorded as unsaved.
+        let unnamed = || self.has_stop(&batch).then(|| random::number().to_string());
+        let name = terms.key.clone().or_else(unnamed);
+        let key = name.as_ref().map(|name| key_of(caller, name, request));
         let result = loop {
             self.check_meanings(request)?;
             let values = batch.iter().map(|&(point, value)| Ok((point, self.fit(point, value)?)));
             let values = values.collect::<Result<Vec<_>, Refusal>>()?;
-            let note = self.note_of(caller, request, &values, ledger);
+            let mut note = self.note_of(caller, request, &values, ledger);
+            let halted_at =
+                key.as_ref().and_then(|it| self.recorder().outbox.time_of(&it.of_halt(0)));
+            note.unix_ms = halted_at.unwrap_or(note.unix_ms);
             let mut write = Write {
                 values,
                 conditions: self.conditions(request)?,
-                key: terms.key.as_ref().map(|key| key_of(caller, key, request)),
+                key: key.clone(),
                 deadline,
                 note: Some(note.into()),
                 ..Write::default()
@@ -171,7 +179,7 @@ impl Service {
                     self.record(&survivors_remark(caller, request));
                 }
             }
-            Err(Error::HaltedUnsaved) => self.latest().record_halts(caller, request, terms),
+            Err(Error::HaltedUnsaved) => self.latest().record_halts(caller, request, name, ledger),
             _ => {}
         }
         if result == Err(Error::TooLate) {
@@ -203,16 +211,28 @@ impl Service {
     }
 
     /// Stops that went straight to control have no entry to carry their records. The rest of their write was not made.
-    fn record_halts(&self, caller: &Caller, request: &WriteRequest, terms: &Terms) {
+    fn record_halts(
+        &self,
+        caller: &Caller,
+        request: &WriteRequest,
+        name: Option<String>,
+        ledger: Ledger,
+    ) {
         let catalog = &self.line().catalog;
         let batch =
             request.points.iter().filter_map(|(name, value)| Some((catalog.find(name)?, value)));
         let halts = self.lock().replica.halts_among(&Vec::from_iter(batch));
-        for (point, value) in halts {
+        // Then the write's own record would say no more, and last as long.
+        let are_all = halts.len() == request.points.iter().len()
+            && ledger == Ledger::Changes
+            && self.line().protocol >= records::PROTOCOL;
+        for (nth, (point, value)) in halts.into_iter().enumerate() {
             let (tag, text) = (catalog.name(point), format!("set to {value}, without a majority"));
-            // No client's key has a space.
-            let key =
-                terms.key.as_ref().map(|key| key_of(caller, &format!("{key} {tag}"), request));
+            let key = name.as_ref().map(|name| match are_all {
+                true => key_of(caller, name, request).of_halt(nth),
+                // No client's key has a space.
+                false => key_of(caller, &format!("{name} {tag}"), request),
+            });
             self.record_once(key, &Remark::new(RecordKind::Write, tag, text).by(caller));
         }
     }

@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn keyed(value: f64) -> Write {
+pub(super) fn keyed(value: f64) -> Write {
     let note = Note {
         ledger: Ledger::Changes,
         unix_ms: 1,
@@ -57,7 +57,7 @@ fn a_write_that_a_survivors_failing_disk_refused_does_not_come_back_with_that_di
 }
 
 /// A line with so many written points, and more.
-fn with_points(count: u32) -> Trio {
+pub(super) fn with_points(count: u32) -> Trio {
     let points =
         String::from_iter((0..count).map(|n| format!("{{ name = 'P{n}', span = [0, 1000] }},")));
     with_unit(&format!("points = [{points}]"))
@@ -129,7 +129,7 @@ fn under_protocol_14_a_survivors_writes_are_merged_and_it_remembers_their_keys_i
 }
 
 /// Lets so much time pass, and only then ends the save that the survivor's hung disk has.
-fn sync_after(trio: &mut Trio, ms: usize) {
+pub(super) fn sync_after(trio: &mut Trio, ms: usize) {
     trio.run(ms);
     let copy = &mut trio.copies[C];
     if let Some(Effect::Save { save, .. }) = copy.saving.take() {

@@ -54,7 +54,7 @@ fn a_table_of_forces_that_has_missed_its_deadline_is_never_saved() {
     let [leader, follower, _] = trio.roles();
     trio.copies[follower].is_cut_off = true;
     let deadline = Some(trio.now.local + Duration::from_millis(200));
-    trio.copies[follower].replica.handle_forces(trio.now, &[], note(1), deadline).unwrap();
+    trio.copies[follower].replica.handle_forces(trio.now, &[], None, note(1), deadline).unwrap();
     trio.run(600);
     trio.copies[follower].is_cut_off = false;
     trio.run(2_000);

@@ -101,7 +101,9 @@ impl Service {
                 values.iter().map(|it| (line.catalog.name(it.0), self.meaning(it.0, it.1)));
             let request =
                 WriteRequest { points: points.collect(), conditions, meanings: meanings.collect() };
-            match self.write(caller, request, Terms { key: None, ..terms.clone() }).await {
+            // Any other order names what it is for, but a hold's repeat could undo a restart.
+            let key = terms.key.clone().filter(|_| is_stop);
+            match self.write(caller, request, Terms { key, ..terms.clone() }).await {
                 Err(Refusal::Changed(_)) if asked_at.elapsed() < PATIENCE * 2 => {
                     tokio::time::sleep(LOOK_EVERY).await
                 }

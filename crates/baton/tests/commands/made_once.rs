@@ -1,0 +1,176 @@
+//! Every changing route of the OpenAPI document, crossed with a delay, a repeat, a revision, a token and a restart.
+
+use std::io::Write as _;
+use std::net::TcpStream;
+
+use baton_api::RecordQuery;
+use serde_json::{Value, json};
+
+use crate::batches::{KETTLE, put_kettle};
+use crate::harness::{Plant, Site, block_on, eventually, text};
+
+const LINE: &str = r#"
+[[unit]]
+name = "T"
+gateways = ["g1"]
+points = [{ name = "SP", span = [0, 100] }, { name = "HOT", span = [0, 9] }]
+actuators = [
+  { name = "DOSE", safe = 0, actions = true },
+  { name = "V1", safe = 0 }, { name = "V2", safe = 0 }, { name = "M1", safe = 0 }, { name = "M2", safe = 0 },
+]
+motors = [{ actuator = "M1", interlocks = ["HOT > 5"] }, { actuator = "M2", interlocks = ["HOT > 5"] }]
+"#;
+
+const ONLY_ASK: [&str; 5] = ["read", "last-known", "watch", "records", "history"];
+/// These say how things are to stand, and take neither a key nor a deadline.
+const SET_A_STATE: [&str; 8] = [
+    "revisions",
+    "tokens",
+    "arbiter/token",
+    "switch",
+    "drain",
+    "adapters/{kind}",
+    "history/feed",
+    "history/mend",
+];
+
+/// A route, its body, and a command that then undoes it.
+type Case = (&'static str, Value, &'static str);
+
+fn cases() -> [Case; 7] {
+    [
+        ("handover", json!({"to": "a"}), "handover --to b"),
+        ("write", json!({"points": {"T-SP": 10}}), "set T-SP=20"),
+        ("actions/{id}", json!({"actuator": "T-DOSE", "value": 9, "duration_ms": 100}), "status"),
+        (
+            "forces",
+            json!({"subject": "T-V1", "value": 9, "duration_ms": 600_000}),
+            "force release T-V1",
+        ),
+        ("forces/release", json!({"subject": "T-V2"}), "force set T-V2 8 --for 1h"),
+        ("acknowledge", json!({"alarms": ["SYS-TRIP-T-M1"]}), "shelve SYS-TRIP-T-M1 --for 1s"),
+        (
+            "shelve",
+            json!({"alarm": "SYS-TRIP-T-M2", "duration_ms": 600_000}),
+            "shelve SYS-TRIP-T-M2 --for 0s",
+        ),
+    ]
+}
+
+fn hold() -> Case {
+    ("batches/{unit}/{number}", json!({"order": "hold"}), "batch restart")
+}
+
+/// The whole answer to a case, from a client of its own.
+fn send(plant: &Plant, copy: &str, (token, (route, body, _)): (&str, &Case), more: &str) -> String {
+    let method = if route.starts_with("actions") { "PUT" } else { "POST" };
+    let path = route.replace("{id}", "one").replace("{unit}/{number}", "K1/1");
+    let (body, mut stream) = (body.to_string(), TcpStream::connect(plant.socket(copy)).unwrap());
+    let head = format!("{more}authorization: Bearer {token}\r\ncontent-length: {}", body.len());
+    let call = format!("{method} /v1/{path} HTTP/1.1\r\nconnection: close\r\nidempotency-key: k");
+    stream.write_all(format!("{call}\r\n{head}\r\n\r\n{body}").as_bytes()).unwrap();
+    std::io::read_to_string(stream).unwrap()
+}
+
+/// Sends it until the answer is no 503, as the guide says.
+fn assert_status(plant: &Plant, copy: &str, case: (&str, &Case), more: &str, status: &str) {
+    let answer = eventually(|| {
+        let answer = send(plant, copy, case, more);
+        if answer.starts_with("HTTP/1.1 503") { Err(answer) } else { Ok(answer) }
+    });
+    assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{}: {answer}", case.1.0);
+}
+
+fn assert_one_record(plant: &Plant, nth: usize) {
+    let query = RecordQuery { who: Some(format!("client{nth}")), ..RecordQuery::default() };
+    let records = eventually(|| {
+        let found = block_on(plant.client("c").records(&query)).map_err(|it| it.to_string())?;
+        Some(found.records).filter(|it| !it.is_empty()).ok_or(format!("the record of case {nth}"))
+    });
+    assert_eq!(records.len(), 1, "{records:?}");
+}
+
+fn insist(site: &Site, command: &str) {
+    eventually(|| {
+        let output = site.output(command);
+        output.status.success().then_some(()).ok_or(format!("{command}: {}", text(output.stderr)))
+    });
+}
+
+fn cross(plant: &Plant, cases: &[Case], revision: (&str, &str)) {
+    let site = &plant.site;
+    let tokens =
+        (0..cases.len()).map(|nth| site.ok(&format!("token add client{nth} --role engineer")));
+    let tokens = Vec::from_iter(tokens);
+    let cases = Vec::from_iter(tokens.iter().map(|it| it.trim()).zip(cases));
+    for (nth, &case) in cases.iter().enumerate() {
+        for copy in ["b", "c"] {
+            eventually(|| {
+                let answer = send(plant, copy, case, "baton-deadline-ms: 1\r\n");
+                answer.starts_with("HTTP/1.1 408").then_some(()).ok_or(answer)
+            });
+        }
+        assert_status(plant, "b", case, "", "200");
+        assert_one_record(plant, nth);
+        insist(site, case.1.2);
+    }
+    let disturbances: [&dyn Fn(); 4] = [
+        &|| {},
+        &|| site.apply_with(&[revision]),
+        &|| {
+            plant.kill(&["a", "b"]);
+            site.wait_for_health("no_output");
+            site.ok("arbiter grant plant --line line-01 --survivor c --yes");
+        },
+        &|| {
+            plant.kill(&["c"]);
+            plant.restart(&["a", "b", "c"]);
+            site.wait_for_health("healthy");
+        },
+    ];
+    for disturb in disturbances {
+        disturb();
+        for &case in &cases {
+            // Its 200 would say that the force stands.
+            assert_status(plant, "c", case, "", if case.1.0 == "forces" { "409" } else { "200" });
+        }
+        (0..cases.len()).for_each(|nth| assert_one_record(plant, nth));
+    }
+}
+
+#[test]
+fn every_change_has_one_effect_and_one_record_whatever_comes_before_its_repeat() {
+    let plant = Plant::of_units(LINE);
+    let document: Value = block_on(plant.client("a").get("/openapi.json")).unwrap();
+    let crossed = cases().into_iter().chain([hold()]).map(|it| it.0);
+    let known = Vec::from_iter(crossed.chain(ONLY_ASK).chain(SET_A_STATE));
+    for (path, methods) in document["paths"].as_object().unwrap() {
+        let only_gets = methods.as_object().unwrap().keys().all(|it| it == "get");
+        assert!(only_gets || known.contains(&&path["/v1/".len()..]), "{path} needs a case");
+    }
+    insist(&plant.site, "set T-M1.CMD=1 T-M2.CMD=1");
+    for motor in ["T-M1", "T-M2"] {
+        eventually(|| (plant.site.value(motor) == 100.0).then_some(()).ok_or(motor.into()));
+    }
+    insist(&plant.site, "set T-HOT=9");
+    insist(&plant.site, "force set T-V2 7 --for 1h");
+    plant.site.wait_for_row("records", &["SYS-TRIP-T-M1"]);
+    plant.site.wait_for_row("records", &["SYS-TRIP-T-M2"]);
+    cross(&plant, &cases(), ("[0, 100]", "[0, 80]"));
+    assert_eq!(plant.site.value("T-SP"), 20.0);
+}
+
+#[test]
+fn the_repeat_of_a_batchs_hold_does_not_hold_it_again() {
+    let site = Site::new();
+    put_kettle(&site);
+    site.ok(&format!("init plant --from {KETTLE}"));
+    for file in ["phases.st", "kettle.svg"] {
+        std::fs::copy(site.path(KETTLE).with_file_name(file), site.path(file)).unwrap();
+    }
+    let plant = Plant::run(site);
+    plant.site.ok("batch start UF");
+    let unit =
+        "[[unit]]\nname = 'T'\ngateways = ['g1']\npoints = [{ name = 'P', span = [0, 1] }]\n";
+    cross(&plant, &[hold()], ("[[unit]]\n", &format!("{unit}[[unit]]\n")));
+}
