@@ -8,6 +8,7 @@
 
 pub mod accounts;
 pub mod action;
+pub mod adoptions;
 pub mod bequest;
 pub mod ceiling;
 pub mod chain;
