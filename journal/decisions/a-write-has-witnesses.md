@@ -36,6 +36,7 @@ These were argued, and not built.
 ## Cost
 
 - Such a write takes one more round trip. While a copy is away it takes a cycle or two more. While its gateway is not driven either, it is refused.
+- That refusal breaks an older promise, that any working majority saves every write. An outside check met it in 1 of 7,271 such writes, when a holder and a gateway had been killed together. To the others that looks just like a survivor which drives that gateway, so one promise had to go.
 - Each costs a question and an answer for every other copy, on the leases' sockets. Writes within 2 ms share them. Repeats go by the point plane too: at first they did not, and an outside test could open no valve through a leader whose lease port was cut.
 - Protocol 15 has one more operation, two more messages, and one more word in each pin.
 - Until an upgrade from 0.2.0 is finished there are no witnesses. Such a write then bears its first gateway's last stamp, as an order does, and is refused if that gateway and some copy are both silent. An unsaved halt stands against it if the stamp is earlier, or another gateway's.
