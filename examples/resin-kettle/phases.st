@@ -26,6 +26,15 @@ VAR Reported : REAL; END_VAR
     IF Report OR State = Holding THEN Reported := Charged; END_IF;
 END_FUNCTION_BLOCK
 
+// Without the thermometer the steam stays where it was, which acid resin cannot bear for long.
+FUNCTION_BLOCK Probe
+VAR_INPUT IsGood : BOOL; END_VAR
+VAR_OUTPUT IsDead : BOOL; END_VAR
+VAR BadScans : INT; END_VAR
+    IF IsGood THEN BadScans := 0; ELSIF NOT IsDead THEN BadScans := BadScans + 1; END_IF;
+    IsDead := BadScans > 20;
+END_FUNCTION_BLOCK
+
 // Charges formalin by its meter's counter.
 PROGRAM Meter
 VAR_EXTERNAL METERED, FORMALIN : REAL; END_VAR
@@ -74,18 +83,22 @@ END_VAR
 END_PROGRAM
 
 // Adds caustic soda or acetic acid until the pH has reached its target.
+// No acid goes in without the thermometer. Caustic does, since that is what stops the reaction.
 PROGRAM Adjust
-VAR_EXTERNAL PH, CAUSTIC, ACID : REAL; Setpoint AT "TIC.SP" : REAL; END_VAR
+VAR_EXTERNAL PH, TEMP, CAUSTIC, ACID : REAL; Setpoint AT "TIC.SP" : REAL; END_VAR
 VAR_INPUT Target : REAL; END_VAR
 VAR_OUTPUT Found, Reached : REAL; END_VAR
 VAR
+    Thermometer : Probe;
     Excess : PROMPT := (Text := 'The pH has passed its target. Answer 1 to go on with it, or 0 to hold the batch.', Low := 0, High := 1);
 END_VAR
     Reached := PH;
+    Thermometer(IsGood := GOOD(TEMP));
     CASE State OF
         Starting: Found := PH;
         Running:
             IF Found < Target AND PH < Target THEN CAUSTIC := Opening(Target - PH, 1.5);
+            ELSIF Found > Target AND NOT GOOD(TEMP) THEN Failed := Thermometer.IsDead;
             ELSIF Found > Target AND PH > Target THEN ACID := Opening(PH - Target, 1.5);
             ELSIF ABS(PH - Target) > 0.5 THEN
                 Setpoint := Cold;
@@ -121,35 +134,40 @@ END_PROGRAM
 
 // Keeps the resin hot, and asks for samples until it is thick enough.
 PROGRAM Condense
-VAR_EXTERNAL Setpoint AT "TIC.SP" : REAL; END_VAR
+VAR_EXTERNAL TEMP : REAL; Setpoint AT "TIC.SP" : REAL; END_VAR
 VAR_INPUT Wanted : REAL; END_VAR
 VAR_OUTPUT FlowTime : REAL; END_VAR
 VAR
+    Thermometer : Probe;
     Sample : PROMPT := (Text := 'Take a sample. How many seconds does it take to leave the cup?', Low := 5, High := 60);
 END_VAR
+    Thermometer(IsGood := GOOD(TEMP));
     CASE State OF
         Running:
             Setpoint := 90.0;
             IF Sample.Answered THEN FlowTime := Sample.Value; END_IF;
             Done := FlowTime >= Wanted;
             Sample.Ask := NOT Done;
+            Failed := Thermometer.IsDead;
         Holding, Stopping, Aborting: Setpoint := Cold;
     END_CASE;
 END_PROGRAM
 
-// Stirs for as long as there is anything to stir, even while the batch is held or the scale has failed. A trip holds the batch.
+// Stirs for as long as there is anything to stir, even while the batch is held or the scale has failed. A trip or a stop by hand holds the batch.
 PROGRAM Stir
 VAR_EXTERNAL WEIGHT : REAL; Run AT "AGITATOR.CMD" : BOOL; Trip AT "AGITATOR.TRIP" : REAL; END_VAR
 VAR_OUTPUT Filled : BOOL; END_VAR
+VAR Started : BOOL; END_VAR
 VAR_TEMP Empty : BOOL; END_VAR
     Empty := GOOD(WEIGHT) AND WEIGHT <= 100.0;
     IF State = Running OR State = Restarting THEN
-        Failed := Trip <> 0.0;
+        Failed := Trip <> 0.0 OR (State = Running AND Started AND NOT Run);
         Report := NOT Filled AND WEIGHT > 300.0;
         Filled := Filled OR Report;
     END_IF;
     IF State = Running THEN Done := Filled AND Empty; END_IF;
     Run := Filled AND NOT Empty AND State <> Stopping AND State <> Aborting;
+    Started := Run;
 END_PROGRAM
 
 PROGRAM Discharge

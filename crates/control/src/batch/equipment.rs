@@ -167,7 +167,7 @@ impl Equipment {
                 }
                 _ => {
                     self.is_idle(scan, it)
-                        && (it.stands_safe(scan) || doing.map(Mode::of) == Some(Mode::Tracking))
+                        && (it.stood_safe(scan) || doing.map(Mode::of) == Some(Mode::Tracking))
                 }
             }
         })
@@ -226,8 +226,8 @@ impl Ordered {
         scan.section.read(scan.before, self.points?[0])
     }
 
-    fn stands_safe(&self, scan: &Scan<'_>) -> bool {
-        !self.safe.is_empty() && self.safe.iter().all(|&(it, safe)| scan.get(it) == safe)
+    fn stood_safe(&self, scan: &Scan<'_>) -> bool {
+        !self.safe.is_empty() && self.safe.iter().all(|&(it, safe)| scan.before.get(it) == safe)
     }
 
     fn is_relied_on(&self, scan: &Scan<'_>) -> bool {

@@ -27,7 +27,7 @@ impl PhaseBlock {
         self.equipment.watch_loops(scan, matches!(scan.get(self.state), Running | Stopping));
     }
 
-    /// No hold starts a motor that an operator has stopped.
+    /// No hold, stop or abort starts a motor that an operator has stopped.
     pub fn note_stops(&self, scan: &mut Scan<'_>) {
         for (_, order) in self.routine.orders() {
             if order.kind == Kind::Command && order.is_taken_over(scan) {
@@ -130,14 +130,24 @@ impl PhaseBlock {
         true
     }
 
-    fn scan(&self, scan: &mut Scan<'_>, state: BatchState) -> Result<Said, Stop> {
-        let is_in_a_hold = matches!(state, Holding | Held | Restarting);
+    /// For a scan in this state.
+    fn set_clock(&self, scan: &mut Scan<'_>, state: BatchState) -> Moment {
         let mut elapsed_ms = scan.time_before_safe(true);
         if is_work(state) {
             self.clock.put_back(scan);
+            self.foresee_the_end(scan, state, self.moment(scan, self.clock.worked(scan)));
             elapsed_ms = self.clock.worked(scan);
         }
-        let (moment, budget) = (self.moment(scan, elapsed_ms), self.routine.budget);
+        let moment = self.moment(scan, elapsed_ms);
+        if moment.has_lost_memory {
+            self.recall_timers(scan, moment);
+        }
+        moment
+    }
+
+    fn scan(&self, scan: &mut Scan<'_>, state: BatchState) -> Result<Said, Stop> {
+        let is_in_a_hold = matches!(state, Holding | Held | Restarting);
+        let (moment, budget) = (self.set_clock(scan, state), self.routine.budget);
         let is_diverted = scan.get(self.is_diverted);
         let may_work_on = is_in_a_hold && self.routine.memory.code.keeps_time();
         let is_compared = !matches!(state, Starting | Running)
@@ -148,14 +158,13 @@ impl PhaseBlock {
         if let (Running | Stopping, Some(position)) = (state, in_vain) {
             return Err(Stop::BadInput(position as u32));
         }
-        let is_waiting = state == Held && may_work_on && self.equipment.is_at_rest(scan);
-        let finished = if is_waiting {
-            self.with_time_left(scan, &before, moment, finished)
+        let finished = if may_work_on {
+            self.with_time_left(scan, (state, &before, moment), finished)
         } else {
             finished
         };
         let readings = if is_in_a_hold { self.clock.readings(scan) } else { Vec::new() };
-        let Contrast { is_own, work_goes_on } = match is_compared {
+        let Contrast { is_own, goes_on } = match is_compared {
             true => self.contrast(scan, state, moment, &finished),
             false => Contrast::with_nothing(&finished),
         };
@@ -163,9 +172,9 @@ impl PhaseBlock {
 
         self.routine.remember(scan, &run);
         if is_in_a_hold {
-            self.clock.mark_timers(scan, &readings, work_goes_on);
+            self.clock.mark_timers(scan, &readings, &goes_on);
         }
-        self.clock.note_scan(scan, elapsed_ms, is_in_a_hold);
+        self.clock.note_scan(scan, moment.elapsed_ms, is_in_a_hold);
         scan.set(self.routine.memory.has_run, is_work(state));
         [self.has_lost_memory, self.is_unscanned].into_iter().for_each(|it| scan.set(it, false));
         let said = self.said(scan, state, &before);
@@ -186,7 +195,9 @@ impl PhaseBlock {
                         said.is_done,
                     );
                     assigned[at] = plan(scan, order, state, assigned[at]);
-                    if matches!(state, Holding | Held) && scan.get(order.is_stopped_by_hand) {
+                    if matches!(state, Holding | Held | Stopping | Aborting)
+                        && scan.get(order.is_stopped_by_hand)
+                    {
                         scan.set(order.last, assigned[at].map(|it| it as f32));
                     }
                 }

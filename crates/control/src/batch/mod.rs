@@ -11,6 +11,7 @@ mod logic;
 mod orders;
 mod outbox;
 mod phase;
+mod progress;
 mod recall;
 mod recipe;
 mod sequence;

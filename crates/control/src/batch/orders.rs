@@ -78,7 +78,11 @@ impl BatchBlock {
                 if !self.outbox.has_room(&scan.next.state) || !self.has_whole_book(scan) => {}
             Holding | Held if is_revised && scan.get(self.is_stranded) => {
                 self.recall_what_was_revised_away(scan);
-                self.hold_anew(scan, HoldCause::Revised, "a revision changed its recipe again");
+                self.hold_as_recalled(
+                    scan,
+                    HoldCause::Revised,
+                    "a revision changed its recipe again",
+                );
             }
             Running | Restarting | Holding | Held if is_revised => {
                 self.hold(scan, HoldCause::Revised, "a revision changed its recipe");
@@ -86,6 +90,12 @@ impl BatchBlock {
             Stopping | Aborting if !self.outbox.has_room(&scan.next.state) => {}
             Running | Restarting | Stopping | Aborting if self.was_safe(scan) => {
                 self.hold(scan, HoldCause::SafeState, "its actuators went to their safe state");
+            }
+            // To hold an abort would stop its other outputs too, such as a quench.
+            Aborting if scan.get(self.cause) == HoldCause::None as u64 => {
+                if let Some(why) = self.doubt(scan) {
+                    self.enter_cause(scan, HoldCause::Failed, &why);
+                }
             }
             Running | Restarting | Stopping => {
                 if let Some(why) = self.lapse(scan).or_else(|| self.doubt(scan)) {
@@ -107,7 +117,8 @@ impl BatchBlock {
     /// A phase that keeps time may measure an amount by it, which is right only while its outputs obey.
     fn doubt(&self, scan: &Scan<'_>) -> Option<String> {
         let mut timed = self.phases.iter().filter(|it| {
-            matches!(scan.get(it.state), Running | Stopping) && it.routine.memory.code.keeps_time()
+            matches!(scan.get(it.state), Running | Stopping | Aborting)
+                && it.routine.memory.code.keeps_time()
         });
         timed.find_map(|it| {
             Some(format!(
@@ -221,6 +232,11 @@ impl BatchBlock {
     }
 
     fn obey(&self, scan: &mut Scan<'_>, order: (Order, Option<Turn>), state: BatchState) {
+        // Whoever has an interrupted ending go on asks for its motors too.
+        let ending = scan.get(self.ending);
+        if ending != Idle && [Restarting, ending].contains(&state) {
+            self.phases.iter().for_each(|it| it.forget_orders(scan));
+        }
         self.begin_steps_to_end(scan);
         self.enter_order(scan, order);
         self.enter_state(scan, state);

@@ -14,7 +14,7 @@ use crate::state::Cell;
 const MOST_WITH_ROOM: u64 = 1 << 10;
 
 /// What cannot wait has a bound: each of six steps runs, is held, is stopped and is aborted. That is three lines with
-/// twelve values under the longest names, of 540 bytes each, and four of 50. Orders and causes take the rest.
+/// twelve values under the longest names, of 540 bytes each, and four of 50. Its timers add 250. Orders and causes take the rest.
 const BYTES: usize = 16 << 10;
 const WORD_BYTES: usize = size_of::<u64>();
 

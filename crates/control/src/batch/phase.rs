@@ -226,6 +226,19 @@ impl PhaseBlock {
         self.routine.memory.load(&scan.next.state)
     }
 
+    /// The variables by which it ends its state, holds its batch or asks a question.
+    pub fn requests(&self) -> impl Iterator<Item = Variable> {
+        self.prompts
+            .iter()
+            .map(|it| it.ask)
+            .chain([self.globals.done, self.globals.failed])
+            .flatten()
+    }
+
+    pub fn is_done(&self, scan: &Scan<'_>) -> bool {
+        self.globals.done.is_some_and(|it| it.read(&scan.next.state) != 0.0)
+    }
+
     /// What a scan in this state has said, which began with the variables `before`.
     pub fn said(&self, scan: &mut Scan<'_>, state: BatchState, before: &[u64]) -> Said {
         let Globals { done, failed, report, .. } = self.globals;

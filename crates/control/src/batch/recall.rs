@@ -27,16 +27,20 @@ impl BatchBlock {
                 phase.routine.orders().for_each(|(_, it)| it.let_go_in_doubt(scan));
             }
         }
-        let mut why =
-            String::from("control lost its memory, and has recalled the batch from its record");
+        let why = "control lost its memory, and has recalled the batch from its record";
+        self.hold_as_recalled(scan, HoldCause::MemoryLost, why);
+    }
+
+    pub(super) fn hold_as_recalled(&self, scan: &mut Scan<'_>, cause: HoldCause, why: &str) {
+        let mut why = String::from(why);
         if self
             .phases
             .iter()
             .any(|it| scan.get(it.state).is_active() && it.routine.memory.code.keeps_time())
         {
-            why += ". Its timers start again, and what it had timed since its last report is not counted";
+            why += ". What it had timed since its last report is not counted, so a resume repeats that";
         }
-        self.hold_anew(scan, HoldCause::MemoryLost, &why);
+        self.hold_anew(scan, cause, &why);
     }
 
     /// A revision that takes a step or a variable away takes its words too. When it is put back, the record has them.
@@ -135,8 +139,14 @@ impl BatchBlock {
             Entry::Phase { state, outputs, .. } => {
                 phase.enter(scan, *state);
                 phase.set_values(scan, outputs);
+                if *state == BatchState::Held || !outputs.is_empty() {
+                    phase.clock.note_report(scan, outputs);
+                }
             }
-            Entry::Report { outputs, .. } => phase.set_values(scan, outputs),
+            Entry::Report { outputs, .. } => {
+                phase.set_values(scan, outputs);
+                phase.clock.note_report(scan, outputs);
+            }
             Entry::Asked { prompt, .. } => {
                 phase.withdraw(scan);
                 named(prompt).for_each(|it| scan.set(it.asked_at, line));

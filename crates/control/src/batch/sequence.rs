@@ -66,7 +66,11 @@ impl BatchBlock {
             || state == Holding
                 && scan.get(phase.cannot_run)
                 && self.outbox.has_room(&scan.next.state);
-        let outputs = if reports { phase.outputs(scan) } else { Vec::new() };
+        let outputs = match state {
+            _ if !reports => Vec::new(),
+            Holding | Held => phase.progress(scan),
+            _ => phase.outputs(scan),
+        };
         let line = self.enter(scan, &Entry::Phase { phase: phase.name.clone(), state, outputs });
         let waits = matches!(change, (Starting, Running) | (_, Restarting));
         scan.set(phase.awaited_line, if waits { line } else { 0 });
@@ -162,13 +166,15 @@ impl BatchBlock {
     }
 
     fn take_requests(&self, scan: &mut Scan<'_>, block: &PhaseBlock, said: Said) {
-        let owes_report = said.wants_report || scan.get(block.owes_report);
+        let owes_report = said.wants_report
+            || scan.get(block.owes_report)
+            || !said.is_done && self.owes_progress(scan, block);
         let reports = owes_report && self.has_spare_room(scan);
         scan.set(block.owes_report, owes_report && !reports);
         if reports {
             self.enter(
                 scan,
-                &Entry::Report { phase: block.name.clone(), outputs: block.outputs(scan) },
+                &Entry::Report { phase: block.name.clone(), outputs: block.progress(scan) },
             );
         }
         let standing = block.question(scan);

@@ -128,12 +128,7 @@ fn an_override_with_no_integral_action_takes_over_only_at_its_setpoint() {
 
 #[test]
 fn the_kettle_asks_before_it_goes_on_with_a_ph_that_has_passed_its_target() {
-    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/resin-kettle/kettle.toml");
-    let mut kettle = Line::load(file).unwrap();
-    // The rig has no pairs.
-    kettle.gateways.truncate(1);
-    let mut rig = Rig::of(kettle);
-    rig.set("K1-UF.START", 1.0);
+    let mut rig = kettle();
     assert!((0..600).any(|_| (rig.run(0.1), rig.output("K1-CAUSTIC") > 0.0).1));
     rig.force("K1-PH", 10.1);
     rig.run(3.0);

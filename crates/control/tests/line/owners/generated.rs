@@ -1,11 +1,11 @@
 //! Random phases and recipes, through random orders, forces, outages, lost saves, blackouts and removals.
+//! To control, a token is a time of lost saves. The simulator's stories have real ones.
 //!
 //! `BATON_SEEDS=1000..9000` runs other seeds.
 
 use std::fmt::Write;
 
 use baton_model::BatchState::*;
-use baton_model::HoldCause;
 use fastrand::Rng;
 
 use super::*;
@@ -21,8 +21,9 @@ const FEEDS: [(&str, &str, &str); 7] = [
     ("K-YV", "On := TRUE;", "On := FALSE;"),
 ];
 const ACTUATORS: [&str; 5] = ["K-FEED", "D-PUMP", "K-FV", "K-XV", "K-YV"];
-/// These have a gap before a step's first scan, and a silent gateway just after a change of state.
-const HARD_SEEDS: [u64; 2] = [673, 100_941];
+/// These have a gap before a step's first scan, a silent gateway just after a change of state,
+/// a blackout after a dose's end, and the safe state while a loop is blind.
+const HARD_SEEDS: [u64; 4] = [673, 100_941, 4005, 3170];
 const PHASES: usize = 3;
 const DOSE_S: f64 = 4.0;
 const CYCLE_S: f64 = 0.1;
@@ -92,12 +93,15 @@ struct Tally {
     /// How often it has come on. Each may put a count out by a cycle.
     starts: u32,
     was_on: bool,
+    /// How many of those cycles the record is known to have, and how many a blackout may have taken from it.
+    saved: u32,
+    forgotten: u32,
 }
 
 struct Story {
     rig: Rig,
     dice: Rng,
-    /// Whether it has stirred phases, and a flow meter that fails.
+    /// Whether it has stirred phases, a flow meter that fails, and phases that are removed and put back.
     is_rich: bool,
     dosers: Vec<Doser>,
     tallies: [Tally; PHASES],
@@ -108,6 +112,7 @@ struct Story {
     unowned: [u32; ACTUATORS.len()],
     log: String,
     judged_doses: u32,
+    line: Line,
 }
 
 impl Story {
@@ -129,7 +134,8 @@ impl Story {
         let log = format!("seed {seed}: {dosers:?}\n");
         let (tallies, states, blind, unowned, judged_doses) = Default::default();
         Self {
-            rig: Rig::of(parse(&text, source)),
+            rig: Rig::of(parse(&text, source.clone())),
+            line: parse(&text, source),
             dice,
             is_rich,
             dosers,
@@ -171,6 +177,7 @@ impl Story {
             14 => {
                 self.coast(cycles);
                 self.rig.restart();
+                self.forget();
             }
             15 => {
                 self.count();
@@ -179,6 +186,12 @@ impl Story {
             }
             16 if self.is_rich => self
                 .lasting(cycles, |it, is_so| it.force("K-FT", if is_so { f32::NAN } else { 10.0 })),
+            17 if self.is_rich && cycles < 10 => {
+                self.count();
+                self.remove_the_phases();
+                self.rig.revise(self.line.clone());
+                self.forget();
+            }
             _ if state(&self.rig).is_active() => {
                 self.rig.set("D-PUMP.TRIP", 0.0);
                 resume(&mut self.rig);
@@ -197,6 +210,12 @@ impl Story {
             self.act();
         }
         set(&mut self.rig, false);
+    }
+
+    fn forget(&mut self) {
+        for it in &mut self.tallies {
+            (it.forgotten, it.saved) = (it.forgotten + it.cycles - it.saved, it.cycles);
+        }
     }
 
     fn coast(&mut self, cycles: u32) {
@@ -231,7 +250,10 @@ impl Story {
         for (at, was) in std::mem::replace(&mut self.states, states).into_iter().enumerate() {
             match (was, states[at]) {
                 (Running, Complete) => self.judge_dose(at),
-                (_, Starting) => self.tallies[at] = Tally::default(),
+                (Holding, Held) if !self.rig.loses_saves => {
+                    self.tallies[at].saved = self.tallies[at].cycles
+                }
+                (Starting, Running) => self.tallies[at] = Tally::default(),
                 _ => {}
             }
         }
@@ -247,20 +269,21 @@ impl Story {
         }
     }
 
-    /// A blackout forgets what was fed since the last report. The batch must then have held, and said so.
+    /// A blackout or a removal forgets what was fed since the last report. The batch must then have held, and said so.
     fn judge_dose(&mut self, at: usize) {
         let lines = record(&self.rig);
         let mut lines = lines.iter().rev().take_while(|it| !matches!(it.1, Entry::Step { .. }));
-        if lines.any(|it| matches!(it.1, Entry::Cause { cause: HoldCause::MemoryLost, .. })) {
-            return;
-        }
-        let (Tally { cycles, starts, .. }, recorded) =
+        let is_told = lines
+            .any(|it| matches!(&it.1, Entry::Cause { why, .. } if why.contains("is not counted")));
+        let (Tally { cycles, starts, forgotten, .. }, recorded) =
             (&self.tallies[at], self.rig.get(&format!("K-P{at}.Fed")));
         let (fed, slack) = (f64::from(*cycles) * CYCLE_S, (f64::from(*starts) + 1.5) * CYCLE_S);
+        let excused = if is_told { f64::from(*forgotten) * CYCLE_S } else { 0.0 };
         assert!(
-            (fed - recorded).abs() <= slack,
-            "{}P{at} fed for {fed:.1} s in {starts} parts, and says {recorded:.1}",
-            self.log
+            (-slack..=slack + excused).contains(&(fed - recorded)),
+            "{}P{at} fed for {fed:.1} s in {starts} parts, and says {recorded:.1}: {:?}",
+            self.log,
+            Vec::from_iter(record(&self.rig).into_iter().rev().take(40))
         );
         self.judged_doses += 1;
     }

@@ -1,6 +1,7 @@
 //! Whatever is on has a living owner, and a batch charges what its record says.
 
 mod amounts;
+mod doses;
 mod generated;
 mod holds;
 mod orders;
@@ -62,6 +63,17 @@ fn line(body: &str, edits: &[(&str, &str)]) -> Line {
 fn started(body: &str, edits: &[(&str, &str)]) -> Rig {
     let mut rig = Rig::of(line(body, edits));
     give(&mut rig, "K-R.START", 1.0, 1.0);
+    rig
+}
+
+/// The example, with a batch about to start.
+fn kettle() -> Rig {
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/resin-kettle/kettle.toml");
+    let mut kettle = Line::load(file).unwrap();
+    // The rig has no pairs.
+    kettle.gateways.truncate(1);
+    let mut rig = Rig::of(kettle);
+    rig.set("K1-UF.START", 1.0);
     rig
 }
 

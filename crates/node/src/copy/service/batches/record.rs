@@ -151,7 +151,7 @@ fn add_to_step(
     }
     if let Entry::Phase { outputs, .. } | Entry::Report { outputs, .. } = entry {
         step.outputs.extend(outputs.clone());
-        step.outputs.retain(|_, it| it.is_finite());
+        step.outputs.retain(|name, it| it.is_finite() && !name.ends_with(".ET"));
     }
     match *entry {
         Entry::Phase { state, .. } => {

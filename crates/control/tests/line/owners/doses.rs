@@ -1,0 +1,181 @@
+//! A timed dose is given once and whole, or its record says why not. Nothing that a person stopped starts again.
+
+use baton_model::BatchState::*;
+
+use super::*;
+use crate::rig::assert_near;
+
+/// For how long an actuator is on in so many seconds.
+fn seconds_on(rig: &mut Rig, actuator: &str, seconds: u32) -> f64 {
+    (0..seconds * 10).filter(|_| (rig.run(0.1), rig.output(actuator) > 0.0).1).count() as f64 / 10.0
+}
+
+/// The same for a whole batch, which is held for a time after its first second.
+fn through_a_hold(body: &str, actuator: &str, held_s: u32) -> f64 {
+    let body = format!("T(State <> Starting, T#6s); {body}");
+    let mut rig = Rig::of(line(&body, &[("\"YV\",", "'YV', follows = 'P.On',")]));
+    rig.set("K-R.START", 1.0);
+    let mut on_s = seconds_on(&mut rig, actuator, 1);
+    rig.set("K-BATCH.HOLD", 1.0);
+    on_s += seconds_on(&mut rig, actuator, held_s);
+    resume(&mut rig);
+    on_s + seconds_on(&mut rig, actuator, 12)
+}
+
+#[test]
+fn a_dose_that_ran_on_through_a_hold_is_not_repeated_for_the_sake_of_another_output() {
+    for (body, actuator) in [
+        ("FEED := NOT T.Q; IF State = Running THEN Pump := TRUE; Done := T.Q; END_IF;", "K-FEED"),
+        ("FEED := NOT Once; Once := Once OR T.Q; Pump := State = Running;", "K-FEED"),
+        ("Pump := NOT T.Q; FEED := State = Running;", "D-PUMP"),
+        ("OPEN := NOT T.Q; Pump := State = Running;", "K-XV"),
+        ("On := NOT T.Q; Pump := State = Running;", "K-YV"),
+    ] {
+        for held_s in [3, 12] {
+            let on_s = through_a_hold(body, actuator, held_s);
+            assert!((on_s - 6.0).abs() < 0.35, "{on_s} s with {body}");
+        }
+    }
+}
+
+#[test]
+fn no_stage_ends_in_a_hold_that_has_stopped_its_dose() {
+    for (body, actuator) in [
+        ("FEED := State = Running AND NOT Once; Pump := TRUE;", "K-FEED"),
+        (
+            "FEED := State = Running AND NOT Once; U(State = Holding, T#9s); Done := U.Q OR State = Starting OR State = Restarting;",
+            "K-FEED",
+        ),
+        ("On := State = Running AND NOT Once;", "K-YV"),
+    ] {
+        let on_s = through_a_hold(&format!("Once := Once OR T.Q; {body}"), actuator, 12);
+        assert!((on_s - 6.0).abs() < 0.35, "{on_s} s with {body}");
+    }
+}
+
+#[test]
+fn a_hold_still_stops_what_it_would_some_time_after_a_stage() {
+    let body = "Pump := NOT U.Q; U(Once, T#2s); Once := T.Q; FEED := State = Running AND NOT Once;";
+    let mut rig = started(&format!("T(TRUE, T#6s); {body}"), &[]);
+    rig.set("K-BATCH.HOLD", 1.0);
+    assert_near(seconds_on(&mut rig, "D-PUMP", 30), 7.0, 0.5);
+}
+
+fn flushing_in(state: BatchState) -> Rig {
+    let flush = "T(TRUE, T#4s); Done := T.Q; Pump := NOT Done; FEED := NOT Done;";
+    started(&format!("IF State = {state} THEN {flush} END_IF;"), &[])
+}
+
+fn doubts_the_pump(rig: &Rig) -> bool {
+    let says = |why: &str| why.contains("cannot time its work: D-PUMP");
+    record(rig).iter().any(|it| matches!(&it.1, Entry::Cause { why, .. } if says(why)))
+}
+
+#[test]
+fn an_abort_whose_pump_trips_goes_on_with_the_rest_and_says_that_its_dose_is_in_doubt() {
+    for trips in [false, true] {
+        let mut rig = flushing_in(Aborting);
+        give(&mut rig, "K-BATCH.ABORT", 1.0, 1.0);
+        rig.set("K-ODD", if trips { 2.0 } else { 0.0 });
+        assert_near(seconds_on(&mut rig, "K-FEED", 5), 3.0, 0.25);
+        assert_eq!((state(&rig), doubts_the_pump(&rig)), (Aborted, trips));
+    }
+}
+
+#[test]
+fn neither_an_abort_nor_a_stop_starts_a_motor_that_an_operator_has_stopped() {
+    for (ending, order, end) in [(Aborting, "ABORT", Aborted), (Stopping, "STOP", Held)] {
+        let mut rig = flushing_in(ending);
+        give(&mut rig, "D-PUMP.CMD", 1.0, 1.0);
+        give(&mut rig, "D-PUMP.CMD", 0.0, 1.0);
+        rig.set(&format!("K-BATCH.{order}"), 1.0);
+        assert_eq!(seconds_on(&mut rig, "D-PUMP", 6), 0.0);
+        assert_eq!((state(&rig), doubts_the_pump(&rig)), (end, true));
+        resume(&mut rig);
+        assert_near(seconds_on(&mut rig, "D-PUMP", 6), if end == Held { 4.0 } else { 0.0 }, 0.35);
+    }
+}
+
+fn kettle_in(step: &str) -> Rig {
+    let (mut rig, point) = (kettle(), format!("K1-UF-{step}.STATE"));
+    assert!((0..600).any(|_| (rig.run(0.1), BatchState::of(rig.get(&point)) == Running).1));
+    rig
+}
+
+#[test]
+fn the_kettle_holds_and_cools_if_its_stirrer_is_stopped_or_its_thermometer_fails() {
+    let upsets: [fn(&mut Rig); 3] = [
+        |it| it.set("K1-AGITATOR.CMD", 0.0),
+        |it| it.impose("K1-AGITATOR", 0.0, 60.0),
+        |it| it.force("K1-TEMP", f32::NAN),
+    ];
+    for (step, upset) in
+        ["ACIDIFY", "CONDENSE"].iter().flat_map(|it| upsets.map(|upset| (it, upset)))
+    {
+        let mut rig = kettle_in(step);
+        upset(&mut rig);
+        rig.run(4.0);
+        assert_eq!(BatchState::of(rig.get("K1-BATCH.STATE")), Held, "{step}");
+        assert_eq!(["K1-STEAM", "K1-ACID"].map(|it| rig.output(it)), [0.0; 2], "{step}");
+    }
+}
+
+#[test]
+fn the_kettle_takes_caustic_though_its_thermometer_has_failed() {
+    let mut rig = kettle_in("ALKALI");
+    rig.force("K1-TEMP", f32::NAN);
+    rig.run(9.0);
+    assert_eq!(BatchState::of(rig.get("K1-UF-ALKALI.STATE")), Complete);
+}
+
+/// How long a dose of a minute feeds in all, if a blackout comes after so many seconds of it.
+fn through_a_blackout(count: &str, after_s: u32, is_held_first: bool) -> f64 {
+    let body = format!("IF State = Running THEN {count} FEED := NOT Done; END_IF;");
+    let mut rig = Rig::of(line(&body, &[]));
+    rig.set("K-R.START", 1.0);
+    let mut on_s = seconds_on(&mut rig, "K-FEED", after_s);
+    if is_held_first {
+        give(&mut rig, "K-BATCH.HOLD", 1.0, 30.0);
+    }
+    for _ in 0..2 {
+        rig.restart();
+        on_s += seconds_on(&mut rig, "K-FEED", 5);
+    }
+    resume(&mut rig);
+    on_s + seconds_on(&mut rig, "K-FEED", 90)
+}
+
+const BY_A_TIMER: &str = "T(TRUE, T#60s); Done := T.Q;";
+
+#[test]
+fn after_a_blackout_a_timed_dose_goes_on_from_its_last_ten_seconds_however_it_counts() {
+    for count in [
+        BY_A_TIMER,
+        "T(TRUE, T#60s); Done := T.Q; Out := TIME_TO_REAL(T.ET);",
+        "Out := Out + TIME_TO_REAL(CYCLE_TIME()); Done := Out >= 6E4;",
+        "IF NOT Once THEN U.PT := REAL_TO_TIME(Out); END_IF; Once := TRUE; T(TRUE, T#1h); Out := TIME_TO_REAL(U.PT + T.ET); Done := Out >= 6E4;",
+    ] {
+        for (is_held_first, expected) in [(false, 63.5), (true, 60.0)] {
+            let on_s = through_a_blackout(count, 44, is_held_first);
+            assert!((on_s - expected).abs() < 0.35, "{on_s} s with {count}");
+        }
+    }
+}
+
+#[test]
+fn a_later_stages_timer_is_not_recalled_to_run_out_while_an_earlier_stage_is_repeated() {
+    let body = "IF State = Running THEN U(TRUE, T#9s); IF U.Q THEN T(TRUE, T#20s); FEED := NOT T.Q; END_IF; END_IF;";
+    let mut rig = started(body, &[]);
+    rig.run(21.0);
+    rig.restart();
+    rig.run(2.0);
+    resume(&mut rig);
+    assert!(seconds_on(&mut rig, "K-FEED", 40) >= 7.0);
+}
+
+#[test]
+fn a_blackout_repeats_no_part_of_a_dose() {
+    baton_known::still_fails("a-blackout-repeats-the-end-of-a-dose", "is not within", || {
+        assert_near(through_a_blackout(BY_A_TIMER, 48, false), 60.0, 1.0);
+    });
+}
