@@ -21,7 +21,6 @@ pub mod halts;
 pub mod handback;
 pub mod held_up;
 pub mod inheritance;
-pub mod last_writer;
 pub mod lease;
 pub mod lineage;
 pub mod log;

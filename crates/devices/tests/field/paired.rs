@@ -1,7 +1,6 @@
 //! A gateway with a partner, told by hand what a holder would have it do.
 
 mod accounts;
-mod safe_states;
 
 use std::io::Write;
 use std::net::{IpAddr, TcpStream};

@@ -6,7 +6,6 @@
 //! that could feed its watchdog, so that the watchdog does what the gateway could not.
 
 mod access;
-mod last_writer;
 mod paired;
 mod polling;
 mod requests;
@@ -58,7 +57,6 @@ pub struct Link {
     round_at: Deadline,
     beat: u16,
     last_beat_taken: Option<u16>,
-    beats: last_writer::Beats,
     /// Present while its gateway is not confirmed.
     watch: Option<silence::Watch>,
     /// By position: where an output is put when nobody controls it.
@@ -111,7 +109,6 @@ impl Link {
             round_at: moment(),
             beat: 0,
             last_beat_taken: None,
-            beats: last_writer::Beats::new(),
             watch: None,
             fallbacks: (positions.clone())
                 .filter_map(|at| Some((at, actuators[at].fallback()?)))
@@ -180,7 +177,6 @@ impl Link {
             self.make_round(connection).await?;
             self.is_cut_off = connection.is_unreached();
             self.end_round(connection.has_answered);
-            self.mind_the_heartbeat(connection).await?;
             self.write_until_a_round_is_due(connection).await?;
         }
         Ok(())

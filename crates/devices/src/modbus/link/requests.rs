@@ -129,9 +129,6 @@ impl Link {
         if let (Some(sent), Written::Taken) = (sent, result?) {
             self.last_beat_taken = Some(self.beat);
             self.knowledge.note_fed(sent);
-            if self.pairing().is_some() {
-                self.outwait_the_last_writer(connection, sent).await;
-            }
         }
         Ok(())
     }

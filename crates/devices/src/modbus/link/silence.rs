@@ -118,7 +118,7 @@ impl Link {
             return Ok(());
         }
         let beat = self.read_the_heartbeat(connection).await?;
-        let (is_ours, enough) = (self.is_our_heartbeat(beat), self.readings_needed());
+        let enough = self.readings_needed();
         let (timing, watch) = (self.timing, self.watch.as_mut().expect("it has begun"));
         let has_changed =
             std::mem::replace(&mut watch.beat, beat).is_some_and(|it| Some(it) != beat);
@@ -126,6 +126,10 @@ impl Link {
             watch.readings = 0;
         }
         watch.readings = watch.readings.saturating_add(1);
+        // The last may have landed unanswered. A stranger's count passes ours, but has been seen on its way.
+        let is_ours =
+            self.last_beat_taken.is_some_and(|taken| [taken, self.beat].map(Some).contains(&beat));
+        self.last_beat_taken.take_if(|_| !is_ours);
         watch.changes = if is_ours { 0 } else { watch.changes + u32::from(has_changed) };
         watch.until = deadline_in(timing.hold);
         watch.sight = if is_ours {
@@ -138,12 +142,6 @@ impl Link {
             Sight::Unclear
         };
         Ok(())
-    }
-
-    /// Our last may have landed unanswered. Once a reading is not ours, none is until we have written again.
-    pub(super) fn is_our_heartbeat(&mut self, beat: Option<u16>) -> bool {
-        self.last_beat_taken.take_if(|taken| ![*taken, self.beat].map(Some).contains(&beat));
-        self.last_beat_taken.is_some()
     }
 
     /// So many rounds without a change show that nobody drives the device.
@@ -168,13 +166,10 @@ impl Link {
     }
 
     /// A device that will not show it is like one that has none.
-    pub(super) async fn read_the_heartbeat(
-        &mut self,
-        connection: &mut Connection,
-    ) -> Result<Option<u16>> {
+    async fn read_the_heartbeat(&mut self, connection: &mut Connection) -> Result<Option<u16>> {
         let Some(first) = self.device.heartbeat else { return Ok(None) };
         let block = Block::<()> { table: Table::Holding, first, count: 1, channels: &[] };
-        let answer = connection.read(&[block], || ()).await?.remove(0);
+        let answer = self.read(connection, &block).await?;
         anyhow::ensure!(!is_from_bridge(&answer), "its bridge does not reach it");
         Ok(answer.ok().map(|words| words[0]))
     }
