@@ -43,3 +43,7 @@ A new device takes one more revision if the plant has several lines, and a few r
 - The report needs protocol 15. Until then the copies [infer it](../bugs/an-unfinished-upgrade-leaves-a-removed-pump-on.md), but not that a gateway stops.
 - A command cannot know of a line that was added from elsewhere [while no older line's copy was in reach](../bugs/a-line-from-another-directory-is-not-asked.md), until the shares are copied.
 - A line with no majority cannot [cede a device](../bugs/an-isolated-gateway-writes-on-its-return.md).
+
+## The generated test
+
+The first walk drew eight changes, froze any node, and judged once that had thawed. Seven seeds of eight passed even on 0.2.0. Now all twelve kinds of change are dealt to four short walks that run at once. A fault strikes the gateway or rack that is to let go, and the racks are judged as each command returns.

@@ -3,14 +3,11 @@
 //! The plant's directory cannot say that: it may be one of several, or hold an edit that was never applied. A line
 //! saves its [claims](baton_model::Deed::claims) before it asks, so of two that want one device, at least one sees the other.
 
-use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use baton_api::Directory;
 use baton_files::layout::PlantDir;
-use baton_files::tokens::TokenList;
 use baton_model::modbus::Claim;
 use baton_model::{Line, Revision, has_device_at};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -19,9 +16,9 @@ use tokio::time::sleep;
 use super::Running;
 use super::progress::LOOK_EVERY;
 use super::stopped::{is_locked, newest_on_disk};
-use crate::client::{LINES_AT_ONCE, LineClient, TokensInForce};
-use crate::credentials::REMOVED;
+use crate::client::{LINES_AT_ONCE, LineClient};
 use crate::manifest::Manifest;
+use crate::unlisted::{HeardOf, is_known, lines_heard_of};
 
 /// It outlasts an election, and the withdrawal of a claim.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -115,15 +112,9 @@ impl Taker<'_> {
     }
 
     async fn check_knows_every_line(&self, manifest: &Manifest, running: &Running) -> Result<()> {
-        let Directory { lines, .. } = running.copy.get("/v1/plant").await?;
-        let TokensInForce { list, .. } = running.copy.get("/v1/tokens").await?;
-        let added =
-            list.and_then(|it| TokenList::from_signed(it.signed()?)).unwrap_or_default().neighbours;
-        // A host's share may be older than a removal.
-        let was_removed = |name: &str| fs::exists(self.dir.join(REMOVED).join(format!("{name}.1")));
-        for name in lines.keys().chain(&added).filter(|it| !self.are_isolated && *it != self.line) {
+        for HeardOf { name, .. } in lines_heard_of(&running.copy).await? {
             ensure!(
-                manifest.lines().contains(&&**name) || was_removed(name)?,
+                self.are_isolated || name == self.line || is_known(manifest, self.dir, &name),
                 "the plant has a line {name}, which this directory lacks, and which may drive {}; nothing was \
                  changed. Use the directory in which it was added, or if it is gone, say so with --isolated",
                 names(self.claims)
