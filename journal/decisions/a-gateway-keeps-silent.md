@@ -12,7 +12,7 @@ A heartbeat, the end of a dose and the safe state take no command. A gateway tha
 | unconfirmed | otherwise, if it has a disk or a log | reads its devices, and writes no heartbeat. When a dose's end or the safe state is due, it writes only outputs that it has not seen at rest since it last moved them |
 | unfounded | if it is blank, knows of a later revision, or has had its farewell | sends its devices nothing |
 
-An unconfirmed link looks at its device in every round. It writes only after three of them, or six if it has just woken, or one if its last life was commanded under two holds ago. A heartbeat that changes twice, or an output that has left its rest, shows another writer. The link then hangs up until it is confirmed, since even reads can feed a watchdog or take an only connection.
+An unconfirmed link looks at its device in every round. It writes only after three of them, or six if it has just woken, or one if its last life was commanded under two holds ago. A heartbeat that changes twice, or an output that has left its rest, shows another writer, and a stop that never shows counts as one. The link then hangs up until it is confirmed, since even reads can feed a watchdog or take an only connection.
 A heartbeat that reads as the link left it shows the opposite. So through a long outage a running gateway goes on feeding such a device, and no latching watchdog trips.
 
 What is at rest is noted in the file `outputs`, beside each command that ends it, and a hold after each stop. The log's last cycle overrules the note, for a crash between the two. With no note, as after 0.2.0, everything may be on.

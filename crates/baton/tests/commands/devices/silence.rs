@@ -130,3 +130,12 @@ fn a_gateway_that_missed_a_revision_and_hears_no_copy_writes_nothing_by_its_own_
     fs::remove_file(site.path(&format!("{line}/revision"))).unwrap();
     assert_eq!(rig.writes_when_alone().len(), 0);
 }
+
+#[test]
+fn an_unconfirmed_gateway_leaves_a_rack_that_ignores_its_stop_to_the_watchdog() {
+    let rig = Rig::with("");
+    rig.start_pump();
+    rig.plant.kill(&["g1", "a", "b", "c"]);
+    rig.rack.state().held.push(PUMP);
+    rig.plant.site.spawn("gateway plant/lines/line-01/g1").wait_for("is left alone");
+}

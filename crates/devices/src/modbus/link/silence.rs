@@ -178,7 +178,11 @@ impl Link {
     pub(super) fn weigh_the_outputs(&mut self) {
         let Some(watch) = &mut self.watch else { return };
         let positions = self.fallbacks.keys().copied();
-        let is_moved = |at| watch.at_rest.contains(&at) && self.knowledge.is_running(at);
+        // One whose stop never showed may also be stuck, which is for the watchdog.
+        let is_ignored =
+            |at| self.knowledge.is_astray(at) && self.knowledge.stuck.does_not_follow(at);
+        let is_moved =
+            |at| watch.at_rest.contains(&at) && (self.knowledge.is_running(at) || is_ignored(at));
         if watch.sight != Sight::OnlyUs && positions.clone().any(is_moved) {
             watch.sight = Sight::Stranger;
         }
