@@ -123,6 +123,10 @@ impl Walk {
             _ => drop(self.works.supervisor.resume(&node)),
         }
         edits.iter().filter(|_| change != Change::StealSkid).for_each(|it| self.finish(it));
+        if fault == Fault::IsolatedGateway {
+            // Its turn ends only with the safe value that it owes to a skid which nobody has taken.
+            self.finish(&self.lines.iter().find(|it| it.name == old.name).unwrap().clone());
+        }
     }
 
     fn edits(&mut self, change: Change, mut line: Layout, skid: usize) -> Vec<Layout> {
