@@ -1,15 +1,15 @@
-# A merge shows a later write first
+# A merge showed a later write first
 
-**Found by** a reading of the code, and shown by the model `adoptions`. It is still open.
+**Found by** a reading of the code, and shown by the model `adoptions`.
 
-**How it shows.** A survivor holds over 64 kB of values, which is about 5,800. Between the entries that save them, a copy shows one of its writes without an earlier one, or a part of a batch if the survivor was full. The last entry puts it right, and the line is not `healthy` until then.
+**How it showed.** A survivor held over 64 kB of values. Between the entries that saved them, a copy showed one of its writes without an earlier one, or a part of a batch if the survivor had been full.
 
 **Cause.** A survivor drops values that it has replaced. What is left is whole only together.
 
-| Way out | Why not |
-|---|---|
-| Drop nothing | A program that writes one point would fill the survivor, and each save rewrites all its values |
-| Put all into one entry | The model holds then. But 100,000 values are twice the largest request, and a long entry holds up every other write on a narrow link |
-| Keep the entries aside in the state until the last has come | That is the fix. It needs a rule for a survivor that dies halfway, and was not built |
+**Fix.** The log sets the entries aside until the last has come. The survivor sends its writes as they were at the first, so new ones cannot hold that up. If an entry is lost, or it restarts, it begins again.
 
-**Test.** `a_survivors_writes_appear_in_their_order_even_if_they_take_several_entries`.
+Dropping nothing would let a program that writes one point fill the survivor. One entry for all would be twice the largest request, and hold up every other write on a narrow link.
+
+**Test.** `a_survivors_writes_appear_in_their_order_even_if_they_take_several_entries`, and the model `adoptions`.
+
+**Cost.** If a survivor dies halfway, the state keeps what it sent, about 1 MB, until that copy merges again.

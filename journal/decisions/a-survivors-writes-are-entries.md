@@ -22,4 +22,4 @@ Until an upgrade is finished, writes are merged singly and in order, and keys an
 
 **The cost.** A survivor's write takes two syncs on an idle disk. It keeps the newest 32,768 keys, as many records of people's writes, and 1,024 of programs'.
 
-**What remains.** Keys that do not fit the entry with their values follow in the next ones. The model `adoptions` checks that, and shows that [a later write can appear first](../bugs/a-merge-shows-a-later-write-first.md).
+**What remains.** Keys that do not fit the entry with their values follow in the next ones. The model `adoptions` checks that, and that values which take several entries [appear together](../bugs/a-merge-shows-a-later-write-first.md).

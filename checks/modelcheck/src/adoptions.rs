@@ -1,7 +1,7 @@
 //! Adoptions: the entries that save a survivor's writes, a few at a time, with their keys and records.
 //!
 //! The log is given. There are two points and one survivor, which has missed every write that a majority saves. It learns
-//! late what the log has taken, and an entry that it has sent may land at any time, however often. Each write has a
+//! late what the log has taken, and an entry that it has given up may still land, until a later one has. Each write has a
 //! key and its own value. [`merges`](crate::merges) has two survivors, and their readers.
 
 use crate::set::Set;
@@ -14,6 +14,7 @@ const WRITES: usize = 4;
 const SAVED: u8 = u8::MAX;
 
 const SLIP_FOLLOWS: &str = "a slip lands in a later entry than its values";
+const SERIES: &str = "values that were set aside take effect";
 const GIVES_WAY: &str = "a repeat is told that its write has given way";
 const TWICE: &str = "a slip comes a second time";
 
@@ -22,10 +23,6 @@ const TWICE: &str = "a slip comes a second time";
 pub struct Adoptions {
     /// How many writes the survivor takes. At most 4.
     pub writes: u8,
-    /// Whether one entry may lack room for the values that it holds.
-    pub splits: bool,
-    /// Whether it drops values that it has replaced.
-    pub prunes: bool,
     /// The rule to leave out.
     pub without: Option<Rule>,
 }
@@ -33,12 +30,12 @@ pub struct Adoptions {
 /// What makes an adoption safe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
-    /// An entry takes the oldest writes.
-    OldestFirst,
-    /// It takes no slip without the values of its write, and of all before.
+    /// The log sets values aside until the last entry of their series.
+    SetsAside,
+    /// A series goes on only from what the log has set aside.
+    FollowsWhatIsAside,
+    /// An entry takes no slip of a write that came after its series began.
     SlipsFollowValues,
-    /// The log passes over a value unless it is later than the last that it has judged for that point.
-    JudgesOnce,
     /// It passes over a slip unless that is later than the last that it has entered.
     EntersOnce,
     /// The key of a write that has given way gets a refusal.
@@ -54,7 +51,7 @@ pub enum Step {
     /// It drops the values that it has replaced.
     Prune,
     /// It sends an entry that has room for the values and slips up to these writes.
-    Send { values: u8, slips: u8 },
+    Send { values: u8, slips: u8, goes_on: bool },
     /// The log applies the last entry that was sent, or the one before.
     Apply { nth: usize },
     /// The survivor learns what the log has.
@@ -70,7 +67,11 @@ pub struct State {
     /// By point, the writes that have named it.
     written: [Set; POINTS],
     held: Writes,
-    sent: [Writes; 2],
+    /// The values that it held when its last series of entries began.
+    series: [Set; POINTS],
+    sent: [Entry; 2],
+    /// The values that the log has set aside, and the last of their writes.
+    aside: ([u8; POINTS], u8),
     cells: [u8; POINTS],
     /// By point, the last write that the log has judged.
     judged: [u8; POINTS],
@@ -83,6 +84,16 @@ struct Writes {
     /// By point.
     values: [Set; POINTS],
     slips: Set,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Entry {
+    values: [u8; POINTS],
+    slips: Set,
+    through: u8,
+    follows: Option<u8>,
+    has_more: bool,
+    has_landed: bool,
 }
 
 fn only(set: Set, is_kept: impl Fn(u8) -> bool) -> Set {
@@ -98,20 +109,58 @@ impl Adoptions {
         self.without != Some(rule)
     }
 
-    fn pack(&self, state: &State, values: u8, slips: u8) -> Option<Writes> {
-        require(values == state.begun || self.splits && values < state.begun)?;
-        require(slips <= values || !self.has(Rule::SlipsFollowValues))?;
-        let fits = |it| it == values || it < values && self.has(Rule::OldestFirst);
-        let newest = |all| only(all, |it| it == last(only(all, fits)));
-        Some(Writes {
-            values: state.held.values.map(newest),
+    fn pack(&self, state: &mut State, values: u8, slips: u8, goes_on: bool) -> Option<Entry> {
+        let Entry { through, has_more, .. } = state.sent[0];
+        require(has_more || !goes_on)?;
+        if !goes_on {
+            state.series = state.held.values;
+        }
+        let (follows, end) =
+            (goes_on.then_some(through), last(state.series[0]).max(last(state.series[1])));
+        let (has_more, end) = (values < end, if goes_on { end } else { state.begun });
+        require(Some(values) > follows && values <= end)?;
+        require(
+            slips
+                <= if has_more {
+                    0
+                } else if self.has(Rule::SlipsFollowValues) {
+                    end
+                } else {
+                    state.begun
+                },
+        )?;
+        // It goes on only once it has seen that its last entry was set aside.
+        require(
+            !goes_on
+                || state.sent[0].has_landed && state.aside.1 == through
+                || !self.has(Rule::FollowsWhatIsAside),
+        )?;
+        Some(Entry {
+            values: state
+                .series
+                .map(|all| last(only(all, |it| Some(it) > follows && it <= values))),
             slips: only(state.held.slips, |it| it <= slips),
+            through: values,
+            follows,
+            has_more,
+            has_landed: false,
         })
     }
 
-    fn apply(&self, state: &mut State, entry: Writes, seen: &mut Observer) {
-        for (point, write) in entry.values.map(last).into_iter().enumerate() {
-            if write > state.judged[point] || write > 0 && !self.has(Rule::JudgesOnce) {
+    fn apply(&self, state: &mut State, entry: Entry, seen: &mut Observer) {
+        if entry.follows.is_some_and(|it| it != state.aside.1) && self.has(Rule::FollowsWhatIsAside)
+        {
+            return;
+        }
+        let earlier = Some(std::mem::take(&mut state.aside).0).filter(|_| entry.follows.is_some());
+        let values = [0, 1].map(|it| entry.values[it].max(earlier.unwrap_or_default()[it]));
+        if entry.has_more && self.has(Rule::SetsAside) {
+            state.aside = (values, entry.through);
+            return;
+        }
+        seen.reach(SERIES, values != entry.values);
+        for (point, write) in values.into_iter().enumerate() {
+            if write > state.judged[point] {
                 state.judged[point] = write;
                 if state.cells[point] != SAVED {
                     seen.check(Guarantee::LaterWriteWins, write >= state.cells[point]);
@@ -132,7 +181,7 @@ impl Adoptions {
             // Each write is recorded once, and none is passed over.
             seen.check(Guarantee::OneRecordPerAction, write == last(state.entered) + 1);
             seen.reach(GIVES_WAY, is_refused);
-            seen.reach(SLIP_FOLLOWS, entry.values == [Set::default(); POINTS]);
+            seen.reach(SLIP_FOLLOWS, entry.values == [0; POINTS]);
             state.entered.insert(write);
         }
         let shows = |until| {
@@ -160,7 +209,9 @@ impl Specification for Adoptions {
         );
         steps.extend((0..POINTS).map(|point| Step::Save { point }));
         for values in 1..=self.writes {
-            steps.extend((0..=self.writes).map(|slips| Step::Send { values, slips }));
+            for goes_on in [false, true] {
+                steps.extend((0..=self.writes).map(|slips| Step::Send { values, slips, goes_on }));
+            }
         }
         steps
     }
@@ -177,13 +228,17 @@ impl Specification for Adoptions {
                 }
             }
             Step::Prune => {
-                require(self.prunes)?;
                 state.held.values = state.held.values.map(|all| only(all, |it| it == last(all)));
             }
-            Step::Send { values, slips } => {
-                state.sent = [self.pack(state, values, slips)?, state.sent[0]];
+            Step::Send { values, slips, goes_on } => {
+                state.sent = [self.pack(state, values, slips, goes_on)?, state.sent[0]];
             }
-            Step::Apply { nth } => self.apply(state, state.sent[nth], seen),
+            Step::Apply { nth } => {
+                require(!state.sent[nth].has_landed)?;
+                self.apply(state, state.sent[nth], seen);
+                state.sent[nth].has_landed = true;
+                state.sent[1] = Entry { has_landed: true, ..Entry::default() };
+            }
             Step::Learn => {
                 for (held, judged) in state.held.values.iter_mut().zip(state.judged) {
                     *held = only(*held, |it| it > judged);
@@ -196,6 +251,6 @@ impl Specification for Adoptions {
     }
 
     fn milestones(&self) -> Vec<&'static str> {
-        vec![SLIP_FOLLOWS, GIVES_WAY, TWICE]
+        vec![SERIES, SLIP_FOLLOWS, GIVES_WAY, TWICE]
     }
 }

@@ -1,8 +1,8 @@
 //! How a survivor's writes enter the state: their values, and with them their keys and records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use baton_model::KeyId;
+use baton_model::{CopyId, KeyId};
 use serde::{Deserialize, Serialize};
 
 use super::keys::expire_as_keys;
@@ -27,6 +27,10 @@ pub struct Adoption {
     pub(crate) writes: Vec<Adopted>,
     /// Oldest first.
     pub(crate) slips: Vec<Slip>,
+    /// The last of the writes that its copy has [set aside](State::set_aside_by), if it goes on from those.
+    pub(crate) follows: Option<(u32, u64)>,
+    /// Whether its own are set aside too. A survivor drops values that it has replaced, so only all the rest are whole.
+    pub(crate) has_more: bool,
 }
 
 /// A [`Merge`] by number, in a sixth of the bytes.
@@ -37,6 +41,15 @@ pub(crate) struct Adopted {
     /// Whether control wrote it, and so must not take it for news.
     pub is_reply: bool,
     pub values: Vec<(Register, f64)>,
+}
+
+impl Adopted {
+    /// Leaves each register only in the last of these that names it.
+    pub fn drop_replaced(writes: &mut Vec<Self>) {
+        let mut later = BTreeSet::new();
+        writes.iter_mut().rev().for_each(|it| it.values.retain(|it| later.insert(it.0)));
+        writes.retain(|it| !it.values.is_empty());
+    }
 }
 
 /// What must outlast a client's write to a survivor, even if later ones replace all its values.
@@ -60,11 +73,17 @@ pub(super) struct EnteredSlips {
     last: BTreeMap<u32, u64>,
     /// For each key, the index of its entry and the version that its client was told.
     versions: Recent<KeyId, (u64, Version)>,
+    /// By copy, the writes that wait for the last of its entries.
+    aside: BTreeMap<CopyId, Vec<Adopted>>,
 }
 
 impl EnteredSlips {
     pub fn len(&self) -> usize {
         self.versions.len()
+    }
+
+    pub fn values_aside(&self) -> usize {
+        self.aside.values().flatten().map(|it| it.values.len()).sum()
     }
 
     pub fn tokens(&self) -> impl Iterator<Item = u32> {
@@ -81,6 +100,11 @@ impl State {
     pub fn first_version(&self, key: &Key, Verdict { position, .. }: Verdict) -> Version {
         let told = self.annex.slips.versions.get(&key.id()).filter(|it| it.0 == position.index);
         told.map_or(Version::of(position), |it| it.1)
+    }
+
+    /// The serial of the last write that waits for more of this copy's.
+    pub(crate) fn set_aside_by(&self, copy: CopyId) -> Option<(u32, u64)> {
+        Some(self.annex.slips.aside.get(&copy)?.last()?.serial)
     }
 
     /// Whether this slip has been entered.
@@ -113,9 +137,22 @@ impl State {
         }
     }
 
-    pub(super) fn adopt(&mut self, Adoption { writes, slips }: &Adoption, change: &mut Change) {
+    pub(super) fn adopt(&mut self, adoption: &Adoption, change: &mut Change) {
+        let Adoption { writes, slips, follows, has_more } = adoption;
+        let copy = change.through.expect("it is a request");
+        if follows.is_some() && *follows != self.set_aside_by(copy) {
+            return;
+        }
+        let earlier = self.annex.slips.aside.remove(&copy).filter(|_| follows.is_some());
+        let mut all = earlier.unwrap_or_default();
+        all.extend_from_slice(writes);
+        if *has_more {
+            self.annex.slips.aside.insert(copy, all);
+            return;
+        }
+        Adopted::drop_replaced(&mut all);
         change.is_merge = true;
-        for &Adopted { serial, replaced, is_reply, ref values } in writes {
+        for &Adopted { serial, replaced, is_reply, ref values } in &all {
             for &(register, value) in values {
                 self.keep_above((serial, replaced), register, change);
                 self.merge_value((serial, replaced), register, value, change);

@@ -319,6 +319,7 @@ impl State {
             + (self.keys.len() + self.annex.slips.len() + self.actions.len()) * 60
             + self.revision().map_or(0, |(_, signed)| signed.0.len())
             + (self.annex.lost_merges.tokens().len() + self.annex.renewals.len()) * 40
+            + self.annex.slips.values_aside() * 16
             + self.annex.books.weight()
     }
 

@@ -6,17 +6,21 @@ use crate::entry::size_of;
 use crate::state::Adopted;
 use crate::{Adoption, Merge, Slip, State};
 
-/// The first of these writes and slips, in about so many bytes. There is none if the first write names a point that
-/// has no register yet.
+/// One entry takes about so many bytes. That is the largest recipe, and a little more.
+const ROOM: usize = 64 << 10;
+
+/// The first of these slips, and of the writes after the one that it `follows`. There is none if the first write names
+/// a point that has no register yet.
 pub(super) fn pack<'a>(
     state: &State,
     (merges, replies): (&[Merge], &BTreeSet<(u32, u64)>),
     slips: impl Iterator<Item = &'a Slip>,
-    room: usize,
+    follows: Option<(u32, u64)>,
 ) -> Option<Adoption> {
+    let merges = &merges[merges.partition_point(|it| Some(it.serial) <= follows)..];
     let mut taken = 0;
     let mut fits = |size: usize| {
-        let fits = taken == 0 || taken + size <= room;
+        let fits = taken == 0 || taken + size <= ROOM;
         taken += if fits { size } else { 0 };
         fits
     };
@@ -26,13 +30,13 @@ pub(super) fn pack<'a>(
     if writes.is_empty() && left_out.is_some() {
         return None;
     }
-    let slips = slips.take_while(|it| left_out.is_none_or(|next| it.version.serial() < next));
+    let has_more = merges.get(writes.len()).is_some_and(|it| by_number(state, it, false).is_some());
+    let slips =
+        slips.take_while(|it| !has_more && left_out.is_none_or(|next| it.version.serial() < next));
     let slips = slips.take_while(|it| fits(size_of(it))).cloned().collect();
 
-    let mut later = BTreeSet::new();
-    writes.iter_mut().rev().for_each(|it| it.values.retain(|it| later.insert(it.0)));
-    writes.retain(|it| !it.values.is_empty());
-    Some(Adoption { writes, slips })
+    Adopted::drop_replaced(&mut writes);
+    Some(Adoption { writes, slips, follows, has_more })
 }
 
 /// All the values of one write replace the same version.

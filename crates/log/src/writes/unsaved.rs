@@ -8,7 +8,6 @@ use baton_model::LocalTime;
 use super::slips::{SavedSlips, Slips};
 use super::{LARGEST_REQUEST, LONGEST_WAIT, Requests, adoption};
 use crate::entry::size_of;
-use crate::message::LARGE;
 use crate::node::Node;
 use crate::{Effect, Error, Event, Mark, Merge, Operation, Request, Slip, Ticket, Version};
 
@@ -23,9 +22,6 @@ const HELD_BACK: Duration = Duration::from_millis(300);
 
 /// If no leader has judged it after so long, we drop the value ourselves. Control has left it by then, and it must not come back.
 const DROPPED_AFTER: Duration = Duration::from_secs(3);
-
-/// One entry takes about so many bytes of writes. That is the largest recipe, and a little more.
-const USUAL_ROOM: usize = 64 << 10;
 
 /// The disk holds the memo as the last of the inherited merges. Its values have no names, so no release uses them.
 const MEMO: (u32, u64) = (0, u64::MAX);
@@ -63,8 +59,8 @@ pub(crate) struct Unsaved {
     looked_at: Option<(Mark, u64)>,
     /// Since when we have held a value that would lose.
     beaten_at: Option<LocalTime>,
-    /// Earlier writes have lost values to those up to this one, and are whole only together with them.
-    pruned_at: (u32, u64),
+    /// While our writes go in several entries: all of them as they were at the first, and the last that has been sent.
+    series: Option<(Vec<Merge>, (u32, u64))>,
     in_flight: Option<Ticket>,
 }
 
@@ -124,7 +120,7 @@ impl Unsaved {
             syncing: Vec::new(),
             looked_at: None,
             beaten_at: None,
-            pruned_at: (0, 0),
+            series: None,
             in_flight: None,
         }
     }
@@ -243,7 +239,6 @@ impl Unsaved {
             merge.values.retain(|it| later.insert(it.0.clone()));
         }
         self.merges.retain(|it| !it.values.is_empty());
-        self.pruned_at = self.last;
     }
 
     fn insert(&mut self, merge: Merge) {
@@ -300,6 +295,7 @@ impl Unsaved {
 
     /// The reseed of this number went without us, and what it gave up must not come back.
     pub fn give_up_before(&mut self, reseed: u32) -> bool {
+        self.series = None;
         self.withdraw(|serial| serial.0 <= reseed).iter().any(|it| !is_inherited(it))
     }
 
@@ -406,20 +402,22 @@ impl Unsaved {
         }
     }
 
-    fn next_operation(&self, node: &Node) -> Option<Operation> {
-        let merges = &self.merges[self.firm()];
-        let slips = self.slips().take_while(|it| self.is_firm(it.version.serial()));
-        let is_pruned = merges.first().is_some_and(|it| it.serial < self.pruned_at);
-        let room = if is_pruned { LARGEST_REQUEST - LARGE } else { USUAL_ROOM };
-        match self
-            .adopts
-            .then(|| adoption::pack(node.history.state(), (merges, &self.replies), slips, room))
-            .flatten()
-        {
-            Some(adoption) => {
-                (adoption != Default::default()).then(|| Operation::Adopt(adoption.into()))
-            }
-            None => merges.first().cloned().map(Operation::Merge),
+    fn next_operation(&mut self, node: &Node) -> Option<Operation> {
+        let state = node.history.state();
+        let series = self.series.take().filter(|it| state.set_aside_by(node.me.copy) == Some(it.1));
+        let (begun, follows) = series.unzip();
+        let merges = begun.as_deref().unwrap_or(&self.merges[self.firm()]);
+        let end = begun.as_ref().and_then(|it| it.last()).map(|it| it.serial);
+        let is_covered = |serial| self.is_firm(serial) && end.is_none_or(|end| serial <= end);
+        let slips = self.slips().take_while(|it| is_covered(it.version.serial()));
+        let pack = || adoption::pack(state, (merges, &self.replies), slips, follows);
+        let Some(adoption) = self.adopts.then(pack).flatten() else {
+            return merges.first().cloned().map(Operation::Merge);
+        };
+        if let Some(last) = adoption.writes.last().filter(|_| adoption.has_more) {
+            let all = begun.unwrap_or_else(|| self.merges[self.firm()].to_vec());
+            self.series = Some((all, last.serial));
         }
+        (adoption != Default::default()).then(|| Operation::Adopt(adoption.into()))
     }
 }

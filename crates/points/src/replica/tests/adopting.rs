@@ -129,13 +129,12 @@ fn a_survivors_writes_appear_in_their_order_even_if_they_take_several_entries() 
         trio.write(C, write).unwrap();
     }
     trio.copies[C].is_cut_off = false;
-    baton_known::still_fails("a-merge-shows-a-later-write-first", "out of order", || {
-        for _ in 0..1_000 {
-            trio.run(3);
-            let [earlier, later] = [POINT, OTHER].map(|it| trio.read(A, it).value);
-            assert!(earlier >= later, "out of order");
-        }
-    });
+    for _ in 0..1_000 {
+        trio.run(3);
+        let [earlier, later] = [POINT, OTHER].map(|it| trio.read(A, it).value);
+        assert!(earlier >= later, "out of order");
+    }
+    assert_eq!([POINT, PointId(10_000)].map(|it| trio.read(A, it).value), [Some(2.0), Some(1.0)]);
 }
 
 #[test]
