@@ -1,7 +1,7 @@
 //! A new holder tells by the order of leases whether the state at one gateway of a pair is the last.
 //!
 //! This model has no clocks. It takes from `lease` that an epoch's commands end before the next one's begin. What a
-//! restart has wiped out is always in doubt here: `partners` has the clocks that put an end to that doubt.
+//! restart has wiped out is in doubt up to the next lease that the voter signs. `partners` has what goes by clocks.
 
 use crate::specification::require;
 use crate::{Guarantee, Observer, Specification};
@@ -36,6 +36,8 @@ pub enum Rule {
     AskAMajority,
     /// A voter that has restarted cannot say so.
     DoubtTheForgotten,
+    /// Once it signs again, it says so only of later leases than that one.
+    VouchFromTheNextLease,
     /// Nor can a partner speak for an epoch from before its present life.
     DoubtEarlierLives,
 }
@@ -195,7 +197,9 @@ impl Specification for Inheritance {
                 }
                 holder.granted[state.asked] = is_won.then_some(quotes);
                 for voter in (0..VOTERS).filter(|&it| signers[it]) {
-                    for at in (0..2).filter(|&it| quotes[it]) {
+                    let stands_for_all = std::mem::take(&mut voters[voter].has_forgotten)
+                        && self.keeps(Rule::VouchFromTheNextLease);
+                    for at in (0..2).filter(|&it| quotes[it] || stands_for_all) {
                         voters[voter].quoted[at] = Some(state.asked);
                     }
                 }

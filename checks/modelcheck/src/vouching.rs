@@ -27,6 +27,8 @@ pub struct Vouching {
     pub reports_are_late: bool,
     /// How many ticks it takes, at least, to restore the gateway from its image.
     pub restoring_ticks: u32,
+    /// Whether its machine's clock dates its log rightly, which it does not if that went back with the image.
+    pub has_a_true_log: bool,
     /// The rule to leave out.
     pub without: Option<Rule>,
 }
@@ -46,6 +48,8 @@ pub enum Rule {
     HoldersWord,
     /// The voter must too, since the holder's clock may have stood still.
     VotersWord,
+    /// So must the gateway, by the age of its log's last command, since both their clocks may have.
+    GatewaysWord,
 }
 
 /// What can happen.
@@ -85,6 +89,8 @@ pub struct State {
     usable: u32,
     holders_word: u32,
     voters_word: u32,
+    /// Its machine's clock runs on while it is restored, and its image is from the last command.
+    gateways_word: u32,
     /// While the gateway is starting, whether the holder and the voter have vouched for it.
     vouched: Option<(bool, bool)>,
     has_taken_token: bool,
@@ -110,6 +116,7 @@ impl Vouching {
         voter_rate: TICK - MARGIN,
         reports_are_late: true,
         restoring_ticks: 0,
+        has_a_true_log: false,
         without: None,
     };
 
@@ -131,6 +138,7 @@ impl Vouching {
             (&mut state.usable, gateway_rate),
             (&mut state.holders_word, self.holder_rate),
             (&mut state.voters_word, self.voter_rate),
+            (&mut state.gateways_word, self.gateway_rate),
         ];
         timers.into_iter().for_each(|(left, rate)| *left = left.saturating_sub(rate));
     }
@@ -141,7 +149,7 @@ impl Vouching {
             state.lease = Lease::Obeyed;
             state.hold_off = if self.keeps(Rule::HoldOffAfterLease) { HOLD_OFF } else { 0 };
         }
-        state.voters_word = self.length_of_word();
+        [state.voters_word, state.gateways_word] = [self.length_of_word(); 2];
         Some(())
     }
 
@@ -196,6 +204,8 @@ impl Specification for Vouching {
             Step::HolderVouches => {
                 let has_word = state.lease == Lease::KnownObeyed && state.holders_word > 0;
                 require(state.restoring == 0 && (has_word || !self.keeps(Rule::HoldersWord)))?;
+                let is_asked = self.has_a_true_log && self.keeps(Rule::GatewaysWord);
+                require(state.gateways_word > 0 || !is_asked)?;
                 state.vouched.as_mut()?.0 = true;
             }
             Step::VoterVouches => {

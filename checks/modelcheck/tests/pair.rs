@@ -83,6 +83,7 @@ mod successors_without_clocks {
         without_keeping_the_word_not_to_switch: KeepTheWord keeps TakeoverChangesNothing in PAIR;
         without_asking_a_majority_what_it_quoted: AskAMajority keeps TakeoverChangesNothing in PAIR;
         without_doubting_forgotten_leases: DoubtTheForgotten keeps TakeoverChangesNothing in PAIR;
+        without_doubting_all_before_a_new_signature: VouchFromTheNextLease keeps TakeoverChangesNothing in PAIR;
         without_doubting_a_partners_earlier_lives: DoubtEarlierLives keeps TakeoverChangesNothing in PAIR;
     }
 }

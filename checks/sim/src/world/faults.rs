@@ -70,6 +70,7 @@ impl World {
         trace!(self, Story, Some(node), "disk backed up");
         let at = self.position(node);
         self.hosts[at].disk.back_up();
+        self.hosts[at].last_cycles[1] = self.hosts[at].last_cycles[0];
     }
 
     /// Makes the latest backup the only one.
@@ -108,6 +109,9 @@ impl World {
         let host = &mut self.hosts[at];
         assert!(host.process.is_none(), "a disk is damaged only while its node is down");
         host.disk.damage(damage, &mut self.rng);
+        if damage == Damage::Old {
+            host.last_cycles[0] = host.last_cycles[1];
+        }
         host.disk.set_full(host.faults.disk_is_full);
         trace!(self, Story, Some(node), "DISK {damage:?}, epoch {:?}", self.hosts[at].disk.epoch);
         let is_known_old = damage == Damage::Old && self.gateways_know_better(node);

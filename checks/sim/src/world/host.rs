@@ -35,6 +35,8 @@ pub(super) struct Host {
     pub safe_at: Option<Time>,
     /// By the same: when the last command came, and for how long that life then waited for another.
     pub commanded: (Time, Duration),
+    /// When the last command came by a log that is on the data's volume, and by the last backup of that.
+    pub last_cycles: [Option<Time>; 2],
     /// The revision that was copied to it, which is the first unless it joined later. A spare machine has none.
     pub share: Option<u64>,
     pub faults: HostFaults,
@@ -92,6 +94,7 @@ impl Host {
             action_log: ActionLog::default(),
             safe_at: None,
             commanded: Default::default(),
+            last_cycles: [None; 2],
             share: Some(1),
             faults: HostFaults::default(),
             process: None,
@@ -122,6 +125,7 @@ impl Host {
                 self.logged.into_iter().for_each(|epoch| gateway.handle_logged(epoch));
                 let actions = self.action_log.begin_life(t, boot, epoch == Some(Epoch::NONE));
                 gateway.handle_logged_actions(now, actions);
+                self.last_cycles[0].into_iter().for_each(|it| gateway.handle_last_command(t - it));
                 let safe_at = *self
                     .safe_at
                     .get_or_insert(t + line.timing.hold.saturating_sub(self.commanded.1));
@@ -154,7 +158,10 @@ impl Host {
     pub fn note_logged(&mut self, t: Time, record: &Record) {
         self.action_log.note(t, record);
         match record {
-            Record::Cycle { .. } => (self.safe_at, self.commanded) = (None, (t, Duration::ZERO)),
+            Record::Cycle { .. } => {
+                (self.safe_at, self.commanded) = (None, (t, Duration::ZERO));
+                self.last_cycles[0] = Some(t);
+            }
             Record::Uncommanded => self.commanded.1 = t - self.commanded.0,
             Record::SafeState => self.safe_at = Some(t),
             _ => {}

@@ -30,7 +30,7 @@ impl Elector {
         }
         if !had_pairs || before != roster.voters {
             // Nobody has kept track of when each gateway was last quoted, or those that have may be leaving.
-            self.quoted.untracked = Quoted::forgotten_until(now.local);
+            self.quoted.untracked = Quoted::forgotten();
         }
         if before != roster.voters {
             self.count_by_other_voters();

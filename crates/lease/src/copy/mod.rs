@@ -526,12 +526,7 @@ impl Elector {
     }
 
     /// Backs a candidate and its claim, though we cannot vote yet, and keeps its request for when we can.
-    fn answer_early(
-        &mut self,
-        clocks @ Now { local: now, .. }: Now,
-        from: CopyId,
-        message: Message,
-    ) {
+    fn answer_early(&mut self, clocks: Now, from: CopyId, message: Message) {
         match message {
             Message::PreVote(PreVote { attempt, .. }) => self.back_early(from, attempt),
             Message::Claim(epoch, ..) => {
@@ -542,7 +537,7 @@ impl Elector {
                 let (signature, tenure) = (out.sign(&epoch), out.lives.ours);
                 let (rival, leased) = (epoch, epoch);
                 let promise = Message::Promise { epoch, signature, rival, leased, tenure };
-                out.send(from, Quoted::forgotten_until(now).add_to(now, promise, out.has_pairs));
+                out.send(from, Quoted::forgotten().add_to(promise, out.has_pairs));
             }
             Message::Renew { .. } => {
                 let starting = self.role.starting_mut().expect("it is about to vote");
@@ -592,6 +587,9 @@ impl Elector {
                     .iter()
                     .all(|quote| self.detector.has_outlived(now.local, quote)) => {}
             Message::Renew { lease, sent, case } if lease.epoch.owner() == from => {
+                if lease.epoch >= voter.promised() {
+                    self.quoted.untracked.bound_by(&lease, out.roster.gateways);
+                }
                 voter.handle_renew(now, &lease, (sent, case), &self.detector, ceiling, out);
             }
             _ => {}

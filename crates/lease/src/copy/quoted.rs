@@ -2,19 +2,25 @@
 //! learns from this whether that can have been commanded after the other.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use baton_model::{BootId, CopyId, Epoch, GatewayId, LocalTime, NodeId, Timing, Voters};
+use baton_model::{BootId, CopyId, Epoch, GatewayId, Gateways, LocalTime, NodeId, Timing, Voters};
 
 use crate::message::{LastQuote, LastQuotes};
 use crate::{Lease, LeaseId, Message};
+
+/// Stands for the lives that forgotten leases may have quoted. Boot ids are drawn at random, so none has it.
+const ANY_LIFE: BootId = BootId(0);
 
 /// Whether a gateway has been quoted from some lease on, from the least doubt to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum QuotedSince {
     /// It has not. This rests on no clock.
     Never,
-    /// Only if that was before this time, until which a voter has forgotten what it signed.
+    /// Only if that was before this time. A voter of protocol 14 so dates what it has forgotten.
     NotAfter(LocalTime),
+    /// A voter cannot say.
+    Forgotten,
     /// A voter has signed this lease, for this life of it.
     In(LeaseId, BootId),
 }
@@ -23,18 +29,28 @@ pub enum QuotedSince {
 #[derive(Debug, Default)]
 pub(super) struct Quoted {
     last: BTreeMap<GatewayId, (LeaseId, BootId)>,
+    /// Whether it knows nothing of the leases so far. No clock ends that, but only the next that it signs.
+    has_forgotten: bool,
     forgotten_until: Option<LocalTime>,
     /// The newest that it has heard of.
     pub token: Epoch,
 }
 
 impl Quoted {
-    pub fn forgotten_until(then: LocalTime) -> Self {
-        Self { forgotten_until: Some(then), ..Self::default() }
+    pub fn forgotten() -> Self {
+        Self { has_forgotten: true, ..Self::default() }
+    }
+
+    /// What we have forgotten is older than this lease, and may have quoted any of these.
+    pub fn bound_by(&mut self, lease: &Lease, gateways: Gateways) {
+        if std::mem::take(&mut self.has_forgotten) {
+            gateways.iter().for_each(|it| self.raise(it, (lease.id(), ANY_LIFE)));
+        }
     }
 
     /// We have signed this lease.
-    pub fn note(&mut self, lease: &Lease) {
+    pub fn note(&mut self, lease: &Lease, gateways: Gateways) {
+        self.bound_by(lease, gateways);
         lease.quotes.iter().for_each(|it| self.raise(it.gateway, (lease.id(), it.stamp.boot())));
     }
 
@@ -45,19 +61,21 @@ impl Quoted {
 
     fn since(&self, gateway: GatewayId, first: Option<LeaseId>) -> QuotedSince {
         match self.last.get(&gateway) {
+            Some(&(lease, ANY_LIFE)) if Some(lease) >= first => QuotedSince::Forgotten,
             Some(&(lease, life)) if Some(lease) >= first => QuotedSince::In(lease, life),
+            _ if self.has_forgotten => QuotedSince::Forgotten,
             _ => self.forgotten_until.map_or(QuotedSince::Never, QuotedSince::NotAfter),
         }
     }
 
     /// Adds what we know to a promise, on a line that `has_pairs`.
-    pub fn add_to(&self, now: LocalTime, promise: Message, has_pairs: bool) -> Message {
+    pub fn add_to(&self, promise: Message, has_pairs: bool) -> Message {
         let told = |(&gateway, &(lease, life))| LastQuote { gateway, lease, life };
         match promise {
             Message::Promise { epoch, signature, rival, leased, tenure } if has_pairs => {
                 let quotes = LastQuotes {
                     known: self.last.iter().map(told).collect(),
-                    remembers: self.forgotten_until.map(|then| now - then),
+                    remembers: self.has_forgotten.then_some(Duration::ZERO),
                     token: self.token,
                 };
                 Message::PairedPromise { epoch, signature, rival, leased, tenure, quotes }
@@ -115,7 +133,11 @@ impl Told {
             return message;
         };
         let (newest, quoted) = self.by_voter.entry(voter).or_default();
-        *newest = epoch.max(*newest);
+        // A later promise bounds what its voter had forgotten at an earlier one.
+        if epoch > std::mem::replace(newest, epoch.max(*newest)) {
+            (quoted.has_forgotten, quoted.forgotten_until) = (false, None);
+        }
+        quoted.has_forgotten |= quotes.remembers == Some(Duration::ZERO);
         quotes.known.iter().for_each(|it| quoted.raise(it.gateway, (it.lease, it.life)));
         let forgotten_until =
             quotes.remembers.map(|span| now - timing.least_on_another_clock(span));

@@ -69,7 +69,7 @@ impl Elector {
         let voter = self.role.advance();
         voter.recall(promised.max(self.signed_before));
         if voter.promised() != Epoch::NONE {
-            voter.quoted = Quoted::forgotten_until(now.local);
+            voter.quoted = Quoted::forgotten();
         }
         self.ceiling.covers(voter.promised(), &mut self.out);
         self.floors.begin_voting(voter.promised(), self.out.roster.gateway_ids().collect());

@@ -165,7 +165,7 @@ impl Voter {
             let (signature, rival, leased) = (out.sign(&epoch), self.rival, self.leased_before);
             let tenure = out.lives.ours;
             let promise = Message::Promise { epoch, signature, rival, leased, tenure };
-            out.send(epoch.owner(), self.quoted.add_to(now.local, promise, out.has_pairs));
+            out.send(epoch.owner(), self.quoted.add_to(promise, out.has_pairs));
         }
     }
 
@@ -201,7 +201,7 @@ impl Voter {
         let until = |quote: &Quote| detector.closes_by(now.patient, quote.gateway, quote.stamp);
         self.grants.make(now.patient, lease, case.release, until);
         if out.has_pairs {
-            self.quoted.note(lease);
+            self.quoted.note(lease, out.roster.gateways);
         }
         let (epoch, asked, signature) = (lease.epoch, lease.asked, out.sign(lease));
         let (tenure, sent) = (Some(out.lives.ours), Some(sent));

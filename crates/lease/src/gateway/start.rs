@@ -7,7 +7,7 @@ use baton_model::{Copies, CopyId, Epoch, GatewayId, LocalTime, NodeId, Now, Pati
 
 use super::Gate;
 use crate::floor::{FloorAnswer, FloorQuestion, Past, Recollection};
-use crate::{Event, Message, Start};
+use crate::{Event, Message, Start, token};
 
 /// What a gateway has learned, until it obeys a majority.
 #[derive(Debug)]
@@ -22,6 +22,8 @@ pub(super) struct Inquiry {
     noted: Epoch,
     /// Whether its machine has rebooted, or its log has been lost or put back, since its last life.
     was_interrupted: bool,
+    /// Whether its log has so late a command that no token can have come since.
+    was_just_driven: bool,
     answers: BTreeMap<CopyId, Recollection>,
     /// For each sibling that has answered, its [alibi](super::alibi).
     siblings: BTreeMap<GatewayId, Option<Epoch>>,
@@ -40,6 +42,7 @@ impl Inquiry {
             found,
             noted: Epoch::NONE,
             was_interrupted: false,
+            was_just_driven: false,
             answers: BTreeMap::new(),
             siblings: BTreeMap::new(),
             answered_at: None,
@@ -88,25 +91,29 @@ impl Inquiry {
             && self.roster.voters.all().without(self.those(test)).is_empty()
     }
 
-    /// From which epoch on some node would know of any token that an earlier life obeyed. No disk counts, since it
-    /// may be an image. The holder's word for a quick restart
-    /// rests on its clock, which may have stood still, so the rest of a majority must say the same by theirs.
-    /// A reboot or a restore is hardly ever so quick, so after one it is likelier that all those clocks stood still.
+    /// From which epoch on some node would know of any token that an earlier life obeyed. Only the word of every copy
+    /// proves that. Any other witness may have been paused or left out, so it takes two of the copies, a sibling and our files.
+    /// A reboot or a restore is hardly ever quick, so after one it is likelier that the copies' clocks stood still.
     fn witnessed_from(&self) -> Option<Epoch> {
-        let was_quick = !self.was_interrupted
-            && !self.those(|past| past == Past::JustDriven).is_empty()
+        let seems_quick = !self.those(|past| past == Past::JustDriven).is_empty()
             && self.roster.voters.is_majority(self.those(|past| past >= Past::JustSeenDriven));
+        let was_quick = seems_quick && self.was_just_driven && !self.was_interrupted;
         let have_all_run = self
             .roster
             .voters
             .all()
             .without(self.those(|past| past >= Past::HeardAtWork))
             .is_empty();
-        let by_copies = (was_quick || have_all_run).then_some(Epoch::NONE);
         // A sibling's clock may have stood still through an outage that its holder saw.
         let lapsed = self.answers.values().map(|it| it.lapsed).max().unwrap_or_default();
-        let alibi = self.siblings.values().flatten().min();
-        by_copies.or(alibi.map(|&from| from.max(Epoch(lapsed.0 + 1))))
+        let alibi = self
+            .siblings
+            .values()
+            .flatten()
+            .min()
+            .filter(|&&it| seems_quick || self.found >= Some(it));
+        let alibi = alibi.map(|&from| self.noted.max(from).max(Epoch(lapsed.0 + 1)));
+        (was_quick || have_all_run).then_some(Epoch::NONE).or(alibi)
     }
 
     /// When a link comes back, a witness may be just behind the majority. It saves the holder's state.
@@ -130,6 +137,13 @@ impl Gate {
     pub fn handle_noted(&mut self, epoch: Epoch) {
         self.inquiry.as_mut().expect("the share is read at the start").noted = epoch;
         self.sanity_limit.extend_to(epoch);
+    }
+
+    /// The log's last command is so old, by our machine's clock. Call this before any other input.
+    pub fn handle_last_command(&mut self, age: Duration) {
+        let too_short = self.out.timing.least_on_another_clock(token::hold_off(&self.out.timing));
+        self.inquiry.as_mut().expect("the log is read at the start").was_just_driven =
+            age < too_short;
     }
 
     /// The lowest epoch in which a majority may command us, once we know it.

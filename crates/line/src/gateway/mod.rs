@@ -206,6 +206,11 @@ impl Gateway {
         self.gate.handle_noted(epoch);
     }
 
+    /// The log's last computed command is so old. Call this before any other input.
+    pub fn handle_last_command(&mut self, age: Duration) {
+        self.gate.handle_last_command(age);
+    }
+
     /// The log is sure that these were the latches of the last command that was obeyed.
     pub fn handle_logged_latches(&mut self, mut latches: Latches) {
         // A scan has room for all that are ours, whatever the log says.

@@ -26,7 +26,7 @@ use super::meter::Meter;
 use super::outputs::Outputs;
 use super::point_thread::News;
 use super::siblings::Siblings;
-use super::uncommanded::{Note, uncommanded_for};
+use super::uncommanded::{Note, last_cycle, uncommanded_for};
 use super::{logged_actions, logged_latches};
 use crate::node::Node;
 use crate::queue;
@@ -121,6 +121,7 @@ impl DriveThread {
         if let Some(latches) = logged_latches::read(&self.log_dir, &self.node.line, self.me) {
             gateway.handle_logged_latches(latches);
         }
+        last_cycle(&self.log_dir).into_iter().for_each(|it| gateway.handle_last_command(it.age));
         gateway.handle_logged_actions(now, actions);
         gateway.handle_uncommanded(uncommanded);
         Ok(Life { gateway, log, note })

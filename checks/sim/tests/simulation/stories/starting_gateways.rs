@@ -500,9 +500,7 @@ fn a_majority_whose_clocks_stood_still_gives_no_old_state_to_a_gateway_that_went
     story.reconnect();
     story.wait(5_000);
     assert!(story.epoch_at(G1) > Some(token), "the epoch fell");
-    baton_known::still_fails("a-rolled-back-volume-hides-a-token", "passed for exact", || {
-        assert!(story.is_approximate(G1), "an old state passed for exact")
-    });
+    assert!(story.is_approximate(G1), "an old state passed for exact");
 }
 
 #[test]

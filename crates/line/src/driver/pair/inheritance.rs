@@ -109,7 +109,7 @@ impl Pair {
         match quoted.filter(|_| !may_hide_a_token(cx, gateway, epoch, least_age)) {
             Some(QuotedSince::Never) => Duration::MAX,
             Some(QuotedSince::NotAfter(then)) => lived.max(cx.now.local - (then + usable)),
-            Some(QuotedSince::In(..)) | None => lived,
+            Some(QuotedSince::Forgotten | QuotedSince::In(..)) | None => lived,
         }
     }
 }

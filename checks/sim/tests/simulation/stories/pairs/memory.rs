@@ -71,6 +71,35 @@ fn a_takeover_is_exact_a_second_after_the_spare_was_lost() {
     }
 }
 
+#[test]
+fn a_takeover_beside_a_lost_spare_is_exact_though_it_needs_a_voter_that_has_restarted() {
+    let mut story = line(QUIET);
+    story.kill(&[story.spare(G1)]);
+    story.respawn(C);
+    story.wait(3_000);
+    story.kill(&[A]);
+    story.wait(3_000);
+    assert!(story.holder_at(G1).is_some_and(|it| it != A));
+    assert_eq!(story.approximate_starts(), 0);
+    story.end();
+}
+
+#[test]
+fn a_switch_is_exact_though_the_spare_has_restarted_beside_a_dead_copy() {
+    for after in [300, 1_400, 1_600, 3_000] {
+        let mut story = line(QUIET);
+        let (writer, spare) = (story.writer(G1), story.spare(G1));
+        story.kill(&[C]);
+        story.wait(1_000);
+        story.respawn(spare);
+        story.wait(after);
+        story.kill(&[writer]);
+        story.wait(4_000);
+        assert_eq!((story.writer(G1), story.approximate_starts()), (spare, 0), "{after}");
+        story.end();
+    }
+}
+
 /// The successor's claim stops the renewals, so the holder's last lease still quotes the spare.
 #[test]
 fn a_handover_just_after_the_spare_was_lost_is_exact() {
@@ -122,33 +151,46 @@ fn a_restarted_partners_fast_clock_hides_no_switch_to_its_last_life() {
     assert_eq!(story.approximate_starts(), 1, "an old state passed for exact");
 }
 
-// Limit: a-restart-and-a-fast-clock-hide-a-switch
-/// It looks as if the voter had restarted before the writer's last command, and so forgotten nothing later.
-#[test]
-fn a_switch_that_the_new_majoritys_one_witness_has_forgotten_is_hidden_only_by_a_fast_clock() {
-    for (percent, starts) in [(10, 1), (900, 0)] {
-        let setup = Setup { copies: 5, gateways: 1, is_paired: true, ..Setup::default() };
-        let mut story = Story::of_pairs(setup, QUIET, 0);
-        let (writer, spare) = (story.writer(G1), story.spare(G1));
-        let away = story.part(&[spare], &story.copies());
-        let apart = story.part(&[B], &[D, E, writer]);
-        story.wait(15_000);
-        let cut = [apart, story.part(&[D, E, writer], &[A, C, spare])].concat();
-        story.heal(away);
-        story.within(1_000, |story| story.writer(G1) == spare);
-        story.kill(&[spare]);
-        story.part(&[A, C], &[D, E, writer]);
-        story.respawn(B);
-        let fast = story.inject(Fault::ClockRate(B, percent));
-        story.wait(50);
-        story.part(&[A], &[B, C]);
-        story.heal(cut);
-        let unheard = story.part(&[writer], &[B, D, E]);
-        story.wait(1_200);
-        story.heal([fast, unheard].concat());
-        story.wait(5_000);
-        assert_eq!((story.writer(G1), story.approximate_starts()), (writer, starts), "{percent}");
+/// The new majority's one witness of a switch restarts. By a fast clock, its own or the restarted spare's, that seems
+/// to have been before the writer's last command.
+fn approximate_starts_after_a_forgotten_switch(is_the_spares: bool, percent: i32) -> usize {
+    let setup = Setup { copies: 5, gateways: 1, is_paired: true, ..Setup::default() };
+    let mut story = Story::of_pairs(setup, QUIET, 0);
+    let (writer, spare) = (story.writer(G1), story.spare(G1));
+    let away = story.part(&[spare], &story.copies());
+    let apart = story.part(&[B], &[D, E, writer]);
+    story.wait(15_000);
+    let cut = [apart, story.part(&[D, E, writer], &[A, C, spare])].concat();
+    story.heal(away);
+    story.within(1_000, |story| story.writer(G1) == spare);
+    let dead = story.kill(&[spare]);
+    if is_the_spares {
+        story.heal(dead);
     }
+    story.part(&[A, C], &[D, E, writer]);
+    story.respawn(B);
+    let fast = story.inject(Fault::ClockRate(if is_the_spares { spare } else { B }, percent));
+    story.wait(50);
+    story.part(&[A], &[B, C]);
+    story.heal(cut);
+    let unheard =
+        [story.part(&[writer], &[B, D, E]), story.part(&[spare], &story.copies())].concat();
+    story.wait(1_200);
+    story.heal([fast, unheard].concat());
+    story.wait(5_000);
+    assert!(story.holder_at(G1).is_some() && (is_the_spares || story.writer(G1) == writer));
+    story.approximate_starts()
+}
+
+#[test]
+fn a_voters_fast_clock_hides_no_switch_that_it_has_forgotten() {
+    assert_eq!([10, 900].map(|it| approximate_starts_after_a_forgotten_switch(false, it)), [1, 1]);
+}
+
+// Limit: a-restart-and-a-fast-clock-hide-a-switch
+#[test]
+fn a_switch_that_the_spare_has_forgotten_too_is_hidden_only_by_its_fast_clock() {
+    assert_eq!([10, 900].map(|it| approximate_starts_after_a_forgotten_switch(true, it)), [1, 0]);
 }
 
 /// Only the holder has the state, and the voters have meanwhile promised an epoch that never had a lease.
