@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use baton_adapter::lock;
-use baton_api::MendRequest;
+use baton_api::{MendRequest, Run};
 use futures_util::future::join_all;
 
 use crate::Historian;
@@ -15,7 +15,7 @@ use crate::merge::Merge;
 use crate::peers::Peer;
 use crate::query::{Failure, Query};
 use crate::segment::{self, Segment};
-use crate::series::{PERIOD, Second, Source, aligned, extent, seconds_in};
+use crate::series::{FLAWLESS, PERIOD, Second, Source, aligned, extent, seconds_in};
 use crate::store::Store;
 
 /// The points times the seconds in one piece for a query: a day of twenty.
@@ -32,6 +32,8 @@ pub struct Wanted {
     pub window: Range<Second>,
     /// If not all.
     pub points: Option<Vec<String>>,
+    /// From this second on, its readings are wanted wherever any of our points was stale, even if more of its own were.
+    pub compared_until: Second,
 }
 
 impl Wanted {
@@ -41,7 +43,19 @@ impl Wanted {
         let (older, known) = ours.runs().split_at(ours.runs().len().saturating_sub(MOST_RUNS));
         let (from, until) =
             (older.last().map_or(self.window.start, |it| it.until), self.window.end);
-        Some(MendRequest { from, until, known: known.into(), points: self.points.clone() })
+        let known = known.iter().map(|&run| match run.grade {
+            FLAWLESS => run,
+            _ => Run { until: run.until.min(self.compared_until), ..run },
+        });
+        let known = known.filter(|run| run.from < run.until).collect();
+        Some(MendRequest { from, until, known, points: self.points.clone() })
+    }
+
+    /// Whether these sources leave nothing worth keeping a client waiting for.
+    fn is_met_by(&self, sources: &[Arc<dyn Source>]) -> bool {
+        let Range { start, end } = self.window;
+        let uncompared = Merge::new(sources, start.max(self.compared_until)..end);
+        is_seen_well(sources, start..end) && uncompared.runs().iter().all(|it| it.grade == FLAWLESS)
     }
 
     /// Takes the answer to that request.
@@ -58,13 +72,21 @@ pub async fn sources_for(historian: &Historian, query: &Query) -> Result<(Source
     let (mut sources, Range { start, end }) = (store.sources(), query.window.clone());
     let window = start..end.min(historian.clock.now().saturating_add(1));
     let mut absent = Vec::new();
-    if !is_seen_well(&sources, window.clone()) {
+    let wanted_of = |peer: &Peer| Wanted {
+        window: window.clone(),
+        points: Some(query.names.clone()),
+        compared_until: peer.compared_until(store),
+    };
+    if !peers.iter().all(|peer| wanted_of(peer).is_met_by(&sources)) {
         let answers = join_all(peers.iter().map(|peer| peer.answers())).await;
         let mut present = Vec::new();
         for (peer, answers) in peers.into_iter().zip(answers) {
-            if answers { &mut present } else { &mut absent }.push(peer);
+            match answers {
+                true => present.push((wanted_of(&peer), peer)),
+                false => absent.push(peer),
+            }
         }
-        let borrowed = borrow(&present, window, &query.names, &mut sources).await;
+        let borrowed = borrow(present, &mut sources).await;
         borrowed.map_err(|error| Failure::NotLent(error.to_string()))?;
     }
     let (end, losses) = (end.min(query.open_since), store.losses());
@@ -78,16 +100,10 @@ pub async fn sources_for(historian: &Historian, query: &Query) -> Result<(Source
     Ok((sources, is_whole))
 }
 
-async fn borrow(
-    peers: &[Arc<Peer>],
-    window: Range<Second>,
-    names: &[String],
-    sources: &mut Sources,
-) -> anyhow::Result<()> {
+async fn borrow(peers: Vec<(Wanted, Arc<Peer>)>, sources: &mut Sources) -> anyhow::Result<()> {
     let (began, mut bytes) = (Instant::now(), 0);
-    for peer in peers {
-        let mut wanted = Wanted { window: window.clone(), points: Some(names.into()) };
-        while !is_seen_well(sources, wanted.window.clone())
+    for (mut wanted, peer) in peers {
+        while !wanted.is_met_by(sources)
             && let Some(request) = wanted.request(sources)
         {
             let piece = peer.ask(MOST_BORROWED.1.saturating_sub(began.elapsed()), &request).await?;

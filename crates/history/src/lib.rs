@@ -2,8 +2,8 @@
 //!
 //! Each second it asks its copy what has changed (`recorder`), and appends that `frame` to a `journal`. Every ten
 //! minutes the journal becomes a `segment`, which is ordered by point and never changes. The `store` has both kinds.
-//! Whatever it missed, it fetches from the other copies' histories (`peers`, `mending`), with whom it also agrees on the
-//! time (`clock`). The copy brings it the clients' requests (`server`, `shares`, `query`), for which it may need the
+//! Whatever it missed, it fetches from the other copies' histories (`peers`, `mending`, `thawing`), with whom it agrees on
+//! the time (`clock`). The copy brings it the clients' requests (`server`, `shares`, `query`), for which it may need the
 //! others too (`lending`). Sealing, mending and answering are one operation, `merge`.
 
 mod block;
@@ -25,6 +25,7 @@ mod shares;
 mod store;
 #[cfg(test)]
 mod tests;
+mod thawing;
 
 use std::fs::{self, File};
 use std::path::Path;

@@ -1,6 +1,7 @@
 //! Fetches what we lack from the other copies' histories, and knows whether any of that is left to do.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,7 @@ use crate::merge::Merge;
 use crate::peers::{self, PROMPTLY, Peer};
 use crate::series::{OURS_TO_RECORD, Second, Source};
 use crate::store::Store;
-use crate::{Historian, blocking};
+use crate::{Historian, blocking, thawing};
 
 /// How often we look for something to mend, and how often while the line's health waits for us.
 const LOOK_EVERY: [Duration; 2] = [Duration::from_secs(2), Duration::from_millis(500)];
@@ -26,6 +27,8 @@ const ASK_ANYWAY_AFTER: Second = 60;
 const LONG_ROUND: Duration = Duration::from_secs(5);
 /// For a whole period, at the pace at which it is sent.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// A piece of a few points comes at once, so we then wait this long for each of its bytes.
+const PACE: Duration = Duration::from_micros(4);
 
 /// We had all that another had before some second. That holds until we lose something.
 #[derive(Clone, Copy)]
@@ -107,6 +110,10 @@ async fn mend(historian: &Arc<Historian>) {
             }
         }
     }
+    if let Some(until) = peers.iter().map(|it| it.compared_until(store)).min() {
+        // Without the note, the next start only has more to compare.
+        drop(blocking(historian, move |it| it.store.note_compared(until)).await);
+    }
     let mut progress = lock(&historian.progress);
     if failure.is_none() {
         let level = levels.into_iter().min_by_key(|it| (it.losses, it.until));
@@ -139,7 +146,7 @@ async fn mend_from(historian: &Arc<Historian>, peer: &Peer, level: Level) -> any
     }
     call?;
     let window = historian.store.wanted_since(level.until)..level.until;
-    let mut wanted = Wanted { window, points: None };
+    let mut wanted = Wanted { window, points: None, compared_until: Second::MAX };
     while let Some(request) = wanted.request(&historian.store.sources()) {
         let piece = peer.ask(PATIENCE, &request).await?;
         if wanted.take(&request, &piece)?.is_some() {
@@ -147,8 +154,33 @@ async fn mend_from(historian: &Arc<Historian>, peer: &Peer, level: Level) -> any
             wanted.window.start = historian.store.wanted_since(level.until);
         }
     }
+    let store = &historian.store;
+    let since = peer.compared_until(store).max(store.wanted_since(level.until));
+    thaw_from(historian, peer, since..level.until).await?;
     *lock(&peer.level) = Some(level);
     Ok(true)
+}
+
+/// Takes its live readings of the points that are stale in these seconds of ours.
+async fn thaw_from(
+    historian: &Arc<Historian>,
+    peer: &Peer,
+    window: Range<Second>,
+) -> anyhow::Result<()> {
+    for period in thawing::flawed_periods(&historian.store, window) {
+        let frozen = blocking(historian, |it| thawing::frozen_in(&it.store, period));
+        for mut wanted in frozen.await? {
+            while let Some(request) = wanted.request(&historian.store.sources()) {
+                let bytes = peer.ask(PATIENCE, &request).await?;
+                if let Some(piece) = wanted.take(&request, &bytes)? {
+                    blocking(historian, move |it| thawing::keep(&it.store, &request, piece))
+                        .await?;
+                }
+                sleep(PACE * bytes.len() as u32).await;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Whether its copy says so, or ours does not hear that one. The line is not healthy then, whatever we say.

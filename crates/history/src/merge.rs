@@ -8,13 +8,16 @@ use std::sync::Arc;
 
 use baton_api::Run;
 
-use crate::series::{AllSeries, Sample, Second, Series, Source, Unit, extend, extent, note_unit};
+use crate::series::{
+    AllSeries, FLAWLESS, Sample, Second, Series, Source, Unit, extend, extent, note_unit,
+};
 
-/// For each second, whichever source has most [credit](Source::credit), then saw it best, and then comes first.
+/// The sources of a second that have most [credit](Source::credit) are ranked by how well they saw it, and then by their
+/// order. Each point is taken from the first that has a live reading of it, or else from the very first.
 pub struct Merge {
     sources: Vec<Arc<dyn Source>>,
-    /// In order, each with the place of its source.
-    pieces: Vec<(Run, usize)>,
+    /// In order, each with the places of its sources by rank.
+    pieces: Vec<(Run, Vec<usize>)>,
     runs: Vec<Run>,
 }
 
@@ -46,10 +49,17 @@ impl Merge {
         let is_it = |next: &io::Result<Series>| next.as_ref().is_ok_and(|next| next.name == name);
         let parts: Vec<_> = readers.iter_mut().map(|it| it.next_if(is_it)?.ok()).collect();
         let (mut samples, mut units) = (Vec::new(), Vec::new());
-        for &(run, source) in &self.pieces {
-            let part = parts[source].as_ref();
-            append(&mut samples, part.map_or(&[], |part| &part.samples), run);
-            append_units(&mut units, part.map_or(&[], |part| &part.units), run);
+        let samples_of = |source: usize| parts[source].as_ref().map_or(&[][..], |it| &it.samples);
+        for (piece, ranked) in &self.pieces {
+            let mut run = *piece;
+            while run.from < run.until {
+                let mut rivals = ranked.iter().filter(|_| ranked.len() > 1);
+                let live = rivals.find(|&&it| begins_live(samples_of(it), &mut run));
+                let source = *live.unwrap_or(&ranked[0]);
+                append(&mut samples, samples_of(source), run);
+                append_units(&mut units, parts[source].as_ref().map_or(&[], |it| &it.units), run);
+                run = Run { from: run.until, ..*piece };
+            }
         }
         let is_measured = parts.iter().flatten().any(|part| part.is_measured);
         Ok(Some(Series { name, is_measured, samples, units }))
@@ -63,7 +73,7 @@ impl Source for Merge {
 
     fn series<'a>(&'a self, wanted: Option<&'a [String]>) -> AllSeries<'a> {
         let reader = |(at, source): (usize, &'a Arc<dyn Source>)| {
-            let is_used = self.pieces.iter().any(|&(_, source)| source == at);
+            let is_used = self.pieces.iter().any(|(_, ranked)| ranked.contains(&at));
             source.series(if is_used { wanted } else { Some(&[]) }).peekable()
         };
         let mut readers: Vec<_> = self.sources.iter().enumerate().map(reader).collect();
@@ -72,8 +82,12 @@ impl Source for Merge {
     }
 }
 
-/// Cuts the window wherever a run begins or ends, and gives each part to the best source, unless it is `known` as well.
-fn best_of(sources: &[Arc<dyn Source>], known: &[Run], window: Range<Second>) -> Vec<(Run, usize)> {
+/// Cuts the window wherever a run begins or ends, and ranks the sources of each part, unless it is `known` as well.
+fn best_of(
+    sources: &[Arc<dyn Source>],
+    known: &[Run],
+    window: Range<Second>,
+) -> Vec<(Run, Vec<usize>)> {
     let inside = |second: Second| second.min(window.end).max(window.start);
     let runs = sources.iter().flat_map(|it| it.runs()).chain(known);
     let mut cuts: Vec<_> = runs.flat_map(|run| [run.from, run.until]).map(inside).collect();
@@ -81,23 +95,36 @@ fn best_of(sources: &[Arc<dyn Source>], known: &[Run], window: Range<Second>) ->
     cuts.dedup();
     let cut_at = |second| cuts.partition_point(|&it| it < inside(second));
     let parts_of = |run: &Run| cut_at(run.from)..cut_at(run.until);
-    let mut best = vec![None; cuts.len()];
+    let mut offers = vec![Vec::new(); cuts.len()];
     for (place, source) in sources.iter().enumerate() {
         for run in source.runs() {
-            let offer = Some((source.credit(), run.grade, Reverse(place)));
-            best[parts_of(run)].iter_mut().for_each(|part| *part = offer.max(*part));
+            offers[parts_of(run)].iter_mut().for_each(|part| part.push((run.grade, place)));
         }
+    }
+    for (part, &at) in offers.iter_mut().zip(&cuts) {
+        let most = part.iter().filter_map(|&(_, place)| sources[place].credit(at)).max();
+        part.retain(|&(_, place)| sources[place].credit(at).is_none_or(|it| Some(it) == most));
+        part.sort_by_key(|&(grade, _)| Reverse(grade));
     }
     for run in known {
-        for part in &mut best[parts_of(run)] {
-            part.take_if(|(_, grade, _)| *grade <= run.grade);
-        }
+        let is_known = |part: &&mut Vec<(u8, _)>| part.iter().all(|it| it.0 <= run.grade);
+        offers[parts_of(run)].iter_mut().filter(is_known).for_each(Vec::clear);
     }
-    let pieces = cuts.windows(2).zip(best).filter_map(|(cut, best)| {
-        let (_, grade, Reverse(place)) = best?;
-        Some((Run { from: cut[0], until: cut[1], grade }, place))
+    let pieces = cuts.windows(2).zip(offers).filter_map(|(cut, part)| {
+        let &(grade, _) = part.first()?;
+        let needed = part.iter().take(if grade == FLAWLESS { 1 } else { part.len() });
+        Some((Run { from: cut[0], until: cut[1], grade }, needed.map(|it| it.1).collect()))
     });
     pieces.collect()
+}
+
+/// Whether `part` has a live reading as the run begins. It ends the run where that changes.
+fn begins_live(part: &[Sample], run: &mut Run) -> bool {
+    let (before, later) = part.split_at(part.partition_point(|sample| sample.at <= run.from));
+    let is_live = before.last().is_some_and(Sample::is_live);
+    let change = later.iter().take_while(|it| it.at < run.until).find(|it| it.is_live() != is_live);
+    run.until = change.map_or(run.until, |it| it.at);
+    is_live
 }
 
 /// Appends the units that `part` had in these seconds.

@@ -15,6 +15,8 @@ use tokio::time::sleep;
 use crate::Historian;
 use crate::clock::{self, Agreement};
 use crate::mending::Level;
+use crate::series::Second;
+use crate::store::Store;
 
 /// For an answer from memory. A frozen copy must not hold up what the next one can give.
 pub const PROMPTLY: Duration = Duration::from_millis(1500);
@@ -75,6 +77,12 @@ pub async fn compare_clocks(historian: &Historian) {
 }
 
 impl Peer {
+    /// Before this second we have all its live readings. Its clock may be a little behind ours.
+    pub fn compared_until(&self, store: &Store) -> Second {
+        let level = lock(&self.level).filter(|it| it.losses == store.losses());
+        level.map_or_else(|| store.compared_until(), |it| it.until.saturating_sub(clock::SLACK))
+    }
+
     /// Whether its history is there, as far as a client can wait to learn.
     pub async fn answers(&self) -> bool {
         self.call(if self.is_silent.load(Relaxed) { BRIEFLY } else { PROMPTLY }).await.is_ok()

@@ -8,8 +8,8 @@ use baton_api::{HistoryRequest, HistorySample, HistoryUnit, Quality, Run};
 
 use crate::merge::Merge;
 use crate::series::{
-    OURS_TO_RECORD, PERIOD, Sample, Second, Series, Source, Unit, aligned, clamped, extent, in_ms,
-    note_unit, seconds_in,
+    OURS_TO_RECORD, Sample, Second, Series, Source, Unit, aligned, clamped, extent, in_ms,
+    note_unit, periods_of, seconds_in,
 };
 
 /// In one answer: about 30 MB, and enough for every second of ten points for a day.
@@ -131,16 +131,6 @@ impl Query {
         let (last, stretch, samples, units) = Default::default();
         Trend { start, width, until: start, last, stretch, samples, units }
     }
-}
-
-/// The part of each period that lies within the extent of these runs, if any of it was recorded.
-fn periods_of(runs: &[Run]) -> impl Iterator<Item = Range<Second>> {
-    let Range { start, end } = extent(runs);
-    let starts_in =
-        |run: &Run| (aligned(run.from, PERIOD).start..run.until).step_by(PERIOD as usize);
-    let mut starts: Vec<_> = runs.iter().flat_map(starts_in).collect();
-    starts.dedup();
-    starts.into_iter().map(move |at| at.max(start)..aligned(at, PERIOD).end.min(end))
 }
 
 /// One point's answer, as it is made.

@@ -1,8 +1,10 @@
 //! Asks the copy each second what has changed, and has the store save and seal that.
 
 use std::convert::Infallible;
+use std::io;
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_adapter::lock;
 use baton_api::{Feed, FeedRequest};
@@ -19,6 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const MOST_LEAD_MS: u64 = 200;
 /// In seconds: the most that is lost when every machine loses power at once.
 const SYNC_EVERY: u64 = 5;
+/// A disk that takes longer to save a second is reported.
+const HUNG_AFTER: Duration = Duration::from_secs(15);
 /// For the same reason as the lead, each wait between two looks at the files is drawn from up to this.
 const LONGEST_UNTIDY_MS: u64 = 120_000;
 
@@ -30,12 +34,15 @@ pub async fn keep_recording(historian: &Historian) -> Infallible {
     let time = || clock.since_1970() + Duration::from_millis(lead);
     let (mut present, mut request) = (Present::default(), FeedRequest { after: None });
     loop {
+        let asked_at = Instant::now();
         let answer = copy.ask_for_bytes("/v1/history/feed", &request).await;
         if clock.calls_for_comparing() {
             peers::compare_clocks(historian).await;
         }
         let second = time().as_secs();
-        if let Some(feed) = answer.ok().and_then(|bytes| Feed::from_bytes(&bytes)) {
+        // If we were paused meanwhile, the feed is not of this second.
+        let answer = answer.ok().filter(|_| asked_at.elapsed() <= PATIENCE);
+        if let Some(feed) = answer.and_then(|bytes| Feed::from_bytes(&bytes)) {
             request.after = Some(feed.number);
             let changes = present.take(clamped(second), feed);
             store.record(clamped(second), clock.take_leap(), &present, changes);
@@ -54,7 +61,16 @@ pub async fn keep_saving(historian: &Arc<Historian>) -> Infallible {
     loop {
         historian.has_recorded.notified().await;
         turn = (turn + 1) % SYNC_EVERY;
-        let saved = blocking(historian, move |historian| historian.store.save(turn == 0)).await;
+        let mut saving =
+            pin!(blocking(historian, move |historian| historian.store.save(turn == 0)));
+        let saved = match timeout(HUNG_AFTER, &mut saving).await {
+            Ok(saved) => saved,
+            Err(_) => {
+                *lock(&historian.save_error) = Some(io::Error::other("its disk does not answer"));
+                historian.report();
+                saving.await
+            }
+        };
         *lock(&historian.save_error) = saved.err();
         historian.report();
         if historian.store.closed_journals() > 1 {
@@ -69,7 +85,7 @@ pub async fn keep_sealing(historian: &Arc<Historian>) -> Infallible {
         drop(timeout(wait, historian.is_untidy.notified()).await);
         let tidy = |historian: &Historian| {
             while historian.store.tidy(historian.clock.now())? {}
-            Ok::<_, std::io::Error>(())
+            Ok::<_, io::Error>(())
         };
         if let Err(error) = blocking(historian, tidy).await {
             tracing::warn!("cannot put its files in order: {error}");

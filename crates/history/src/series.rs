@@ -13,6 +13,8 @@ pub type Second = u32;
 pub const PERIOD: Second = 600;
 /// We may yet record these last seconds ourselves.
 pub const OURS_TO_RECORD: Second = 2;
+/// The [grade](Run::grade) of a second in which no point was stale.
+pub const FLAWLESS: u8 = 101;
 
 /// What a point read from one second on.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -47,8 +49,9 @@ pub trait Source: Send + Sync {
     fn series<'a>(&'a self, wanted: Option<&'a [String]>) -> AllSeries<'a>;
 
     /// Of sources that claim one second, only those with the most credit are believed to be of that time.
-    fn credit(&self) -> u32 {
-        u32::MAX
+    /// One without any is not in question. It is the same throughout a run.
+    fn credit(&self, _at: Second) -> Option<u32> {
+        None
     }
 }
 
@@ -56,6 +59,11 @@ impl Sample {
     /// Nothing is known of the point: it did not exist, or nothing was recorded.
     pub fn unknown(at: Second) -> Self {
         Self { at, value: None, quality: Quality::Bad }
+    }
+
+    /// Whether it is what the point truly read, and not the last that was heard of it.
+    pub fn is_live(&self) -> bool {
+        self.value.is_some() && self.quality != Quality::Stale
     }
 
     pub fn reads_as(&self, other: &Self) -> bool {
@@ -91,6 +99,16 @@ pub fn seconds_in(runs: &[Run]) -> u64 {
 pub fn aligned(second: Second, length: Second) -> Range<Second> {
     let start = second - second % length;
     start..start.saturating_add(length)
+}
+
+/// The part of each period that lies within the extent of these runs, if any of it was recorded.
+pub fn periods_of(runs: &[Run]) -> impl Iterator<Item = Range<Second>> {
+    let Range { start, end } = extent(runs);
+    let starts_in =
+        |run: &Run| (aligned(run.from, PERIOD).start..run.until).step_by(PERIOD as usize);
+    let mut starts: Vec<_> = runs.iter().flat_map(starts_in).collect();
+    starts.dedup();
+    starts.into_iter().map(move |at| at.max(start)..aligned(at, PERIOD).end.min(end))
 }
 
 pub fn clamped(seconds: u64) -> Second {

@@ -2,6 +2,7 @@
 
 mod generated;
 mod kept;
+mod split;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ use crate::query::{Answer, Query};
 use crate::segment::{self, Segment};
 use crate::series::{PERIOD, Second, Source, extent, in_ms};
 use crate::store::Store;
+use crate::thawing;
 
 const START: Second = 3_000_000 * PERIOD;
 const AMPLE: Retention = Retention { seconds: u64::MAX, bytes: u64::MAX };
@@ -111,12 +113,26 @@ impl Rig {
     fn mend_from(&self, other: &Self) {
         let now = self.store.recorded().map_or(Second::MAX, |it| it.end);
         let now = now.max(other.store.recorded().map_or(0, |it| it.end));
-        let mut wanted = Wanted { window: self.store.wanted_since(now)..now, points: None };
+        let mut wanted = Wanted {
+            window: self.store.wanted_since(now)..now,
+            points: None,
+            compared_until: Second::MAX,
+        };
         while let Some(request) = wanted.request(&self.store.sources()) {
             let piece = piece_for(&request, &other.store).unwrap();
             if wanted.take(&request, &piece).unwrap().is_some() {
                 self.store.insert(&piece).unwrap();
                 wanted.window.start = self.store.wanted_since(now);
+            }
+        }
+        for period in thawing::flawed_periods(&self.store, self.store.wanted_since(now)..now) {
+            for mut wanted in thawing::frozen_in(&self.store, period).unwrap() {
+                while let Some(request) = wanted.request(&self.store.sources()) {
+                    let piece = piece_for(&request, &other.store).unwrap();
+                    if let Some(piece) = wanted.take(&request, &piece).unwrap() {
+                        thawing::keep(&self.store, &request, piece).unwrap();
+                    }
+                }
             }
         }
     }
@@ -143,6 +159,7 @@ fn noise(second: Second, point: usize) -> Reading {
     good(Rng::with_seed(u64::from(second) << 32 | point as u64).f64())
 }
 
+const FROZEN: Reading = (Some(0.0), Quality::Stale);
 const NOTHING: Reading = (None, Quality::Bad);
 
 #[test]

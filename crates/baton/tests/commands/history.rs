@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::ops::RangeInclusive;
+use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, SystemTime};
 
@@ -318,6 +319,38 @@ fn histories_that_are_all_killed_keep_their_past_even_if_one_file_is_torn_and_on
     for copy in ["a", "b", "c"] {
         assert_no_hole(&plant, copy, &window);
     }
+}
+
+#[test]
+fn what_only_a_copy_in_the_minority_saw_is_in_every_history_after_the_heal() {
+    Site::apart(|| {
+        let plant = Plant::start("--history");
+        let nft = |rules: &str| assert!(Command::new("nft").arg(rules).status().unwrap().success());
+        let set = |nodes: &[&str]| {
+            Vec::from_iter(nodes.iter().map(|it| plant.process(it).address.to_string())).join(", ")
+        };
+        let (few, most) = (set(&["a", "g1", "g2"]), set(&["b", "c"]));
+        nft("add table t; add chain t c { type filter hook input priority 0; }");
+        for (from, to) in [(&few, &most), (&most, &few)] {
+            let between = format!("ip saddr {{ {from} }} ip daddr {{ {to} }}");
+            nft(&format!("add rule t c {between} meta l4proto udp drop"));
+        }
+        let from = after(4);
+        let live_at = |copy, window: &RangeInclusive<u64>| {
+            let mut samples = ask(&plant.client(copy), SENSOR, window).unwrap_or_default();
+            samples.retain(|it| it.2 == Quality::Good);
+            samples
+        };
+        let seen = eventually(|| {
+            let seen = live_at("a", &(from..=after(0)));
+            (seen.len() >= 2).then_some(seen).ok_or("live readings at a".into())
+        });
+        nft("flush ruleset");
+        let window = seen[0].0..=seen[1].0;
+        for copy in ["a", "b", "c"] {
+            eventually(|| (live_at(copy, &window) == seen[..2]).then_some(()).ok_or(copy.into()));
+        }
+    });
 }
 
 #[test]

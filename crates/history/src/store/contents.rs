@@ -26,6 +26,8 @@ pub struct Contents {
     pub timeline: Timeline,
     /// All that is older has expired. So a file of that time has been put back, and stays.
     pub kept_since: Second,
+    /// See [`Store::compared_until`](super::Store::compared_until).
+    pub compared_until: Second,
     /// See [`Store::losses`](super::Store::losses).
     pub losses: u64,
     pub shortage: Option<Shortage>,

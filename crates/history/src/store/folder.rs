@@ -13,13 +13,35 @@ use super::spells::{Spell, Timeline};
 use super::{JOURNAL, SEGMENT, Store, UNFINISHED};
 use crate::journal::Journal;
 use crate::segment::Segment;
+use crate::series::{PERIOD, Second, aligned};
+use crate::thawing::flawed_periods;
 
 /// The file that holds [`Contents::kept_since`].
 pub const KEPT_SINCE: &str = "kept-since";
 /// The file that lists the spells, one to a line.
 pub const SPELLS: &str = "spells";
+/// The file that holds [`Store::compared_until`].
+const COMPARED_UNTIL: &str = "compared-until";
+/// In periods.
+const QUICKLY_COMPARED: usize = 3;
 
 impl Store {
+    /// Before this second, every other history has been asked for the points that we recorded as stale.
+    pub fn compared_until(&self) -> Second {
+        lock(&self.contents).compared_until
+    }
+
+    /// Notes that, once a period, if a restart would otherwise have many files to read again.
+    pub fn note_compared(&self, until: Second) -> io::Result<()> {
+        let until = aligned(until, PERIOD).start;
+        if std::mem::replace(&mut lock(&self.contents).compared_until, until) == until
+            || flawed_periods(self, 0..until).len() <= QUICKLY_COMPARED
+        {
+            return Ok(());
+        }
+        write_whole(&self.dir.join(COMPARED_UNTIL), until.to_string().as_bytes())
+    }
+
     /// Notices the segments that have come or gone, and room that has come back.
     pub fn look_around(&self) -> io::Result<()> {
         let _sealing = lock(&self.sealing);
@@ -108,6 +130,9 @@ fn load_file(path: &Path, contents: &mut Contents) -> io::Result<()> {
         Some(UNFINISHED) => fs::remove_file(path)?,
         _ if path.ends_with(KEPT_SINCE) => {
             contents.kept_since = fs::read_to_string(path)?.parse().unwrap_or(0);
+        }
+        _ if path.ends_with(COMPARED_UNTIL) => {
+            contents.compared_until = fs::read_to_string(path)?.parse().unwrap_or(0);
         }
         _ => {}
     }

@@ -100,6 +100,7 @@ impl Store {
         let mut contents = lock(&self.contents);
         let is_new_spell = contents.timeline.advance(at, leap);
         contents.losses += u64::from(is_new_spell);
+        contents.compared_until = contents.compared_until.min(at);
         let (spell, changes) = (contents.timeline.spell, changes.filter(|_| !is_new_spell));
         let open = contents.journals.last_mut().filter(|it| it.is_open && it.journal.can_take(at));
         if let Some((open, changes)) = open.zip(changes) {

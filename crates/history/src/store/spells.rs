@@ -50,6 +50,8 @@ pub struct Believed(BTreeMap<Spell, Range<Second>>);
 struct Credited {
     source: Arc<dyn Source>,
     credit: u32,
+    /// When its spell began. What it has of earlier seconds was fetched, and is no second recording of them.
+    since: Second,
     /// If not all of the source's.
     runs: Option<Vec<Run>>,
 }
@@ -111,9 +113,11 @@ impl Believed {
     /// A source with the credit that its spell deserves. What is known to be misdated does not even fill holes.
     pub fn credit(&self, spell: Spell, source: Arc<dyn Source>) -> Arc<dyn Source> {
         let credit = if self.0.contains_key(&spell) { spell.number.saturating_add(1) } else { 0 };
-        let mut credited = Credited { source, credit, runs: None };
+        let mut credited = Credited { source, credit, since: spell.began, runs: None };
         let behind = spell.began..spell.began.saturating_add(clamped(spell.step.unsigned_abs()));
-        for misdated in self.after(spell).map(|it| it.1).chain((credit == 0).then_some(&behind)) {
+        // Even an empty range parts the runs where their credit changes.
+        let behind = if credit == 0 { behind } else { spell.began..spell.began };
+        for misdated in self.after(spell).map(|it| it.1).chain([&behind]) {
             let outside = |&run: &Run| {
                 [
                     Run { until: run.until.min(misdated.start), ..run },
@@ -191,7 +195,7 @@ impl Source for Credited {
         self.source.series(wanted)
     }
 
-    fn credit(&self) -> u32 {
-        self.credit
+    fn credit(&self, at: Second) -> Option<u32> {
+        (at >= self.since).then_some(self.credit)
     }
 }

@@ -56,7 +56,7 @@ impl Story {
 
     fn suffer(&mut self) {
         let (one, length, fault) =
-            (self.random.usize(..3), self.random.u32(5..700), self.random.u8(..10));
+            (self.random.usize(..3), self.random.u32(5..700), self.random.u8(..12));
         println!("  fault {fault} of {one} at {}, for {length}", self.now);
         match fault {
             0 => self.unit = self.random.choice(["°F", "°C", "K"]).unwrap(),
@@ -66,7 +66,7 @@ impl Story {
             }
             2 => {
                 let cut = self.run(length, Some(one));
-                self.rigs[one].record(cut, &NAMES, |_, _| (Some(0.0), Quality::Stale));
+                self.rigs[one].record(cut, &NAMES, |_, _| FROZEN);
             }
             3 => self.rigs[one] = Rig::new(KEEP),
             4 => {
@@ -86,8 +86,21 @@ impl Story {
                 let Range { start, end } = self.run(length, Some(one));
                 self.rigs[one].record(start + off..end + off, &NAMES, |at, it| noise(at - off, it));
             }
-            _ => self.mislead_every_clock(length, fault == 8),
+            8 | 9 => self.mislead_every_clock(length, fault == 8),
+            _ => self.split(one, length),
         }
+    }
+
+    /// Only `one` sees the point that is checked. Each of them may see the other.
+    fn split(&mut self, one: usize, length: Second) {
+        let seconds = self.now..self.now + length;
+        for (place, rig) in self.rigs.iter().enumerate() {
+            let sees = [self.random.bool(), place == one];
+            let read = |at, point| if sees[point] { noise(at, point) } else { FROZEN };
+            rig.record(seconds.clone(), &NAMES, read);
+        }
+        self.truth.extend(seconds.clone().map(|second| (second, self.unit)));
+        self.now = seconds.end;
     }
 
     fn damage(&mut self, one: usize) {

@@ -161,7 +161,8 @@ fn what_is_borrowed_comes_in_as_many_pieces_as_it_takes() {
     let rig = Rig::new(AMPLE);
     rig.record(0..120, &["P00000"], noise);
     let points = Some((0..40_000).map(|it| format!("P{it:05}")).collect());
-    let (mut wanted, mut sources) = (Wanted { window: START..START + 120, points }, Vec::new());
+    let (mut wanted, mut sources) =
+        (Wanted { window: START..START + 120, points, compared_until: 0 }, Vec::new());
     while let Some(request) = wanted.request(&sources) {
         let piece = wanted.take(&request, &piece_for(&request, &rig.store).unwrap()).unwrap();
         sources.extend(piece.map(|it| std::sync::Arc::new(it) as _));

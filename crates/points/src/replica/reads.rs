@@ -43,6 +43,12 @@ impl Replica {
         Ok(points.iter().map(read).collect())
     }
 
+    /// Whether a measured or computed point is live here, though a copy that is cut off calls it stale.
+    pub fn hears(&self, now: Now, point: PointId) -> bool {
+        self.shown.get(point).is_none()
+            && self.read_streamed(now, point, Quality::Good).quality == Quality::Good
+    }
+
     /// What this copy would drive on as a survivor. It answers in every state, and vouches for nothing.
     pub fn last_known(&self, points: &[PointId]) -> Vec<Reading> {
         let uncommitted = self.cx.uncommitted();

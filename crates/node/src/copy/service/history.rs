@@ -39,6 +39,7 @@ impl Service {
             let marked = Vec::from_iter(marked.filter(|id| id.index() < catalog.len()));
             let mut ids = thread.replica.changed_since(now, &mut bookmark)?;
             ids.extend(were_marked.iter().chain(&marked));
+            let change = |(&id, reading)| change(id, reading, || thread.replica.hears(now, id));
             let changes = ids.iter().zip(thread.read(now, &ids)?).map(change).collect();
             let (number, epoch) = (random::number(), thread.status(now).epoch);
             *last = Some(Fed { number, revision, bookmark, marked });
@@ -72,9 +73,17 @@ fn only_for_histories() -> Refusal {
     Refusal::Forbidden("this call is for the line's histories; use /v1/history".into())
 }
 
-/// A point of which we have never heard counts as stale, since another copy may know better.
-fn change((id, reading): (&PointId, Reading)) -> (u32, Option<f64>, Quality) {
-    let quality = reading.age.map_or(Quality::Stale, |_| reading.quality.into());
+/// To a history, a point is stale if another copy may know better. So is one of which we have never heard. One that
+/// `is_heard` is not, though we are cut off from the other copies.
+fn change(
+    id: PointId,
+    reading: Reading,
+    is_heard: impl Fn() -> bool,
+) -> (u32, Option<f64>, Quality) {
+    let quality = match reading.age.map_or(Quality::Stale, |_| reading.quality.into()) {
+        Quality::Stale if is_heard() => reading.forced.map_or(Quality::Good, |_| Quality::Forced),
+        quality => quality,
+    };
     (id.0, reading.forced.or(reading.latest()), quality)
 }
 
