@@ -42,6 +42,13 @@ pub fn install(dir: &Path) -> io::Result<PathBuf> {
     Ok(path)
 }
 
+/// How to launch one node with its wall clock so far ahead. That takes an empty `dir`.
+pub fn with_wrong_clock(dir: &Path, ms: i64) -> io::Result<Launch> {
+    let (panel, launch) = Panel::create(&dir.join("dials"), &install(dir)?, dir)?;
+    panel.step(&[libc::CLOCK_REALTIME], ms);
+    Ok(launch)
+}
+
 /// One node's dials. They keep their settings when the node restarts, as its machine would.
 pub struct Panel {
     memory: MmapRaw,
