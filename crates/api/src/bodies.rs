@@ -80,6 +80,9 @@ pub struct Status {
     /// Whether its disk was found empty, corrupt or old, and has yet to be refilled.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lost_disk: bool,
+    /// The other copies whose records it has fetched in full. Absent while it can exchange none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_records_of: Option<Vec<String>>,
 }
 
 impl Status {

@@ -6,6 +6,7 @@
 mod letting_go;
 mod nodes;
 mod other_lines;
+mod past;
 mod progress;
 mod stopped;
 mod untold;

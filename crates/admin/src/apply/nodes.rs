@@ -5,12 +5,12 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_api::AdapterKind;
 use baton_model::modbus::Claim;
 use baton_model::{Deed, Fate, Line, NodeId, Step};
 use tokio::time::sleep;
 
 use super::letting_go::Unsettled;
+use super::past::check_past_stays;
 use super::progress::silent;
 use super::untold::{check_told, concerned, is_heard};
 use super::{ArbiterKey, Proposal, Running, Taker, Words, await_nodes};
@@ -179,9 +179,7 @@ impl<'a> NodeChange<'a> {
         }
         let deed = self.sent.take().map_or_else(|| self.deed_for(running, &step, unsettled), Ok)?;
         let deed = self.sent.insert(deed);
-        if next.history.is_some() {
-            check_past_stays(&self.line, &line, &next).await?;
-        }
+        check_past_stays(&self.line, &line, &next).await?;
         let restarts =
             line.roster().node_ids().filter(|&it| line.fate_in(&next, it) == Fate::Restarts);
         let has_restarts = restarts.clone().next().is_some();
@@ -316,24 +314,4 @@ fn moved_gateways(written: &Line, line: &Line) -> BTreeSet<String> {
             && written.each_gateway().any(|old| old.name == new.name && old.lease != new.lease)
     });
     moved.map(|it| it.name.clone()).collect()
-}
-
-/// No running history goes before one that stays has fetched the past.
-async fn check_past_stays(client: &LineClient, line: &Line, next: &Line) -> Result<()> {
-    let (mut going, mut is_kept) = (Vec::new(), false);
-    for status in client.statuses().await.into_iter().flatten() {
-        let stays =
-            line.node_named(&status.copy).is_some_and(|it| line.fate_in(next, it) == Fate::Stays);
-        match status.adapters.iter().find(|it| it.kind == AdapterKind::History) {
-            Some(history) if stays => is_kept |= history.up,
-            Some(history) if history.up || history.trouble.is_some() => going.push(status.copy),
-            _ => {}
-        }
-    }
-    ensure!(
-        is_kept || going.is_empty(),
-        "no copy that stays has yet fetched the history from {}",
-        going.join(", ")
-    );
-    Ok(())
 }

@@ -1,12 +1,16 @@
 //! Each saved change has one record at every copy, which never changes: through bursts, floods of alarms, revisions,
-//! restarts, full disks and new hosts, in a random order. `BATON_SEED` draws another.
+//! restarts, wrong clocks, full disks and new hosts, in a random order. `BATON_SEED` draws another.
+
+mod in_a_minority;
 
 use std::collections::BTreeSet;
 use std::{env, fs};
 
+use baton_api::client::{CopyClient, Write};
 use baton_api::{Record, RecordKind, RecordQuery};
+use baton_lab::faults::with_wrong_clock;
 
-use crate::harness::{Plant, block_on, eventually};
+use crate::harness::{Plant, block_on, eventually, id};
 use crate::one_record::LINE;
 
 const COPIES: [&str; 3] = ["a", "b", "c"];
@@ -22,9 +26,13 @@ struct Story {
 
 impl Story {
     fn write(&mut self, copy: &str, values: &[(String, f64)]) {
-        self.versions.extend(
-            block_on(self.plant.client(copy).write(values)).unwrap().versions.into_values(),
-        );
+        self.write_as(&self.plant.client(copy), values);
+    }
+
+    fn write_as(&mut self, client: &CopyClient, values: &[(String, f64)]) {
+        let write = Write::new(values);
+        let written = eventually(|| block_on(client.submit(&write)).map_err(|it| it.to_string()));
+        self.versions.extend(written.versions.into_values());
     }
 
     /// More than the log's ledger holds. Each burst has a token of its own, so that none is a program's.
@@ -35,10 +43,7 @@ impl Story {
             let recipe = Vec::from_iter(
                 (1..=100).map(|it| (format!("T-R{it:03}"), self.versions.len() as f64)),
             );
-            let write = baton_api::client::Write::new(&recipe);
-            let written =
-                eventually(|| block_on(client.submit(&write)).map_err(|it| it.to_string()));
-            self.versions.extend(written.versions.into_values());
+            self.write_as(&client, &recipe);
         }
     }
 
@@ -59,6 +64,24 @@ impl Story {
         self.plant.kill(&[copy]);
         self.burst(if copy == "a" { "b" } else { "a" });
         self.plant.restart(&[copy]);
+    }
+
+    fn black_out(&mut self, copy: &str) {
+        self.write(copy, &[("T-R001".into(), 0.5)]);
+        self.plant.kill(&COPIES);
+        self.plant.restart(&COPIES);
+    }
+
+    fn mislead_a_clock(&mut self, copy: &str) {
+        for hours in [5, -5, 0] {
+            let dir = self.plant.site.path(&format!("clock{hours}"));
+            fs::create_dir(&dir).unwrap();
+            let launch = with_wrong_clock(&dir, hours * 3_600_000).unwrap();
+            self.plant.kill(&[copy]);
+            self.plant.supervisor.set_launch(&id(copy), launch);
+            self.plant.restart(&[copy]);
+            self.write(copy, &[("T-R002".into(), 9.0 + hours as f64)]);
+        }
     }
 
     fn fill_a_disk(&mut self, copy: &str) {
@@ -128,6 +151,8 @@ fn each_saved_change_keeps_its_one_record_at_every_copy() {
         Story::flood,
         Story::revise,
         Story::miss_a_burst,
+        Story::black_out,
+        Story::mislead_a_clock,
         Story::fill_a_disk,
         Story::replace_each,
     ];
@@ -144,4 +169,15 @@ fn each_saved_change_keeps_its_one_record_at_every_copy() {
     story.plant.restart(&["b"]);
     story.plant.site.wait_for_row("records t-sp", &["T-SP", "60 → 85"]);
     assert_eq!(story.plant.site.json("records")["incomplete"], true);
+}
+
+#[test]
+fn a_handover_is_on_record_though_its_copy_dies_as_it_answers() {
+    let plant = Plant::of_units(LINE);
+    let status = plant.site.wait_for_health("healthy");
+    let holder = status["holder"].as_str().unwrap();
+    let next = if holder == "a" { "b" } else { "a" };
+    block_on(plant.client(holder).handover(next)).unwrap();
+    plant.kill(&[holder]);
+    plant.site.wait_for_row("records", &["order", "was handed the line"]);
 }

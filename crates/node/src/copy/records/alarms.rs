@@ -28,7 +28,7 @@ const SUM_UP_AFTER_BYTES: usize = 16 << 10;
 const MOST_RETURNED: usize = 1_000;
 
 /// The ledger of alarms, added up. Disks hold these.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Remembered {
     #[serde(skip)]
     last: Option<BookLine>,
@@ -113,13 +113,16 @@ impl Remembered {
     }
 
     fn take(&mut self, line: &BookLine) {
-        let Some((Remark { kind, subject, text, priority, .. }, _)) = Remark::of(line) else {
-            return;
-        };
-        self.shelves.extend(Shelf::of(line).map(|it| (subject.clone(), it)));
+        let Some((remark, _)) = Remark::of(line) else { return };
+        self.shelves.extend(Shelf::of(line).map(|it| (remark.subject.clone(), it)));
+        self.take_remark(line.unix_ms, remark);
+    }
+
+    pub(super) fn take_remark(&mut self, unix_ms: u64, remark: Remark) {
+        let Remark { kind, subject, text, priority, .. } = remark;
         if let Some(priority) = priority {
             let text = text.split_once(": ").map_or(&*text, |it| it.1).into();
-            let (raised_ms, cleared_ms, is_acknowledged) = (line.unix_ms, None, false);
+            let (raised_ms, cleared_ms, is_acknowledged) = (unix_ms, None, false);
             self.episodes.insert(
                 subject,
                 Episode { priority, text, raised_ms, cleared_ms, is_acknowledged },
@@ -129,7 +132,7 @@ impl Remembered {
                 RecordKind::Acknowledgement => episode.is_acknowledged = true,
                 // When it comes back, it is news again.
                 RecordKind::Shelving => episode.is_acknowledged = false,
-                _ => episode.cleared_ms = Some(line.unix_ms),
+                _ => episode.cleared_ms = Some(unix_ms),
             }
         }
     }
@@ -141,10 +144,9 @@ impl Remembered {
     }
 
     pub fn annotate(&self, alarm: &mut SystemAlarm) {
-        if let Some(episode) = self.episode_of(alarm) {
-            (alarm.raised_unix_ms, alarm.acknowledged) =
-                (Some(episode.raised_ms), episode.is_acknowledged);
-        }
+        let episode = self.episode_of(alarm);
+        alarm.raised_unix_ms = episode.map(|it| it.raised_ms);
+        alarm.acknowledged = episode.is_some_and(|it| it.is_acknowledged);
     }
 
     /// Those of high priority that have gone unacknowledged, and are not among the `standing`.

@@ -133,6 +133,10 @@ impl Archivist {
         desk.heard.within(desk.progress.known) != desk.heard
     }
 
+    pub fn progress(&self) -> Progress {
+        lock(&self.desk).progress
+    }
+
     /// Whether its disk hangs, is full, or cannot be read.
     pub fn is_failing(&self) -> bool {
         lock(&self.desk).fails_from.is_some_and(|from| from <= Instant::now())

@@ -48,6 +48,8 @@ pub struct Progress {
     pub level: Copies,
     /// All at some time in this life, and none has since been found to be missing.
     pub known: Copies,
+    /// Not all, for certain.
+    pub lacking: Copies,
 }
 
 impl Exchange {
@@ -114,6 +116,7 @@ impl Exchange {
         Progress {
             level: those(&|it| it.is_level),
             known: those(&|it| it.was_ever_level && !lacks(it)),
+            lacking: those(&lacks),
         }
     }
 }

@@ -63,10 +63,24 @@ impl PointThread {
 
     /// Whether the line may have records that the archive lacks.
     pub fn may_lack_records(&self, now: Now) -> bool {
+        let (points, lacking) =
+            (self.replica.status(now), self.records.archivist.progress().lacking);
         self.records.is_in_doubt
             || self.records.archivist.is_fetching()
             || self.records.archivist.is_failing()
-            || self.replica.status(now).cut_off
+            || self.line.roster().copy_ids().any(|it| lacking.contains(it))
+            || points.cut_off
+            || points.is_stale
+    }
+
+    /// See [`Status::has_records_of`](baton_api::Status::has_records_of).
+    pub fn has_records_of(&self) -> Option<Vec<String>> {
+        let (archivist, line) = (&self.records.archivist, &self.line);
+        let progress = archivist.progress();
+        let whole = progress.level.within(progress.known);
+        let copies = line.roster().copy_ids().filter(|&it| whole.contains(it));
+        (line.protocol >= PROTOCOL && !archivist.is_failing())
+            .then(|| copies.map(|it| line.name_of(it).to_owned()).collect())
     }
 
     /// If the records, or the file of requests, cannot be kept.

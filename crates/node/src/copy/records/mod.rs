@@ -5,6 +5,7 @@
 pub mod alarms;
 mod archive;
 mod archivist;
+mod belated;
 mod damage;
 mod exchange;
 mod feed;
@@ -26,6 +27,7 @@ use baton_points::{Ledger, Note, Replacement};
 use serde::{Deserialize, Serialize};
 
 pub use self::archivist::Archivist;
+pub use self::belated::Belated;
 pub use self::feed::Feed;
 pub use self::gloss::Gloss;
 pub use self::outbox::Outbox;
@@ -59,6 +61,11 @@ impl Remark {
 
     pub fn by(self, caller: &Caller) -> Self {
         Self { who: Some(caller.name().into()), from: Some(caller.from), ..self }
+    }
+
+    /// Whether both tell of the same change of an alarm, in whatever words.
+    pub fn is_like(&self, other: &Self) -> bool {
+        (self.kind, &self.subject, self.priority) == (other.kind, &other.subject, other.priority)
     }
 
     /// With what a write replaced.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use baton_model::Now;
 use baton_os::random;
-use baton_points::{Key, Ledger, Note, Replica};
+use baton_points::{Book, Key, Ledger, Note, Replica};
 
 /// Beyond this many, the oldest go. The copy's own file of requests has them.
 const MOST: usize = 2_048;
@@ -33,15 +33,24 @@ impl Outbox {
         self.0.iter().find(|it| it.0 == *key).map(|it| it.1.unix_ms)
     }
 
+    /// Whether the log lacks this note, and has a majority that could save it.
+    pub fn is_under_way(now: Now, replica: &Replica, key: Option<&Key>, note: &Note) -> bool {
+        let book = replica.book(Ledger::Changes.name());
+        !replica.status(now).cut_off
+            && key.is_none_or(|key| replica.first_answer(key).is_none())
+            && book.is_ok_and(|book| !is_in(&book, note))
+    }
+
     /// Repeats those that the log still lacks. A busy line may forget a key before its line, or the other way round.
     pub fn repeat(&mut self, now: Now, replica: &mut Replica) {
         let Ok(book) = replica.book(Ledger::Changes.name()) else { return };
-        let is_in = |note: &Note| {
-            book.lines().any(|it| it.unix_ms == note.unix_ms && *it.body == *note.body)
-        };
-        self.0.retain(|(key, note)| replica.first_answer(key).is_none() && !is_in(note));
+        self.0.retain(|(key, note)| replica.first_answer(key).is_none() && !is_in(&book, note));
         for (key, note) in self.0.iter().take(AT_ONCE) {
             replica.handle_note(now, key.clone(), note.clone());
         }
     }
+}
+
+fn is_in(book: &Book, note: &Note) -> bool {
+    book.lines().any(|it| it.unix_ms == note.unix_ms && *it.body == *note.body)
 }

@@ -68,6 +68,7 @@ impl PointThread {
             waiting: Vec::new(),
             adapters: self.adapters.statuses(now.local),
             lost_disk: points.loss.is_some(),
+            has_records_of: self.has_records_of(),
             peers: Vec::new(),
             networks: Vec::new(),
             machines: Vec::new(),

@@ -564,6 +564,7 @@ mod tests {
             networks: Vec::new(),
             machines: Vec::new(),
             lost_disk: false,
+            has_records_of: None,
         };
         let mut points = points::Status {
             standing: Standing::Serving,

@@ -2,7 +2,7 @@
 //! takeovers, revisions and the ends of forces.
 //!
 //! Nothing here is remembered as done. Each look compares what is so with what the ledgers say, so a new leader goes
-//! on where the last one stopped.
+//! on where the last one stopped. A copy that drives without a leader keeps its alarms until there is one.
 
 use std::collections::BTreeMap;
 use std::sync::MutexGuard;
@@ -14,7 +14,7 @@ use baton_points::{Key, LONGEST_WAIT, Ledger, Note};
 
 use super::{Service, Terms};
 use crate::copy::records::alarms::{self, Remembered};
-use crate::copy::records::{Outbox, PROTOCOL, Remark, numbered, unix_ms};
+use crate::copy::records::{Belated, Outbox, PROTOCOL, Remark, numbered, unix_ms};
 use crate::copy::report::failures::BadSensors;
 use crate::copy::report::forces::{ending, name_of};
 use crate::copy::report::recurrences::Recurrences;
@@ -22,6 +22,8 @@ use crate::copy::report::system_alarms::{self, STOPPED_AFTER_MS};
 use crate::copy::report::tallies::Tallies;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// How often, and how many times, an order that has been carried out looks whether its record is saved.
+const AWAIT_RECORD: (Duration, u32) = (Duration::from_millis(10), 100);
 /// By then every gateway has said what gap a takeover left.
 const TOLD_AFTER_MS: u64 = 1_000;
 
@@ -30,11 +32,38 @@ pub(super) struct Recorder {
     pub alarms: Remembered,
     pub bad_sensors: BadSensors,
     pub outbox: Outbox,
+    belated: Option<Belated>,
     /// What the last look would have entered of alarms. Some stand for an instant in every takeover.
     suspected: Vec<Remark>,
     recurrences: Recurrences,
     /// When this copy first saw each force, by its id.
     forces: BTreeMap<u32, Instant>,
+}
+
+impl Recorder {
+    /// The changes of alarms that have lasted since the last look: this copy's own, and with `of_line` all others'.
+    fn news(&mut self, seen: &Overview, of_line: bool) -> Vec<Remark> {
+        let alarms = self.belated.as_ref().map_or(&self.alarms, |it| &it.alarms);
+        let mut standing = seen.system_alarms.clone();
+        standing.iter_mut().for_each(|it| alarms.annotate(it));
+        let recurred = standing.iter().filter(|it| self.recurrences.has_recurred(it));
+        let anew = recurred.filter_map(|it| Remembered::default().raising(it));
+        let is_ours = |it: &Remark| {
+            system_alarms::only_seen_by(&it.subject).map_or(of_line, |it| it == seen.status.copy)
+        };
+        let mut news = Vec::from_iter(alarms.news(&standing).chain(anew).filter(is_ours));
+        let before = std::mem::replace(&mut self.suspected, news.clone());
+        news.retain(|it| before.iter().any(|old| old.is_like(it)));
+        news
+    }
+
+    /// Notes the news while the ledger, which ends at `last`, can take none.
+    fn keep_for_later(&mut self, seen: &Overview, last: u64) {
+        for remark in self.news(seen, true) {
+            let none_yet = || Belated::after(last, self.alarms.clone());
+            self.belated.get_or_insert_with(none_yet).push(unix_ms(), remark);
+        }
+    }
 }
 
 impl Service {
@@ -53,7 +82,24 @@ impl Service {
 
     /// The same for something that a client may repeat, here or at another copy.
     pub(super) fn record_once(&self, key: Option<Key>, remark: &Remark) {
+        self.post(key, remark.note(Ledger::Changes));
+    }
+
+    /// Gives the log a moment to save it, since an order is often the last that its copy does.
+    pub(super) async fn record_before_answering(&self, key: Option<Key>, remark: &Remark) {
         let note = remark.note(Ledger::Changes);
+        self.post(key.clone(), note.clone());
+        for _ in 0..AWAIT_RECORD.1 {
+            if !self
+                .look(|thread, now| Outbox::is_under_way(now, &thread.replica, key.as_ref(), &note))
+            {
+                return;
+            }
+            tokio::time::sleep(AWAIT_RECORD.0).await;
+        }
+    }
+
+    fn post(&self, key: Option<Key>, note: Note) {
         self.change(|thread, now| self.recorder().outbox.push(now, &mut thread.replica, key, note));
     }
 
@@ -62,16 +108,17 @@ impl Service {
     }
 
     async fn look_over(&self) {
-        let leads = self.look(|thread, now| {
+        let (leader, me) = self.look(|thread, now| {
             let Recorder { bad_sensors, recurrences, .. } = &mut *self.recorder();
             bad_sensors.look(thread, now);
             recurrences.look(thread, bad_sensors, now);
             let points = thread.replica.status(now);
-            points.leader == Some(thread.me) && !points.cut_off
+            (points.leader.filter(|_| !points.cut_off), thread.me)
         });
+        let leads = leader == Some(me);
         let seen = self.overview_of_system();
         self.change(|thread, now| self.recorder().outbox.repeat(now, &mut thread.replica));
-        self.enter_alarms(&seen, leads);
+        self.enter_alarms(&seen, leads, leader.is_some());
         let seen = self.set_aside(seen);
         self.change(|thread, now| thread.tallies = Some(Tallies::new(now.local, seen)));
         if leads {
@@ -98,29 +145,28 @@ impl Service {
         }
     }
 
-    fn enter_alarms(&self, seen: &Overview, leads: bool) {
-        let Some(last) = self.last_in(Ledger::Alarms) else { return };
+    fn enter_alarms(&self, seen: &Overview, leads: bool, can_save: bool) {
+        let Ok(book) = self.lock().replica.book(Ledger::Alarms.name()) else { return };
         let outages = if leads { self.outages() } else { Vec::new() };
         let notes = {
-            let Recorder { alarms, suspected, recurrences, .. } = &mut *self.recorder();
-            let recurred = seen.system_alarms.iter().filter(|it| recurrences.has_recurred(it));
-            let anew = recurred.filter_map(|it| Remembered::default().raising(it));
-            let is_ours = |it: &Remark| {
-                system_alarms::only_seen_by(&it.subject)
-                    .map_or(leads, |copy| copy == seen.status.copy)
-            };
-            let before = std::mem::replace(
-                suspected,
-                alarms.news(&seen.system_alarms).chain(anew).filter(is_ours).collect(),
-            );
-            let lasts = |it: &&Remark| {
-                before.iter().any(|old| (&old.subject, old.priority) == (&it.subject, it.priority))
-            };
-            let news = suspected.iter().filter(lasts).map(|it| it.note(Ledger::Alarms));
-            let outage = outages.into_iter().find_map(|(from, to)| alarms.outage(from, to));
-            Vec::from_iter(outage.into_iter().flatten().chain(news))
+            let mut recorder = self.recorder();
+            recorder.belated.iter_mut().for_each(|it| it.follow(book.lines()));
+            if !can_save && seen.status.holder.as_ref() == Some(&seen.status.copy) {
+                return recorder.keep_for_later(seen, book.last());
+            }
+            let mut notes = recorder.belated.as_ref().map_or(Vec::new(), Belated::owed);
+            if notes.is_empty() {
+                recorder.belated = None;
+                let outage =
+                    outages.iter().find_map(|&(from, to)| recorder.alarms.outage(from, to));
+                notes.extend(outage.into_iter().flatten());
+                notes.extend(recorder.news(seen, leads).iter().map(|it| it.note(Ledger::Alarms)));
+            } else if !can_save {
+                return;
+            }
+            notes
         };
-        self.append(numbered(Ledger::Alarms, (last + 1..).zip(notes)));
+        self.append(numbered(Ledger::Alarms, (book.last() + 1..).zip(notes)));
     }
 
     fn sum_up_alarms(&self) {

@@ -37,7 +37,7 @@ impl Service {
         let mut entry = self.0.change_log.begin(caller, change);
         let result = work.await;
         if let Some(remark) = remark.filter(|_| result.is_ok()) {
-            self.record_once(key, &remark.by(caller));
+            self.record_before_answering(key, &remark.by(caller)).await;
         }
         entry.outcome = match &result {
             Ok(answer) => outcome(answer),

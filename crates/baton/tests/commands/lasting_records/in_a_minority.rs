@@ -1,0 +1,52 @@
+//! What a copy sees without a majority is recorded later, and what it misses then is declared.
+
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use baton_api::{Overview, Quality, RecordQuery};
+
+use crate::harness::{Plant, Site, block_on, eventually};
+use crate::one_record::LINE;
+
+#[test]
+fn a_survivors_alarm_is_recorded_once_a_majority_is_back_and_awaits_an_operator() {
+    let plant = Plant::of_units(LINE);
+    plant.kill(&["a", "b"]);
+    plant.site.ok("arbiter grant plant --line line-01 --survivor c --yes");
+    // An alarm that lasts under 2 s may be missing.
+    sleep(Duration::from_secs(5));
+    plant.restart(&["a", "b"]);
+    plant.site.wait_for_health("healthy");
+    eventually(|| {
+        let answer = block_on(plant.client("a").records(&RecordQuery::default()));
+        let records = answer.map_err(|it| it.to_string())?.records;
+        let its = records.iter().filter(|it| it.subject == "SYS-SURVIVOR");
+        let changes = Vec::from_iter(its.filter_map(|it| it.text.split(':').next()));
+        (changes == ["cleared", "raised"]).then_some(()).ok_or(format!("it, in {records:?}"))
+    });
+    let seen = block_on(plant.client("a").get::<Overview>("/v1/overview")).unwrap();
+    assert!(seen.returned_alarms.iter().any(|it| it.name == "SYS-SURVIVOR"));
+}
+
+#[test]
+fn a_copy_that_hears_the_others_but_falls_behind_calls_its_records_incomplete() {
+    Site::apart(|| {
+        let plant = Plant::of_units(LINE);
+        let is_incomplete =
+            || block_on(plant.client("c").records(&RecordQuery::default())).unwrap().incomplete;
+        eventually(|| (!is_incomplete()).then_some(()).ok_or("a whole answer".into()));
+        let rules = format!(
+            "add table t; add chain t c {{ type filter hook input priority 0; }}; \
+             add rule t c ip saddr {} meta l4proto udp drop",
+            plant.process("c").address
+        );
+        assert!(Command::new("nft").arg(rules).status().unwrap().success());
+        eventually(|| {
+            block_on(plant.client("a").write(&[("T-SP", 70.0)])).map_err(|it| it.to_string())?;
+            let read = block_on(plant.client("c").read(&["T-OLD"])).map_err(|it| it.to_string())?;
+            (read.points["T-OLD"].quality == Quality::Stale).then_some(()).ok_or("c to lag".into())
+        });
+        assert!(is_incomplete());
+    });
+}
