@@ -253,8 +253,7 @@ impl AlarmBlock {
         if !was_active && self.when.is_first_since_loss(scan) {
             self.changing.preset(scan, delay_s);
         }
-        let has_held =
-            !was_active && !scan.is_start && self.when.test.has_held(scan, Turn::default());
+        let has_held = !was_active && self.when.test.has_held(scan, Turn::default());
         let holds = self.when.check(scan, deadband, true).map(|it| it || has_held);
         let suppressed = self.unless.as_ref().map_or(Some(false), |it| it.check(scan, 0.0, false));
         let suppressed = suppressed.unwrap_or(before == SUPPRESSED);

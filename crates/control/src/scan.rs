@@ -182,6 +182,12 @@ impl Scan<'_> {
         self.writes(slot).filter(|it| it.turn <= turn).last().map(|it| it.value)
     }
 
+    /// Whether no write of it can be missing just before this turn. Of a long burst, a step has only the last ones and the halts.
+    pub fn is_known_at(&self, slot: Slot, turn: Turn) -> bool {
+        let later = self.writes(slot).filter(|it| it.turn > turn).count();
+        later < crate::settings::MOST_HIDDEN || self.writes(slot).any(|it| it.turn == turn)
+    }
+
     /// Where an actuator stands.
     pub fn output(&self, actuator: Cell<f32>) -> f64 {
         self.get(actuator).into()

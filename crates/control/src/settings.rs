@@ -18,7 +18,7 @@ use crate::{AlarmState, Section, State};
 /// How many writes of one value in a row are remembered, before the last.
 const MOST_REPEATS: usize = 8;
 /// And how many of any value, for a point whose every write counts.
-const MOST_HIDDEN: usize = 32;
+pub(crate) const MOST_HIDDEN: usize = 32;
 
 /// A setting for a section to take.
 #[derive(Clone, Debug, PartialEq)]

@@ -104,16 +104,17 @@ impl Test {
     }
 
     /// Whether it held after one of this step's writes, from the turn `since` on, though the next may have ended that.
+    /// A blank state takes writes of any age, which may be older than the condition and than its other inputs.
     pub fn has_held(&self, scan: &Scan<'_>, since: Turn) -> bool {
-        if scan.written.is_empty() {
+        if scan.written.is_empty() || scan.is_start {
             return false;
         }
         let limit = self.movable_limit.map_or(self.limit, |slot| scan.setting(slot));
         let holds_at = |turn| {
             let read = |it: &Signal| match it.setting() {
                 Some(slot) => scan
-                    .setting_at(slot, turn)
-                    .or((!scan.is_start).then(|| slot.value(scan.before))),
+                    .is_known_at(slot, turn)
+                    .then(|| scan.setting_at(slot, turn).unwrap_or(slot.value(scan.before))),
                 None => scan.value(*it),
             };
             let value = match &self.formula {

@@ -64,3 +64,17 @@ fn such_an_interlock_counts_though_a_revision_leaves_the_holder_only_each_points
     assert!(runs_after(running(PLAIN), &PULSE[1..], revise_twice));
     assert!(!runs_after(running(PLAIN), &PULSE, revise_twice));
 }
+
+#[test]
+fn a_value_that_a_long_burst_has_pushed_out_is_not_taken_for_the_one_before_it() {
+    let mut story = running("interlocks = ['RCP0001 > RCP0002']");
+    let unheard = story.part(&[G1, G2], &[A, B, C]);
+    assert!(answer_to(&mut story, A, &[PULSE[0], ("T1-RCP0002", 2.0)]).saved().is_some());
+    for value in 3..43 {
+        assert!(answer_to(&mut story, A, &[("T1-RCP0002", value.into())]).saved().is_some());
+    }
+    story.heal(unheard);
+    story.wait(2_000);
+    assert!(runs(&mut story));
+    story.end();
+}
