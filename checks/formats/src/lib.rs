@@ -24,6 +24,7 @@ pub fn describe(protocol: u8) -> Vec<String> {
         ("books", trace::<(baton_control::batch::Entry, baton_model::Forces)>()),
         ("revisions", trace::<baton_model::Encodings>()),
         ("claims, at the end of a revision", trace::<baton_model::modbus::Claim>()),
+        ("what follows those", trace::<baton_model::DeedsEnd>()),
         ("what follows a record", trace::<baton_node::RecordEncodings>()),
     ] {
         description.add(what, &shape);

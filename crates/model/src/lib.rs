@@ -97,4 +97,9 @@ pub use witnesses::{DriveTime, Witnesses};
 /// What this crate decodes, for `checks/formats` to describe.
 #[derive(serde::Deserialize)]
 #[allow(dead_code, reason = "only its shape is used")]
-pub struct Encodings(revision::StoredDeed, Meanings);
+pub struct Encodings(revision::StoredDeed);
+
+/// The same for what may follow a deed and its claims, since protocol 15.
+#[derive(serde::Deserialize)]
+#[allow(dead_code, reason = "only its shape is used")]
+pub struct DeedsEnd(Meanings, revision::FormerDevices);

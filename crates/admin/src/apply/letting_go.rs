@@ -62,9 +62,9 @@ impl Words {
         let runs = names.filter_map(|it| self.revision_of(it)).max();
         let (word, given_up) =
             (self.last_of(line.name_of(section)), &sections[line.name_of(section)]);
-        // A full list may have left one of ours out.
+        // A gateway's own list may have left one of ours out, if it is full.
         let has_any = |names: &BTreeSet<String>| {
-            names.len() >= Leftovers::MOST_NAMED
+            self.tell_of_leftovers() && names.len() >= Leftovers::MOST_NAMED
                 || given_up.iter().any(|it| names.contains(&it.name))
         };
         match (word.filter(|it| it.revision > *last), runs) {
@@ -103,7 +103,7 @@ impl Running {
 
 impl GivenUp {
     pub fn by(deed: &baton_model::Deed) -> Result<Self> {
-        let (line, earlier) = (deed.revision.line()?, deed.replaces.line()?);
+        let (line, earlier) = (deed.revision.line()?, deed.replaced_line()?);
         let sections = earlier.given_up_in(&line);
         let last = deed.replaces.number();
         Ok(Self {

@@ -50,7 +50,7 @@ impl Running {
             return Ok(());
         }
         // A successor needs no introduction, since its seat gives no word to anyone who has missed it.
-        let before = deed.replaces.line()?.roster();
+        let before = deed.replaced_line()?.roster();
         let further = unlisted.into_iter().filter(|&it| !before.has(it));
         let joined = further.filter_map(|it| line.membership.joined(it)).max();
         let runs = self.copy.revisions().await?.nodes;

@@ -101,3 +101,31 @@ fn a_batch_a_force_records_and_history_outlast_an_upgrade_from_the_last_release(
     assert_is_whole();
     plant.assert_audit_is_clean();
 }
+
+#[test]
+fn a_text_that_was_mended_before_the_upgrade_blocks_no_revision_and_the_old_command_makes_none_afterwards()
+ {
+    if !Path::new(KEPT).exists() {
+        return eprintln!("This checks nothing until `scripts/build-last-release` has run.");
+    }
+    let plant = old_kettle();
+    let (site, apply) = (&plant.site, "apply plant kettle/kettle.toml --yes");
+    let plain = fs::read_to_string(site.path("kettle/kettle.toml")).unwrap();
+    let with_unit = |unit: &str| {
+        let more = format!(
+            "[[unit]]\nname = 'X'\ngateways = ['g1']\npoints = [{{ name = 'P', unit = \"{unit}\", span = [0, 1] }}]"
+        );
+        fs::write(site.path("kettle/kettle.toml"), plain.clone() + &more).unwrap();
+    };
+    with_unit("k\\tg");
+    assert!(!site.output("check kettle/kettle.toml").status.success());
+    old(site, apply).unwrap();
+    with_unit("kg");
+    old(site, apply).unwrap();
+    [false, true].into_iter().for_each(|it| restart_in_turn(&plant, it));
+    site.ok("upgrade finish --yes");
+    with_unit("lb");
+    let refusal = old(site, apply).unwrap_err();
+    assert!(refusal.contains("upgrade the `baton` command"), "{refusal}");
+    site.ok(apply);
+}

@@ -143,6 +143,20 @@ impl Deed {
         self.former_devices.vouched_for = Some(self.replaces.number());
     }
 
+    /// The line that it replaces. Only an earlier release can have replaced a text that this one refuses, and that has
+    /// seen its change through, so the text's successor then stands for it.
+    pub fn replaced_line(&self) -> Result<Line, crate::ConfigError> {
+        self.replaces.line().or_else(|_| self.revision.line())
+    }
+
+    /// Whether it lacks what the `last` deed knew, or a change of meaning from `old` to `new`, as those of release 0.2.0 do.
+    pub fn is_forgetful(&self, last: Option<Self>, old: &Line, new: &Line) -> bool {
+        let known = last.map(|it| (it.meanings, it.former_devices.ceded)).unwrap_or_default();
+        self.meanings == Meanings::default()
+            && self.former_devices == FormerDevices::default()
+            && (known != Default::default() || !known.0.after(old, new).renewals(new).is_empty())
+    }
+
     /// What messages call its revision.
     pub fn id(&self) -> RevisionId {
         RevisionId { number: self.revision.number(), digest: self.revision.digest() }

@@ -19,8 +19,8 @@ mod transition;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::deed::StoredDeed;
 pub use self::deed::{Applied, Deed, Settlement, Signed};
+pub(crate) use self::deed::{FormerDevices, StoredDeed};
 pub use self::farewell::Farewell;
 pub use self::keeping::Keeping;
 pub use self::meanings::{Meanings, Renewal};

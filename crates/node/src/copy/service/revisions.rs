@@ -164,10 +164,27 @@ impl Service {
         deed: Deed,
     ) -> Result<baton_points::Written, Refusal> {
         let (ours, settled) = (self.line().clone(), deed.settled.clone());
-        let line = tokio::task::spawn_blocking(move || deed.line(&ours)).await;
-        let line = line
-            .expect("a panic ends the process")
-            .map_err(|why| Refusal::Invalid(format!("this line cannot run the revision: {why}")))?;
+        let last = self.look(|thread, _| newest(thread));
+        let judge = move || {
+            let refuse = |why: &dyn std::fmt::Display| {
+                Refusal::Invalid(format!("this line cannot run the revision: {why}"))
+            };
+            let line = deed.line(&ours).map_err(|why| refuse(&why))?;
+            // The log refuses one that has been overtaken, and says so.
+            let last = last.and_then(|it| it.deed());
+            let is_next =
+                last.as_ref().is_none_or(|it| it.revision.number() < deed.revision.number());
+            if is_next
+                && ours.protocol >= baton_model::Renewal::SINCE_PROTOCOL
+                && deed.is_forgetful(last, &ours, &line)
+            {
+                return Err(refuse(
+                    &"an earlier release has made it, so upgrade the `baton` command",
+                ));
+            }
+            Ok(line)
+        };
+        let line = tokio::task::spawn_blocking(judge).await.expect("a panic ends the process")?;
         self.look(|thread, now| check_voters(thread, &line, now))?;
         let service = self.latest();
         let began = Instant::now();
