@@ -130,6 +130,15 @@ fn an_acknowledgement_of_an_alarm_that_many_share_covers_no_newcomer() {
     site.ok(&format!("set{}", String::from_iter((1..=52).map(|it| format!(" T-M{it:02}.TRIP=2")))));
     site.wait_for_row("records SYS-TRIPS", &["raised"]);
     site.ok("acknowledge SYS-TRIPS");
+    let file = fs::read_to_string(site.path("unit.toml")).unwrap();
+    fs::write(
+        site.path("unit.toml"),
+        file.replace("points = [", "points = [{ name = 'A', span = [0, 1] },"),
+    )
+    .unwrap();
+    site.ok("apply plant unit.toml --yes");
+    thread::sleep(Duration::from_secs(4));
+    assert_eq!(site.ok("records SYS-TRIPS").matches("raised").count(), 1);
     site.ok("set T-M53.TRIP=2");
     site.wait_for_row("alarms", &["unacknowledged", "SYS-TRIPS"]);
 }

@@ -78,3 +78,31 @@ fn a_value_that_a_long_burst_has_pushed_out_is_not_taken_for_the_one_before_it()
     assert!(runs(&mut story));
     story.end();
 }
+
+#[test]
+fn a_halt_that_frees_another_motor_is_saved_without_that_ones_gateway_and_a_copy() {
+    let amendments = &[
+        (r#"interlocks = ["T1-TE > 98"]"#, PLAIN),
+        (r#"interlocks = ["T2-TE > 98"]"#, "interlocks = ['T1-RCP0001 > 50']"),
+    ];
+    let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
+    story.kill(&[C, G2]);
+    story.wait(5_000);
+    let answer = answer_to(&mut story, B, &PULSE[..1]);
+    baton_known::still_fails("a-halt-with-two-limits-is-not-saved", "it is not saved", || {
+        assert!(answer.saved().is_some(), "it is not saved: {answer:?}");
+    });
+}
+
+// Limit: a-lifting-write-needs-witnesses
+#[test]
+fn a_write_that_could_lift_a_halt_is_refused_while_its_gateway_and_a_copy_are_away() {
+    let mut story = line(PLAIN);
+    story.kill(&[C, G1]);
+    story.wait(5_000);
+    assert!(answer_to(&mut story, B, &PULSE[..1]).saved().is_some());
+    assert!(answer_to(&mut story, B, &PULSE[1..]).saved().is_none());
+    story.start(&[C]);
+    story.wait(5_000);
+    assert!(answer_to(&mut story, B, &PULSE[1..]).saved().is_some());
+}

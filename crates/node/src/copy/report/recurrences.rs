@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_api::SystemAlarm;
-use baton_model::{Now, PointId};
+use baton_model::Now;
 use baton_points::Version;
 
 use super::failures::BadSensors;
@@ -32,11 +32,12 @@ struct Sighting {
     recurred_ms: Option<u64>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// It names its point, since a revision gives points other ids.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Cause {
     /// Control has written this of a motor or a loop.
-    Failure(PointId, Version),
-    Sensor(PointId),
+    Failure(String, Version),
+    Sensor(String),
     Force(u32),
 }
 
@@ -69,14 +70,15 @@ impl Recurrences {
 fn causes(thread: &PointThread, bad: &BadSensors, now: Now) -> BTreeMap<String, BTreeSet<Cause>> {
     let mut all = BTreeMap::<_, BTreeSet<_>>::new();
     let mut note = |name: String, cause| all.entry(name).or_default().insert(cause);
+    let name_of = |point| thread.line.catalog.name(point).to_string();
     let failure = |point, is_zero: bool| {
         let reading = thread.replica.read(now, &[point]).ok()?.pop()?;
         let version = reading.version.filter(|_| (reading.value == Some(0.0)) == is_zero)?;
-        Some(Cause::Failure(point, version))
+        Some(Cause::Failure(name_of(point), version))
     };
     for motor in &thread.line.motors {
         let Some(trip) = failure(motor.trip, false) else { continue };
-        note(format!("SYS-TRIP-{}", motor.name), trip);
+        note(format!("SYS-TRIP-{}", motor.name), trip.clone());
         note("SYS-TRIPS".into(), trip);
     }
     for block in thread.history.faulted_loops(&thread.line) {
@@ -87,7 +89,7 @@ fn causes(thread: &PointThread, bad: &BadSensors, now: Now) -> BTreeMap<String, 
         note(format!("SYS-FORCE-{}", force.subject), Cause::Force(force.id));
     }
     for &sensor in &bad.twice {
-        note("SYS-SENSORS".into(), Cause::Sensor(sensor));
+        note("SYS-SENSORS".into(), Cause::Sensor(name_of(sensor)));
     }
     all
 }
