@@ -4,6 +4,7 @@
 mod in_a_minority;
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::{env, fs};
 
 use baton_api::client::{CopyClient, Write};
@@ -25,6 +26,15 @@ struct Story {
 }
 
 impl Story {
+    fn of(units: &str) -> Self {
+        Self {
+            plant: Plant::of_units(units),
+            versions: BTreeSet::new(),
+            raised: 0,
+            seen: Vec::new(),
+        }
+    }
+
     fn write(&mut self, copy: &str, values: &[(String, f64)]) {
         self.write_as(&self.plant.client(copy), values);
     }
@@ -84,11 +94,17 @@ impl Story {
         }
     }
 
-    fn fill_a_disk(&mut self, copy: &str) {
+    /// Returns the file whose removal makes room again.
+    fn fill_archive(&self, copy: &str) -> PathBuf {
         let path = self.plant.site.path(&format!("plant/lines/line-01/{copy}/changes/records.log"));
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         std::os::unix::fs::symlink("/dev/full", path.with_extension("full")).unwrap();
         fs::rename(path.with_extension("full"), &path).unwrap();
+        path
+    }
+
+    fn fill_a_disk(&mut self, copy: &str) {
+        let path = self.fill_archive(copy);
         self.burst(copy);
         self.plant.site.wait_for_row("alarms", &[&format!("SYS-COPY-{copy}"), "cannot record"]);
         self.plant.site.wait_for_health("degraded");
@@ -139,12 +155,7 @@ fn each_saved_change_keeps_its_one_record_at_every_copy() {
     let units = format!(
         "{LINE}[[unit]]\nname = \"U{{001..{ALARMS}}}\"\ngateways = [\"g1\"]\nalarms = [{alarm}]"
     );
-    let mut story = Story {
-        plant: Plant::of_units(&units),
-        versions: BTreeSet::new(),
-        raised: 0,
-        seen: Vec::new(),
-    };
+    let mut story = Story::of(&units);
     story.write("a", &[("T-SP".into(), 85.0), ("T-OLD".into(), 1.0)]);
     let mut steps = [
         Story::burst,
@@ -180,4 +191,23 @@ fn a_handover_is_on_record_though_its_copy_dies_as_it_answers() {
     block_on(plant.client(holder).handover(next)).unwrap();
     plant.kill(&[holder]);
     plant.site.wait_for_row("records", &["order", "was handed the line"]);
+}
+
+/// The full disks stand for a sync that has yet to end.
+#[test]
+fn a_burst_keeps_its_records_though_every_copy_dies_before_it_has_archived_them() {
+    baton_known::still_fails("a-blackout-takes-a-bursts-records", "40 writes and 0 alarms", || {
+        let mut story = Story::of(LINE);
+        let full = COPIES.map(|copy| story.fill_archive(copy));
+        story.burst("a");
+        story.plant.kill(&COPIES);
+        full.iter().for_each(|path| fs::remove_file(path).unwrap());
+        story.plant.restart(&COPIES);
+        story.plant.site.wait_for_health("healthy");
+        eventually(|| {
+            let answer = block_on(story.plant.client("a").records(&RecordQuery::default()));
+            answer.is_ok_and(|it| !it.incomplete).then_some(()).ok_or("a whole answer".into())
+        });
+        story.check("a").unwrap();
+    });
 }
