@@ -6,7 +6,7 @@
 
 **Cause.** After half a lease it took silence for dead copies, and gave the safe state.
 
-**Fix.** [A gateway keeps silent](../decisions/a-gateway-keeps-silent.md) until it is confirmed. With no heartbeat it can still stop, once, what it had left on itself.
+**Fix.** [A gateway keeps silent](../decisions/a-gateway-keeps-silent.md) until it is confirmed. With no heartbeat it can still stop what is on, until it sees its writes undone.
 
 **Test.** `devices::silence`, and the model `silence`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** A wait stood in for the copies' word.
 
-**Fix.** [A gateway keeps silent](../decisions/a-gateway-keeps-silent.md) until it is confirmed.
+**Fix.** [A gateway keeps silent](../decisions/a-gateway-keeps-silent.md) until it is confirmed. Where nobody drives the device, it still shuts what its own map shows as open. To spare what it had left off was tried, and left valves open.
 
-**Test.** `a_gateway_that_missed_a_revision_and_hears_no_copy_writes_nothing_by_its_own_map`.
+**Test.** `a_gateway_that_missed_a_revision_and_hears_no_copy_writes_nothing_to_a_rack_at_rest`, and the next for what remains.
 
 **Cost.** See the decision.

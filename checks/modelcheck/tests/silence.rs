@@ -7,6 +7,7 @@ use baton_modelcheck::silence::{Rule, Silence};
 
 const RACK: Silence = Silence::BASE;
 const WITHOUT_HEARTBEAT: Silence = Silence { has_heartbeat: false, ..RACK };
+const EXCUSED: Silence = Silence { excused: 4, ..WITHOUT_HEARTBEAT };
 
 #[test]
 fn a_gateway_shuts_what_it_left_on_and_never_writes_beside_its_successor() {
@@ -14,8 +15,8 @@ fn a_gateway_shuts_what_it_left_on_and_never_writes_beside_its_successor() {
 }
 
 #[test]
-fn with_no_heartbeat_it_writes_beside_its_successor_only_once_and_only_what_it_left_on() {
-    common::holds(Silence { excused: 1, ..WITHOUT_HEARTBEAT });
+fn with_no_heartbeat_it_writes_beside_its_successor_only_four_times() {
+    common::holds(EXCUSED);
 }
 
 #[test]
@@ -31,6 +32,7 @@ common::each_rule_is_needed! {
     without_doubt_at_a_start: StartsUnconfirmed keeps OneWriter in RACK;
     without_an_end_to_confirmations: ConfirmationLapses keeps OneWriter in RACK;
     without_a_look: LooksFirst keeps OneWriter in RACK;
-    without_the_note_on_disk: OwesOnlyItsOwn keeps OneWriter in RACK;
+    without_giving_way: GivesWay keeps OneWriter in EXCUSED;
+    with_any_move_for_a_sign: OneMoveIsNoSign keeps NothingIsLeftOn in RACK;
     without_debts: PaysItsDebts keeps NothingIsLeftOn in RACK;
 }

@@ -249,18 +249,21 @@ impl Connection {
         may_leave: &mut impl FnMut() -> bool,
     ) -> Result<Option<Vec<Answer<Response>>>> {
         while self.overdue.could_pass_for(read) {
-            let marker = self.markers.next(read);
+            let is_only = self.markers.is_first_and_only(read);
+            let marker = self.markers.next(read).filter(|_| !is_only);
             let answer =
                 self.ask(from_ref(marker.as_ref().unwrap_or(read)), None, &mut *may_leave).await;
             if self.unanswered > 0 || answer.is_err() {
-                marker.iter().for_each(|it| self.markers.note_missed(it, answer.is_ok()));
+                self.markers.note_missed(marker.as_ref(), answer.is_ok());
                 return answer;
             }
             marker.iter().for_each(|it| self.markers.note_answered(it));
             if marker.is_none() {
                 // All that such a unit allows is to throw one answer away, and wait for another.
                 self.overdue.forget();
-                self.rests_until = deadline_in(self.device.timeout / 2);
+                if !is_only {
+                    self.rests_until = deadline_in(self.device.timeout / 2);
+                }
             }
         }
         self.call(from_ref(read), None, may_leave).await

@@ -151,17 +151,6 @@ impl Knowledge {
         self.was_left_far_from(position, self.wiring[position].off)
     }
 
-    /// Whether it has been seen off, with no write unaccounted for that could put it on.
-    pub fn stays_off(&self, position: usize) -> bool {
-        let Some(output) = self.outputs.get(position) else { return false };
-        let strays = output.last_move.stray.map(|it| it.0).into_iter();
-        let mut values =
-            strays.chain(self.attempted.get(&position).copied()).chain([output.last_move.value]);
-        !output.is_stopping
-            && !self.is_astray(position)
-            && values.all(|it| self.is_off(position, self.rounded(position, it)))
-    }
-
     /// Whether it is a switch that has been put off, and has yet to be read as off.
     pub fn is_stopping(&self, position: usize) -> bool {
         self.outputs.get(position).is_some_and(|output| output.is_stopping)
@@ -461,7 +450,7 @@ impl Knowledge {
         }
     }
 
-    fn rounded(&self, position: usize, value: f32) -> f32 {
+    pub fn rounded(&self, position: usize, value: f32) -> f32 {
         rounded(&self.wiring[position].channel, value)
     }
 
@@ -476,7 +465,7 @@ impl Knowledge {
     }
 
     /// Whether a device that was given `value` could read it back as `found`.
-    fn explains(&self, position: usize, value: f32, found: f32) -> bool {
+    pub fn explains(&self, position: usize, value: f32, found: f32) -> bool {
         let given = self.rounded(position, value);
         let has_stopped = self.is_off(position, found) && !self.is_off(position, given)
             || self.is_a_dose(position, value) && self.is_at_rest(position, value, found);

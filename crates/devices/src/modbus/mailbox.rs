@@ -41,10 +41,10 @@ pub enum Warrant {
     /// Not even read.
     #[default]
     None,
-    /// End what earlier lives may have left on, which is all but the outputs `at_rest`.
+    /// Bring the outputs to rest, unless another writer shows.
     /// While the last one's confirmation `runs_until`, there has been no time for a successor.
-    Unconfirmed { at_rest: Arc<BTreeSet<usize>>, runs_until: Deadline },
-    /// Anything until then, and afterwards end what this life has left on.
+    Unconfirmed { runs_until: Deadline },
+    /// Anything until then, and afterwards the same.
     Until(Deadline),
 }
 

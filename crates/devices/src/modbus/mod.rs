@@ -155,11 +155,11 @@ impl Modbus {
         self.give_warrant(self.confirmation());
     }
 
-    /// They may be. So they are read, and retreats end what may have been left on, which is all but the outputs `at_rest`.
+    /// They may be. So they are read, and retreats are made unless another writer shows.
     /// An earlier life was last commanded so long `ago`.
-    pub fn watch(&mut self, at_rest: BTreeSet<usize>, ago: Duration) {
+    pub fn watch(&mut self, ago: Duration) {
         let runs_until = deadline_in((self.timing.hold * CONFIRMED_FOR_HOLDS).saturating_sub(ago));
-        self.give_warrant(Warrant::Unconfirmed { at_rest: at_rest.into(), runs_until });
+        self.give_warrant(Warrant::Unconfirmed { runs_until });
     }
 
     /// They are not, and hear nothing more.

@@ -59,8 +59,6 @@ struct DrivenOutput {
 pub enum Seen {
     /// Its device has never shown it, so its address may be a mistake.
     Never,
-    /// It had its safe value, and has not been moved since.
-    AtRest,
     /// It may be on.
     #[default]
     InUse,
@@ -116,12 +114,8 @@ impl DrivenDevice {
         let listed = BTreeMap::from_iter(
             same.flat_map(|it| &it.outputs).map(|it| ((it.table, it.address), it)),
         );
-        let seen = |output: &DrivenOutput| match listed.get(&(output.table, output.address)) {
-            Some(it) if it.seen == Seen::AtRest && it.safe_words != output.safe_words => {
-                Seen::InUse
-            }
-            Some(it) => it.seen,
-            None => Seen::Never,
+        let seen = |output: &DrivenOutput| {
+            listed.get(&(output.table, output.address)).map_or(Seen::Never, |it| it.seen)
         };
         self.outputs.iter().map(|it| (&*it.actuator, seen(it))).collect()
     }

@@ -459,7 +459,8 @@ fn a_dose_that_reads_as_shut_is_not_the_output_that_is_written_for_the_watchdog(
         let look = request(device);
         answer(device, &look, &[READ_HOLDING, 2, 0, 0]);
     };
-    show_shut(&mut device);
+    // The first answer is thrown away.
+    (0..2).for_each(|_| show_shut(&mut device));
     until_found(&mut io);
     io.permit(Some(deadline_in(AMPLE * 2)));
     io.write(&[0.0, 80.0]);

@@ -95,3 +95,16 @@ fn an_answer_that_a_bridge_owes_the_partner_is_not_taken_for_a_read_back() {
         gateway.idle_until(|it| it.io.account().unread().count() == 1);
     }
 }
+
+#[test]
+fn a_meter_that_ignores_made_up_reads_gets_two_at_a_start_and_none_if_it_has_one_read() {
+    let lone = "inputs = [{ tag = 'T-S01', table = 'input', address = 11 }]";
+    for (inputs, ignored) in [(lone, 0), (METER, 2)] {
+        let is_usual = |it: &baton_rack::Request| (it.table, it.count) == (Input, 1);
+        let rack = Rack::at("127.0.0.1")
+            .with(move |it| if is_usual(it) { Reply::Serve } else { Reply::Ignore });
+        rack.set(Input, 11, &[11]);
+        Gateway::start(line(&rack, 1 + ignored / 2, &[inputs])).until_it_reads("T-S01", 11.0);
+        assert_eq!(rack.state().requests.iter().position(is_usual), Some(ignored));
+    }
+}

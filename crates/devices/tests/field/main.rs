@@ -8,6 +8,7 @@ mod outputs;
 mod paired;
 mod serial;
 mod slow_to_show;
+mod unconfirmed;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

@@ -22,7 +22,7 @@ use baton_os::threads::Waker;
 
 use super::leftovers::Retirements;
 use super::output_list::{self, Left, Note};
-use super::rest::Rest;
+use super::shown::Shown;
 use super::simulated::Simulated;
 use super::uncommanded::LastCycle;
 use crate::node::Node;
@@ -46,7 +46,7 @@ pub struct Devices {
     /// Whether the safe state has been ordered since the last command, and what the disk was last told of that.
     pub is_retreating: bool,
     is_marked_safe: Option<bool>,
-    rest: Rest,
+    shown: Shown,
     /// As the devices have been told it.
     standing: Standing,
     /// When the gateway started, and how long after its last command.
@@ -62,7 +62,6 @@ pub struct Mapper {
     line_dir: LineDir,
     /// What the disk says that earlier lives may have left on.
     listed: Vec<DrivenDevice>,
-    logged: Option<LastCycle>,
 }
 
 /// The outputs of one revision, and those that it lacks.
@@ -72,7 +71,7 @@ pub struct Remap {
     of_last_revision: Vec<DrivenDevice>,
     of_earlier_lives: Vec<DrivenDevice>,
     /// As those left them.
-    rest: Rest,
+    shown: Shown,
 }
 
 pub fn start(
@@ -83,7 +82,7 @@ pub fn start(
     drive_waker: &Waker,
 ) -> Result<(Devices, Mapper)> {
     let file = OutputsFile::new(data);
-    let mapper = Mapper { me, line_dir: node.line_dir.clone(), listed: file.load(), logged };
+    let mapper = Mapper { me, line_dir: node.line_dir.clone(), listed: file.load() };
     let (mut remap, notes) = (mapper.map(Vec::new(), &node.line), output_list::keep(file)?);
     let is_simulated = node.line.behind(me).devices.is_empty();
     let mut devices = Devices {
@@ -98,10 +97,10 @@ pub fn start(
         retirements: Retirements::default(),
         is_retreating: false,
         is_marked_safe: None,
-        rest: std::mem::take(&mut remap.rest),
+        shown: std::mem::take(&mut remap.shown),
         standing: Standing::Unfounded,
         started: moment(),
-        was_away: mapper.logged.as_ref().map_or(Duration::MAX, |it| it.age),
+        was_away: logged.map_or(Duration::MAX, |it| it.age),
         doubted: Some(remap),
     };
     devices.open(node, Vec::new())?;
@@ -139,9 +138,8 @@ impl Mapper {
         of_earlier_lives
             .retain(|it| load::check_devices(&self.line_dir, &with_only(it), me).is_ok());
         let (driven, actuators) = (driven_devices(line, me), line.actuators_of(me));
-        let mut rest = Rest::listed(actuators, &driven, &self.listed);
-        self.logged.iter().for_each(|it| rest.correct_by(it, line.revision.number, actuators));
-        Remap { before, driven, of_last_revision, of_earlier_lives, rest }
+        let shown = Shown::listed(actuators, &driven, &self.listed);
+        Remap { before, driven, of_last_revision, of_earlier_lives, shown }
     }
 }
 
@@ -176,7 +174,7 @@ impl Devices {
         match self.standing {
             Standing::Confirmed => modbus.confirm(),
             Standing::Unconfirmed => {
-                modbus.watch(self.rest.at_rest(), self.was_away.saturating_add(since(self.started)))
+                modbus.watch(self.was_away.saturating_add(since(self.started)))
             }
             Standing::Unfounded => modbus.fall_silent(),
         }
@@ -186,11 +184,11 @@ impl Devices {
     pub fn revise(&mut self, node: &Node, transition: &Transition, mut remap: Remap) -> Result<()> {
         let [old, new] =
             [&transition.old, &transition.new].map(|it| it.actuators_of(it.section_of(self.me)));
-        let seen = self.rest.by_name(old);
+        let seen = self.shown.by_name(old);
         remap.before.iter_mut().chain(&mut remap.of_last_revision).for_each(|it| it.note(&seen));
-        self.rest = Rest::listed(new, &remap.driven, &remap.before);
+        self.shown = Shown::listed(new, &remap.driven, &remap.before);
         if self.standing != Standing::Confirmed {
-            (self.standing, self.rest) = (Standing::Unfounded, std::mem::take(&mut remap.rest));
+            (self.standing, self.shown) = (Standing::Unfounded, std::mem::take(&mut remap.shown));
         }
         self.modbus.iter_mut().try_for_each(|it| it.revise(transition, self.me))?;
         self.simulated.iter_mut().for_each(|it| it.revise(transition, self.me));
@@ -257,30 +255,20 @@ impl Devices {
         }
     }
 
-    /// Call it before the devices are given these outputs.
-    pub fn note_order(&mut self, line: &Line, now: LocalTime, outputs: &[f32]) {
-        let actuators = line.actuators_of(line.section_of(self.me));
-        if self.simulated.is_none() && self.rest.order(now, actuators, outputs) {
-            self.save_rest(line);
-        }
-    }
-
-    /// Has the disk say which outputs have come to rest. None does behind a pair, since the partner may move it.
-    pub fn note_rest(&mut self, line: &Line, now: LocalTime, is_lost: impl Fn(usize) -> bool) {
+    /// Has the disk say which outputs their devices have shown.
+    pub fn note_shown(&mut self, line: &Line, is_lost: impl Fn(usize) -> bool) {
         let Some(modbus) = self.modbus.as_ref().filter(|_| self.simulated.is_none()) else {
             return;
         };
-        let found = |at| modbus.last_move(at).filter(|_| !is_lost(at)).map(|it| it.value);
-        let calm = line.partner(self.me).is_none().then_some(line.timing.hold);
-        let actuators = line.actuators_of(line.section_of(self.me));
-        if self.rest.see((now, calm), actuators, found) && self.doubted.is_none() {
-            self.save_rest(line);
+        let is_found = |at| modbus.last_move(at).is_some() && !is_lost(at);
+        if self.shown.see(is_found) && self.doubted.is_none() {
+            self.save_shown(line);
         }
     }
 
-    fn save_rest(&self, line: &Line) {
+    fn save_shown(&self, line: &Line) {
         let actuators = line.actuators_of(line.section_of(self.me));
-        _ = self.notes.send(Note::Seen(self.rest.by_name(actuators)));
+        _ = self.notes.send(Note::Seen(self.shown.by_name(actuators)));
     }
 
     fn open(&mut self, node: &Node, left: Left) -> Result<()> {
@@ -304,7 +292,7 @@ impl Devices {
         let left = Vec::from_iter((self.numbered..).zip(left));
         self.numbered += left.len();
         _ = self.notes.send(Note::Mapped(line.revision.digest, driven, left.clone()));
-        self.save_rest(line);
+        self.save_shown(line);
         left
     }
 

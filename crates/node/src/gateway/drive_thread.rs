@@ -209,7 +209,6 @@ impl DriveThread {
                 GatewayEffect::Move(outputs, only) => {
                     self.take_standing(Standing::Confirmed);
                     self.io.is_retreating = false;
-                    self.io.note_order(&self.node.line, now.local, &outputs);
                     match only {
                         Some(only) => self.io.write_one(&outputs, only),
                         None => self.io.write(&outputs),
@@ -265,7 +264,7 @@ impl DriveThread {
         let percent =
             Vec::from_iter(outputs.map(|(&it, is_lost)| if is_lost { f32::NAN } else { it }));
         self.io.note_safe_state(&self.node.line, percent.iter().any(|it| it.is_nan()));
-        self.io.note_rest(&self.node.line, now, |position| percent[position].is_nan());
+        self.io.note_shown(&self.node.line, |position| percent[position].is_nan());
         let outputs = Outputs { revision: self.node.line.revision, at: now, percent };
         self.scans.send(News::Scan(scanned, outputs));
         self.scans.flush();

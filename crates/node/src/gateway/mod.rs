@@ -11,7 +11,7 @@ mod meter;
 mod output_list;
 mod outputs;
 mod point_thread;
-mod rest;
+mod shown;
 mod siblings;
 mod simulated;
 mod uncommanded;

@@ -18,9 +18,6 @@ struct Logged {
     wall: String,
     kind: String,
     revision: Option<u64>,
-    #[serde(default)]
-    values: Vec<f32>,
-    actuator: Option<String>,
 }
 
 /// The last computed command in the log.
@@ -28,22 +25,15 @@ struct Logged {
 pub struct LastCycle {
     pub revision: u64,
     pub age: Duration,
-    pub values: Vec<f32>,
-    /// The actuators of the actions that follow it.
-    pub dosed_since: Vec<String>,
 }
 
 pub fn last_cycle(dir: &Path) -> Option<LastCycle> {
-    let mut dosed_since = Vec::new();
-    let mut cycle = |text: &[u8]| {
-        let mut record = serde_json::from_slice::<Logged>(text).ok()?;
-        dosed_since.extend(record.actuator.take());
-        (record.kind == "cycle").then_some(record)
-    };
+    let cycle =
+        |text: &[u8]| serde_json::from_slice::<Logged>(text).ok().filter(|it| it.kind == "cycle");
     let last = log_files::read_backward(dir)
-        .find_map(|file| file.rsplit(|&b| b == b'\n').find_map(&mut cycle))?;
+        .find_map(|file| file.rsplit(|&b| b == b'\n').find_map(cycle))?;
     let revision = last.revision.unwrap_or(RevisionId::OF_A_FILE.number);
-    Some(LastCycle { revision, age: last.age(), values: last.values, dosed_since })
+    Some(LastCycle { revision, age: last.age() })
 }
 
 /// For how long a life went on after the last computed command, and how long ago the next began.

@@ -1,4 +1,4 @@
-//! A gateway that nobody confirms shuts what it has left on, and writes nothing beside a successor.
+//! A gateway that nobody confirms brings its outputs to rest, and gives way to a successor.
 
 use std::net::IpAddr;
 
@@ -16,11 +16,10 @@ impl Rig {
     }
 
     /// Boots the replaced gateway with no copy running, and gives its writes until it has left the rack alone.
-    fn writes_of_the_replaced(&self, meanwhile: impl FnOnce()) -> Vec<Vec<u16>> {
+    fn writes_of_the_replaced(&self) -> Vec<Vec<u16>> {
         self.plant.kill(&["a", "b", "c"]);
         self.rack.state().requests.clear();
         let repaired = self.plant.site.spawn("gateway old/plant/lines/line-01/g1");
-        meanwhile();
         repaired.wait_for("may have another writer");
         let all = self.requests_of_the_first().into_iter().map(|it| it.written);
         all.filter(|it| !it.is_empty()).collect()
@@ -46,34 +45,25 @@ fn a_replaced_gateway_that_hears_no_node_sees_its_successors_heartbeat_and_write
     let rig = Rig::pumping();
     let _newcomers = replace(&rig, "g1");
     rig.start_pump();
-    assert_eq!(rig.writes_of_the_replaced(|| ()), [[0; 0]; 0]);
-}
-
-#[test]
-fn with_no_heartbeat_a_replaced_gateway_leaves_alone_a_pump_that_it_left_off() {
-    let rig = Rig::with("");
-    let list = rig.plant.process("g1").data.join("outputs");
-    let is_noted = || fs::read_to_string(&list).is_ok_and(|it| it.contains("AtRest"));
-    eventually(|| is_noted().then_some(()).ok_or("the disk".into()));
-    let newcomers = replace(&rig, "g1");
-    rig.start_pump();
-    newcomers.started[0].kill(&id("g1")).unwrap();
-    assert_eq!(rig.writes_of_the_replaced(|| ()), [[0; 0]; 0]);
+    assert_eq!(rig.writes_of_the_replaced(), [[0; 0]; 0]);
 }
 
 // Limit: a-replaced-gateway-hears-nobody
 #[test]
-fn with_no_heartbeat_a_replaced_gateway_that_hears_no_node_stops_a_pump_that_it_left_on_once() {
+fn with_no_heartbeat_a_replaced_gateway_that_hears_no_node_gives_way_once_its_stops_are_undone() {
     let rig = Rig::with("");
-    rig.start_pump();
     let newcomers = replace(&rig, "g1");
     rig.start_pump();
     newcomers.started[0].kill(&id("g1")).unwrap();
-    let start_it_again = || {
-        rig.wait_for_output(PUMP, 0);
-        rig.rack.state().put(PUMP, 10_000);
-    };
-    assert_eq!(rig.writes_of_the_replaced(start_it_again), [[0]]);
+    // Each closing of the valve shows in one reading, and is then undone.
+    let mut is_shut = false;
+    rig.rack.reply(move |it| {
+        is_shut |= it.writes(VALVE).is_some();
+        let is_open = it.first == VALVE && it.written.is_empty() && !std::mem::take(&mut is_shut);
+        if is_open { Reply::ShowFirst(4_000) } else { Reply::Serve }
+    });
+    assert!(rig.writes_of_the_replaced().concat().iter().all(|&it| it == 0));
+    assert_eq!(rig.rack.state().value(PUMP), 0);
 }
 
 #[test]
@@ -85,16 +75,13 @@ fn a_gateway_that_restarts_with_no_copy_in_reach_stops_its_pump_and_writes_nothi
 }
 
 #[test]
-fn the_log_shows_a_running_pump_that_the_list_of_outputs_has_missed() {
-    let rig = Rig::idle();
-    let list = rig.plant.process("g1").data.join("outputs");
-    let old = eventually(|| {
-        fs::read_to_string(&list).ok().filter(|it| it.contains("AtRest")).ok_or("the disk".into())
-    });
-    rig.start_pump();
+fn a_gateway_with_no_copy_in_reach_stops_a_pump_that_was_started_by_hand_each_time() {
+    let rig = Rig::with("");
     rig.plant.kill(&["g1", "a", "b", "c"]);
-    fs::write(list, old).unwrap();
+    rig.rack.state().put(PUMP, 10_000);
     rig.plant.restart(&["g1"]);
+    rig.wait_for_output(PUMP, 0);
+    rig.rack.state().put(PUMP, 10_000);
     rig.wait_for_output(PUMP, 0);
 }
 
@@ -103,21 +90,26 @@ fn a_gateway_that_has_left_a_rack_alone_drives_it_once_the_copies_are_back() {
     let rig = Rig::idle();
     rig.plant.kill(&["a", "b", "c"]);
     let output = rig.plant.site.path("plant/output");
+    let began = std::time::Instant::now();
+    rig.rack.reply(move |it| match it.first == HEARTBEAT && it.written.is_empty() {
+        true => Reply::Show(30_000 + (began.elapsed().as_millis() / 100) as u16),
+        false => Reply::Serve,
+    });
     eventually(|| {
-        rig.rack.state().put(HEARTBEAT, fastrand::u16(30_000..));
         let said = crate::harness::files_under(&output).into_iter().flat_map(fs::read_to_string);
         String::from_iter(said)
             .contains("may have another writer")
             .then_some(())
             .ok_or("silence".into())
     });
+    rig.rack.mend();
     rig.plant.restart(&["a", "b", "c"]);
     rig.plant.site.wait_for_health("healthy");
     rig.start_pump();
 }
 
-#[test]
-fn a_gateway_that_missed_a_revision_and_hears_no_copy_writes_nothing_by_its_own_map() {
+/// The dose and the valve have changed places, of which the gateway knows nothing. No node runs.
+fn rewired_unheard() -> Rig {
     let rig = Rig::idle();
     let (site, line) = (&rig.plant.site, "plant/lines/line-01");
     rig.plant.kill(&["g1"]);
@@ -128,14 +120,32 @@ fn a_gateway_that_missed_a_revision_and_hears_no_copy_writes_nothing_by_its_own_
     rig.plant.kill(&["a", "b", "c"]);
     fs::write(site.path(&format!("{line}/line.toml")), first).unwrap();
     fs::remove_file(site.path(&format!("{line}/revision"))).unwrap();
-    assert_eq!(rig.writes_when_alone().len(), 0);
+    rig
 }
 
 #[test]
-fn an_unconfirmed_gateway_leaves_a_rack_that_ignores_its_stop_to_the_watchdog() {
+fn a_gateway_that_missed_a_revision_and_hears_no_copy_writes_nothing_to_a_rack_at_rest() {
+    assert_eq!(rewired_unheard().writes_when_alone().len(), 0);
+}
+
+// Limit: an-unheard-gateway-trusts-its-own-map
+#[test]
+fn a_gateway_that_missed_a_revision_and_hears_no_copy_shuts_what_is_open_by_its_own_map() {
+    let rig = rewired_unheard();
+    rig.rack.state().put(DOSE, 10_000);
+    assert_eq!(Vec::from_iter(rig.writes_when_alone().iter().map(|it| it.writes(DOSE))), [Some(0)]);
+}
+
+#[test]
+fn an_unconfirmed_gateway_repeats_a_stop_that_its_rack_has_ignored() {
     let rig = Rig::with("");
     rig.start_pump();
     rig.plant.kill(&["g1", "a", "b", "c"]);
     rig.rack.state().held.push(PUMP);
-    rig.plant.site.spawn("gateway plant/lines/line-01/g1").wait_for("is left alone");
+    rig.rack.state().requests.clear();
+    rig.plant.restart(&["g1"]);
+    let stops = || rig.requests_of_the_first().iter().filter_map(|it| it.writes(PUMP)).count();
+    eventually(|| (stops() >= 3).then_some(()).ok_or("three stops".into()));
+    rig.rack.state().held.clear();
+    rig.wait_for_output(PUMP, 0);
 }

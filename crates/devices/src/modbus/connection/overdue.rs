@@ -61,6 +61,8 @@ impl Overdue {
 pub struct Markers {
     /// The two shortest whose answers differ.
     usual: Vec<Request<'static>>,
+    /// Whether the unit is only ever given one read.
+    has_one_read: bool,
     missed: usize,
     /// Whether the unit has answered one that was made up, and whether anything.
     takes_any: bool,
@@ -70,29 +72,41 @@ pub struct Markers {
 impl Markers {
     pub fn among(reads: impl Iterator<Item = Request<'static>>) -> Self {
         let mut usual = Vec::from_iter(reads);
+        let has_one_read = usual.len() == 1;
         usual.sort_by_key(|it| (shape(it).1, shape(it).0));
         usual.dedup_by_key(|it| shape(it));
         usual.truncate(2);
-        Self { usual, ..Self::default() }
+        Self { usual, has_one_read, ..Self::default() }
     }
 
     pub fn inherit(&mut self, old: Self) {
-        *self = Self { usual: std::mem::take(&mut self.usual), ..old };
+        *self =
+            Self { usual: std::mem::take(&mut self.usual), has_one_read: self.has_one_read, ..old };
+    }
+
+    /// Whether this is the unit's only read, and it has yet to answer. Only its first answer can be another read's.
+    pub fn is_first_and_only(&self, read: &Request<'_>) -> bool {
+        !self.has_been_heard && self.has_one_read && self.usual.contains(read)
     }
 
     /// There is none if the usual ones all look alike, and the unit answers only those.
+    /// One that has never answered may be such a unit, and is tried once as such.
     pub fn next(&self, read: &Request<'_>) -> Option<Request<'static>> {
         let usual = self.usual.iter().find(|it| shape(it) != shape(read)).cloned();
         let both = made_up(read);
-        let are_in_vain = self.missed >= both.len() && self.has_been_heard && !self.takes_any;
+        let are_in_vain = match self.has_been_heard {
+            true => self.missed >= both.len() && !self.takes_any,
+            false => self.missed == both.len() && usual.is_none(),
+        };
         let all =
             Vec::from_iter(usual.into_iter().chain(both.into_iter().filter(|_| !are_in_vain)));
         self.missed.checked_rem(all.len()).map(|turn| all[turn].clone())
     }
 
     /// Silence is no fault of a usual one. But a bridge may have lost only a part of what it serves.
-    pub fn note_missed(&mut self, marker: &Request<'_>, is_from_bridge: bool) {
-        self.missed += usize::from(is_from_bridge || !self.usual.contains(marker));
+    pub fn note_missed(&mut self, marker: Option<&Request<'_>>, is_from_bridge: bool) {
+        let is_usual = marker.is_some_and(|it| self.usual.contains(it));
+        self.missed += usize::from(is_from_bridge || !is_usual);
     }
 
     pub fn note_answered(&mut self, marker: &Request<'_>) {

@@ -188,7 +188,7 @@ impl Link {
         if self.is_out_of_turn() || self.pair.has_left {
             return self.make_round_out_of_turn(connection).await;
         }
-        self.look_for_another_writer(connection).await.inspect_err(|_| self.lose_sight())?;
+        self.look_for_another_writer(connection).await;
         if self.knowledge.is_sure() {
             self.poll(connection).await?;
             self.look_for_an_earlier_lifes_writes(connection).await?;
@@ -302,7 +302,6 @@ impl Link {
         }
         let found = self.read_outputs(connection).await?;
         self.knowledge.note_read_back(&found, began);
-        self.weigh_the_outputs();
         let is_there =
             |at, value| self.knowledge.value(at) == Some(value) && !self.knowledge.is_astray(at);
         self.owed.retain(|&position, value| !is_there(position, *value));
@@ -330,6 +329,7 @@ impl Link {
             self.feed_if_due(connection).await?;
         }
         self.pair.outputs_read_at = Some(began);
+        self.weigh_the_outputs(&found);
         Ok(found)
     }
 
@@ -341,6 +341,7 @@ impl Link {
             _ => Reach::Silent,
         };
         if self.reach == Reach::Silent && !has_answered {
+            self.note_absence();
             self.mailbox.inputs.iter().for_each(|block| block.readings.store(None));
         }
         if !std::mem::replace(&mut self.is_down, true) {

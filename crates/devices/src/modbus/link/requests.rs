@@ -93,7 +93,7 @@ impl Link {
             match result {
                 Ok(Written::Taken) => {
                     self.knowledge.note_written(at, value_at(at), sent, is_blind);
-                    self.note_paid(at);
+                    self.note_try(at, value_at(at));
                 }
                 _ => self.knowledge.note_failed(at, value_at(at)),
             }

@@ -1,31 +1,38 @@
 //! What a gateway with no partner may write when it cannot be sure that the device is still its own.
 //!
-//! It may have been replaced, or its addresses put to other uses. So it reads, and writes nothing but the end of what it
-//! may have left on, once. At any sign of another writer it leaves the device altogether, until it is confirmed.
+//! It may have been replaced, or its addresses put to other uses. So it reads, and writes only what is not at rest.
+//! It leaves the device, until it is confirmed, on two signs that no device gives by itself: see [`pulse`] and [`tries`].
 
-use std::collections::BTreeSet;
+mod pulse;
+mod tries;
+
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use baton_model::Deadline;
-use baton_model::modbus::{FEED_WITHIN_CYCLES, Table};
+use baton_model::modbus::{Channel, FEED_WITHIN_CYCLES, Table};
 use baton_os::clock::{deadline_in, left_until, moment};
 
+use self::pulse::Pulse;
+use self::tries::Tries;
 use super::{Link, Reach};
-use crate::modbus::channels::Block;
+use crate::modbus::channels::{self, Block};
 use crate::modbus::connection::{Connection, is_from_bridge};
 use crate::modbus::mailbox::Warrant;
 use crate::modbus::revision::Places;
+use crate::modbus::server::Answer;
 
-/// One change of the heartbeat may be a late write of our own, or a reset.
-const BEATS_OF_A_STRANGER: u32 = 2;
+/// A heartbeat register is taken to be write-only once this many reads of it in a row go unanswered.
+const MOST_IGNORED_READS: u32 = 2;
 
 /// What the link has seen since its gateway was last confirmed.
 pub(super) struct Watch {
-    /// The outputs that are known not to have been left on.
-    at_rest: BTreeSet<usize>,
-    /// The heartbeat as it was last read, how often that has changed, and in how many readings since it has not.
-    beat: Option<u16>,
-    changes: u32,
+    /// By position: where an output was last read, unless it has been written since.
+    found: BTreeMap<usize, f32>,
+    tries: BTreeMap<usize, Tries>,
+    pulse: Pulse,
+    ignored_reads: u32,
+    /// The rounds for which it has looked without a break.
     readings: u32,
     sight: Sight,
     /// Until when that holds.
@@ -43,8 +50,14 @@ enum Sight {
 }
 
 impl Watch {
+    fn new() -> Self {
+        let (found, tries, pulse) = Default::default();
+        let (sight, until) = (Sight::Unclear, moment());
+        Self { found, tries, pulse, ignored_reads: 0, readings: 0, sight, until }
+    }
+
     pub fn renumbered(self, places: &Places) -> Self {
-        Self { at_rest: places.of(self.at_rest), ..self }
+        Self { found: places.keys(self.found), tries: places.keys(self.tries), ..self }
     }
 }
 
@@ -71,10 +84,18 @@ impl Link {
 
     /// Whether it may write this output with no command.
     pub(super) fn may_retreat(&self, position: usize) -> bool {
-        let may_be_on = |watch: &Watch| !watch.at_rest.contains(&position);
         self.is_confirmed()
             || self.sight() == Sight::OnlyUs
-            || self.sight() == Sight::Nobody && self.watch.as_ref().is_some_and(may_be_on)
+            || self.sight() == Sight::Nobody && self.needs_a_try(position)
+    }
+
+    fn needs_a_try(&self, at: usize) -> bool {
+        let ordered = || self.mailbox.orders().retreats.get(&at).map(|it| it.value);
+        let wanted = self.owed.get(&at).copied().or_else(ordered);
+        let Some((watch, wanted)) = self.watch.as_ref().zip(wanted) else { return false };
+        let tries = watch.tries.get(&at).filter(|it| it.value == wanted);
+        !watch.found.get(&at).is_some_and(|&it| self.knowledge.explains(at, wanted, it))
+            && tries.is_none_or(|it| it.is_another_due(self.timing.cycle))
     }
 
     /// Whether the device is to hear nothing at all. Even reads may feed a watchdog, or take its only connection.
@@ -97,10 +118,7 @@ impl Link {
     }
 
     /// Begins a round.
-    pub(super) async fn look_for_another_writer(
-        &mut self,
-        connection: &mut Connection,
-    ) -> Result<()> {
+    pub(super) async fn look_for_another_writer(&mut self, connection: &mut Connection) {
         if self.is_confirmed() {
             if self.watch.take().is_some_and(|it| it.sight != Sight::OnlyUs)
                 && self.device.heartbeat.is_some()
@@ -108,43 +126,42 @@ impl Link {
                 // Its watchdog has gone unfed.
                 self.knowledge.doubt();
             }
-            return Ok(());
+            return;
         }
-        if self.watch.is_none() {
-            self.begin_to_watch();
-        }
+        let ignored_reads = self.watch.get_or_insert_with(Watch::new).ignored_reads;
         // Reads feed some watchdogs.
         if self.starving_since.is_some() && self.sight() != Sight::Unclear {
-            return Ok(());
+            return;
         }
-        let beat = self.read_the_heartbeat(connection).await?;
-        let enough = self.readings_needed();
+        let answer = match self.device.heartbeat.filter(|_| ignored_reads < MOST_IGNORED_READS) {
+            Some(address) => self.read_the_heartbeat(connection, address).await,
+            None => None,
+        };
+        let (beat, enough) = (answer.and_then(Result::ok), self.readings_needed());
         let (timing, watch) = (self.timing, self.watch.as_mut().expect("it has begun"));
-        let has_changed =
-            std::mem::replace(&mut watch.beat, beat).is_some_and(|it| Some(it) != beat);
-        if has_changed || left_until(watch.until).is_zero() {
+        watch.ignored_reads = if answer.is_some() { 0 } else { ignored_reads.saturating_add(1) };
+        if left_until(watch.until).is_zero() {
             watch.readings = 0;
         }
         watch.readings = watch.readings.saturating_add(1);
         // The last may have landed unanswered. A stranger's count passes ours, but has been seen on its way.
         let is_ours =
             self.last_beat_taken.is_some_and(|taken| [taken, self.beat].map(Some).contains(&beat));
-        self.last_beat_taken.take_if(|_| !is_ours);
-        watch.changes = if is_ours { 0 } else { watch.changes + u32::from(has_changed) };
+        self.last_beat_taken.take_if(|_| !is_ours && beat.is_some());
+        watch.pulse.note(beat.filter(|_| !is_ours), timing.cycle, enough);
         watch.until = deadline_in(timing.hold);
         watch.sight = if is_ours {
             Sight::OnlyUs
-        } else if watch.changes >= BEATS_OF_A_STRANGER {
+        } else if watch.pulse.is_a_gateways() {
             Sight::Stranger
-        } else if watch.readings >= enough && !has_changed {
+        } else if watch.readings >= enough && !watch.pulse.may_be_a_gateways() {
             Sight::Nobody
         } else {
             Sight::Unclear
         };
-        Ok(())
     }
 
-    /// So many rounds without a change show that nobody drives the device.
+    /// So many rounds without a rise show that nobody drives the device.
     fn readings_needed(&self) -> u32 {
         match self.mailbox.orders().warrant {
             Warrant::Unconfirmed { runs_until, .. } if !left_until(runs_until).is_zero() => 1,
@@ -155,42 +172,60 @@ impl Link {
         }
     }
 
-    fn begin_to_watch(&mut self) {
-        let at_rest = match &self.mailbox.orders().warrant {
-            Warrant::Unconfirmed { at_rest, .. } => BTreeSet::clone(at_rest),
-            _ => BTreeSet::new(),
-        };
-        let (sight, until) = (Sight::Unclear, moment());
-        self.watch = Some(Watch { at_rest, beat: None, changes: 0, readings: 0, sight, until });
-        self.weigh_the_outputs();
-    }
-
-    /// A device that will not show it is like one that has none.
-    async fn read_the_heartbeat(&mut self, connection: &mut Connection) -> Result<Option<u16>> {
-        let Some(first) = self.device.heartbeat else { return Ok(None) };
+    /// Gives the device's own answer, if any. The round goes on without one, and shows whether the device is there.
+    async fn read_the_heartbeat(
+        &mut self,
+        connection: &mut Connection,
+        first: u16,
+    ) -> Option<Answer<u16>> {
         let block = Block::<()> { table: Table::Holding, first, count: 1, channels: &[] };
-        let answer = self.read(connection, &block).await?;
-        anyhow::ensure!(!is_from_bridge(&answer), "its bridge does not reach it");
-        Ok(answer.ok().map(|words| words[0]))
+        let answer = self.read(connection, &block).await.inspect_err(|_| self.knowledge.doubt());
+        Some(answer.ok().filter(|it| !is_from_bridge(it))?.map(|words| words[0]))
     }
 
-    /// Call it after a read-back. An output that has left its rest was moved by somebody else.
-    pub(super) fn weigh_the_outputs(&mut self) {
+    /// Takes readings of outputs.
+    pub(super) fn weigh_the_outputs(&mut self, readings: &[(usize, Option<f32>)]) {
         let Some(watch) = &mut self.watch else { return };
-        let positions = self.fallbacks.keys().copied();
-        // One whose stop never showed may also be stuck, which is for the watchdog.
-        let is_ignored =
-            |at| self.knowledge.is_astray(at) && self.knowledge.stuck.does_not_follow(at);
-        let is_moved =
-            |at| watch.at_rest.contains(&at) && (self.knowledge.is_running(at) || is_ignored(at));
-        if watch.sight != Sight::OnlyUs && positions.clone().any(is_moved) {
+        for &(at, found) in readings {
+            watch.found.remove(&at);
+            watch.found.extend(found.map(|it| (at, it)));
+            if let Some((tries, found)) = watch.tries.get_mut(&at).zip(found) {
+                let distance = (found - self.knowledge.rounded(at, tries.value)).abs();
+                tries.note_read(distance, self.timing.hold);
+            }
+        }
+        // A fight over a dose must not cost the other outputs their safe state, which is due later.
+        let has_had_its_turn = |(at, &safe): (&usize, &f32)| {
+            watch.tries.get(at).is_some_and(|it| it.value == safe)
+                || watch.found.get(at).is_some_and(|&it| self.knowledge.explains(*at, safe, it))
+        };
+        if watch.tries.values().any(Tries::show_a_writer)
+            && self.fallbacks.iter().all(has_had_its_turn)
+        {
             watch.sight = Sight::Stranger;
         }
-        watch.at_rest.extend(positions.filter(|&at| self.knowledge.stays_off(at)));
     }
 
-    /// Does by reading what a confirmed link does by repeating its retreats.
-    pub(super) async fn look_for_late_writes(&mut self, connection: &mut Connection) -> Result<()> {
+    /// Reads what has just been written, before a successor can undo it.
+    pub(super) async fn look_at_the_tries(
+        &mut self,
+        connection: &mut Connection,
+        outputs: &[(usize, Channel)],
+    ) -> Result<()> {
+        let device = self.device.clone();
+        for block in channels::reads(&device, outputs) {
+            if self.sight() == Sight::Nobody
+                && self.knowledge.is_unbroken()
+                && let Ok(words) = self.read(connection, &block).await?
+            {
+                self.weigh_the_outputs(&self.positions(&block, &words));
+            }
+        }
+        Ok(())
+    }
+
+    /// Finds the retreats that need repeating.
+    pub(super) async fn look_for_moves(&mut self, connection: &mut Connection) -> Result<()> {
         let found = self.read_outputs(connection).await?;
         let has_moved = |&(at, found): &(usize, Option<f32>)| {
             !self.knowledge.is_running(at)
@@ -202,13 +237,22 @@ impl Link {
         Ok(())
     }
 
-    /// The device has taken a write of this output. To repeat a retreat would be to fight a successor.
-    pub(super) fn note_paid(&mut self, position: usize) {
+    /// The device has taken a write of this output.
+    pub(super) fn note_try(&mut self, position: usize, value: f32) {
         let Some(watch) = &mut self.watch else { return };
-        match self.knowledge.is_running(position) {
-            true => watch.at_rest.remove(&position),
-            false => watch.at_rest.insert(position),
-        };
+        watch.found.remove(&position);
+        let earlier = watch.tries.remove(&position).filter(|it| it.value == value);
+        if watch.sight != Sight::OnlyUs {
+            let tries = earlier.unwrap_or_else(|| Tries::new(value));
+            watch.tries.entry(position).or_insert(tries).note_written();
+        }
+    }
+
+    /// A whole round has gone unanswered. That explains an ignored read, and a write that is undone.
+    pub(super) fn note_absence(&mut self) {
+        let Some(watch) = &mut self.watch else { return };
+        watch.ignored_reads = 0;
+        watch.tries.values_mut().for_each(Tries::excuse);
     }
 
     /// The device may have been out of reach for long enough to change hands.

@@ -307,7 +307,8 @@ impl Link {
             return Ok(());
         }
         if !self.has_the_device() {
-            return self.look_for_late_writes(connection).await;
+            self.repeat_retreats(connection).await?;
+            return self.look_for_moves(connection).await;
         }
         self.repeat_retreats(connection).await?;
         if witnesses.is_empty() { Ok(()) } else { self.feed_by_a_write(connection).await }
@@ -429,7 +430,7 @@ impl Link {
                 Written::Withheld => break,
             }
         }
-        Ok(())
+        self.look_at_the_tries(connection, &outputs).await
     }
 
     /// A write that fails ends the run of them, and must not keep the others from ever being tried.

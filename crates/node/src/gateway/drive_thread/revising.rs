@@ -152,8 +152,8 @@ impl DriveThread {
     pub(super) fn explain_any_doubt(&self) {
         if self.revising.doubt.is_some() {
             tracing::warn!(
-                "a revision may have changed the addresses, so until the copies answer, whatever this \
-                 gateway has not left on itself is left to the devices' watchdogs"
+                "a revision may have changed the addresses, so until the copies answer, this gateway \
+                 only brings outputs to rest, and feeds none of the devices' watchdogs"
             );
         }
     }

@@ -1,0 +1,117 @@
+//! A gateway that nobody confirms brings every ordinary device to rest, and gives way only to another writer.
+
+use baton_rack::Request;
+
+use super::*;
+
+const HEARTBEAT: u16 = 100;
+/// Here the valve cools, so a reset takes it from its safe value.
+const SAFE: [(usize, f32); 3] = [(VALVE, 100.0), (PUMP, 0.0), (DOSE, 0.0)];
+const HOLD_CYCLES: u16 = 20;
+/// When a mishap comes, and when the last one is over.
+const LATER: u16 = 50;
+const END: u16 = 80;
+
+/// What a device, or somebody at it, does in the cycle of this number.
+type Habit = fn(&Rack, u16);
+
+fn is_a_read_of(request: &Request, table: Table, first: u16) -> bool {
+    request.written.is_empty() && (request.table, request.first) == (table, first)
+}
+
+fn answer_reads(rack: &Rack, table: Table, first: u16, reply: Reply) {
+    rack.reply(move |it| if is_a_read_of(it, table, first) { reply } else { Reply::Serve });
+}
+
+fn is_at_rest(rack: &Rack) -> bool {
+    let mut state = rack.state();
+    (state.value(0), state.unit(1)[Coil][0], state.value(4)) == (10_000, 0, 0)
+}
+
+/// Starts on a skid that is running and dosing. Ends the dose at once and the rest after a hold, and runs until `is_done`.
+fn run(keys: &str, habit: Habit, mut is_done: impl FnMut(&Rack, u16) -> bool) -> Option<Rack> {
+    let rack = Rack::at("127.0.0.1");
+    rack.set(Holding, 0, &[4_000, 0, 0, 0, 10_000]);
+    rack.set(Coil, 0, &[1]);
+    let text = text_of_line(&rack, 1, &[&format!("{keys}\n{SKID}")]);
+    let line = Line::parse("line.toml", &text.replace("'FV', safe = 0", "'FV', safe = 100"));
+    let mut gateway = Gateway::start(line.unwrap());
+    gateway.io.watch(Duration::MAX);
+    for cycle in 0..END * 5 {
+        habit(&rack, cycle);
+        gateway.scan();
+        let ordered = if cycle < HOLD_CYCLES { &SAFE[DOSE..] } else { &SAFE };
+        let found = std::mem::take(&mut gateway.found);
+        let is_due = |&(at, safe): &(usize, f32)| {
+            [0, HOLD_CYCLES].contains(&cycle)
+                || found.iter().any(|it| it.position == at && it.has_moved && it.value != safe)
+        };
+        gateway.io.retreat(&Vec::from_iter(ordered.iter().copied().filter(is_due)));
+        if is_done(&rack, cycle) {
+            return Some(rack);
+        }
+        std::thread::sleep(gateway.line.timing.cycle);
+    }
+    None
+}
+
+#[rustfmt::skip]
+const ORDINARY: [(&str, Habit); 20] = [
+    ("is sound", |_, _| ()),
+    ("ignores reads of its heartbeat", |it, _| answer_reads(it, Holding, HEARTBEAT, Reply::Ignore)),
+    ("leaves those to its bridge", |it, _| answer_reads(it, Holding, HEARTBEAT, Reply::Refuse(11))),
+    ("refuses them", |it, _| answer_reads(it, Holding, HEARTBEAT, Reply::Refuse(2))),
+    ("counts its heartbeat down", |it, n| it.set(Holding, HEARTBEAT, &[1_000 - n])),
+    ("clears it", |it, n| it.set(Holding, HEARTBEAT, &[if n < 2 { 77 } else { 0 }])),
+    ("toggles it", |it, n| it.set(Holding, HEARTBEAT, &[n % 2])),
+    ("counts seconds in it", |it, n| it.set(Holding, HEARTBEAT, &[n / 10])),
+    ("counts milliseconds in it", |it, n| it.set(Holding, HEARTBEAT, &[n * 100])),
+    ("has a slow valve", |it, n| answer_reads(it, Holding, 0, Reply::ShowFirst(n.clamp(20, 50) * 200))),
+    ("is slow to show a stop", |it, n| answer_reads(it, Coil, 0, if n < 28 { Reply::Show(1) } else { Reply::Serve })),
+    ("has a noisy valve", |it, n| answer_reads(it, Holding, 0, Reply::ShowFirst(10_000 - n / 3 % 2 * 300))),
+    ("gives no position", |it, _| answer_reads(it, Holding, 0, Reply::ShowFirst(0xffff))),
+    ("refuses a read-back", |it, _| answer_reads(it, Coil, 0, Reply::Refuse(2))),
+    ("is off at first", |it, n| it.reply(move |_| if n < LATER { Reply::Refuse(11) } else { Reply::Serve })),
+    ("is in local mode at first", |it, n| it.state().held = if n < LATER { vec![0, 4] } else { vec![] }),
+    ("resets twice", |it, n| if [LATER, END].contains(&n) { it.set(Holding, 0, &[0; 101]) }),
+    ("has a watchdog that shuts the valve", |it, n| if n == LATER { it.set(Holding, 0, &[0]) }),
+    ("has a start button", |it, n| if [LATER, LATER + 10, END].contains(&n) { it.set(Coil, 0, &[1]) }),
+    ("takes a write of the last life late", |it, n| if n == 10 { it.set(Holding, 4, &[10_000]) }),
+];
+
+#[test]
+fn no_ordinary_device_is_left_running() {
+    let left_running = std::thread::scope(|scope| {
+        let cases = ORDINARY.iter().flat_map(|it| ["", "heartbeat = 100"].map(|keys| (it, keys)));
+        let runs = Vec::from_iter(cases.map(|(&(name, habit), keys)| {
+            let rests = |rack: &Rack, cycle| cycle > END && is_at_rest(rack);
+            scope.spawn(move || run(keys, habit, rests).is_none().then_some((name, keys)))
+        }));
+        Vec::from_iter(runs.into_iter().filter_map(|it| it.join().unwrap()))
+    });
+    assert_eq!(left_running, []);
+}
+
+/// Runs until the device has heard nothing for two holds, and gives the writes that it had.
+fn writes_until_left_alone(keys: &str, successor: Habit) -> Vec<Request> {
+    let mut last = (0, 0);
+    let is_alone = |rack: &Rack, cycle| {
+        let requests = rack.state().requests.len();
+        last = if requests == last.0 { last } else { (requests, cycle) };
+        cycle > last.1 + HOLD_CYCLES * 2
+    };
+    let rack = run(keys, successor, is_alone).expect("the gateway goes on");
+    rack.state().requests.iter().filter(|it| !it.written.is_empty()).cloned().collect()
+}
+
+#[test]
+fn a_successors_heartbeat_keeps_every_write_away() {
+    let beat: Habit = |it, n| it.set(Holding, HEARTBEAT, &[n.wrapping_sub(2)]);
+    assert_eq!(writes_until_left_alone("heartbeat = 100", beat).len(), 0);
+}
+
+#[test]
+fn a_successor_that_keeps_writing_a_valve_is_left_alone_though_no_heartbeat_shows_it() {
+    let writes = writes_until_left_alone("", |it, _| it.set(Holding, 0, &[4_000]));
+    assert_eq!(writes.iter().filter(|it| it.table == Coil).count(), 1);
+}
