@@ -16,7 +16,7 @@ An unconfirmed link looks at its device in every round. It writes only after thr
 A heartbeat that cannot be read counts as none. A write that does not show is repeated after 0.5 s, and then at doubling intervals. Two things show another writer:
 
 - The heartbeat rises four times in a row, at between a quarter and four times one a cycle. Nothing is written while such a run may be under way.
-- Four writes to one output show within 2%, and each is undone by over 5% before a hold has passed, with no outage between. The link reads straight after each write, to see it before a successor's next. Every other output must have had its safe value first.
+- Four writes to one output show within 2%, and each is undone by over 5%. An outage begins that count again, and so does a jump after a hold's rest, as by a hand or a reset. A slow loop's creep does not. The link reads straight after each write, to see it before a successor's next. Every other output must have had its safe value first.
 
 The link then hangs up until it is confirmed, since even reads can feed a watchdog or take an only connection.
 A heartbeat that reads as the link left it shows the opposite. So through a long outage a running gateway goes on feeding such a device, and no latching watchdog trips.
@@ -61,7 +61,7 @@ A device with **no readable heartbeat**, an output that is on, and no node in re
 2. It was replaced, and its successor runs the pump. It must not.
 
 It stops the pump, and the successor trips that motor. The model breaks one guarantee or the other for such a device. It gives way 3.5 s later to a successor that keeps writing.
-One that leaves an output at rest for a hold each time looks like a hand, and one behind a slow read-back like a stuck valve, which gets ever rarer writes.
+A slow loop takes longer to show. One that moves an output at once, after a hold at rest, looks like a hand, and one behind a slow read-back like a stuck valve, which gets ever rarer writes.
 An old map is the same choice, on a device that nobody drives.
 
 Two devices do pass for a writer: one that counts its heartbeat register up about once a cycle, and one whose logic or held button undoes four writes. They are left to their watchdogs.

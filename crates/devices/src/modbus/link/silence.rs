@@ -244,7 +244,7 @@ impl Link {
         let earlier = watch.tries.remove(&position).filter(|it| it.value == value);
         if watch.sight != Sight::OnlyUs {
             let tries = earlier.unwrap_or_else(|| Tries::new(value));
-            watch.tries.entry(position).or_insert(tries).note_written();
+            watch.tries.entry(position).or_insert(tries).note_written(self.timing.hold);
         }
     }
 

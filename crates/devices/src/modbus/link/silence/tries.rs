@@ -30,18 +30,20 @@ impl Tries {
         Self { value, made: 0, undone: 0, last_at: moment(), is_last_undone: false, shown: None }
     }
 
-    pub fn note_written(&mut self) {
+    pub fn note_written(&mut self, hold: Duration) {
+        self.shown.take_if(|(_, lasted)| *lasted < hold);
         (self.made, self.last_at, self.is_last_undone) = (self.made + 1, moment(), false);
     }
 
-    /// It was read at this `distance` from the value. No writer would have left it there for a `hold`.
+    /// It was read at this `distance` from the value. A writer leaves it there for a `hold`
+    /// only if it is a slow loop, and that then takes as long again to undo the write.
     pub fn note_read(&mut self, distance: f32, hold: Duration) {
         if distance <= SHOWN_WITHIN {
             let (began, lasted) = self.shown.get_or_insert_with(|| (moment(), Duration::ZERO));
             *lasted = since(*began);
-        } else if let Some((_, lasted)) = self.shown.take_if(|_| distance > UNDONE_BEYOND) {
+        } else if let Some((began, lasted)) = self.shown.take_if(|_| distance > UNDONE_BEYOND) {
             self.undone += u32::from(!std::mem::replace(&mut self.is_last_undone, true));
-            if lasted >= hold {
+            if lasted >= hold && since(began) < lasted + hold {
                 (self.made, self.undone) = (0, 0);
             }
         }
@@ -49,7 +51,7 @@ impl Tries {
 
     /// Its device may have lost power, which undoes a write too.
     pub fn excuse(&mut self) {
-        self.undone = 0;
+        (self.made, self.undone, self.shown) = (self.made.min(1), 0, None);
     }
 
     pub fn is_another_due(&self, cycle: Duration) -> bool {
@@ -59,5 +61,24 @@ impl Tries {
 
     pub fn show_a_writer(&self) -> bool {
         self.undone >= UNDONE_BY_A_WRITER
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn after_a_lasting_rest_a_creep_shows_a_writer_and_a_jump_does_not() {
+        let hold = Duration::from_secs(20);
+        for (leaving, is_a_writer) in [(hold, true), (Duration::ZERO, false)] {
+            let mut tries = Tries::new(0.0);
+            for _ in 0..UNDONE_BY_A_WRITER {
+                tries.note_written(hold);
+                tries.shown = Some((moment().earlier_by(hold + leaving), hold));
+                tries.note_read(6.0, hold);
+            }
+            assert_eq!(tries.show_a_writer(), is_a_writer);
+        }
     }
 }
