@@ -27,11 +27,16 @@ impl PhaseBlock {
         self.equipment.watch_loops(scan, matches!(scan.get(self.state), Running | Stopping));
     }
 
-    /// No hold, stop or abort starts a motor that an operator has stopped.
+    /// No hold, stop or abort starts a motor that an operator has stopped. A stop of an idle one has stopped nothing.
     pub fn note_stops(&self, scan: &mut Scan<'_>) {
         for (_, order) in self.routine.orders() {
             if order.kind == Kind::Command && order.is_taken_over(scan) {
-                scan.set(order.is_stopped_by_hand, order.is_halt(scan.setting(order.slot)));
+                let was_idle = order.is_halt(order.slot.value(scan.before))
+                    && !scan.get(order.is_stopped_by_hand);
+                scan.set(
+                    order.is_stopped_by_hand,
+                    order.is_halt(scan.setting(order.slot)) && !was_idle,
+                );
             }
         }
     }

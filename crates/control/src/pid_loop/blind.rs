@@ -14,6 +14,8 @@ use crate::watch::GRACE_S;
 pub struct Above {
     target: Signal,
     mode: Signal,
+    /// If it latches on tracking: its `.HELD`, its output, and where tracking leaves that.
+    latch: Option<(Signal, Signal, f32)>,
 }
 
 impl Above {
@@ -32,8 +34,17 @@ impl Above {
         let above = |it: &&Loop| Self {
             target: layout.signal(it.points.mode),
             mode: layout.signal(it.points.actual_mode),
+            latch: it.points.held.zip(it.tracking.as_ref()).map(|(held, tracking)| {
+                (layout.signal(held), layout.signal(it.points.output), tracking.output as f32)
+            }),
         };
         all[..count].iter().map(above).collect()
+    }
+
+    fn is_latched_as_tracked(&self, scan: &Scan<'_>) -> bool {
+        self.latch.is_some_and(|(held, output, tracked)| {
+            scan.raw(held) == Some(1.0) && scan.raw(output) == Some(tracked.into())
+        })
     }
 }
 
@@ -44,13 +55,15 @@ impl LoopBlock {
 
     /// Its selector still limits it. It cannot work to a setpoint that tracking has chosen, so then it rests.
     pub(super) fn heed_guards(&self, scan: &mut Scan<'_>) {
-        if scan.get(self.stance).is_limited
-            && let Some((output, (low, high))) = scan.read(self.output).zip(self.limits.room(scan))
-            && !(low..=high).contains(&output)
-        {
-            self.steer(scan, output.max(low).min(high));
-        }
-        if self.is_long_blind(scan) && self.is_under_tracking(scan) {
+        // An override waits beside the valve, so to limit the last output would add each peak of its noise to the last.
+        let output = scan.read(self.output);
+        let held = scan.get(self.unlimited).map(f64::from).or(output);
+        let held = held.filter(|_| scan.get(self.stance).is_limited);
+        scan.set(self.unlimited, held.map(|it| it as f32));
+        let limited =
+            held.zip(self.limits.room(scan)).map(|(it, (low, high))| it.max(low).min(high));
+        limited.filter(|_| limited != output).into_iter().for_each(|it| self.steer(scan, it));
+        if self.is_long_blind(scan) && !self.expects_sample(scan) && self.is_under_tracking(scan) {
             self.controller.fall_out_of_step(scan);
             self.rest(scan);
         }
@@ -58,7 +71,9 @@ impl LoopBlock {
 
     fn is_under_tracking(&self, scan: &Scan<'_>) -> bool {
         let is = |signal, mode| scan.raw(signal).map(Mode::of) == Some(mode);
-        let tracks = |it: &Above| is(it.mode, Mode::Tracking);
+        let is_ours = !scan.get(self.stance).is_overruled;
+        let tracks =
+            |it: &Above| is(it.mode, Mode::Tracking) || is_ours && it.is_latched_as_tracked(scan);
         let decider = self.above.iter().find(|it| tracks(it) || !is(it.target, Mode::Cascade));
         self.target(scan) == Mode::Cascade && decider.is_some_and(tracks)
     }

@@ -43,10 +43,23 @@ impl LoopBlock {
         }
     }
 
+    /// Whether that sample is not yet overdue.
+    pub(super) fn expects_sample(&self, scan: &Scan<'_>) -> bool {
+        match (self.mode(&scan.next.state), &self.downstream) {
+            (Mode::Manual, _) => self.cadence.as_ref().is_some_and(|it| it.is_timely(scan)),
+            (Mode::Initializing, Downstream::Inner(inner)) => inner.expects_sample(scan),
+            (Mode::Initializing, Downstream::Others(others)) => {
+                others.stances(scan).any(|it| it.expects_sample && !it.is_out_of_step)
+            }
+            _ => false,
+        }
+    }
+
+    /// The output makes up for this in one step, so a dead analyser must stop the ramp.
     pub(super) fn ramp_between_samples(&self, scan: &mut Scan<'_>) {
         if self.target(scan) == Mode::Auto
             && self.controller.is_in_step(scan)
-            && self.awaits_sample(scan)
+            && self.expects_sample(scan)
             && let Some(next) = self.setpoint.next(scan, Mode::Auto, None)
         {
             self.setpoint.follow(scan, next);

@@ -4,6 +4,7 @@
 //! loop can work only if the one below is listening, and then computes from the outside in.
 
 mod blind;
+mod cadence;
 mod controller;
 mod interruption;
 mod others;
@@ -14,11 +15,12 @@ mod stance;
 use baton_model::{LoopPoints, Mode, Remote, Target};
 
 use self::blind::Above;
+use self::cadence::Cadence;
 use self::controller::{Controller, Fault};
 use self::others::{Limits, Others};
 use self::setpoint::Setpoint;
-use self::stance::Return;
 pub use self::stance::Stance;
+use self::stance::{KeptMove, Return};
 use crate::carry::Scope;
 use crate::layout::{Layout, Signal, Slot, Source};
 use crate::order::Cutoff;
@@ -59,11 +61,15 @@ pub struct LoopBlock {
     downstream: Downstream,
     above: Box<[Above]>,
     to_master: Option<Return>,
+    kept_move: Option<KeptMove>,
+    cadence: Option<Cadence>,
 
     mode: Cell<Option<f32>>,
     /// Only a loop that another feeds keeps one.
     stance: Cell<Stance>,
     output: Source,
+    /// The output that it holds for lack of an input, before its selector limits that.
+    unlimited: Cell<Option<f32>>,
     bad_input: Timer,
     /// How long it has been kept from controlling.
     paused: Timer,
@@ -144,6 +150,9 @@ impl LoopBlock {
             },
             above: Above::all(layout, number),
             to_master: Return::of_follower(layout, config),
+            kept_move: KeptMove::of_feeder(layout, config),
+            cadence: config.sample.map(|it| Cadence::new(layout, it, config.pv)),
+            unlimited: if config.rivals.is_empty() { Cell::ABSENT } else { layout.added_cell() },
             stance: match is_fed || matches!(config.remote, Some(Remote::Outer)) {
                 true => layout.stance(config.points.actual_mode),
                 false => Cell::ABSENT,
@@ -223,6 +232,7 @@ impl LoopBlock {
             Downstream::Others(_) => Upset::default(),
         };
         self.take_programs_mode(scan);
+        self.cadence.iter().for_each(|it| it.watch(scan));
         scan.set(self.stance, self.stance_after(scan, upset));
         let mode = self.actual_mode(scan, upset);
         scan.set(self.mode, Some(mode.value() as f32));
@@ -306,6 +316,7 @@ impl LoopBlock {
             Mode::Initializing => self.retreat(scan),
             Mode::Tracking => self.tracked_output,
         };
+        let moved = self.with_kept_move(scan, moved);
         if matches!(mode, Mode::Auto | Mode::Cascade) {
             moved.into_iter().for_each(|output| self.steer(scan, output));
         } else {
@@ -315,6 +326,8 @@ impl LoopBlock {
         }
         if (mode, moved) == (Mode::Manual, None) {
             self.heed_guards(scan);
+        } else {
+            scan.set(self.unlimited, None);
         }
         if let (Mode::Manual, Some(_), Downstream::Legs(legs)) = (mode, moved, &self.downstream) {
             legs.note_order(scan, scan.issued(self.manual).unwrap_or_default());

@@ -38,6 +38,8 @@ impl LoopBlock {
 
     /// A loop below that an operator has taken out of cascade is theirs.
     pub(super) fn rest(&self, scan: &mut Scan<'_>) {
+        scan.set(self.unlimited, None);
+        self.kept_move.iter().for_each(|it| it.forget(scan));
         match &self.downstream {
             _ if self.mode(&scan.next.state) == Mode::Tracking => {}
             Downstream::Legs(legs) if legs.upset(scan).forced_to.is_some() => {}

@@ -3,12 +3,12 @@
 //! A loop in manual holds its output until a loop that has *left* it comes back, while no other listens. It then
 //! takes that one's setpoint. To have left is a state that lasts until the return, so nothing in between can hide it.
 
-use baton_model::{Loop, Mode, Remote};
+use baton_model::{Loop, Mode, Remote, Target};
 
 use super::{Downstream, HANDSHAKE_S, LoopBlock, Others};
 use crate::layout::{Layout, Signal};
-use crate::scan::{Scan, Upset};
-use crate::state::Word;
+use crate::scan::{Millis, Scan, Upset};
+use crate::state::{Cell, Word};
 use crate::watch::Timer;
 
 /// A setpoint this near the measurement, in percent of span, needs no waiting for.
@@ -21,20 +21,23 @@ const ANSWER_CYCLES: u32 = 3;
 pub struct Stance {
     /// It will start again, and not go on from its memory.
     pub(super) is_out_of_step: bool,
-    /// Since it last controlled, an operator, a device or the safe state has had its actuators.
+    /// Since it last controlled or was taken out of manual, an operator, a device or the safe state has had its actuators.
     pub(super) is_overruled: bool,
     /// That has been so, or it has been in automatic, since it last worked to the loop above.
     pub(super) has_left: bool,
     /// It could control, and waits for its master to take up its working setpoint.
     pub(super) is_returning: bool,
     pub(super) awaits_sample: bool,
+    pub(super) expects_sample: bool,
     /// It cannot control, but its selector still acts.
     pub(super) is_limited: bool,
     pub(super) lacks_device: bool,
+    /// It is in cascade, and a loop below it is returning.
+    pub(super) relays_return: bool,
 }
 
 impl Stance {
-    fn bits(&mut self) -> [&mut bool; 7] {
+    fn bits(&mut self) -> [&mut bool; 9] {
         [
             &mut self.is_out_of_step,
             &mut self.is_overruled,
@@ -43,6 +46,8 @@ impl Stance {
             &mut self.awaits_sample,
             &mut self.is_limited,
             &mut self.lacks_device,
+            &mut self.relays_return,
+            &mut self.expects_sample,
         ]
     }
 }
@@ -80,7 +85,75 @@ impl Return {
     }
 }
 
+/// A `.MAN` that was given while a follower was returning.
+#[derive(Debug)]
+pub struct KeptMove {
+    output: Cell<Option<f32>>,
+    /// When the follower was last seen to be on its way.
+    renewed_at: Cell<Millis>,
+}
+
+impl KeptMove {
+    pub fn of_feeder(layout: &mut Layout<'_>, config: &Loop) -> Option<Self> {
+        match config.target {
+            Target::Followers(_) => {
+                let output = layout.added_cell();
+                Some(Self { output, renewed_at: layout.added_cell() })
+            }
+            Target::Inner(at) => Self::of_feeder(layout, &layout.line.loops[at]),
+            Target::Legs(_) | Target::Selector(_) => None,
+        }
+    }
+
+    pub fn forget(&self, scan: &mut Scan<'_>) {
+        scan.set(self.output, None);
+    }
+}
+
+fn handshake_s(scan: &Scan<'_>) -> f64 {
+    HANDSHAKE_S.max((scan.timing.cycle * ANSWER_CYCLES).as_secs_f64())
+}
+
 impl LoopBlock {
+    /// The move to make now. One that comes during a follower's return waits for its end, and lapses if that is broken off.
+    pub(super) fn with_kept_move(&self, scan: &mut Scan<'_>, moved: Option<f64>) -> Option<f64> {
+        let Some(it) = &self.kept_move else { return moved };
+        let renewed_at = scan.get(it.renewed_at);
+        let stands = scan.seconds_since(renewed_at) < handshake_s(scan)
+            && !self.manual_since.is_after(scan, renewed_at);
+        let kept = scan.get(it.output).filter(|_| stands).map(f64::from);
+        it.forget(scan);
+        if moved.is_some() || self.target(scan) != Mode::Manual {
+            return moved;
+        }
+        if self.mode(&scan.next.state) == Mode::Manual {
+            return kept;
+        }
+        let is_awaited = self.is_awaited(scan);
+        if (is_awaited || kept.is_some())
+            && let Some(output) = self.manual_move(scan).or(kept)
+        {
+            scan.set(it.output, Some(output as f32));
+            scan.set(it.renewed_at, if is_awaited { scan.now } else { renewed_at });
+        }
+        None
+    }
+
+    /// Whether a follower downstream of it is returning.
+    fn is_awaited(&self, scan: &Scan<'_>) -> bool {
+        match &self.downstream {
+            Downstream::Legs(_) | Downstream::Others(Others::Selector { .. }) => false,
+            Downstream::Inner(inner) => inner.relays_return(scan),
+            Downstream::Others(all) => {
+                all.stances(scan).any(|it| it.is_returning || it.relays_return)
+            }
+        }
+    }
+
+    fn relays_return(&self, scan: &Scan<'_>) -> bool {
+        self.target(scan) == Mode::Cascade && self.is_awaited(scan)
+    }
+
     /// Whether a follower that `is_free` to control must first let its master start again from its measurement.
     /// The wait begins at a good reading, since the master has nothing to go by until then.
     pub(super) fn awaits_master(&self, scan: &mut Scan<'_>, is_free: bool, is_good: bool) -> bool {
@@ -100,8 +173,7 @@ impl LoopBlock {
         let found = scan.raw(self.measurement).map(|it| self.setpoint.nearest(it));
         let agrees =
             asked.zip(found).is_some_and(|(a, b)| (a - b).abs() <= AGREEMENT * self.span / 100.0);
-        let longest_s = HANDSHAKE_S.max((scan.timing.cycle * ANSWER_CYCLES).as_secs_f64());
-        let is_returning = waited_s.is_some_and(|it| it < longest_s);
+        let is_returning = waited_s.is_some_and(|it| it < handshake_s(scan));
         scan.set(self.stance, Stance { is_returning, ..scan.get(self.stance) });
         is_returning && !agrees
     }
@@ -109,7 +181,8 @@ impl LoopBlock {
     /// Its stance, with what this step has brought.
     pub(super) fn stance_after(&self, scan: &Scan<'_>, upset: Upset) -> Stance {
         let (was, target) = (scan.get(self.stance), self.target(scan));
-        let is_overruled = was.is_overruled
+        let was_manual = Mode::of(self.target_mode.value(scan.before)) == Mode::Manual;
+        let is_overruled = was.is_overruled && !was_manual
             || scan.is_start
             || target == Mode::Manual
             || self.was_safe(scan, upset)
@@ -146,7 +219,9 @@ impl LoopBlock {
             is_overruled: is_moved_by_hand || was.is_overruled && !controls,
             has_left: is_moved_by_hand || was.has_left && mode != Mode::Cascade,
             awaits_sample: self.awaits_sample(scan),
+            expects_sample: self.expects_sample(scan),
             lacks_device: self.lacks_device(scan, upset),
+            relays_return: self.relays_return(scan),
             ..was
         };
         scan.set(self.stance, stance);

@@ -263,6 +263,119 @@ fn tracking_above_a_blind_loop_puts_its_valve_to_rest() {
 }
 
 #[test]
+fn an_overrides_noise_does_not_ratchet_a_blind_loops_valve() {
+    for (select, side) in [("select_high", 1.0), ("select_low", -1.0)] {
+        let top = TOP.replace("600", "2, derivative_s = 1");
+        let mut rig = with_loops(&format!("{{ {FLOW}, {select} = ['M'] }}, {{ {top} }}"));
+        rig.force("T-S1", f32::NAN);
+        for margin in [6.0, 4.0].repeat(200) {
+            rig.force("T-S2", 50.0 + side * margin);
+            rig.run(0.2);
+        }
+        rig.run(9.0);
+        assert_eq!(rig.output("T-V"), 40.0, "{select}");
+    }
+}
+
+#[test]
+fn a_blind_loop_that_is_put_back_in_automatic_has_its_override_again() {
+    let mut rig = with_loops(&format!("{{ {FLOW}, select_low = ['M'] }}, {{ {TOP} }}"));
+    rig.force("T-S2", 45.0);
+    blind(&mut rig, "T-S1", 3.0, f32::NAN);
+    for (point, value) in [("T-F.MODE", 0.0), ("T-F.MAN", 70.0), ("T-F.MODE", 1.0)] {
+        rig.set(point, value);
+        rig.run(3.0);
+    }
+    assert_eq!(rig.output("T-V"), 70.0);
+    rig.force("T-S2", 99.0);
+    rig.run(0.3);
+    assert_eq!(rig.output("T-V"), 0.0);
+}
+
+#[test]
+fn a_short_trip_that_latches_puts_a_blind_loops_valve_to_rest() {
+    let shut = FLUSH.replace("100", "0");
+    let mut rig =
+        with_loops(&format!("{{ {TOP}, {shut}, latch = true, cascade = 'F' }}, {{ {FLOW} }}"));
+    for value in [1.0, 0.0] {
+        rig.set("T-FLUSH", value);
+        blind(&mut rig, "T-S1", 0.8, f32::NAN);
+    }
+    assert_eq!(rig.output("T-V"), 0.0);
+    rig.set("T-F.MAN", 30.0);
+    rig.run(3.0);
+    assert_eq!(rig.output("T-V"), 30.0);
+}
+
+/// The analyser rests for 4.5 s before each of so many samples.
+fn sample(rig: &mut Rig, count: u32) {
+    for _ in 0..count {
+        blind(rig, "T-S1", 4.0, f32::NAN);
+        rig.set("T-N", rig.get("T-N") + 1.0);
+        blind(rig, "T-S1", 0.0, 50.0);
+    }
+}
+
+#[test]
+fn tracking_tells_a_resting_analyser_from_a_dead_one() {
+    let standby = FLUSH.replace("100", "50");
+    let mut rig =
+        with_loops(&format!("{{ {TOP}, {standby}, cascade = 'F' }}, {{ {FLOW}, sample = 'N' }}"));
+    sample(&mut rig, 2);
+    rig.set("T-FLUSH", 1.0);
+    sample(&mut rig, 3);
+    assert_eq!(rig.output("T-V"), 40.0);
+    blind(&mut rig, "T-S1", 10.0, f32::NAN);
+    assert_eq!(rig.output("T-V"), 0.0);
+}
+
+#[test]
+fn a_dead_analyser_stops_a_ramp() {
+    for (outer, inner, ramped) in
+        [(", cascade = 'F'", "", "M"), ("", ", master = 'M'", "M"), ("", ", master = 'M'", "F")]
+    {
+        let mut rig = with_loops(&format!(
+            "{{ {TOP}, ramp_per_min = 12{outer} }}, {{ {FLOW}, ramp_per_min = 12, sample = 'N'{inner} }}"
+        ));
+        let point = |it| format!("T-{ramped}.{it}");
+        rig.set_together(&[(&point("MODE"), 1.0), (&point("SP"), 99.0)], 0.0);
+        sample(&mut rig, 3);
+        for _ in 0..2 {
+            let before = rig.get(&point("WSP"));
+            blind(&mut rig, "T-S1", 90.0, f32::NAN);
+            sample(&mut rig, 1);
+            assert_near(rig.get(&point("WSP")), before + 2.0, 0.2);
+        }
+    }
+}
+
+#[test]
+fn a_move_during_a_followers_return_is_made_when_that_ends_or_never() {
+    let middle = "name = 'C', pv = 'S3', setpoint = 50, gain = 1, integral_s = 600";
+    for loops in [
+        format!("{{ {TOP} }}, {{ {FLOW}, master = 'M' }}"),
+        format!("{{ {TOP}, cascade = 'C' }}, {{ {middle} }}, {{ {FLOW}, master = 'C' }}"),
+        format!("{{ {TOP} }}, {{ {middle}, master = 'M' }}, {{ {FLOW}, master = 'C' }}"),
+    ] {
+        for is_broken_off in [false, true] {
+            let mut rig = with_loops(&loops);
+            rig.set_together(&[("T-M.MODE", 0.0), ("T-F.MODE", 0.0)], 0.0);
+            for cycle in 0..90_u8 {
+                match cycle {
+                    30 | 60 => rig.set("T-F.MODE", 2.0),
+                    34 => rig.set("T-M.MAN", 90.0),
+                    36 if is_broken_off => rig.set("T-F.MODE", 0.0),
+                    _ => {}
+                }
+                rig.force("T-S1", f32::from(40 + cycle % 7));
+                rig.run(0.1);
+            }
+            assert_eq!(rig.get("T-M.OUT") == 90.0, !is_broken_off, "{loops}");
+        }
+    }
+}
+
+#[test]
 fn an_analyser_that_rests_between_samples_delays_no_ramp() {
     for (outer, inner, ramped) in
         [(", cascade = 'F'", "", "M"), ("", ", master = 'M'", "M"), ("", ", master = 'M'", "F")]

@@ -96,6 +96,14 @@ fn neither_an_abort_nor_a_stop_starts_a_motor_that_an_operator_has_stopped() {
     }
 }
 
+#[test]
+fn a_stop_of_an_idle_motor_does_not_keep_it_from_an_abort() {
+    let mut rig = flushing_in(Aborting);
+    give(&mut rig, "D-PUMP.CMD", 0.0, 1.0);
+    rig.set("K-BATCH.ABORT", 1.0);
+    assert_near(seconds_on(&mut rig, "D-PUMP", 6), 4.0, 0.35);
+}
+
 fn kettle_in(step: &str) -> Rig {
     let (mut rig, point) = (kettle(), format!("K1-UF-{step}.STATE"));
     assert!((0..600).any(|_| (rig.run(0.1), BatchState::of(rig.get(&point)) == Running).1));
