@@ -54,6 +54,7 @@ impl<'a> Conditions<'a> {
                 conditions.clock_faults(run, |node, fast| fast == run.copies.contains(node));
             conditions.wrong_clocks = conditions.clock_faults(run, |_, _| true);
             conditions.reseeds = conditions.reseeds(run);
+            conditions.reseeds.sort_unstable();
             conditions.lost_unnoticed = conditions.first_unnoticed_loss(run);
         }
         conditions
@@ -71,7 +72,29 @@ impl<'a> Conditions<'a> {
 
     /// Whether a reseed before time `t` may have given up what was written, or shown, at `since`.
     pub fn may_be_given_up(&self, since: Time, t: Time) -> bool {
-        self.reseeds.iter().any(|reseed| (since..=t).contains(reseed))
+        self.reseeds_within(since, t).next().is_some()
+    }
+
+    /// The times of those reseeds, in order.
+    pub fn reseeds_within(&self, since: Time, t: Time) -> impl Iterator<Item = Time> {
+        self.reseeds.iter().copied().filter(move |reseed| (since..=t).contains(reseed))
+    }
+
+    /// How many recorded changes of a point's unit may have come after one time, and by another.
+    pub fn changes_of_unit(&self, point: &Name, after: Time, by: Time) -> usize {
+        let is_one =
+            |fault: &&Fault| matches!(&fault.what, FaultKind::UnitChanged(it) if it == point);
+        self.faults.iter().filter(is_one).filter(|it| after < it.until && it.from <= by).count()
+    }
+
+    /// Whether one may have, on record or not.
+    pub fn may_have_new_unit(&self, point: &Name, after: Time, by: Time) -> bool {
+        !self.are_all_recorded() || self.changes_of_unit(point, after, by) > 0
+    }
+
+    /// Whether a run says that every fault is on record.
+    pub fn are_all_recorded(&self) -> bool {
+        self.run.is_some()
     }
 
     /// Whether a token had declared this gateway isolated, which takes it out of G2.

@@ -115,6 +115,9 @@ pub enum FaultKind {
     /// A cut or a stall of the point plane alone. A restarting copy needs that plane to vote, and a holder
     /// for its settings.
     Points(Box<FaultKind>),
+    /// A revision changed this point's unit, or the members of its enumeration. That gives a written point's value
+    /// a new version, and a sensor shows nothing until its next reading.
+    UnitChanged(Name),
     /// Something that excuses nothing, such as a step of the wall clock or a burst of load.
     Other(Name),
 }

@@ -68,8 +68,14 @@ fn is_no_older(read: &Read, shown: &Reading, floor: &Floor<'_>, verdicts: &mut V
     // A simulated restart can fall in the very instant of the earlier read.
     let shown_at = floor.call.begun - Duration::from_nanos(1);
     let has_restarted = || verdicts.conditions.was_down(copy, shown_at, *ended);
+    let awaits_its_unit = || {
+        shown.value.is_none()
+            && verdicts.conditions.may_have_new_unit(&shown.point, floor.call.begun, *ended)
+    };
     let may_lack_version = || match shown.origin {
-        Origin::Live => has_restarted() || verdicts.conditions.has_had_token(copy, *ended),
+        Origin::Live => {
+            has_restarted() || awaits_its_unit() || verdicts.conditions.has_had_token(copy, *ended)
+        }
         _ => read.state == State::Survivor && has_restarted(),
     };
     if shown.version.is_none() && may_lack_version() {

@@ -5,6 +5,7 @@ mod continuity;
 mod devices;
 mod epochs;
 mod leases;
+mod new_versions;
 mod reads;
 mod resumption;
 mod survivors;

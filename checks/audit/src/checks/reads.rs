@@ -1,10 +1,12 @@
 //! G5: what a read may show.
 
 use super::Verdicts;
+use super::new_versions::{Cause, NewVersions};
 use super::write_index::{PointWrites, WriteIndex, describe};
 use crate::{Call, Origin, Promise, Read, Reading, Records, State, Time, WriteAnswer};
 
 pub(super) fn check(records: &Records, index: &WriteIndex<'_>, verdicts: &mut Verdicts<'_>) {
+    let new_versions = NewVersions::of(records, index, verdicts.conditions);
     for read in &records.reads {
         if read.state == State::CatchingUp {
             let copy = &read.call.copy;
@@ -14,7 +16,7 @@ pub(super) fn check(records: &Records, index: &WriteIndex<'_>, verdicts: &mut Ve
         let owed_from = saved_writes_owed_from(read, verdicts);
         for reading in &read.points {
             let Some(writes) = index.of_point(&reading.point) else { continue };
-            was_written(&read.call, reading, writes, verdicts);
+            was_written(&read.call, reading, writes, &new_versions, verdicts);
             unsaved_was_written(&read.call, reading, writes, verdicts);
             if let Some(t) = owed_from.filter(|_| reading.origin == Origin::Written) {
                 shows_saved_writes(&read.call, reading, writes, t, verdicts);
@@ -76,9 +78,15 @@ fn was_written(
     call: &Call,
     reading: &Reading,
     writes: &PointWrites<'_>,
+    new_versions: &NewVersions<'_>,
     verdicts: &mut Verdicts<'_>,
 ) {
     let Reading { point, version: Some(version), value, .. } = reading else { return };
+    match value.and_then(|value| new_versions.cause(point, version, value)) {
+        Some(Cause::NewUnit(_)) => return verdicts.pass(Promise::G5),
+        Some(Cause::Reseed(_) | Cause::Unrecorded) => return verdicts.excuse(Promise::G5),
+        None => {}
+    }
     let was_sent = |begun: Time| begun <= call.ended;
     let is_explained = match (writes.with_version(version), *value) {
         (_, None) => false,
@@ -88,13 +96,8 @@ fn was_written(
                 was_sent(source.write.call.begun)
                     && match source.write.answer {
                         WriteAnswer::InDoubt | WriteAnswer::Unsaved => true,
-                        // A copy may have stamped it twice, but answers with the last version. And a reseed saves
-                        // again what its survivor had only from a gateway.
-                        WriteAnswer::Saved => {
-                            let begun = source.write.call.begun;
-                            Some(version) < source.version
-                                || verdicts.conditions.may_be_given_up(begun, call.ended)
-                        }
+                        // A copy may have stamped it twice, but answers with the last version.
+                        WriteAnswer::Saved => Some(version) < source.version,
                         WriteAnswer::Refused => false,
                     }
             })

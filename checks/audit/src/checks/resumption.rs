@@ -156,13 +156,19 @@ impl<'a> Chance<'a> {
 
     /// Output stops on purpose once no majority has confirmed the settings for long enough.
     fn settings_may_have_lapsed(&self) -> bool {
-        let is_troubled = |ago: u64| {
+        let faults_of = |ago: u64| -> Vec<_> {
             let until = self.until - Duration::from_secs(ago);
             let strikes = |fault: &&Fault| fault.overlaps(until - Duration::from_secs(1), until);
-            let faults: Vec<_> = self.conditions.faults.iter().filter(strikes).collect();
-            self.parts_points_of_copies(&faults) && !self.spares_points_of_a_majority(&faults)
+            self.conditions.faults.iter().filter(strikes).collect()
         };
-        (LIMIT.as_secs()..SETTINGS_LAPSE_AFTER_S).all(is_troubled)
+        let is_troubled = |faults: &[&Fault]| {
+            self.parts_points_of_copies(faults) && !self.spares_points_of_a_majority(faults)
+        };
+        // While the point plane still has no majority, it does not matter which faults came before.
+        let is_still_so = is_troubled(&self.faults);
+        (LIMIT.as_secs()..SETTINGS_LAPSE_AFTER_S).map(faults_of).all(|faults| {
+            is_troubled(&faults) || is_still_so && !self.spares_points_of_a_majority(&faults)
+        })
     }
 
     /// A gateway that has just started has no state. Unless its holder has kept it, control must not

@@ -98,7 +98,16 @@ fn settled_reads_agree(records: &Records, index: &WriteIndex<'_>, verdicts: &mut
                 attempts.into_iter().any(|attempt| between.contains(&attempt.write.call.begun))
             };
             let agree = (&reading.version, reading.value) == (&other.version, other.value);
-            if agree || !was_written() {
+            let was_renewed = || {
+                reading.value == other.value
+                    && reading.version > other.version
+                    && verdicts.conditions.may_have_new_unit(
+                        &reading.point,
+                        other_call.begun,
+                        call.ended,
+                    )
+            };
+            if agree || !(was_written() || was_renewed()) {
                 verdicts.test(Promise::G7, call.ended, agree, || {
                     format!(
                         "{} settled on version {} at {}, but on {} at {}",

@@ -2,10 +2,12 @@
 
 mod actions;
 mod files;
+mod lapses;
 mod leases;
 mod pairs;
 mod points;
 mod reseeds;
 mod story;
 mod survivors;
+mod units;
 mod whole_logs;

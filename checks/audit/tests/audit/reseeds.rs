@@ -39,6 +39,21 @@ fn a_reseed_excuses_the_loss_of_an_earlier_write_even_at_a_copy_that_showed_it_a
 }
 
 #[test]
+fn a_reseed_may_save_an_earlier_value_again_but_only_once() {
+    let mut story = reseeded();
+    story.read("a", 5_000..5_001, &[("p", 2.0, "v5")]).read("b", 6_000..6_001, &[("p", 2.0, "v5")]);
+    story.is_excused(G5);
+    story.read("a", 7_000..7_001, &[("p", 1.0, "v6")]).breaks(&[G5]);
+}
+
+#[test]
+fn a_value_that_a_reseed_gave_up_does_not_return_over_a_later_write() {
+    let mut story = reseeded();
+    story.write(9_000..9_010, Saved, &[AFTER]);
+    story.read("a", 9_100..9_101, &[("p", 2.0, "v5")]).breaks(&[G5]);
+}
+
+#[test]
 fn lost_disks_excuse_nothing_until_the_reseed() {
     reseeded().read("a", 1_500..1_501, &[BEFORE]).settled().breaks(&[G5]);
 }

@@ -162,7 +162,10 @@ fn describe(what: &FaultKind) -> Option<(&Name, &'static str, String)> {
         FaultKind::ClockStep { node, ms } => (node, "mild", format!("clock step {ms:+} ms")),
         FaultKind::Token { survivor, .. } => (survivor, "mild", "token".into()),
         FaultKind::Rebooted(node) => (node, "mild", "rebooted".into()),
-        FaultKind::Network { .. } | FaultKind::Points(_) | FaultKind::Other(_) => return None,
+        FaultKind::Network { .. }
+        | FaultKind::Points(_)
+        | FaultKind::UnitChanged(_)
+        | FaultKind::Other(_) => return None,
     })
 }
 

@@ -1,0 +1,24 @@
+//! Output is not owed once the settings have lapsed, until the point plane has a majority again.
+
+use baton_audit::*;
+
+use crate::story::*;
+
+/// a is dead, and b and c are parted from then until 40 s. On the point plane they stay so for this much longer.
+fn owes_output(parted_at: u64, longer_ms: u64) -> bool {
+    let mut story = Story::watched(60_000);
+    story.drive("a", 1, 0..parted_at).drive("b", 2, 45_000..60_000);
+    story.fault(parted_at..60_000, FaultKind::Down("a".into()));
+    story.cut(parted_at..40_000, &["b"], &["c"]);
+    let cut = FaultKind::Cut { from: vec!["b".into()], to: vec!["c".into()] };
+    story.fault(39_000..40_000 + longer_ms, FaultKind::Points(cut.into()));
+    story.status("b", 500, State::Serving).status("c", 500, State::Serving);
+    story.verdict(Promise::G4).broken > 0
+}
+
+#[test]
+fn only_a_long_outage_whose_log_still_has_no_majority_excuses_output() {
+    assert!(!owes_output(5_000, 5_000));
+    assert!(owes_output(20_000, 5_000));
+    assert!(owes_output(5_000, 0));
+}
