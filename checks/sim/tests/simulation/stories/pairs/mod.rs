@@ -5,6 +5,7 @@ mod doses;
 mod drains;
 mod half_failures;
 mod memory;
+mod paused_writers;
 mod revisions;
 mod several_faults;
 mod successors;
