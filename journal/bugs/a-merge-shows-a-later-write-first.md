@@ -13,3 +13,5 @@ Dropping nothing would let a program that writes one point fill the survivor. On
 **Test.** `a_survivors_writes_appear_in_their_order_even_if_they_take_several_entries`, and the model `adoptions`.
 
 **Cost.** If a survivor dies halfway, the state keeps what it sent, about 1 MB, until that copy merges again.
+
+The model lost its rules `OldestFirst` and `JudgesOnce`. Both governed what a copy shows between two entries of one series, and it now shows nothing there.

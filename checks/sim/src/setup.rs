@@ -107,6 +107,8 @@ pub struct Setup {
     pub has_kettle: bool,
     /// Changes to the line's file, each a text in it and what replaces that.
     pub amendments: &'static [(&'static str, &'static str)],
+    /// A deadline in place of the file's, which a new file may be refused and a saved revision still has.
+    pub saved_action_deadline: Option<std::time::Duration>,
     /// Whether its nodes can take revisions.
     pub is_revised: bool,
     /// The seed of their edits, if those are random and of every kind.
@@ -143,6 +145,7 @@ impl Default for Setup {
             program: include_str!("tank.st"),
             has_kettle: false,
             amendments: &[],
+            saved_action_deadline: None,
             is_revised: false,
             edits: None,
             first_copies: None,
@@ -279,6 +282,9 @@ impl Setup {
     pub(crate) fn finish(&self, mut line: Line) -> Line {
         if self.is_paired {
             pair_up(&mut line);
+        }
+        if let Some(deadline) = self.saved_action_deadline {
+            line.timing.action_deadline = deadline;
         }
         let Self { takeover, catch_up_rate, display_rate, .. } = *self;
         Line { takeover, catch_up_rate, display_rate, ..line }

@@ -105,9 +105,8 @@ impl Judge {
         settled: bool,
         readings: &[(PointId, Reading)],
     ) {
-        readings.iter().for_each(|it| self.check_renewal(t, copy, it.0, &it.1));
-        let readings = readings.iter().filter(|it| !self.awaits_its_unit(it.0, &it.1));
-        let points = readings.map(|(point, reading)| audit::Reading {
+        readings.iter().for_each(|it| self.check_new_version(t, it.0, &it.1));
+        let points = readings.iter().map(|(point, reading)| audit::Reading {
             point: self.names[point].clone(),
             origin: match self.line.catalog.kind(*point) {
                 PointKind::Written => Origin::Written,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use baton_audit::{FaultKind, Time};
 use baton_control::Sample;
 use baton_line::{Command, Record, StateId, Trace};
-use baton_model::{BootId, Epoch, GatewayId, Line, Now, PointId};
+use baton_model::{BootId, Epoch, GatewayId, Line, NodeId, Now, PointId};
 use baton_points::Version;
 
 use super::calls::Exchange;
@@ -107,9 +107,17 @@ impl Judge {
         self.control.elected_at.iter().map(|(&epoch, &t)| (epoch, t))
     }
 
-    pub fn revision_prepared(&mut self, line: &std::sync::Arc<Line>) {
-        self.control.references.iter_mut().for_each(|it| it.add_revision(line));
-        self.units.note(&self.line, line);
+    /// A node is about to go to this line from the revision of that number.
+    pub fn revision_prepared(
+        &mut self,
+        t: Time,
+        node: NodeId,
+        from: u64,
+        line: &std::sync::Arc<Line>,
+    ) {
+        self.control.references.iter_mut().for_each(|it| it.add_revision(node, from, line));
+        self.control.prefix.add_revision(&self.line, line);
+        self.note_units(t, line);
     }
 
     pub fn revision_obeyed(&self, section: GatewayId) -> u64 {

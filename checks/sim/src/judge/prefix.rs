@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_control::{Route, Section, State, Step};
-use baton_model::{Line, LogPosition, PointId};
+use baton_model::{Line, LogPosition, PointId, PointKind};
 use baton_points::Notice;
 
 use crate::revising::renamed;
@@ -19,15 +19,27 @@ pub(super) struct Prefix {
     log: BTreeMap<(PointId, LogPosition), f64>,
     /// The values that may be in use out of their turn: survivors' writes, and halts.
     excused: BTreeSet<(PointId, u64)>,
+    /// What each revision's file gives each written point.
+    initial: BTreeMap<(PointId, u64), f64>,
 }
 
 impl Prefix {
     pub fn new(line: &Line) -> Self {
-        Self {
+        let mut prefix = Self {
             kept: line.keepers().map(|it| it.0).collect(),
             log: BTreeMap::new(),
             excused: BTreeSet::new(),
-        }
+            initial: BTreeMap::new(),
+        };
+        prefix.add_revision(line, line);
+        prefix
+    }
+
+    pub fn add_revision(&mut self, first: &Line, line: &Line) {
+        let written = line.catalog.ids().filter(|&it| line.catalog.kind(it) == PointKind::Written);
+        self.initial.extend(written.filter_map(|own| {
+            Some(((renamed(own, line, first)?, line.revision.number), line.catalog.initial(own)))
+        }));
     }
 
     pub fn told(&mut self, notice: &Notice) {
@@ -77,8 +89,10 @@ impl Prefix {
             let owed = last.map_or(line.catalog.initial(own), |it| line.catalog.as_used(own, it.1));
             let used = section.read(next, own).unwrap_or(f64::NAN);
             // A holder that is behind its state cannot tell an earlier file's value from a write that it lacks.
+            let earlier = || self.initial.range((point, 0)..(point, line.revision.number));
             let may_be_written = last.is_none()
-                && step.through < section.position(parent)
+                && step.through.is_some_and(|it| Some(it) < section.position(parent))
+                && earlier().any(|(_, &it)| line.catalog.as_used(own, it) == used)
                 && section.read(parent, own) == Some(used);
             if used != owed && !may_be_written && !self.excused.contains(&(point, used.to_bits())) {
                 let name = first.catalog.point(point).name;

@@ -2,14 +2,14 @@
 //! commands, and every output must be the same as its own, bit for bit.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_audit::Time;
 use baton_control::{Carry, Sample, Section, State};
 use baton_line::{StateId, Trace};
-use baton_model::{GatewayId, Line, PointId, PointKind, Renumbering, Stamp};
+use baton_model::{GatewayId, Line, NodeId, PointId, PointKind, Renumbering, Stamp};
 
 use super::prefix::Prefix;
 use crate::revising::renamed;
@@ -23,6 +23,8 @@ pub(super) struct Reference {
     gateway: GatewayId,
     /// By revision.
     sections: BTreeMap<u64, (Arc<Line>, Section)>,
+    /// From which revision to which each node has gone in one move.
+    moves: BTreeSet<(u64, u64, NodeId)>,
     /// What it has made of the steps that were obeyed, and under which revision.
     state: State,
     pub revision: u64,
@@ -44,6 +46,7 @@ impl Reference {
             state: section.blank(),
             gateway,
             sections: [(line.revision.number, (line.clone().into(), section))].into(),
+            moves: BTreeSet::new(),
             revision: line.revision.number,
             last_obeyed: None,
             has_forgotten: false,
@@ -53,32 +56,37 @@ impl Reference {
         }
     }
 
-    pub fn add_revision(&mut self, line: &Arc<Line>) {
+    pub fn add_revision(&mut self, node: NodeId, from: u64, line: &Arc<Line>) {
+        if !matches!(node, NodeId::Gateway(it) if line.section_of(it) != self.gateway) {
+            self.moves.insert((from, line.revision.number, node));
+        }
         self.sections
             .entry(line.revision.number)
             .or_insert_with(|| (line.clone(), Section::new(line, self.gateway)));
     }
 
-    /// Takes a step from a state of any revision, or from the blank one. A node carries its state through each
-    /// revision that it takes up, and may skip any. So any of those ways will do.
+    /// Takes a step from a state of any revision, or from the blank one. The state has come by moves that the holder
+    /// or the section's gateways really made. The holder may have its own or theirs, so either will do.
     fn step(&self, parent: Option<(u64, &State)>, trace: &Trace) -> State {
         let to = trace.revision.number;
-        let step = |parent: Option<(u64, &State)>| {
-            self.sections[&to].1.step(&self.carried(parent, to), &trace.step).state
-        };
-        let direct = step(parent);
-        let Some((from, state)) = parent.filter(|it| it.0 < to && direct != *trace.state) else {
-            return direct;
+        let step = |parent: &State| self.sections[&to].1.step(parent, &trace.step).state;
+        let Some((from, state)) = parent.filter(|it| it.0 < to) else {
+            return step(&self.carried(parent, to));
         };
         let mut ways = vec![(from, state.clone())];
-        for (&via, _) in self.sections.range(from + 1..to) {
+        for &(old, new, node) in &self.moves {
+            if new > to || matches!(node, NodeId::Copy(it) if it != trace.id.epoch.owner()) {
+                continue;
+            }
             for at in 0..ways.len() {
-                let way = (via, self.carried(Some((ways[at].0, &ways[at].1)), via).into_owned());
-                ways.extend((!ways.contains(&way)).then_some(way));
+                if ways[at].0 == old {
+                    let way = (new, self.carried(Some((old, &ways[at].1)), new).into_owned());
+                    ways.extend((!ways.contains(&way)).then_some(way));
+                }
             }
         }
-        let mut others = ways.iter().map(|it| step(Some((it.0, &it.1))));
-        others.find(|it| *it == *trace.state).unwrap_or(direct)
+        let ends = ways.iter().filter(|it| it.0 == to).map(|it| step(&it.1));
+        ends.max_by_key(|it| *it == *trace.state).unwrap_or_else(|| step(&self.carried(parent, to)))
     }
 
     /// Such a state, as this revision lays it out.

@@ -148,6 +148,7 @@ impl Judge {
     }
 
     pub fn scrutinise_request(&mut self, copy: CopyId, request: &Request) {
+        self.units.asked(request);
         if let (Some(scrutiny), &Request::Refresh(epoch)) = (&mut self.scrutiny, request) {
             let seen = scrutiny.copies.entry(copy).or_default();
             seen.saved_at_refresh.insert(epoch, scrutiny.saved.clone());

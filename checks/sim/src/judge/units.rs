@@ -1,67 +1,86 @@
-//! What a change of unit does to readings, of which the audit knows nothing.
+//! Tells the audit of each change of unit, and holds a value with a new version to more than the audit can see.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use baton_audit::{self as audit, Time, WriteAnswer};
+use baton_audit::{FaultKind, Time};
 use baton_model::{CopyId, Line, PointId, PointKind};
-use baton_points::{Reading, Version};
+use baton_points::{Reading, Request};
 
-use super::{CallId, Judge};
+use super::{Answer, CallId, Judge};
 use crate::revising::renamed;
 
 #[derive(Default)]
 pub(super) struct Units {
-    /// The points that have had another.
-    changed: BTreeSet<PointId>,
-    renewals: BTreeSet<(PointId, Version)>,
+    /// Each watched point's, with the last revision that had the point.
+    latest: BTreeMap<PointId, (u64, String)>,
+    /// Each revision, with each watched point whose unit it changes.
+    changes: Vec<(u64, PointId)>,
+    /// The revision by which each copy last answered a read.
+    read_by: BTreeMap<CopyId, u64>,
+    /// The bits of each value that a survivor has found in a gateway's state.
+    inherited: BTreeSet<u64>,
 }
 
 impl Units {
-    pub fn note(&mut self, first: &Line, line: &Line) {
-        let has_another = |&id: &PointId| {
-            renamed(id, first, line)
-                .is_some_and(|it| line.catalog.unit(it) != first.catalog.unit(id))
-        };
-        self.changed.extend(first.catalog.ids().filter(has_another));
+    pub fn asked(&mut self, request: &Request) {
+        if let Request::InUse(writes) = request {
+            self.inherited.extend(writes.settings.iter().map(|it| it.1.value.to_bits()));
+        }
     }
 }
 
 impl Judge {
-    /// A sensor shows nothing until its first reading in a new unit.
-    pub(super) fn awaits_its_unit(&self, point: PointId, reading: &Reading) -> bool {
-        self.units.changed.contains(&point)
-            && self.line.catalog.kind(point) != PointKind::Written
-            && reading.version.is_none()
+    /// A written point is renewed once for the whole line.
+    pub(super) fn note_units(&mut self, t: Time, line: &Line) {
+        let number = line.revision.number;
+        for point in self.watched.clone() {
+            let Some(own) = renamed(point, &self.line, line) else { continue };
+            let first = || (self.line.revision.number, self.line.catalog.unit(point).to_owned());
+            let latest = self.units.latest.entry(point).or_insert_with(first);
+            let unit = line.catalog.unit(own);
+            if latest.0 < number && std::mem::replace(latest, (number, unit.to_owned())).1 != unit {
+                self.units.changes.push((number, point));
+                if self.is_written(point) {
+                    self.record_unit(t, point);
+                }
+            }
+        }
     }
 
-    /// A renewal must show the last value before it. The audit then takes it for a write of that which got no answer.
-    pub(super) fn check_renewal(
-        &mut self,
-        t: Time,
-        copy: CopyId,
-        point: PointId,
-        reading: &Reading,
-    ) {
+    /// A copy is about to answer a read. Once it has changed over, a sensor shows nothing until its first reading in the new unit.
+    pub fn reads_by(&mut self, t: Time, copy: CopyId, revision: u64) {
+        let last = self.units.read_by.insert(copy, revision).unwrap_or(revision);
+        for (number, point) in self.units.changes.clone() {
+            if last < number && number <= revision && !self.is_written(point) {
+                self.record_unit(t, point);
+            }
+        }
+    }
+
+    /// A saved value has a later version only if it was the log's last before a renewal, or a survivor had inherited it.
+    pub(super) fn check_new_version(&mut self, t: Time, point: PointId, reading: &Reading) {
         let (Some(value), Some(version)) = (reading.value, reading.version) else { return };
-        let may_be_one = self.units.changed.contains(&point)
-            && self.line.catalog.kind(point) == PointKind::Written
-            && version.serial() == (0, 0);
-        let Some(position) = version.position().filter(|_| may_be_one) else { return };
-        let last = self.control.prefix.last_write(point, position.into());
-        if last.is_some_and(|it| it.0 == position.into())
-            || !self.units.renewals.insert((point, version))
-        {
+        let call = Some(CallId::of_value(value)).filter(|it| it.0 > 0 && self.is_written(point));
+        let saved = call.and_then(|it| self.answer(it)).and_then(Answer::saved);
+        if saved.is_none_or(|saved| version <= saved) || self.misled_since <= t {
             return;
         }
-        let point = self.names[&point].clone();
-        if last.is_none_or(|it| it.1 != value && !self.may_be_gone(CallId::of_value(it.1), t)) {
-            return self
-                .accuse(t, format!("renewal: {point} is {value} at {version}, after {last:?}"));
+        let last =
+            version.position().and_then(|it| self.control.prefix.last_write(point, it.into()));
+        let is_renewed = self.units.changes.iter().any(|it| it.1 == point)
+            && version.serial() == (0, 0)
+            && last.is_some_and(|it| it.1 == value || self.may_be_gone(CallId::of_value(it.1), t));
+        if !is_renewed && !self.units.inherited.contains(&value.to_bits()) {
+            let point = &self.names[&point];
+            self.accuse(t, format!("new version: {point} is {value} at {version}, after {last:?}"));
         }
-        self.records.push(audit::Record::Write(audit::Write {
-            call: self.call(copy, t, t),
-            points: [audit::Written { point, value, version: None }].into_iter().collect(),
-            answer: WriteAnswer::InDoubt,
-        }));
+    }
+
+    fn is_written(&self, point: PointId) -> bool {
+        self.line.catalog.kind(point) == PointKind::Written
+    }
+
+    fn record_unit(&mut self, t: Time, point: PointId) {
+        self.record_fault(t, t, FaultKind::UnitChanged(self.names[&point].clone()));
     }
 }

@@ -239,6 +239,7 @@ impl World {
         let status = replica.status(now);
         let said = if status.surviving { State::Survivor } else { state(status.standing) };
         trace!(self, Messages, Some(copy.into()), "shows {readings:?}");
+        self.note_revision_read(copy);
         self.judge.read(self.now, copy, said, settled, &readings);
 
         // The audit takes a read's state for the whole copy's, but its lease side may lag behind.

@@ -43,6 +43,13 @@ impl World {
         self.judge.revision_obeyed(self.line.section_of(gateway))
     }
 
+    pub(super) fn note_revision_read(&mut self, copy: CopyId) {
+        let thread = self.hosts[copy.index()].thread(Plane::Points);
+        if let Some(revising) = thread.and_then(|it| it.revising.as_ref()) {
+            self.judge.reads_by(self.now, copy, revising.line.revision.number);
+        }
+    }
+
     pub(super) fn line_on_disk(&self, at: usize) -> Arc<Line> {
         self.line_of(self.hosts[at].disk.revision.or(self.hosts[at].share).expect("it is no spare"))
     }
@@ -88,7 +95,7 @@ impl World {
         if !(host.faults.disk_is_stalled || host.faults.disk_is_full) {
             host.disk.revision = Some(number);
         }
-        self.judge.revision_prepared(&process.prepared);
+        self.judge.revision_prepared(self.now, host.node, old.revision.number, &process.prepared);
         let transition = Transition::between(Arc::unwrap_or_clone(old), new);
         trace!(self, Story, Some(self.hosts[at].node), "prepares {transition:?}");
         let (plane, news) = match self.hosts[at].node {

@@ -96,6 +96,33 @@ fn a_write_lifts_an_earlier_halt_whoever_is_paused_before_control_hears_of_it() 
 }
 
 #[test]
+fn a_write_lifts_an_earlier_halt_though_its_copy_or_its_leader_dies_before_control_hears_of_it() {
+    for (writer, dead) in [(B, B), (B, C), (C, B), (C, C)] {
+        let (mut story, cut) = halted_round_the_log();
+        lift_at(&mut story, writer);
+        story.kill(&[dead]);
+        assert_eq!(once_healed(story, cut), LIFTED, "{writer:?} {dead:?}");
+    }
+}
+
+#[test]
+fn a_write_that_failed_before_a_halt_does_not_lift_it_by_being_saved_afterwards() {
+    const LATE: f64 = 0.25;
+    let mut story = unsaved_halts::running();
+    story.plane = Some(Plane::Points);
+    let cut = story.part(&[A], &[B, C]);
+    story.wait(3_000);
+    let stalled = story.inject_at(&[B, C], Fault::DiskStall);
+    let answer = unsaved_halts::answer_to(&mut story, B, &[(POINT, LATE)]);
+    assert_eq!(answer, Answer::Failed(Error::NoMajority));
+    let answer = unsaved_halts::answer_to(&mut story, A, &[(POINT, HALTED)]);
+    assert_eq!(answer, Answer::Failed(Error::HaltedUnsaved));
+    story.heal(stalled);
+    story.within(3_000, |story| story.value_at(B, POINT) == Some(LATE));
+    assert_eq!(once_healed(story, cut), HALTED);
+}
+
+#[test]
 fn a_write_lifts_an_earlier_halt_though_its_gateway_is_cut_off_and_the_holder_has_restarted() {
     let (mut story, cut) = halted_round_the_log();
     let unheard = story.part(&[G1, G2], &[A, B, C]);
@@ -166,43 +193,59 @@ fn a_write_that_waits_for_its_witnesses_does_not_land_after_the_next_halt() {
 }
 
 /// The judge holds each write, whose value no other has, against each halt.
+fn storm(seed: u64) {
+    // The audit, which cannot judge chosen values, passes over this point.
+    let amendments = &[(r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['T1-RCP0002 > 0.5']")];
+    let setup = Setup { has_logic: true, recipe_points: 12, amendments, ..Setup::default() };
+    let (mut story, mut dice) = (Story::steady(setup, seed), fastrand::Rng::with_seed(seed));
+    let mut faults = Vec::new();
+    if seed.is_multiple_of(3) {
+        faults.push(story.part(&[A, G1, G2], &[B, C]));
+        story.survive(A, false);
+    }
+    for round in 1..=40 {
+        let nodes = [A, B, C, G1, G2];
+        let node = nodes[dice.usize(..4)];
+        story.plane = [None, Some(Plane::Points), Some(Plane::Lease)][dice.usize(..3)];
+        match dice.u8(..12) {
+            0..=2 => {
+                let others = nodes.into_iter().filter(|&it| it != node && dice.u8(..4) > 0);
+                faults.push(story.part(&[node], &Vec::from_iter(others)));
+            }
+            3 => story.restart(&[node]),
+            4 => pause(&mut story, &[node], dice.u64(..3_000)),
+            5..=8 if !faults.is_empty() => story.heal(faults.remove(dice.usize(..faults.len()))),
+            _ => {}
+        }
+        let value = f64::from(round) / if dice.bool() { 1.0 } else { 128.0 };
+        unsaved_halts::answer_to(&mut story, nodes[dice.usize(..3)], &[("T1-RCP0002", value)]);
+        story.wait([0, 0, 100, 1_000][dice.usize(..4)]);
+    }
+    story.heal(faults.concat());
+    story.wait(10_000);
+    let verdict = story.world.verdict();
+    assert!(verdict.violations.is_empty(), "seed {seed}: {verdict}");
+}
+
 #[test]
 fn no_storm_takes_back_a_saved_write_or_lifts_a_later_halt() {
-    over_seeds(100, |seed| {
-        // The audit, which cannot judge chosen values, passes over this point.
-        let amendments = &[(r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['T1-RCP0002 > 0.5']")];
-        let setup = Setup { has_logic: true, recipe_points: 12, amendments, ..Setup::default() };
-        let (mut story, mut dice) = (Story::steady(setup, seed), fastrand::Rng::with_seed(seed));
-        let mut faults = Vec::new();
-        if seed.is_multiple_of(3) {
-            faults.push(story.part(&[A, G1, G2], &[B, C]));
-            story.survive(A, false);
-        }
-        for round in 1..=40 {
-            let nodes = [A, B, C, G1, G2];
-            let node = nodes[dice.usize(..4)];
-            story.plane = [None, Some(Plane::Points), Some(Plane::Lease)][dice.usize(..3)];
-            match dice.u8(..12) {
-                0..=2 => {
-                    let others = nodes.into_iter().filter(|&it| it != node && dice.u8(..4) > 0);
-                    faults.push(story.part(&[node], &Vec::from_iter(others)));
-                }
-                3 => story.restart(&[node]),
-                4 => pause(&mut story, &[node], dice.u64(..3_000)),
-                5..=8 if !faults.is_empty() => {
-                    story.heal(faults.remove(dice.usize(..faults.len())))
-                }
-                _ => {}
-            }
-            let value = f64::from(round) / if dice.bool() { 1.0 } else { 128.0 };
-            unsaved_halts::answer_to(&mut story, nodes[dice.usize(..3)], &[("T1-RCP0002", value)]);
-            story.wait([0, 0, 100, 1_000][dice.usize(..4)]);
-        }
-        story.heal(faults.concat());
-        story.wait(10_000);
-        // Output is late while a gateway has no state and the log no majority, which the audit cannot see.
-        let mut verdict = story.world.verdict();
-        verdict.violations.retain(|it| !it.starts_with("G4"));
-        assert!(verdict.violations.is_empty(), "seed {seed}: {verdict}");
-    });
+    over_seeds(100, storm);
+    storm(377);
+}
+
+/// Seed 377 of that storm came to this.
+#[test]
+fn settings_that_have_lapsed_with_no_majority_at_all_stop_output_until_the_log_has_one() {
+    let mut story = unsaved_halts::running();
+    story.part(&[A], &[B, C, G1, G2]);
+    let apart = story.part(&[B], &[C]);
+    story.wait(35_000);
+    story.plane = Some(Plane::Points);
+    let no_log = story.part(&[B], &[C]);
+    story.heal(apart);
+    story.wait(5_000);
+    assert!(!unsaved_halts::runs(&mut story));
+    story.heal(no_log);
+    story.wait(5_000);
+    story.end();
 }

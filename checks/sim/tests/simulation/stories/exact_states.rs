@@ -12,6 +12,7 @@ fn two_gateways() -> Story {
 fn is_approximate_after(damage: Option<Damage>, meanwhile: impl FnOnce(&mut Story)) -> bool {
     let mut story = two_gateways();
     story.back_up(G1);
+    story.world.keep_only_last_backup(G1);
     story.part(&[A, B, G2], &[C, G1]);
     story.wait(3_000);
     meanwhile(&mut story);
@@ -29,6 +30,11 @@ fn is_approximate_after(damage: Option<Damage>, meanwhile: impl FnOnce(&mut Stor
 #[test]
 fn a_sibling_that_kept_its_majority_and_its_devices_vouches_for_a_gateway_beside_a_dead_copy() {
     assert!(!is_approximate_after(None, |_| {}));
+}
+
+#[test]
+fn it_does_not_for_one_whose_disk_is_empty() {
+    assert!(is_approximate_after(Some(Damage::Empty), |_| {}));
 }
 
 #[test]

@@ -204,9 +204,10 @@ fn a_survivors_halt_gives_way_to_a_later_write_that_is_given_as_the_majority_ret
                 story.kill(&[A]);
             }
             story.heal(cut);
-            let mut tries =
-                (0..3).map(|_| unsaved_halts::answer_to(&mut story, B, &[(point, lifted)]));
-            assert!(tries.any(|it| it.saved().is_some()));
+            let took = story.within(2_000, |story| {
+                unsaved_halts::answer_to(story, B, &[(point, lifted)]).saved().is_some()
+            });
+            assert!(took <= ms(2_000), "{point} was saved after {took:?}");
             story.wait(10_000);
             assert_eq!(story.value_at(B, point), Some(lifted), "{point} was taken back");
             story.end();

@@ -492,23 +492,42 @@ fn a_long_row_starts_though_each_motor_is_behind_another_gateway_than_the_last()
     assert_eq!(running_of_a_row(line, tank_of, 0), 30, "some stay off");
 }
 
-#[test]
-fn a_row_that_crosses_gateways_sixty_times_starts_within_the_least_deadline_that_is_accepted() {
-    let name = |at: u32| format!("T{}-K{at}", 1 + at % 2);
+fn crossing(at: u32) -> String {
+    format!("T{}-K{at}", 1 + at % 2)
+}
+
+/// Sixty such motors in a row, with the least deadline that is accepted.
+fn sixty_crossings() -> &'static [(&'static str, &'static str)] {
     let motors = with_motors(60, "interlocks = []", |at| match at {
         1 => "interlocks = []".into(),
-        _ => format!("permissives = ['{}.STATE = 1']", name(at - 1)),
+        _ => format!("permissives = ['{}.STATE = 1']", crossing(at - 1)),
     });
-    let amendments = &*[motors, &[("[[unit]]", "[timing]\naction_deadline_ms = 9400\n[[unit]]")]]
-        .concat()
-        .leak();
+    [motors, &[("[[unit]]", "[timing]\naction_deadline_ms = 9400\n[[unit]]")]].concat().leak()
+}
+
+#[test]
+fn a_row_that_crosses_gateways_sixty_times_starts_within_the_least_deadline_that_is_accepted() {
     over_seeds(4, |seed| {
-        let mut story = line(3, amendments, seed);
-        let commands = Vec::from_iter((1..=60).map(|at| name(at) + ".CMD"));
+        let mut story = line(3, sixty_crossings(), seed);
+        let commands = Vec::from_iter((1..=60).map(|at| crossing(at) + ".CMD"));
         story.save_at(B, &Vec::from_iter(commands.iter().map(|it| (it.as_str(), 1.0))));
         story.wait(12_000);
-        assert_eq!((1..=60).map(name).find(|it| !story.runs(it)), None);
+        assert_eq!((1..=60).map(crossing).find(|it| !story.runs(it)), None);
     });
+}
+
+#[test]
+fn the_end_of_such_a_row_is_visibly_taken_back_under_a_saved_revisions_shorter_deadline() {
+    let (amendments, saved_action_deadline) = (sixty_crossings(), Some(ms(5_000)));
+    let setup = Setup { has_logic: true, amendments, saved_action_deadline, ..Setup::default() };
+    let mut story = Story::steady(setup, 0);
+    story.start_each((1..=60).map(crossing));
+    story.wait(10_000);
+    assert!(story.runs(&crossing(30)) && !story.runs(&crossing(60)));
+    for name in (1..=60).map(crossing) {
+        let shown = story.value_at(B, &format!("{name}.CMD"));
+        assert_eq!(shown, Some(story.runs(&name).into()), "{name}");
+    }
 }
 
 /// A program starts Q for `GO`, unless a written point forbids that. Q needs P, which a stop of N trips.

@@ -1,6 +1,6 @@
 //! Random changes of nodes and lines, some from an old directory and most with a fault. After each, the power fails.
 //!
-//! Every kind of change is dealt to one of a few short walks, which run at once. `BATON_SEED=7` deals otherwise.
+//! Every kind of change is dealt to one of a few short walks or a long one, which run at once. `BATON_SEED=7` deals otherwise.
 
 use baton_rack::scripted::Reply;
 use fastrand::Rng;
@@ -8,6 +8,7 @@ use fastrand::Rng;
 use super::*;
 
 const STEPS: usize = 3;
+const MOST_STEPS: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Change {
@@ -21,6 +22,7 @@ enum Change {
     FreeSkid,
     PassSkid,
     StealSkid,
+    StealWithinLine,
     AddLine,
     RemoveLine,
 }
@@ -41,6 +43,8 @@ struct Walk {
     lines: Vec<Layout>,
     rng: Rng,
     hosts: std::ops::RangeFrom<u8>,
+    /// What may strike while a gateway lets a skid go.
+    partings: &'static [Fault],
 }
 
 impl Walk {
@@ -91,18 +95,23 @@ impl Walk {
     fn change_a_line(&mut self, change: Change) {
         let driven = Vec::from_iter((0..SKIDS).filter(|&it| self.writers()[it].is_some()));
         let skid = self.rng.choice(driven).unwrap();
-        let old = self.lines.iter().find(|it| it.skids.contains_key(&skid)).unwrap().clone();
-        let faults = [
-            Fault::None,
-            Fault::FrozenCopy,
-            Fault::FrozenGateway,
-            Fault::IsolatedGateway,
-            Fault::SlowRack,
-        ];
+        let mut old = self.lines.iter().find(|it| it.skids.contains_key(&skid)).unwrap().clone();
+        let newcomer = match change {
+            Change::RemoveCopy if old.copies.len() == 3 => Some(Change::AddCopy),
+            Change::StealWithinLine | Change::RemoveGateway if old.gateways.len() == 1 => {
+                Some(Change::AddGateway)
+            }
+            _ => None,
+        };
+        if let Some(addition) = newcomer {
+            old = self.edits(addition, old, skid).remove(0);
+            self.finish(&old);
+        }
+        let usual = [Fault::None, Fault::FrozenCopy, Fault::FrozenGateway];
         let lets_go =
             [Change::RemoveGateway, Change::MoveGateway, Change::FreeSkid, Change::PassSkid]
                 .contains(&change);
-        let fault = *self.rng.choice(&faults[if lets_go { 2..5 } else { 0..3 }]).unwrap();
+        let fault = *self.rng.choice(if lets_go { self.partings } else { &usual }).unwrap();
         let node = match fault {
             Fault::FrozenCopy => &self.rng.choice(&old.copies).unwrap().0,
             _ => &old.skids[&skid],
@@ -121,6 +130,10 @@ impl Walk {
                 drop(self.works.supervisor.start(&node))
             }
             _ => drop(self.works.supervisor.resume(&node)),
+        }
+        if change == Change::StealWithinLine {
+            // What was refused in one step is fair in two.
+            edits.splice(..0, self.edits(Change::FreeSkid, old.clone(), skid));
         }
         edits.iter().filter(|_| change != Change::StealSkid).for_each(|it| self.finish(it));
         if fault == Fault::IsolatedGateway {
@@ -145,10 +158,10 @@ impl Walk {
                 [&mut line.copies, &mut line.gateways].into_iter().for_each(|it| it.rotate_left(1))
             }
             Change::StealSkid => return vec![taker],
+            Change::StealWithinLine => {
+                line = line.with(skid, &line.gateways[(gateway + 1) % line.gateways.len()].0)
+            }
             _ => drop(line.skids.remove(&skid)),
-        }
-        if line.copies.len() < 3 {
-            line.copies.push((format!("c{host}"), host));
         }
         [line].into_iter().chain((change == Change::PassSkid).then_some(taker)).collect()
     }
@@ -190,6 +203,7 @@ impl Walk {
         let outcome = self.works.apply(&format!("{dir} {flags}"), new);
         let may_fail = flags == "--no-wait" || dir == "other" || !self.is_fair(new);
         assert!(outcome.is_ok() || may_fail, "{outcome:?}");
+        assert!(self.is_fair(new) || outcome.is_err(), "{outcome:?}");
         outcome.is_ok_and(|it| it.contains("runs revision"))
     }
 
@@ -262,11 +276,19 @@ fn through_random_changes_a_skid_has_one_writer_and_is_safe_without_one() {
         RemoveLine,
     ];
     rng.shuffle(&mut deck);
+    let at_the_skid = &[Fault::FrozenGateway, Fault::IsolatedGateway, Fault::SlowRack][..];
+    let mut hands =
+        Vec::from_iter(deck.chunks(STEPS).map(|it| (it.to_vec(), at_the_skid, rng.fork())));
+    rng.shuffle(&mut deck);
+    let mut long = [&[StealWithinLine, RemoveGateway], &deck[..MOST_STEPS - 2]].concat();
+    rng.shuffle(&mut long);
+    hands.push((long, &[Fault::FrozenCopy], rng));
     thread::scope(|scope| {
-        for (hand, rng) in deck.chunks(STEPS).map(|it| (it, rng.fork())) {
+        for (hand, partings, rng) in hands {
             scope.spawn(move || {
                 let lines = vec![north().with(0, "g1"), south().with(1, "g2")];
-                let mut walk = Walk { works: Works::start(&lines), lines, rng, hosts: 30.. };
+                let mut walk =
+                    Walk { works: Works::start(&lines), lines, rng, hosts: 30.., partings };
                 walk.works.copy_the_directory();
                 hand.iter().for_each(|&change| walk.step(change));
             });
