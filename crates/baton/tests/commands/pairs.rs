@@ -1,11 +1,13 @@
 //! Gateways in pairs, as an engineer handles them.
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
+use baton_admin::supervisor::Supervisor;
 use nix::sys::signal::Signal;
 use serde_json::Value;
 
-use crate::harness::{Plant, block_on, eventually, files_under, id, send};
+use crate::harness::{Plant, SMALL, Site, block_on, eventually, files_under, id, send};
 
 #[test]
 fn a_pairs_writer_gives_way_when_asked_or_stopped_and_an_alarm_stands_while_it_has_no_spare() {
@@ -38,4 +40,33 @@ fn a_pairs_writer_gives_way_when_asked_or_stopped_and_an_alarm_stands_while_it_h
     plant.site.ok("handover --to b");
     wait_for_alarm("SYS-AWAY", true);
     plant.assert_audit_is_clean();
+}
+
+#[test]
+fn a_writer_that_has_a_devices_only_connection_and_no_spare_lives_through_a_freeze() {
+    let site = Site::new();
+    site.ok(&format!("init plant {SMALL} {} --paired", site.base()));
+    let path = site.path("plant/lines/line-01/line.toml");
+    let file = fs::read_to_string(&path).unwrap();
+    assert!(file.contains("simulate = true"));
+    fs::write(path, file.replacen("simulate = true", "simulate = true\none_connection = true", 1))
+        .unwrap();
+    let supervisor = Supervisor::new(site.manifest(), &site.path("plant/output"));
+    let plant = Plant { supervisor, site };
+    for node in ["a", "b", "c", "g1-rack", "g2-rack", "g1b", "g2", "g2b"] {
+        plant.supervisor.start(&id(node)).unwrap();
+    }
+    let log = plant.process("g1b").log.as_ref().unwrap();
+    eventually(|| log.exists().then_some(()).ok_or("g1b's log".into()));
+    let wait_for_commands = || {
+        let wanted = plant.cycles("g1b").len() + 20;
+        eventually(|| (plant.cycles("g1b").len() >= wanted).then_some(()).ok_or("commands".into()))
+    };
+
+    wait_for_commands();
+    plant.freeze("g1b");
+    thread::sleep(Duration::from_millis(1_200));
+    plant.supervisor.resume(&id("g1b")).unwrap();
+    // Nobody starts it again.
+    wait_for_commands();
 }
