@@ -90,6 +90,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A survivor's writes are entries in waiting](decisions/a-survivors-writes-are-entries.md): they keep their order, keys and records, and all are saved. *Current.*
 - [History that lasts](decisions/history-that-lasts.md): a new history fetches the past before it counts, and records by most clocks. *Current.*
 - [Records are made once, and fetched](decisions/records-are-made-once-and-fetched.md): a record is rendered as its entry is applied. *Current.*
+- [History is mended point by point](decisions/history-is-mended-by-point.md)
 
 ## Control
 
@@ -123,6 +124,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Every output has an owner](decisions/every-output-has-an-owner.md): one sweep puts to rest what no logic claims, and a phase has one account of time. *Current.*
 - [Alarms keep their own time](decisions/alarms-keep-their-own-time.md). *Current.*
 - [Why a loop does not listen](decisions/why-a-loop-does-not-listen.md). *Current.*
+- [A loop says that it has left](decisions/a-loop-says-that-it-has-left.md)
+- [A change of an alarm is numbered when it is saved](decisions/an-alarm-is-numbered-when-it-is-saved.md)
 
 ## Running it
 
@@ -162,6 +165,14 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [No limit keeps a stop out](decisions/no-limit-keeps-a-stop-out.md): a stop is exempt from its token's limits, and a panic fails only its request. *Current.*
 - [What a revision keeps](decisions/what-a-revision-keeps.md): the plan runs on the holder's state, and what cannot be carried is refused. *Current.*
 - [What the fixes of 0.3.0 cost](decisions/what-the-fixes-of-0-3-cost.md). *Current.*
+- [A gateway keeps silent until it is confirmed](decisions/a-gateway-keeps-silent.md)
+- [A generation is noted in the shares](decisions/a-generation-is-noted-in-the-shares.md)
+- [A pair's safe state](decisions/a-pairs-safe-state.md)
+- [A replaced writer closes its dose](decisions/a-replaced-writer-closes-its-dose.md)
+- [A second look at four weakened promises of writes](decisions/a-second-look-at-weakened-writes.md)
+- [A value keeps its meaning](decisions/a-value-keeps-its-meaning.md)
+- [A write has witnesses](decisions/a-write-has-witnesses.md)
+- [Doubt what is not proven](decisions/doubt-what-is-not-proven.md)
 
 ## What operators see
 

@@ -34,6 +34,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A test of the console takes an old alarm for its own](a-console-test-takes-an-old-alarm-for-its-own.md)
 - [A test of the units' sandbox blames a node for glibc](a-sandbox-test-blames-a-node-for-glibc.md)
 - [A test of a migration asks two copies](a-test-of-a-migration-asks-two-copies.md)
+- [A paused history misdated a feed, and a hung disk went unreported](a-paused-history-misdates-a-feed.md)
 
 ## Saved data is lost
 
@@ -310,6 +311,16 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A returning choice opens the acid valve](a-returning-choice-opens-the-acid-valve.md)
 - [A slow written neighbour trips a pump](a-slow-written-neighbour-trips-a-pump.md)
 - [An unfinished upgrade leaves a removed pump on](an-unfinished-upgrade-leaves-a-removed-pump-on.md)
+- [A bad meter let a master undo the safe state](a-bad-meter-lets-a-master-undo-the-safe-state.md)
+- [The watch for pulses tripped pumps falsely](a-burst-of-writes-trips-a-pump-falsely.md)
+- [A far master undid a watchdog](a-far-master-undoes-a-watchdog.md)
+- [A force elsewhere let a master reopen a valve](a-force-elsewhere-lets-a-master-reopen-a-valve.md)
+- [A master dropped a move while it held](a-master-drops-a-move-while-it-holds.md)
+- [A plain restore started a program's pump](a-plain-restore-starts-a-programs-pump.md)
+- [A snapshot hides a pulsed abort](a-snapshot-hides-a-pulsed-abort.md)
+- [An abort started a stopped motor](an-abort-starts-a-stopped-motor.md)
+- [An abort's dose ended short, unsaid](an-aborts-dose-ends-short-unsaid.md)
+- [One bad reading moved an override in manual](one-bad-reading-moves-an-override-in-manual.md)
 
 ## An epoch falls, or output is late
 
@@ -397,6 +408,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A revision after a takeover blanks values](a-revision-after-a-takeover-blanks-values.md)
 - [Outgoing voters leave the line dark](outgoing-voters-leave-the-line-dark.md)
 - [A short stall darkens a rack for 15 s](a-short-stall-darkens-a-rack-for-15-s.md)
+- [A lost reset darkens a rack for good](a-lost-reset-darkens-a-rack-for-good.md)
+- [A restart and a fast clock hide a switch](a-restart-and-a-fast-clock-hide-a-switch.md)
+- [A switch hides a late stop](a-switch-hides-a-late-stop.md)
 
 ## An answer is wrong
 
@@ -593,6 +607,77 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A short freeze kills the only gateway](a-short-freeze-kills-the-only-gateway.md)
 - [OPC UA strangers hold up a client that has signed in](opc-ua-strangers-leave-no-pause.md)
 - [Interventions move the lines of a batch's record](interventions-move-a-records-lines.md)
+- [A backup guessed from a name](a-backup-guesses-from-a-name.md)
+- [A blackout repeats the end of a dose](a-blackout-repeats-the-end-of-a-dose.md)
+- [A blackout takes a burst's records](a-blackout-takes-a-bursts-records.md)
+- [A blind loop defeated its guards](a-blind-loop-defeats-its-guards.md)
+- [A blind loop's last seconds went uncounted](a-blind-loops-last-seconds-go-uncounted.md)
+- [A blind majority's write yields to a halt](a-blind-majoritys-write-yields-to-a-halt.md)
+- [A change of partners pauses a section](a-change-of-partners-pauses-a-section.md)
+- [A directory whose token was revoked got false advice](a-distant-restored-directory-is-shut-out.md)
+- [A failed removal cannot be rolled back](a-failed-removal-cannot-be-rolled-back.md)
+- [Foreign old disks outvoted the plant's own](a-foreign-old-disk-passes-for-ours.md)
+- [A drain panicked on a half-removed line](a-half-removed-line-crashes-drain.md)
+- [A halt with two limits is not saved](a-halt-with-two-limits-is-not-saved.md)
+- [A handover's record died with its copy](a-handovers-record-dies-with-its-copy.md)
+- [A healed cut erased the only true readings](a-healed-cut-erases-the-only-true-readings.md)
+- [A holder vouches for a pair that it has lost](a-holder-vouches-for-a-pair-that-it-has-lost.md)
+- [A revocation without the plant's key was undone](a-keyless-revocation-is-undone.md)
+- [A line from another directory is not asked](a-line-from-another-directory-is-not-asked.md)
+- [A locked rack passes for having no such output](a-locked-rack-passes-for-having-no-output.md)
+- [A long row across gateways expires](a-long-row-across-gateways-expires.md)
+- [A text that was mended before an upgrade blocked every revision](a-mended-watchdog-blocks-every-apply.md)
+- [A merge showed a later write first](a-merge-shows-a-later-write-first.md)
+- [A past failure hides a connection on its way](a-past-failure-hides-a-connection-on-its-way.md)
+- [A paused gateway takes back a write](a-paused-gateway-takes-back-a-write.md)
+- [A paused majority's write passes for later](a-paused-majoritys-write-passes-for-later.md)
+- [A program's writes erased a survivor's records](a-programs-writes-erase-a-survivors-records.md)
+- [A removed line is not seen safe](a-removed-line-is-not-seen-safe.md)
+- [A repeated force was made twice](a-repeated-force-is-made-twice.md)
+- [A repeated stop was recorded twice](a-repeated-stop-is-recorded-twice.md)
+- [A replaced gateway writes beside its successor](a-replaced-gateway-hears-nobody.md)
+- [A reseed dropped what its survivor drove on](a-reseed-drops-what-its-survivor-drives-on.md)
+- [A restart forgets an abandoned rack](a-restart-forgets-an-abandoned-rack.md)
+- [A resting analyser slowed a ramp](a-resting-analyser-slows-a-ramp.md)
+- [A resume repeated a dose that had run on](a-resume-repeats-a-dose-that-ran-on.md)
+- [A revision put the default in place of a typed amount](a-revision-swaps-a-typed-amount-for-the-default.md)
+- [An old directory overlooked a line](a-revocation-overlooks-an-added-line.md)
+- [A rollback of a claim undoes an earlier edit](a-rollback-of-a-claim-undoes-an-earlier-edit.md)
+- [A second lost disk hides a generation](a-second-lost-disk-hides-a-generation.md)
+- [A second stopped revision revives a value](a-second-stopped-revision-revives-a-value.md)
+- [A second survivor overwrites the first one's alarms](a-second-survivor-overwrites-the-firsts-alarms.md)
+- [A silenced horn missed a worse alarm](a-silenced-horn-misses-a-worse-alarm.md)
+- [A spare goes back a revision](a-spare-goes-back-a-revision.md)
+- [A stage ended in a hold](a-stage-ends-in-a-hold.md)
+- [A stale copy called its records complete](a-stale-copy-calls-its-records-complete.md)
+- [A start slipped ahead of a new unit](a-start-slips-ahead-of-a-new-unit.md)
+- [A starting copy backs a claimant late](a-starting-copy-backs-a-claimant-late.md)
+- [A survivor drives a revision that has been replaced](a-survivor-drives-a-forgotten-revision.md)
+- [A survivor kept the old file's values](a-survivor-keeps-the-old-files-values.md)
+- [A survivor shows half of a batch that it has missed](a-survivor-shows-half-a-batch.md)
+- [A survivor's lost write was called saved](a-survivors-lost-write-is-called-saved.md)
+- [A survivor overwrites its own changes of alarms](a-survivors-process-alarms-are-overwritten.md)
+- [A survivor's system alarms vanished](a-survivors-system-alarms-vanish.md)
+- [A survivor's write lifts no halt](a-survivors-write-lifts-no-halt.md)
+- [A survivor's write outlasts its failed sync](a-write-outlasts-its-failed-sync.md)
+- [An acknowledgement covered later failures](an-acknowledgement-covers-further-bad-sensors.md)
+- [An election drops the unsaved changes of alarms](an-election-drops-unsaved-alarms.md)
+- [An isolated gateway writes on its return](an-isolated-gateway-writes-on-its-return.md)
+- [An isolated rack blocks the next change](an-isolated-rack-blocks-the-next-change.md)
+- [The last release's command made a line forget](an-old-command-undoes-a-cession.md)
+- [An OPC UA stop waited behind its token's reads](an-opc-ua-stop-waits-behind-reads.md)
+- [An unconfirmed start is made twice](an-unconfirmed-start-is-made-twice.md)
+- [An unfinished upgrade forgets a survivor's key](an-unfinished-upgrade-forgets-a-survivors-key.md)
+- [A flood of alarms stood on until an upgrade was finished](an-unfinished-upgrade-keeps-a-flood-standing.md)
+- [An unheard gateway trusts its own map](an-unheard-gateway-trusts-its-own-map.md)
+- [An unsaved raising of an alarm is forgotten](an-unsaved-alarm-is-forgotten.md)
+- [Changes of copies outran the records](changes-of-copies-outrun-the-records.md)
+- [Dead meters blocked a removal during an upgrade](dead-meters-block-a-removal-during-an-upgrade.md)
+- [Four ways round a change of unit](four-ways-round-a-change-of-unit.md)
+- [Restarted gateways lose a state that their holder still has](restarted-gateways-lose-a-living-state.md)
+- [A node whose networks were swapped passed the check](swapped-networks-pass-the-check.md)
+- [The kettle went on unstirred or blind](the-kettle-goes-on-unstirred-or-blind.md)
+- [The last release refused a new export](the-last-release-refuses-a-new-export.md)
 
 ## Security, crashes and hangs
 
@@ -665,3 +750,6 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [No node started after a revision had reordered the nodes](reordered-copies-never-start-again.md)
 - [Writing a count of alarms killed every copy](writing-an-alarm-count-kills-every-copy.md)
 - [An old token for one line opens a later one](an-old-lines-token-opens-a-later-line.md)
+- [A rolled-back volume hides a token](a-rolled-back-volume-hides-a-token.md)
+- [A token is below an era that a gateway has forgotten](a-token-can-be-below-a-forgotten-era.md)
+- [A token leaves no trace](a-token-leaves-no-trace.md)
