@@ -678,6 +678,12 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A node whose networks were swapped passed the check](swapped-networks-pass-the-check.md)
 - [The kettle went on unstirred or blind](the-kettle-goes-on-unstirred-or-blind.md)
 - [The last release refused a new export](the-last-release-refuses-a-new-export.md)
+- [A repeat acknowledges a later trip](a-repeat-acknowledges-a-later-trip.md)
+- [A reseed hides a running batch](a-reseed-hides-a-running-batch.md)
+- [A reseed saves half of a write](a-reseed-saves-half-a-batch.md)
+- [A survivor's saved write is said to have given way](a-saved-write-is-said-to-have-given-way.md)
+- [Stops with no key push out keys](keyless-stops-push-out-keys.md)
+- [No batch starts after a reseed](no-batch-starts-after-a-reseed.md)
 
 ## Security, crashes and hangs
 

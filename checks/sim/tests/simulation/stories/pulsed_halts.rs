@@ -83,7 +83,11 @@ fn a_value_that_a_long_burst_has_pushed_out_is_not_taken_for_the_one_before_it()
 fn a_halt_that_frees_another_motor_is_saved_without_that_ones_gateway_and_a_copy() {
     let amendments = &[
         (r#"interlocks = ["T1-TE > 98"]"#, PLAIN),
-        (r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['T1-RCP0001 > 50']"),
+        (
+            "[[copy]]",
+            "[[unit]]\nname = 'U'\ngateways = ['g2']\nactuators = [{ name = 'M', safe = 0 }]
+             motors = [{ actuator = 'M', interlocks = ['T1-RCP0001 > 50'] }]\n[[copy]]",
+        ),
     ];
     let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
     story.kill(&[C, G2]);
