@@ -21,6 +21,8 @@ pub(super) struct Survivor {
     borrowed: Vec<PointId>,
     /// Our writes that only put such values back.
     restored: BTreeSet<Serial>,
+    /// Whether a reseed has found our log empty, and so gives up all that we have inherited.
+    starts_afresh: bool,
     /// The writes that would now lose to a saved one. Readers get them until they are judged, but control does not.
     beaten: BTreeSet<(PointId, Serial)>,
     /// Writes on their way to our own disk. They count only then, so that a restart does not take them back.
@@ -242,8 +244,11 @@ impl Survivor {
     }
 
     /// A reseed gives up the entries that we lack, so what we run on of them becomes our own to save.
+    /// But an empty log goes back to the configured values, since a gateway has only a part of each batch.
     pub fn restore_borrowed(&mut self, cx: &mut Context) {
-        let Some(token) = cx.token.filter(|_| !self.borrowed.is_empty()) else { return };
+        self.starts_afresh |= cx.log.status().tip.index == 0;
+        let has_any = !self.starts_afresh && !self.borrowed.is_empty();
+        let Some(token) = cx.token.filter(|_| has_any) else { return };
         self.lay(cx);
         let (inherited, Term { clients, replies, .. }) = (inherited(cx), &mut self.term);
         let unwritten = self
@@ -306,7 +311,8 @@ impl Survivor {
     }
 
     /// A majority has been asked, so the log now has whatever of those was saved.
-    pub fn note_level(&self, cx: &mut Context) {
+    pub fn note_level(&mut self, cx: &mut Context) {
+        self.starts_afresh &= cx.is_surviving();
         if !cx.is_surviving() && !cx.log.inherited().is_empty() {
             cx.log.set_inherited(cx.now, Vec::new());
         }

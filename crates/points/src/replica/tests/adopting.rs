@@ -170,3 +170,37 @@ fn a_survivors_keyed_write_is_made_once_before_an_upgrade_is_finished() {
         assert!(trio.write(A, keyed(8.0)).unwrap().is_repeat, "it was made twice");
     });
 }
+
+/// What a reseed leaves of a batch of 2s, of which only a gateway has a part. The survivor's disk had a batch of 1s.
+fn batch_after_a_reseed(has_survivor_its_disk: bool) -> [f64; 2] {
+    let mut trio = Trio::serving();
+    let [leader, other, survivor] = trio.roles();
+    trio.write(survivor, vec![(POINT, 1.0), (OTHER, 1.0)]).unwrap();
+    trio.survive(survivor);
+    let missed = trio.write(leader, vec![(POINT, 2.0), (OTHER, 2.0)]).unwrap();
+    trio.copies[survivor].is_cut_off = false;
+    for at in [leader, other].into_iter().chain((!has_survivor_its_disk).then_some(survivor)) {
+        trio.copies[at] = trio.start(at, MemoryDisk::default());
+        trio.vouch(at, Position::default());
+    }
+    trio.request(survivor, Request::Survive { number: 3, reseed: true });
+    trio.inherit(survivor, 2.0, missed);
+    trio.run(9_000);
+    assert!(trio.status(other).leader.is_some());
+    [POINT, OTHER].map(|it| trio.copies[other].replica.saved_value(it))
+}
+
+#[test]
+fn a_reseed_with_every_disk_lost_returns_to_the_configured_values() {
+    let new = Trio::serving();
+    let configured = [POINT, OTHER].map(|it| new.copies[A].replica.saved_value(it));
+    assert_eq!(batch_after_a_reseed(false), configured);
+}
+
+#[test]
+fn a_reseed_keeps_a_missed_batch_whole_or_not_at_all() {
+    let [used, other] = batch_after_a_reseed(true);
+    baton_known::still_fails("a-survivor-shows-half-a-batch", "half a batch", || {
+        assert_eq!(used, other, "half a batch");
+    });
+}
