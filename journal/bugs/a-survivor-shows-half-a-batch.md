@@ -2,7 +2,7 @@
 
 **Found by** an outside test. It is still open.
 
-**How it shows.** A copy misses a saved batch of two points, and becomes the survivor. It gives the new value of the point that control uses, as `unsaved`, and only the old one of the other. The `value` of both is the old batch, whole. But if that survivor reseeds the line, it [saves the value that it drives on](a-reseed-drops-what-its-survivor-drives-on.md), and every copy then shows half of the batch as its `value`.
+**How it shows.** A copy misses a saved batch of two points, and becomes the survivor. It gives the new value of the point that control uses, as `unsaved`, and only the old one of the other. The `value` of both is the old batch, whole.
 
 **Cause.** A gateway's state has only the points that its section uses. The rest of the batch is on no running node.
 
@@ -15,4 +15,4 @@
 
 None was built. [The guide](../../docs/points.md#a-survivor) says what such a survivor shows.
 
-**Tests.** `a_survivor_that_has_missed_a_batch_shows_it_whole_or_not_at_all` and `a_reseed_keeps_a_missed_batch_whole_or_not_at_all`.
+**Test.** `a_survivor_that_has_missed_a_batch_shows_it_whole_or_not_at_all`.

@@ -200,7 +200,7 @@ fn a_reseed_with_every_disk_lost_returns_to_the_configured_values() {
 #[test]
 fn a_reseed_keeps_a_missed_batch_whole_or_not_at_all() {
     let [used, other] = batch_after_a_reseed(true);
-    baton_known::still_fails("a-survivor-shows-half-a-batch", "half a batch", || {
+    baton_known::still_fails("a-reseed-saves-half-a-batch", "half a batch", || {
         assert_eq!(used, other, "half a batch");
     });
 }
