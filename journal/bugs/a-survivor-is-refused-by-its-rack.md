@@ -8,8 +8,8 @@
 
 **Fix.** It is mended only in part. The grant now fails and gives the remedy, which the status and the runbook also give: a person clears the device's number. A gateway that went above the number by itself would let a replaced writer do the same, so that needs a new rule and its model.
 
-Later, a token that leaves a gateway out came to [open a generation](a-token-can-be-below-a-forgotten-era.md), and [a remade line to begin above the old one](a-remade-line-is-refused-by-its-rack.md), which ends both.
+[A remade line now begins above the old one](a-remade-line-is-refused-by-its-rack.md). A generation for each token that leaves a gateway out [was tried and undone](../decisions/a-generation-is-noted-in-the-shares.md): the rack then refused the next majority instead.
 
-**Test.** `a_token_is_above_an_era_that_only_a_gateway_which_it_leaves_out_knows_of`.
+**Test.** Only the outside script shows the refusal. `a_token_orders_only_the_gateways_that_it_covers_and_the_next_majority_is_above_all` shows the epochs.
 
 **Cost.** A grant to a paired line returns 1.5 s later.

@@ -13,7 +13,7 @@ Three stories had control going on from an old state with no alarm. In each, one
 | Every copy has run throughout | Nothing |
 | No later lease quotes the partner | Nothing. A restarted voter speaks only for the leases after the first that it signs |
 | The holder and a majority saw the gateway driven within 1.6 s | Its log's last command is as young, by its own machine's clock |
-| A sibling's alibi | The gateway's disk or log has the alibi's epoch, or the copies saw it within 1.6 s. Its share [notes no later generation](a-generation-is-noted-in-the-shares.md) |
+| A sibling's alibi | The gateway's disk or log has the alibi's epoch, or the copies saw it within 1.6 s |
 | A restarted partner's age | No voter names a later lease for another life of it, as before |
 | A restarted voter's age | It no longer counts, except from a voter of protocol 14 |
 
@@ -48,5 +48,6 @@ These starts are now approximate, and were exact:
 
 ## What remains
 
-An image of a gateway's whole machine, with its share, agrees with a sibling that was falsely called isolated. So does an empty disk beside an old share, if the sibling and a whole majority were all paused with their clocks. Both are part of `an-old-share-hides-a-token`.
+An image of a gateway's disk and log agrees with a sibling that was falsely called isolated. So does an empty disk, if the sibling and a whole majority were all paused with their clocks. Both are what is left of `a-token-leaves-no-trace`.
+A note in the gateway's share caught some of these too, until [that design was undone](a-generation-is-noted-in-the-shares.md).
 `a-restart-and-a-fast-clock-hide-a-switch` stays for the partner's clock: that gateway and the voters must all have forgotten the switch.

@@ -1,7 +1,5 @@
 # Every gateway takes a floor
 
-*Which tokens open a generation, and when an epoch can fall, [have since changed](a-generation-is-noted-in-the-shares.md).*
-
 **Choice.** A starting gateway asks a majority of copies what they have promised, and obeys a majority only from the next era on, whatever its disk holds.
 Tokens stay at the top of an era that a majority has won. This replaces [the arbiter's pass](admitting-a-gateway.md), and [the seal, the fence's second copy and most generations](../bugs/an-image-can-hide-a-generation.md).
 

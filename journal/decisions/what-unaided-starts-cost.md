@@ -1,8 +1,8 @@
 # What unaided starts cost
 
-*Which tokens open a generation, and when an epoch can fall, [have since changed](a-generation-is-noted-in-the-shares.md).*
-
 **Choice.** Two limits on epochs stay, because no design has them both and starts gateways unaided. The alarm for an old state is back for a gateway that has rebooted.
+
+*A later attempt to remove both [was undone](a-generation-is-noted-in-the-shares.md).*
 
 ## The problem
 

@@ -53,7 +53,7 @@ fn main() -> ExitCode {
         check("token-four-gateways", Tokens { gateways: 4, tokens: 1, requests: 1, ..TOKENS }),
         check(
             "eras-two-gateways",
-            Eras { gateways: 2, eras: 1, tokens: 1, restarts: AtMost(1), ..Eras::BASE },
+            Eras { gateways: 2, tokens: 1, restarts: AtMost(1), ..Eras::BASE },
         ),
         check(
             "eras-reseeds",

@@ -1,11 +1,9 @@
 //! Eras: how a majority outranks a token of which it has never heard, at a gateway that has forgotten it.
 //!
-//! A token for gateways that are all at work sits at the top of an era that a majority has won. Any other opens a
-//! generation, which the arbiter notes in the hosts' shares. Every gateway that starts takes a floor: the era after
-//! that note, and after all that a majority of voters has promised.
-//!
-//! There is no time here: an epoch that was elected may command a gateway at any later moment, and a token needs no
-//! co-signature. Both only give the adversary more. The [`token`](crate::token) model has the co-signatures, and so G2.
+//! A token sits at the top of an era that a majority has won. Every gateway that starts takes a floor: the era after
+//! all that a majority of voters has promised. There is no time here: an epoch that was elected may command a
+//! gateway at any later moment, and a token needs no co-signature. Both only give the adversary more. The
+//! [`token`](crate::token) model has the co-signatures, and so G2.
 //!
 //! An election is one step at a majority. Tenures make it so, and the [`lease`](crate::lease) model has them. All of a
 //! majority's rounds in one era are one epoch. Nobody reminds a starting gateway of anything.
@@ -47,9 +45,11 @@ pub struct Eras {
 /// Where epochs can fall, whatever the design.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Limit {
-    /// A majority's falls if a gateway's disk and its share both lack a generation, of which that majority has not heard.
-    OldShare,
-    /// If the arbiter has lost its records and the note, and a gateway its disk, a token or a reseed can be below the last one.
+    /// A token's falls at a gateway whose disk lacks its last era, if nobody who takes part knows that era.
+    ForgottenEra,
+    /// If nobody knows any era, the token opens a generation. A majority's epoch falls if a disk is lost before the majority hears of it.
+    HiddenGeneration,
+    /// If the arbiter has lost its records too, a token or a reseed can be below the last one.
     LostRecords,
     /// Any epoch falls if a running gateway's memory goes back.
     MemorySnapshot,
@@ -70,26 +70,28 @@ pub enum Rule {
     TokenNamesLife,
     /// It takes its era from fences, and not from what its survivor alone has promised.
     WonEra,
-    /// It opens no generation if it covers every gateway, and each has been driven since it started.
+    /// It opens no generation while an era is known.
     TokenStaysInEra,
-    /// It opens one if a gateway has not, since a fence from a disk may be old.
-    UndrivenOpensGeneration,
-    /// It opens one if it leaves a gateway out.
-    LeftOutOpensGeneration,
-    /// The arbiter notes that generation in the shares, and a starting gateway's floor is above it.
-    GenerationIsNoted,
-    /// A token is above the arbiter's last, unless no gateway has reached that one's generation.
+    /// It is above the arbiter's last, unless a driven gateway has not reached that one's generation.
     ArbiterRemembers,
+    /// A fence from a disk does not show that.
+    OnlyTheDrivenDisprove,
     /// It is above the fence of each of its gateways.
     HighestFence,
-    /// A gateway saves a token before it co-signs.
+    /// It opens a generation if none of them has a fence.
+    BlankOpensGeneration,
+    /// A gateway saves each new era, though no majority's command waits for that.
+    EraIsSaved,
+    /// It saves a token before it co-signs.
     SyncBeforeCosigning,
     /// A gateway's word to a starting copy bars the later eras that this copy may have backed.
     WordBarsFence,
-    /// That word counts only from a gateway that has been driven since its start.
+    /// That word is enough only from a gateway that has obeyed a majority since its start. After a token, the ceiling counts too.
     WordOfTheDriven,
     /// A fence that opens an era expires, so none outlasts the silence of a copy that is reseeded. This rests on clocks.
     FenceExpires,
+    /// Copies that are reseeded take the start of a new generation as promised.
+    ReseedOpensGeneration,
     /// A claimant draws an epoch that the gateways which it hears will obey.
     ClaimMeetsFloor,
 }
@@ -123,8 +125,8 @@ pub enum Step {
     ArbiterForgets,
     /// A gateway accepts a survivor's command.
     ObeySurvivor { gateway: usize, token: usize },
-    /// It restarts. An old disk is from the line's first era, and an old share has no note.
-    Restart { gateway: usize, disk: Disks, has_old_share: bool },
+    /// It restarts. An old disk is from the line's first era.
+    Restart { gateway: usize, disk: Disks },
     /// It goes on running, from its memory as it was in that era.
     Resume { gateway: usize },
     /// Copies restart, and lose their ceilings or not.
@@ -159,8 +161,6 @@ pub struct State {
     tokens: [Option<Token>; TOKENS],
     /// The last token in the arbiter's records.
     recorded: Option<Token>,
-    /// The floor that the present shares give.
-    noted: u8,
     restarts: Budget,
     outages: Budget,
 }
@@ -185,13 +185,13 @@ struct Gateway {
     honours: Set,
     /// The highest epoch accepted in any life.
     obeyed: Epoch,
-    /// Whether it has obeyed nobody since it started.
-    is_undriven: bool,
+    /// Whether it has lost its last era, or not saved it in time, and has obeyed no majority since.
+    lacks_era: bool,
 }
 
 const ABOVE: &str = "a majority drives a gateway above a token that it has forgotten";
 const LAST_TOKEN: &str = "the last token's survivor drives";
-const OPENS: &str = "a token opens a generation";
+const BLANK: &str = "a token opens a generation";
 const LEFT_OUT: &str = "a token is above a new era at a gateway that it leaves out";
 const FORGOTTEN: &str = "a token is above an epoch that its gateway has forgotten";
 const STAND_IN: &str = "a copy learns from the gateways";
@@ -280,12 +280,11 @@ impl Eras {
         let needed = if self.keeps(Rule::MajorityOfVoters) { MAJORITY } else { 1 };
         require(gateway.heard.is_none_or(|heard| heard.len() >= needed))?;
         require(gateway.backed? >= gateway.floor)?;
-        let has_forgotten = gateway.fence() < gateway.obeyed;
         Self::fence(gateway)?;
         seen.check(Guarantee::EpochsNeverFall, gateway.fence() >= gateway.obeyed);
-        seen.reach(ABOVE, gateway.obeyed.place > 0 && has_forgotten);
+        seen.reach(ABOVE, gateway.obeyed.place > 0 && gateway.lacks_era);
         gateway.obeyed = gateway.obeyed.max(gateway.fence());
-        (gateway.heard, gateway.floor, gateway.is_undriven) = (None, 0, false);
+        (gateway.heard, gateway.floor, gateway.lacks_era) = (None, 0, false);
         Some(())
     }
 
@@ -297,8 +296,9 @@ impl Eras {
         seen: &mut Observer,
     ) -> Option<()> {
         require(epoch >= gateway.fence())?;
-        seen.check(Guarantee::EpochsNeverFall, epoch >= gateway.obeyed);
-        gateway.is_undriven = false;
+        let is_the_price = gateway.lacks_era && epoch.home() < gateway.obeyed.home();
+        let is_excused = is_the_price && self.stays_within(Limit::ForgottenEra);
+        seen.check(Guarantee::EpochsNeverFall, epoch >= gateway.obeyed || is_excused);
         (gateway.fence, gateway.obeyed) = (Some(epoch), gateway.obeyed.max(epoch));
         if self.keeps(Rule::SyncBeforeCosigning) {
             gateway.disk = gateway.fence;
@@ -312,25 +312,23 @@ impl Eras {
         let promised = state.promised.into_iter().max()?.filter(|_| !self.keeps(Rule::WonEra));
         let fences = covered.iter().filter_map(|gateway| state.gateways[gateway].fence);
         let fences = fences.take(if self.keeps(Rule::HighestFence) { GATEWAYS } else { 1 });
-        let known = fences.chain(promised.map(Epoch::of_majority)).max().unwrap_or_default();
+        let guess = Some(0).filter(|_| !self.keeps(Rule::BlankOpensGeneration));
+        let known = fences.chain(promised.or(guess).map(Epoch::of_majority)).max();
         let recorded = state.recorded.filter(|_| self.keeps(Rule::ArbiterRemembers));
         let counted = recorded.map_or(0, |token| token.number);
-        let number = counted.max(known.generation()) + 1;
-        let opens = covered.iter().any(|it| state.gateways[it].is_undriven)
-            && self.keeps(Rule::UndrivenOpensGeneration)
-            || covered.len() < self.gateways && self.keeps(Rule::LeftOutOpensGeneration)
-            || !self.keeps(Rule::TokenStaysInEra);
-        let epoch = if opens {
-            Epoch { era: number * GENERATION - 1, place: 1 }
-        } else {
-            let used = recorded.filter(|it| it.epoch.generation() <= known.generation());
-            let last = used.map_or(known, |token| token.epoch.max(known));
-            Epoch { era: last.home(), place: last.place + 1 }
+        let number = counted.max(known.unwrap_or_default().generation()) + 1;
+        let epoch = match known.filter(|_| self.keeps(Rule::TokenStaysInEra)) {
+            Some(known) => {
+                let is_driven = covered.iter().any(|it| state.gateways[it].heard.is_none())
+                    || !self.keeps(Rule::OnlyTheDrivenDisprove);
+                let used =
+                    recorded.filter(|it| !is_driven || it.epoch.generation() <= known.generation());
+                let last = used.map_or(known, |token| token.epoch.max(known));
+                Epoch { era: last.home(), place: last.place + 1 }
+            }
+            None => Epoch { era: number * GENERATION - 1, place: 1 },
         };
-        if opens && self.keeps(Rule::GenerationIsNoted) {
-            state.noted = state.noted.max(epoch.home() + 1);
-        }
-        seen.reach(OPENS, opens);
+        seen.reach(BLANK, known.is_none());
         self.check_token(state, covered, epoch, seen);
         state.tokens[slot] = Some(Token { epoch, number });
         state.recorded = state.tokens[slot];
@@ -338,44 +336,49 @@ impl Eras {
         Some(())
     }
 
-    /// A token is above all that any gateway has obeyed, even one that it leaves out or that has forgotten.
+    /// A token is above all that any gateway has obeyed, even one that it leaves out or that has forgotten. The only
+    /// excuse is an era that nobody who takes part knows, while some gateway shows an earlier one.
     fn check_token(&self, state: &State, covered: Set, epoch: Epoch, seen: &mut Observer) {
+        let named = || covered.iter().map(|it| state.gateways[it]);
+        let shown = named().filter_map(|it| it.fence).max();
+        let looks_unused = |token: &Epoch| {
+            named().any(|it| it.heard.is_none() && it.fence().generation() < token.generation())
+        };
+        let recorded = state.recorded.map(|it| it.epoch).filter(|it| !looks_unused(it));
         for (index, gateway) in state.gateways[..self.gateways].iter().enumerate() {
-            seen.check(Guarantee::TokenIsAboveAll, epoch > gateway.obeyed);
-            seen.reach(LEFT_OUT, !covered.contains(index) && gateway.obeyed.home() > 0);
-            seen.reach(FORGOTTEN, covered.contains(index) && gateway.fence() < gateway.obeyed);
+            let era = Some(gateway.obeyed.home());
+            let is_hidden = shown.is_some() && shown.max(recorded).map(Epoch::home) < era;
+            if !is_hidden || !self.stays_within(Limit::ForgottenEra) {
+                seen.check(Guarantee::TokenIsAboveAll, epoch > gateway.obeyed);
+                seen.reach(LEFT_OUT, !covered.contains(index) && era > Some(0));
+                seen.reach(FORGOTTEN, covered.contains(index) && gateway.fence() < gateway.obeyed);
+            }
         }
     }
 
-    fn restart(
-        &self,
-        state: &mut State,
-        gateway: usize,
-        disk: Disks,
-        has_old_share: bool,
-    ) -> Option<()> {
+    fn restart(&self, state: &mut State, gateway: usize, disk: Disks) -> Option<()> {
         state.restarts.spend()?;
         let last = state.gateways[gateway];
-        let is_excused = self.stays_within(Limit::OldShare) && self.keeps(Rule::TokenStaysInEra);
+        let is_excused =
+            self.stays_within(Limit::HiddenGeneration) && self.keeps(Rule::TokenStaysInEra);
+        require(disk == Disks::Kept || !is_excused || state.has_heard_of(last.obeyed))?;
         let fence = match disk {
             Disks::Kept => last.disk,
             Disks::Lost => None,
             Disks::Old => Some(Epoch::default()),
         };
-        let is_forgotten = has_old_share && fence < Some(last.obeyed);
-        let is_unsynced = disk == Disks::Kept && !self.keeps(Rule::SyncBeforeCosigning);
-        require(!is_excused || !is_forgotten || is_unsynced || state.has_heard_of(last.obeyed))?;
+        // A gateway that never saves an era cannot plead that its sync was late.
+        let had = if self.keeps(Rule::EraIsSaved) { Some(last.obeyed) } else { last.disk };
         let mut next = Gateway {
             fence,
             disk: fence,
             heard: Some(Set::default()),
             obeyed: last.obeyed,
-            floor: if has_old_share { 0 } else { state.noted },
-            is_undriven: true,
+            lacks_era: last.lacks_era || fence.map(Epoch::home) < had.map(Epoch::home),
             ..Gateway::default()
         };
         if !self.keeps(Rule::AnswerNamesLife) && last.heard.is_some() {
-            (next.heard, next.floor) = (last.heard, last.floor.max(next.floor));
+            (next.heard, next.floor) = (last.heard, last.floor);
         }
         if !self.keeps(Rule::TokenNamesLife) {
             next.honours = last.honours;
@@ -416,13 +419,15 @@ impl Eras {
                 if self.keeps(Rule::FenceExpires) {
                     gateways.iter_mut().for_each(|it| it.backed = None);
                 }
-                Some(token.number * GENERATION)
+                let opens = self.keeps(Rule::ReseedOpensGeneration);
+                Some(if opens { token.number * GENERATION } else { token.epoch.for_majority() })
             }
         }
     }
 
     fn word_of(&self, gateway: &mut Gateway) -> Option<u8> {
-        require(!gateway.is_undriven || !self.keeps(Rule::WordOfTheDriven))?;
+        let has_obeyed = gateway.fence().place > 0 && !self.keeps(Rule::WordOfTheDriven);
+        require(gateway.heard.is_none() || has_obeyed)?;
         let era = gateway.fence().home();
         if self.keeps(Rule::WordBarsFence) {
             gateway.backed.take_if(|backed| *backed > era);
@@ -468,7 +473,6 @@ impl Specification for Eras {
             ceiling: Some(0),
             tokens: [None; TOKENS],
             recorded: None,
-            noted: 0,
             restarts: self.restarts,
             outages: self.outages,
         }
@@ -488,17 +492,11 @@ impl Specification for Eras {
             steps.extend(sources.map(|from| Step::Learn { voter, from }));
         }
         for gateway in 0..self.gateways {
-            steps.push(Step::Sync { gateway });
+            steps.extend(self.keeps(Rule::EraIsSaved).then_some(Step::Sync { gateway }));
             steps.extend(
                 (!self.stays_within(Limit::MemorySnapshot)).then_some(Step::Resume { gateway }),
             );
-            for has_old_share in [false, true] {
-                steps.extend(self.disks.cases().map(|disk| Step::Restart {
-                    gateway,
-                    disk,
-                    has_old_share,
-                }));
-            }
+            steps.extend(self.disks.cases().map(|disk| Step::Restart { gateway, disk }));
             steps.extend((0..self.tokens).map(|token| Step::ObeySurvivor { gateway, token }));
             for voter in 0..VOTERS {
                 steps.push(Step::Ask { gateway, voter });
@@ -515,10 +513,7 @@ impl Specification for Eras {
             Step::FailedClaim { voter } => *state.promised[voter].as_mut()? += 1,
             Step::Elect { absent, era, gateway } => {
                 // Nobody draws an epoch in a generation that has not been opened.
-                let opened = state
-                    .gateways
-                    .iter()
-                    .map(|it| it.fence().generation().max(it.floor / GENERATION));
+                let opened = state.gateways.iter().map(|it| it.fence().generation());
                 let promised = state.promised.iter().flatten().map(|era| era / GENERATION);
                 require(era / GENERATION <= opened.chain(promised).max()?)?;
                 Self::elect(state, absent, era, gateway)?;
@@ -536,9 +531,7 @@ impl Specification for Eras {
                 self.obey_survivor(&mut state.gateways[gateway], state.tokens[token]?.epoch, seen)?;
                 seen.reach(LAST_TOKEN, token + 1 == self.tokens);
             }
-            Step::Restart { gateway, disk, has_old_share } => {
-                self.restart(state, gateway, disk, has_old_share)?
-            }
+            Step::Restart { gateway, disk } => self.restart(state, gateway, disk)?,
             Step::Resume { gateway } => state.gateways[gateway].fence = Some(Epoch::default()),
             Step::Outage { voters, is_lost } => self.outage(state, voters, is_lost)?,
             Step::Learn { voter, from } => {
@@ -582,7 +575,7 @@ impl Specification for Eras {
         let wanted = [
             (LAST_TOKEN, true),
             (ABOVE, is_damaged),
-            (OPENS, true),
+            (BLANK, is_damaged),
             (LEFT_OUT, self.gateways > 1),
             (FORGOTTEN, is_damaged),
             (STAND_IN, self.outages.allows_any()),

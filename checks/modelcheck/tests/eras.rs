@@ -7,6 +7,8 @@ use baton_modelcheck::eras::{Eras, Limit, Rule};
 use baton_modelcheck::{Disks, Guarantee};
 
 const LONE: Eras = Eras::BASE;
+const SOUND: Eras = Eras { disks: Disks::Kept, ..LONE };
+const LONE_AND_HIDDEN: Eras = Eras { beyond: Some(Limit::HiddenGeneration), ..LONE };
 const TWO: Eras = Eras { gateways: 2, eras: 1, tokens: 1, restarts: AtMost(1), ..LONE };
 const OUTAGES: Eras = Eras { tokens: 1, restarts: AtMost(2), outages: AtMost(1), ..LONE };
 const RESEEDS: Eras =
@@ -14,8 +16,13 @@ const RESEEDS: Eras =
 const ONE_RESEED: Eras = Eras { eras: 3, tokens: 1, outages: AtMost(1), ..RESEEDS };
 
 #[test]
-fn a_lone_gateway_on_any_disk_is_driven_by_any_majority_and_no_epoch_falls() {
+fn a_lone_gateway_on_any_disk_is_driven_by_any_majority_and_no_majoritys_epoch_falls() {
     common::holds(LONE);
+}
+
+#[test]
+fn no_epoch_falls_at_either_of_two_gateways_though_a_token_leaves_one_out() {
+    common::holds(TWO);
 }
 
 #[test]
@@ -38,8 +45,19 @@ fn falls_beyond(limit: Limit, model: Eras) {
 }
 
 #[test]
-fn limit_an_epoch_falls_if_a_gateways_share_has_lost_a_generation_together_with_its_disk() {
-    falls_beyond(Limit::OldShare, LONE);
+fn limit_a_tokens_epoch_falls_if_nobody_remembers_the_gateways_last_era() {
+    falls_beyond(Limit::ForgottenEra, LONE);
+}
+
+#[test]
+fn limit_a_token_is_below_an_era_that_only_a_gateway_which_it_leaves_out_knows() {
+    let model = Eras { restarts: AtMost(0), beyond: Some(Limit::ForgottenEra), ..TWO };
+    common::breaks(Guarantee::TokenIsAboveAll, model);
+}
+
+#[test]
+fn limit_a_second_lost_disk_hides_a_token_that_opened_a_generation() {
+    falls_beyond(Limit::HiddenGeneration, LONE);
 }
 
 #[test]
@@ -64,12 +82,13 @@ common::each_rule_is_needed! {
     without_the_arbiters_records: ArbiterRemembers keeps EpochsNeverFall in LONE;
     without_the_records_of_another_gateways_token: ArbiterRemembers keeps TokenIsAboveAll in Eras { tokens: 2, ..TWO };
     without_the_highest_of_its_gateways_fences: HighestFence keeps TokenIsAboveAll in TWO;
-    without_a_generation_for_undriven_gateways: UndrivenOpensGeneration keeps EpochsNeverFall in LONE;
-    without_a_generation_when_one_is_left_out: LeftOutOpensGeneration keeps TokenIsAboveAll in TWO;
-    without_a_note_in_the_shares: GenerationIsNoted keeps EpochsNeverFall in LONE;
-    without_a_sync_before_cosigning: SyncBeforeCosigning keeps EpochsNeverFall in Eras { disks: Disks::Kept, ..LONE };
+    without_a_generation_for_blank_gateways: BlankOpensGeneration keeps TokenIsAboveAll in LONE;
+    without_doubting_a_low_fence_from_a_disk: OnlyTheDrivenDisprove keeps TokenIsAboveAll in LONE_AND_HIDDEN;
+    without_saving_each_era: EraIsSaved keeps EpochsNeverFall in SOUND;
+    without_a_sync_before_cosigning: SyncBeforeCosigning keeps EpochsNeverFall in LONE;
     without_barring_a_forgotten_claims_fence: WordBarsFence keeps EpochsNeverFall in OUTAGES;
-    without_a_command_before_the_word: WordOfTheDriven keeps EpochsNeverFall in OUTAGES;
+    without_a_majoritys_command_before_the_word: WordOfTheDriven keeps EpochsNeverFall in OUTAGES;
+    without_a_generation_at_a_reseed: ReseedOpensGeneration keeps EpochsNeverFall in ONE_RESEED;
     without_a_fence_that_expires: FenceExpires keeps EpochsNeverFall in Eras { disks: Disks::Lost, ..RESEEDS };
     without_a_claim_that_meets_the_floor: ClaimMeetsFloor keeps OutputReturns in LONE;
 }

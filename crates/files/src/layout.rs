@@ -10,7 +10,7 @@
 //! lines/LINE/public-keys.toml
 //! lines/LINE/api-tokens.toml
 //! lines/LINE/revision           the newest that was applied, as the plant's key signed it
-//! lines/LINE/floor              an epoch above which its gateways start, if a token has needed one
+//! lines/LINE/floor              an epoch above which its gateways start, if it was made from a backup
 //! lines/LINE/NODE/node.key      secret; only that node's host needs this directory
 //! lines/LINE/NODE/tls.pem       secret; a copy's key and certificate, if it speaks TLS
 //! lines/LINE/NODE/changes/      a copy's record of who changed what

@@ -3,8 +3,6 @@
 //! Its disk may have forgotten a token of which no majority has heard. But a token sits at the top of an era that a
 //! majority has won, and any two majorities share a voter. So the era after all that a majority has promised is above
 //! everything that an earlier life obeyed. Its start is the gateway's *floor*.
-//!
-//! A token that cannot be sure of its era opens a generation instead. The arbiter notes that in the gateway's share.
 
 use baton_model::{BootId, Copies, CopyId, Epoch, GatewayId, Gateways, Stamp};
 use serde::{Deserialize, Serialize};

@@ -344,6 +344,11 @@ impl Report {
         self.start == Start::Driven
     }
 
+    /// Whether no earlier life can have obeyed a later epoch than its fence. A token shows no such thing.
+    pub(crate) fn has_met_its_floor(&self) -> bool {
+        self.has_obeyed() && self.floor == Some(Epoch::NONE)
+    }
+
     /// Whether its network loses and delays next to nothing.
     pub fn is_quiet(&self, cycle: Duration) -> bool {
         figures::is_quiet(self.response_timeout, cycle)

@@ -39,9 +39,8 @@ pub struct Petition {
     pub stamps: Vec<(GatewayId, Stamp)>,
     /// The highest fence that it has heard. Unlike a promise, that is in an era which a majority has won.
     pub fence: Epoch,
-    /// Whether each gateway that it hears has been driven since it started. If not, a fence rests on a disk.
-    #[serde(rename = "is_any_driven")]
-    pub are_driven: bool,
+    /// Whether any gateway that it hears has been driven since it started. If not, the fence rests on their disks.
+    pub is_any_driven: bool,
     /// Every gateway that it knows of, heard or not.
     pub gateways: baton_model::Gateways,
     /// The lowest [number of voters](baton_model::Voters::number) that it or one of those gateways knows.
@@ -61,13 +60,13 @@ impl Petition {
     /// physically isolated.
     pub fn terms(&self, tally: Tally, duration: Duration, reseed: bool) -> Option<Terms> {
         let number = tally.number.max(self.generation()).checked_add(1)?;
-        // Only the gateway itself knows what it has obeyed, and only once it has been driven above what it may have lost.
-        let is_named = |gateway| self.stamps.iter().any(|&(named, _)| named == gateway);
-        let is_era_known = self.are_driven && self.gateways.iter().all(is_named);
-        // A generation that none of them has reached was opened by a token that nobody used.
-        let is_unused = tally.epoch.generation() > self.fence.generation();
-        let last = if is_unused { self.fence } else { self.fence.max(tally.epoch) };
-        let in_era = last.next_token_for(self.survivor).filter(|_| is_era_known);
+        // With no fence at all there is no era to stay in, and any would be a guess.
+        let fence = Some(self.fence).filter(|&fence| fence > Epoch::NONE);
+        // A generation that a driven gateway has not reached was opened by a token that nobody used, and no majority
+        // would be above it. A fence from a disk shows no such thing, since that may be an image.
+        let is_unused = self.is_any_driven && tally.epoch.generation() > self.fence.generation();
+        let last = (!is_unused).then_some(tally.epoch);
+        let in_era = fence.and(fence.max(last)).and_then(|it| it.next_token_for(self.survivor));
         (number <= Epoch::LAST_GENERATION).then(|| Terms {
             line: self.line.clone(),
             number,
@@ -138,14 +137,9 @@ pub struct Token {
 }
 
 impl Token {
-    /// Whether it is genuine, given a function that checks the arbiter's signature.
-    pub fn is_signed(&self, verify: impl FnOnce(&[u8], Signature) -> bool) -> bool {
-        verify(&self.terms.text(), self.signature)
-    }
-
     /// The checks that the survivor and each gateway both make.
     pub(crate) fn authenticate(&self, line: &str, notary: &dyn Notary) -> Result<(), TokenError> {
-        if !self.is_signed(|text, by| notary.verify(Signer::Arbiter, text, &by)) {
+        if !notary.verify(Signer::Arbiter, &self.terms.text(), &self.signature) {
             return Err(TokenError::Forged);
         }
         if self.terms.line != line {

@@ -86,6 +86,8 @@ pub(crate) struct Judge {
     damaged: BTreeMap<NodeId, Damage>,
     /// Those of them that are old, as every gateway's disk shows. They excuse no more than lost ones.
     known_old: BTreeSet<NodeId>,
+    /// The last token that opened a generation, until a majority is obeyed above it.
+    unheard_generation: Option<Epoch>,
     /// From when on a saved write may rightly be gone.
     beyond_assumptions: Option<Time>,
     /// From when on an old disk may have passed for a sound one, or the disks that knew of a token are lost.
@@ -124,6 +126,7 @@ impl Judge {
             left_out: BTreeSet::new(),
             damaged: BTreeMap::new(),
             known_old: BTreeSet::new(),
+            unheard_generation: None,
             beyond_assumptions: None,
             misled_since: Time::NEVER,
             given_up: Vec::new(),
@@ -226,6 +229,9 @@ impl Judge {
             reseed: terms.reseed,
         };
         self.record_fault(t, t + terms.duration, token);
+        if terms.epoch.opens_generation() {
+            self.unheard_generation = Some(terms.epoch);
+        }
         if terms.reseed {
             self.reseeds_until = self.reseeds_until.max(t + terms.duration);
             self.give_up_writes(t);
@@ -279,7 +285,8 @@ impl Judge {
         self.damaged.get(&node).copied()
     }
 
-    /// The guarantees allow for a minority of the copies' disks, and one gateway's.
+    /// The guarantees allow for a minority of the copies' disks, and one gateway's. They allow for no gateway's
+    /// between a token that opens a generation and a majority's next command.
     pub fn may_damage(&self, node: NodeId) -> bool {
         let is_copy = |node: &NodeId| matches!(node, NodeId::Copy(_));
         let others = self.damaged.keys().filter(|&n| *n != node && is_copy(n) == is_copy(&node));
@@ -290,7 +297,7 @@ impl Judge {
         } else {
             1
         };
-        others.count() < most
+        others.count() < most && (is_copy(&node) || self.unheard_generation.is_none())
     }
 
     pub fn is_beyond_assumptions(&self) -> bool {

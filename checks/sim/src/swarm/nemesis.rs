@@ -176,6 +176,9 @@ impl Nemesis {
         if !world.line.roster().gateway_ids().all(|g| is_named(g) || Some(g) == self.dead_gateway) {
             return;
         }
+        if world.forgets_an_era(&terms) {
+            return;
+        }
         let token = match self.dice.between(0, 15) {
             0 => terms.sign(|text| HashNotary(Signer::Node(copy.into())).sign(text)),
             1 => {

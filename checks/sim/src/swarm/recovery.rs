@@ -188,8 +188,15 @@ fn reseed_terms(world: &mut World, copies: &[CopyId]) -> Option<Terms> {
     terms.filter(|terms| terms.stamps.len() == world.line.gateways.len())
 }
 
+/// Whether only a token below a forgotten era would restart the line. The guarantees end there, and so does the run.
+pub(super) fn awaits_a_token_below_an_era(world: &mut World) -> bool {
+    let copies = Vec::from_iter(world.roster().copy_ids());
+    world.judge.is_beyond_assumptions()
+        && reseed_terms(world, &copies).is_some_and(|terms| world.forgets_an_era(&terms))
+}
+
 fn reseed(world: &mut World, copies: &[CopyId]) -> bool {
-    let Some(terms) = reseed_terms(world, copies) else {
+    let Some(terms) = reseed_terms(world, copies).filter(|it| !world.forgets_an_era(it)) else {
         return false;
     };
     let token = world.grant(terms);

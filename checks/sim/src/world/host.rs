@@ -28,8 +28,6 @@ pub(super) struct Host {
     pub field: Option<Field>,
     /// The last epoch in a gateway's log, if a story has it keep one from life to life.
     pub logged: Option<Epoch>,
-    /// The last generation that the arbiter has noted in its share.
-    pub noted: Epoch,
     pub action_log: ActionLog,
     /// By a gateway's log: when the safe state is due, if a life has begun or it has come since the last command.
     pub safe_at: Option<Time>,
@@ -90,7 +88,6 @@ impl Host {
             disk: DataDir::new(line, node),
             field,
             logged: None,
-            noted: Epoch::NONE,
             action_log: ActionLog::default(),
             safe_at: None,
             commanded: Default::default(),
@@ -121,7 +118,6 @@ impl Host {
                 field.reconnect();
                 let outputs = &field.devices.outputs;
                 let mut gateway = Gateway::new(line.clone(), me, boot, epoch, outputs, notary, now);
-                gateway.handle_noted(self.noted);
                 self.logged.into_iter().for_each(|epoch| gateway.handle_logged(epoch));
                 let actions = self.action_log.begin_life(t, boot, epoch == Some(Epoch::NONE));
                 gateway.handle_logged_actions(now, actions);

@@ -200,18 +200,20 @@ impl World {
         )
     }
 
-    /// A host's share goes back to before the arbiter noted any generation.
-    pub fn lose_note(&mut self, gateway: baton_model::GatewayId) {
-        let at = self.position(gateway);
-        self.hosts[at].noted = Epoch::NONE;
+    /// Whether this token would be below an era that nobody who takes part knows of: one that a gateway's disk
+    /// lacks, or that only a gateway which it leaves out has obeyed. The guarantees end there.
+    pub fn forgets_an_era(&self, terms: &Terms) -> bool {
+        self.line.roster().gateway_ids().any(|gateway| {
+            let obeyed = self.last_accepted(gateway).map_or(Epoch::NONE, |last| last.epoch);
+            let is_named = terms.stamps.iter().any(|&(named, _)| named == gateway);
+            let saved = self.epoch_on_disk(gateway.into()).filter(|_| is_named).unwrap_or_default();
+            obeyed >= terms.epoch.next_era() && obeyed >= saved.next_era()
+        })
     }
 
     /// Has the arbiter sign terms that were petitioned for just now.
     pub fn grant(&mut self, terms: Terms) -> Token {
         self.tokens = terms.tally();
-        if terms.epoch.opens_generation() {
-            self.hosts.iter_mut().for_each(|host| host.noted = terms.epoch);
-        }
         trace!(self, Story, None, "TOKEN {terms:?}");
         if self.judge.token_granted(self.now, &terms) {
             self.reach(Path::BeyondAssumptions, terms.epoch.owner().into());

@@ -1,18 +1,14 @@
-//! A line's file `floor`: an epoch above which its gateways start, whatever has become of their disks.
-//!
-//! No majority gets above a generation without hearing of it. So each is noted where a replaced host's share comes from.
+//! The file `floor` of a line that was made from a backup: an epoch above which its gateways start.
 
-use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use baton_files::disk::checked;
-use baton_files::layout::{LineDir, PlantDir};
+use baton_files::layout::LineDir;
 use baton_files::load;
-use baton_lease::Token;
 use baton_model::{CopyId, Epoch, SanityLimit};
 
-use crate::{files, init};
+use crate::files;
 
 /// The start of 2026, in Unix time.
 const FIRST_DATE: Duration = Duration::from_secs(1_767_225_600);
@@ -20,27 +16,6 @@ const FIRST_DATE: Duration = Duration::from_secs(1_767_225_600);
 const GENERATION: Duration = Duration::from_secs(6 * 3600);
 /// What is left of those, however wrong the date.
 const SPARE_GENERATIONS: u32 = 1_000;
-
-/// Notes any generation that a token opens, in the plant in `dir`. Do this before the token is delivered.
-pub fn note_token(dir: &Path, token: &Token) -> Result<()> {
-    if !token.terms.epoch.opens_generation() {
-        return Ok(());
-    }
-    let keys = load::public_keys(&PlantDir::new(dir).line(&token.terms.line))?;
-    let mut editions = [&keys].into_iter().chain(keys.also.as_deref());
-    ensure!(
-        token.is_signed(|text, by| editions.any(|it| it.arbiter.verify(text, &by.into()))),
-        "it was not signed by this plant's arbiter"
-    );
-    note(dir, &token.terms.line, token.terms.epoch)
-}
-
-/// Raises a line's floor, in the plant in `dir` and in its hosts' shares.
-pub(super) fn note(dir: &Path, line: &str, epoch: Epoch) -> Result<()> {
-    let plants = [dir.to_owned()].into_iter().chain(init::folders_of_hosts(dir).0);
-    let dirs = plants.map(|it| PlantDir::new(it).line(line));
-    dirs.filter(|it| it.path().exists()).try_for_each(|it| raise_floor(&it, epoch))
-}
 
 pub(crate) fn raise_floor(dir: &LineDir, epoch: Epoch) -> Result<()> {
     if epoch <= load::floor(dir) {

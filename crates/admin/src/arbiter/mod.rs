@@ -10,10 +10,9 @@ mod signing;
 
 pub use baton_lease::{Petition, Token};
 pub use delivery::{await_gateway, deliver, request};
-pub use floor::note_token;
 pub(crate) use floor::raise_floor;
 use serde::{Deserialize, Serialize};
-pub use signing::{Arbiter, Proposal};
+pub use signing::{Arbiter, Proposal, Risk};
 pub(crate) use signing::{records_of, succeed_a_line};
 
 /// A petition, which knows nodes only by their seats, with the names that its survivor has for them.

@@ -19,9 +19,11 @@ use crate::files;
 /// count only if records were lost. This many generations can be wasted thousands of times over.
 const MOST_UNCOUNTED_GENERATIONS: u32 = 16;
 
+/// Hourly tokens take over a day to use so many.
+const FEW_TOKENS: u64 = 32;
+
 /// The arbiter of one plant. It needs its own directory and the lines' configuration, and no more.
 pub struct Arbiter {
-    dir: PathBuf,
     plant: PlantDir,
     key: ArbiterKey,
     /// An epoch that the operator has seen the line reach.
@@ -39,6 +41,17 @@ pub struct Proposal {
     pub left_out: Vec<String>,
 }
 
+/// How a token could let a gateway's epoch fall.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Risk {
+    /// No gateway has been driven since it started, so its era rests on their disks.
+    RestsOnDisks,
+    /// Its era has room for only so many more.
+    FewLeft(u64),
+    /// It is in a generation that no fence has reached. A majority that has not heard of it stays below it.
+    OpensGeneration,
+}
+
 impl Arbiter {
     /// The arbiter whose key lies under `dir`.
     pub fn open(dir: &Path) -> Result<Self> {
@@ -51,7 +64,6 @@ impl Arbiter {
         );
         Ok(Self {
             key: provision::arbiter(&plant)?,
-            dir: dir.into(),
             plant,
             confirmed: Epoch::NONE,
             accepts_old_revision: false,
@@ -142,15 +154,18 @@ impl Arbiter {
             "terms": terms,
         });
         files::write_json(&record_of(&grants, terms.number), &record)?;
-        if terms.epoch.opens_generation() {
-            floor::note(&self.dir, proposal.line(), terms.epoch)?;
-        }
         Ok(terms.sign(|text| self.key.sign(text).into()))
     }
 
-    /// Whether the next token for this proposal would open a generation.
-    pub fn opens_generation(&self, proposal: &Proposal) -> Result<bool> {
-        Ok(self.terms(proposal, Duration::ZERO, false)?.epoch.opens_generation())
+    /// What the operator should know before the next token is signed for this proposal.
+    pub fn risks(&self, proposal: &Proposal) -> Result<Vec<Risk>> {
+        let epoch = self.terms(proposal, Duration::ZERO, false)?.epoch;
+        if epoch.generation() > proposal.petition.fence.generation() {
+            return Ok(vec![Risk::OpensGeneration]);
+        }
+        let undriven = (!proposal.petition.is_any_driven).then_some(Risk::RestsOnDisks);
+        let few = Some(epoch.tokens_left()).filter(|&left| left < FEW_TOKENS).map(Risk::FewLeft);
+        Ok(undriven.into_iter().chain(few).collect())
     }
 
     fn terms(&self, proposal: &Proposal, duration: Duration, reseed: bool) -> Result<Terms> {
@@ -161,7 +176,8 @@ impl Arbiter {
     /// Our last token, unless the request is too far ahead of it to be believed.
     fn tally_for(&self, petition: &Petition) -> Result<Tally> {
         let Tally { number, epoch } = tally(&grants(&self.plant, &petition.line))?;
-        let counted = number.max(load::floor(&self.plant.line(&petition.line)).generation());
+        let floor = load::floor(&self.plant.line(&petition.line));
+        let counted = number.max(floor.generation());
         let believed = counted.max(self.confirmed.generation()) + MOST_UNCOUNTED_GENERATIONS;
         ensure!(
             petition.generation() <= believed,
@@ -171,7 +187,7 @@ impl Arbiter {
             petition.line,
             petition.generation(),
         );
-        Ok(Tally { number: counted, epoch })
+        Ok(Tally { number: counted, epoch: epoch.max(floor) })
     }
 
     fn line_of(&self, petition: &Petition) -> Result<Line> {
@@ -268,7 +284,7 @@ mod tests {
             newest,
             stamps,
             fence: Epoch::NONE,
-            are_driven: false,
+            is_any_driven: false,
             gateways: Default::default(),
             voters: 0,
         }
@@ -317,62 +333,50 @@ mod tests {
 
     const FENCE: Epoch = Epoch(8_201);
 
-    fn in_an_era(are_driven: bool) -> Petition {
-        Petition {
-            fence: FENCE,
-            are_driven,
-            gateways: baton_model::Gateways::first(4),
-            ..petition(&[0, 1, 2, 3], FENCE)
-        }
+    fn in_an_era(is_any_driven: bool) -> Petition {
+        Petition { fence: FENCE, is_any_driven, ..petition(&[0, 1, 2, 3], FENCE) }
     }
 
-    fn noted(dir: &TempDir) -> Epoch {
-        load::floor(&PlantDir::new(dir.path()).line("line-01"))
+    fn risks(dir: &TempDir, petition: Petition) -> Vec<Risk> {
+        let arbiter = Arbiter::open(dir.path()).unwrap();
+        arbiter.risks(&arbiter.consider(named(petition), &[]).unwrap()).unwrap()
     }
 
     #[test]
-    fn tokens_for_gateways_that_are_all_at_work_stay_in_their_era_though_they_reseed() {
+    fn tokens_stay_in_their_era_though_gateways_have_just_started_or_are_left_out_or_they_reseed() {
         let dir = plant();
         let arbiter = Arbiter::open(dir.path()).unwrap();
         let reseed = |proposal| arbiter.sign(&proposal, Duration::from_secs(60), true);
         let tokens = [
             grant(&dir, in_an_era(true), &[]),
+            grant(&dir, in_an_era(false), &[]),
+            grant(&dir, in_an_era(true), &["g4".into()]),
             arbiter.consider(named(in_an_era(true)), &[]).and_then(reseed),
         ];
-        let [first, second] = tokens.map(|token| token.unwrap().terms.epoch);
-        assert!(FENCE < first && first < second && second < FENCE.next_era());
-        assert_eq!(noted(&dir), Epoch::NONE);
+        let epochs = tokens.map(|token| token.unwrap().terms.epoch);
+        assert!(
+            epochs.is_sorted_by(|a, b| a < b) && FENCE < epochs[0] && epochs[3] < FENCE.next_era()
+        );
     }
 
     #[test]
-    fn a_token_opens_a_noted_generation_if_a_gateway_is_undriven_or_left_out_or_its_era_is_full() {
+    fn the_arbiter_warns_of_a_token_that_rests_on_disks_or_has_no_era() {
         let dir = plant();
-        let full = Petition { fence: Epoch(8_192).rounds_later(1_023), ..in_an_era(true) };
-        let cases =
-            [(in_an_era(false), vec![]), (in_an_era(true), vec!["g4".into()]), (full, vec![])];
-        for (number, (petition, isolated)) in (1..).zip(cases) {
-            let epoch = grant(&dir, petition, &isolated).unwrap().terms.epoch;
-            assert_eq!([epoch, noted(&dir)], [Epoch::of_token(number, CopyId(1)); 2]);
-            // The note alone keeps the count.
-            fs::remove_dir_all(dir.path().join("arbiter/grants")).unwrap();
-        }
+        assert_eq!(risks(&dir, in_an_era(true)), []);
+        assert_eq!(risks(&dir, in_an_era(false)), [Risk::RestsOnDisks]);
+        assert_eq!(risks(&dir, petition(&[0, 1, 2, 3], FENCE)), [Risk::OpensGeneration]);
     }
 
     #[test]
-    fn a_token_that_was_signed_elsewhere_is_noted_in_every_share_unless_it_was_altered() {
-        let dir = tempfile::tempdir().unwrap();
-        let manifest = init(dir.path(), &PlantOptions::default(), Path::new("baton")).unwrap();
-        let token = grant(&dir, in_an_era(false), &[]).unwrap();
-        fs::remove_file(PlantDir::new(dir.path()).line("line-01").floor()).unwrap();
-        crate::init::split_by_host(dir.path(), manifest, Path::new("baton")).unwrap();
-
-        let mut altered = token.clone();
-        altered.terms.epoch = Epoch::of_token(9, CopyId(1));
-        assert!(floor::note_token(dir.path(), &altered).is_err());
-        floor::note_token(dir.path(), &token).unwrap();
-        let shares = crate::init::folders_of_hosts(dir.path()).0;
-        let floors = shares.iter().map(|it| load::floor(&PlantDir::new(it).line("line-01")));
-        assert_eq!(Vec::from_iter(floors.chain([noted(&dir)])), [token.terms.epoch; 8]);
+    fn the_arbiter_warns_before_an_era_is_full_and_then_still_signs() {
+        let dir = plant();
+        let after =
+            |rounds| Petition { fence: Epoch(8_192).rounds_later(rounds), ..in_an_era(true) };
+        assert_eq!(risks(&dir, after(990)), []);
+        assert_eq!(risks(&dir, after(991)), [Risk::FewLeft(31)]);
+        assert_eq!(risks(&dir, after(1_022)), [Risk::FewLeft(0)]);
+        assert_eq!(risks(&dir, after(1_023)), [Risk::OpensGeneration]);
+        assert!(grant(&dir, after(1_023), &[]).unwrap().terms.epoch.opens_generation());
     }
 
     #[test]
@@ -380,13 +384,22 @@ mod tests {
         let dir = plant();
         let plant = PlantDir::new(dir.path());
         succeed_a_line(&plant, "line-01").unwrap();
-        let first = noted(&dir).next_era();
+        let first = load::floor(&plant.line("line-01")).next_era();
         fs::remove_file(plant.line("line-01").floor()).unwrap();
         assert!(
             grant(&dir, petition(&[0, 1, 2, 3], Epoch::NONE), &[]).unwrap().terms.epoch > first
         );
     }
 
+    #[test]
+    fn an_arbiter_with_only_the_floor_of_a_remade_line_signs_above_it_though_a_fence_is_lower() {
+        let dir = plant();
+        let floor = floor::by_date(SystemTime::now());
+        floor::raise_floor(&PlantDir::new(dir.path()).line("line-01"), floor).unwrap();
+        assert!(grant(&dir, in_an_era(false), &[]).unwrap().terms.epoch > floor);
+    }
+
+    /// Releases before floors opened a generation for any gateway that had just started, and the first had no eras.
     #[test]
     fn a_token_is_above_a_generation_in_the_records_of_an_earlier_release() {
         let last = Epoch::of_token(3, CopyId(2));
@@ -395,6 +408,7 @@ mod tests {
             let grants = dir.path().join("arbiter/grants/line-01");
             files::create_dir(&grants).unwrap();
             files::write_json(&record_of(&grants, 3), &json!({ "terms": terms })).unwrap();
+            assert_eq!(risks(&dir, in_an_era(false)), [Risk::OpensGeneration]);
             let Terms { number, epoch, .. } = grant(&dir, in_an_era(false), &[]).unwrap().terms;
             assert!(number == 4 && epoch > last && epoch.is_token());
         }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_admin::arbiter::{self, Arbiter, Proposal, Request, Token};
+use baton_admin::arbiter::{self, Arbiter, Proposal, Request, Risk, Token};
 use baton_admin::client::LineClient;
 use baton_admin::files;
 use baton_model::Epoch;
@@ -171,13 +171,7 @@ fn sign(arbiter: Arbiter, request: Request, terms: &Terms) -> Result<Token> {
     let arbiter = arbiter.accepting_old_revision(terms.accept_old_revision);
     let proposal = arbiter.consider(request, &terms.isolated)?;
     warn(&proposal, terms);
-    if arbiter.opens_generation(&proposal)? {
-        print::warning(format!(
-            "this token opens a generation, which is noted in lines/{}/floor. Until a majority drives again, \
-             give any host its present share before you replace or restore its gateway's disk.",
-            proposal.line()
-        ));
-    }
+    arbiter.risks(&proposal)?.into_iter().for_each(|risk| print::warning(explain(risk)));
     confirm(terms.yes)?;
     arbiter.sign(&proposal, terms.duration, terms.reseed)
 }
@@ -208,15 +202,25 @@ fn warn(proposal: &Proposal, terms: &Terms) {
     }
 }
 
+fn explain(risk: Risk) -> String {
+    match risk {
+        Risk::RestsOnDisks => "no gateway has been driven since it started. If their disks were \
+            restored from backups, this token's epoch may be lower than one that they have obeyed."
+            .into(),
+        Risk::FewLeft(left) => format!(
+            "this era has room for {left} more tokens. Bring a majority back, or give a longer --duration."
+        ),
+        Risk::OpensGeneration => {
+            "no gateway remembers the newest era, or it has no room for another token, so \
+            this one opens a generation. Replace or restore no gateway's disk until a majority has \
+            driven again: its epoch could fall."
+                .into()
+        }
+    }
+}
+
 fn deliver(dir: &Path, token: &Token, format: Format) -> Result<()> {
     let line = client(dir, Some(&token.terms.line))?;
-    // A line must not stay dark because its operator's directory is incomplete or cannot be written.
-    if let Err(error) = arbiter::note_token(dir, token) {
-        print::warning(format!(
-            "the token's generation is NOT noted ({error:#}). Replace or restore no gateway's disk until a \
-             majority drives again."
-        ));
-    }
     let status = block_on(arbiter::deliver(&line, token))?;
     let holder = status.holder.as_deref().unwrap_or_default();
     let text = format!(

@@ -396,7 +396,7 @@ fn no_epoch_falls_though_the_survivor_and_every_gateway_are_put_back_with_no_reb
     eventually(|| {
         let output = plant.site.output(&format!("{GRANT} --yes"));
         let said = text(output.stderr);
-        let warns = said.contains("opens a generation");
+        let warns = said.contains("no gateway has been driven since it started");
         (output.status.success() && warns).then_some(()).ok_or(said)
     });
     let token = || plant.commands("g1").pop().filter(|&(epoch, _)| Epoch(epoch).is_token());

@@ -116,7 +116,6 @@ pub fn keys(dir: &LineDir, line: &Line, us: NodeId) -> Result<Keyring> {
         })
 }
 
-/// Whom the line's nodes trust.
-pub fn public_keys(dir: &LineDir) -> Result<PublicKeys> {
+fn public_keys(dir: &LineDir) -> Result<PublicKeys> {
     read_text(&dir.public_keys(), PublicKeys::from_text)
 }

@@ -37,6 +37,13 @@ impl Ceiling {
         self.bound
     }
 
+    /// A stand-in has no bound, and could not have one raised. But epochs reach the last quarter of the headroom only
+    /// if the log has stalled through 16 eras.
+    pub fn bound_or_estimate(&self) -> Epoch {
+        let quarter = Epoch::NONE.rounds_later(HEADROOM_ROUNDS / 4);
+        self.bound.unwrap_or(Epoch(self.saved().0.saturating_sub(quarter.0)).past_tokens())
+    }
+
     /// Has room made above the bound while we are still silent.
     pub fn prepare_to_be_taken(&mut self, out: &mut Outbox) {
         if let Some(bound) = self.bound.filter(|&bound| bound > Epoch::NONE) {

@@ -108,7 +108,7 @@ impl Elector {
     }
 
     fn gateways_word(&self, is_silent: bool) -> Option<Epoch> {
-        self.witnesses()?.newest(is_silent)
+        self.witnesses()?.newest(is_silent, self.ceiling.bound_or_estimate())
     }
 
     pub(super) fn is_line_dark(&self, now: LocalTime) -> bool {

@@ -33,7 +33,7 @@ impl Elector {
             stamps: reports.clone().map(|it| (it.quote.gateway, it.quote.stamp)).collect(),
             fence: self.detector.newest_fence(),
             gateways: self.out.roster.gateways,
-            are_driven: reports.clone().all(|report| report.has_obeyed()),
+            is_any_driven: reports.clone().any(|report| report.has_obeyed()),
             voters: reports
                 .clone()
                 .map(|it| it.voters)

@@ -24,6 +24,8 @@ pub(super) struct Witnesses {
     probes_unheard_until: LocalTime,
     /// By gateway.
     words: Vec<Word>,
+    /// Those that only a token had driven since they started. That may be below an era which their disks have lost.
+    without_floor: Gateways,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,7 +48,13 @@ impl Witnesses {
         let word =
             |seat| if out.roster.has(seat) { Word::Unheard } else { Word::Given(Epoch::NONE) };
         let words = out.roster.gateway_seats().map(word).collect();
-        Self { began: out.stamp(now), next_probe: now, probes_unheard_until, words }
+        Self {
+            began: out.stamp(now),
+            next_probe: now,
+            probes_unheard_until,
+            words,
+            without_floor: Gateways::default(),
+        }
     }
 
     /// Only a gateway that has obeyed is worth asking. One whose word is due is asked again,
@@ -75,7 +83,7 @@ impl Witnesses {
     }
 
     pub fn hear_word(&mut self, now: LocalTime, asked: Stamp, report: &Report) {
-        let (Quote { gateway, stamp, .. }, fence) = (report.quote, Self::fence_in(report));
+        let (Quote { gateway, stamp, .. }, fence) = (report.quote, self.fence_in(report));
         let is_ours = asked.boot() == self.began.boot() && !asked.precedes(self.began);
         if is_ours && let word @ Word::Unheard = &mut self.words[gateway.index()] {
             *word = Word::Echoed { stamp, at: now, fence };
@@ -83,7 +91,7 @@ impl Witnesses {
     }
 
     pub fn hear_report(&mut self, report: &Report, out: &Outbox) {
-        let bound = Self::fence_in(report);
+        let bound = self.fence_in(report);
         let (word, stamp) = (&mut self.words[report.quote.gateway.index()], report.quote.stamp);
         let Word::Echoed { stamp: echoed, ref mut fence, .. } = *word else { return };
         *fence = (*fence).max(bound);
@@ -96,7 +104,10 @@ impl Witnesses {
         }
     }
 
-    fn fence_in(report: &Report) -> Option<Epoch> {
+    fn fence_in(&mut self, report: &Report) -> Option<Epoch> {
+        if report.has_obeyed() && !report.has_met_its_floor() {
+            self.without_floor.insert(report.quote.gateway);
+        }
         report.has_obeyed().then_some(report.quote.fence)
     }
 
@@ -104,9 +115,10 @@ impl Witnesses {
         !self.words.iter().any(|word| matches!(word, Word::Unheard))
     }
 
-    /// The highest fence, once every gateway has given its word.
-    pub fn newest(&self, is_silent: bool) -> Option<Epoch> {
-        self.words.iter().try_fold(Epoch::NONE, |newest, word| match word {
+    /// The highest fence, once every gateway has given its word. `forgotten` stands for the eras that one may have lost.
+    pub fn newest(&self, is_silent: bool, forgotten: Epoch) -> Option<Epoch> {
+        let least = if self.without_floor.is_empty() { Epoch::NONE } else { forgotten };
+        self.words.iter().try_fold(least, |newest, word| match word {
             Word::Given(fence) => Some(newest.max(*fence)),
             Word::Echoed { fence: Some(fence), .. } if !is_silent => Some(newest.max(*fence)),
             _ => None,

@@ -112,7 +112,7 @@ impl Inquiry {
             .flatten()
             .min()
             .filter(|&&it| seems_quick || self.found >= Some(it));
-        let alibi = alibi.map(|&from| self.noted.max(from).max(Epoch(lapsed.0 + 1)));
+        let alibi = alibi.map(|&from| from.max(Epoch(lapsed.0 + 1)));
         (was_quick || have_all_run).then_some(Epoch::NONE).or(alibi)
     }
 
@@ -132,8 +132,8 @@ impl Gate {
         self.inquiry.as_mut().expect("the log is read at the start").was_interrupted = true;
     }
 
-    /// Our share says that an earlier life may have obeyed this epoch. It is no fence, since a lower token may be in
-    /// use. Call this before any other input.
+    /// Our share says that our devices may have seen this epoch, from a line whose place ours has taken.
+    /// Call this before any other input.
     pub fn handle_noted(&mut self, epoch: Epoch) {
         self.inquiry.as_mut().expect("the share is read at the start").noted = epoch;
         self.sanity_limit.extend_to(epoch);

@@ -201,7 +201,7 @@ impl Gateway {
         self.is_blank = false;
     }
 
-    /// The share says that an earlier life may have obeyed this epoch. Call this before any other input.
+    /// The share says that an earlier line may have used this epoch. Call this before any other input.
     pub fn handle_noted(&mut self, epoch: Epoch) {
         self.gate.handle_noted(epoch);
     }

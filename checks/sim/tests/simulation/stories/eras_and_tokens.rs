@@ -112,7 +112,8 @@ impl Run {
         let (named, left_out): (Vec<_>, Vec<_>) =
             self.story.gateways().into_iter().partition(is_named);
         let is_news = left_out.iter().any(|node| !self.isolated.contains(node));
-        if named.len() < left_out.len() || is_news && self.dice.u8(..3) > 0 {
+        let is_beyond = named.len() < left_out.len() || self.story.world.forgets_an_era(&terms);
+        if is_beyond || is_news && self.dice.u8(..3) > 0 {
             return;
         }
         self.story.kill(&left_out);

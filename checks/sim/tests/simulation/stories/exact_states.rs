@@ -45,24 +45,19 @@ fn a_sibling_that_was_taken_off_its_devices_for_a_token_vouches_for_no_state() {
         story.make_survivor(C);
         story.wait(500);
         story.heal(off.concat());
-        story.world.lose_note(gateway(G1));
     }));
 }
 
 #[test]
 fn a_sibling_that_a_token_left_out_vouches_for_no_old_state_though_it_was_never_isolated() {
-    for damage in [None, Some(Damage::Old), Some(Damage::Empty)] {
+    for damage in [None, Some(Damage::Empty)] {
         assert!(is_approximate_after(damage, |story| story.make_survivor(C)), "{damage:?}");
     }
-    assert!(is_approximate_after(Some(Damage::Empty), |story| {
-        story.make_survivor(C);
-        story.world.lose_note(gateway(G1));
-    }));
 }
 
-// Limit: an-old-share-hides-a-token
+// Limit: a-token-leaves-no-trace
 #[test]
-fn such_a_sibling_is_believed_by_a_gateway_whose_whole_machine_has_gone_back() {
+fn such_a_sibling_is_believed_by_a_gateway_whose_disk_and_log_have_gone_back() {
     let mut story = two_gateways();
     story.back_up(G1);
     story.world.keep_only_last_backup(G1);
@@ -70,7 +65,6 @@ fn such_a_sibling_is_believed_by_a_gateway_whose_whole_machine_has_gone_back() {
     story.wait(3_000);
     story.make_survivor(C);
     story.kill(&[C]);
-    story.world.lose_note(gateway(G1));
     story.restart_with(G1, Damage::Old);
     story.reconnect();
     story.wait(5_000);

@@ -181,7 +181,7 @@ fn after_an_era_that_only_the_dead_know(damage: Option<Damage>) -> (Story, Epoch
 fn a_token_is_above_an_era_that_only_a_restarted_gateways_disk_knows() {
     let (mut story, last) = after_an_era_that_only_the_dead_know(None);
     story.make_survivor(C);
-    assert!(story.epoch() > last);
+    assert!(story.epoch() > last && story.epoch() < last.next_era());
     story.end();
 }
 
@@ -196,19 +196,22 @@ fn a_token_for_gateways_that_are_all_blank_opens_a_generation_above_all_that_the
     story.end();
 }
 
+// Limit: a-token-can-be-below-a-forgotten-era
 #[test]
-fn a_token_is_above_an_era_that_nobody_who_takes_part_remembers() {
+fn a_token_is_below_an_era_that_nobody_who_takes_part_remembers_and_the_next_majority_is_not() {
     let (mut story, last) = after_an_era_that_only_the_dead_know(Some(Damage::Old));
+    let petition = story.world.petition(copy(C), ms(60_000), false).unwrap();
+    assert!(story.world.forgets_an_era(&petition));
     story.make_survivor(C);
-    let token = story.epoch();
-    assert!(token > last);
+    assert!(story.epoch() < last);
     story.start(&[A, B]);
-    story.within(5_000, |story| story.epoch_at(G1) > Some(token));
-    story.end();
+    story.within(5_000, |story| story.epoch_at(G1).is_some_and(|it| !it.is_token()));
+    assert!(story.epoch() > last);
 }
 
+// Limit: a-second-lost-disk-hides-a-generation
 #[test]
-fn a_majority_is_above_a_generation_that_every_running_node_has_forgotten() {
+fn a_majority_stays_below_a_generation_that_every_running_node_has_forgotten() {
     let mut story = Story::driven(with(1));
     story.part(&[A, B], &[C, G1]);
     story.restart(&[C]);
@@ -220,22 +223,18 @@ fn a_majority_is_above_a_generation_that_every_running_node_has_forgotten() {
     story.restart_with(G1, Damage::Empty);
     story.reconnect();
     story.wait(4_000);
-    assert!(token.opens_generation() && story.epoch_at(G1) > Some(token));
-    story.end();
+    assert!(token.opens_generation() && story.epoch_at(G1).is_some_and(|it| it < token));
 }
 
 /// The only gateway starts twice on such a disk: once beside C alone, which gets a token, and once beside A and B alone.
 /// Returns the epochs of the token and of the majority.
-fn epochs_of_two_starts(damage: Damage, has_old_share: bool, is_token_first: bool) -> [Epoch; 2] {
+fn epochs_of_two_starts(damage: Damage, is_token_first: bool) -> [Epoch; 2] {
     let mut story = Story::steady(with(1), 0);
     story.back_up(G1);
     story.part(&[A, B], &[C]);
     let mut epochs = [Epoch::NONE; 2];
     for has_token in [is_token_first, !is_token_first] {
         let apart = story.part(if has_token { &[A, B] } else { &[C] }, &[G1]);
-        if has_old_share {
-            story.world.lose_note(gateway(G1));
-        }
         story.restart_with(G1, damage);
         story.restart(&[C]);
         if has_token {
@@ -249,26 +248,11 @@ fn epochs_of_two_starts(damage: Damage, has_old_share: bool, is_token_first: boo
     epochs
 }
 
-#[test]
-fn the_later_of_a_token_and_a_majority_is_higher_at_a_gateway_whose_disk_forgets_both() {
-    for damage in [Damage::Old, Damage::Empty] {
-        for is_token_first in [true, false] {
-            let [token, majority] = epochs_of_two_starts(damage, false, is_token_first);
-            assert_eq!(token < majority, is_token_first, "{damage:?}");
-        }
-    }
-}
-
-// Limit: an-old-share-hides-a-token
 /// So in one of the two orders the epoch falls, in any design that drives the gateway both times.
 #[test]
-fn nobody_can_tell_whether_a_token_or_a_majority_came_first_at_a_gateway_whose_share_goes_back_too()
-{
+fn nobody_can_tell_whether_a_token_or_a_majority_came_first_at_a_gateway_that_forgets_both() {
     for damage in [Damage::Old, Damage::Empty] {
-        assert_eq!(
-            epochs_of_two_starts(damage, true, true),
-            epochs_of_two_starts(damage, true, false)
-        );
+        assert_eq!(epochs_of_two_starts(damage, true), epochs_of_two_starts(damage, false));
     }
 }
 

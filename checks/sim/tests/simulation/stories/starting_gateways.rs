@@ -658,7 +658,7 @@ fn a_token_works_though_only_a_gateway_that_it_leaves_out_has_reached_a_new_era(
 }
 
 #[test]
-fn a_token_is_above_an_era_that_only_a_gateway_which_it_leaves_out_knows_of() {
+fn a_token_orders_only_the_gateways_that_it_covers_and_the_next_majority_is_above_all() {
     let mut story = with_gateways(2);
     let before = story.epoch();
     story.part(&[A, B, G2], &[C, G1]);
@@ -668,12 +668,11 @@ fn a_token_is_above_an_era_that_only_a_gateway_which_it_leaves_out_knows_of() {
     let down = story.kill(&[A, B, G2]);
     story.wait(2_000);
     story.make_survivor(C);
-    let token = story.epoch_at(G1);
-    assert!(token > obeyed);
+    // Limit: a-token-can-be-below-a-forgotten-era
+    assert!(story.epoch_at(G1) > Some(before) && story.epoch_at(G1) < obeyed);
     story.reconnect();
     story.heal(down);
-    story.within(5_000, |story| story.epoch_at(G1).min(story.epoch_at(G2)) > token);
-    story.end();
+    story.within(5_000, |story| story.epoch_at(G1).min(story.epoch_at(G2)) > obeyed);
 }
 
 #[test]
