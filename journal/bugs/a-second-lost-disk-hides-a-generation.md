@@ -8,6 +8,6 @@
 
 **Fix.** None yet. A note of the generation in the hosts' shares [was built and undone](../decisions/a-generation-is-noted-in-the-shares.md), since it does not reach a host that is off. That entry has the design to try next.
 
-**Test.** `a_majority_stays_below_a_generation_that_every_running_node_has_forgotten` shows it.
+**Test.** `a_majority_is_above_a_generation_that_every_running_node_has_forgotten`, which is expected to fail.
 
 **Cost.** None.

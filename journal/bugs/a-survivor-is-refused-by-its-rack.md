@@ -10,6 +10,6 @@
 
 [A remade line now begins above the old one](a-remade-line-is-refused-by-its-rack.md). A generation for each token that leaves a gateway out [was tried and undone](../decisions/a-generation-is-noted-in-the-shares.md): the rack then refused the next majority instead.
 
-**Test.** Only the outside script shows the refusal. `a_token_orders_only_the_gateways_that_it_covers_and_the_next_majority_is_above_all` shows the epochs.
+**Test.** Only the outside script shows the refusal. `a_token_orders_only_the_gateways_that_it_covers_and_the_next_majority_is_above_all` shows the epochs, and is expected to fail.
 
 **Cost.** A grant to a paired line returns 1.5 s later.

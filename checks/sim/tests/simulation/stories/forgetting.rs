@@ -209,9 +209,8 @@ fn a_token_is_below_an_era_that_nobody_who_takes_part_remembers_and_the_next_maj
     assert!(story.epoch() > last);
 }
 
-// Limit: a-second-lost-disk-hides-a-generation
 #[test]
-fn a_majority_stays_below_a_generation_that_every_running_node_has_forgotten() {
+fn a_majority_is_above_a_generation_that_every_running_node_has_forgotten() {
     let mut story = Story::driven(with(1));
     story.part(&[A, B], &[C, G1]);
     story.restart(&[C]);
@@ -223,7 +222,11 @@ fn a_majority_stays_below_a_generation_that_every_running_node_has_forgotten() {
     story.restart_with(G1, Damage::Empty);
     story.reconnect();
     story.wait(4_000);
-    assert!(token.opens_generation() && story.epoch_at(G1).is_some_and(|it| it < token));
+    let majority = story.epoch_at(G1).expect("it is driven");
+    assert!(token.opens_generation());
+    baton_known::still_fails("a-second-lost-disk-hides-a-generation", "the epoch fell", || {
+        assert!(majority > token, "the epoch fell")
+    });
 }
 
 /// The only gateway starts twice on such a disk: once beside C alone, which gets a token, and once beside A and B alone.

@@ -668,8 +668,10 @@ fn a_token_orders_only_the_gateways_that_it_covers_and_the_next_majority_is_abov
     let down = story.kill(&[A, B, G2]);
     story.wait(2_000);
     story.make_survivor(C);
-    // Limit: a-token-can-be-below-a-forgotten-era
-    assert!(story.epoch_at(G1) > Some(before) && story.epoch_at(G1) < obeyed);
+    assert!(story.epoch_at(G1) > Some(before));
+    baton_known::still_fails("a-survivor-is-refused-by-its-rack", "the token is lower", || {
+        assert!(story.epoch_at(G1) > obeyed, "the token is lower")
+    });
     story.reconnect();
     story.heal(down);
     story.within(5_000, |story| story.epoch_at(G1).min(story.epoch_at(G2)) > obeyed);
