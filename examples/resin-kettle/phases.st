@@ -133,22 +133,27 @@ VAR Reported : REAL; END_VAR
 END_PROGRAM
 
 // Keeps the resin hot, and asks for samples until it is thick enough.
+// A dead thermometer holds the batch. Resumed without one, it stays cold, and goes on to the caustic after one more sample.
 PROGRAM Condense
 VAR_EXTERNAL TEMP : REAL; Setpoint AT "TIC.SP" : REAL; END_VAR
 VAR_INPUT Wanted : REAL; END_VAR
 VAR_OUTPUT FlowTime : REAL; END_VAR
 VAR
     Thermometer : Probe;
+    IsResumedBlind : BOOL;
     Sample : PROMPT := (Text := 'Take a sample. How many seconds does it take to leave the cup?', Low := 5, High := 60);
 END_VAR
     Thermometer(IsGood := GOOD(TEMP));
     CASE State OF
+        Restarting: IsResumedBlind := NOT GOOD(TEMP);
         Running:
             Setpoint := 90.0;
+            IsResumedBlind := IsResumedBlind AND NOT GOOD(TEMP);
+            IF IsResumedBlind THEN Setpoint := Cold; END_IF;
             IF Sample.Answered THEN FlowTime := Sample.Value; END_IF;
-            Done := FlowTime >= Wanted;
+            Done := FlowTime >= Wanted OR (IsResumedBlind AND Sample.Answered);
             Sample.Ask := NOT Done;
-            Failed := Thermometer.IsDead;
+            Failed := Thermometer.IsDead AND NOT IsResumedBlind;
         Holding, Stopping, Aborting: Setpoint := Cold;
     END_CASE;
 END_PROGRAM

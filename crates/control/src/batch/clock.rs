@@ -31,6 +31,8 @@ pub struct Clock {
     reported_at: Cell<Millis>,
     /// Whether the work has yet to be scanned since it lost its memory.
     pub is_recalled: Cell<bool>,
+    /// Whether a stop or an abort has begun since the last report. Its logic may put the timers to another use.
+    pub is_report_outdated: Cell<bool>,
     timers: Box<[Timer]>,
 }
 
@@ -43,11 +45,14 @@ struct Timer {
     start: Variable,
     elapsed: Variable,
     output: Variable,
+    preset: Option<Variable>,
     /// Its `Q` and its `ET` when the present hold interrupted the work, if it was timing that.
     resumed_output: Cell<Option<f32>>,
     resumed_count: Cell<Millis>,
     /// What the record last said that it had counted.
     reported: Cell<Millis>,
+    /// Whether it has yet to be given that, since it has not run after a loss of memory.
+    is_owed: Cell<bool>,
 }
 
 impl Clock {
@@ -55,21 +60,20 @@ impl Clock {
         let time = layout.cell();
         let timers = memory.code.variables().iter().filter_map(|it| {
             let name = it.name.strip_suffix(".ET")?;
-            let start = memory.variable(memory.code.variable(&format!("{name}.Start"))?)?;
-            let output = memory.variable(memory.code.variable(&format!("{name}.Q"))?)?;
+            let member = |it| memory.variable(memory.code.variable(&format!("{name}.{it}"))?);
+            let (start, output) = (member("Start")?, member("Q")?);
             let (elapsed, _named) = (memory.variable(it)?, layout.name(Scope::Item(name)));
             ([start.scalar, elapsed.scalar] == [Scalar::Time; 2]).then(|| Timer {
                 name: it.name.to_string(),
-                was_on: memory
-                    .code
-                    .variable(&format!("{name}.M"))
-                    .and_then(|it| memory.variable(it)),
+                was_on: member("M"),
+                preset: member("PT"),
                 start,
                 elapsed,
                 output,
                 resumed_output: layout.added_cell(),
                 resumed_count: layout.added_cell(),
                 reported: layout.added_cell(),
+                is_owed: layout.added_cell(),
             })
         });
         Self {
@@ -79,6 +83,7 @@ impl Clock {
             unseen: layout.added_cell(),
             reported_at: layout.added_cell(),
             is_recalled: layout.added_cell(),
+            is_report_outdated: layout.added_cell(),
         }
     }
 
@@ -86,15 +91,20 @@ impl Clock {
     pub fn reset(&self, scan: &mut Scan<'_>) {
         self.put_back(scan);
         scan.set(self.unseen, 0);
+        self.owe(scan, |_, _| false);
         self.note_report(scan, &Values::new());
     }
 
     /// The seconds on each timer that has long been timing the work, or what the record has if those `are_lost`.
     pub fn counts(&self, scan: &Scan<'_>, are_lost: bool) -> Values {
         let count = |it: &Timer| {
-            let (output, count) =
-                if are_lost { (0.0, scan.get(it.reported) as i32) } else { it.for_the_work(scan) };
-            (it.reported.exists() && output == 0.0 && count >= PERIOD as i32)
+            let is_lost = are_lost || scan.get(it.is_owed);
+            let count =
+                if is_lost { scan.get(it.reported) as i32 } else { it.for_the_work(scan).1 };
+            // One that was recalled has no preset until it is called.
+            let preset = it.preset?.read(&scan.next.state);
+            let has_time_left = is_lost || preset == 0.0 || f64::from(count) < preset;
+            (it.reported.exists() && has_time_left && count >= PERIOD as i32)
                 .then(|| (it.name.clone(), f64::from(count) / 1000.0))
         };
         let timers =
@@ -108,6 +118,7 @@ impl Clock {
         let millis = |name: &str| {
             values.iter().find(|it| it.0 == name).map_or(0, |it| (it.1 * 1000.0).round() as Millis)
         };
+        scan.set(self.is_report_outdated, false);
         self.timers.iter().for_each(|it| scan.set(it.reported, millis(&it.name)));
         if millis(UNCOUNTED) != 0 || self.uncounted(scan).is_some() {
             scan.set(self.unseen, millis(UNCOUNTED));
@@ -128,17 +139,40 @@ impl Clock {
 
     /// Has the chosen timers count on from what the record has of them. Returns whether it has anything.
     pub fn recall(&self, scan: &mut Scan<'_>, is_chosen: impl Fn(usize) -> bool) -> bool {
-        scan.set(self.is_recalled, true);
         let mut has_any = false;
         for (at, timer) in self.timers.iter().enumerate() {
             let count = scan.get(timer.reported) as i32;
             if let Some(was_on) = timer.was_on.filter(|_| count > 0 && is_chosen(at)) {
-                was_on.write(&mut scan.next.state, 1.0);
+                if !timer.is_on(&scan.next.state) {
+                    was_on.write(&mut scan.next.state, 1.0);
+                }
                 timer.show(scan, count, scan.get(self.time));
                 has_any = true;
             }
         }
         has_any
+    }
+
+    /// Chooses the timers that are owed their counts, by their positions and by whether they were.
+    pub fn owe(&self, scan: &mut Scan<'_>, is_owed: impl Fn(usize, bool) -> bool) {
+        for (at, it) in self.timers.iter().enumerate() {
+            scan.set(it.is_owed, scan.get(it.reported) != 0 && is_owed(at, scan.get(it.is_owed)));
+        }
+    }
+
+    /// By the timers: whether it is owed its count, and has been started.
+    pub fn are_due(&self, scan: &Scan<'_>) -> Vec<bool> {
+        self.timers.iter().map(|it| scan.get(it.is_owed) && it.is_on(&scan.next.state)).collect()
+    }
+
+    /// The most that the record lacks of any of the work's timers, during a hold.
+    pub fn unreported_in_a_hold(&self, scan: &Scan<'_>) -> Millis {
+        let lack = |it: &Timer| {
+            let count = Millis::try_from(it.mark(scan)?.1).ok()?;
+            let lack = count.checked_sub(scan.get(it.reported)).filter(|&it| it >= PERIOD)?;
+            self.counts(scan, false).iter().any(|(name, _)| *name == it.name).then_some(lack)
+        };
+        self.timers.iter().filter_map(lack).max().unwrap_or(0)
     }
 
     /// By the timers: whether it has counted on from there.
@@ -270,6 +304,10 @@ impl Reading {
 }
 
 impl Timer {
+    fn is_on(&self, state: &State) -> bool {
+        self.was_on.into_iter().chain([self.output]).any(|it| it.read(state) != 0.0)
+    }
+
     fn reading(&self, state: &State) -> Reading {
         let [start, count, output] =
             [self.start, self.elapsed, self.output].map(|it| it.read(state));

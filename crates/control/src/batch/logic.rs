@@ -144,9 +144,7 @@ impl PhaseBlock {
             elapsed_ms = self.clock.worked(scan);
         }
         let moment = self.moment(scan, elapsed_ms);
-        if moment.has_lost_memory {
-            self.recall_timers(scan, moment);
-        }
+        self.recall_timers(scan, state, moment);
         moment
     }
 
@@ -293,7 +291,7 @@ impl PhaseBlock {
     }
 }
 
-fn is_work(state: BatchState) -> bool {
+pub fn is_work(state: BatchState) -> bool {
     matches!(state, Running | Stopping | Aborting)
 }
 

@@ -63,6 +63,8 @@ struct Recorded {
     /// Its position among the variables, if an actuator follows it.
     followed: Option<u32>,
     variable: Variable,
+    /// What the record had of it when the phase last lost its memory, if that has timers to recall.
+    recalled: Cell<f64>,
     shown: Cell<Option<f32>>,
 }
 
@@ -109,6 +111,13 @@ impl PhaseBlock {
                 point,
                 followed: followers_of(layout.line, [point]).first().and(Some(at)),
                 variable: memory.variable(it)?,
+                recalled: match it.role == Role::Output && code.keeps_time() {
+                    true => {
+                        let _named = layout.name(Scope::Batch(point));
+                        layout.added_cell()
+                    }
+                    false => Cell::ABSENT,
+                },
                 shown,
             })
         }));
@@ -170,6 +179,8 @@ impl PhaseBlock {
     /// Its work will not be taken up again.
     pub fn forget_plans(&self, scan: &mut Scan<'_>) {
         self.routine.orders().for_each(|(_, it)| scan.set(it.planned, None));
+        scan.set(self.clock.is_report_outdated, true);
+        self.clock.owe(scan, |_, _| false);
     }
 
     /// Whether a revision has changed its inputs or outputs since its step began.
@@ -192,6 +203,19 @@ impl PhaseBlock {
             self.variables.iter().filter(|it| it.role == Role::Output && !self.is_reshaped(scan));
         let value = |it: Variable| value_of(it.scalar, it.read(&scan.next.state));
         outputs.map(|it| (it.name.clone(), value(it.variable))).collect()
+    }
+
+    /// Its variables are now just what the record has of them.
+    pub fn note_recall(&self, scan: &mut Scan<'_>) {
+        scan.set(self.has_lost_memory, true);
+        for &Recorded { variable, recalled, .. } in &self.variables {
+            scan.set(recalled, value_of(variable.scalar, variable.read(&scan.next.state)));
+        }
+    }
+
+    pub fn recalled_outputs(&self, scan: &Scan<'_>) -> Vec<f64> {
+        let outputs = self.variables.iter().filter(|it| it.role == Role::Output);
+        outputs.map(|it| scan.get(it.recalled)).collect()
     }
 
     pub fn set_values(&self, scan: &mut Scan<'_>, values: &Values) {

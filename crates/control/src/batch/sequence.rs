@@ -168,7 +168,7 @@ impl BatchBlock {
     fn take_requests(&self, scan: &mut Scan<'_>, block: &PhaseBlock, said: Said) {
         let owes_report = said.wants_report
             || scan.get(block.owes_report)
-            || !said.is_done && self.owes_progress(scan, block);
+            || (!said.is_done || scan.get(block.state) == Held) && self.owes_progress(scan, block);
         let reports = owes_report && self.has_spare_room(scan);
         scan.set(block.owes_report, owes_report && !reports);
         if reports {

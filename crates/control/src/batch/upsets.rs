@@ -36,6 +36,8 @@ enum Sort {
 }
 
 const NORMAL: &str = "back to normal";
+const STOP: &str = "set to stop by hand";
+const STOP_WHILE_ON: &str = "set to stop by hand while on";
 
 impl Subject {
     /// `actuators` are the unit's, and any others that its phases move.
@@ -110,6 +112,12 @@ impl Subject {
         self.note(scan, NORMAL, None);
     }
 
+    /// Its point, and whether this text says that an operator has stopped a motor by it, or set one going.
+    pub fn command(&self, text: &str) -> Option<(PointId, bool)> {
+        let Sort::Control(point, _) = self.sort else { return None };
+        (text != STOP).then_some((point, text == STOP_WHILE_ON))
+    }
+
     /// What the record should say of it now, if it has not.
     fn news(&self, scan: &Scan<'_>) -> Option<(String, Option<f64>)> {
         let stands = |it: &&Force| it.phase == ForcePhase::Standing && it.subject == self.name;
@@ -120,7 +128,10 @@ impl Subject {
                     .read(&scan.next.state, point)
                     .filter(|_| scan.is_point_written(point) && !scan.is_start)?;
                 return Some(name(value).map_or(("set by hand".into(), Some(value)), |it| {
-                    (format!("set to {} by hand", it.to_lowercase()), None)
+                    let text = format!("set to {} by hand", it.to_lowercase());
+                    let was_on =
+                        text == STOP && scan.section.read(scan.before, point) != Some(value);
+                    (if was_on { STOP_WHILE_ON.into() } else { text }, None)
                 }));
             }
             (Sort::Trip(motor), _) => {

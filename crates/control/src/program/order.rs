@@ -94,6 +94,10 @@ impl Order {
         assigned.is_some_and(|it| scan.get(self.last) != Some(it as f32))
     }
 
+    pub fn is_command(self, point: PointId) -> bool {
+        self.kind == Kind::Command && self.controls.contains(&point)
+    }
+
     pub fn is_halt(self, value: f64) -> bool {
         self.halt == Some(value)
     }

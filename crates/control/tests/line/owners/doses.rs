@@ -104,6 +104,37 @@ fn a_stop_of_an_idle_motor_does_not_keep_it_from_an_abort() {
     assert_near(seconds_on(&mut rig, "D-PUMP", 6), 4.0, 0.35);
 }
 
+#[test]
+fn a_blackout_forgets_no_operators_stop() {
+    for (commands, quench_s) in
+        [(&[1.0, 0.0, 0.0][..], 0.0), (&[0.0], 4.0), (&[1.0, 0.0, 1.0], 4.0)]
+    {
+        let mut rig = flushing_in(Aborting);
+        commands.iter().for_each(|&it| give(&mut rig, "D-PUMP.CMD", it, 1.0));
+        rig.restart();
+        rig.run(3.0);
+        give(&mut rig, "D-PUMP.TRIP", 0.0, 1.0);
+        rig.set("K-BATCH.ABORT", 1.0);
+        assert_near(seconds_on(&mut rig, "D-PUMP", 6), quench_s, 0.35);
+    }
+}
+
+#[test]
+fn the_kettle_is_not_held_again_for_a_thermometer_without_which_it_was_resumed() {
+    let mut rig = kettle_in("CONDENSE");
+    rig.force("K1-TEMP", f32::NAN);
+    rig.run(4.0);
+    let last = |rig: &Rig, is_it: fn(Entry) -> bool| {
+        rig.books["batch/K1"].iter().rfind(|it| is_it(Entry::of(it).unwrap())).unwrap().number
+            as f64
+    };
+    let held_at = last(&rig, |it| matches!(it, Entry::State { .. }));
+    give(&mut rig, "K1-BATCH.RESTART", held_at, 4.0);
+    assert_eq!(BatchState::of(rig.get("K1-BATCH.STATE")), Running);
+    assert_eq!(rig.output("K1-STEAM"), 0.0);
+    assert!(last(&rig, |it| matches!(it, Entry::Asked { .. })) > held_at);
+}
+
 fn kettle_in(step: &str) -> Rig {
     let (mut rig, point) = (kettle(), format!("K1-UF-{step}.STATE"));
     assert!((0..600).any(|_| (rig.run(0.1), BatchState::of(rig.get(&point)) == Running).1));
@@ -168,6 +199,49 @@ fn after_a_blackout_a_timed_dose_goes_on_from_its_last_ten_seconds_however_it_co
             assert!((on_s - expected).abs() < 0.35, "{on_s} s with {count}");
         }
     }
+}
+
+#[test]
+fn after_a_blackout_a_dose_goes_on_whenever_its_timer_next_runs() {
+    let dose = "T(TRUE, T#30s); FEED := NOT T.Q; Done := T.Q;";
+    let total = "IF NOT Once THEN U.PT := REAL_TO_TIME(Out); END_IF; Once := TRUE; T(TRUE, T#1h);
+        Out := TIME_TO_REAL(U.PT + T.ET); Done := Out >= 3E4; FEED := NOT Done;";
+    let running = |it: &str| format!("IF State = Running THEN {it} Pump := TRUE; END_IF;");
+    for (body, order) in [
+        (running(&format!("IF Pump THEN {dose} END_IF;")), None),
+        (running(&format!("IF Pump THEN {total} END_IF;")), None),
+        (running("T(Pump, T#30s); FEED := Pump AND NOT T.Q; Out := TIME_TO_REAL(T.ET);"), None),
+        (running("Pulse(TRUE, T#30s); FEED := Pulse.Q;"), None),
+        ("T(State <> Starting, T#30s); FEED := NOT T.Q;".into(), Some("K-BATCH.HOLD")),
+        (format!("IF State = Stopping THEN {dose} END_IF;"), Some("K-BATCH.STOP")),
+        (format!("IF State = Aborting THEN {dose} END_IF;"), Some("K-BATCH.ABORT")),
+    ] {
+        let mut rig = Rig::of(line(&body, &[]));
+        rig.set("K-R.START", 1.0);
+        let mut on_s = seconds_on(&mut rig, "K-FEED", 1);
+        order.into_iter().for_each(|it| rig.set(it, 1.0));
+        on_s += seconds_on(&mut rig, "K-FEED", 21);
+        for _ in 0..2 {
+            rig.restart();
+            on_s += seconds_on(&mut rig, "K-FEED", 1);
+        }
+        give(&mut rig, "D-PUMP.TRIP", 0.0, 0.2);
+        resume(&mut rig);
+        on_s += seconds_on(&mut rig, "K-FEED", 40);
+        assert!((30.0..33.0).contains(&on_s), "{on_s} s with {body}");
+    }
+}
+
+#[test]
+fn an_abort_that_uses_a_doses_timer_afresh_is_not_cut_short_by_a_blackout() {
+    let body = "IF State = Running THEN T(Pump, T#30s); Pump := TRUE; END_IF;
+        IF State = Aborting THEN T(Once, T#5s); Once := TRUE; FEED := NOT T.Q; Done := T.Q; END_IF;";
+    let mut rig = started(body, &[]);
+    rig.run(21.0);
+    rig.restart();
+    rig.run(2.0);
+    rig.set("K-BATCH.ABORT", 1.0);
+    assert_near(seconds_on(&mut rig, "K-FEED", 9), 5.0, 0.35);
 }
 
 #[test]

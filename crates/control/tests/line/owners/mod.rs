@@ -52,8 +52,9 @@ fn line(body: &str, edits: &[(&str, &str)]) -> Line {
         text.replace(from, to)
     });
     let ends = if text.contains("phases") { "VAR Lab : PROMPT; END_VAR Done := Done;" } else { "" };
+    let pulse = if body.contains("Pulse") { "Pulse : TP;" } else { "" };
     let source = format!(
-        "PROGRAM P {EXTERNALS} VAR_OUTPUT Out : REAL; On : BOOL; END_VAR VAR Once : BOOL; N : REAL; T, U : TON; END_VAR
+        "PROGRAM P {EXTERNALS} VAR_OUTPUT Out : REAL; On : BOOL; END_VAR VAR Once : BOOL; N : REAL; T, U : TON; {pulse} END_VAR
         {ends} N := KG / (ODD - 1.0); {body} END_PROGRAM"
     );
     parse(&text, source)
