@@ -321,6 +321,16 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [An abort started a stopped motor](an-abort-starts-a-stopped-motor.md)
 - [An abort's dose ended short, unsaid](an-aborts-dose-ends-short-unsaid.md)
 - [One bad reading moved an override in manual](one-bad-reading-moves-an-override-in-manual.md)
+- [A blind owner lost its override](a-blind-owner-loses-its-override.md)
+- [A counted-down heartbeat leaves a pump on](a-counted-down-heartbeat-leaves-a-pump-on.md)
+- [A noisy read-back leaves a pump on](a-noisy-read-back-leaves-a-pump-on.md)
+- [A rack's reset shuts a cooling valve for good](a-racks-reset-shuts-a-cooling-valve-for-good.md)
+- [A returning follower dropped its master's move](a-returning-follower-drops-its-masters-move.md)
+- [A short trip left a blind valve open](a-short-trip-leaves-a-blind-valve-open.md)
+- [A slow dosing valve leaves a pump on](a-slow-dosing-valve-leaves-a-pump-on.md)
+- [An idle stop disarmed an abort's quench](an-idle-stop-disarms-an-aborts-quench.md)
+- [Noise ratcheted a blind loop's valve](noise-ratchets-a-blind-loops-valve.md)
+- [Tracking slammed a resting analyser's valve](tracking-slams-a-resting-analysers-valve.md)
 
 ## An epoch falls, or output is late
 
@@ -684,6 +694,16 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A survivor's saved write is said to have given way](a-saved-write-is-said-to-have-given-way.md)
 - [Stops with no key push out keys](keyless-stops-push-out-keys.md)
 - [No batch starts after a reseed](no-batch-starts-after-a-reseed.md)
+- [A dead analyser turned a ramp into a step](a-dead-analyser-turns-a-ramp-into-a-step.md)
+- [A grant from the safe notes no share](a-grant-from-the-safe-notes-no-share.md)
+- [A partner that was off is refused by the rack](a-partner-that-was-off-is-refused-by-the-rack.md)
+- [A paused writer obeys an old command](a-paused-writer-obeys-an-old-command.md)
+- [A reseed from nothing kept half of a batch](a-reseed-from-nothing-keeps-half-a-batch.md)
+- [A restart blinds a bridge's meters for 26 s](a-restart-blinds-a-bridges-meters-for-26-s.md)
+- [A write-only heartbeat leaves a dose open](a-write-only-heartbeat-leaves-a-dose-open.md)
+- [Fixes loosened their checks](fixes-loosened-their-checks.md)
+- [The audit accused a change of unit](the-audit-accuses-a-change-of-unit.md)
+- [The audit asked for output from lapsed settings](the-audit-asks-for-output-from-lapsed-settings.md)
 
 ## Security, crashes and hangs
 
@@ -759,3 +779,4 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A rolled-back volume hides a token](a-rolled-back-volume-hides-a-token.md)
 - [A token is below an era that a gateway has forgotten](a-token-can-be-below-a-forgotten-era.md)
 - [A token leaves no trace](a-token-leaves-no-trace.md)
+- [A read-only folder refuses every token](a-read-only-folder-refuses-every-token.md)
