@@ -331,6 +331,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [An idle stop disarmed an abort's quench](an-idle-stop-disarms-an-aborts-quench.md)
 - [Noise ratcheted a blind loop's valve](noise-ratchets-a-blind-loops-valve.md)
 - [Tracking slammed a resting analyser's valve](tracking-slams-a-resting-analysers-valve.md)
+- [A blackout repeated a dose that waits for its pump](a-blackout-repeats-a-dose-that-waits-for-its-pump.md)
+- [An abort after a blackout started a stopped pump](an-abort-after-a-blackout-starts-a-stopped-pump.md)
 
 ## An epoch falls, or output is late
 
@@ -704,6 +706,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [Fixes loosened their checks](fixes-loosened-their-checks.md)
 - [The audit accused a change of unit](the-audit-accuses-a-change-of-unit.md)
 - [The audit asked for output from lapsed settings](the-audit-asks-for-output-from-lapsed-settings.md)
+- [A blackout repeated a dose outside `Running`](a-blackout-repeats-a-dose-outside-running.md)
+- [A blind kettle never reached its caustic](a-blind-kettle-never-reaches-its-caustic.md)
+- [A long recipe slowed a step with many alarms](a-long-recipe-slows-a-step-with-many-alarms.md)
 
 ## Security, crashes and hangs
 

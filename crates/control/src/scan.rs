@@ -107,6 +107,8 @@ pub struct Scan<'a> {
     pub upsets: Vec<Upset>,
     /// By [`Slot::index`]. At a start it has every setting that has ever been written.
     pub written: BTreeMap<u32, Written>,
+    /// By [`Slot::index`]: the writes that the step's offers have replaced.
+    pub hidden: BTreeMap<u32, &'a [baton_model::Setting]>,
     /// By [`Slot::index`]: the orders that programs have given in this step.
     pub asked: BTreeMap<u32, f64>,
     /// What logic has said of its outputs in this step, and the loops that the sweep has put to rest.
@@ -164,9 +166,8 @@ impl Scan<'_> {
             value: self.setting(slot),
             is_timely: it.issued.is_some(),
         });
-        let offers =
-            self.step.offers.iter().filter(move |it| last.is_some() && it.index == slot.index);
-        let hidden = offers.flat_map(|it| &it.hidden).map(|it| Taken {
+        let hidden = last.and(self.hidden.get(&slot.index).copied()).unwrap_or_default();
+        let hidden = hidden.iter().map(|it| Taken {
             turn: (it.position, it.serial),
             value: it.value,
             is_timely: self.section.issued(self, it.issued()).is_some(),

@@ -415,6 +415,9 @@ impl Section {
             is_start,
             upsets: vec![Upset::default(); self.rests.len()],
             written: BTreeMap::new(),
+            hidden: (step.offers.iter().filter(|it| !it.hidden.is_empty()))
+                .map(|it| (it.index, &*it.hidden))
+                .collect(),
             asked: BTreeMap::new(),
             grips: BTreeMap::new(),
             rested_loops: Vec::new(),
