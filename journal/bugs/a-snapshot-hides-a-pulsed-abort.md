@@ -1,6 +1,6 @@
 # A snapshot hides a pulsed abort
 
-**Found by** the fixer of [a wiped abort](a-saved-abort-is-wiped-by-the-next-write.md).
+**Found by** a reading, during the fix of [a wiped abort](a-saved-abort-is-wiped-by-the-next-write.md).
 
 **How it showed.** An abort was saved, and 0 was written over it. A holder that caught up from a snapshot let the batch run on.
 

@@ -1,6 +1,6 @@
 # The audit accused a change of unit
 
-**Found by** the fixer who made changes of unit safe, from reading.
+**Found by** a reading of the code for changes of unit.
 
 **How it showed.** After a point's unit had changed, `baton audit` called G5 broken for "a version that nobody wrote". A sensor that awaited its first reading in the new unit broke G6.
 

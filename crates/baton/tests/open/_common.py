@@ -192,7 +192,7 @@ class Line:
             os.execvpe("unshare", ["unshare", "-n", sys.executable, "-B", *sys.argv], {**os.environ, "BAR_ISOLATED": "1"})
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         nft("add table ip bar; add chain ip bar in { type filter hook input priority 0; }")
-        tempfile.tempdir = os.environ["TMPDIR"] = tempfile.mkdtemp(prefix="b2-saved-")
+        tempfile.tempdir = os.environ["TMPDIR"] = tempfile.mkdtemp(prefix="baton-open-")
         self.root, self.processes, self.nodes, self.seen, self.rest = Path(tempfile.tempdir), [], {}, [], ""
         self.lock = threading.Lock()
         atexit.register(self.close)
