@@ -18,3 +18,19 @@ baton bench --lines 60 --copies mixed --case steady,kill,stall --seconds 25 --ro
 
 Every audit was clean, and no write of the steady case failed. Memory has risen by 9%. The median of cores has risen by 11%, though the ranges overlap. The gap is no different.
 The slowest writes were worse in two runs of three. That is not traced. A guess is that records are now synced as they come, and not once a second.
+
+## With the later fixes
+
+The same command compared 0.2.0 with `a003ade8`, which has witnesses, meanings and the waiting alarms too.
+
+| Run | Cores | MiB | Gap, median and worst of 120, ms | Saved write, median and p99, ms | Seconds that its cores waited for the host |
+|---|--:|--:|---|---|--:|
+| old | 9.33 | 1,613 | 123, 197 | 3.2, 6.0 | 15.8 |
+| new | 10.06 | 1,802 | 116, 187 | 3.2, 5.9 | 1.1 |
+| old | 8.50 | 1,610 | 105, 134 | 2.8, 4.8 | 0.3 |
+| new | 9.60 | 1,802 | 105, 166 | 3.0, 5.5 | 0.3 |
+| old | 8.14 | 1,610 | 103, 138 | 2.6, 4.6 | 0.2 |
+| new | 9.31 | 1,801 | 105, 167 | 2.9, 5.3 | 0.6 |
+
+Every audit was clean, and no write of the steady case failed. Memory has risen by 12%, and the median of cores by 13%. In the two quiet pairs, the worst gap was 30 ms longer, and the writes' p99 0.7 ms.
+The long tails of the first comparison did not recur. The guess about them was wrong: a count of syncs matched 0.2.0's.
