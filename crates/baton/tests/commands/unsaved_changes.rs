@@ -45,3 +45,22 @@ fn an_acknowledgement_and_a_shelf_at_a_survivor_say_that_they_are_not_saved_and_
     plant.site.wait_for_row("records", &["T-LOW.SHELVE", "0 → 1"]);
     assert!(plant.site.ok("records --json").contains("set to 1, without a majority"));
 }
+
+#[test]
+fn the_record_of_a_survivors_write_that_gave_way_has_its_own_value_and_names_the_winner() {
+    let plant = Plant::start("");
+    let (site, point) = (&plant.site, crate::harness::RECIPE);
+    plant.kill(&["c"]);
+    site.ok(&format!("set {point}=20"));
+    plant.kill(&["a", "b"]);
+    plant.restart(&["c"]);
+    site.wait_for_health("no_output");
+    site.ok("arbiter grant plant --survivor c --yes");
+    site.ok(&format!("set {point}=40"));
+    plant.restart(&["a", "b"]);
+    site.wait_for_row("records", &["→ 40, until that gave way to the saved 20"]);
+    let records = site.json(&format!("records {point}"));
+    let values =
+        records["records"].as_array().unwrap().iter().map(|it| &it["points"][point]["value"]);
+    assert_eq!(values.filter(|&it| it == 20.0).count(), 1, "{records}");
+}

@@ -49,14 +49,14 @@ pub fn record(line: &Line, replica: &Replica, ledger: Ledger, entry: &BookLine) 
         let Some((tag, value)) = replica.name_in(register).zip(winner.or_else(initial)) else {
             continue;
         };
-        let own = record
-            .points
-            .get(&tag)
-            .map(|it| it.words.clone().unwrap_or_else(|| format!("{} → {}", it.was, it.value)));
-        more = more.saturating_sub(own.is_none().into());
-        let own = own.unwrap_or_else(|| "written".into());
-        let words = Some(format!("{own}, until that gave way to the saved {value}"));
-        record.points.insert(tag, Changed { was: value, value, words });
+        match record.points.get_mut(&tag) {
+            Some(own) => {
+                let words =
+                    own.words.take().unwrap_or_else(|| format!("{} → {}", own.was, own.value));
+                own.words = Some(format!("{words}, until that gave way to the saved {value}"));
+            }
+            None => record.text += &format!("; {tag} gave way to the saved {value}"),
+        }
     }
     (record.more, record.version) = (Some(more).filter(|&it| it > 0), Some(version.to_string()));
     let acknowledges = |(tag, it): (&String, &Changed)| tag.ends_with(".ACKED") && it.value == 1.0;
