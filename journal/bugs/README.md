@@ -35,6 +35,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A test of the units' sandbox blames a node for glibc](a-sandbox-test-blames-a-node-for-glibc.md)
 - [A test of a migration asks two copies](a-test-of-a-migration-asks-two-copies.md)
 - [A paused history misdated a feed, and a hung disk went unreported](a-paused-history-misdates-a-feed.md)
+- [Tests read half of a package](a-test-reads-half-a-package.md)
 
 ## Saved data is lost
 

@@ -13,7 +13,10 @@ use crate::harness::{peer, text};
 pub static PACKAGE: LazyLock<PathBuf> = LazyLock::new(|| {
     let package = Path::new(env!("CARGO_TARGET_TMPDIR")).join("baton.deb");
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/package");
-    succeed(Command::new(script).arg(env!("CARGO_BIN_EXE_baton")).arg(&package));
+    // A test that runs apart builds it again, while others read it.
+    let draft = package.with_extension(format!("{}.deb", std::process::id()));
+    succeed(Command::new(script).arg(env!("CARGO_BIN_EXE_baton")).arg(&draft));
+    fs::rename(draft, &package).unwrap();
     package
 });
 
