@@ -25,7 +25,7 @@ import { choice, disarm, flag, guarded, link, noteTyping, panel, symbol, table, 
  * @typedef {{ first?: string, unit?: string, recipe?: string, number?: number }} Chosen
  */
 
-const ENDED = ["stopped", "aborted", "complete"];
+const ENDED = ["stopped", "aborted", "complete", "ended"];
 /** Each order's button, and the states in which it can be given. */
 const ORDERS = [
   { order: "hold", label: "Hold", states: ["running", "restarting"] },

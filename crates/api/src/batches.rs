@@ -52,6 +52,7 @@ pub struct Batch {
     /// Its recipe, unless the record has lost its first lines.
     pub recipe: Option<String>,
     /// `running`, `holding`, `held`, `restarting`, `stopping`, `stopped`, `aborting`, `aborted` or `complete`.
+    /// It is `ended` if a reseed has given up the lines that said how.
     pub state: String,
     /// The line of the record at which it entered that. An order to restart names it.
     pub line: u64,
@@ -75,9 +76,12 @@ impl Batch {
     /// What to tell the operator of one that is stranded.
     pub const WHEN_STRANDED: &str = "its recipe no longer fits what its record shows as begun. Roll back the revision that changed it, or stop or abort the batch";
 
+    /// The state of one that is over, though its record does not say how.
+    pub const UNKNOWN_END: &str = "ended";
+
     /// Whether its unit is free for the next.
     pub fn has_ended(&self) -> bool {
-        ["stopped", "aborted", "complete"].contains(&&*self.state)
+        ["stopped", "aborted", "complete", Self::UNKNOWN_END].contains(&&*self.state)
     }
 }
 
@@ -138,6 +142,7 @@ pub struct RecordLine {
     /// When, by the clock of the holder of the time.
     pub unix_ms: Option<u64>,
     /// `begun`, `parameter`, `revision`, `state`, `cause`, `phase`, `input`, `report`, `output`, `asked`, `withdrawn`, `answered`, `order`, `alarm`, `upset` or `full`.
+    /// After a reseed that has given up lines there is a `gap`, and a `found` for each step.
     /// One that has ended also has `force`, `write`, `action` and `doubt`, which share the number of the line above.
     pub kind: String,
     /// The step in which it happened.

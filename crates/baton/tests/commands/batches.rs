@@ -43,8 +43,8 @@ fn the_console_makes_a_batch_through_a_takeover_and_exports_its_record() {
     });
 }
 
-/// A kettle that charges 700 kg of formalin at a dribble, while a question that looks like a formula stands.
-fn charging() -> Plant {
+/// A kettle whose recipe `R` charges 700 kg of formalin at a dribble, while a question that looks like a formula stands.
+fn kettle() -> Plant {
     let site = Site::new();
     put_kettle(&site);
     let steps = "steps = [{ name = 'METER', with = { Amount = 700 } }, { name = 'CONDENSE', with = { Wanted = 9 }, after = [] }]";
@@ -57,7 +57,11 @@ fn charging() -> Plant {
     edit(&site, PHASES, "Take a sample.", "=1+1, \"so\";");
     edit(&site, PHASES, "Opening(Amount - Charged, 200.0)", "SEL(Charged < 690.0, 5.0, 20.0)");
     site.ok(&format!("init plant --from {KETTLE}"));
-    let plant = Plant::run(site);
+    Plant::run(site)
+}
+
+fn charging() -> Plant {
+    let plant = kettle();
     plant.site.fails("batch hold", "has made no batch");
     plant.site.fails("batch start FU", "has no recipe FU; it has R, UF");
     plant.site.fails("batch start UF Urea=9000", "range 250 to 650");
@@ -149,4 +153,43 @@ fn the_first_of_two_operators_wins_and_a_survivor_ends_a_batch_but_resumes_none(
     eventually(|| site.output(grant).status.success().then_some(()).ok_or("a token".into()));
     site.fails("batch resume", "no batch starts or resumes under a token");
     assert!(site.ok("batch abort").contains("not saved"));
+}
+
+/// A token for `c`, which has missed the start of a batch. The others have lost their disks.
+fn survivor_of_a_missed_start() -> Plant {
+    let plant = kettle();
+    plant.kill(&["c"]);
+    eventually(|| {
+        plant.site.output("batch start R").status.success().then_some(()).ok_or("a start".into())
+    });
+    shows(&plant, "batch status", "CONDENSE asks");
+    plant.kill(&["a", "b"]);
+    for copy in ["a", "b"] {
+        fs::remove_dir_all(&plant.process(copy).data).unwrap();
+    }
+    plant.restart(&["c"]);
+    grant(&plant, "");
+    plant
+}
+
+fn grant(plant: &Plant, more: &str) {
+    eventually(|| {
+        let output = plant.site.output(&format!("arbiter grant plant --survivor c --yes{more}"));
+        output.status.success().then_some(()).ok_or(text(output.stderr))
+    });
+}
+
+#[test]
+fn a_batch_that_a_survivor_has_missed_is_listed_and_aborted_and_the_next_follows_a_reseed() {
+    let plant = survivor_of_a_missed_start();
+    shows(&plant, "batch status", "batch 1");
+    plant.site.ok("batch abort");
+    grant(&plant, " --reseed");
+    plant.restart(&["a", "b"]);
+    plant.site.wait_for_health("healthy");
+    shows(&plant, "batch record 1", "a reseed has given up");
+    shows(&plant, "batch list", "aborted");
+    plant.site.ok("batch start R");
+    let first = block_on(plant.client("a").batch_record("K1", 1)).unwrap();
+    assert_eq!((first.is_whole, first.batch.recipe.as_deref()), (false, Some("R")));
 }

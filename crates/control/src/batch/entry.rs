@@ -39,6 +39,10 @@ pub enum Entry {
     Full,
     /// Some of its equipment was forced, bypassed, tripped, lost or set by hand, or is back to normal.
     Upset { subject: String, text: String, value: Option<f64> },
+    /// A reseed has given up earlier lines of the batch of this number, which began so.
+    Gap { number: u32, recipe: Option<String>, parameters: Values },
+    /// How one of its steps stood after that.
+    Found { step: String, phase: String, state: BatchState },
 }
 
 /// What an operator can tell a batch. Disks hold these by number.

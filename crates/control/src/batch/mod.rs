@@ -14,6 +14,7 @@ mod phase;
 mod progress;
 mod recall;
 mod recipe;
+mod restate;
 mod sequence;
 mod upsets;
 
@@ -26,6 +27,7 @@ use self::orders::Orders;
 use self::outbox::Outbox;
 use self::phase::PhaseBlock;
 use self::recipe::RecipeBlock;
+use self::restate::Restating;
 use self::upsets::Subject;
 use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
@@ -52,6 +54,7 @@ pub(crate) struct BatchBlock {
     /// Where its number, its state and its cause are shown.
     summary: [Cell<Option<f32>>; 3],
     outbox: Outbox,
+    restating: Restating,
 
     // What the lines of the record give.
     number: Cell<u64>,
@@ -120,6 +123,7 @@ impl BatchBlock {
             ending: layout.added_cell(),
             bytes: layout.cell(),
             is_full: layout.cell(),
+            restating: Restating::new(layout),
             outbox: Outbox::new(layout),
         }
     }
@@ -129,6 +133,7 @@ impl BatchBlock {
         self.phases.iter().for_each(|it| it.keep_time(scan, was_safe));
         self.phases.iter().for_each(|it| it.note_stops(scan));
         self.take_record(scan);
+        self.restate(scan);
         self.hold_if_upset(scan);
         self.take_orders(scan);
         self.take_back_starts(scan);

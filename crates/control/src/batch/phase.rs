@@ -1,7 +1,7 @@
 //! One phase's variables, and what passes between them and the batch.
 
 use baton_logic::Role;
-use baton_model::{BatchState, Phase, PointId, Prompt, value_of};
+use baton_model::{BatchState, Phase, PointId, Prompt, fingerprint_of_bytes, value_of};
 
 use super::Values;
 use super::clock::Clock;
@@ -181,6 +181,12 @@ impl PhaseBlock {
         self.routine.orders().for_each(|(_, it)| scan.set(it.planned, None));
         scan.set(self.clock.is_report_outdated, true);
         self.clock.owe(scan, |_, _| false);
+    }
+
+    /// Whether it is at work for the step of this name.
+    pub fn runs_for(&self, scan: &Scan<'_>, step: &str) -> bool {
+        scan.get(self.state).is_active()
+            && scan.get(self.step) == fingerprint_of_bytes(step.as_bytes())
     }
 
     /// Whether a revision has changed its inputs or outputs since its step began.

@@ -170,19 +170,25 @@ impl BatchBlock {
         Some(recipe.steps[at?])
     }
 
-    fn book_in<'a>(&self, scan: &Scan<'a>) -> &'a [BookLine] {
+    pub(super) fn book_in<'a>(&self, scan: &Scan<'a>) -> &'a [BookLine] {
         scan.step.books.get(&self.book).map_or(&[], |it| it)
     }
 
     fn recall(&self, scan: &mut Scan<'_>, lines: &[BookLine]) {
-        let (first, mut is_whole) = (lines.first().map_or(0, |it| it.number), true);
+        let first = lines.first().map_or(0, |it| it.number);
+        let mut is_whole = matches!(lines.first().and_then(Entry::of), Some(Entry::Begun { .. }));
         self.forget(scan, first);
         for (line, nth) in lines.iter().zip(0..) {
             let entry = Entry::of(line);
             is_whole &= entry.is_some() && line.number == first.wrapping_add(nth);
             entry.iter().for_each(|it| self.apply(scan, (line.number, line.body.len()), it));
             entry.iter().for_each(|it| self.recall_stops(scan, it));
+            entry
+                .iter()
+                .filter(|_| !is_whole)
+                .for_each(|it| self.recall_restated(scan, line.number, it));
         }
+        self.restating.begin_at(scan, lines.last().filter(|_| !is_whole).map_or(0, |it| it.number));
         self.phases.iter().for_each(|it| it.note_recall(scan));
         // A reseed has given up some lines, and any step may have been done in those.
         if !is_whole {
@@ -216,6 +222,7 @@ impl BatchBlock {
     /// All but the number of the last batch. The next begins at this line.
     fn forget(&self, scan: &mut Scan<'_>, line: u64) {
         scan.set(self.began_at, line);
+        self.restating.begin_at(scan, 0);
         for cell in [self.cause, self.revision, self.digest, self.steps_begun, self.bytes] {
             scan.set(cell, 0);
         }

@@ -56,6 +56,12 @@ impl RecipeBlock {
             .collect()
     }
 
+    /// The parameters that the batch began with.
+    pub fn given(&self, scan: &Scan<'_>) -> Values {
+        let given = self.parameters.iter().filter(|it| scan.get(it.is_given));
+        given.map(|it| (it.name.clone(), scan.get(it.given))).collect()
+    }
+
     pub fn has_all(&self, given: &Values) -> bool {
         given.iter().all(|(name, _)| self.parameters.iter().any(|it| it.name == *name))
     }

@@ -467,6 +467,42 @@ fn a_batch_whose_record_has_lost_a_line_cannot_be_restarted_after_a_blackout() {
     assert_eq!(rig.valves(), (Running, 100.0, 0.0));
 }
 
+impl Rig {
+    /// A reseed gives up the lines after this one.
+    fn reseed_at(&mut self, last: u64) {
+        let kept = self.books["batch/K"].iter().filter(|it| it.number <= last).cloned().collect();
+        self.books = std::sync::Arc::new([("batch/K".into(), kept)].into());
+        self.run(0.5);
+    }
+}
+
+#[test]
+fn whichever_lines_a_reseed_gives_up_the_record_shows_the_batch_and_its_question_again() {
+    for last in 0..charging().record().len() as u64 {
+        let mut rig = charging();
+        rig.reseed_at(last);
+        assert_eq!(rig.last_line("state").1, Entry::State { number: 1, state: Running });
+        rig.answer(7.0, 15.0);
+        let gaps = rig.record().into_iter().filter(|it| <&str>::from(&it.1) == "gap");
+        assert_eq!((rig.batch_state(), gaps.count()), (Complete, 1));
+        rig.reseed_at(last);
+        assert_eq!(rig.last_line("state").1, Entry::State { number: 1, state: Complete });
+    }
+}
+
+#[test]
+fn a_batch_that_a_reseed_had_lost_runs_its_logic_for_an_abort_after_a_blackout() {
+    let mut rig = charging();
+    rig.reseed_at(0);
+    rig.restart();
+    rig.run(2.0);
+    assert_eq!(rig.valves(), (Held, 0.0, 0.0));
+    rig.restart_batch(2.0);
+    assert_eq!(rig.valves(), (Held, 0.0, 0.0));
+    rig.order("K-BATCH.ABORT", 1.0, 0.5);
+    assert_eq!(rig.valves(), (Aborting, 0.0, 40.0));
+}
+
 #[test]
 fn an_alarm_that_chatters_cannot_push_a_batchs_start_out_of_its_record() {
     let mut rig = charging();

@@ -167,7 +167,9 @@ pub enum BatchState {
 }
 
 /// Why a batch is held. Records hold these by number, so a new one goes last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::VariantNames)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::VariantNames, strum::FromRepr,
+)]
 #[strum(serialize_all = "snake_case")]
 pub enum HoldCause {
     /// It is not.

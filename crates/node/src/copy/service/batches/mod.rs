@@ -28,11 +28,19 @@ impl Service {
         let unit = |unit: &BatchUnit| {
             let (book, (_, live)) =
                 (self.book_of(&unit.name)?, self.sample_at_once(&[unit.points.state])?);
-            let batches = record::batches(&book).take(last);
+            let saved = record::batches(&book).take(last);
+            let mut batches = Vec::from_iter(saved.map(|it| it.summary(line, &unit.name)));
+            let newest = batches.first().map_or(0, |it| it.number);
+            if let (State::Survivor, Some(live)) = self.live_batch(unit)?
+                && live.number > newest
+            {
+                batches.insert(0, live);
+                batches.truncate(last);
+            }
             Ok(api::BatchUnit {
                 unit: unit.name.clone(),
                 recipes: unit.recipes.iter().map(|it| listed(line, it)).collect(),
-                batches: batches.map(|it| it.summary(line, &unit.name)).collect(),
+                batches,
                 live_state: live[0].latest().map(|it| BatchState::of(it).to_string()),
                 quality,
             })
@@ -67,15 +75,18 @@ impl Service {
         let receipt = || {
             let its = self.batch_record(unit, number)?;
             let is_taken = its.as_ref().is_some_and(|it| is_taken(it, order, caller.name()));
-            self.with_unsaved_halt(
-                config,
-                order,
-                BatchReceipt { is_taken, batch: its.map(|it| it.batch) },
-            )
+            let saved = BatchReceipt { is_taken, batch: its.map(|it| it.batch) };
+            if is_stop { self.with_unsaved_halt((config, number), order, saved) } else { Ok(saved) }
         };
         let verdict = || {
             let last =
                 record::batches(&*self.book_of(unit)?).next().map(|it| it.summary(line, unit));
+            // No halt waits for a record that lacks what control does.
+            let (state, live) = self.live_batch(config)?;
+            let newest = last.as_ref().map_or(0, |it| it.number);
+            let is_ahead =
+                |it: &Batch| it.number > newest || it.number == newest && state == State::Survivor;
+            let last = live.filter(|it| is_stop && is_ahead(it)).or(last);
             check(last.as_ref(), number, order).or_else(|refusal| {
                 let forestalled =
                     self.batch_record(unit, number)?.and_then(|it| rivals::winner(&it, order));
@@ -118,27 +129,35 @@ impl Service {
         receipt()
     }
 
-    /// A survivor saves no record, so only control's own points show that a hold, a stop or an abort has been taken.
+    /// This copy's state, and the unit's last batch as control's own points show it.
+    fn live_batch(&self, unit: &BatchUnit) -> Result<(State, Option<Batch>), Refusal> {
+        let (ours, live) = self.sample_at_once(&[unit.points.number, unit.points.state])?;
+        let shown = live[0].latest().filter(|&it| it > 0.0).zip(live[1].latest());
+        let batch = shown.map(|(number, state)| Batch {
+            number: number as u32,
+            state: BatchState::of(state).to_string(),
+            why: Some("that is not saved until a majority is back".into()),
+            ..Batch::default()
+        });
+        Ok((ours, batch))
+    }
+
+    /// A survivor saves no record, and may have missed some. So only control shows whether a halt has been taken.
     fn with_unsaved_halt(
         &self,
-        unit: &BatchUnit,
+        (unit, number): (&BatchUnit, u32),
         order: &BatchOrder,
-        mut receipt: BatchReceipt,
+        saved: BatchReceipt,
     ) -> Result<BatchReceipt, Refusal> {
-        let (state, live) = self.sample_at_once(&[unit.points.number, unit.points.state])?;
-        if let Some(batch) = receipt
-            .batch
-            .as_mut()
-            .filter(|it| state == State::Survivor && live[0].latest() == Some(it.number.into()))
-            && let Some(live) = live[1].latest().map(|it| BatchState::of(it).to_string())
-            && live != batch.state
-            && has_halted(order, &live)
-        {
-            (batch.state, batch.why) =
-                (live, Some("that is not saved until a majority is back".into()));
-            receipt.is_taken = true;
+        let (State::Survivor, Some(live)) = self.live_batch(unit)? else { return Ok(saved) };
+        if live.number != number || saved.batch.as_ref().is_some_and(|it| it.state == live.state) {
+            return Ok(saved);
         }
-        Ok(receipt)
+        let Batch { state, why, .. } = live;
+        Ok(BatchReceipt {
+            is_taken: has_halted(order, &state),
+            batch: Some(Batch { number, state, why, ..saved.batch.unwrap_or_default() }),
+        })
     }
 
     /// For each unit to which a write gives an order: its book of signatures, and the caller's name.

@@ -1,34 +1,48 @@
 //! From the saved lines of a unit's book to what people are shown.
 
+use std::collections::BTreeMap;
+
 use baton_api::{Batch, BatchRecord, BatchStep, Question, RecordLine};
 use baton_control::AlarmState;
 use baton_control::batch::{Entry, Values};
 use baton_model::{BatchState, BookLine, Line};
 use baton_points::Book;
 
-/// The lines of one batch, in order.
-pub struct Saved<'a>(Vec<(&'a BookLine, Entry)>);
+/// The lines of one batch.
+pub struct Saved<'a> {
+    /// In order.
+    lines: Vec<(&'a BookLine, Entry)>,
+    /// Whether its unit has begun another since.
+    is_over: bool,
+}
 
-/// Newest first. The last may lack its first lines.
+/// Newest first. The last may lack its first lines, and after a reseed any may lack some.
 pub fn batches(book: &Book) -> impl Iterator<Item = Saved<'_>> {
-    let mut lines = book.lines().rev().filter_map(|it| Some((it, Entry::of(it)?)));
-    std::iter::from_fn(move || {
-        let mut batch = Vec::new();
-        while !matches!(batch.last(), Some((_, Entry::Begun { .. })))
-            && let Some(line) = lines.next()
-        {
-            batch.push(line);
+    let mut rest = book.lines().rev().filter_map(|it| Some((it, Entry::of(it)?))).peekable();
+    (0..).map_while(move |nth| {
+        let mut batch = Saved { lines: Vec::new(), is_over: nth > 0 };
+        while let Some((line, entry)) = rest.next() {
+            let is_first = matches!(entry, Entry::Begun { .. });
+            batch.lines.push((line, entry));
+            let follows_hole = rest.peek().is_some_and(|it| it.0.number + 1 < line.number);
+            let is_another = |number| rest.clone().find_map(|it| number_in(&it.1)) != Some(number);
+            if is_first || follows_hole && batch.number().is_some_and(is_another) {
+                break;
+            }
         }
-        batch.reverse();
-        Some(Saved(batch)).filter(|it| it.number().is_some())
+        batch.lines.reverse();
+        Some(batch).filter(|it| it.number().is_some())
     })
+}
+
+fn number_in(entry: &Entry) -> Option<u32> {
+    let (Entry::State { number, .. } | Entry::Gap { number, .. }) = *entry else { return None };
+    Some(number)
 }
 
 impl Saved<'_> {
     pub fn number(&self) -> Option<u32> {
-        self.0
-            .iter()
-            .find_map(|it| if let Entry::State { number, .. } = it.1 { Some(number) } else { None })
+        self.lines.iter().find_map(|it| number_in(&it.1))
     }
 
     pub fn summary(&self, line: &Line, unit: &str) -> Batch {
@@ -36,10 +50,15 @@ impl Saved<'_> {
     }
 
     pub fn record(&self, line: &Line, unit: &str, signatures: &Book) -> BatchRecord {
-        let is_whole = matches!(self.0.first(), Some((_, Entry::Begun { .. })))
-            && self.0.windows(2).all(|it| it[0].0.number + 1 == it[1].0.number);
+        let is_whole = matches!(self.lines.first(), Some((_, Entry::Begun { .. })))
+            && self.lines.windows(2).all(|it| it[0].0.number + 1 == it[1].0.number);
         let (mut batch, mut lines) = (Batch::default(), Vec::new());
-        for (saved, entry) in &self.0 {
+        let (mut steps, mut last) = (BTreeMap::new(), 0);
+        for (saved, entry) in &self.lines {
+            // In a hole, a phase may have gone on to another step.
+            if std::mem::replace(&mut last, saved.number) + 1 < saved.number {
+                steps.clear();
+            }
             let unix_ms = Some(saved.unix_ms).filter(|&it| it > 0);
             let mut row = RecordLine {
                 line: saved.number,
@@ -49,9 +68,13 @@ impl Saved<'_> {
             };
             row.by = author(entry, signatures);
             add(&mut batch, &row, entry);
-            let tag = entry.phase().map(|phase| format!("{unit}-{phase}"));
-            row.step = tag.and_then(|tag| add_to_step(&mut batch, tag, &row, entry));
+            row.step = add_to_step(&mut batch, (unit, &mut steps), &row, entry);
             lines.extend(spell(row, entry.clone()));
+        }
+        if self.is_over && !batch.has_ended() {
+            (batch.state, batch.is_stranded) = (Batch::UNKNOWN_END.into(), false);
+            batch.why = Some("a reseed has given up the end of its record".into());
+            batch.questions.clear();
         }
         add_steps_to_come(&mut batch, line, unit);
         BatchRecord { line_name: line.name.clone(), unit: unit.into(), is_whole, batch, lines }
@@ -97,6 +120,17 @@ fn spell(mut row: RecordLine, entry: Entry) -> Vec<RecordLine> {
             (row.name, row.text, row.value) = (Some(subject), Some(text), value)
         }
         Entry::Full => row.text = Some("no more alarms or interim reports are entered".into()),
+        Entry::Gap { number, recipe, parameters } => {
+            (row.name, row.value, values) =
+                (recipe, Some(number.into()), ("parameter", parameters));
+            row.text = Some(
+                "a reseed has given up earlier lines; those that follow say how the batch stood"
+                    .into(),
+            );
+        }
+        Entry::Found { phase, state, .. } => {
+            (row.name, row.text) = (Some(phase), Some(state.to_string()));
+        }
         Entry::Withdrawn { .. } => {}
     }
     let of_value = |(name, value): (String, f64)| {
@@ -111,6 +145,11 @@ fn add(batch: &mut Batch, row: &RecordLine, entry: &Entry) {
         Entry::Begun { ref recipe, ref parameters, .. } => {
             (batch.recipe, batch.began_ms) = (Some(recipe.clone()), row.unix_ms);
             batch.parameters.extend(parameters.clone());
+        }
+        Entry::Gap { number, ref recipe, ref parameters } => {
+            (batch.number, batch.recipe) = (number, batch.recipe.take().or(recipe.clone()));
+            batch.parameters.extend(parameters.clone());
+            batch.questions.clear();
         }
         Entry::Cause { ref why, is_stranded, .. } => {
             (batch.why, batch.is_stranded) = (Some(why.clone()), is_stranded)
@@ -127,25 +166,39 @@ fn add(batch: &mut Batch, row: &RecordLine, entry: &Entry) {
     }
 }
 
-/// Returns the name of the step for which the phase of this tag runs.
-fn add_to_step(
+/// Returns the name of the step that a line is about. `steps` has the one for which each phase runs.
+fn add_to_step<'a>(
     batch: &mut Batch,
-    phase: String,
+    (unit, steps): (&str, &mut BTreeMap<&'a str, &'a str>),
     row: &RecordLine,
-    entry: &Entry,
+    entry: &'a Entry,
 ) -> Option<String> {
-    if let Entry::Step { step, inputs, .. } = entry {
+    let named = |step: &str, phase| BatchStep {
+        name: step.into(),
+        phase: format!("{unit}-{phase}"),
+        ..BatchStep::default()
+    };
+    if let Entry::Found { step, phase, state } = entry {
+        if batch.steps.iter().all(|it| it.name != *step) && *state != BatchState::Idle {
+            batch.steps.push(named(step, phase));
+        }
+        let found = batch.steps.iter_mut().filter(|it| it.name == *step);
+        found.for_each(|it| it.state = state.to_string());
+        steps.extend(state.is_active().then_some((&**phase, &**step)));
+        return Some(step.clone());
+    }
+    if let Entry::Step { step, phase, inputs, .. } = entry {
+        steps.insert(phase, step);
         batch.steps.retain(|it| it.name != *step);
         batch.steps.push(BatchStep {
-            name: step.clone(),
-            phase: phase.clone(),
             state: BatchState::Starting.to_string(),
             began_ms: row.unix_ms,
             inputs: inputs.iter().cloned().collect(),
-            ..BatchStep::default()
+            ..named(step, phase)
         });
     }
-    let step = batch.steps.iter_mut().rfind(|it| it.phase == phase)?;
+    let name = *steps.get(entry.phase()?)?;
+    let step = batch.steps.iter_mut().find(|it| it.name == name)?;
     if !matches!(entry, Entry::Report { .. }) {
         batch.questions.retain(|it| it.step != step.name);
     }
