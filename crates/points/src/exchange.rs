@@ -61,6 +61,8 @@ pub struct Halt {
 /// News of the keys that the log honours. Entries go by their index.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct SavedKeys {
+    /// Whether these are the keys that no client has chosen, which expire apart from the others.
+    pub are_made_up: bool,
     /// Of the keys that were told before, only those of these entries still count.
     pub kept: Range<u64>,
     /// Those of later entries that may be halts, oldest first.

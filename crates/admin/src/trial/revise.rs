@@ -172,6 +172,13 @@ mod tests {
         };
         assert_eq!(moves(15), []);
         assert_eq!(moves(14), [Move { actuator: "U-VALVE".into(), from: Some(40.0), to: 0.0 }]);
+        baton_known::still_fails(
+            "an-unfinished-upgrade-drops-a-survivors-write",
+            "dropped",
+            || {
+                assert_eq!(moves(14), [], "it is dropped");
+            },
+        );
     }
 
     #[test]

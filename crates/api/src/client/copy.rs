@@ -262,6 +262,11 @@ impl CopyClient {
         self.call(Method::POST, "/v1/switch", &json!({ "to": to })).await
     }
 
+    /// The same, unless this key has been used.
+    pub async fn switch_once(&self, to: &str, key: &str) -> Result<Status, Error> {
+        self.change(Method::POST, "/v1/switch", &json!({ "to": to }), Some(key)).await
+    }
+
     /// Drains the paired gateways of a machine, and this copy if it is there; or undoes that.
     pub async fn drain(&self, machine: &str, undo: bool) -> Result<Status, Error> {
         self.call(Method::POST, "/v1/drain", &json!({ "machine": machine, "undo": undo })).await

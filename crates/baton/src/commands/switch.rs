@@ -22,7 +22,8 @@ pub struct Args {
 pub fn run(Args { to, target, format }: Args) -> Result<ExitCode> {
     block_on(async {
         let line = target.connect().await?;
-        let status = line.any(async |copy| copy.switch(&to).await).await?;
+        let key = baton_os::random::number().to_string();
+        let status = line.any(async |copy| copy.switch_once(&to, &key).await).await?;
         format.report(&status, format!("{to} writes for its pair on {}", line.name()))?;
         Ok(ExitCode::SUCCESS)
     })

@@ -21,18 +21,23 @@ actuators = [
 motors = [{ actuator = "M1", interlocks = ["HOT > 5"] }, { actuator = "M2", interlocks = ["HOT > 5"] }]
 "#;
 
-const ONLY_ASK: [&str; 5] = ["read", "last-known", "watch", "records", "history"];
-/// These say how things are to stand, and take neither a key nor a deadline.
-const SET_A_STATE: [&str; 8] = [
-    "revisions",
-    "tokens",
-    "arbiter/token",
-    "switch",
-    "drain",
-    "adapters/{kind}",
+/// These change nothing that a line keeps or does.
+const ONLY_ASK: [&str; 8] = [
+    "read",
+    "last-known",
+    "watch",
+    "records",
+    "history",
     "history/feed",
     "history/mend",
+    "adapters/{kind}",
 ];
+/// What these carry is signed and numbered, so they need no key. Each is given with the place that shows the newest.
+const SIGNED: [(&str, &str, &str); 2] =
+    [("revisions", "/v1/revisions/running", "newest"), ("tokens", "/v1/tokens", "list")];
+const TOKEN: &str = "arbiter/token";
+/// It has no record, and its client is meant to repeat it.
+const DRAIN: &str = "drain";
 
 /// A route, its body, and a command that then undoes it.
 type Case = (&'static str, Value, &'static str);
@@ -57,8 +62,11 @@ fn cases() -> [Case; 7] {
     ]
 }
 
-fn hold() -> Case {
-    ("batches/{unit}/{number}", json!({"order": "hold"}), "batch restart")
+fn cases_of_the_kettle() -> [Case; 2] {
+    [
+        ("batches/{unit}/{number}", json!({"order": "hold"}), "batch restart"),
+        ("switch", json!({"to": "g1b"}), "switch --to g1"),
+    ]
 }
 
 /// The whole answer to a case, from a client of its own.
@@ -81,7 +89,7 @@ fn assert_status(plant: &Plant, copy: &str, case: (&str, &Case), more: &str, sta
     assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{}: {answer}", case.1.0);
 }
 
-fn assert_one_record(plant: &Plant, nth: usize) {
+fn assert_one_record(plant: &Plant, nth: impl std::fmt::Display) {
     let query = RecordQuery { who: Some(format!("client{nth}")), ..RecordQuery::default() };
     let records = eventually(|| {
         let found = block_on(plant.client("c").records(&query)).map_err(|it| it.to_string())?;
@@ -97,6 +105,19 @@ fn insist(site: &Site, command: &str) {
     });
 }
 
+fn get(plant: &Plant, path: &str) -> Value {
+    eventually(|| block_on(plant.client("c").get(path)).map_err(|it| it.to_string()))
+}
+
+fn assert_is_refused_when_late(plant: &Plant, case: (&str, &Case)) {
+    for copy in ["b", "c"] {
+        eventually(|| {
+            let answer = send(plant, copy, case, "baton-deadline-ms: 1\r\n");
+            answer.starts_with("HTTP/1.1 408").then_some(()).ok_or(answer)
+        });
+    }
+}
+
 fn cross(plant: &Plant, cases: &[Case], revision: (&str, &str)) {
     let site = &plant.site;
     let tokens =
@@ -104,12 +125,7 @@ fn cross(plant: &Plant, cases: &[Case], revision: (&str, &str)) {
     let tokens = Vec::from_iter(tokens);
     let cases = Vec::from_iter(tokens.iter().map(|it| it.trim()).zip(cases));
     for (nth, &case) in cases.iter().enumerate() {
-        for copy in ["b", "c"] {
-            eventually(|| {
-                let answer = send(plant, copy, case, "baton-deadline-ms: 1\r\n");
-                answer.starts_with("HTTP/1.1 408").then_some(()).ok_or(answer)
-            });
-        }
+        assert_is_refused_when_late(plant, case);
         assert_status(plant, "b", case, "", "200");
         assert_one_record(plant, nth);
         insist(site, case.1.2);
@@ -142,8 +158,9 @@ fn cross(plant: &Plant, cases: &[Case], revision: (&str, &str)) {
 fn every_change_has_one_effect_and_one_record_whatever_comes_before_its_repeat() {
     let plant = Plant::of_units(LINE);
     let document: Value = block_on(plant.client("a").get("/openapi.json")).unwrap();
-    let crossed = cases().into_iter().chain([hold()]).map(|it| it.0);
-    let known = Vec::from_iter(crossed.chain(ONLY_ASK).chain(SET_A_STATE));
+    let crossed = cases().into_iter().chain(cases_of_the_kettle()).map(|it| it.0);
+    let known =
+        Vec::from_iter(crossed.chain(SIGNED.map(|it| it.0)).chain([TOKEN, DRAIN]).chain(ONLY_ASK));
     for (path, methods) in document["paths"].as_object().unwrap() {
         let only_gets = methods.as_object().unwrap().keys().all(|it| it == "get");
         assert!(only_gets || known.contains(&&path["/v1/".len()..]), "{path} needs a case");
@@ -172,5 +189,77 @@ fn the_repeat_of_a_batchs_hold_does_not_hold_it_again() {
     plant.site.ok("batch start UF");
     let unit =
         "[[unit]]\nname = 'T'\ngateways = ['g1']\npoints = [{ name = 'P', span = [0, 1] }]\n";
-    cross(&plant, &[hold()], ("[[unit]]\n", &format!("{unit}[[unit]]\n")));
+    cross(&plant, &cases_of_the_kettle(), ("[[unit]]\n", &format!("{unit}[[unit]]\n")));
+}
+
+#[test]
+fn a_change_that_takes_no_key_is_not_made_again_by_its_repeat() {
+    let plant = Plant::of_units(LINE);
+    let site = &plant.site;
+    let bearer = site.ok("token add client --role engineer");
+    let bearer = bearer.trim();
+    site.apply_with(&[("[0, 100]", "[0, 90]")]);
+    let old = SIGNED.map(|(route, path, field)| (route, get(&plant, path)[field].clone(), ""));
+    site.apply_with(&[("[0, 90]", "[0, 80]")]);
+    site.ok("token add other --role viewer");
+    let machine = &get(&plant, "/v1/status")["machines"][0]["name"];
+    let drain = (DRAIN, json!({"machine": machine, "undo": true}), "");
+    assert_is_refused_when_late(&plant, (bearer, &drain));
+    let repeat = || {
+        for (case, (_, path, field)) in old.iter().zip(SIGNED) {
+            let newest = get(&plant, path)[field].clone();
+            assert!(case.1.is_object() && case.1 != newest);
+            assert_status(
+                &plant,
+                "c",
+                (bearer, case),
+                "",
+                if case.0 == "tokens" { "200" } else { "409" },
+            );
+            assert_eq!(get(&plant, path)[field], newest);
+        }
+        assert_status(&plant, "c", (bearer, &drain), "", "200");
+    };
+    repeat();
+
+    plant.kill(&["a", "b"]);
+    site.wait_for_health("no_output");
+    insist(site, "arbiter request plant --line line-01 --survivor c");
+    site.ok("arbiter sign plant request.json --yes");
+    let signed: Value =
+        serde_json::from_slice(&std::fs::read(site.path("token.json")).unwrap()).unwrap();
+    let token = (TOKEN, json!({"token": signed["token"]}), "");
+    (0..2).for_each(|_| assert_status(&plant, "c", (bearer, &token), "", "200"));
+    repeat();
+
+    plant.restart(&["a", "b"]);
+    site.wait_for_health("healthy");
+    assert_one_record(&plant, "");
+    plant.kill(&["c"]);
+    plant.restart(&["c"]);
+    site.wait_for_health("healthy");
+    assert_status(&plant, "c", (bearer, &token), "", "409");
+    repeat();
+    assert_one_record(&plant, "");
+}
+
+#[test]
+fn the_repeat_of_an_acknowledgement_that_found_nothing_to_do_leaves_a_later_trip_alone() {
+    let plant = Plant::of_units(LINE);
+    let acknowledge = |copy| {
+        let client = plant.client(copy);
+        eventually(|| {
+            block_on(client.acknowledge(&["SYS-TRIP-T-M1"], "k")).map_err(|it| it.to_string())
+        })
+    };
+    acknowledge("a");
+    insist(&plant.site, "set T-M1.CMD=1");
+    eventually(|| (plant.site.value("T-M1") == 100.0).then_some(()).ok_or("a start".into()));
+    insist(&plant.site, "set T-HOT=9");
+    plant.site.wait_for_row("records", &["SYS-TRIP-T-M1"]);
+    let trip = eventually(|| {
+        let mut alarms = acknowledge("b").system_alarms.into_iter();
+        alarms.find(|it| it.name == "SYS-TRIP-T-M1").ok_or("the trip".into())
+    });
+    assert!(!trip.acknowledged);
 }

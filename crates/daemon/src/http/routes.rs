@@ -201,30 +201,30 @@ async fn handover(
 
 /// Makes a gateway the writer of its pair, between doses, and answers once it is. It is safe to repeat.
 #[utoipa::path(
-    post, path = "/v1/switch", request_body = SwitchRequest,
+    post, path = "/v1/switch", request_body = SwitchRequest, params(KeyHeader, DeadlineHeader),
     responses((status = OK, body = Status, description = "The status.")),
 )]
 async fn switch(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
-    FreshBody(request, ..): FreshBody<SwitchRequest>,
+    FreshBody(request, terms): FreshBody<SwitchRequest>,
 ) -> Answer<Status> {
-    Ok(Json(service.switch_to(&caller, &request.to).await?))
+    Ok(Json(service.switch_to(&caller, &request.to, &terms).await?))
 }
 
 /// Drains a machine's paired gateways, and this copy if it is there, until they restart. It is safe to repeat.
 ///
 /// It answers at once. Repeat it at each copy on that machine, or at any if it has none, until the status shows no `work` there.
 #[utoipa::path(
-    post, path = "/v1/drain", request_body = DrainRequest,
+    post, path = "/v1/drain", request_body = DrainRequest, params(DeadlineHeader),
     responses((status = OK, body = Status, description = "The status.")),
 )]
 async fn drain(
     State(service): State<Service>,
     Extension(caller): Extension<Caller>,
-    FreshBody(request, ..): FreshBody<DrainRequest>,
+    FreshBody(request, terms): FreshBody<DrainRequest>,
 ) -> Answer<Status> {
-    Ok(Json(service.drain(&caller, &request).await?))
+    Ok(Json(service.drain(&caller, &request, &terms).await?))
 }
 
 /// What the arbiter must sign to let this copy drive alone. Asking changes nothing.

@@ -73,8 +73,8 @@ impl Asking {
 #[derive(Debug, Default)]
 pub(super) struct Taking {
     open: Vec<Asked>,
-    /// The halts that the log has, each with the index of its entry, oldest first.
-    saved: VecDeque<(u64, KeyId)>,
+    /// The halts that the log has, each with the index of its entry, oldest first: by clients' keys, and by made-up ones.
+    saved: [VecDeque<(u64, KeyId)>; 2],
     /// Those that it has only heard of from control.
     pub spent: BTreeSet<(PointId, KeyId)>,
 }
@@ -141,13 +141,14 @@ impl Taking {
         self.open.clear();
     }
 
-    pub fn note_keys(&mut self, SavedKeys { kept, new }: SavedKeys) {
-        self.saved.drain(..self.saved.partition_point(|it| !kept.contains(&it.0)));
-        self.saved.extend(new);
+    pub fn note_keys(&mut self, SavedKeys { are_made_up, kept, new }: SavedKeys) {
+        let saved = &mut self.saved[usize::from(are_made_up)];
+        saved.drain(..saved.partition_point(|it| !kept.contains(&it.0)));
+        saved.extend(new);
     }
 
     fn index_of(&self, key: KeyId) -> Option<u64> {
-        self.saved.iter().rfind(|it| it.1 == key).map(|it| it.0)
+        self.saved.iter().flatten().rfind(|it| it.1 == key).map(|it| it.0)
     }
 
     /// Whether the log has this halt, or has heard that it was carried out.
@@ -179,13 +180,12 @@ impl Taking {
     /// The keys of the saved halts that a gateway's state has yet to take.
     pub fn untaken_keys(&self, task: &Task) -> Vec<KeyId> {
         let untaken = |state| task.settings.untaken_halts(&task.section, state);
-        let place = |index| self.saved.binary_search_by_key(&index, |it| it.0).ok();
-        task.parent()
-            .into_iter()
-            .flat_map(untaken)
-            .filter_map(place)
-            .map(|at| self.saved[at].1)
-            .collect()
+        let key_at = |index| {
+            self.saved
+                .iter()
+                .find_map(|it| Some(it[it.binary_search_by_key(&index, |it| it.0).ok()?].1))
+        };
+        task.parent().into_iter().flat_map(untaken).filter_map(key_at).collect()
     }
 
     /// The halts that a gateway's state has from outside the log, and that our log now has too.

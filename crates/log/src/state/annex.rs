@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::books::Books;
 use super::halts::LastHalts;
+use super::keys::Keys;
 use super::lost_merges::LostMerges;
 use super::merges::EnteredSlips;
 use super::renewals::Renewals;
@@ -25,6 +26,7 @@ pub(super) struct Annex {
     pub slips: EnteredSlips,
     pub renewals: Renewals,
     pub halts: LastHalts,
+    pub made_up_keys: Keys,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,10 +47,13 @@ enum Part {
     Slips(EnteredSlips),
     Renewals(Renewals),
     Halts(LastHalts),
+    MadeUpKeys(Keys),
 }
 
 impl From<Annex> for Stored {
-    fn from(Annex { revision, books, spent, lost_merges, slips, renewals, halts }: Annex) -> Self {
+    fn from(
+        Annex { revision, books, spent, lost_merges, slips, renewals, halts, made_up_keys }: Annex,
+    ) -> Self {
         let parts = [
             (books != Books::default()).then_some(Part::Books(books)),
             (spent.len() > 0).then_some(Part::Spent(spent)),
@@ -56,6 +61,7 @@ impl From<Annex> for Stored {
             (slips != EnteredSlips::default()).then_some(Part::Slips(slips)),
             (!renewals.is_empty()).then_some(Part::Renewals(renewals)),
             (!halts.is_empty()).then_some(Part::Halts(halts)),
+            (made_up_keys.len() > 0).then_some(Part::MadeUpKeys(made_up_keys)),
         ];
         match Vec::from_iter(parts.into_iter().flatten()) {
             parts if parts.is_empty() => revision.map_or(Self::Empty, Self::Revision),
@@ -79,6 +85,7 @@ impl From<Stored> for Annex {
                 Part::Spent(spent) => annex.spent = spent,
                 Part::LostMerges(lost) => annex.lost_merges = lost,
                 Part::Halts(halts) => annex.halts = halts,
+                Part::MadeUpKeys(keys) => annex.made_up_keys = keys,
                 Part::Slips(slips) => annex.slips = slips,
                 Part::Renewals(renewals) => annex.renewals = renewals,
             }

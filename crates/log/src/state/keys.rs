@@ -53,6 +53,17 @@ pub(super) fn expire_as_keys<K: Clone + Ord, V>(recent: &mut Recent<K, V>, time:
 }
 
 impl Key {
+    /// Marks it as one that no client has chosen, so that it pushes out none of theirs. Protocol 14 has one room for all.
+    #[must_use]
+    pub fn made_up(self, protocol: u8) -> Self {
+        if protocol >= 15 { Self { name: format!("~{}", self.name), ..self } } else { self }
+    }
+
+    /// Whether it has that mark.
+    pub(crate) fn is_made_up(&self) -> bool {
+        self.name.starts_with('~')
+    }
+
     /// As [`State::keys`] gives it.
     pub fn id(&self) -> KeyId {
         id_of(&digest_of(&self.name), self.digest)
@@ -66,18 +77,31 @@ impl Key {
 }
 
 impl State {
+    pub(super) fn room(&self, are_made_up: bool) -> &Keys {
+        if are_made_up { &self.annex.made_up_keys } else { &self.keys }
+    }
+
+    pub(super) fn remember_key(&mut self, key: &Key, verdict: Verdict) {
+        let room = if key.is_made_up() { &mut self.annex.made_up_keys } else { &mut self.keys };
+        room.insert(self.time, &key.name, (key.digest, verdict));
+    }
+
     /// Whether the record that goes with this key has been made [under another](Key::of_halt).
     pub(super) fn has_recorded(&self, key: &Key) -> bool {
+        let room = self.room(key.is_made_up());
         let other = match key.name.split_once(' ') {
-            Some((write, _)) => self.keys.get(write),
-            None => self.keys.get(&key.of_halt(0).name),
+            Some((write, _)) => room.get(write),
+            None => room.get(&key.of_halt(0).name),
         };
         other.is_some_and(|it| it.0 == key.digest && it.1.refusal.is_none() && !it.1.is_repeat)
     }
 
-    /// The keys that are honoured, oldest first, each with its first verdict.
-    pub fn keys(&self) -> impl DoubleEndedIterator<Item = (KeyId, Verdict)> {
-        self.keys.0.oldest_first().map(|(name, &(asked, first))| (id_of(name, asked), first))
+    /// The clients' keys that are honoured, or the [made-up](Key::made_up) ones: oldest first, each with its first verdict.
+    pub fn keys(&self, are_made_up: bool) -> impl DoubleEndedIterator<Item = (KeyId, Verdict)> {
+        self.room(are_made_up)
+            .0
+            .oldest_first()
+            .map(|(name, &(asked, first))| (id_of(name, asked), first))
     }
 }
 

@@ -115,9 +115,15 @@ impl State {
 
     /// The saved values to which this slip's write has given way. A slip need not list all of its points.
     pub fn winners_over(&self, slip: &Slip) -> Winners {
+        // A slip may come many entries after its values. What has replaced those since has not beaten them.
+        let (token, count) = slip.version.serial();
+        let was_saved = |it| {
+            self.merges.get(&it).is_some_and(|&(saved, _)| saved.0 == token && saved.1 >= count)
+        };
         let listed = slip.values.iter().filter_map(|&(ref name, _, value)| {
-            let is_beaten =
-                |&it: &_| self.beats(it, value, slip.version) && self.at(it).value != value;
+            let is_beaten = |&it: &_| {
+                !was_saved(it) && self.beats(it, value, slip.version) && self.at(it).value != value
+            };
             self.register(name).filter(is_beaten)
         });
         let is_abridged = slip.more > 0 || slip.values.is_empty();
@@ -229,8 +235,10 @@ impl State {
         if let Some(key) = key.as_ref().filter(|it| self.verdict_under(it).is_none()) {
             let refusal = winners.keys().next().copied().map(Refusal::Beaten);
             let verdict = Verdict { position, refusal, is_repeat: false };
-            self.keys.insert(self.time, &key.name, (key.digest, verdict));
-            self.annex.slips.versions.insert(self.time, key.id(), (position.index, version));
+            self.remember_key(key, verdict);
+            if !key.is_made_up() {
+                self.annex.slips.versions.insert(self.time, key.id(), (position.index, version));
+            }
         }
         if let Some(note) = note {
             let values = values.iter().map(|it| (self.declare(&it.0, Cell::default()), it.1, it.2));

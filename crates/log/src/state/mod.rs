@@ -316,7 +316,11 @@ impl State {
     /// Roughly its size in bytes.
     pub(crate) fn weight(&self) -> usize {
         (self.cells.len() + self.orders.len() + self.annex.spent.len()) * 40
-            + (self.keys.len() + self.annex.slips.len() + self.actions.len()) * 60
+            + (self.keys.len()
+                + self.annex.made_up_keys.len()
+                + self.annex.slips.len()
+                + self.actions.len())
+                * 60
             + self.revision().map_or(0, |(_, signed)| signed.0.len())
             + (self.annex.lost_merges.tokens().len() + self.annex.renewals.len()) * 40
             + self.annex.slips.values_aside() * 16
@@ -357,6 +361,7 @@ impl State {
         (self.mark, self.time) = (mark, entry.time);
         let expired = |span: Duration| entry.time.saturating_sub(span.as_millis() as u64);
         self.keys.expire(entry.time);
+        self.annex.made_up_keys.expire(entry.time);
         self.annex.slips.expire(entry.time);
         self.expire_spent();
         self.gap.expire(expired(RETENTION));
@@ -405,7 +410,7 @@ impl State {
 
     /// The verdict that any request with this key gets, if the key has been used.
     pub fn verdict_under(&self, key: &Key) -> Option<Verdict> {
-        let &(digest, first) = self.keys.get(&key.name)?;
+        let &(digest, first) = self.room(key.is_made_up()).get(&key.name)?;
         Some(match digest == key.digest {
             true => Verdict { is_repeat: true, ..first },
             false => Verdict { refusal: Some(Refusal::KeyReused), ..first },
@@ -435,7 +440,7 @@ impl State {
         if since.is_some_and(is_overtaken) {
             return Verdict { refusal: Some(Refusal::Overtaken), ..fresh };
         }
-        if key.is_some() && self.keys.is_full() {
+        if key.as_ref().is_some_and(|it| self.room(it.is_made_up()).is_full()) {
             return Verdict { refusal: Some(Refusal::TooManyKeys), ..fresh };
         }
         let unspent = self.check_unspent(request);
@@ -449,7 +454,7 @@ impl State {
             Err(refusal) => Verdict { refusal: Some(refusal), ..fresh },
         };
         if let Some(key) = key.as_ref().filter(|_| verdict.refusal != Some(Refusal::Contradicted)) {
-            self.keys.insert(self.time, &key.name, (key.digest, verdict));
+            self.remember_key(key, verdict);
         }
         verdict
     }

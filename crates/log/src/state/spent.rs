@@ -59,7 +59,7 @@ impl State {
         self.annex.spent.expire(before, 0);
         self.annex.spent.expire(u64::MAX, MOST_KEYS);
         if self.annex.spent.len() > 0 && self.keys.len() >= MOST_KEYS {
-            let oldest = self.keys().next().map_or(0, |it| it.1.position.index);
+            let oldest = self.keys(false).next().map_or(0, |it| it.1.position.index);
             let spent = &mut self.annex.spent;
             let older = spent.oldest_first().take_while(|it| it.1.noted.index < oldest).count();
             let honoured = (KEY_HONOURED * 5 / 4).as_millis() as u64;

@@ -2,6 +2,7 @@
 
 mod adoption;
 mod large;
+mod old_keys;
 mod slips;
 mod unsaved;
 

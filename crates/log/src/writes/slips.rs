@@ -28,6 +28,15 @@ impl Slips {
         self.all.iter().map(|it| &it.1)
     }
 
+    /// Those of the writes after this one.
+    pub fn after(
+        &self,
+        serial: (u32, u64),
+    ) -> impl DoubleEndedIterator<Item = &Slip> + ExactSizeIterator {
+        let from = self.all.partition_point(|it| it.1.version.serial() <= serial);
+        self.all.range(from..).map(|it| &it.1)
+    }
+
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Slip> {
         self.all.iter_mut().map(|it| &mut it.1)
     }
@@ -46,7 +55,11 @@ impl Slips {
         self.unswept = 0;
         for (change, slip) in std::mem::take(&mut self.all).into_iter().rev() {
             let is_bulk = slip.note.as_ref().map(|it| it.ledger == Ledger::Bulk);
-            let needs = [slip.key.is_some(), is_bulk == Some(false), is_bulk == Some(true)];
+            let needs = [
+                slip.key.as_ref().is_some_and(|it| !it.is_made_up()),
+                is_bulk == Some(false),
+                is_bulk == Some(true),
+            ];
             let mut has_room = false;
             for (room, _) in rooms.iter_mut().zip(needs).filter(|it| it.1 && *it.0 > 0) {
                 (*room, has_room) = (*room - 1, true);

@@ -6,10 +6,12 @@ use std::time::Duration;
 use baton_model::LocalTime;
 
 use super::slips::{SavedSlips, Slips};
-use super::{LARGEST_REQUEST, LONGEST_WAIT, Requests, adoption};
+use super::{LARGEST_REQUEST, LONGEST_WAIT, Requests, adoption, old_keys};
 use crate::entry::size_of;
 use crate::node::Node;
-use crate::{Effect, Error, Event, Mark, Merge, Operation, Request, Slip, Ticket, Version};
+use crate::{
+    Effect, Error, Event, MOST_KEYS, Mark, Merge, Operation, Request, Slip, Ticket, Version,
+};
 
 /// The first protocol that has [`Operation::Adopt`] and [`Operation::ConfirmAll`], and stores a [`Slip`].
 pub const ADOPTION_PROTOCOL: u8 = 15;
@@ -51,6 +53,8 @@ pub(crate) struct Unsaved {
     memo: Vec<f64>,
     /// Whether the line speaks [`ADOPTION_PROTOCOL`].
     adopts: bool,
+    /// Until it does: the last write whose key the log has.
+    keys_entered: (u32, u64),
     changes: u64,
     /// The serial of our last write.
     last: (u32, u64),
@@ -108,13 +112,16 @@ impl Unsaved {
         let memo = merges.extract_if(.., |it| it.serial == MEMO).flat_map(|it| it.values);
         let memo = memo.map(|it| it.1).collect();
         let mut slips = Slips::default();
-        found.into_iter().for_each(|it| slips.push(0, it));
+        let old = old_keys::take_from(&mut merges);
+        let adopts = old.is_empty();
+        found.into_iter().chain(old).for_each(|it| slips.push(0, it));
         Self {
             merges,
             replies: BTreeSet::new(),
             slips,
             memo,
-            adopts: true,
+            adopts,
+            keys_entered: (0, 0),
             changes: 0,
             last: (0, 0),
             syncing: Vec::new(),
@@ -150,7 +157,9 @@ impl Unsaved {
             (!self.memo.is_empty()).then(|| Merge { serial: MEMO, values: values.collect() });
         let (inherited, written) = self.split();
         let tried = written.iter().filter(|it| !untried.contains(&it.serial));
-        inherited.iter().chain(&memo).chain(tried).cloned().collect()
+        let keys = self.slips.after(self.keys_entered).rev().take(MOST_KEYS).rev();
+        let keys = (!self.adopts).then(|| old_keys::to_merge(keys)).flatten();
+        inherited.iter().chain(&keys).chain(&memo).chain(tried).cloned().collect()
     }
 
     pub fn memo(&self) -> &[f64] {
@@ -380,6 +389,7 @@ impl Unsaved {
         if self.looked_at.replace(now) != Some(now) {
             self.take(|merge| !is_inherited(merge) && node.history.state().has_judged(merge));
             self.slips.drop_while(|it| node.history.state().has_entered(it));
+            self.pass_entered_keys(node);
             let is_any_beaten = self.split().1.iter().any(|it| is_beaten(node, it));
             self.beaten_at = is_any_beaten.then(|| self.beaten_at.unwrap_or(node.now()));
         }
@@ -395,11 +405,30 @@ impl Unsaved {
         if self.in_flight.is_none()
             && node.is_serving()
             && !holds_back
-            && let Some(operation) = self.next_operation(node)
+            && let Some(request) =
+                self.next_operation(node).map(Request::from).or_else(|| self.next_key(node))
         {
-            self.in_flight =
-                requests.begin(node, operation.into(), node.now() + super::LONGEST_MERGE).ok();
+            self.in_flight = requests.begin(node, request, node.now() + super::LONGEST_MERGE).ok();
         }
+    }
+
+    /// The first slip whose key has yet to be entered [by itself](old_keys).
+    fn unentered(&self) -> Option<&Slip> {
+        self.slips.after(self.keys_entered).next().filter(|_| !self.adopts)
+    }
+
+    fn pass_entered_keys(&mut self, node: &Node) {
+        while let Some(slip) = self.unentered()
+            && slip.key.as_ref().is_none_or(|it| node.history.state().verdict_under(it).is_some())
+        {
+            self.keys_entered = slip.version.serial();
+            self.changes += u64::from(self.unentered().is_none());
+        }
+    }
+
+    fn next_key(&self, node: &Node) -> Option<Request> {
+        let slip = self.unentered().filter(|it| self.is_firm(it.version.serial()))?;
+        Some(old_keys::request(node.history.state(), slip))
     }
 
     fn next_operation(&mut self, node: &Node) -> Option<Operation> {

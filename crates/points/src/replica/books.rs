@@ -41,6 +41,13 @@ impl Replica {
         _ = self.cx.log.submit(now, request, now.local + LONGEST_WAIT);
     }
 
+    /// Begins to save the key of a change that has found nothing to do. No leader takes it after the `deadline`.
+    pub fn handle_key(&mut self, now: Now, key: Key, deadline: LocalTime) {
+        self.take_input(now);
+        let request = Request { key: Some(key), ..Operation::Confirm(Vec::new()).into() };
+        _ = self.cx.log.submit(now, request, deadline);
+    }
+
     /// What became of the first committed request under this key.
     pub fn first_answer(&self, key: &Key) -> Option<Result<Written, Error>> {
         let Self { cx, survivor, .. } = self;

@@ -20,8 +20,8 @@ pub(super) struct Control {
     /// By point, the last that it was told.
     told: Versions,
     through: LogPosition,
-    /// The entries whose keys it has, oldest first.
-    keyed: VecDeque<u64>,
+    /// The entries whose keys it has, oldest first: the clients', and the made-up ones.
+    keyed: [VecDeque<u64>; 2],
     /// The oldest and the newest of the spent keys that it has.
     spent: [Option<(KeyId, Register)>; 2],
     books: Told,
@@ -40,7 +40,7 @@ impl Control {
         let mut control = Self {
             told,
             through: LogPosition::default(),
-            keyed: VecDeque::new(),
+            keyed: Default::default(),
             spent: [None; 2],
             books: Told::default(),
             refresh: None,
@@ -82,16 +82,19 @@ impl Control {
         let halting = BTreeSet::from_iter(halting.map(|it| it.1.position.index));
         let (state, untold) =
             (cx.log.state(), if is_replaced { 0 } else { self.through.index + 1 });
-        let kept = state.keys().next().map_or(untold, |it| it.1.position.index)..untold;
-        let new = state.keys().rev().take_while(|it| it.1.position.index >= untold);
-        let new = new.filter(|it| it.1.refusal.is_none()).map(|it| (it.1.position.index, it.0));
-        let mut new = Vec::from_iter(new.filter(|it| is_replaced || halting.contains(&it.0)));
-        new.reverse();
-        let expired = self.keyed.partition_point(|it| !kept.contains(it));
-        if expired > 0 || !new.is_empty() {
-            self.keyed.drain(..expired);
-            self.keyed.extend(new.iter().map(|it| it.0));
-            cx.effects.notify(Notice::Keys(SavedKeys { kept, new }));
+        for (are_made_up, keyed) in [false, true].into_iter().zip(&mut self.keyed) {
+            let kept =
+                state.keys(are_made_up).next().map_or(untold, |it| it.1.position.index)..untold;
+            let new = state.keys(are_made_up).rev().take_while(|it| it.1.position.index >= untold);
+            let new = new.filter(|it| it.1.refusal.is_none()).map(|it| (it.1.position.index, it.0));
+            let mut new = Vec::from_iter(new.filter(|it| is_replaced || halting.contains(&it.0)));
+            new.reverse();
+            let expired = keyed.partition_point(|it| !kept.contains(it));
+            if expired > 0 || !new.is_empty() {
+                keyed.drain(..expired);
+                keyed.extend(new.iter().map(|it| it.0));
+                cx.effects.notify(Notice::Keys(SavedKeys { are_made_up, kept, new }));
+            }
         }
     }
 

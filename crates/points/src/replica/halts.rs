@@ -68,7 +68,7 @@ impl Halts {
         self.last_id = Some(id);
         let key = write.key.get_or_insert_with(|| {
             let name = fingerprint_of_bytes(format!("{:?}", (cx.me, id)).as_bytes());
-            Key { name: format!("{name:x}"), digest: 0 }
+            Key { name: format!("{name:x}"), digest: 0 }.made_up(cx.line.protocol)
         });
         Some(Halt { id, key: key.id(), revision: cx.line.revision, values })
     }

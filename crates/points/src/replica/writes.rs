@@ -231,8 +231,13 @@ impl Writes {
 }
 
 pub(super) fn written(cx: &Context, key: Option<&Key>, verdict: Verdict) -> Written {
+    // Under protocol 14, only a survivor itself knows the version that it gave.
+    let ours = |key| {
+        let mut slips = cx.log.slips().take_while(|_| cx.line.protocol < ADOPTION_PROTOCOL);
+        slips.find(|it| it.key.as_ref() == Some(key)).map(|it| it.version)
+    };
     let version = match key.filter(|_| verdict.is_repeat) {
-        Some(key) => cx.log.state().first_version(key, verdict),
+        Some(key) => ours(key).unwrap_or_else(|| cx.log.state().first_version(key, verdict)),
         None => Version::of(verdict.position),
     };
     Written { version, saved: true, is_repeat: verdict.is_repeat }

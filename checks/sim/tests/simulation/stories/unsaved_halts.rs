@@ -10,8 +10,12 @@ pub(super) const START: (&str, f64) = ("T1-M.CMD", 1.0);
 const INTERLOCK: (&str, f64) = ("T1-RCP0001", 1.0);
 
 pub(super) fn running() -> Story {
+    running_on(Setup::default())
+}
+
+pub(super) fn running_on(setup: Setup) -> Story {
     let amendments = &[(r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['RCP0001 > 0.5']")];
-    let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
+    let mut story = Story::steady(Setup { has_logic: true, amendments, ..setup }, 0);
     story.order(A, &[START]);
     story.wait(1_000);
     assert!(runs(&mut story));

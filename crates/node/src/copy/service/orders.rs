@@ -12,6 +12,7 @@ use baton_model::{CopyId, Epoch, NodeId, Now};
 use baton_os::threads::Timer;
 use tokio::sync::oneshot;
 
+use super::keys::key_of;
 use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{Change, Outcome};
@@ -83,8 +84,11 @@ impl Service {
         caller: &Caller,
         delivery: TokenDelivery,
     ) -> Result<Status, Refusal> {
-        let change = Change::ArbiterToken { epoch: delivery.token.terms.epoch.0 };
-        self.on_behalf_of(caller, Role::Engineer, change, self.survive(delivery), |_| Outcome::Done)
+        let epoch = delivery.token.terms.epoch.0;
+        // No client's key has a space.
+        let key = key_of(caller, &format!("token {epoch}"), &());
+        let (change, work) = (Change::ArbiterToken { epoch }, self.survive(delivery));
+        self.once_on_behalf_of((caller, Some(key)), Role::Engineer, change, work, |_| Outcome::Done)
             .await
     }
 

@@ -97,7 +97,7 @@ impl Service {
         self.on_behalf_of(caller, Role::Operator, change, work, |()| Outcome::Done).await
     }
 
-    /// Offers the log the lines that it is `owed`, until there are none, or the key has been used.
+    /// Offers the log the lines that it is `owed`, until the key has been used, or without a key until there are none.
     pub(super) async fn enter_in_alarms(
         &self,
         terms: &Terms,
@@ -108,14 +108,19 @@ impl Service {
             terms.check_deadline()?;
         }
         let deadline = self.look(|thread, now| terms.last_moment(&thread.clock, now.local));
-        while !self.is_repeat(key.as_ref())?
-            && let Some(lines) = owed()?
-        {
+        while !self.is_repeat(key.as_ref())? {
+            let lines = owed()?;
+            if lines.is_none() && key.is_none() {
+                break;
+            }
             if self.lock().clock.now().local >= deadline {
                 return Err(self.refusal(baton_points::Error::NoMajority));
             }
-            self.change(|thread, now| {
-                thread.replica.handle_append_once(now, key.clone(), lines, deadline)
+            self.change(|thread, now| match (lines, key.clone()) {
+                (Some(lines), key) => thread.replica.handle_append_once(now, key, lines, deadline),
+                (None, key) => {
+                    key.into_iter().for_each(|it| thread.replica.handle_key(now, it, deadline))
+                }
             });
             tokio::time::sleep(REPEAT_EVERY).await;
         }

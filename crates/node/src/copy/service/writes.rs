@@ -135,7 +135,10 @@ impl Service {
         // Even a stop that its client gave no key may land after it has been recorded as unsaved.
         let unnamed = || self.has_stop(&batch).then(|| random::number().to_string());
         let name = terms.key.clone().or_else(unnamed);
-        let key = name.as_ref().map(|name| key_of(caller, name, request));
+        let key = name.as_ref().map(|name| match key_of(caller, name, request) {
+            key if terms.key.is_some() => key,
+            key => key.made_up(self.line().protocol),
+        });
         let result = loop {
             self.check_meanings(request)?;
             let values = batch.iter().map(|&(point, value)| Ok((point, self.fit(point, value)?)));
@@ -179,7 +182,9 @@ impl Service {
                     self.record(&survivors_remark(caller, request));
                 }
             }
-            Err(Error::HaltedUnsaved) => self.latest().record_halts(caller, request, name, ledger),
+            Err(Error::HaltedUnsaved) => {
+                self.latest().record_halts(caller, request, name.zip(key), ledger)
+            }
             _ => {}
         }
         if result == Err(Error::TooLate) {
@@ -215,7 +220,7 @@ impl Service {
         &self,
         caller: &Caller,
         request: &WriteRequest,
-        name: Option<String>,
+        key: Option<(String, points::Key)>,
         ledger: Ledger,
     ) {
         let catalog = &self.line().catalog;
@@ -228,8 +233,8 @@ impl Service {
             && self.line().protocol >= records::PROTOCOL;
         for (nth, (point, value)) in halts.into_iter().enumerate() {
             let (tag, text) = (catalog.name(point), format!("set to {value}, without a majority"));
-            let key = name.as_ref().map(|name| match are_all {
-                true => key_of(caller, name, request).of_halt(nth),
+            let key = key.as_ref().map(|(name, key)| match are_all {
+                true => key.of_halt(nth),
                 // No client's key has a space.
                 false => key_of(caller, &format!("{name} {tag}"), request),
             });

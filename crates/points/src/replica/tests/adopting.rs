@@ -157,18 +157,62 @@ fn a_survivors_write_does_not_come_back_if_the_disk_hangs_in_its_own_sync() {
     });
 }
 
-#[test]
-fn a_survivors_keyed_write_is_made_once_before_an_upgrade_is_finished() {
+/// A line on protocol 14, whose survivor has taken a keyed write.
+fn unfinished_upgrade() -> (Trio, Written) {
     let line = Line { protocol: 14, ..baton_model::example(3) };
     let mut trio = Trio::on(line, |disk, line, copy| Store::init(disk, line, copy).unwrap());
     trio.survive(C);
-    trio.write(C, keyed(8.0)).unwrap();
-    trio.copies[C].is_cut_off = false;
+    let first = trio.write(C, keyed(8.0)).unwrap();
+    (trio, first)
+}
+
+#[test]
+fn a_survivors_keyed_write_is_made_once_before_an_upgrade_is_finished() {
+    for restarts in [false, true] {
+        let (mut trio, first) = unfinished_upgrade();
+        trio.copies[C].is_cut_off = false;
+        if restarts {
+            trio.restart(C);
+        }
+        trio.run(6_000);
+        trio.save(A, 1.0);
+        let repeat = trio.write(A, keyed(8.0)).unwrap();
+        assert_eq!((repeat.is_repeat, trio.read(A, POINT).value), (true, Some(1.0)));
+        baton_known::still_fails("an-unfinished-upgrade-misdates-a-repeat", "later", || {
+            assert_eq!(repeat.version, first.version, "it has a later version");
+        });
+    }
+}
+
+#[test]
+fn a_survivors_write_that_gave_way_before_an_upgrade_was_finished_is_refused_when_repeated() {
+    let (mut trio, _) = unfinished_upgrade();
     trio.run(3_000);
     trio.save(A, 1.0);
-    baton_known::still_fails("an-unfinished-upgrade-forgets-a-survivors-key", "twice", || {
-        assert!(trio.write(A, keyed(8.0)).unwrap().is_repeat, "it was made twice");
-    });
+    trio.copies[C].is_cut_off = false;
+    trio.run(6_000);
+    assert_eq!(trio.write(A, keyed(8.0)), Err(Error::Condition(POINT)));
+}
+
+#[test]
+fn a_survivors_saved_write_has_not_given_way_to_one_that_comes_before_its_key_is_entered() {
+    let mut trio = Trio::serving();
+    let [leader, _, survivor] = trio.roles();
+    trio.survive(survivor);
+    for nth in 0..8_000 {
+        let key = Some(Key { name: format!("{nth:064}"), digest: 0 });
+        trio.begin(survivor, Write { key, ..vec![(OTHER, 1.0)].into() }).unwrap();
+        trio.run(if nth % 20 == 0 { 9 } else { 0 });
+    }
+    trio.write(survivor, keyed(8.0)).unwrap();
+    trio.copies[survivor].is_cut_off = false;
+    let is_saved = |_| (trio.run(3), trio.copies[leader].replica.saved_value(POINT) == 8.0).1;
+    assert!((0..6_000).any(is_saved));
+    trio.begin(leader, vec![(POINT, 2.0)]).unwrap();
+    assert!(!trio.copies[leader].replica.knows_key_of(&keyed(8.0)));
+    trio.run(6_000);
+    assert_eq!(trio.write(leader, keyed(8.0)).map(|it| it.is_repeat), Ok(true));
+    assert_eq!(trio.read(leader, POINT).value, Some(2.0));
 }
 
 /// What a reseed leaves of a batch of 2s, of which only a gateway has a part. The survivor's disk had a batch of 1s.

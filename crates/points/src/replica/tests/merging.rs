@@ -119,13 +119,13 @@ fn under_protocol_14_a_survivors_writes_are_merged_and_it_remembers_their_keys_i
     let first = trio.write(C, keyed(8.0)).unwrap();
     trio.write(C, vec![(POINT, 1.0)]).unwrap();
     let file = baton_log::disk::Disk::read(trio.copies[C].store.disk_mut()).unwrap();
-    assert!(!file.windows(4).any(|it| it == b"open"), "the last release could not read that");
+    assert!(!file.windows(5).any(|it| it == b"\x04open"), "the last release could not read a slip");
     trio.copies[C].is_cut_off = false;
     trio.request(C, Request::StopSurviving);
     trio.run(3_000);
     assert_eq!(trio.write(C, keyed(8.0)), Ok(Written { saved: true, is_repeat: true, ..first }));
     assert_eq!(trio.read(A, POINT).value, Some(1.0));
-    assert!(!trio.copies[A].replica.knows_key_of(&keyed(8.0)));
+    assert!(trio.copies[A].replica.knows_key_of(&keyed(8.0)));
 }
 
 /// Lets so much time pass, and only then ends the save that the survivor's hung disk has.

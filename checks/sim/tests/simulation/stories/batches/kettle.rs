@@ -42,13 +42,11 @@ struct Opening {
 
 impl Kettle {
     pub fn new(is_paired: bool, seed: u64) -> Self {
-        let setup = Setup {
-            is_paired,
-            has_kettle: true,
-            has_logic: true,
-            is_revised: true,
-            ..Setup::default()
-        };
+        Self::on(Setup { is_paired, ..Setup::default() }, seed)
+    }
+
+    pub fn on(setup: Setup, seed: u64) -> Self {
+        let setup = Setup { has_kettle: true, has_logic: true, is_revised: true, ..setup };
         let story = Story::seeded(setup, seed);
         let process = Simulator::new(story.world.line(), gateway(G1), seed);
         let mut kettle = Self {

@@ -374,9 +374,7 @@ fn a_scale_that_is_zeroed_while_a_batch_is_held_shows_in_its_record_and_lets_no_
     kettle.finish_with_the_right_weights();
 }
 
-#[test]
-fn an_abort_that_is_cleared_at_once_counts_at_a_holder_that_has_only_a_snapshot() {
-    let mut kettle = Kettle::new(false, 0);
+fn after_a_pulsed_abort_and_snapshots(mut kettle: Kettle) -> Kettle {
     kettle.start(1, [1_500, 400, 50]);
     kettle.run_until(20_000, |it| it.state() == BatchState::Running);
     let unheard = kettle.story.part(&[G1, G2], &[A, B, C]);
@@ -389,5 +387,22 @@ fn an_abort_that_is_cleared_at_once_counts_at_a_holder_that_has_only_a_snapshot(
         kettle.story.wait(5_000);
     }
     kettle.story.heal(unheard);
+    kettle
+}
+
+#[test]
+fn an_abort_that_is_cleared_at_once_counts_before_an_upgrade_is_finished() {
+    let setup = Setup { protocol: Some(14), ..Setup::default() };
+    let mut kettle = after_a_pulsed_abort_and_snapshots(Kettle::on(setup, 0));
+    kettle.run(20_000);
+    let state = kettle.state();
+    baton_known::still_fails("an-unfinished-upgrade-misses-a-pulsed-abort", "missed", || {
+        assert!(matches!(state, BatchState::Aborting | BatchState::Aborted), "it was missed");
+    });
+}
+
+#[test]
+fn an_abort_that_is_cleared_at_once_counts_at_a_holder_that_has_only_a_snapshot() {
+    let mut kettle = after_a_pulsed_abort_and_snapshots(Kettle::new(false, 0));
     kettle.run_until(20_000, |it| matches!(it.state(), BatchState::Aborting | BatchState::Aborted));
 }

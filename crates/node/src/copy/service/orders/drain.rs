@@ -6,11 +6,17 @@ use baton_model::Gateways;
 use super::new_timer;
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{Change, Outcome};
-use crate::copy::service::{Refusal, Service};
+use crate::copy::service::{Refusal, Service, Terms};
 
 impl Service {
     /// Drains a machine's paired gateways, and this copy if it is there; or undoes that. The status shows the effect.
-    pub async fn drain(&self, caller: &Caller, request: &DrainRequest) -> Result<Status, Refusal> {
+    pub async fn drain(
+        &self,
+        caller: &Caller,
+        request: &DrainRequest,
+        terms: &Terms,
+    ) -> Result<Status, Refusal> {
+        terms.check_deadline()?;
         let (change, work) =
             (Change::Drain(request), self.set_drained(&request.machine, !request.undo));
         self.on_behalf_of(caller, Role::Engineer, change, work, |_| Outcome::Done).await

@@ -6,15 +6,25 @@ use baton_model::{GatewayId, NodeId};
 use super::new_timer;
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{Change, Outcome};
-use crate::copy::service::{Refusal, Service};
+use crate::copy::service::{Refusal, Service, Terms};
 
 impl Service {
     /// Makes the gateway of that name the writer of its pair, and waits until it is.
-    pub async fn switch_to(&self, caller: &Caller, name: &str) -> Result<Status, Refusal> {
+    pub async fn switch_to(
+        &self,
+        caller: &Caller,
+        name: &str,
+        terms: &Terms,
+    ) -> Result<Status, Refusal> {
         self.require(caller, Role::Engineer)?;
+        let key = self.key_for(caller, terms, ("switch", name));
+        if self.is_repeat(key.as_ref())? {
+            return Ok(self.status());
+        }
+        terms.check_deadline()?;
         let (change, work) =
             (Change::Switch { to: name }, self.switch(self.partner_of(name)?, name));
-        self.on_behalf_of(caller, Role::Engineer, change, work, |_| Outcome::Done).await
+        self.once_on_behalf_of((caller, key), Role::Engineer, change, work, |_| Outcome::Done).await
     }
 
     async fn switch(&self, from: GatewayId, name: &str) -> Result<Status, Refusal> {
