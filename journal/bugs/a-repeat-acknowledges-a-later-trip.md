@@ -6,8 +6,8 @@
 
 **Cause.** With nothing owed, no entry is made, so the key is not saved.
 
-**Fix.** None yet, and none was tried. The key should be entered all the same.
+**Fix.** With nothing owed, the key gets an entry by itself.
 
-**Test.** `a_repeat_acknowledges_a_later_trip`, which is expected to fail.
+**Test.** `the_repeat_of_an_acknowledgement_that_found_nothing_to_do_leaves_a_later_trip_alone`.
 
-**Cost.** None.
+**Cost.** Such a request now needs a majority, and gets 503 without one.

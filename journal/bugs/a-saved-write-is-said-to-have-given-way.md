@@ -6,8 +6,8 @@
 
 **Cause.** A slip is judged by its point's present value, which may be several entries after its own values were merged.
 
-**Fix.** None yet, and none was tried. Only what the merge or the survivor noted as beaten should count.
+**Fix.** The state already keeps the serial of each point's last saved merge. A slip has not given way at a point where its own write, or a later one under its token, was saved. Counting only the losses that a merge has noted would not do: a survivor drops a beaten value by itself while it has no leader.
 
-**Test.** `a_saved_write_is_said_to_have_given_way`, which is expected to fail.
+**Test.** `a_survivors_saved_write_has_not_given_way_to_one_that_comes_before_its_key_is_entered`.
 
 **Cost.** None.

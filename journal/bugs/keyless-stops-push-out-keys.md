@@ -6,8 +6,8 @@
 
 **Cause.** The service makes up a key for each stop, and those share the room of the clients' keys.
 
-**Fix.** None yet, and none was tried. Made-up keys need room of their own.
+**Fix.** A made-up key bears a mark, and such keys have a room of their own in the log's state and at the holder. A survivor does not count them among its clients' keys. Leaving a stop without a key was no way out, since the holder knows its entry by that.
 
-**Test.** `keyless_stops_push_out_keys`, which is expected to fail.
+**Test.** `only_clients_keys_push_out_a_clients_key`.
 
-**Cost.** None.
+**Cost.** One more part of the state in protocol 15, which is as large as the clients' keys at most. Until an upgrade is finished there is one room, since copies of 0.2.0 must reach the same verdicts.

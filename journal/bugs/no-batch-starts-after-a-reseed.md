@@ -6,8 +6,8 @@
 
 **Cause.** Control awaits the next number by its state, and the API admits only the next by the log's book.
 
-**Fix.** None yet, and none was tried. It has the cause of [the hidden batch](a-reseed-hides-a-running-batch.md).
+**Fix.** That of [the hidden batch](a-reseed-hides-a-running-batch.md): control enters its last batch again, even if that has ended. Batches before that one are missing from the list, and their numbers are not used again.
 
-**Test.** `no_batch_starts_after_a_reseed`, which is expected to fail.
+**Test.** `a_batch_that_a_survivor_has_missed_is_listed_and_aborted_and_the_next_follows_a_reseed`.
 
-**Cost.** None.
+**Cost.** As there.

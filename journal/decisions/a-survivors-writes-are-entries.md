@@ -18,7 +18,7 @@ Outside tests found six bugs in that, and the simulator two.
 | Give each merge its entry's version | The guides promise that a survivor's write keeps its version |
 
 **Formats.** The adoption, the slips and the heartbeat's word are of protocol 15. Slips follow a save in its frame, so a file without any has the bytes of format 8.
-Until an upgrade is finished, writes are merged singly and in order, and keys and records stay in the survivor's memory.
+Until an upgrade is finished, writes are merged singly and in order, records stay in the survivor's memory, and [keys follow by themselves](../bugs/an-unfinished-upgrade-forgets-a-survivors-key.md).
 
 **The cost.** A survivor's write takes two syncs on an idle disk. It keeps the newest 32,768 keys, as many records of people's writes, and 1,024 of programs'.
 
