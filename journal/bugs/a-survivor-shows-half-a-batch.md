@@ -4,7 +4,7 @@
 
 **How it shows.** A copy misses a saved batch of two points, and becomes the survivor. It gives the new value of the point that control uses, as `unsaved`, and only the old one of the other. The `value` of both is the old batch, whole.
 
-**Cause.** A gateway's state has only the points that its section uses. The rest of the batch is on no running node.
+**Cause.** A gateway's state has only the points that its section uses. The rest of the batch is on no running node: [two histories](a-reseed-saves-half-a-batch.md) that differ only there look alike.
 
 | Way out | Why not |
 |---|---|

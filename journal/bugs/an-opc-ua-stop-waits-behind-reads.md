@@ -10,4 +10,4 @@
 
 **Test.** `a_stop_has_its_turn_and_its_room_though_its_users_reads_have_taken_all`.
 
-**Cost.** A token that floods both queues gets more of the thread. One connection's requests still take their turns in order, and so do one token's writes.
+**Cost.** A token that floods both queues gets more of the thread. One connection's requests still take their turns in order, and so do one token's writes. Neither is a bug: a stop that passed a start would leave its motor running, and to find one behind a connection's earlier requests, the server would have to hold any number of those.

@@ -228,7 +228,7 @@ fn a_change_that_takes_no_key_is_not_made_again_by_its_repeat() {
     site.ok("arbiter sign plant request.json --yes");
     let signed: Value =
         serde_json::from_slice(&std::fs::read(site.path("token.json")).unwrap()).unwrap();
-    let token = (TOKEN, json!({"token": signed}), "");
+    let token = (TOKEN, signed, "");
     (0..2).for_each(|_| assert_status(&plant, "c", (bearer, &token), "", "200"));
     repeat();
 

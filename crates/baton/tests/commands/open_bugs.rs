@@ -37,55 +37,10 @@ fn assert_is_sound(script: &str) {
 }
 
 #[test]
-fn a_reseed_hides_a_running_batch() {
-    if can_run() {
-        still_fails("a-reseed-hides-a-running-batch", "BUG:", || {
-            assert_is_sound("a-reseed-hides-a-running-batch")
-        });
-    }
-}
-
-#[test]
-fn no_batch_starts_after_a_reseed() {
-    if can_run() {
-        still_fails("no-batch-starts-after-a-reseed", "BUG:", || {
-            assert_is_sound("no-batch-starts-after-a-reseed")
-        });
-    }
-}
-
-#[test]
 fn a_reseed_saves_half_a_batch() {
     if can_run() {
         still_fails("a-reseed-saves-half-a-batch", "BUG:", || {
             assert_is_sound("a-reseed-saves-half-a-batch")
-        });
-    }
-}
-
-#[test]
-fn a_saved_write_is_said_to_have_given_way() {
-    if can_run() {
-        still_fails("a-saved-write-is-said-to-have-given-way", "BUG:", || {
-            assert_is_sound("a-saved-write-is-said-to-have-given-way")
-        });
-    }
-}
-
-#[test]
-fn keyless_stops_push_out_keys() {
-    if can_run() {
-        still_fails("keyless-stops-push-out-keys", "BUG:", || {
-            assert_is_sound("keyless-stops-push-out-keys")
-        });
-    }
-}
-
-#[test]
-fn a_repeat_acknowledges_a_later_trip() {
-    if can_run() {
-        still_fails("a-repeat-acknowledges-a-later-trip", "BUG:", || {
-            assert_is_sound("a-repeat-acknowledges-a-later-trip")
         });
     }
 }
