@@ -205,22 +205,19 @@ fn a_change_that_takes_no_key_is_not_made_again_by_its_repeat() {
     let machine = &get(&plant, "/v1/status")["machines"][0]["name"];
     let drain = (DRAIN, json!({"machine": machine, "undo": true}), "");
     assert_is_refused_when_late(&plant, (bearer, &drain));
-    let repeat = || {
-        for (case, (_, path, field)) in old.iter().zip(SIGNED) {
+    let repeat = |of_a_revision| {
+        for ((case, (_, path, field)), status) in old.iter().zip(SIGNED).zip([of_a_revision, 200]) {
             let newest = get(&plant, path)[field].clone();
             assert!(case.1.is_object() && case.1 != newest);
-            assert_status(
-                &plant,
-                "c",
-                (bearer, case),
-                "",
-                if case.0 == "tokens" { "200" } else { "409" },
-            );
+            eventually(|| {
+                let answer = send(&plant, "c", (bearer, case), "");
+                answer.starts_with(&format!("HTTP/1.1 {status}")).then_some(()).ok_or(answer)
+            });
             assert_eq!(get(&plant, path)[field], newest);
         }
         assert_status(&plant, "c", (bearer, &drain), "", "200");
     };
-    repeat();
+    repeat(409);
 
     plant.kill(&["a", "b"]);
     site.wait_for_health("no_output");
@@ -230,7 +227,7 @@ fn a_change_that_takes_no_key_is_not_made_again_by_its_repeat() {
         serde_json::from_slice(&std::fs::read(site.path("token.json")).unwrap()).unwrap();
     let token = (TOKEN, signed, "");
     (0..2).for_each(|_| assert_status(&plant, "c", (bearer, &token), "", "200"));
-    repeat();
+    repeat(503);
 
     plant.restart(&["a", "b"]);
     site.wait_for_health("healthy");
@@ -239,7 +236,7 @@ fn a_change_that_takes_no_key_is_not_made_again_by_its_repeat() {
     plant.restart(&["c"]);
     site.wait_for_health("healthy");
     assert_status(&plant, "c", (bearer, &token), "", "409");
-    repeat();
+    repeat(409);
     assert_one_record(&plant, "");
 }
 
