@@ -79,6 +79,8 @@ pub enum Author {
 pub struct Mirror {
     pub value: Cell<Option<f32>>,
     pub read_at: Cell<u64>,
+    /// What came beside it, if any block asks.
+    pub stance: Cell<Stance>,
 }
 
 impl Signal {
@@ -317,7 +319,8 @@ impl<'a> Layout<'a> {
         };
         let source = match (kind, keeper) {
             (_, Some(keeper)) if keeper != self.gateway => {
-                let mirror = Mirror { value: self.cell(), read_at: self.cell() };
+                let mirror =
+                    Mirror { value: self.cell(), read_at: self.cell(), stance: Cell::ABSENT };
                 self.mirrors.push((point, keeper, mirror));
                 Source::Kept(mirror.value)
             }
@@ -349,7 +352,21 @@ impl<'a> Layout<'a> {
         self.soundness[&point]
     }
 
-    /// That of the loop which has this `.ACTUAL`.
+    /// One of this section's points, as another section has heard it.
+    pub fn echo(&mut self, point: PointId, from: GatewayId) -> Mirror {
+        let mirror = Mirror { value: self.cell(), read_at: self.cell(), stance: self.cell() };
+        self.mirrors.push((point, from, mirror));
+        mirror
+    }
+
+    /// That of the loop which has this `.ACTUAL`. If that is another section's, ask for its signal first.
+    pub fn stance_of_loop(&mut self, point: PointId) -> Cell<Stance> {
+        let cell = self.stance(point);
+        self.mirrors.iter_mut().filter(|it| it.0 == point).for_each(|it| it.2.stance = cell);
+        cell
+    }
+
+    /// What this section tells others beside a point.
     pub fn stance(&mut self, point: PointId) -> Cell<Stance> {
         let _named = self.name(Scope::Point(point));
         let cell = self.stances.get(&point).copied().unwrap_or_else(|| self.added_cell());

@@ -203,6 +203,13 @@ impl MotorBlock {
         }
     }
 
+    /// Whether it has this `.CMD`, and a force takes that back in this step.
+    pub fn is_stopped_by_force(&self, scan: &Scan<'_>, command: PointId) -> bool {
+        command == self.command_point
+            && self.forced(scan) == Some(false)
+            && Command::of(self.command.point.value(scan.before)) != Command::Stop
+    }
+
     /// A force runs it only where its command could, and anybody's stop ends that.
     fn is_forced_on(&self, scan: &mut Scan<'_>, may_run: bool) -> bool {
         if self.forced(scan) != Some(true) {

@@ -362,7 +362,7 @@ impl Section {
         self.blocks.iter().filter_map(Block::alarm).chain(&self.other_alarms.blocks)
     }
 
-    fn motors(&self) -> impl Iterator<Item = &MotorBlock> {
+    pub(crate) fn motors(&self) -> impl Iterator<Item = &MotorBlock> {
         self.blocks.iter().filter_map(Block::motor)
     }
 
@@ -467,13 +467,13 @@ impl Section {
         let oldest = oldest.saturating_sub(millis(scan.step.sample_age));
         // The stamps say when the scans were really taken, but only within one life of the gateway.
         let taken = scan.get(self.header.taken).saturating_add(CLOCK_START);
-        for ((point, _, mirror), remote) in self.mirrors.iter().zip(&scan.step.remote) {
+        for ((_, _, mirror), remote) in self.mirrors.iter().zip(&scan.step.remote) {
             let kept_for = taken.saturating_sub(scan.get(mirror.read_at));
             let is_young = kept_for.saturating_add(millis(scan.step.sample_age)) < oldest;
             match remote.filter(|remote| millis(remote.age) < oldest) {
                 Some(remote) => {
                     scan.set(mirror.value, remote.value);
-                    self.stances.get(point).into_iter().for_each(|&it| scan.set(it, remote.stance));
+                    scan.set(mirror.stance, remote.stance);
                     scan.set(mirror.read_at, taken.saturating_sub(millis(remote.age) + ROUNDED_MS));
                 }
                 None if !scan.is_new_life && is_young => {}

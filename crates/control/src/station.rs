@@ -18,7 +18,7 @@ pub struct Station {
 enum Duty {
     /// It stands at rest, and the gateway moves it away for the length of an action.
     Actions { rest: f32, safe: f32, interlocks: Guards },
-    /// It follows a point, across that point's span. If a computed one stays bad, it goes to its safe state.
+    /// It follows a point, across that point's span. If one that control works out or assigns to stays bad, it goes to its safe state.
     Follow { point: Signal, span: (f64, f64), fallback: Option<(f32, Timer)> },
 }
 
@@ -29,8 +29,11 @@ impl Station {
         let actuator = &line.actuators[id.index()];
         let duty = match actuator.follows {
             Some(id) => {
-                let safe = actuator.safe.filter(|_| line.catalog.kind(id) == PointKind::Computed);
-                let fallback = safe.map(|safe| (safe, Timer::new(layout)));
+                let is_far = |(point, keeper)| point == id && keeper != actuator.gateway;
+                let fallback = actuator.safe.and_then(|safe| match line.catalog.kind(id) {
+                    PointKind::Computed => Some((safe, Timer::new(layout))),
+                    _ => line.keepers().any(is_far).then(|| (safe, Timer::added(layout))),
+                });
                 Duty::Follow { point: layout.signal(id), span: line.catalog.span(id), fallback }
             }
             None => Duty::Actions {

@@ -1,7 +1,7 @@
 //! How the logic for a hold, a stop or an abort differs from the work. Trial scans find that out.
 
 use baton_logic::Moment;
-use baton_model::BatchState;
+use baton_model::{BatchState, PointId};
 
 use super::phase::PhaseBlock;
 use crate::program::{Finished, Kind, Link};
@@ -14,13 +14,16 @@ const DAY: Millis = 24 * 3_600_000;
 pub struct Contrast {
     /// By the externals: whether this state has assigned what the work would not.
     pub is_own: Vec<bool>,
+    /// The followed outputs of which that is so.
+    pub own_outputs: Vec<PointId>,
     /// By the timers: whether it keeps going the work that each times.
     pub goes_on: Vec<bool>,
 }
 
 impl Contrast {
     pub fn with_nothing(real: &Finished<'_>) -> Self {
-        Self { is_own: real.assigned.iter().map(Option::is_some).collect(), goes_on: Vec::new() }
+        let is_own = real.assigned.iter().map(Option::is_some).collect();
+        Self { is_own, own_outputs: Vec::new(), goes_on: Vec::new() }
     }
 }
 
@@ -90,9 +93,13 @@ impl PhaseBlock {
             real.assigned[at].is_some() && differs(real) && after_work.as_ref().is_none_or(differs)
         });
         let is_own = is_own.collect();
+        let pairs = self.assigned_outputs(real).into_iter().zip(self.assigned_outputs(&work));
+        let own_outputs =
+            self.followed().zip(pairs).filter(|(_, (real, work))| real.is_some() && real != work);
+        let own_outputs = own_outputs.map(|((point, _), _)| point).collect();
         self.routine.remember(scan, &work.run);
         if matches!(state, BatchState::Stopping | BatchState::Aborting) || self.is_done(scan) {
-            return Contrast { is_own, goes_on: Vec::new() };
+            return Contrast { is_own, own_outputs, goes_on: Vec::new() };
         }
 
         let planned = self.routine.links.iter().map(|it| scan.get(it.order()?.planned));
@@ -115,7 +122,7 @@ impl PhaseBlock {
         };
         let goes_on = (0..self.clock.timers())
             .map(|timer| keeps_any && (keeps_all || keeps_its_own(timer) == Some(true)));
-        Contrast { is_own, goes_on: goes_on.collect() }
+        Contrast { is_own, own_outputs, goes_on: goes_on.collect() }
     }
 
     /// It leaves its variables in the state, and takes its instructions from the budget.
@@ -137,6 +144,15 @@ impl PhaseBlock {
         let followed = self.followed().filter_map(|it| self.routine.memory.variable(it.1));
         let shown = followed.chain(self.requests()).map(|it| Some(it.read(&scan.next.state)));
         shown.chain(finished.assigned.iter().copied()).collect()
+    }
+
+    /// By the followed outputs: what a scan has assigned.
+    fn assigned_outputs(&self, finished: &Finished<'_>) -> Vec<Option<f64>> {
+        let mut kept = vec![0; self.routine.memory.code.words()];
+        finished.run.keep(&mut kept);
+        self.followed()
+            .map(|(_, it)| it.number(&kept).filter(|_| finished.run.has_assigned(it)))
+            .collect()
     }
 
     /// What a scan has going, by the externals and then by the followed outputs. For the work, `earlier` orders stand.

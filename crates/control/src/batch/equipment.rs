@@ -5,7 +5,7 @@ use baton_model::{ActuatorId, Binding, Command, Line, Mode, Phase, PointId, ROUN
 use crate::MotorState;
 use crate::carry::Scope;
 use crate::layout::Layout;
-use crate::owners::{Output, followers_of};
+use crate::owners::{Echo, Output, followers_of};
 use crate::program::{Kind, Order, Routine};
 use crate::scan::Scan;
 use crate::state::Cell;
@@ -15,6 +15,8 @@ use crate::watch::{GRACE_S, Timer};
 pub struct Equipment {
     valves: Box<[Valve]>,
     ordered: Box<[Ordered]>,
+    /// What it moves behind other gateways.
+    echoes: Box<[Echo]>,
     /// For how long a loop that the work relies on has not controlled.
     idle_loop: Timer,
 }
@@ -54,6 +56,7 @@ impl Equipment {
             let _named = layout.name(Scope::Item("idle loop"));
             Timer::added(layout)
         };
+        let echoes = Echo::all(layout, config);
         let (line, layout) = (layout.line, &*layout);
         let followers = followers_of(line, config.points.iter().map(|it| it.1));
         let valves = config.targets().filter_map(Binding::actuator).chain(followers);
@@ -87,11 +90,12 @@ impl Equipment {
                 is_trip_watched,
             }
         });
-        Self { valves: valves.collect(), ordered: ordered.collect(), idle_loop }
+        Self { valves: valves.collect(), ordered: ordered.collect(), echoes, idle_loop }
     }
 
     /// Call this in every step.
     pub fn watch_loops(&self, scan: &mut Scan<'_>, is_at_work: bool) {
+        self.echoes.iter().for_each(|it| it.watch(scan));
         self.idle_loop
             .run(scan, is_at_work && self.ordered.iter().any(|it| self.is_idle(scan, it)));
     }
@@ -140,6 +144,9 @@ impl Equipment {
         if let Some(name) = valves.chain(ordered.map(|it| &it.name)).next() {
             return Some(format!("{name} is forced"));
         }
+        if let Some(it) = self.echoes.iter().find(|it| it.disobeys(scan)) {
+            return Some(format!("what it moves behind {} is forced or out of reach", it.gateway));
+        }
         let has_lasted = self
             .idle_loop
             .since(&scan.next.state)
@@ -178,6 +185,11 @@ impl Equipment {
         self.valves
             .iter()
             .any(|it| scan.upset(it.actuator).is_moved && !it.is_open(scan) && it.safe.is_some())
+    }
+
+    /// Whether the safe state has cut the work short behind another gateway.
+    pub fn was_cut_afar(&self, scan: &Scan<'_>) -> bool {
+        self.echoes.iter().any(|it| it.was_cut(scan))
     }
 
     pub fn is_at_rest(&self, scan: &Scan<'_>) -> bool {

@@ -27,20 +27,6 @@ impl PhaseBlock {
         self.equipment.watch_loops(scan, matches!(scan.get(self.state), Running | Stopping));
     }
 
-    /// No hold, stop or abort starts a motor that an operator has stopped. A stop of an idle one has stopped nothing.
-    pub fn note_stops(&self, scan: &mut Scan<'_>) {
-        for (_, order) in self.routine.orders() {
-            if order.kind == Kind::Command && order.is_taken_over(scan) {
-                let was_idle = order.is_halt(order.slot.value(scan.before))
-                    && !scan.get(order.is_stopped_by_hand);
-                scan.set(
-                    order.is_stopped_by_hand,
-                    order.is_halt(scan.setting(order.slot)) && !was_idle,
-                );
-            }
-        }
-    }
-
     /// If a revision takes it away in mid-work, no logic is left to undo its setpoints, so those loops rest.
     pub fn guide_loops(&self, scan: &mut Scan<'_>) {
         let [was_running, is_running] =
@@ -151,10 +137,10 @@ impl PhaseBlock {
     fn scan(&self, scan: &mut Scan<'_>, state: BatchState) -> Result<Said, Stop> {
         let is_in_a_hold = matches!(state, Holding | Held | Restarting);
         let (moment, budget) = (self.set_clock(scan, state), self.routine.budget);
-        let is_diverted = scan.get(self.is_diverted);
+        let (is_diverted, is_first) = (scan.get(self.is_diverted), scan.get(self.is_unscanned));
         let may_work_on = is_in_a_hold && self.routine.memory.code.keeps_time();
         let is_compared = !matches!(state, Starting | Running)
-            && (is_diverted || may_work_on || self.moves_a_loop());
+            && (is_diverted || may_work_on || self.moves_a_loop() || self.asks_a_program());
         let before = self.variables_for(scan, state);
         let finished = self.routine.run(scan, (&before, moment, budget), |_| 0.0)?;
         let in_vain = self.equipment.lost(scan, &finished.assigned).or(self.no_number(&finished));
@@ -167,7 +153,7 @@ impl PhaseBlock {
             finished
         };
         let readings = if is_in_a_hold { self.clock.readings(scan) } else { Vec::new() };
-        let Contrast { is_own, goes_on } = match is_compared {
+        let Contrast { is_own, own_outputs, goes_on } = match is_compared {
             true => self.contrast(scan, state, moment, &finished),
             false => Contrast::with_nothing(&finished),
         };
@@ -198,9 +184,7 @@ impl PhaseBlock {
                         said.is_done,
                     );
                     assigned[at] = plan(scan, order, state, assigned[at]);
-                    if matches!(state, Holding | Held | Stopping | Aborting)
-                        && scan.get(order.is_stopped_by_hand)
-                    {
+                    if (state != Running || is_first) && scan.get(order.is_stopped_by_hand) {
                         scan.set(order.last, assigned[at].map(|it| it as f32));
                     }
                 }
@@ -209,8 +193,11 @@ impl PhaseBlock {
             }
         }
         // After a loss of memory it may place a valve, as ever, but starts no motor and no loop.
-        self.routine
-            .carry_out(scan, &assigned, |kind| !moment.has_lost_memory || kind == Kind::Manual);
+        let may_start = !moment.has_lost_memory && !scan.get(self.is_unattended);
+        self.routine.carry_out(scan, &assigned, |kind| may_start || kind == Kind::Manual);
+        if said.is_done && matches!(state, Holding | Stopping | Aborting) {
+            self.leave_outputs(scan, &own_outputs, (!is_first).then_some(&before));
+        }
         let is_over = said.is_done && matches!(state, Stopping | Aborting);
         if !is_over && state != Starting {
             self.routine.orders().for_each(|(_, it)| it.keep(scan));
@@ -231,6 +218,7 @@ impl PhaseBlock {
     }
 
     /// A loop stays as a hold, a stop or an abort has chosen: on its setpoint, or at the output with which that logic has ended.
+    /// So does what that has asked of a program at its end, which would otherwise never see it.
     fn steer(
         &self,
         scan: &mut Scan<'_>,
@@ -249,7 +237,8 @@ impl PhaseBlock {
         match order.kind {
             Kind::Setpoint => (grip.is_steered, grip.wakes) = (is_leaving, !sets_the_mode),
             Kind::Manual => grip.is_left |= is_leaving && is_last_word,
-            _ => {}
+            Kind::Followed => grip.is_left |= is_leaving && is_last_word && order.is_relayed,
+            Kind::Command | Kind::Mode => {}
         }
     }
 

@@ -155,6 +155,7 @@ impl BatchBlock {
     /// A gateway that has restarted does not know that a watchdog has tripped meanwhile.
     pub(super) fn was_safe(&self, scan: &Scan<'_>) -> bool {
         self.actuators.iter().any(|&it| scan.upset(it).was_safe)
+            || self.phases.iter().any(|it| it.equipment.was_cut_afar(scan))
             || scan.gap > scan.timing.hold
                 && self.phases.iter().any(|it| it.equipment.was_found_shut(scan))
     }
@@ -234,8 +235,11 @@ impl BatchBlock {
     fn obey(&self, scan: &mut Scan<'_>, order: (Order, Option<Turn>), state: BatchState) {
         // Whoever has an interrupted ending go on asks for its motors too.
         let ending = scan.get(self.ending);
-        if ending != Idle && [Restarting, ending].contains(&state) {
-            self.phases.iter().for_each(|it| it.forget_orders(scan));
+        for phase in self.phases.iter().filter(|_| [Restarting, ending].contains(&state)) {
+            phase.forget_stops(scan, order.1);
+            if ending != Idle {
+                phase.forget_orders(scan);
+            }
         }
         self.begin_steps_to_end(scan);
         self.enter_order(scan, order);

@@ -1,14 +1,16 @@
 //! One phase's variables, and what passes between them and the batch.
 
 use baton_logic::Role;
-use baton_model::{BatchState, Phase, PointId, Prompt, fingerprint_of_bytes, value_of};
+use baton_model::{
+    BatchState, Binding, Line, Phase, PointId, Prompt, fingerprint_of_bytes, value_of,
+};
 
 use super::Values;
 use super::clock::Clock;
 use super::equipment::Equipment;
 use crate::carry::Scope;
 use crate::layout::Layout;
-use crate::owners::{Output, downstream_of, followers_of};
+use crate::owners::{Output, downstream_of, followers_of, is_relayed, upstream_of};
 use crate::program::{Routine, Variable};
 use crate::scan::Scan;
 use crate::state::Cell;
@@ -44,6 +46,8 @@ pub struct PhaseBlock {
     pub is_diverted: Cell<bool>,
     /// Whether it has yet to be scanned in its present state.
     pub is_unscanned: Cell<bool>,
+    /// From a loss of memory, until an operator has it go on or end.
+    pub is_unattended: Cell<bool>,
 }
 
 #[derive(Debug)]
@@ -60,12 +64,22 @@ struct Recorded {
     name: String,
     role: Role,
     point: PointId,
-    /// Its position among the variables, if an actuator follows it.
-    followed: Option<u32>,
+    followed: Option<Followed>,
     variable: Variable,
     /// What the record had of it when the phase last lost its memory, if that has timers to recall.
     recalled: Cell<f64>,
     shown: Cell<Option<f32>>,
+}
+
+/// How a variable moves an actuator, by itself or through calculations and programs.
+#[derive(Clone, Copy, Debug)]
+struct Followed {
+    /// Among the variables.
+    position: u32,
+    /// Whether it is a number that the phase has found out for others, which outlasts a complete step.
+    is_result: bool,
+    /// If only programs act on it: the last word of a hold, a stop or an abort, until the phase next assigns to it.
+    left: Cell<Option<f32>>,
 }
 
 #[derive(Debug)]
@@ -109,7 +123,7 @@ impl PhaseBlock {
                 name: it.name.to_string(),
                 role: it.role,
                 point,
-                followed: followers_of(layout.line, [point]).first().and(Some(at)),
+                followed: Followed::of(layout, config, at, point),
                 variable: memory.variable(it)?,
                 recalled: match it.role == Role::Output && code.keeps_time() {
                     true => {
@@ -146,6 +160,7 @@ impl PhaseBlock {
             clock: Clock::new(layout, &memory),
             is_unscanned: layout.added_cell(),
             is_diverted: layout.added_cell(),
+            is_unattended: layout.added_cell(),
         }
     }
 
@@ -158,9 +173,13 @@ impl PhaseBlock {
             [self.has_lost_memory, self.cannot_run].into_iter().for_each(|it| scan.set(it, false));
             self.lacks_input.run(scan, false);
             self.forget_orders(scan);
+            self.forget_stops(scan, None);
             self.forget_plans(scan);
             self.routine.orders().for_each(|(_, it)| scan.set(it.standing, None));
             scan.set(self.is_diverted, false);
+        }
+        if !matches!(state, BatchState::Holding | BatchState::Held) {
+            scan.set(self.is_unattended, false);
         }
         self.withdraw(scan);
         scan.set(self.state, state);
@@ -170,10 +189,7 @@ impl PhaseBlock {
 
     /// Whatever it next assigns to a motor or a mode is a new order.
     pub fn forget_orders(&self, scan: &mut Scan<'_>) {
-        for (_, order) in self.routine.orders() {
-            scan.set(order.last, None);
-            scan.set(order.is_stopped_by_hand, false);
-        }
+        self.routine.orders().for_each(|(_, it)| scan.set(it.last, None));
     }
 
     /// Its work will not be taken up again.
@@ -213,7 +229,7 @@ impl PhaseBlock {
 
     /// Its variables are now just what the record has of them.
     pub fn note_recall(&self, scan: &mut Scan<'_>) {
-        scan.set(self.has_lost_memory, true);
+        [self.has_lost_memory, self.is_unattended].into_iter().for_each(|it| scan.set(it, true));
         for &Recorded { variable, recalled, .. } in &self.variables {
             scan.set(recalled, value_of(variable.scalar, variable.read(&scan.next.state)));
         }
@@ -312,14 +328,38 @@ impl PhaseBlock {
         }
     }
 
+    /// These outputs stay for the programs that act on them, unless they were so `before` this scan already.
+    pub fn leave_outputs(&self, scan: &mut Scan<'_>, points: &[PointId], before: Option<&[u64]>) {
+        for it in self.variables.iter().filter(|it| points.contains(&it.point)) {
+            let Some(Followed { position, left, .. }) = it.followed else { continue };
+            let (variable, value) = (
+                &self.routine.memory.code.variables()[position as usize],
+                it.variable.read(&scan.next.state),
+            );
+            if before.and_then(|it| variable.number(it)) != Some(value) {
+                scan.set(left, Some(value as f32));
+                scan.grip(Output::Followed(it.point)).is_left = true;
+            }
+        }
+    }
+
+    /// Whether it has a program move anything.
+    pub fn asks_a_program(&self) -> bool {
+        self.variables.iter().any(|it| it.followed.is_some_and(|it| it.left.exists()))
+            || self.routine.orders().any(|(_, it)| it.is_relayed)
+    }
+
     /// Its variables that actuators follow.
     pub fn followed(&self) -> impl Iterator<Item = (PointId, &baton_logic::Variable)> {
         let all = self.routine.memory.code.variables();
-        self.variables.iter().filter_map(|it| Some((it.point, &all[it.followed? as usize])))
+        self.variables
+            .iter()
+            .filter_map(|it| Some((it.point, &all[it.followed?.position as usize])))
     }
 
     /// Its outputs are bad while it cannot run, unless that alone would keep it from ever running. One that an actuator
-    /// follows shows its initial value while nobody owns it. A batch that `is_running` owns those of its complete steps.
+    /// follows shows its initial value while nobody owns it. A complete step's results last while its batch `is_running`,
+    /// and for programs beyond that.
     pub fn compute_points(&self, scan: &mut Scan<'_>, is_running: bool) {
         let state = scan.get(self.state);
         scan.set(self.shown, Some(state.value() as f32));
@@ -332,8 +372,21 @@ impl PhaseBlock {
             scan.set(cell, Some(value as f32).filter(|it| it.is_finite()))
         };
         for it in &self.variables {
-            let is_owned = is_running && state == BatchState::Complete
-                || scan.grips.get(&Output::Followed(it.point)).is_some_and(|it| it.is_kept);
+            let grip = scan.grips.get(&Output::Followed(it.point)).copied().unwrap_or_default();
+            if let Some(followed) = it.followed.filter(|_| !grip.is_left) {
+                let value = it.variable.read(&scan.next.state) as f32;
+                scan.set(
+                    followed.left,
+                    scan.get(followed.left).filter(|&it| it == value && !grip.is_kept),
+                );
+            }
+            let is_owned = grip.is_kept
+                || it.followed.is_some_and(|it| {
+                    scan.get(it.left).is_some()
+                        || state == BatchState::Complete
+                            && it.is_result
+                            && (is_running || it.left.exists())
+                });
             let value = match it.followed {
                 _ if is_bad && it.role == Role::Output => f64::NAN,
                 Some(_) if !is_owned => it.variable.initial(),
@@ -346,6 +399,27 @@ impl PhaseBlock {
             show(scan, shown, value);
         }
     }
+}
+
+impl Followed {
+    fn of(layout: &mut Layout<'_>, phase: &Phase, position: u32, point: PointId) -> Option<Self> {
+        let (line, _named) = (layout.line, layout.name(Scope::Batch(point)));
+        let variable = &phase.code.variables()[position as usize];
+        let is_relayed = variable.role == Role::Output && is_relayed(line, point);
+        (is_relayed || !followers_of(line, [point]).is_empty()).then(|| Self {
+            position,
+            is_result: variable.kind.scalar().is_some_and(|it| it.is_real())
+                && (is_relayed || is_read_by_a_phase(line, point))
+                && (!phase.prompts.is_empty()
+                    || phase.code.influence_of_the_world().reaches(variable)),
+            left: if is_relayed { layout.added_cell() } else { Cell::ABSENT },
+        })
+    }
+}
+
+fn is_read_by_a_phase(line: &Line, point: PointId) -> bool {
+    let read = line.batch_units.iter().flat_map(|it| &it.phases).flat_map(|it| &it.bindings);
+    upstream_of(line, read.copied().filter_map(Binding::point)).contains(&point)
 }
 
 impl PromptBlock {

@@ -189,33 +189,11 @@ impl BatchBlock {
                 .for_each(|it| self.recall_restated(scan, line.number, it));
         }
         self.restating.begin_at(scan, lines.last().filter(|_| !is_whole).map_or(0, |it| it.number));
+        self.recall_unrecorded_stops(scan, lines);
         self.phases.iter().for_each(|it| it.note_recall(scan));
         // A reseed has given up some lines, and any step may have been done in those.
         if !is_whole {
             scan.set(self.steps_begun, u64::from(u32::MAX));
-        }
-    }
-
-    /// Which motors an operator has stopped since each phase last gave its orders anew.
-    fn recall_stops(&self, scan: &mut Scan<'_>, entry: &Entry) {
-        match entry {
-            Entry::Upset { subject, text, .. } => {
-                let subject = self.subjects.iter().find(|it| it.name == *subject);
-                let Some((command, is_stop)) = subject.and_then(|it| it.command(text)) else {
-                    return;
-                };
-                let orders = self.phases.iter().flat_map(|it| it.routine.orders());
-                for (_, order) in orders.filter(|it| it.1.is_command(command)) {
-                    scan.set(order.is_stopped_by_hand, is_stop);
-                }
-            }
-            Entry::Phase { phase, state: BatchState::Restarting, .. } => {
-                self.phases
-                    .iter()
-                    .filter(|it| it.name == *phase)
-                    .for_each(|it| it.forget_orders(scan));
-            }
-            _ => {}
         }
     }
 

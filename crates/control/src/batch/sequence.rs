@@ -77,11 +77,15 @@ impl BatchBlock {
     }
 
     /// When the wait ends, the phase gives its orders anew. At no other change of state does it start a motor again.
+    /// A resume has undone the stops from before it already, and any other stands.
     fn awaits_save(&self, scan: &mut Scan<'_>, phase: &PhaseBlock) -> bool {
         let line = scan.get(phase.awaited_line);
         if (1..=self.outbox.saved(&scan.next.state)).contains(&line) {
             scan.set(phase.awaited_line, 0);
             phase.forget_orders(scan);
+            if scan.get(phase.state) != Restarting {
+                phase.forget_stops(scan, None);
+            }
             phase.clock.put_back(scan);
         }
         scan.get(phase.awaited_line) != 0
@@ -132,12 +136,19 @@ impl BatchBlock {
         stop.into_iter().for_each(|stop| self.take_stop(scan, phase, stop, could_run));
         let has_failed = said.is_some_and(|said| said.has_failed);
         let is_at_work = matches!(state, Starting | Running | Restarting);
-        if has_failed && is_at_work && matches!(scan.get(self.state), Running | Restarting) {
+        let may_hold = match scan.get(self.state) {
+            Running | Restarting => is_at_work,
+            Stopping => {
+                said.is_some_and(|it| !it.is_done) && self.outbox.has_room(&scan.next.state)
+            }
+            _ => false,
+        };
+        if has_failed && may_hold {
             self.hold(scan, HoldCause::Failed, &format!("phase {name} asked for a hold"));
         }
         let is_done = match (state, stop) {
             _ if is_at_work => said.is_some_and(|said| said.is_done) && !has_failed,
-            // Logic that faults will never end. Any that lacks an input may yet, but an abort cannot wait.
+            // Logic that faults will never end. A stop that lacks an input is held, but an abort cannot wait.
             (_, Some(Stop::Fault(_))) | (Aborting, Some(_)) => true,
             _ => said.is_some_and(|said| said.is_done),
         };
@@ -156,6 +167,9 @@ impl BatchBlock {
             Running | Restarting => self.hold(scan, cause, &why()),
             // Any other cause has raised the alarm already.
             Holding | Held if scan.get(self.cause) == HoldCause::Ordered as u64 => {
+                self.hold(scan, cause, &why())
+            }
+            Stopping if cause == HoldCause::BadInput && self.outbox.has_room(&scan.next.state) => {
                 self.hold(scan, cause, &why())
             }
             Stopping | Aborting if is_news && self.outbox.has_room(&scan.next.state) => {

@@ -7,6 +7,7 @@ use baton_model::{
     fingerprint_of_bytes,
 };
 
+use super::stops::is_stopped_by_force;
 use super::{BatchBlock, Entry};
 use crate::Trip;
 use crate::carry::Scope;
@@ -38,6 +39,7 @@ enum Sort {
 const NORMAL: &str = "back to normal";
 const STOP: &str = "set to stop by hand";
 const STOP_WHILE_ON: &str = "set to stop by hand while on";
+const STOP_BY_FORCE: &str = "set to stop by a force";
 
 impl Subject {
     /// `actuators` are the unit's, and any others that its phases move.
@@ -112,16 +114,19 @@ impl Subject {
         self.note(scan, NORMAL, None);
     }
 
-    /// Its point, and whether this text says that an operator has stopped a motor by it, or set one going.
-    pub fn command(&self, text: &str) -> Option<(PointId, bool)> {
+    /// Its point, and whether this text says that an operator has stopped a motor by it, or set one going. A stop of an idle one is neither.
+    pub fn command(&self, text: &str) -> Option<(PointId, Option<bool>)> {
         let Sort::Control(point, _) = self.sort else { return None };
-        (text != STOP).then_some((point, text == STOP_WHILE_ON))
+        Some((point, (text != STOP).then_some([STOP_WHILE_ON, STOP_BY_FORCE].contains(&text))))
     }
 
     /// What the record should say of it now, if it has not.
     fn news(&self, scan: &Scan<'_>) -> Option<(String, Option<f64>)> {
         let stands = |it: &&Force| it.phase == ForcePhase::Standing && it.subject == self.name;
         let (text, value) = match (&self.sort, scan.step.forces.iter().find(stands)) {
+            (&Sort::Control(point, _), _) if is_stopped_by_force(scan, point) => {
+                return Some((STOP_BY_FORCE.into(), None));
+            }
             (&Sort::Control(point, name), _) => {
                 let value = scan
                     .section

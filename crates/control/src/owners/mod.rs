@@ -3,12 +3,17 @@
 //! Logic owns what it has set going only for as long as it says so in every step. So nobody has to remember to stop
 //! anything: a phase that is held, cannot run or has been revised away just falls silent.
 
+mod outpost;
 mod reach;
 mod trust;
 
 use baton_model::{ActuatorId, BlockId, Command, Mode, PointId};
 
-pub use self::reach::{Output, downstream_of, driven, followers_of, upstream_of};
+pub use self::outpost::Echo;
+use self::outpost::Outpost;
+pub use self::reach::{
+    Output, downstream_of, driven, followers_of, is_relayed, moved_by, upstream_of,
+};
 use self::trust::Trust;
 use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
@@ -34,6 +39,11 @@ pub struct Grip {
     pub was_running: bool,
     /// A hold, a stop or an abort leaves it to this loop to reach a setpoint.
     pub is_entrusted: bool,
+    /// The sweep tells a loop the rest. Logic owns this master, or has entrusted it, perhaps through loops above it.
+    pub owns_followers: bool,
+    pub entrusts_followers: bool,
+    /// Logic may have put it to rest, in a state that has just been lost.
+    pub is_forgotten: bool,
 }
 
 /// All that logic could own in one section, under this revision or the last.
@@ -41,6 +51,7 @@ pub struct Grip {
 pub struct Owners {
     /// Each after so many blocks have run, the last of which assigns to it. They are in that order.
     outputs: Box<[(usize, Output, Rest)]>,
+    outposts: Box<[Outpost]>,
 }
 
 /// How an output is put to rest. One whose safe state is to hold has no way.
@@ -68,7 +79,8 @@ enum Rest {
         is_owned: Cell<bool>,
         is_guided: Cell<bool>,
         wakes_in: Cell<Option<f32>>,
-        trust: Trust,
+        trust: Box<Trust>,
+        is_assigned: bool,
     },
 }
 
@@ -83,11 +95,12 @@ impl Owners {
             Some((turn, output, Rest::of(layout, output, turn != 0)?))
         }));
         outputs.sort_by_key(|it| it.0);
-        Self { outputs: outputs.into() }
+        Self { outputs: outputs.into(), outposts: Outpost::all(layout) }
     }
 
     /// Puts to rest what has lost its owner, of the outputs on which logic has had its say once so many blocks have run.
     pub fn sweep(&self, scan: &mut Scan<'_>, turn: usize) {
+        self.outposts.iter().filter(|_| turn == 0).for_each(|it| it.watch(scan));
         let rest = &self.outputs[self.outputs.partition_point(|it| it.0 < turn)..];
         for (_, output, rest) in rest.iter().take_while(|it| it.0 == turn) {
             rest.sweep(scan, scan.grips.get(output).copied().unwrap_or_default());
@@ -138,7 +151,8 @@ impl Rest {
                     is_owned,
                     is_guided: layout.added_cell(),
                     wakes_in: layout.added_cell(),
-                    trust: Trust::new(layout, number),
+                    trust: Trust::new(layout, number).into(),
+                    is_assigned,
                 }
             }
         })
@@ -161,7 +175,19 @@ impl Rest {
                     scan.reply(point, value);
                 }
             }
-            Self::Loop { number, mode, manual, is_owned, is_guided, wakes_in, ref trust } => {
+            Self::Loop {
+                number,
+                mode,
+                manual,
+                is_owned,
+                is_guided,
+                wakes_in,
+                ref trust,
+                is_assigned,
+            } => {
+                if is_assigned && scan.is_start && scan.is_approximate {
+                    scan.grip(Output::Loop(number)).is_forgotten = true;
+                }
                 let is_placed = scan.asked(manual).is_some();
                 if trust.is_broken(scan, grip, is_placed) {
                     scan.rested_loops.push(number);

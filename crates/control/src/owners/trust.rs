@@ -1,11 +1,13 @@
 //! A loop with no measurement holds its output, and so would never act on the setpoint of a hold, a stop or an abort.
+//! Nor would a follower that cannot hear its master ever learn that it is to rest.
 
 use std::iter::successors;
 
 use baton_model::{LoopPoints, Mode, Target};
 
-use super::Grip;
+use super::{Grip, Output};
 use crate::layout::{Layout, Signal};
+use crate::pid_loop::Master;
 use crate::scan::Scan;
 use crate::state::Cell;
 use crate::watch::{GRACE_S, Timer};
@@ -17,17 +19,23 @@ pub struct Trust {
     /// From a hold, a stop or an abort, until an operator or a running phase takes the loop over.
     is_entrusted: Cell<bool>,
     blind: Timer,
+    /// The position of the last of them, if that is a master.
+    leader: Option<usize>,
+    /// Its own master, and whether an operator has placed its output since it could last control.
+    master: Option<(Master, Cell<bool>)>,
 }
 
 impl Trust {
     pub fn new(layout: &mut Layout<'_>, number: usize) -> Self {
         let loops = &layout.line.loops;
-        let cascade = successors(Some(&loops[number]), |it| match it.target {
-            Target::Inner(at) => Some(&loops[at]),
+        let cascade = successors(Some(number), |&at| match loops[at].target {
+            Target::Inner(at) => Some(at),
             _ => None,
         });
         Self {
-            cascade: cascade.map(|it| (it.points, layout.signal(it.pv))).collect(),
+            leader: cascade.clone().find(|&at| matches!(loops[at].target, Target::Followers(_))),
+            cascade: cascade.map(|at| (loops[at].points, layout.signal(loops[at].pv))).collect(),
+            master: Master::of(layout, &loops[number]).map(|it| (it, layout.added_cell())),
             is_entrusted: layout.added_cell(),
             blind: Timer::added(layout),
         }
@@ -52,6 +60,28 @@ impl Trust {
         let is_blind = automatic.any(|(it, measurement)| {
             scan.raw(*measurement).is_none() || is_manual(it.actual_mode) && !is_manual(it.mode)
         });
-        self.blind.has_lasted(scan, is_blind, GRACE_S) && is_entrusted
+        let follows =
+            |it: &LoopPoints| read(it.mode).map(Mode::of) == Some(Mode::Cascade) || is_latched(it);
+        let leader = self.leader.filter(|_| self.cascade[1..].iter().all(|it| follows(&it.0)));
+        let master = self.master.map(|it| it.0).filter(|_| follows(&self.cascade[0].0));
+        let above = master.map(|it| it.stance(scan)).unwrap_or_default();
+        let is_orphan = above.is_owned && master.is_some_and(|it| !it.is_heard(scan));
+
+        if let Some(at) = leader {
+            let below = scan.grip(Output::Loop(at));
+            below.owns_followers |= grip.is_kept || grip.is_guided || above.is_owned;
+            below.entrusts_followers |= is_entrusted || above.is_entrusted;
+        }
+        let is_by_hand = self.is_by_hand(scan, is_blind);
+        self.blind.has_lasted(scan, is_blind, GRACE_S)
+            && (is_entrusted || (above.is_entrusted || is_orphan) && !is_by_hand)
+    }
+
+    fn is_by_hand(&self, scan: &mut Scan<'_>, is_blind: bool) -> bool {
+        let Some((_, cell)) = self.master else { return false };
+        let is_moved =
+            !scan.is_start && self.cascade.iter().any(|it| scan.is_point_written(it.0.manual));
+        scan.set(cell, is_blind && (is_moved || scan.get(cell)));
+        scan.get(cell)
     }
 }

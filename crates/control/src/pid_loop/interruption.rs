@@ -2,7 +2,7 @@
 
 use baton_model::{Mode, Select};
 
-use super::{Downstream, HANDSHAKE_S, LoopBlock, Others};
+use super::{Downstream, HANDSHAKE_S, LoopBlock, Others, Stance};
 use crate::scan::{Scan, Upset};
 use crate::watch::GRACE_S;
 
@@ -181,10 +181,11 @@ impl LoopBlock {
         measurement.into_iter().for_each(|value| self.setpoint.follow(scan, value));
     }
 
-    /// An inner loop in cascade has no setpoint while the loop above is suspended, and holds.
+    /// A loop in cascade has no setpoint while the loop above is suspended or at rest, and holds.
     pub(super) fn await_setpoint(&self, scan: &mut Scan<'_>) {
         if self.mode(&scan.next.state) == Mode::Cascade {
             scan.set(self.mode, Some(Mode::Initializing.value() as f32));
+            scan.set(self.stance, Stance { awaits_setpoint: true, ..scan.get(self.stance) });
             self.controller.fall_out_of_step(scan);
             self.follow_measurement(scan);
             self.inner().into_iter().for_each(|inner| inner.await_setpoint(scan));

@@ -19,8 +19,8 @@ use self::cadence::Cadence;
 use self::controller::{Controller, Fault};
 use self::others::{Limits, Others};
 use self::setpoint::Setpoint;
-pub use self::stance::Stance;
 use self::stance::{KeptMove, Return};
+pub use self::stance::{Master, Stance};
 use crate::carry::Scope;
 use crate::layout::{Layout, Signal, Slot, Source};
 use crate::order::Cutoff;
@@ -91,6 +91,10 @@ pub struct LoopBlock {
     is_faulted: Cell<bool>,
     /// Whether logic or the sweep has sent it to its safe state, and nothing has been told to move it since.
     is_resting: Cell<bool>,
+    /// Whether that may have been so when control lost its memory.
+    may_rest: Cell<bool>,
+    /// Whether its own actuators have been seen out of their safe states since then, and since it last rested.
+    is_astir: Cell<bool>,
 }
 
 #[derive(Debug)]
@@ -108,6 +112,7 @@ impl LoopBlock {
         let tracking = config.tracking.as_ref();
         let is_fed =
             matches!(config.remote, Some(Remote::Master { .. })) || !config.rivals.is_empty();
+        let has_legs = matches!(config.target, Target::Legs(_));
         Self {
             number,
             points: config.points,
@@ -142,6 +147,12 @@ impl LoopBlock {
             is_sound: layout.soundness(config.points.output),
             is_faulted: layout.cell(),
             is_resting: layout.added_cell(),
+            may_rest: if has_legs { Cell::ABSENT } else { layout.added_cell() },
+            is_astir: if has_legs && config.remote.is_some() {
+                layout.added_cell()
+            } else {
+                Cell::ABSENT
+            },
             downstream: match &config.target {
                 Target::Legs(legs) => Downstream::Legs(Legs::new(layout, legs)),
                 Target::Inner(at) => Downstream::Inner(Box::new(Self::new(layout, *at))),
@@ -153,7 +164,10 @@ impl LoopBlock {
             kept_move: KeptMove::of_feeder(layout, config),
             cadence: config.sample.map(|it| Cadence::new(layout, it, config.pv)),
             unlimited: if config.rivals.is_empty() { Cell::ABSENT } else { layout.added_cell() },
-            stance: match is_fed || matches!(config.remote, Some(Remote::Outer)) {
+            stance: match is_fed
+                || matches!(config.remote, Some(Remote::Outer))
+                || matches!(config.target, Target::Followers(_))
+            {
                 true => layout.stance(config.points.actual_mode),
                 false => Cell::ABSENT,
             },
@@ -178,6 +192,7 @@ impl LoopBlock {
 
     pub fn run(&self, scan: &mut Scan<'_>) {
         let upset = self.settle(scan);
+        self.rest_with_master(scan);
         self.compute(scan, None, upset);
     }
 
@@ -238,6 +253,7 @@ impl LoopBlock {
         scan.set(self.mode, Some(mode.value() as f32));
         scan.set(self.is_sound, !upset.is_lost && !scan.get(self.is_faulted));
 
+        self.note_stir(scan, upset);
         self.keep_in_step(scan, mode, upset);
         self.find_output(scan, mode, upset);
         upset

@@ -179,13 +179,14 @@ impl Others {
 impl Follower {
     fn is_listening(&self, scan: &Scan<'_>) -> bool {
         self.listener.mode(scan) == Some(Mode::Cascade)
+            || self.listener.stance(scan).awaits_setpoint
     }
 }
 
 impl Listener {
     fn new(layout: &mut Layout<'_>, config: &Loop) -> Self {
         let point = config.points.actual_mode;
-        Self { mode: layout.signal(point), stance: layout.stance(point) }
+        Self { mode: layout.signal(point), stance: layout.stance_of_loop(point) }
     }
 
     fn mode(&self, scan: &Scan<'_>) -> Option<Mode> {

@@ -1,8 +1,10 @@
 //! An order toward a loop's safe state is never missed, whatever keeps the loop from controlling just then.
+//! It passes down to every loop that is in cascade below it, behind any gateway.
 
 use baton_model::Mode;
 
-use super::{Downstream, LoopBlock};
+use super::{Downstream, LoopBlock, Stance};
+use crate::owners::Output;
 use crate::scan::{Scan, Upset};
 
 impl LoopBlock {
@@ -31,8 +33,66 @@ impl LoopBlock {
         let stays = scan.get(self.is_resting) && (moved.is_none() || mode == Mode::Tracking);
         let is_resting = (is_sent || stays) && self.target(scan) == Mode::Manual;
         scan.set(self.is_resting, is_resting);
-        if is_resting || scan.rested_loops.contains(&self.number) {
+        if is_resting || scan.rested_loops.contains(&self.number) || self.masters_word(scan).rests {
             self.rest(scan);
+        }
+
+        let is_forgotten =
+            scan.grips.get(&Output::Loop(self.number)).is_some_and(|it| it.is_forgotten);
+        let may_rest = (is_forgotten || scan.get(self.may_rest))
+            && moved.is_none()
+            && self.target(scan) == Mode::Manual;
+        scan.set(self.may_rest, may_rest);
+        if may_rest {
+            self.pass_doubt_down(scan);
+        }
+    }
+
+    /// Call this before it computes.
+    pub(super) fn rest_with_master(&self, scan: &mut Scan<'_>) {
+        match self.masters_word(scan) {
+            Stance { rests: true, .. } => self.await_setpoint(scan),
+            Stance { may_rest: true, .. } => self.stay_as_found(scan),
+            _ => {}
+        }
+    }
+
+    fn masters_word(&self, scan: &Scan<'_>) -> Stance {
+        let link = self.to_master.as_ref().filter(|_| self.target(scan) == Mode::Cascade);
+        link.map(|it| it.master.stance(scan)).unwrap_or_default()
+    }
+
+    pub(super) fn note_stir(&self, scan: &mut Scan<'_>, upset: Upset) {
+        if self.is_astir.exists()
+            && !upset.is_lost
+            && upset.forced_to.is_none()
+            && self.legs().is_some_and(|it| !it.stand_safe(scan))
+        {
+            scan.set(self.is_astir, true);
+        }
+    }
+
+    /// Rest is not saved. After a loss of memory, only actuators that stand in their safe states show it.
+    fn stay_as_found(&self, scan: &mut Scan<'_>) {
+        if self.is_found_at_rest(scan) {
+            self.await_setpoint(scan);
+        }
+        self.pass_doubt_down(scan);
+    }
+
+    fn is_found_at_rest(&self, scan: &Scan<'_>) -> bool {
+        match &self.downstream {
+            Downstream::Legs(_) => !scan.get(self.is_astir),
+            Downstream::Inner(inner) => inner.is_found_at_rest(scan),
+            Downstream::Others(_) => false,
+        }
+    }
+
+    fn pass_doubt_down(&self, scan: &mut Scan<'_>) {
+        match self.inner() {
+            Some(inner) if inner.target(scan) == Mode::Cascade => inner.stay_as_found(scan),
+            Some(_) => {}
+            None => scan.set(self.stance, Stance { may_rest: true, ..scan.get(self.stance) }),
         }
     }
 
@@ -47,6 +107,7 @@ impl LoopBlock {
                 let output = legs.rest(scan, scan.read(self.output));
                 self.note_output(scan, output);
                 scan.set(self.is_parked, false);
+                scan.set(self.is_astir, false);
             }
             Downstream::Inner(inner) => {
                 scan.set(self.is_suspended, true);
@@ -55,8 +116,10 @@ impl LoopBlock {
                     inner.rest(scan);
                 }
             }
-            // Its followers may be behind other gateways, so all that it can do is to ask for their least.
-            Downstream::Others(_) => self.note_output(scan, 0.0),
+            Downstream::Others(_) => {
+                self.note_output(scan, 0.0);
+                scan.set(self.stance, Stance { rests: true, ..scan.get(self.stance) });
+            }
         }
     }
 }

@@ -1,4 +1,4 @@
-//! What a loop tells the loops that feed it, and how it comes back to them.
+//! What a loop tells the loops above and below it, and how it comes back to those that feed it.
 //!
 //! A loop in manual holds its output until a loop that has *left* it comes back, while no other listens. It then
 //! takes that one's setpoint. To have left is a state that lasts until the return, so nothing in between can hide it.
@@ -7,6 +7,7 @@ use baton_model::{Loop, Mode, Remote, Target};
 
 use super::{Downstream, HANDSHAKE_S, LoopBlock, Others};
 use crate::layout::{Layout, Signal};
+use crate::owners::Output;
 use crate::scan::{Millis, Scan, Upset};
 use crate::state::{Cell, Word};
 use crate::watch::Timer;
@@ -22,7 +23,7 @@ pub struct Stance {
     /// It will start again, and not go on from its memory.
     pub(super) is_out_of_step: bool,
     /// Since it last controlled or was taken out of manual, an operator, a device or the safe state has had its actuators.
-    pub(super) is_overruled: bool,
+    pub(crate) is_overruled: bool,
     /// That has been so, or it has been in automatic, since it last worked to the loop above.
     pub(super) has_left: bool,
     /// It could control, and waits for its master to take up its working setpoint.
@@ -31,13 +32,28 @@ pub struct Stance {
     pub(super) expects_sample: bool,
     /// It cannot control, but its selector still acts.
     pub(super) is_limited: bool,
-    pub(super) lacks_device: bool,
+    pub(crate) lacks_device: bool,
     /// It is in cascade, and a loop below it is returning.
     pub(super) relays_return: bool,
+    /// It would be in cascade, if the loop above gave it a setpoint.
+    pub(super) awaits_setpoint: bool,
+    /// These four are for its followers. It is at rest, or may have been when control lost its memory.
+    pub(super) rests: bool,
+    pub(super) may_rest: bool,
+    /// Logic has set it going, and would put it to rest.
+    pub(crate) is_owned: bool,
+    /// A hold, a stop or an abort relies on it to reach a setpoint.
+    pub(crate) is_entrusted: bool,
+    /// Beside the `.STATE` of another section's phase: the safe state has cut its work short here.
+    pub(crate) was_cut: bool,
 }
 
 impl Stance {
-    fn bits(&mut self) -> [&mut bool; 9] {
+    pub(crate) fn of_outpost(was_cut: bool, is_overruled: bool, lacks_device: bool) -> Self {
+        Self { was_cut, is_overruled, lacks_device, ..Self::default() }
+    }
+
+    fn bits(&mut self) -> [&mut bool; 15] {
         [
             &mut self.is_out_of_step,
             &mut self.is_overruled,
@@ -48,6 +64,12 @@ impl Stance {
             &mut self.lacks_device,
             &mut self.relays_return,
             &mut self.expects_sample,
+            &mut self.awaits_setpoint,
+            &mut self.rests,
+            &mut self.may_rest,
+            &mut self.is_owned,
+            &mut self.is_entrusted,
+            &mut self.was_cut,
         ]
     }
 }
@@ -64,24 +86,46 @@ impl Word for Stance {
     }
 }
 
+/// What a follower hears of its master.
+#[derive(Clone, Copy, Debug)]
+pub struct Master {
+    target: Signal,
+    mode: Signal,
+    stance: Cell<Stance>,
+}
+
+impl Master {
+    /// The states of protocol 14 have no words for it.
+    pub fn of(layout: &mut Layout<'_>, follower: &Loop) -> Option<Self> {
+        let Some(Remote::Master { output, .. }) = follower.remote else { return None };
+        let points = layout.line.loops.iter().find(|it| it.points.output == output)?.points;
+        (layout.line.protocol >= 15).then(|| Self {
+            target: layout.signal(points.mode),
+            mode: layout.signal(points.actual_mode),
+            stance: layout.stance_of_loop(points.actual_mode),
+        })
+    }
+
+    pub fn is_heard(self, scan: &Scan<'_>) -> bool {
+        scan.raw(self.mode).is_some()
+    }
+
+    /// Its last word stands while it is out of hearing.
+    pub fn stance(self, scan: &Scan<'_>) -> Stance {
+        scan.get(self.stance)
+    }
+}
+
 /// A follower's wait for its master.
 #[derive(Debug)]
 pub struct Return {
-    masters_target: Signal,
-    masters_mode: Signal,
+    pub master: Master,
     wait: Timer,
 }
 
 impl Return {
-    /// The states of protocol 14 have no words for it.
     pub fn of_follower(layout: &mut Layout<'_>, config: &Loop) -> Option<Self> {
-        let Some(Remote::Master { output, .. }) = config.remote else { return None };
-        let master = layout.line.loops.iter().find(|it| it.points.output == output)?.points;
-        (layout.line.protocol >= 15).then(|| Self {
-            masters_target: layout.signal(master.mode),
-            masters_mode: layout.signal(master.actual_mode),
-            wait: Timer::added(layout),
-        })
+        Some(Self { master: Master::of(layout, config)?, wait: Timer::added(layout) })
     }
 }
 
@@ -161,8 +205,8 @@ impl LoopBlock {
         let is = |signal, mode| scan.raw(signal).map(Mode::of) == Some(mode);
         let will_follow = scan.get(self.stance).has_left
             || !self.controller.is_in_step(scan)
-                && is(it.masters_mode, Mode::Initializing)
-                && !is(it.masters_target, Mode::Manual);
+                && is(it.master.mode, Mode::Initializing)
+                && !is(it.master.target, Mode::Manual);
         let asked = self.setpoint.next(scan, Mode::Cascade, None);
         let has_begun = it.wait.since(&scan.next.state).is_some();
         let has_reading =
@@ -189,7 +233,17 @@ impl LoopBlock {
             || self.moved_at.is_some() && upset.is_moved && upset.forced_to.is_none()
             || self.is_left(scan, upset);
         let has_left = was.has_left || is_overruled || target == Mode::Auto;
-        Stance { is_overruled, has_left, ..was }
+        let grip = scan.grips.get(&Output::Loop(self.number)).copied().unwrap_or_default();
+        Stance {
+            is_overruled,
+            has_left,
+            awaits_setpoint: false,
+            rests: false,
+            may_rest: false,
+            is_owned: grip.owns_followers,
+            is_entrusted: grip.entrusts_followers,
+            ..was
+        }
     }
 
     /// Whether it must follow the loops to which it gives a setpoint, even in manual.

@@ -4,7 +4,7 @@ use baton_model::{Command, Line, Mode, PointId, Target};
 
 use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
-use crate::owners::Output;
+use crate::owners::{Output, is_relayed};
 use crate::scan::Scan;
 use crate::state::Cell;
 
@@ -14,6 +14,8 @@ pub struct Order {
     pub output: Output,
     pub slot: Slot,
     pub span: (f64, f64),
+    /// Whether it moves nothing but through programs.
+    pub is_relayed: bool,
     /// What the logic assigned in its last scan, if anything.
     pub last: Cell<Option<f32>>,
     /// What it last assigned in any scan, until it lets go.
@@ -67,6 +69,7 @@ impl Order {
             output,
             slot,
             span: line.catalog.span(point),
+            is_relayed: kind == Kind::Followed && is_relayed(line, point),
             last,
             standing,
             planned,
@@ -94,8 +97,9 @@ impl Order {
         assigned.is_some_and(|it| scan.get(self.last) != Some(it as f32))
     }
 
-    pub fn is_command(self, point: PointId) -> bool {
-        self.kind == Kind::Command && self.controls.contains(&point)
+    /// Its point, if that is a motor's `.CMD`.
+    pub fn command(self) -> Option<PointId> {
+        (self.kind == Kind::Command).then_some(self.controls[0])
     }
 
     pub fn is_halt(self, value: f64) -> bool {

@@ -8,6 +8,7 @@ use std::fmt::Write;
 use baton_model::BatchState::*;
 use fastrand::Rng;
 
+use super::chains::CHAINS;
 use super::*;
 
 /// The ways to feed: the actuator, and the statements that turn it on and off.
@@ -39,6 +40,8 @@ struct Doser {
     is_stirred: bool,
     /// The state in which it also feeds for half a second, as if to flush.
     flushes_in: Option<BatchState>,
+    /// Whether it leaves its output on when it is done.
+    is_careless: bool,
 }
 
 impl Doser {
@@ -48,11 +51,12 @@ impl Doser {
         let (is_staged, has_timer) = (feed != 0 && dice.bool(), dice.bool());
         // A timer that is always called would rightly count a hold's flush as feed, which the tally does not.
         let is_stirred = is_rich && flushes_in != Some(Holding) && dice.bool();
-        Self { feed, is_staged, has_timer, is_stirred, flushes_in }
+        Self { feed, is_staged, has_timer, is_stirred, flushes_in, is_careless: false }
     }
 
     fn source(&self, number: usize) -> String {
         let (_, on, off) = FEEDS[self.feed];
+        let off = if self.is_careless { on } else { off };
         let count = match self.has_timer {
             true if self.is_stirred => {
                 "IF NOT Once THEN Before := Fed; END_IF; Fed := Before + TIME_TO_REAL(T.ET) / 1000.0;"
@@ -103,6 +107,15 @@ struct Story {
     dice: Rng,
     /// Whether it has stirred phases, a flow meter that fails, and phases that are removed and put back.
     is_rich: bool,
+    /// Whether its loop and its outputs reach their actuators through another loop and a program. No amounts are judged then.
+    is_chained: bool,
+    actuators: [&'static str; ACTUATORS.len()],
+    /// Whether that loop is the operator's, as at first and after a complete step. The one below then works to its least setpoint.
+    is_loop_left: bool,
+    /// Its file without the phases.
+    bare: String,
+    /// Whether an operator has stopped the running pump, and nothing has let it start since.
+    is_stopped: bool,
     dosers: Vec<Doser>,
     tallies: [Tally; PHASES],
     /// Each phase's, after the last scan.
@@ -116,19 +129,28 @@ struct Story {
 }
 
 impl Story {
-    fn new(seed: u64, is_rich: bool) -> Self {
+    fn new(seed: u64, is_rich: bool, is_chained: bool) -> Self {
         let mut dice = Rng::with_seed(seed);
-        let dosers = Vec::from_iter((0..PHASES).map(|_| Doser::draw(&mut dice, is_rich)));
+        let mut dosers = Vec::from_iter((0..PHASES).map(|_| Doser::draw(&mut dice, is_rich)));
+        dosers.iter_mut().for_each(|it| it.is_careless = is_chained && FEEDS[it.feed].0 == "K-YV");
+        let (valve, edits) =
+            if is_chained { CHAINS[seed as usize % CHAINS.len()] } else { ("K-FV", &[][..]) };
+        let bare = edits.iter().fold(String::from(UNIT), |text, (from, to)| text.replace(from, to));
+        let (follows, relay) = match is_chained {
+            true => ("", "programs = [{ name = 'RELAY', file = 'k.st' }]\n"),
+            false => ("follows = 'ANY',", ""),
+        };
         let steps = (0..dice.u8(1..5))
             .map(|it| format!("{{ name = 'S{it}', phase = 'P{}' }},", dice.usize(..PHASES)));
         let text = format!(
-            "{}calculations = [{{ name = 'ANY', value = 'MAX(P0.On, P1.On, P2.On)', span = [0, 1] }}]
+            "{}{relay}calculations = [{{ name = 'ANY', value = 'MAX(P0.On, P1.On, P2.On)', span = [0, 1] }}]
             phases = [{}]\nrecipes = [{{ name = 'R', steps = [{}] }}]",
-            UNIT.replace("\"YV\",", "'YV', follows = 'ANY', safe = 0 }, { name = 'MIX',"),
+            bare.replace("\"YV\",", &format!("'YV', {follows} safe = 0 }}, {{ name = 'MIX',")),
             String::from_iter((0..PHASES).map(|it| format!("{{ name = 'P{it}', file = 'k.st' }},"))),
             String::from_iter(steps),
         );
-        let put = "FUNCTION Put : BOOL VAR_INPUT Now, Value : BOOL; END_VAR VAR_IN_OUT It : BOOL; END_VAR IF Now THEN It := Value; END_IF; END_FUNCTION ";
+        let put = "FUNCTION Put : BOOL VAR_INPUT Now, Value : BOOL; END_VAR VAR_IN_OUT It : BOOL; END_VAR IF Now THEN It := Value; END_IF; END_FUNCTION
+            PROGRAM Relay VAR_EXTERNAL Wanted AT \"ANY\" : BOOL; YV : BOOL; END_VAR YV := GOOD(Wanted) AND Wanted; END_PROGRAM ";
         let source =
             dosers.iter().enumerate().fold(String::from(put), |all, (at, it)| all + &it.source(at));
         let log = format!("seed {seed}: {dosers:?}\n");
@@ -138,6 +160,11 @@ impl Story {
             line: parse(&text, source),
             dice,
             is_rich,
+            is_chained,
+            actuators: ACTUATORS.map(|it| if it == "K-FV" { valve } else { it }),
+            is_loop_left: is_chained,
+            bare,
+            is_stopped: false,
             dosers,
             tallies,
             states,
@@ -151,7 +178,7 @@ impl Story {
     fn act(&mut self) {
         let (deed, cycles, number) =
             (self.dice.u8(..34), self.dice.u32(1..40), self.rig.get("K-BATCH.NUMBER"));
-        let actuator = ACTUATORS[self.dice.usize(..ACTUATORS.len())];
+        let actuator = self.actuators[self.dice.usize(..ACTUATORS.len())];
         writeln!(
             self.log,
             "{:?} {:?}: deed {deed}, {cycles} cycles, {actuator}",
@@ -159,6 +186,9 @@ impl Story {
             self.states
         )
         .unwrap();
+        self.is_stopped |= deed == 4 && self.rig.output("D-PUMP") > 0.0 && !self.rig.loses_saves;
+        // To give a stop or an abort again is to resume it.
+        self.is_stopped &= deed != 3 || !matches!(state(&self.rig), Holding | Held);
         match deed {
             0..3 => self.rig.set("K-BATCH.HOLD", number),
             3 => self.rig.set(["K-BATCH.STOP", "K-BATCH.ABORT"][self.dice.usize(..2)], number),
@@ -193,6 +223,7 @@ impl Story {
                 self.forget();
             }
             _ if state(&self.rig).is_active() => {
+                self.is_stopped = false;
                 self.rig.set("D-PUMP.TRIP", 0.0);
                 resume(&mut self.rig);
             }
@@ -248,8 +279,12 @@ impl Story {
         let states =
             std::array::from_fn(|at| BatchState::of(self.rig.get(&format!("K-P{at}.STATE"))));
         for (at, was) in std::mem::replace(&mut self.states, states).into_iter().enumerate() {
+            if self.is_chained && FEEDS[self.dosers[at].feed].0 == "K-FV" && was == Running {
+                let has_fed = self.rig.get(&format!("K-P{at}.Fed")) > 0.0;
+                self.is_loop_left = states[at] == Complete || self.is_loop_left && !has_fed;
+            }
             match (was, states[at]) {
-                (Running, Complete) => self.judge_dose(at),
+                (Running, Complete) if !self.is_chained => self.judge_dose(at),
                 (Holding, Held) if !self.rig.loses_saves => {
                     self.tallies[at].saved = self.tallies[at].cycles
                 }
@@ -257,15 +292,31 @@ impl Story {
                 _ => {}
             }
         }
-        for (actuator, unowned) in ACTUATORS.iter().zip(&mut self.unowned) {
+        self.is_stopped &= !states.contains(&Starting);
+        assert!(
+            !self.is_stopped || self.rig.output("D-PUMP") == 0.0,
+            "{}a stop was undone",
+            self.log
+        );
+        for ((feed, actuator), unowned) in
+            ACTUATORS.iter().zip(self.actuators).zip(&mut self.unowned)
+        {
             let owns = |(it, state): (&Doser, _)| {
-                FEEDS[it.feed].0 == *actuator && (state == Running || it.flushes_in == Some(state))
+                FEEDS[it.feed].0 == *feed && (state == Running || it.flushes_in == Some(state))
             };
             let is_owned = self.dosers.iter().zip(states).any(owns)
                 && f64::from(self.blind) * CYCLE_S <= baton_control::GRACE_S;
+            let is_owned = is_owned || self.is_loop_left && *feed == "K-FV";
             *unowned = if self.rig.output(actuator) > 0.0 && !is_owned { *unowned + 1 } else { 0 };
-            // What a state's last scan has assigned stands until the next.
-            assert!(*unowned <= 1, "{}{actuator} is on while the phases are {states:?}", self.log);
+            // What a state's last scan has assigned stands until the next. Another gateway, and a program whose
+            // device is out of reach, wait for word as long as a phase does.
+            let may_wait = self.is_chained && ["FAR-FV", "K-YV"].contains(&actuator);
+            let most = if may_wait { 2 + (baton_control::GRACE_S / CYCLE_S) as u32 } else { 1 };
+            assert!(
+                *unowned <= most,
+                "{}{actuator} is on while the phases are {states:?}",
+                self.log
+            );
         }
     }
 
@@ -289,9 +340,13 @@ impl Story {
     }
 
     fn remove_the_phases(&mut self) {
-        self.rig.revise(parse(UNIT, String::new()));
+        self.rig.revise(parse(&self.bare, String::new()));
+        let is_silent = self.is_chained && !self.rig.remote_age.is_zero();
+        self.rig.run(if is_silent { baton_control::GRACE_S } else { 0.0 });
         self.rig.run(CYCLE_S);
-        assert_eq!(ACTUATORS.map(|it| self.rig.output(it)), [0.0; 5], "{}with no phases", self.log);
+        for it in self.actuators.iter().filter(|it| !(self.is_loop_left && it.ends_with("FV"))) {
+            assert_eq!(self.rig.output(it), 0.0, "{}{it}, with no phases", self.log);
+        }
     }
 }
 
@@ -300,10 +355,19 @@ fn whatever_is_on_has_a_living_owner_and_each_complete_step_has_fed_what_it_says
     let (seeds, mut doses) = (crate::rig::seeds(200), 0);
     for (seed, is_rich) in seeds.clone().chain(HARD_SEEDS).flat_map(|it| [(it, false), (it, true)])
     {
-        let mut story = Story::new(seed, is_rich);
+        let mut story = Story::new(seed, is_rich, false);
         (0..80).for_each(|_| story.act());
         story.remove_the_phases();
         doses += story.judged_doses as usize;
     }
     assert!(doses >= 10 * seeds.count(), "only {doses} doses were judged");
+}
+
+#[test]
+fn whatever_is_on_at_the_end_of_a_chain_has_a_living_owner() {
+    for seed in crate::rig::seeds(120) {
+        let mut story = Story::new(seed, true, true);
+        (0..80).for_each(|_| story.act());
+        story.remove_the_phases();
+    }
 }

@@ -1,11 +1,13 @@
 //! Whatever is on has a living owner, and a batch charges what its record says.
 
 mod amounts;
+mod chains;
 mod doses;
 mod generated;
 mod holds;
 mod orders;
 mod rest;
+mod stops;
 
 use baton_control::batch::Entry;
 use baton_model::{BatchState, Line};

@@ -1,0 +1,98 @@
+//! Nothing that a person has stopped starts again by itself, and nothing starts long after its order.
+
+use baton_model::BatchState::*;
+
+use super::*;
+
+const STOP: &str = "D-PUMP.CMD";
+
+#[test]
+fn a_resume_undoes_only_the_stops_from_before_it() {
+    for body in ["Pump := TRUE;", "IF State <> Restarting THEN Pump := TRUE; END_IF;"] {
+        for scans in -1..6 {
+            let mut rig = started(body, &[]);
+            give(&mut rig, "K-BATCH.HOLD", 1.0, 1.0);
+            if scans < 0 {
+                rig.set(STOP, 0.0);
+                resume(&mut rig);
+            } else {
+                resume(&mut rig);
+                rig.run(f64::from(scans) / 10.0);
+                rig.set(STOP, 0.0);
+            }
+            rig.run(1.0);
+            assert_eq!(rig.output("D-PUMP") > 0.0, scans < 0, "{body} after {scans}");
+        }
+    }
+}
+
+#[test]
+fn no_hold_or_abort_starts_a_pump_that_was_forced_off() {
+    for (order, has_blackout) in
+        [("K-BATCH.HOLD", false), ("K-BATCH.ABORT", false), ("K-BATCH.ABORT", true)]
+    {
+        let states = if has_blackout { "Aborting" } else { "Held, Aborting" };
+        let mut rig = started(
+            &format!(
+                "CASE State OF Starting: Pump := TRUE; {states}: Pump := TRUE; Done := FALSE; END_CASE;"
+            ),
+            &[],
+        );
+        assert_eq!(rig.output("D-PUMP"), 100.0);
+        rig.impose("D-PUMP", 0.0, 1.0);
+        rig.run(2.0);
+        has_blackout.then(|| rig.restart());
+        rig.run(1.0);
+        give(&mut rig, order, 1.0, 1.0);
+        assert_eq!(rig.output("D-PUMP"), 0.0, "{order} {has_blackout}");
+    }
+}
+
+#[test]
+fn a_blackout_forgets_no_saved_stop_that_the_record_lacks() {
+    for is_stopped in [false, true] {
+        let mut rig = started(
+            "IF State = Running OR State = Aborting THEN Pump := TRUE; Done := FALSE; END_IF;",
+            &[],
+        );
+        is_stopped.then(|| rig.set(STOP, 0.0));
+        for _ in 0..2 {
+            rig.restart();
+            rig.run(1.0);
+        }
+        give(&mut rig, "K-BATCH.ABORT", 1.0, 1.0);
+        assert_eq!(rig.output("D-PUMP") == 0.0, is_stopped);
+    }
+}
+
+#[test]
+fn no_scan_of_a_hold_starts_a_pump_after_a_blackout_until_the_batch_is_resumed() {
+    let mut rig = started("T(State = Held, T#1s); Pump := T.Q;", &[]);
+    rig.restart();
+    rig.run(3.0);
+    assert_eq!(rig.output("D-PUMP"), 0.0);
+    resume(&mut rig);
+    rig.run(1.0);
+    give(&mut rig, "K-BATCH.HOLD", 1.0, 3.0);
+    assert_eq!(rig.output("D-PUMP"), 100.0);
+}
+
+#[test]
+fn a_stop_that_lacks_an_input_or_fails_holds_until_it_is_given_again() {
+    for reading in [f32::NAN, 95.0] {
+        let mut rig = started(
+            "IF State = Stopping THEN Failed := KG > 90.0; Done := FALSE; Pump := NOT Failed; END_IF;",
+            &[],
+        );
+        rig.force("K-KG", reading);
+        give(&mut rig, "K-BATCH.STOP", 1.0, 5.0);
+        rig.release("K-KG");
+        rig.run(1.0);
+        assert_eq!(
+            (state(&rig), rig.output("D-PUMP"), rig.get("K-BATCH-HELD.ACTIVE")),
+            (Held, 0.0, 1.0)
+        );
+        give(&mut rig, "K-BATCH.STOP", 1.0, 1.0);
+        assert_eq!(rig.output("D-PUMP"), 100.0);
+    }
+}
