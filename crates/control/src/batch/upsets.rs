@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use baton_model::{
-    ActuatorId, BatchUnit, Binding, Command, Force, ForceKind, ForcePhase, Line, Mode, PointId,
+    ActuatorId, BatchUnit, Binding, Command, Force, ForceKind, Line, Mode, PointId,
     fingerprint_of_bytes,
 };
 
@@ -122,7 +122,11 @@ impl Subject {
 
     /// What the record should say of it now, if it has not.
     fn news(&self, scan: &Scan<'_>) -> Option<(String, Option<f64>)> {
-        let stands = |it: &&Force| it.phase == ForcePhase::Standing && it.subject == self.name;
+        let stands = |it: &&Force| {
+            it.phase.is_open()
+                && it.subject == self.name
+                && scan.section.is_forced(&scan.next.state, it.key)
+        };
         let (text, value) = match (&self.sort, scan.step.forces.iter().find(stands)) {
             (&Sort::Control(point, _), _) if is_stopped_by_force(scan, point) => {
                 return Some((STOP_BY_FORCE.into(), None));

@@ -504,6 +504,18 @@ fn a_batch_that_a_reseed_had_lost_runs_its_logic_for_an_abort_after_a_blackout()
 }
 
 #[test]
+fn a_force_whose_release_a_reseed_has_given_up_is_not_recorded_again() {
+    let mut rig = charging();
+    rig.impose("K-FLUSH", 5.0, 60.0);
+    let table = std::mem::take(&mut rig.forces);
+    rig.run(0.5);
+    let lines = rig.record().len();
+    rig.forces = table;
+    rig.run(0.5);
+    assert_eq!(rig.record()[lines..], []);
+}
+
+#[test]
 fn an_alarm_that_chatters_cannot_push_a_batchs_start_out_of_its_record() {
     let mut rig = charging();
     for flip in 0..7_000_u32 {
