@@ -45,7 +45,11 @@ pub const LOOK_AHEAD: Duration = ms(35);
 
 /// Whether a network with this timeout loses and delays next to nothing.
 pub fn is_quiet(timeout: Duration, cycle: Duration) -> bool {
-    timeout <= cautious_timeout(cycle) * 3 / 2
+    timeout <= longest_quiet_timeout(cycle)
+}
+
+fn longest_quiet_timeout(cycle: Duration) -> Duration {
+    cautious_timeout(cycle) * 3 / 2
 }
 
 /// Whether a network with this timeout spends much of a cycle, or of a lease, in delivering it.
@@ -82,10 +86,10 @@ const OWN_TIMEOUTS: (u32, u32) = (2, 6);
 
 /// How late the holder may be at each of so many gateways, on average, if the slowest has this timeout. It is
 /// a little under a whole number of those, since they differ a little. A timeout stops growing at a cycle, and
-/// the `round_trip` makes up for that.
+/// the `round_trip` makes up for that. That is zero if it is not known.
 pub fn holders_patience(
     timeout: Duration,
-    round_trip: Duration,
+    (round_trip, is_lossy): (Duration, bool),
     gateways: u32,
     cycle: Duration,
 ) -> Duration {
@@ -93,7 +97,14 @@ pub fn holders_patience(
     let for_loss = (timeout * SHARED_TIMEOUTS / gateways)
         .clamp(timeout * OWN_TIMEOUTS.0, timeout * OWN_TIMEOUTS.1)
         + round_trip.min(detection_cycle(cycle)).saturating_sub(timeout * 3 / 5);
-    let patience = if is_quiet(timeout, cycle) { for_the_scheduler } else { for_loss };
+    let patience = if is_quiet(timeout, cycle) {
+        for_the_scheduler
+    } else if is_lossy || round_trip.is_zero() || round_trip >= QUICKEST {
+        for_loss
+    } else {
+        // The time goes to the holder's programs, which run once however often it is asked.
+        for_loss.min(timeout + longest_quiet_timeout(cycle) * QUIET_TIMEOUTS)
+    };
     patience - timeout / 5
 }
 

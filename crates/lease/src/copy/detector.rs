@@ -451,8 +451,9 @@ impl Detector {
             return Some(Suspicion::proven(suspect, reach, Cause::MajorityReturned));
         }
         let (gateways, cycle) = (reach.len() as u32, self.timing.cycle);
+        let network = (self.round_trip, self.is_lossy(now));
         let patience =
-            figures::holders_patience(self.slowest_timeout(now), self.round_trip, gateways, cycle);
+            figures::holders_patience(self.slowest_timeout(now), network, gateways, cycle);
         let patience = if is_early { patience * 2 / 3 } else { patience };
         let lateness = |heard: &Heard, span: Duration| match self.is_covered(now, heard) {
             true => Duration::ZERO,

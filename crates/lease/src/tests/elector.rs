@@ -300,6 +300,31 @@ fn complaints_count_only_if_they_are_as_far_apart_as_the_slowest_gateway_expects
 }
 
 #[test]
+fn a_holder_that_computes_for_long_is_not_waited_for_as_if_the_network_lost_its_answers() {
+    let complaints_needed = |round_trip: u64| {
+        let mut copy = Copy::voting(Epoch::NONE);
+        (1..=9).find(|&number| {
+            let millis = 1_500 + 80 * u64::from(number);
+            copy.now = at(millis);
+            let report = Report {
+                quote: Quote { gateway: G1, ..quote(THEIRS, millis, epoch(5, C)) },
+                ready: true,
+                complaint: Some(Complaint { outage: 1, number }),
+                response_timeout: ms(80),
+                ..Gate::new(&line(), G1, THEIRS, None, seal_of(G1), at(0)).report(at(0).local)
+            };
+            let echo = Message::Echo(Stamp::new(OURS, at(millis - round_trip).local), report);
+            copy.elector.handle_report(copy.now, G1, report);
+            copy.elector.handle_message(copy.now, G1.into(), echo);
+            copy.elector.handle_timeout(copy.now);
+            std::iter::from_fn(|| copy.elector.poll_effect())
+                .any(|effect| matches!(effect, Effect::Send(_, Message::PreVote(_))))
+        })
+    };
+    assert_eq!([1, 40].map(complaints_needed), [Some(2), Some(4)]);
+}
+
+#[test]
 fn a_copy_takes_its_ceiling_as_promised_if_only_a_token_has_driven_a_witness() {
     let (ceiling, token) = (epoch(70_000, A), Epoch::NONE.next_token_for(B).unwrap());
     let mut copy = Copy::starting(ceiling);
