@@ -7,6 +7,7 @@ mod last_known;
 mod plant_flags;
 mod points;
 mod print;
+mod side_by_side;
 mod spreadsheet;
 mod target;
 

@@ -3,6 +3,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -19,6 +20,9 @@ use crate::{files, init};
 impl Credentials {
     /// Opens them between the steps of other lines' changes, which are short.
     pub(crate) fn open_in_turn(dir: &Path) -> Result<Self> {
+        // Our own threads stand in a queue, so that the deadline is for one step and not for every line's.
+        static QUEUE: Mutex<()> = Mutex::new(());
+        let _at_its_head = QUEUE.lock();
         let deadline = Instant::now() + Duration::from_secs(10);
         loop {
             match Self::open(dir, None) {

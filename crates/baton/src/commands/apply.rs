@@ -4,23 +4,22 @@ mod nodes;
 mod rollout;
 mod stopped;
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result};
 use baton_admin::apply::{self, Proposal, Running};
 use baton_admin::client::LineClient;
 use baton_admin::init::{LineFile, check_apart};
 use baton_admin::manifest::Manifest;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
 use self::rollout::Rollout;
-use crate::block_on;
 use crate::print::{self, BOLD, Format, styled};
+use crate::side_by_side::{self, block_on};
 use crate::target::{find_line, manifest_in};
 
 pub const LINES_AT_ONCE: usize = 12;
@@ -83,7 +82,7 @@ struct Job {
     /// The number of the revision that it runs.
     running: u64,
     work: Work,
-    outcome: Cell<Option<Outcome>>,
+    outcome: OnceLock<Outcome>,
 }
 
 /// The revision that a line was left with, and whether that ends its change.
@@ -119,7 +118,7 @@ pub async fn change(
     manifest: &Manifest,
     names: &[String],
     (manner, pace): (&Manner, Pace),
-    file_for: impl Fn(&str, &Running) -> Result<LineFile>,
+    file_for: impl Fn(&str, &Running) -> Result<LineFile> + Sync,
 ) -> Result<ExitCode> {
     let author = manner.author.name()?;
     let key = (!manner.dry_run).then(|| apply::plants_key(dir)).transpose()?;
@@ -140,9 +139,10 @@ pub async fn change(
                     .into(),
             ),
         };
-        anyhow::Ok(Job { line, file, running, work, outcome: Cell::default() })
+        anyhow::Ok(Job { line, file, running, work, outcome: OnceLock::new() })
     };
-    let jobs: Vec<_> = stream::iter(names).map(job).buffered(LINES_AT_ONCE).try_collect().await?;
+    let jobs = side_by_side::each(names, LINES_AT_ONCE, job);
+    let jobs = jobs.into_iter().collect::<Result<Vec<_>>>()?;
     if !manner.format.json {
         print::line(plans(&jobs))?;
     }

@@ -11,7 +11,7 @@ use baton_admin::manifest::{Manifest, Process};
 use baton_model::{Line, with_addresses};
 
 use super::apply::{Manner, Pace, change};
-use crate::block_on;
+use crate::side_by_side::block_on;
 use crate::target::manifest_in;
 
 #[derive(clap::Args)]

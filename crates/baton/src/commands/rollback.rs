@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 
 use super::apply::{Manner, Pace, change};
-use crate::block_on;
+use crate::side_by_side::block_on;
 use crate::target::{Target, find_line, plant_dir};
 
 #[derive(clap::Args)]

@@ -1,7 +1,9 @@
 //! `apply`, `revisions` and `rollback`, on lines that are running.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
+use std::process::Stdio;
 use std::time::Duration;
 
 use baton_files::disk::RevisionFile;
@@ -262,6 +264,33 @@ fn a_rollout_stops_at_the_first_line_that_is_not_healthy() {
     plant.site.wait_for_health("healthy");
     assert!(plant.site.ok(both).contains("line-02 runs revision 2."));
     assert_eq!(plant.revision(), 2);
+}
+
+#[test]
+fn a_line_that_waits_for_the_plants_lists_holds_up_no_other() {
+    let plant = Plant::start("--lines 3");
+    let site = &plant.site;
+    for line in ["line-01", "line-02", "line-03"] {
+        let text = fs::read_to_string(site.path(&format!("plant/lines/{line}/line.toml"))).unwrap();
+        let edited = match line {
+            "line-02" => text.replacen("name = \"a\",", "name = \"a\", host = \"edge\",", 1),
+            _ => format!("{text}\n# Edited\n"),
+        };
+        assert_ne!(edited, text);
+        fs::write(site.path(&format!("{line}.toml")), edited).unwrap();
+    }
+    let lists = fs::File::open(PlantDir::new(site.path("plant")).lines()).unwrap();
+    lists.lock().unwrap();
+    let mut apply = site.command("apply plant line-01.toml line-02.toml line-03.toml --yes");
+    let mut apply = apply.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    for said in BufReader::new(apply.stdout.take().unwrap()).lines() {
+        if said.unwrap().contains("line-03 runs revision 2.") {
+            lists.unlock().unwrap();
+        }
+    }
+    let output = apply.wait_with_output().unwrap();
+    let warnings = text(output.stderr);
+    assert!(output.status.success() && !warnings.contains("out of date"), "{warnings}");
 }
 
 impl Plant {

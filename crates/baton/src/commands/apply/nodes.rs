@@ -7,18 +7,17 @@ use anyhow::{Result, ensure};
 use baton_admin::apply::{NodeChange, Proposal};
 use baton_admin::init::{is_split, share_dir};
 use baton_admin::manifest::{Manifest, ProcessId};
-use futures_util::future::try_join_all;
 
 use super::rollout::Rollout;
 use super::{Job, Outcome, keep_drafts};
 use crate::commands::line::warn_of_lacking_files;
-use crate::print;
+use crate::{print, side_by_side};
 
 /// Time to copy a share to its host, and start it.
 const PATIENCE: Duration = Duration::from_mins(10);
 
 impl Rollout<'_> {
-    pub(super) async fn change_nodes(&self, jobs: &[(&Job, &Proposal)]) -> Result<()> {
+    pub(super) fn change_nodes(&self, jobs: &[(&Job, &Proposal)]) -> Result<()> {
         let mut changes = Vec::new();
         for &(job @ Job { line, file, .. }, proposal) in jobs {
             keep_drafts(line.name(), proposal)?;
@@ -28,15 +27,22 @@ impl Rollout<'_> {
         }
         while !changes.is_empty() {
             let deadline = Instant::now() + PATIENCE;
-            let each = changes.iter_mut().map(|(job, change, awaited)| async move {
-                let name = job.line.name();
-                let absent = change.await_start(awaited, deadline).await.join(", ");
-                ensure!(absent.is_empty(), "{name} runs on, and still waits for {absent}: start them and run this again, or give up with `baton rollback`");
-                *awaited = change.advance(|step| print::remark(format!("{name}: {step}"))).await?;
-                job.outcome.set(Some(Outcome { number: change.number, is_finished: false }));
-                Ok(())
-            });
-            try_join_all(each).await?;
+            let ends = side_by_side::each(
+                &mut changes,
+                jobs.len(),
+                async |(job, change, awaited)| {
+                    let name = job.line.name();
+                    let absent = change.await_start(awaited, deadline).await.join(", ");
+                    ensure!(
+                        absent.is_empty(),
+                        "{name} runs on, and still waits for {absent}: start them and run this again, or give up with `baton rollback`"
+                    );
+                    *awaited =
+                        change.advance(|step| print::remark(format!("{name}: {step}"))).await?;
+                    Ok(())
+                },
+            );
+            ends.into_iter().collect::<Result<()>>()?;
             for (job, change, _) in changes.extract_if(.., |it| it.2.is_empty()) {
                 self.finish(job, change.number)?;
             }
@@ -47,6 +53,9 @@ impl Rollout<'_> {
             if !self.waits {
                 break;
             }
+        }
+        for (job, change, _) in changes {
+            _ = job.outcome.set(Outcome { number: change.number, is_finished: false });
         }
         Ok(())
     }

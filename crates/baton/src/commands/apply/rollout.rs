@@ -1,17 +1,17 @@
 //! One line changes first, and then the rest, until one is not healthy.
 
-use std::cell::Cell;
 use std::path::Path;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use baton_admin::apply::{ArbiterKey, await_health, await_nodes};
 use baton_admin::manifest::Manifest;
-use futures_util::{StreamExt, stream};
 use tokio::time::sleep;
 
 use super::{Job, LINES_AT_ONCE, Outcome, Work, keep_drafts};
 use crate::print::{self, Format};
+use crate::side_by_side;
 
 /// For so long the first line is watched. Gateways report on their devices once a second.
 const WATCH_THE_FIRST: Duration = Duration::from_secs(2);
@@ -33,33 +33,28 @@ impl Rollout<'_> {
             for job in jobs.iter().filter(|it| it.of_nodes().is_none()) {
                 self.change(job).await?;
             }
-            return self.change_nodes(&Vec::from_iter(jobs.iter().filter_map(Job::of_nodes))).await;
+            return self.change_nodes(&Vec::from_iter(jobs.iter().filter_map(Job::of_nodes)));
         }
         let (first, rest) = match jobs {
             [] => return Ok(()),
             [only] => return self.change(only).await,
             [first, rest @ ..] => (first, rest),
         };
-        let (failure, mut untouched) = (Cell::new(None), Vec::new());
-        let has_failed = Cell::new(false);
+        let failure = OnceLock::new();
         let attempt = async |job: &Job, watch| {
-            if has_failed.get() {
+            if failure.get().is_some() {
                 return matches!(job.work, Work::Apply(_)).then(|| job.line.name().to_owned());
             }
-            if let Err(error) = self.change_and_watch(job, watch).await
-                && !has_failed.replace(true)
-            {
-                failure.set(Some(error));
+            if let Err(error) = self.change_and_watch(job, watch).await {
+                _ = failure.set(error);
             }
             None
         };
         attempt(first, WATCH_THE_FIRST).await;
-        let mut attempts =
-            stream::iter(rest).map(|job| attempt(job, Duration::ZERO)).buffered(LINES_AT_ONCE);
-        while let Some(line) = attempts.next().await {
-            untouched.extend(line);
-        }
-        match failure.take() {
+        let attempts =
+            side_by_side::each(rest, LINES_AT_ONCE, async |job| attempt(job, Duration::ZERO).await);
+        let untouched = Vec::from_iter(attempts.into_iter().flatten());
+        match failure.into_inner() {
             None => Ok(()),
             Some(error) if untouched.is_empty() => Err(error),
             Some(error) => {
@@ -82,7 +77,7 @@ impl Rollout<'_> {
 
     async fn change(&self, job @ Job { line, file, .. }: &Job) -> Result<()> {
         if let Some(job) = job.of_nodes() {
-            return self.change_nodes(&[job]).await;
+            return self.change_nodes(&[job]);
         }
         let (name, number) = (line.name(), job.number());
         let written = match &job.work {
@@ -123,7 +118,7 @@ impl Rollout<'_> {
     }
 
     pub(super) fn finish(&self, job: &Job, number: u64) -> Result<()> {
-        job.outcome.set(Some(Outcome { number, is_finished: true }));
+        _ = job.outcome.set(Outcome { number, is_finished: true });
         if !self.format.json {
             print::line(format!("{} runs revision {number}.", job.line.name()))?;
         }

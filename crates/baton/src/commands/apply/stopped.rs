@@ -52,7 +52,7 @@ pub async fn change(
         proposal.write_files(dir, manifest, file, &key)?;
         let first = if is_split(dir) { " Copy the shares to their hosts first." } else { "" };
         let (name, number) = (line.name(), proposal.number());
-        outcome.set(Some(Outcome { number, is_finished: true }));
+        _ = outcome.set(Outcome { number, is_finished: true });
         print::remark(format!(
             "{name} runs revision {number} once all its nodes have started again.{first}"
         ));

@@ -10,13 +10,12 @@ use baton_admin::apply::{finish_upgrade, plants_key, unready_nodes};
 use baton_admin::client::LineClient;
 use baton_api::Revisions;
 use baton_model::Release;
-use futures_util::{StreamExt, stream};
 use serde_json::json;
 
 use super::apply::{Author, LINES_AT_ONCE};
 use super::revisions::of_each_line;
-use crate::block_on;
 use crate::print::{self, Format};
+use crate::side_by_side::{self, block_on};
 use crate::target::{Target, plant_dir};
 
 #[derive(clap::Args)]
@@ -71,8 +70,7 @@ async fn finish(Finish { status, yes, author }: Finish) -> Result<ExitCode> {
     let ask = async |&(name, _): &(&String, _)| {
         anyhow::Ok((name.clone(), unready_nodes(&LineClient::new(&manifest, name)).await?))
     };
-    let answers: Vec<_> = stream::iter(&due).map(ask).buffered(LINES_AT_ONCE).collect().await;
-    for answer in answers {
+    for answer in side_by_side::each(&due, LINES_AT_ONCE, ask) {
         let (name, unready) = answer?;
         ensure!(
             unready.is_empty(),
@@ -91,8 +89,7 @@ async fn finish(Finish { status, yes, author }: Finish) -> Result<ExitCode> {
             let line = LineClient::new(&manifest, name);
             finish_upgrade((dir, &manifest), &line, &key, &author).await.context(name.clone())
         };
-        let ends: Vec<_> =
-            stream::iter(lines.keys()).map(finish).buffered(LINES_AT_ONCE).collect().await;
+        let ends = side_by_side::each(&Vec::from_iter(lines.into_keys()), LINES_AT_ONCE, finish);
         ends.into_iter().collect::<Result<()>>()?;
     }
     status.show().await
