@@ -2,4 +2,6 @@
 
 mod modbus;
 
-pub use modbus::{DrivenDevice, Modbus, Seen, driven_devices, is_in_its_safe_state, read_device};
+pub use modbus::{
+    Debt, DrivenDevice, Modbus, Seen, driven_devices, is_in_its_safe_state, read_device,
+};

@@ -45,7 +45,7 @@ impl<T: Send + 'static> Reviser<T> {
         node: &Node,
         data: &Path,
         waker: &Waker,
-        mut prepare: impl FnMut(Transition) -> (T, Arc<Line>) + Send + 'static,
+        mut prepare: impl FnMut(Transition, &Signed) -> (T, Arc<Line>) + Send + 'static,
     ) -> io::Result<Self> {
         let ((offers, offered), (mut outbox, checked)) = (channel::<Offer>(), queue::to(waker));
         let (line, keys, keep) = (node.line.clone(), node.keys.clone(), keeper(data)?);
@@ -85,7 +85,7 @@ impl<T: Send + 'static> Reviser<T> {
                         }
                         fate.send_replace(ours);
                         let (prepared, line) = matches!(ours, Fate::Stays | Fate::Dismissed)
-                            .then(|| prepare(transition))?;
+                            .then(|| prepare(transition, &offer.signed))?;
                         key_watch.follow(line);
                         Some(prepared)
                     });

@@ -21,7 +21,7 @@ use self::overdue::{Markers, Overdue};
 use super::channels::{self, Block};
 use super::mailbox::Inputs;
 use super::serial;
-use super::server::{Answer, Caller, Server, wait_until};
+use super::server::{Answer, Caller, Server, is_write, wait_until};
 use super::stream::Stream;
 
 /// "Busy" means that nothing was done. The request is made again this often, until its timeout has passed.
@@ -34,6 +34,8 @@ const REST_AFTER_PROBE: u32 = 4;
 pub struct Connection {
     device: Arc<Device>,
     server: Arc<Server>,
+    /// One of [`Server::users`].
+    seat: Arc<()>,
     /// The device's one timer, which is free between requests.
     pub timer: Timer,
     unanswered: u32,
@@ -93,6 +95,7 @@ impl Connection {
             overdue: Overdue::unknown(device.reads_at_once),
             markers,
             device,
+            seat: server.users.clone(),
             server,
             timer: Timer::new()?,
             unanswered: 0,
@@ -105,7 +108,7 @@ impl Connection {
     pub fn inherit(&mut self, old: Self) -> bool {
         let are_own = [&self.device, &old.device].iter().all(|it| it.manners.has_own_connection);
         if are_own && self.server.is_like(&old.server) {
-            self.server = old.server.clone();
+            (self.server, self.seat) = (old.server.clone(), old.seat);
         }
         self.unanswered = old.unanswered;
         self.markers.inherit(old.markers);
@@ -131,6 +134,28 @@ impl Connection {
     pub async fn close(&mut self) {
         self.server.turns.take(&self.device, true).await.wire.hang_up();
         self.unanswered = 0;
+    }
+
+    /// The same, unless another unit is using the connection.
+    pub async fn close_if_alone(&mut self) {
+        if self.is_alone() {
+            self.server.turns.take(&self.device, true).await.wire.hang_up();
+        }
+    }
+
+    /// The server has a clone too.
+    fn is_alone(&self) -> bool {
+        Arc::strong_count(&self.seat) == 2
+    }
+
+    /// The unit has had its timeouts already.
+    pub fn presume_dead(&mut self) {
+        self.unanswered = MOST_UNANSWERED;
+    }
+
+    /// Whether it has stopped answering, and must leave most of the time to other units.
+    pub fn is_only_probed(&self) -> bool {
+        self.unanswered >= MOST_UNANSWERED && !self.is_alone()
     }
 
     /// The device may owe an answer to the partner, which a bridge would pass to us.
@@ -296,14 +321,25 @@ impl Connection {
     ) -> Result<Option<Vec<Answer<Response>>>> {
         wait_until(self.rests_until, &mut self.timer).await;
         let mut probe = None;
-        if let Some(next) =
-            self.server.next_probe.as_ref().filter(|_| self.unanswered >= MOST_UNANSWERED)
-        {
+        if self.is_only_probed() {
+            let next = &self.server.next_probe;
             wait_until(**probe.insert(next.lock().await), &mut self.timer).await;
         }
         let is_urgent = self.is_urgent();
         let mut turn = self.server.turns.take(&self.device, is_urgent).await;
         let wire = &mut turn.wire;
+        if wire.is_on_trial() {
+            let itself =
+                || Some(requests[0].clone()).filter(|it| requests.len() == 1 && !is_write(it));
+            match self.markers.ahead_of(requests).or_else(itself) {
+                Some(read) => {
+                    wire.prepare(self.device.timeout, &mut self.timer).await?;
+                    self.overdue.note_sent(&read);
+                    drop(wire.exchange(&self.device, &[read], &mut self.timer).await);
+                }
+                None => wire.hang_up(),
+            }
+        }
         wire.prepare(self.device.timeout, &mut self.timer).await?;
         let sent = moment();
         if !wire.clear(permit, self.device.timeout, &mut may_leave) {

@@ -32,7 +32,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use arc_swap::ArcSwap;
-use baton_model::modbus::Device;
+use baton_model::modbus::{Device, Place};
 use baton_model::{
     Account, Deadline, DeviceFault, Duty, Epoch, Finding, GatewayId, Io, Leg, Line, Loop, Move,
     PointId, Sharing, Target, Timing,
@@ -49,7 +49,7 @@ use self::link::Link;
 use self::mailbox::{Command, Mailbox, Orders, Pairing, Retreat, Warrant};
 use self::remote::Remote;
 use self::retired::Retirement;
-pub use self::retired::{DrivenDevice, Seen, driven_devices};
+pub use self::retired::{Debt, DrivenDevice, Seen, driven_devices};
 use self::server::{Caller, Servers};
 
 /// A device takes a timer, and a socket unless it shares one. A pair's socket is open twice.
@@ -86,6 +86,8 @@ pub struct Modbus {
     retirements: Vec<Arc<Retirement>>,
     /// Those of the last revision's links, which may have been writing as it ended.
     former: Vec<Arc<Mailbox>>,
+    /// The units that were silent as the last revision ended.
+    were_silent: Vec<(Place, u8)>,
     /// All that the `modbus` thread passes orders on to.
     mailboxes: Arc<ArcSwap<Vec<Arc<Mailbox>>>>,
     drive_waker: Waker,
@@ -131,11 +133,12 @@ impl Modbus {
             servers: Servers::new(&configs, caller),
             retirements: Vec::new(),
             former: Vec::new(),
+            were_silent: Vec::new(),
             mailboxes: Arc::default(),
             drive_waker: drive_waker.clone(),
             warrant: Warrant::None,
         };
-        for (link, connection) in modbus.map(line, gateway, configs)? {
+        for (link, connection) in modbus.map(line, gateway, configs, &[])? {
             runtime.spawn(link.run(connection));
         }
         let wakeups = {
@@ -181,11 +184,13 @@ impl Modbus {
     }
 
     /// Takes these for its devices, and gives a link for each that has yet to run.
+    /// The `former` ones hold up their neighbours for as long as they are owed safe values.
     fn map(
         &mut self,
         line: &Line,
         gateway: GatewayId,
         configs: Vec<Arc<Device>>,
+        former: &[Device],
     ) -> Result<Vec<(Link, Connection)>> {
         let (ours, actuators) = (line.behind(gateway), line.actuators_of(line.section_of(gateway)));
         let _timers_are_its_own = self.runtime.enter();
@@ -195,9 +200,11 @@ impl Modbus {
         self.outputs = actuators.iter().map(|actuator| actuator.rest).collect();
         let mut links = Vec::new();
         for (config, as_filed) in configs.into_iter().zip(&ours.devices) {
-            let times = (line.timing, as_filed.longest_pause(&ours.devices, line.timing.cycle));
+            let pause_among = |all| as_filed.longest_pause(all, line.timing.cycle);
+            let times = (line.timing, pause_among(&ours.devices).max(pause_among(former)));
             let mailbox = Arc::new(Mailbox::new(&config, &ours.inputs, self.drive_waker.clone()));
-            let connection = Connection::new(config.clone(), self.servers.of(&config))?;
+            let connection =
+                Connection::new(config.clone(), self.servers.of(&config, self.servers.caller))?;
             self.owners.extend(config.outputs.iter().map(|&(position, _)| (position, links.len())));
             let orders = Orders {
                 pairing: self.pairing,
@@ -225,24 +232,21 @@ impl Modbus {
         self.retiring().for_each(|it| it.order(&orders));
     }
 
-    /// Gives outputs that have left the map their safe values, and calls `on_end` once nothing more can be done,
-    /// with whether the device has taken them all.
-    ///
-    /// That is called on the `modbus` thread, so it must not block.
-    pub fn retire(
-        &mut self,
-        left: DrivenDevice,
-        on_end: impl FnOnce(bool) + Send + 'static,
-    ) -> Result<()> {
-        let mut devices = self.devices.iter().map(|device| &device.config);
-        let stays = devices.find(|it| (&it.address, it.unit_id) == (&left.address, left.unit_id));
-        let device = stays.cloned().unwrap_or_else(|| Arc::new(left.device()));
+    /// Gives outputs that have left the map of `line` their safe values, whenever that is due.
+    pub fn retire(&mut self, line: &Line, gateway: GatewayId, debt: Arc<Debt>) -> Result<()> {
+        let (left, mut filed) = (debt.left.device(), line.behind(gateway).devices.iter());
+        let stays = filed.position(|it| (&it.address, it.unit_id) == (&left.address, left.unit_id));
+        let (mut gone, caller) = routes_to(std::slice::from_ref(&left), line, gateway);
+        let device = stays.map_or(gone.remove(0), |at| self.devices[at].config.clone());
         let _timers_are_its_own = self.runtime.enter();
-        let mut connection = Connection::new(device.clone(), self.servers.of(&device))?;
-        let permits = self
-            .pairing
-            .map(|_| Mailbox::new(&left.device(), &[], self.drive_waker.clone()).into());
-        let retirement = Arc::new(Retirement::new(left, stays.is_some(), self.timing, permits));
+        let mut connection = Connection::new(device.clone(), self.servers.of(&device, caller))?;
+        if self.were_silent.contains(&(device.address.clone(), device.unit_id)) {
+            connection.presume_dead();
+        }
+        let permits =
+            self.pairing.map(|_| Mailbox::new(&left, &[], self.drive_waker.clone()).into());
+        let retirement =
+            Arc::new(Retirement::new(debt, device.turn, stays.is_some(), self.timing, permits));
         self.retirements.push(retirement.clone());
         self.list_mailboxes();
         let former = self.former.clone();
@@ -251,7 +255,7 @@ impl Modbus {
             while former.iter().any(|it| it.is_writing()) {
                 connection.timer.sleep(Duration::from_millis(1)).await;
             }
-            on_end(retirement.run(connection).await);
+            retirement.run(connection).await;
         });
         Ok(())
     }
@@ -301,7 +305,11 @@ impl Modbus {
 
 /// A gateway's devices as it reaches them. On two networks, the second gateway of a pair uses the second.
 fn routes(line: &Line, gateway: GatewayId) -> (Vec<Arc<Device>>, Caller) {
-    let (ours, devices) = (line.lease_port_of(gateway.into()), &line.behind(gateway).devices);
+    routes_to(&line.behind(gateway).devices, line, gateway)
+}
+
+fn routes_to(devices: &[Device], line: &Line, gateway: GatewayId) -> (Vec<Arc<Device>>, Caller) {
+    let ours = line.lease_port_of(gateway.into());
     let is_second = line.section_of(gateway) != gateway;
     let is_apart = is_second && devices.iter().any(|device| device.second_address.is_some());
     let address = ours.second_address().filter(|_| is_apart).or(Some(ours.first().ip()));

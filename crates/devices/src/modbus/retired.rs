@@ -5,9 +5,10 @@
 //! out of its turn, a revision that it has not heard of may have given the output back to its partner.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::net::IpAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -20,7 +21,7 @@ use tokio_modbus::ExceptionCode::{IllegalDataAddress, IllegalFunction};
 
 use super::channels::Block;
 use super::connection::Connection;
-use super::mailbox::Mailbox;
+use super::mailbox::{Mailbox, turn_words};
 use super::server::Answer;
 
 /// A device that has left the map gets no heartbeat, so its watchdog has tripped after this many times `hold_ms`.
@@ -31,7 +32,11 @@ const TRY_FOR_HOLDS: u32 = 2;
 pub struct DrivenDevice {
     name: String,
     pub(super) address: Place,
+    #[serde(default)]
+    second_address: Option<IpAddr>,
     pub(super) unit_id: u8,
+    #[serde(default)]
+    turn: Option<u16>,
     network: Option<String>,
     timeout: Duration,
     manners: Manners,
@@ -82,7 +87,9 @@ pub fn driven_devices(line: &Line, gateway: GatewayId) -> Vec<DrivenDevice> {
     let driven = |device: &Device| DrivenDevice {
         name: device.name.clone(),
         address: device.address.clone(),
+        second_address: device.second_address,
         unit_id: device.unit_id,
+        turn: device.turn,
         network: device.network.clone(),
         timeout: device.timeout,
         manners: device.manners,
@@ -134,32 +141,23 @@ impl DrivenDevice {
         same.flat_map(Device::written_addresses).collect()
     }
 
-    /// Says what a person must do, where nobody may write without a permit.
-    pub fn abandon(&self) {
-        self.outputs.iter().for_each(|it| self.abandon_one(it));
-    }
-
-    fn abandon_one(&self, output: &DrivenOutput) {
-        tracing::error!(
-            "{} has left the map, and a paired gateway writes only what it is told to; give it \
-                 its safe value at the device",
-            self.place_of(output)
-        );
-    }
-
     fn place_of(&self, DrivenOutput { actuator, table, address, .. }: &DrivenOutput) -> String {
         format!("{table} {address} of device {}, where {actuator} was,", self.name)
     }
 
-    /// The device, with a plain channel for each of those outputs.
+    /// The device, with a plain channel for each address of those outputs.
     pub fn device(&self) -> Device {
-        let channel =
-            |it: &DrivenOutput| Channel::new(it.table, it.address, Format::U16, [0.0, 1.0]);
+        let channels = |it: &DrivenOutput| {
+            let (table, addresses) = (it.table, (it.address..=u16::MAX).take(it.safe_words.len()));
+            addresses.map(move |at| Channel::new(table, at, Format::U16, [0.0, 1.0]))
+        };
         Device {
+            second_address: self.second_address,
             unit_id: self.unit_id,
+            turn: self.turn,
             network: self.network.clone(),
             manners: self.manners,
-            outputs: self.outputs.iter().map(channel).enumerate().collect(),
+            outputs: self.outputs.iter().flat_map(channels).enumerate().collect(),
             ..Device::new(&self.name, self.address.clone(), self.timeout)
         }
     }
@@ -184,9 +182,53 @@ impl DrivenOutput {
     }
 }
 
-/// The writing of one device's.
+/// The safe values that one device is owed, until somebody has seen it take them or has given up.
+pub struct Debt {
+    /// The outputs that have left the map.
+    pub left: DrivenDevice,
+    outcome: OnceLock<bool>,
+    is_ours: AtomicBool,
+}
+
+impl Debt {
+    /// Nothing is written while it is not [ours](Self::set_ours).
+    pub fn new(left: DrivenDevice, is_ours: bool) -> Arc<Self> {
+        let outcome = left.abandoned_under.map_or_else(OnceLock::new, |_| false.into());
+        Arc::new(Self { left, outcome, is_ours: is_ours.into() })
+    }
+
+    /// Says whether this gateway is the one to write them.
+    pub fn set_ours(&self, is_ours: bool) {
+        self.is_ours.store(is_ours, Relaxed);
+    }
+
+    /// Whether this gateway is to write them now.
+    pub fn is_due(&self) -> bool {
+        self.is_ours.load(Relaxed) && self.outcome().is_none()
+    }
+
+    /// In the end, whether the device has taken them all.
+    pub fn outcome(&self) -> Option<bool> {
+        self.outcome.get().copied()
+    }
+
+    /// Ends it with no further write. If they are not known to be safe, it says what a person must do.
+    pub fn end(&self, are_safe: bool) {
+        let is_abandoned = self.outcome.set(are_safe).is_ok() && !are_safe;
+        for output in self.left.outputs.iter().filter(|_| is_abandoned) {
+            tracing::error!(
+                "{} has left the map, and may still be on; give it its safe value at the device",
+                self.left.place_of(output)
+            );
+        }
+    }
+}
+
+/// The writing of one debt.
 pub struct Retirement {
-    left: DrivenDevice,
+    debt: Arc<Debt>,
+    /// The first of the registers in which a pair names its turn.
+    turn: Option<u16>,
     is_in_the_map: bool,
     timing: Timing,
     is_failing: AtomicBool,
@@ -208,13 +250,15 @@ enum Try {
 
 impl Retirement {
     pub fn new(
-        left: DrivenDevice,
+        debt: Arc<Debt>,
+        turn: Option<u16>,
         is_in_the_map: bool,
         timing: Timing,
         permits: Option<Arc<Mailbox>>,
     ) -> Self {
         Self {
-            left,
+            debt,
+            turn,
             is_in_the_map,
             timing,
             is_failing: AtomicBool::new(false),
@@ -225,27 +269,29 @@ impl Retirement {
 
     /// Leaves alone whatever these devices write.
     pub fn spare(&self, devices: &[Device]) {
-        self.spared.store(self.left.written_by(devices).into());
+        self.spared.store(self.debt.left.written_by(devices).into());
     }
 
     pub fn fault(&self) -> Option<(String, DeviceFault)> {
-        self.is_failing.load(Relaxed).then(|| (self.left.name.clone(), DeviceFault::RefusesWrites))
+        let is_failing = self.is_failing.load(Relaxed) && self.debt.is_due();
+        is_failing.then(|| (self.debt.left.name.clone(), DeviceFault::RefusesWrites))
     }
 
-    /// Returns whether none had to be given up.
-    pub async fn run(&self, mut connection: Connection) -> bool {
-        let (began, mut owed) = (moment(), Vec::from_iter(&self.left.outputs));
+    /// Returns once the debt has its outcome.
+    pub async fn run(&self, mut connection: Connection) {
+        let (mut began, mut owed) = (None, Vec::from_iter(&self.debt.left.outputs));
         let (patience, mut are_all_safe) = (self.timing.hold * TRY_FOR_HOLDS, true);
-        while !owed.is_empty() {
-            // By then the partner has done this, or the watchdog has, unless the device refuses.
-            if !self.await_permit(&mut connection, patience).await {
-                owed.into_iter().for_each(|it| self.left.abandon_one(it));
-                return false;
+        while !owed.is_empty() && self.debt.outcome().is_none() {
+            if !self.await_permit(&mut connection, patience).await || !self.debt.is_due() {
+                if began.take().is_some() {
+                    connection.close_if_alone().await;
+                }
+                continue;
             }
-            let is_overdue = since(began) > patience;
-            let mut has_failed = false;
+            let (began, mut has_failed) = (*began.get_or_insert_with(moment), false);
             for output in std::mem::take(&mut owed) {
-                if !self.spared.load().contains(&(output.table, output.address)) {
+                if !self.is_spared(output) {
+                    let is_overdue = since(began) > patience;
                     let outcome = self.write(&mut connection, output, is_overdue).await;
                     has_failed |= outcome == Try::Failed;
                     are_all_safe &= outcome != Try::GivenUp;
@@ -255,11 +301,17 @@ impl Retirement {
             let is_late = !owed.is_empty() && since(began) > patience;
             self.is_failing.store(has_failed || is_late, Relaxed);
             if has_failed {
+                connection.close_if_alone().await;
                 // These writes must not keep a watchdog from doing what they cannot.
                 connection.timer.sleep(since(began).clamp(self.timing.cycle, patience)).await;
             }
         }
-        are_all_safe
+        connection.close_if_alone().await;
+        _ = self.debt.outcome.set(are_all_safe);
+    }
+
+    fn is_spared(&self, output: &DrivenOutput) -> bool {
+        self.spared.load().contains(&(output.table, output.address))
     }
 
     async fn await_permit(&self, connection: &mut Connection, patience: Duration) -> bool {
@@ -276,16 +328,32 @@ impl Retirement {
         output: &DrivenOutput,
     ) -> Result<Option<Answer<()>>> {
         let (block, safe_words) = (output.block(), &output.safe_words);
+        let is_owed = || self.debt.is_due() && !self.is_spared(output);
         let Some(mailbox) = &self.permits else {
-            return connection.write(&block, safe_words, None, || true).await;
+            return connection.write(&block, safe_words, None, is_owed).await;
         };
-        let permit = || mailbox.orders().command.as_ref().map(|it| it.until);
-        let Some(until) = permit() else { return Ok(None) };
+        let permit = || {
+            let orders = mailbox.orders();
+            Some((orders.command.as_ref()?.until, orders.pairing?.turn)).filter(|_| is_owed())
+        };
+        // No permit would outlast the wait for a probe.
+        if connection.is_only_probed() && permit().is_some() {
+            _ = connection.probe(&block).await?;
+        }
+        let Some((until, turn)) = permit() else { return Ok(None) };
         let (timeout, mut writing) = (connection.timeout(), None);
-        let may_leave = || {
+        let mut may_leave = || {
             writing.get_or_insert_with(|| mailbox.begin_writing());
-            permit().is_some() && left_until(until) > timeout
+            permit().is_some_and(|it| it.1 == turn) && left_until(until) > timeout
         };
+        if let Some(first) = self.turn {
+            let (table, words) = (Table::Holding, turn_words(turn));
+            let block = Block::<()> { table, first, count: words.len() as u16, channels: &[] };
+            match connection.write(&block, &words, Some(until), &mut may_leave).await? {
+                Some(Ok(())) => {}
+                failure => return Ok(failure),
+            }
+        }
         connection.write(&block, safe_words, Some(until), may_leave).await
     }
 
@@ -296,7 +364,7 @@ impl Retirement {
         is_late: bool,
     ) -> Try {
         let is_last_try = is_late && !self.is_in_the_map;
-        let place = self.left.place_of(output);
+        let place = self.debt.left.place_of(output);
         let (why, is_illegal) = match self.send(connection, output).await {
             Ok(Some(Ok(()))) => {
                 tracing::warn!("{place} has left the map, and has been given its safe value");
@@ -305,7 +373,9 @@ impl Retirement {
             Ok(Some(Err(why))) => {
                 (why.to_string(), matches!(why, IllegalFunction | IllegalDataAddress))
             }
-            Ok(None) if is_last_try => ("no permit leaves time for it".into(), false),
+            Ok(None) if is_last_try && self.debt.is_due() => {
+                ("no permit leaves time for it".into(), false)
+            }
             Ok(None) => return Try::Withheld,
             Err(error) => (error.root_cause().to_string(), false),
         };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use baton_model::modbus::Device;
-use baton_model::{GatewayId, Transition};
+use baton_model::{DeviceFault, GatewayId, Transition};
 
 use super::connection::Connection;
 use super::link::Link;
@@ -53,13 +53,16 @@ impl Modbus {
         // A link that is busy may be several revisions behind.
         self.former.retain(|it| it.is_relieved());
         self.former.extend(old.iter().map(|it| it.mailbox.clone()));
+        let silent = old.iter().filter(|it| it.fault() == Some(DeviceFault::Silent));
+        self.were_silent =
+            silent.map(|it| (it.config.address.clone(), it.config.unit_id)).collect();
         let (configs, caller) = routes(line, gateway);
         reserve_files(configs.len(), caller)?;
         self.servers = self.servers.revised(&configs, caller);
         if !self.warrant.was_confirmed() {
             self.warrant = Warrant::None;
         }
-        let links = self.map(line, gateway, configs)?;
+        let links = self.map(line, gateway, configs, &transition.old.behind(gateway).devices)?;
         for ((link, connection), device) in links.into_iter().zip(&mut self.devices) {
             let Some(before) = take_predecessor(&mut old, &device.config) else {
                 device.ask_for_readings(self.timing.cycle);

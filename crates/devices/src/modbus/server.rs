@@ -29,6 +29,8 @@ use super::stream::{Shared, Stream, connect};
 
 /// A server that takes one connection must have seen the last one go.
 const PAUSE_AFTER_RESET: Duration = Duration::from_millis(2);
+/// How often a server that is thought to hang up is given the chance not to.
+const TRY_TO_KEEP_EVERY: Duration = Duration::from_secs(1);
 
 /// What a device made of a request. After a refusal the connection is still good.
 pub type Answer<T> = Result<T, ExceptionCode>;
@@ -36,7 +38,9 @@ pub type Answer<T> = Result<T, ExceptionCode>;
 pub struct Server {
     pub turns: Turns<Wire>,
     /// If it has several units: when one that has stopped answering may next hold up the others.
-    pub next_probe: Option<Mutex<Deadline>>,
+    pub next_probe: Mutex<Deadline>,
+    /// Each unit that uses it holds a clone, whether or not it is still in the map.
+    pub users: Arc<()>,
     /// Whom its wire calls from, its two pauses, and its bus.
     manners: (Option<IpAddr>, Duration, Duration, Option<Bus>),
 }
@@ -65,6 +69,8 @@ pub struct Wire {
     closed_after: Option<u32>,
     /// How many the server gives before it hangs up, if it has done so twice after as many.
     most_answers: Option<u32>,
+    /// When a connection is next kept beyond that.
+    trial_at: Deadline,
     sources: Sources,
 }
 
@@ -100,7 +106,7 @@ struct Open {
 /// A gateway's servers, by the devices that they serve.
 pub struct Servers {
     shared: Vec<(Place, Arc<Server>)>,
-    caller: Caller,
+    pub caller: Caller,
 }
 
 impl Servers {
@@ -124,10 +130,17 @@ impl Servers {
         next
     }
 
-    pub fn of(&self, device: &Device) -> Arc<Server> {
+    /// One that it lacks is made for this `caller`, so units that have left the map share theirs too.
+    pub fn of(&mut self, device: &Device, caller: Caller) -> Arc<Server> {
+        if device.manners.has_own_connection {
+            return Server::new(&[device], caller);
+        }
         let at = self.shared.binary_search_by_key(&&device.address, |(address, _)| address);
-        let shared = at.ok().filter(|_| !device.manners.has_own_connection);
-        shared.map_or_else(|| Server::new(&[device], self.caller), |at| self.shared[at].1.clone())
+        let at = at.unwrap_or_else(|at| {
+            self.shared.insert(at, (device.address.clone(), Server::new(&[device], caller)));
+            at
+        });
+        self.shared[at].1.clone()
     }
 }
 
@@ -153,16 +166,17 @@ impl Server {
             answers: 0,
             closed_after: None,
             most_answers: None,
+            trial_at: moment(),
             sources: Sources::default(),
         };
-        let next_probe = (units.len() > 1).then(|| Mutex::new(moment()));
+        let (next_probe, users) = (Mutex::new(moment()), Arc::default());
         let manners = (caller.address, wire.connect_pause, wire.request_pause, bus);
-        Arc::new(Self { turns: Turns::new(wire), next_probe, manners })
+        Arc::new(Self { turns: Turns::new(wire), next_probe, users, manners })
     }
 
     /// Whether it could stand in for another server of its address.
     pub fn is_like(&self, other: &Self) -> bool {
-        self.manners == other.manners && self.next_probe.is_some() == other.next_probe.is_some()
+        self.manners == other.manners
     }
 }
 
@@ -195,7 +209,14 @@ impl Wire {
     }
 
     pub fn hang_up(&mut self) {
-        self.open = None;
+        if self.open.take().is_some() {
+            self.free_at = deadline_in(left_until(self.free_at).max(PAUSE_AFTER_RESET));
+        }
+    }
+
+    /// Whether the server is expected to have hung up, so that only a read may find out.
+    pub fn is_on_trial(&self) -> bool {
+        self.open.is_some() && Some(self.answers) == self.most_answers
     }
 
     /// Asks whether a request may leave. If so, and it has a `permit`, that binds it until its answer.
@@ -249,8 +270,15 @@ impl Wire {
         });
         result.iter().for_each(|_| self.sources.note_answer());
         self.answers = self.answers.saturating_add(requests.len() as u32);
+        if result.is_ok() && Some(self.answers) > self.most_answers.max(self.closed_after) {
+            (self.most_answers, self.closed_after) = (None, None);
+        }
         // A write that met the hang-up might have been carried out or not, and could not be repeated.
-        let is_kept = result.is_ok() && Some(self.answers) != self.most_answers;
+        let is_spent = Some(self.answers) == self.most_answers;
+        let is_kept = result.is_ok() && (!is_spent || left_until(self.trial_at).is_zero());
+        if is_spent && is_kept {
+            self.trial_at = deadline_in(TRY_TO_KEEP_EVERY);
+        }
         let least_pause = if is_kept { Duration::ZERO } else { PAUSE_AFTER_RESET };
         self.free_at = deadline_in(self.request_pause.max(least_pause));
         self.open = is_kept.then_some(open);
@@ -310,7 +338,7 @@ pub async fn wait_until(deadline: Deadline, timer: &mut Timer) {
     }
 }
 
-fn is_write(request: &Request<'_>) -> bool {
+pub fn is_write(request: &Request<'_>) -> bool {
     use Request::{ReadCoils, ReadDiscreteInputs, ReadHoldingRegisters, ReadInputRegisters};
     !matches!(
         request,

@@ -74,6 +74,15 @@ fn a_device_that_hangs_up_after_a_few_answers_is_read_and_driven() {
 }
 
 #[test]
+fn a_device_that_no_longer_hangs_up_keeps_its_connection() {
+    let mut spell = [Reply::ServeAndHangUp; 3].into_iter();
+    let server = Rack::bridge().with(move |_| spell.next().unwrap_or(Reply::Serve));
+    Gateway::of_a_skid(&server, "heartbeat = 9").until("one connection lasts", |_| {
+        server.state().requests.iter().any(|it| it.origin.answers > 5)
+    });
+}
+
+#[test]
 fn a_hang_up_is_given_as_the_reason() {
     let device = &line(&Rack::bridge(), 1, &[&meter(1)]).gateways[0].devices[0];
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();

@@ -6,6 +6,7 @@ mod numbers;
 mod options;
 mod outputs;
 mod paired;
+mod revised;
 mod serial;
 mod slow_to_show;
 mod unconfirmed;
@@ -13,7 +14,7 @@ mod unconfirmed;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use baton_devices::Modbus;
+use baton_devices::{Debt, Modbus};
 use baton_model::modbus::Table::{self, Coil, Holding, Input};
 use baton_model::{DeviceFault, Finding, Found, GatewayId, Io, Line};
 use baton_os::clock::deadline_in;

@@ -437,7 +437,8 @@ fn retire(rack: &Rack, gateway: &mut Gateway) {
     let last = Line::parse("line.toml", &text_of_line(rack, 1, &[&device])).unwrap();
     let [driven] = baton_devices::driven_devices(&last, GatewayId(0)).try_into().unwrap();
     rack.set(Holding, REMOVED, &[7000]);
-    gateway.io.retire(driven.without(&gateway.line.gateways[0].devices).unwrap(), drop).unwrap();
+    let debt = Debt::new(driven.without(&gateway.line.gateways[0].devices).unwrap(), true);
+    gateway.io.retire(&gateway.line, GatewayId(0), debt).unwrap();
 }
 
 #[test]

@@ -98,7 +98,12 @@ impl PointThread {
                 }
                 Payload::Leftovers(it) => self.files.hear_leftovers(&self.line, from, it),
                 Payload::Ailments(it) => drop(self.ailments.insert(from, (now.local, it))),
-                Payload::AskOutputs(_) => {}
+                Payload::AskLeftovers(number) => {
+                    if let Some(word) = self.files.last_leftovers(&self.line, from) {
+                        self.transport.post(now.local, from, &Payload::LastLeftovers(number, word));
+                    }
+                }
+                Payload::AskOutputs(_) | Payload::LastLeftovers(..) => {}
                 Payload::Tokens(parcel) => self.tokens.courier.handle_parcel(from, parcel),
                 Payload::Records(parcel) => {
                     if let NodeId::Copy(from) = from {

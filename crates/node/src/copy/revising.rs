@@ -16,7 +16,7 @@ use crate::transport::Running;
 pub type Prepared = ([Running; 2], DriverRevision);
 
 pub fn start(node: &Node, me: CopyId, data: &Path, waker: &Waker) -> io::Result<Reviser<Prepared>> {
-    Reviser::start(node, data, waker, move |it| {
+    Reviser::start(node, data, waker, move |it, _| {
         let (running, revision) = (Running::of(&it.new), DriverRevision::prepare(it, me));
         let line = revision.transition.new.clone();
         ((running, revision), line)

@@ -15,12 +15,12 @@ use baton_files::layout::LineDir;
 use baton_files::load;
 use baton_line::Standing;
 use baton_model::{
-    Deadline, DeviceFault, Duty, GatewayId, Io, Line, LocalTime, RevisionId, Transition,
+    Deadline, DeviceFault, Duty, GatewayId, Io, Line, LocalTime, RevisionId, Signed, Transition,
 };
-use baton_os::clock::{deadline_in, left_until, moment, since};
+use baton_os::clock::{moment, since};
 use baton_os::threads::Waker;
 
-use super::leftovers::Retirements;
+use super::leftovers::{Answer, Retirements};
 use super::output_list::{self, Left, Note};
 use super::shown::Shown;
 use super::simulated::Simulated;
@@ -37,10 +37,6 @@ pub struct Devices {
     simulated: Option<Simulated>,
     drive_waker: Waker,
     notes: mpsc::Sender<Note>,
-    /// Whether it has no partner, or is the writer.
-    writes: bool,
-    /// What a spare leaves safe if it becomes the writer by that time. Its partner may have died without doing so.
-    partners: (Left, Deadline),
     numbered: usize,
     retirements: Retirements,
     /// Whether the safe state has been ordered since the last command, and what the disk was last told of that.
@@ -79,11 +75,14 @@ pub fn start(
     me: GatewayId,
     data: &Path,
     logged: Option<LastCycle>,
+    answers: mpsc::Receiver<Answer>,
     drive_waker: &Waker,
 ) -> Result<(Devices, Mapper)> {
     let file = OutputsFile::new(data);
     let mapper = Mapper { me, line_dir: node.line_dir.clone(), listed: file.load() };
-    let (mut remap, notes) = (mapper.map(Vec::new(), &node.line), output_list::keep(file)?);
+    let known = mapper.listed.iter().map(|it| it.revision).max();
+    let missed = mapper.missed(&node.line, node.applied.as_deref(), known);
+    let (mut remap, notes) = (mapper.map(Vec::new(), missed, &node.line), output_list::keep(file)?);
     let is_simulated = node.line.behind(me).devices.is_empty();
     let mut devices = Devices {
         me,
@@ -91,10 +90,8 @@ pub fn start(
         simulated: is_simulated.then(|| Simulated::new(&node.line, me, drive_waker.clone())),
         drive_waker: drive_waker.clone(),
         notes,
-        writes: node.line.partner(me).is_none(),
-        partners: (Vec::new(), moment()),
         numbered: 0,
-        retirements: Retirements::default(),
+        retirements: Retirements::new(node.line.partner(me).is_none(), answers),
         is_retreating: false,
         is_marked_safe: None,
         shown: std::mem::take(&mut remap.shown),
@@ -103,36 +100,48 @@ pub fn start(
         was_away: logged.map_or(Duration::MAX, |it| it.age),
         doubted: Some(remap),
     };
-    devices.open(node, Vec::new())?;
+    devices.open(node, Vec::new(), None)?;
     Ok((devices, mapper))
 }
 
 impl Mapper {
     /// What leaves the map with this revision.
-    pub fn revise(&self, transition: &Transition) -> Remap {
-        self.map(
-            driven_devices(&transition.old, transition.old.section_of(self.me)),
-            &transition.new,
-        )
+    pub fn revise(&self, Transition { old, new, .. }: &Transition, signed: &Signed) -> Remap {
+        let missed = self.missed(new, Some(signed), Some(old.revision.number));
+        self.map(driven_devices(old, old.section_of(self.me)), missed, new)
     }
 
-    fn map(&self, before: Vec<DrivenDevice>, line: &Line) -> Remap {
+    /// What its partner drove under the last text, if this gateway has only `known` an earlier revision, or none.
+    fn missed(
+        &self,
+        line: &Line,
+        signed: Option<&Signed>,
+        known: Option<u64>,
+    ) -> Vec<DrivenDevice> {
+        let can_ask = line.partner(self.me).is_some() && line.protocol >= Leftovers::SINCE_PROTOCOL;
+        let deed = signed.filter(|_| can_ask).and_then(Signed::deed);
+        let deed = deed.filter(|it| known < Some(it.replaces.number()));
+        let Some(earlier) = deed.and_then(|it| it.replaced_line().ok()) else { return Vec::new() };
+        let name = line.name_of(line.section_of(self.me));
+        let ours = earlier.sections().find(|&it| earlier.name_of(it) == name);
+        ours.map(|it| driven_devices(&earlier, it)).unwrap_or_default()
+    }
+
+    fn map(&self, before: Vec<DrivenDevice>, missed: Vec<DrivenDevice>, line: &Line) -> Remap {
         let me = line.section_of(self.me);
         let with_only = |left: &DrivenDevice| {
             let mut line = line.clone();
             line.gateways[me.index()].devices = vec![left.device()];
             line
         };
+        let newer = Vec::from_iter(missed.iter().map(DrivenDevice::device));
         let [of_last_revision, mut of_earlier_lives] =
             [before.clone(), self.listed.clone()].map(|all| {
-                let left =
-                    all.into_iter().filter_map(|it| it.without(&line.behind(self.me).devices));
+                let all = all.into_iter().filter_map(|it| it.without(&newer)).chain(missed.clone());
+                let left = all.filter_map(|it| it.without(&line.behind(self.me).devices));
                 let left = left
                     .filter(|it| it.abandoned_under.is_none_or(|it| it == line.revision.digest));
-                let left = left.filter(|it| !line.has_ceded(me, &it.device(), it.revision));
-                Vec::from_iter(
-                    left.filter(|it| line.device_shared_with(me, &it.device()).is_none()),
-                )
+                Vec::from_iter(left.filter(|it| !has_passed_on(line, me, it)))
             });
         // Another line gets a device only once we have let go of it, unless we were switched off.
         of_earlier_lives
@@ -141,6 +150,12 @@ impl Mapper {
         let shown = Shown::listed(actuators, &driven, &self.listed);
         Remap { before, driven, of_last_revision, of_earlier_lives, shown }
     }
+}
+
+fn has_passed_on(line: &Line, section: GatewayId, left: &DrivenDevice) -> bool {
+    let device = left.device();
+    line.has_ceded(section, &device, left.revision)
+        || line.device_shared_with(section, &device).is_some()
 }
 
 impl Devices {
@@ -155,18 +170,8 @@ impl Devices {
         let remap =
             self.doubted.take_if(|_| standing != Standing::Unfounded && is_due(timing.lease / 2));
         let Some(remap) = remap else { return Ok(()) };
-        let mut left = self.note(&node.line, remap.driven, remap.of_earlier_lives);
-        let is_paired = node.line.partner(self.me).is_some();
-        for (number, device) in
-            left.extract_if(.., |it| is_paired || it.1.abandoned_under.is_some())
-        {
-            if device.abandoned_under.is_none() {
-                device.abandon();
-            }
-            _ = self.retirements.begin(device.name()).set(false);
-            _ = self.notes.send(Note::Abandoned(number));
-        }
-        self.open(node, left)
+        let left = self.note(&node.line, remap.driven, remap.of_earlier_lives);
+        self.open(node, left, None)
     }
 
     fn tell_the_standing(&mut self) {
@@ -197,39 +202,37 @@ impl Devices {
         self.simulated = is_simulated.then(|| self.simulated.take().unwrap_or_else(simulate));
         if let Some(doubted) = &mut self.doubted {
             *doubted = remap;
-            return self.open(node, Vec::new());
+            return self.open(node, Vec::new(), None);
         }
+        self.retirements.cede(|it| has_passed_on(&node.line, node.line.section_of(self.me), it));
+        self.tend(&transition.old);
         if transition.old.revision.digest != transition.new.revision.digest {
             self.retirements.forget_the_ended();
         }
-        let mut left = self.note(&node.line, remap.driven, remap.of_last_revision);
-        if !self.writes {
-            let partners = (std::mem::take(&mut left), deadline_in(node.line.timing.hold));
-            let (earlier, _) = std::mem::replace(&mut self.partners, partners);
-            self.forget(earlier);
-        }
-        self.open(node, left)
+        let left = self.note(&node.line, remap.driven, remap.of_last_revision);
+        self.open(node, left, Some(transition.old.revision.number))
     }
 
-    /// Call it with every new duty, and now and then with none.
-    pub fn tend(&mut self, node: &Node, duty: Option<Duty>) -> Result<()> {
-        self.writes = duty.map_or(self.writes, |duty| duty == Duty::Writer);
-        let is_over = || left_until(self.partners.1).is_zero();
-        if self.partners.0.is_empty() || !self.writes && !is_over() {
-            return Ok(());
-        }
-        let left = std::mem::take(&mut self.partners.0);
-        if self.writes {
-            return self.open(node, left);
-        }
-        self.forget(left);
-        Ok(())
+    /// Call it with every new duty.
+    pub fn take_duty(&mut self, duty: Duty) {
+        self.retirements.set_writes(duty == Duty::Writer);
+        self.set_duty(duty);
+    }
+
+    fn tend(&mut self, line: &Line) {
+        self.retirements.tend(line).for_each(|note| _ = self.notes.send(note));
+    }
+
+    /// The number with which the copies are to be asked what its partner has left.
+    pub fn question(&mut self, line: &Line, now: LocalTime) -> Option<u64> {
+        self.retirements.question(line, now)
     }
 
     /// What the copies are to be told of the outputs that have left the map. Of a pair, only the writer knows.
     pub fn leftovers(&mut self, line: &Line, now: LocalTime) -> Option<Leftovers> {
+        self.tend(line);
         let waiting = self.doubted.iter().flat_map(|it| &it.of_earlier_lives).map(|it| it.name());
-        self.writes.then(|| self.retirements.report((line, self.me), now, waiting))?
+        self.retirements.report((line, self.me), now, waiting)
     }
 
     /// For the copies.
@@ -271,20 +274,27 @@ impl Devices {
         _ = self.notes.send(Note::Seen(self.shown.by_name(actuators)));
     }
 
-    fn open(&mut self, node: &Node, left: Left) -> Result<()> {
-        if self.modbus.is_none() && (self.simulated.is_none() || !left.is_empty()) {
+    /// `ran` is the revision that this life has just had, if any.
+    fn open(&mut self, node: &Node, left: Left, ran: Option<u64>) -> Result<()> {
+        let (line, mut debts) = (&*node.line, Vec::new());
+        let is_uninformed =
+            line.partner(self.me).is_some() && line.protocol < Leftovers::SINCE_PROTOCOL;
+        for it in left {
+            let has_just_left =
+                Some(it.1.revision) == ran && it.1.revision + 1 == line.revision.number;
+            let debt = self.retirements.begin((line, self.me), it, has_just_left);
+            if is_uninformed && ran.is_none() {
+                debt.end(false);
+            }
+            debts.extend(Some(debt).filter(|it| it.outcome().is_none()));
+        }
+        if self.modbus.is_none() && (self.simulated.is_none() || !debts.is_empty()) {
             self.modbus =
                 Some(Modbus::silent(&node.line, self.me, &self.drive_waker, node.priority)?);
             self.tell_the_standing();
         }
         let Some(modbus) = &mut self.modbus else { return Ok(()) };
-        left.into_iter().try_for_each(|(number, device)| {
-            let (notes, outcome) = (self.notes.clone(), self.retirements.begin(device.name()));
-            modbus.retire(device, move |is_safe| {
-                _ = outcome.set(is_safe);
-                _ = notes.send(if is_safe { Note::Ended(number) } else { Note::Abandoned(number) });
-            })
-        })
+        debts.into_iter().try_for_each(|debt| modbus.retire(line, self.me, debt))
     }
 
     /// Has the disk keep track of both, and numbers those that have left.
@@ -294,10 +304,6 @@ impl Devices {
         _ = self.notes.send(Note::Mapped(line.revision.digest, driven, left.clone()));
         self.save_shown(line);
         left
-    }
-
-    fn forget(&self, left: Left) {
-        left.into_iter().for_each(|(number, _)| _ = self.notes.send(Note::Ended(number)));
     }
 }
 

@@ -215,10 +215,7 @@ impl DriveThread {
                     }
                 }
                 GatewayEffect::Retreat(moves) => self.io.retreat(&moves),
-                GatewayEffect::Duty(duty) => {
-                    self.io.set_duty(duty);
-                    self.tend_devices(Some(duty));
-                }
+                GatewayEffect::Duty(duty) => self.io.take_duty(duty),
                 GatewayEffect::Turn(turn) => self.io.set_turn(turn.epoch, turn.number),
                 GatewayEffect::LimitRetreats(until) => {
                     self.io.limit_retreats(self.clock.deadline(until))
@@ -259,6 +256,9 @@ impl DriveThread {
         }
         if let Some(leftovers) = self.io.leftovers(&self.node.line, now) {
             self.scans.send(News::Leftovers(leftovers));
+        }
+        if let Some(number) = self.io.question(&self.node.line, now) {
+            self.scans.send(News::AskLeftovers(number));
         }
         let outputs = self.io.outputs().iter().zip(are_lost);
         let percent =

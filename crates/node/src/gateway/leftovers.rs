@@ -1,52 +1,188 @@
 //! What has become of the outputs that have left a gateway's map. No change counts until the gateway has said that.
+//!
+//! Both gateways of a pair owe them their safe values, until one has seen them safe. The other learns that from the
+//! copies, and asks them before it writes, since an address that was left safe may have been put to another use.
 
-use std::sync::{Arc, OnceLock};
+use std::collections::BTreeSet;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use baton_api::Leftovers;
-use baton_model::{DeviceFault, GatewayId, Line, LocalTime};
+use baton_devices::{Debt, DrivenDevice};
+use baton_model::{Copies, CopyId, Deadline, DeviceFault, GatewayId, Line, LocalTime};
+use baton_os::clock::{moment, since};
+use baton_os::random;
+
+use super::output_list::Note;
 
 const TELL_EVERY: Duration = Duration::from_secs(1);
+/// How long a new writer waits for the rest of the copies, if a majority has answered.
+const WAIT_FOR_ALL: Duration = Duration::from_millis(500);
+/// So many answers wait for the drive thread, which asks again for any that are dropped.
+pub const MOST_ANSWERS: usize = 32;
 
-#[derive(Default)]
+/// A copy, the number of our question, and the last word that it has of our section.
+pub type Answer = (CopyId, u64, Leftovers);
+
 pub struct Retirements {
-    /// Each device's name, and in the end whether it has taken its safe values.
-    all: Vec<(String, Arc<OnceLock<bool>>)>,
+    all: Vec<Entry>,
+    /// Whether the gateway has no partner, or is the writer.
+    writes: bool,
+    question: Question,
+    answers: mpsc::Receiver<Answer>,
     told: Leftovers,
     tell_at: LocalTime,
 }
 
+struct Entry {
+    debt: Arc<Debt>,
+    /// Its number in the list on the disk, until that has its outcome.
+    number: Option<usize>,
+    /// The first revision that this gateway has seen without those outputs.
+    gone_by: u64,
+    was_ever_due: bool,
+}
+
+/// "What has our partner done?" Only answers count that were given since it could last write.
+struct Question {
+    number: u64,
+    began: Deadline,
+    ask_at: LocalTime,
+    answered: Copies,
+}
+
+impl Question {
+    fn new() -> Self {
+        let (ask_at, answered) = Default::default();
+        Self { number: random::number(), began: moment(), ask_at, answered }
+    }
+
+    fn is_answered(&self, line: &Line) -> bool {
+        let voters = line.roster().voters;
+        voters.all().without(self.answered).is_empty()
+            || voters.is_majority(self.answered) && since(self.began) >= WAIT_FOR_ALL
+    }
+}
+
+impl Entry {
+    fn awaits_a_word(&self) -> bool {
+        self.debt.outcome().is_none() && !self.debt.is_due()
+    }
+
+    /// A word from between the two revisions may be of this removal or not. No later one comes while this gateway `writes`.
+    fn hear(&self, word: &Leftovers, writes: bool) {
+        let may_name = |names: &BTreeSet<String>| {
+            names.contains(self.debt.left.name()) || names.len() >= Leftovers::MOST_NAMED
+        };
+        let is_clear = word.revision >= self.gone_by;
+        if word.revision > self.debt.left.revision && !may_name(&word.owed) && (is_clear || writes)
+        {
+            self.debt.end(is_clear && !may_name(&word.abandoned));
+        }
+    }
+}
+
 impl Retirements {
-    /// Gives the place for its outcome.
-    pub fn begin(&mut self, device: &str) -> Arc<OnceLock<bool>> {
-        let outcome = Arc::new(OnceLock::new());
-        self.all.push((device.into(), outcome.clone()));
-        outcome
+    pub fn new(writes: bool, answers: mpsc::Receiver<Answer>) -> Self {
+        let (all, told, tell_at) = Default::default();
+        Self { all, writes, question: Question::new(), answers, told, tell_at }
+    }
+
+    /// A writer need not ask about a device that `has_just_left` its map.
+    pub fn begin(
+        &mut self,
+        (line, me): (&Line, GatewayId),
+        (number, left): (usize, DrivenDevice),
+        has_just_left: bool,
+    ) -> Arc<Debt> {
+        let is_ours = line.partner(me).is_none() || self.writes && has_just_left;
+        let (debt, gone_by) = (Debt::new(left, is_ours), line.revision.number);
+        let number = Some(number);
+        self.all.push(Entry { debt: debt.clone(), number, gone_by, was_ever_due: is_ours });
+        self.question = Question::new();
+        debt
+    }
+
+    /// A paired gateway has a new duty.
+    pub fn set_writes(&mut self, writes: bool) {
+        if std::mem::replace(&mut self.writes, writes) != writes {
+            self.all.iter().for_each(|it| it.debt.set_ours(false));
+            self.question = Question::new();
+        }
+    }
+
+    /// Gives what the disk is to know of those that have ended.
+    pub fn tend(&mut self, line: &Line) -> impl Iterator<Item = Note> {
+        for (from, number, word) in self.answers.try_iter() {
+            if number == self.question.number {
+                self.question.answered.insert(from);
+                let waiting = self.all.iter().filter(|it| it.awaits_a_word());
+                waiting.for_each(|it| it.hear(&word, self.writes));
+            }
+        }
+        // Until the line's upgrade is finished nobody can be asked, so a spare relies on its partner after a while.
+        let can_ask = line.protocol >= Leftovers::SINCE_PROTOCOL;
+        for entry in self.all.iter_mut().filter(|it| it.awaits_a_word()) {
+            if self.writes && (!can_ask || self.question.is_answered(line)) {
+                entry.was_ever_due = true;
+                entry.debt.set_ours(true);
+            } else if !can_ask && since(self.question.began) > line.timing.hold {
+                entry.debt.end(!entry.was_ever_due);
+            }
+        }
+        self.all.iter_mut().filter_map(|it| {
+            let note = if it.debt.outcome()? { Note::Ended } else { Note::Abandoned };
+            it.number.take().map(note)
+        })
+    }
+
+    /// The number of the question that the copies are to be asked now.
+    pub fn question(&mut self, line: &Line, now: LocalTime) -> Option<u64> {
+        let is_due = (self.writes || now >= self.question.ask_at)
+            && line.protocol >= Leftovers::SINCE_PROTOCOL
+            && self.all.iter().any(Entry::awaits_a_word);
+        is_due.then(|| {
+            self.question.ask_at = now + TELL_EVERY;
+            self.question.number
+        })
+    }
+
+    /// Another gateway has been given those devices, on a person's word.
+    pub fn cede(&self, has_passed: impl Fn(&DrivenDevice) -> bool) {
+        let open = self.all.iter().map(|it| &it.debt).filter(|it| it.outcome().is_none());
+        open.filter(|it| has_passed(&it.left)).for_each(|it| it.end(true));
     }
 
     /// The next revision is made only once a person has seen to those that were given up.
     pub fn forget_the_ended(&mut self) {
-        self.all.retain(|(_, outcome)| outcome.get().is_none());
+        self.all.retain(|it| it.number.is_some());
     }
 
     /// Those that are owed or given up, as faults of devices, which is all that the copies understand until the line's upgrade is finished.
     pub fn as_faults(&self) -> impl Iterator<Item = (String, DeviceFault)> {
-        self.all.iter().filter_map(|(name, outcome)| match outcome.get() {
-            None => Some((name.clone(), DeviceFault::RefusesWrites)),
-            Some(false) => Some((name.clone(), DeviceFault::Silent)),
-            Some(true) => None,
+        self.all.iter().filter_map(|it| match it.debt.outcome() {
+            None if it.was_ever_due => {
+                Some((it.debt.left.name().into(), DeviceFault::RefusesWrites))
+            }
+            Some(false) => Some((it.debt.left.name().into(), DeviceFault::Silent)),
+            _ => None,
         })
     }
 
     /// What the copies are to be told, if it is news or due again. Those that are `waiting` have yet to begin.
+    /// Of a pair only the writer speaks, and only once it knows what its partner has said.
     pub fn report<'a>(
         &'a mut self,
         (line, me): (&Line, GatewayId),
         now: LocalTime,
         waiting: impl Iterator<Item = &'a str>,
     ) -> Option<Leftovers> {
+        if !self.writes || self.all.iter().any(Entry::awaits_a_word) {
+            return None;
+        }
         let those = |outcome| {
-            self.all.iter().filter(move |it| it.1.get().copied() == outcome).map(|it| it.0.clone())
+            let all = self.all.iter().map(|it| &it.debt);
+            all.filter(move |it| it.outcome() == outcome).map(|it| it.left.name().to_owned())
         };
         let leftovers = Leftovers {
             revision: line.revision.number,

@@ -60,7 +60,9 @@ pub fn start(mut node: Node, options: &NodeOptions) -> Result<(PointThread, Leav
     let positions = PositionsFile::start(&data.path, &node.line, me)?;
     let mut publisher = Publisher::new(node.line.clone(), me, BootId(random::number()));
     publisher.handle_recovered(&positions.load(), data.epoch_file.load() == Some(Epoch::NONE));
+    let (answers_in, answers) = std::sync::mpsc::sync_channel(leftovers::MOST_ANSWERS);
     let point_thread = PointThread {
+        answers: answers_in,
         roster: node.line.roster(),
         telemetry,
         told: None,
@@ -80,7 +82,7 @@ pub fn start(mut node: Node, options: &NodeOptions) -> Result<(PointThread, Leav
     // A partner may have been commanded since.
     let alone = last_cycle.filter(|_| node.line.partner(me).is_none());
     let last_command = alone.as_ref().map(|it| (clock.now().local, it.age));
-    let (io, mapper) = devices::start(&node, me, &data.path, alone, &drive_waker)?;
+    let (io, mapper) = devices::start(&node, me, &data.path, alone, answers, &drive_waker)?;
     let drive_thread = DriveThread {
         leaving: leaving.clone(),
         me,

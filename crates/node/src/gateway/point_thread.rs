@@ -1,12 +1,12 @@
 //! A gateway's point thread, which tells the copies what the sensors read.
 
 use std::os::fd::AsFd;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::Result;
 use baton_files::disk::{KeptFile, PositionsFile};
-use baton_model::{LocalTime, Roster, Transition};
+use baton_model::{LocalTime, NodeId, Roster, Transition};
 use baton_os::clock::SystemClock;
 use baton_os::threads::{AsyncWaiter, Waker};
 use baton_points::{Publisher, Scanned};
@@ -21,6 +21,7 @@ pub enum News {
     /// The scans that follow are of a later revision.
     Revised(Arc<Transition>),
     Leftovers(baton_api::Leftovers),
+    AskLeftovers(u64),
 }
 
 impl queue::Merge for News {
@@ -45,6 +46,7 @@ pub struct PointThread {
     pub log_probe: Option<KeptFile>,
     pub transport: Transport,
     pub scans: queue::Receiver<News>,
+    pub answers: mpsc::SyncSender<super::leftovers::Answer>,
     pub roster: Roster,
     pub telemetry: queue::Receiver<Box<Telemetry>>,
     /// The drive thread's last telemetry, and whether the copies were told that a probe of a disk was failing.
@@ -74,7 +76,13 @@ impl PointThread {
                             self.transport.post(now, from, &Payload::Outputs(answer));
                         }
                     }
+                    Payload::LastLeftovers(number, word) => {
+                        if let NodeId::Copy(from) = from {
+                            _ = self.answers.try_send((from, number, word));
+                        }
+                    }
                     Payload::Outputs(_)
+                    | Payload::AskLeftovers(_)
                     | Payload::Leftovers(_)
                     | Payload::Ailments(_)
                     | Payload::Telemetry(_)
@@ -85,7 +93,7 @@ impl PointThread {
                     | Payload::Pong(..) => {}
                 }
             }
-            let mut leftovers = None;
+            let (mut leftovers, mut question) = (None, None);
             for news in self.scans.drain() {
                 match news {
                     News::Scan(scan, outputs) => {
@@ -93,6 +101,7 @@ impl PointThread {
                         self.outputs.take(&scan, outputs);
                     }
                     News::Leftovers(it) => leftovers = Some(Payload::Leftovers(it)),
+                    News::AskLeftovers(it) => question = Some(Payload::AskLeftovers(it)),
                     News::Revised(transition) => {
                         self.publisher.handle_revision(&transition);
                         self.transport.handle_revised(transition.new.clone());
@@ -107,7 +116,7 @@ impl PointThread {
             if let Some(positions) = self.publisher.poll_positions(clock.now()) {
                 self.positions.save(positions);
             }
-            leftovers.iter().for_each(|it| self.tell_copies(now, it));
+            leftovers.iter().chain(&question).for_each(|it| self.tell_copies(now, it));
             self.send_telemetry(now);
             waiter.wait(self.transport.patience(now, now + Duration::MAX)).await;
         }

@@ -34,6 +34,10 @@ pub enum Payload {
     Records(super::records::RecordParcel),
     /// Fills a datagram, to show that both networks carry those. Since protocol 15.
     Filler(Vec<u8>),
+    /// From a paired gateway, since protocol 15: what is the last word of its section?
+    AskLeftovers(u64),
+    /// The answer, with the question's number. It is of revision 0 if the copy has none.
+    LastLeftovers(u64, baton_api::Leftovers),
 }
 
 /// The number of the revision that a node runs, and a [digest](baton_model::Digests) of what that says.

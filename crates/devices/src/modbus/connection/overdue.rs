@@ -103,6 +103,14 @@ impl Markers {
         self.missed.checked_rem(all.len()).map(|turn| all[turn].clone())
     }
 
+    /// A usual read whose answer could pass for none of these requests', unless it is the very same.
+    pub fn ahead_of(&self, requests: &[Request<'_>]) -> Option<Request<'static>> {
+        let is_apart = |it: &&Request<'static>| {
+            requests.iter().all(|other| other == *it || shape(other) != shape(it))
+        };
+        self.usual.iter().find(is_apart).cloned()
+    }
+
     /// Silence is no fault of a usual one. But a bridge may have lost only a part of what it serves.
     pub fn note_missed(&mut self, marker: Option<&Request<'_>>, is_from_bridge: bool) {
         let is_usual = marker.is_some_and(|it| self.usual.contains(it));

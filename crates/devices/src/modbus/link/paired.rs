@@ -14,7 +14,7 @@ use super::requests::{Purpose, Written};
 use super::{Link, Reach};
 use crate::modbus::channels::Block;
 use crate::modbus::connection::Connection;
-use crate::modbus::mailbox::{Orders, Pairing};
+use crate::modbus::mailbox::{Orders, Pairing, turn_words};
 use crate::modbus::revision::Places;
 
 /// The share of a slow command's time that is remembered at the next.
@@ -222,11 +222,10 @@ impl Link {
         connection: &mut Connection,
         purpose: Purpose,
     ) -> Result<bool> {
-        let Some((first, ((epoch, turn), _))) = self.device.turn.zip(self.pair.turn) else {
+        let Some((first, (turn, _))) = self.device.turn.zip(self.pair.turn) else {
             return Ok(true);
         };
-        let both = u128::from(epoch.0) << u32::BITS | u128::from(turn);
-        let words = [80, 64, 48, 32, 16, 0].map(|shift| (both >> shift) as u16);
+        let words = turn_words(turn);
         Ok(self.write_registers(connection, first, &words, purpose).await.1? == Written::Taken)
     }
 

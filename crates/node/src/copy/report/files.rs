@@ -132,6 +132,13 @@ impl Files {
         }
     }
 
+    /// What this gateway, or its partner, has last said.
+    pub fn last_leftovers(&self, line: &Line, of: NodeId) -> Option<Leftovers> {
+        let NodeId::Gateway(gateway) = of else { return None };
+        let section = line.roster().has(gateway).then(|| line.name_of(line.section_of(gateway)))?;
+        Some(self.leftovers.get(section).cloned().unwrap_or_default())
+    }
+
     pub fn revise(&mut self, ours: [Running; 2]) {
         (self.ours, self.tell_at) = (ours, LocalTime::default());
     }
@@ -153,9 +160,9 @@ fn has_let_go(word: &Leftovers) -> bool {
     word.owed.is_empty() && word.abandoned.is_empty()
 }
 
-/// Saves the words of those that have let go of everything, which are never taken back.
+/// Saves the words of those that will write nothing more, so that no partner does.
 fn keep(path: &Path, mut words: BTreeMap<String, Leftovers>) -> io::Result<()> {
-    words.retain(|_, it| has_let_go(it));
+    words.retain(|_, it| it.owed.is_empty());
     checked::replace(path, &serde_json::to_string(&words)?)
 }
 

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use baton_line::{Courier, GatewayRevision, Inputs, MapDoubt, Message, Standing};
-use baton_model::{Duty, GatewayId, LocalTime};
+use baton_model::{GatewayId, LocalTime};
 use baton_os::clock::host_time;
 use baton_os::threads::Waker;
 
@@ -45,9 +45,9 @@ impl Revising {
         doubt: MapDoubt,
         waker: &Waker,
     ) -> io::Result<Self> {
-        let reviser = Reviser::start(node, data, waker, move |transition| {
+        let reviser = Reviser::start(node, data, waker, move |transition, signed| {
             let extras = Extras {
-                remap: mapper.revise(&transition),
+                remap: mapper.revise(&transition, signed),
                 running: Running::of(&transition.new)[1],
             };
             let mut revision = GatewayRevision::prepare(transition, me);
@@ -89,7 +89,6 @@ impl DriveThread {
         if life.gateway.has_revision_waiting() {
             self.try_to_change_over(life, inputs)?;
         }
-        self.tend_devices(None);
         self.weigh_doubt(life.gateway.is_answered());
         let deadline = self.revising.courier.deadline_or(life.gateway.deadline());
         Ok(if life.gateway.has_revision_waiting() {
@@ -155,12 +154,6 @@ impl DriveThread {
                 "a revision may have changed the addresses, so until the copies answer, this gateway \
                  only brings outputs to rest, and feeds none of the devices' watchdogs"
             );
-        }
-    }
-
-    pub(super) fn tend_devices(&mut self, duty: Option<Duty>) {
-        if let Err(error) = self.io.tend(&self.node, duty) {
-            tracing::error!("cannot leave safe the outputs that have left the map: {error:#}");
         }
     }
 }

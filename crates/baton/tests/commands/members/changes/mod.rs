@@ -2,6 +2,7 @@
 
 mod machines;
 mod one_writer;
+mod paired_removals;
 mod restarts;
 mod safe_removals;
 mod site_files;

@@ -1,0 +1,88 @@
+//! A pair owes a removed output its safe value until either gateway has seen it safe, and no longer.
+
+use baton_rack::scripted::Reply;
+
+use super::*;
+
+const DEVICE_FAILURE: u8 = 4;
+
+fn both_skids() -> Layout {
+    one_skid().with(0, "g1")
+}
+
+fn one_skid() -> Layout {
+    north().with(1, "g1")
+}
+
+impl Works {
+    fn apply_paired(&mut self, layout: &Layout) -> Result<String, String> {
+        self.run(&self.paired_apply(layout))
+    }
+
+    /// The command that applies this layout with a partner for g1.
+    fn paired_apply(&self, layout: &Layout) -> String {
+        let path = self.site.path(&self.file(layout));
+        let text = fs::read_to_string(&path).unwrap();
+        let text = text.replace("\nport =", "\nheartbeat = 9\ntimeout_ms = 200\nport =");
+        let partner = "[[gateway]]\nname = 'g1b'\npartner_of = 'g1'";
+        fs::write(path, format!("{text}\n{partner}\naddress = '{}'", self.site.address(20)))
+            .unwrap();
+        "apply plant north.toml --yes".into()
+    }
+
+    fn paired() -> Self {
+        let mut works = Self::start(&[both_skids()]);
+        works.apply_paired(&both_skids()).unwrap();
+        works.switch_to("g1");
+        works.wait_until_open(0);
+        works
+    }
+
+    fn switch_to(&mut self, gateway: &str) {
+        eventually(|| self.run(&format!("switch --to {gateway}")));
+    }
+}
+
+#[test]
+fn one_edit_adds_a_partner_and_shuts_a_removed_valve() {
+    let mut works = Works::start(&[both_skids()]);
+    works.wait_until_open(0);
+    works.apply_paired(&one_skid()).unwrap();
+    assert_eq!(works.valve(0), 0);
+}
+
+#[test]
+fn a_partner_shuts_the_valve_that_a_dead_writer_could_not_even_if_it_has_lost_its_list() {
+    let works = Works::paired();
+    let [writer, spare] = ["g1", "g1b"].map(|it| ProcessId::new("north", it));
+    works.racks[0].reply(|it| match it.writes(0) {
+        Some(0) => Reply::Refuse(DEVICE_FAILURE),
+        _ => Reply::Serve,
+    });
+    works.take_writers(0);
+    let _applying = works.site.spawn(&works.paired_apply(&one_skid()));
+    eventually(|| {
+        let is_tried = works.racks[0].state().requests.iter().any(|it| it.writes(0) == Some(0));
+        is_tried.then_some(()).ok_or("the writer to try".into())
+    });
+    works.supervisor.kill(&writer).unwrap();
+    works.supervisor.kill(&spare).unwrap();
+    fs::remove_file(works.site.path("plant/lines/north/g1b/data/outputs")).unwrap();
+    works.racks[0].mend();
+    works.supervisor.start(&spare).unwrap();
+    eventually(|| (works.valve(0) == 0).then_some(()).ok_or("the valve to shut".into()));
+}
+
+#[test]
+fn a_partner_that_was_off_leaves_alone_what_the_writer_has_made_safe() {
+    let (mut works, spare) = (Works::paired(), ProcessId::new("north", "g1b"));
+    works.supervisor.kill(&spare).unwrap();
+    works.site.wait_for_health("degraded");
+    works.apply_paired(&one_skid()).unwrap();
+    assert_eq!(works.valve(0), 0);
+    works.take_writers(0);
+    works.supervisor.start(&spare).unwrap();
+    works.switch_to("g1b");
+    works.apply_paired(&north().with(2, "g1")).unwrap();
+    assert!(works.take_writers(0).is_empty());
+}

@@ -1,0 +1,88 @@
+//! Devices through a revision.
+
+use std::sync::{Arc, mpsc};
+
+use baton_model::{Duty, Epoch, Transition};
+
+use super::*;
+
+const METER: &str = "inputs = [{ tag = 'T-S02', table = 'input', address = 0 }]";
+const WITHOUT_OUTPUTS: &str = "inputs = [{ tag = 'T-S01', table = 'input', address = 0 }]";
+
+impl Gateway {
+    /// Gives what is owed to the outputs that have left.
+    fn revise(&mut self, me: GatewayId, line: Line) -> Vec<Arc<Debt>> {
+        let old = std::mem::replace(&mut self.line, line.clone());
+        let driven = baton_devices::driven_devices(&old, GatewayId(0));
+        self.io.revise(&Transition::between(old, line.clone()), me).unwrap();
+        self.wanted = self.io.outputs().to_vec();
+        let left = driven.into_iter().filter_map(|it| it.without(&line.gateways[0].devices));
+        let debts = Vec::from_iter(left.map(|it| Debt::new(it, true)));
+        debts.iter().for_each(|it| self.io.retire(&line, me, it.clone()).unwrap());
+        debts
+    }
+
+    fn until_more_requests(&mut self, server: &Rack, count: usize) {
+        let before = server.state().requests.len();
+        self.until("it goes on", |_| server.state().requests.len() > before + count);
+    }
+}
+
+#[test]
+fn a_bridge_keeps_its_connection_as_a_second_unit_comes_and_goes() {
+    let server = Rack::bridge();
+    let [first, second] =
+        [WITHOUT_OUTPUTS, METER].map(|it| format!("timeout_ms = 10000\npoll_ms = 100\n{it}"));
+    let mut gateway = Gateway::start(line(&server, 1, &[&first]));
+    gateway.until_more_requests(&server, 3);
+    for next in [line(&server, 2, &[&first, &second]), line(&server, 1, &[&first])] {
+        gateway.revise(GatewayId(0), next);
+        gateway.until_more_requests(&server, 3);
+    }
+    assert_eq!(server.state().requests.iter().filter(|it| it.origin.answers == 0).count(), 1);
+}
+
+#[test]
+fn a_dead_unit_that_is_removed_is_still_only_probed() {
+    let (tell, told) = mpsc::channel();
+    let server = Rack::bridge().with(move |it| {
+        if !it.written.is_empty() {
+            _ = tell.send(Instant::now());
+        }
+        if it.origin.unit == 2 { Reply::Ignore } else { Reply::Serve }
+    });
+    let dead = format!("timeout_ms = 100\n{}", SKID.replace("S01", "S02"));
+    let mut gateway = Gateway::start(line(&server, 2, &[WITHOUT_OUTPUTS, &dead]));
+    let (began, mut tries) = (Instant::now(), Vec::new());
+    gateway.revise(GatewayId(0), line(&server, 1, &[WITHOUT_OUTPUTS]));
+    gateway.until("each output is tried", |_| {
+        tries.extend(told.try_iter());
+        tries.len() >= 3
+    });
+    assert!(tries[2] - began >= Duration::from_secs(1), "it has over a fifth of the time");
+}
+
+#[test]
+fn a_second_partner_names_its_turn_to_a_removed_rack_at_its_own_address() {
+    let (rack, me) = (Rack::at("127.0.1.1"), GatewayId(1));
+    let paired = |keys: &str, unit: &str| {
+        let partner = "'127.0.0.5' }, { name = 'g1b', address = '127.0.0.6', partner_of = 'g1' }";
+        let text = text_of_line(&rack, 1, &[keys]).replace("'127.0.0.5' }", partner);
+        let on_both = |text: String, host| {
+            let both = format!("['127.0.0.{host}', '127.0.1.{host}']");
+            text.replace(&format!("'127.0.0.{host}'"), &both)
+        };
+        Line::parse("line.toml", &(1..=6).fold(text.replace("unit_id = 1", unit), on_both)).unwrap()
+    };
+    let keys = format!("heartbeat = 100\nturn = 110\ntimeout_ms = 400\n{SKID}");
+    let mut writer = Gateway::start_as(paired(&keys, "unit_id = 1"), me);
+    rack.set(Holding, 0, &[7000]);
+    writer.io.set_duty(Duty::Writer);
+    writer.io.set_turn(Epoch(8), 3);
+    let debts = writer.revise(me, paired(WITHOUT_OUTPUTS, "unit_id = 2"));
+    writer.until("the outputs are safe", |_| debts[0].outcome() == Some(true));
+    assert_eq!(rack.moves(Holding, 0), [0]);
+    let state = rack.state();
+    let first = state.requests.iter().find(|it| !it.written.is_empty()).unwrap();
+    assert_eq!((first.first, &first.written[..]), (110, &[0, 0, 0, 8, 0, 3][..]));
+}
