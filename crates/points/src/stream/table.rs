@@ -93,6 +93,11 @@ struct Block {
 }
 
 impl Block {
+    /// Whether a value of ours would lose its version in that block.
+    fn is_surer_than(&self, other: &Self) -> bool {
+        self.is_from_origin && !other.is_from_origin
+    }
+
     fn age(&self, now: LocalTime) -> Duration {
         (now - self.received) + Duration::from_millis(self.age_ms.into())
     }
@@ -129,8 +134,8 @@ pub(crate) struct Table {
     /// Only at the origin: for each block, a bit for each point that changed in each of the last ticks,
     /// newest first. Without it, each page for each copy would search the whole table.
     recent: Vec<[u32; RECENT_TICKS]>,
-    /// By place: the values that a revision has moved into a block of a later era, each with the block that it had.
-    /// They are shown until that block is fetched.
+    /// By place: the values that a revision has moved into a block of a later era, or of hearsay, each with the block that it had.
+    /// They are shown until that block is fetched, and is as sure as they are.
     strays: BTreeMap<usize, (Entry, Block)>,
 }
 
@@ -189,6 +194,7 @@ impl Table {
 
     /// Makes hearsay of every block of an era before this one.
     pub fn doubt_before(&mut self, era: u64) {
+        self.strays.values_mut().for_each(|(_, it)| it.is_from_origin &= it.mark.era >= era);
         self.blocks.iter_mut().for_each(|block| block.is_from_origin &= block.mark.era >= era);
     }
 
@@ -291,7 +297,10 @@ impl Table {
             ours.is_from_origin |= !relayed;
             (ours.mark, ours.received, ours.age_ms) = (page.mark, now, page.age_ms);
         }
-        self.strays.retain(|at, _| self.blocks[at / BLOCK].mark.tick == 0);
+        self.strays.retain(|at, (_, source)| {
+            let block = &self.blocks[at / BLOCK];
+            block.mark.tick == 0 || source.is_surer_than(block)
+        });
         has_filled
     }
 }

@@ -17,11 +17,13 @@ impl Table {
             return false;
         }
         let old = std::mem::replace(self, Self::new(ids.clone()));
-        for (from, id) in new_ids.enumerate() {
-            if let Some(id) = id.filter(|id| ids.contains(id)) {
-                self.adopt((id - ids.start) as usize, old.held_at(from));
-            }
-        }
+        let staying = new_ids.enumerate().filter_map(|(from, id)| {
+            Some(((id.filter(|id| ids.contains(id))? - ids.start) as usize, old.held_at(from)))
+        });
+        staying.clone().for_each(|(at, held)| self.adopt(at, held));
+        self.strays.extend(staying.filter(|(at, (entry, source))| {
+            entry.tick() > 0 && source.is_surer_than(&self.blocks[at / BLOCK])
+        }));
         true
     }
 
@@ -115,6 +117,33 @@ mod tests {
             }
             mirror.take_own(now, &origin);
             assert_eq!(eras(&mirror.table), [(2, 2.0); 64]);
+        }
+    }
+
+    #[test]
+    fn a_value_from_its_origin_does_not_turn_to_hearsay_beside_one_that_was_relayed() {
+        let now = LocalTime::default();
+        let hearsay = |table: &Table| {
+            let shown = table.ids.clone().filter_map(|it| table.get(now, PointId(it)));
+            Vec::from_iter(shown.map(|it| it.is_hearsay))
+        };
+        for relayed in 0..2 {
+            let (mut origin, mut mirror) = (Table::new(0..64), Mirror::new(0..64, now));
+            let values = Vec::from_iter((0..64).map(|it| (PointId(it), 1.0)));
+            origin.record(now, Mark { era: 1, tick: 1 }, &values);
+            for block in 0..2 {
+                let page = origin.page(now, block..block + 1, Mark::default(), usize::MAX);
+                mirror.table.apply(now, &page, block == relayed);
+            }
+            let before = hearsay(&mirror.table);
+            assert!(before.contains(&true) && before.contains(&false));
+
+            let id = |PointId(old)| Some(PointId(old + 1));
+            origin.renumber_at_origin(0..65, id);
+            mirror.renumber(0..65, id);
+            assert_eq!(hearsay(&mirror.table), before);
+            mirror.take_own(now, &origin);
+            assert_eq!(hearsay(&mirror.table), [false; 64]);
         }
     }
 }
