@@ -336,13 +336,18 @@ impl Settings {
             || saved.serial != Serial::default()
                 && saved.serial <= held.serial
                 && (held.author != Author::Log || held.value == saved.value);
+        let newest = self.alone.as_ref().map_or(self.through, |it| it.0.max(self.through));
+        let knows_better =
+            Some(self.through) >= position && self.alone.is_none() && !self.is_surviving
+                || Some(newest) >= position
+                    && slot.is_outdated(state)
+                    && self.latest(slot.index).is_none()
+                || slot.is_unread(state) && self.alone(slot.index).is_none();
         // The log has given up an entry that the state took, or has a reply from a state that was lost.
         let has_strayed = (held.author == Author::Log
             || held.author == Author::Survivor && self.is_complete)
             && held.value != saved.value
-            && Some(self.through) >= position
-            && (self.alone.is_none() && !self.is_surviving
-                || slot.is_outdated(state) && self.latest(slot.index).is_none());
+            && knows_better;
         let is_new = Some(saved.position) > position;
         // An order that the state has passed once must not be carried out again.
         let saved = if is_new { saved } else { saved.undated() };

@@ -36,6 +36,8 @@ pub struct Carry {
     start: State,
     words: Moves<Cell<u64>>,
     settings: Moves<Slot>,
+    /// The settings that only the new revision has.
+    added: Vec<Slot>,
     /// Under an earlier protocol, some nodes would carry other bits.
     marks_outdated: bool,
     memories: Moves<Memory>,
@@ -83,10 +85,14 @@ impl Carry {
             |point| Some(new.section.settings[new.section.index_of(ids.point(point)?)? as usize].1);
         let settings =
             old.section.settings.iter().filter_map(|&(point, from)| Some((from, slot(point)?)));
+        let settings = Vec::from_iter(settings);
+        let carried = BTreeSet::from_iter(settings.iter().map(|it| it.1.index));
+        let added = new.section.settings.iter().map(|it| it.1);
         Self {
             start,
             words,
-            settings: settings.collect(),
+            added: added.filter(|it| !carried.contains(&it.index)).collect(),
+            settings,
             marks_outdated: new.layout.line.protocol >= 15,
             memories: programs(&old, &new)
                 .map(|(_, from, to)| (from.clone(), to.clone()))
@@ -120,16 +126,26 @@ impl Carry {
             to.set(&mut new, held);
             let is_a_files =
                 from.is_outdated(old) || (held.author, held.value) == (Author::Log, from.initial());
-            if self.marks_outdated && is_a_files && held.value != to.initial() {
+            if self.marks_outdated
+                && (is_a_files && held.value != to.initial() || from.is_unread(old))
+            {
                 to.mark_outdated(&mut new);
             }
         }
+        self.added.iter().filter(|_| self.marks_outdated).for_each(|it| it.mark_outdated(&mut new));
         for (from, to) in &self.memories {
             to.store(&mut new, &to.code.carried(&from.code, &from.load(old)));
         }
         let waits = self.queues.0.waits(old);
         self.queued.iter().for_each(|&(from, to)| self.queues.1.resume(&mut new, to, waits[from]));
         new
+    }
+}
+
+impl Slot {
+    /// Whether a revision has added it, and no write has reached it since. It may have one from before the state's position.
+    pub(crate) fn is_unread(self, state: &State) -> bool {
+        self.is_outdated(state) && self.value(state) == self.initial()
     }
 }
 

@@ -1,7 +1,9 @@
 //! A line that is revised as it runs, beside a twin that is not.
 
-use baton_control::Reset;
-use baton_model::{Line, Mode, PointKind, Renumbering, Sources};
+use baton_control::{Reset, Settings};
+use baton_model::{
+    Line, LogPosition, Mode, PointKind, Renumbering, Setting, Sources, Writer, Writes,
+};
 use baton_plant::{Options, generate};
 use fastrand::Rng;
 
@@ -263,4 +265,52 @@ fn only_memory_that_no_longer_fits_is_called_reset() {
         Reset::Variable("K1-BATCH.Batches".into()),
     ];
     assert_eq!(resets(&edits), expected);
+}
+
+const LOOP: &str = "\
+actuators = [{ name = 'V', safe = 0 }]
+loops = [{ name = 'C', pv = 'S1', actuator = 'V', setpoint = 50, gain = 1 }]";
+
+/// A state that a revision has given this text, its section, and settings that lack its last entry.
+fn behind_a_revised_state(text: &str) -> (Rig, Settings, LogPosition) {
+    let mut rig = Rig::unit(LOOP);
+    (0..3).for_each(|_| rig.set("T-C.SP", 40.0));
+    rig.run(1.0);
+    rig.revise(Rig::unit(text).line);
+    let (settings, position) =
+        (Settings::new(&rig.sections[0]), rig.sections[0].position(&rig.last[0].state));
+    (rig, settings, position.unwrap())
+}
+
+fn offered(rig: &Rig, settings: &Settings, name: &str) -> Option<f64> {
+    let offers = settings.offers(&rig.sections[0], &rig.last[0].state);
+    offers.iter().find(|it| rig.sections[0].point_of(it) == rig.id(name)).map(|it| it.setting.value)
+}
+
+#[test]
+fn a_block_that_returns_gets_its_saved_values_from_a_holder_that_lacks_later_entries() {
+    let text = LOOP.replace("'C'", "'D'");
+    let (mut rig, mut settings, position) = behind_a_revised_state(&text);
+    let through = LogPosition { index: position.index - 1, ..position };
+    let saved = vec![(rig.id("T-D.GAIN"), Setting::new(3.0, through, Writer::Client(None)))];
+    let writes = Writes { through, settings: saved, ..Writes::default() };
+    settings.update(&rig.sections[0], &rig.line.catalog, &writes);
+    for _ in 0..2 {
+        assert_eq!(offered(&rig, &settings, "T-D.GAIN"), Some(3.0));
+        rig.revise(Rig::unit(&text).line);
+    }
+}
+
+#[test]
+fn a_survivor_whose_last_entry_is_not_known_to_be_saved_takes_up_a_files_new_value() {
+    let (rig, mut settings, through) =
+        behind_a_revised_state(&LOOP.replace("gain = 1", "gain = 2"));
+    settings.is_surviving = true;
+    assert_eq!(offered(&rig, &settings, "T-C.GAIN"), None, "an entry that it lacks may say 1");
+    settings.update_alone(
+        &rig.sections[0],
+        &rig.line.catalog,
+        &Writes { through, ..Writes::default() },
+    );
+    assert_eq!(offered(&rig, &settings, "T-C.GAIN"), Some(2.0));
 }
