@@ -302,6 +302,9 @@ impl Pair {
         // A step from the blank state has nothing else to go by.
         let goes_on = is_called && !task.would_begin_afresh(scan.state);
         task.keep_readback(&scan.sample);
+        if !is_called {
+            self.outputs.lost.clone_from(&scan.sample.lost);
+        }
         if let Some(readback) = scan.sample.readback.as_mut().filter(|_| goes_on) {
             let last = task.relieved_at(scan.sample.taken.boot());
             let read_at = watch.earliest(scan.sample.taken.earlier_by(scan.input_lag), cx.timing);

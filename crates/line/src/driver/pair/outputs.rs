@@ -26,6 +26,8 @@ pub(super) struct Outputs {
     written: Option<StateId>,
     /// When an earlier holder's last command was written. We know nothing of those before it.
     inherited_at: Option<LocalTime>,
+    /// The positions that were out of the writer's reach at its last scan. No earlier holder's command moved those.
+    pub lost: Vec<u16>,
 }
 
 #[derive(Debug)]
@@ -83,6 +85,8 @@ impl Outputs {
 
     /// No command explains where a new actuator stands.
     pub fn renumber(&mut self, positions: &[Option<usize>]) {
+        let moved = |&at: &u16| Some((*positions.get(usize::from(at))?)? as u16);
+        self.lost = self.lost.iter().filter_map(moved).collect();
         let count = positions.iter().flatten().max().map_or(0, |last| last + 1);
         for Sent { outputs, .. } in &mut self.sent {
             let old = std::mem::replace(outputs, vec![f32::NAN; count]);
@@ -151,7 +155,9 @@ impl Outputs {
             let since = read_at - timing.cycle - stop.map_or(SHOWN_WITHIN, Stop::lag);
             let mut given = possible(since).filter_map(|it| it.outputs.get(position));
             if given.any(|given| (given - *output).abs() <= ROUNDING)
-                || stop.is_none() && self.inherited_at.is_some_and(|at| at >= since)
+                || stop.is_none()
+                    && self.inherited_at.is_some_and(|at| at >= since)
+                    && !self.lost.contains(&(position as u16))
             {
                 *output = f32::NAN;
             }

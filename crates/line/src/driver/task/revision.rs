@@ -83,12 +83,11 @@ impl Task {
         }
         // A state that is carried by way of a revision can differ from one that is carried past it.
         if let Some((id, digest)) = scan.state.zip(scan.carried)
-            && self
-                .lineage
-                .take_if(|it| it.state(id).is_some_and(|it| it.digest() != digest))
-                .is_some()
+            && let Some(ours) =
+                self.lineage.take_if(|it| it.state(id).is_some_and(|it| it.digest() != digest))
         {
-            self.last = None;
+            // Nothing has been obeyed from the gateway's, so a spare can go on from ours.
+            (self.set_aside, self.last) = (Some(ours), None);
         }
         scan.sample.inputs.len() == self.line.gateways[self.gateway.index()].inputs.len()
     }

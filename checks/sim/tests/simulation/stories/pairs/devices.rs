@@ -251,3 +251,28 @@ fn a_frozen_writer_is_killed_only_for_a_spare_that_could_take_over() {
     story.wait(4_000);
     assert!(story.world.would_be_killed_if_frozen(writer));
 }
+
+/// Both gateways have lost the valves, which somebody then moves. The spare finds them just after a handover.
+#[test]
+fn a_new_holder_goes_on_from_where_a_spare_finds_a_valve_that_the_writer_had_lost() {
+    over_seeds(4, |case| {
+        let mut story = doses::one_pair(0);
+        let (writer, spare) = (story.writer(G1), story.spare(G1));
+        [writer, spare]
+            .into_iter()
+            .for_each(|it| story.world.fit_watchdogs(gateway(it), ms(60_000)));
+        let away = story.inject(Fault::DeviceLost(gateway(spare), Device::Valves));
+        story.serve(writer, Device::Valves, Service::Silent);
+        story.wait(3_000);
+        [writer, spare]
+            .into_iter()
+            .for_each(|it| story.world.move_by_hand(gateway(it), VALVE, 80.0));
+        story.world.hand_over(copy(story.holder().unwrap()), None);
+        story.wait(150 + 100 * case);
+        story.heal(away);
+        story.wait(3_000);
+        let valve = story.outputs(G1)[VALVE];
+        assert!(story.writer(G1) == spare && (valve - 80.0).abs() < 4.0, "{case}: {valve}");
+        story.end();
+    });
+}
