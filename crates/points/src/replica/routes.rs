@@ -436,7 +436,11 @@ impl Replica {
             public_standing: opening.public_standing(cx),
             has_joined,
             has_lost_data: log.loss.is_some(),
-            is_merging: cx.line.protocol >= ADOPTION_PROTOCOL && !cx.log.unsaved().is_empty(),
+            // One that is heard and hears too few can save nothing, and control must not wait for it.
+            is_merging: cx.line.protocol >= ADOPTION_PROTOCOL
+                && !cx.log.unsaved().is_empty()
+                && (cx.log.status().leader.is_some()
+                    || !cx.peers.is_cut_off(cx.now.local, cx.roster(), cx.me)),
         };
         if mem::replace(&mut self.condition, condition) != condition {
             self.cx.others().for_each(|peer| self.send_heartbeat(peer, true));

@@ -211,3 +211,20 @@ fn a_copy_whose_disk_hangs_shows_nothing_that_it_would_lack_as_a_survivor() {
     assert_eq!((reading.value, reading.last_known), (None, Some(kept)));
     story.end();
 }
+
+#[test]
+fn control_goes_back_to_the_saved_value_beside_a_survivor_that_is_heard_and_hears_no_copy() {
+    let mut story = Story::serving(small(3));
+    let saved = story.save(B);
+    story.isolate(A);
+    story.survive(A, false);
+    let unsaved = story.write_unsaved();
+    let is_driven =
+        |story: &mut Story, value| story.world.last_accepted(gateway(G1)).unwrap().station == value;
+    story.within(1_000, |story| is_driven(story, unsaved));
+    story.reconnect();
+    story.inject(Fault::Cut(Links { from: vec![B, C], to: vec![A], only: None }));
+    story.within(15_000, |story| is_driven(story, saved));
+    assert_eq!(story.shown(B).0, saved);
+    story.end();
+}
