@@ -625,7 +625,7 @@ impl Elector {
 
     /// Answers a pre-vote, though we cannot vote yet.
     fn back_early(&mut self, from: CopyId, attempt: Stamp) {
-        let promised = self.detector.newest_fence();
+        let promised = self.detector.newest_fence().max(self.ceiling_to_name().unwrap_or_default());
         let (bound, stands_in, tenure) =
             (Gateways::default(), !self.is_caught_up, self.out.lives.ours);
         self.out.send(from, Message::PreVoteReply { attempt, promised, bound, stands_in, tenure });

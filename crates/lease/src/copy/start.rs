@@ -99,8 +99,16 @@ impl Elector {
             |it: &Recall| it.silence_left(now) < span && it.asked_for(now) < self.out.timing.lease;
         self.role.recall().is_some_and(is_near)
             && (self.is_caught_up || self.would_stand_in(now.local))
-            && self.witnesses().is_some_and(Witnesses::have_all_answered)
+            && (self.witnesses().is_some_and(Witnesses::have_all_answered)
+                || self.ceiling_to_name().is_some())
             && self.is_line_dark(now.local)
+    }
+
+    /// What an early candidate is to claim above, if some gateway cannot give its word. We may then take it as promised.
+    pub(super) fn ceiling_to_name(&self) -> Option<Epoch> {
+        let may_be_taken =
+            self.is_caught_up && self.log_has_leader && self.gateways_word(false).is_none();
+        self.ceiling.bound().filter(|&bound| may_be_taken && bound > Epoch::NONE)
     }
 
     fn witnesses(&self) -> Option<&Witnesses> {
@@ -135,7 +143,11 @@ impl Elector {
         let may_hear_enough = roster.voters.are_witnesses(roster.copies.without(starting))
             && recall.asked_for(now) < self.patience(now, recall);
         let hears_a_majority = roster.voters.is_majority(recall.sources(|_| true).with(us));
-        let is_due = self.is_caught_up && hears_a_majority && !may_hear_enough;
+        // With no leader to raise it, it would cost us the vote that a candidate can have on the gateways' word.
+        let is_a_dead_end = !self.log_has_leader
+            && self.ceiling.bound() >= Some(self.ceiling.saved())
+            && self.gateways_word(false).is_some();
+        let is_due = self.is_caught_up && hears_a_majority && !may_hear_enough && !is_a_dead_end;
         self.ceiling.bound().filter(|_| is_due).map(|ceiling| ceiling.max(recall.newest()))
     }
 

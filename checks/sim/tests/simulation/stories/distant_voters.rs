@@ -42,19 +42,17 @@ fn a_line_with_a_short_cycle_replaces_its_holder_over_a_long_round_trip() {
 
 #[test]
 fn a_claimant_that_waits_for_several_starting_copies_loses_no_round_trip_to_their_questions() {
-    baton_known::still_fails("a-starting-copy-backs-a-claimant-late", "after the silence", || {
-        let mut story = Story::steady(Setup { copies: 5, ..Setup::default() }, 0);
-        story.inject(Fault::Network(Conditions { latency: ms(50), ..QUIET }));
-        story.wait(2_000);
-        story.kill(&[G2]);
-        story.wait(2_000);
-        story.kill(&[A, B, C]);
-        story.wait(2_000);
-        story.start(&[A, B, C]);
-        story.wait(1_500);
-        let took = story.within(1_000, |story| story.holder().is_some());
-        // Their questions, the answers, a request, its votes and a command.
-        assert!(took < ms(5 * 50 + 10), "{took:?} after the silence");
-        story.end();
-    });
+    let mut story = Story::steady(Setup { copies: 5, ..Setup::default() }, 0);
+    story.inject(Fault::Network(Conditions { latency: ms(50), ..QUIET }));
+    story.wait(2_000);
+    story.kill(&[G2]);
+    story.wait(2_000);
+    story.kill(&[A, B, C]);
+    story.wait(2_000);
+    story.start(&[A, B, C]);
+    story.wait(1_500);
+    let took = story.within(1_000, |story| story.holder().is_some());
+    // Their questions, the answers, a request, its votes and a command.
+    assert!(took < ms(5 * 50 + 10), "{took:?} after the silence");
+    story.end();
 }

@@ -441,30 +441,49 @@ fn distant_line(slow: NodeId) -> Story {
 /// The silence of a copy on such a clock, in milliseconds.
 const SLOW_SILENCE: u64 = 1_667;
 
-/// A copy starts, and completes a majority. The only election must be over before it can vote.
+/// A copy starts, and completes a majority. The election must be over before it can vote, and its epoch must
+/// drive. Only the floor of a gateway that has just started may bring another.
 #[track_caller]
 fn assert_elected_during_the_silence(mut story: Story, gateways: &[NodeId]) {
     story.forget();
     story.wait(SLOW_SILENCE);
     let before = story.reports(|event| matches!(event, Event::Elected(..))).len();
     story.wait(2_000);
-    assert_eq!([before, story.reports(|event| matches!(event, Event::Elected(..))).len()], [1, 1]);
+    let (_, first) = story.commands(gateways[0]).next().expect("it is driven");
+    let until_then = story.reports(|event| matches!(event, Event::Elected(it, _) if *it <= first));
+    let all = story.reports(|event| matches!(event, Event::Elected(..)));
+    assert_eq!([before, until_then.len(), all.len()], [1, 1, 2]);
+    assert_eq!(story.epoch(), first.next_era());
     assert!(gateways.iter().all(|&gateway| story.longest_wait_at(gateway) < G4_LIMIT));
     story.end();
 }
 
 /// G3 answers B, but has obeyed nobody since it started. So B will take its ceiling as promised.
+fn beside_a_gateway_that_cannot_bear_witness() -> Story {
+    let mut story = distant_line(B);
+    story.go_without(C);
+    // B leads the log, and times that absence on its slow clock.
+    story.wait(UNTIL_OUT_OF_SYNC / 9);
+    story.kill(&[B]);
+    story.wait(1_500);
+    story.respawn(G3);
+    story.wait(3_000);
+    story.start(&[B]);
+    story
+}
+
 #[test]
 fn a_starting_copy_names_its_ceiling_early_beside_a_gateway_that_cannot_bear_witness() {
-    baton_known::still_fails("a-starting-copy-backs-a-claimant-late", "[1, 2]", || {
-        let mut story = distant_line(B);
-        story.go_without(C);
-        story.kill(&[B]);
-        story.wait(1_500);
-        story.respawn(G3);
-        story.wait(3_000);
-        story.start(&[B]);
-        assert_elected_during_the_silence(story, &[G1, G2, G3]);
+    assert_elected_during_the_silence(beside_a_gateway_that_cannot_bear_witness(), &[G1, G2]);
+}
+
+#[test]
+fn the_gateway_that_cannot_bear_witness_is_driven_in_time_too() {
+    baton_known::still_fails("a-starting-copy-backs-a-claimant-late", "< G4_LIMIT", || {
+        assert_elected_during_the_silence(
+            beside_a_gateway_that_cannot_bear_witness(),
+            &[G1, G2, G3],
+        );
     });
 }
 
