@@ -89,6 +89,9 @@ impl Revising {
             (Input::Lease(from, Message::Parcel(parcel)), _) => {
                 self.courier.as_mut()?.handle_parcel(from, parcel)
             }
+            // It has waited in the socket while its sender was dismissed, and a real transport would no longer open it.
+            (Input::Points(from, _), Machine::Replica { .. }) if !self.peers.roster().has(from) => {
+            }
             (Input::Write(call, mut batch, heard), _) => {
                 batch.values.iter_mut().for_each(|it| it.0 = self.id_of(it.0));
                 batch.conditions.iter_mut().for_each(|it| it.0 = self.id_of(it.0));

@@ -139,6 +139,11 @@ impl Judge {
     /// The gateway has the last word, but a holder must also stop by itself, on its own clock.
     pub fn command_issued(&mut self, t: Time, (boot, now): (BootId, Now), command: &Command) {
         let lease = &command.proof.certificate.body;
+        if let Some(permit) = command.computed.as_ref().and_then(|it| it.permit.as_ref()) {
+            let (id, scan) =
+                (StateId { epoch: lease.epoch, cycle: command.proof.cycle }, command.proof.scan);
+            self.control.references.iter_mut().for_each(|it| it.sent_in(permit.turn, id, scan));
+        }
         if lease.asked.age(boot, now.local).is_some_and(|age| age >= self.line.timing.lease) {
             self.accuse(
                 t,
@@ -242,7 +247,11 @@ impl Judge {
             self.control.crept[gateway.index()] = moved.min(CREEP_PER_S * most.as_secs_f32());
         }
         if !devices.is_away(VALVE) {
-            let bump = (values[VALVE] - devices.known[VALVE]).abs();
+            let from = |stood: f32| (values[VALVE] - stood).abs();
+            // To go on from the last output, and so undo a late write, is no bump.
+            let undoes = self.is_astray(gateway, VALVE);
+            let before = self.control.outputs[gateway.index()].get(VALVE).filter(|_| undoes);
+            let bump = from(devices.known[VALVE]).min(before.map_or(f32::INFINITY, |&it| from(it)));
             self.check_bump(gateway, bump, accepted, reach_back);
         } else if let Some(last) = last.filter(|_| !is_approximate && has_found_valve) {
             // A loop that knows its valve to be away has no business to move it.

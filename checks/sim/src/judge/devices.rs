@@ -15,13 +15,18 @@ use crate::setup::{MOTOR, PUMP};
 const ON_TIME: Duration = ms(200);
 
 /// The last dose that a gateway accepted, as its pump saw it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Pulse {
     asked_for: Duration,
     opened_at: Option<Time>,
     closed_at: Option<Time>,
     /// Whether a late write opened the pump. That may have been an earlier dose's, and this one's opening be yet to come.
     was_open: bool,
+    /// Whether a late write closed it, and since when another has had it open again.
+    was_interrupted: bool,
+    resumed_at: Option<Time>,
+    /// For how long it ran after such interruptions.
+    ran_again: Duration,
 }
 
 impl Judge {
@@ -54,7 +59,7 @@ impl Judge {
             Record::Action { action, .. } => {
                 let was_open = devices.outputs[PUMP] > 0.0 && self.is_astray(gateway, PUMP);
                 let (asked_for, opened_at) = (action.duration, was_open.then_some(t));
-                let pulse = Pulse { asked_for, opened_at, closed_at: None, was_open };
+                let pulse = Pulse { asked_for, opened_at, was_open, ..Pulse::default() };
                 self.pulses.insert(gateway, pulse);
                 self.unconfirmed_doses.remove(&action.id);
             }
@@ -77,11 +82,18 @@ impl Judge {
                 (pulse.opened_at, pulse.was_open) = (Some(t), mover == Mover::LateWrite);
             }
             Some(pulse @ Pulse { was_open: true, .. }) if is_open && mover == Mover::Gateway => {
-                *pulse = Pulse { opened_at: Some(t), closed_at: None, was_open: false, ..*pulse };
+                *pulse =
+                    Pulse { asked_for: pulse.asked_for, opened_at: Some(t), ..Pulse::default() };
             }
-            Some(Pulse { opened_at: Some(_), closed_at, was_open, .. }) if !is_open => {
-                *was_open &= mover != Mover::Watchdog;
-                closed_at.get_or_insert(t);
+            Some(pulse @ Pulse { opened_at: Some(_), .. }) if !is_open => {
+                pulse.was_open &= mover != Mover::Watchdog;
+                let was_running = pulse.closed_at.is_none() || pulse.resumed_at.is_some();
+                pulse.was_interrupted = was_running && mover == Mover::LateWrite;
+                pulse.ran_again += pulse.resumed_at.take().map_or(Duration::ZERO, |at| t - at);
+                pulse.closed_at.get_or_insert(t);
+            }
+            Some(pulse @ Pulse { was_interrupted: true, .. }) if mover == Mover::LateWrite => {
+                pulse.resumed_at.get_or_insert(t);
             }
             _ if is_open && mover != Mover::LateWrite => {
                 let name = self.name(gateway);
@@ -98,15 +110,20 @@ impl Judge {
     }
 
     fn was_on_time(&self, gateway: GatewayId) -> bool {
-        let Some(&Pulse { asked_for, opened_at: Some(opened), closed_at: Some(closed), .. }) =
-            self.pulses.get(&gateway)
+        let Some(&Pulse {
+            asked_for,
+            opened_at: Some(opened),
+            closed_at: Some(closed),
+            ran_again,
+            ..
+        }) = self.pulses.get(&gateway)
         else {
             return false;
         };
         let timing = &self.line.timing;
         let shortest = timing.least_on_another_clock(asked_for.saturating_sub(ON_TIME));
         let longest = timing.on_another_clock(asked_for + ON_TIME);
-        (shortest..=longest).contains(&(closed - opened))
+        (shortest..=longest).contains(&(closed - opened + ran_again))
             || !self.clocks_have_kept_the_margin(closed, closed - opened)
     }
 }

@@ -33,6 +33,8 @@ pub(super) struct Reference {
     has_forgotten: bool,
     /// When the gateways of its pair have stood down, on their own clocks.
     stood_down: Vec<Stamp>,
+    /// The last turn in which each of a pair's steps was sent. A gateway may never hear of a turn of its own.
+    turns: BTreeMap<StateId, u32>,
     /// Every step that a holder took, and the state that follows from it.
     steps: BTreeMap<StateId, (Trace, State)>,
     /// What the gateway has read lately, and when.
@@ -51,6 +53,7 @@ impl Reference {
             last_obeyed: None,
             has_forgotten: false,
             stood_down: Vec::new(),
+            turns: BTreeMap::new(),
             steps: BTreeMap::new(),
             scans: VecDeque::new(),
         }
@@ -112,6 +115,13 @@ impl Reference {
         self.stood_down.push(at);
     }
 
+    /// The step from that scan may be another section's.
+    pub fn sent_in(&mut self, turn: u32, id: StateId, scan: Stamp) {
+        if self.steps.get(&id).is_some_and(|it| it.0.step.sample.taken == scan) {
+            self.turns.insert(id, turn);
+        }
+    }
+
     /// The gateway sends a scan, perhaps not for the first time.
     pub fn scanned(&mut self, t: Time, sample: &Sample) {
         if self.scans.back().is_none_or(|(_, last)| last.taken != sample.taken) {
@@ -157,6 +167,11 @@ impl Reference {
         let Some(&own) = scans.first() else { return Duration::ZERO };
         // A pair goes on from the last step that an earlier turn was sent, as a restarted gateway does.
         scans.retain(|scan| !self.stood_down.iter().any(|&end| scan.precedes(end)));
+        let earlier = self.turns.range(StateId { cycle: 0, ..id }..id).rev();
+        let mut earlier = earlier.filter(|it| Some(it.1) < self.turns.get(&id));
+        if let Some(last) = earlier.next().map(|it| self.steps[it.0].0.step.sample.taken) {
+            scans.retain(|&scan| scan.boot() != last.boot() || last.precedes(scan));
+        }
         let in_this_turn = scans.iter().take_while(|scan| scan.boot() == own.boot());
         in_this_turn.filter_map(|&scan| own.since(scan)).max().unwrap_or_default()
     }
