@@ -102,3 +102,7 @@ Most of the restraint above applies only where nothing is lost, which would expl
 
 None was kept. To see what any budget could do, the simulator itself dropped the point plane's datagrams whenever the queue was over 100 ms: 3 storms of 900 were late, where 26 were without. With most of the leases' lesser messages dropped too, none was.
 But no node knows the queue so soon. It learns of one a round trip late, when a link with a fifth to spare already needs seconds to drain, and it must not take distance for one. A switch does know, which is why the remedy is DSCP.
+
+## Measured again
+
+With `--hazards OwnLink`, 6 of seeds 0 to 1,199 are late: 113, 186, 417, 503, 613 and 647. Output came 2.2 to 4.5 s after a majority could give it. No further fix was tried.

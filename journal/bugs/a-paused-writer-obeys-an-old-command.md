@@ -15,3 +15,15 @@
 So no gateway can prevent it, and only the device could refuse that write.
 
 **Tests.** `pairs/paused_writers.rs`. With a clock that runs, the command is refused. With one that stands, the test is expected to fail.
+
+## The two histories
+
+A writer has sent a scan, and the command for it is in its socket. Nothing else reaches it for the next 10 ms of its own clock.
+
+1. Nothing has failed. It reads the command at once, and must write it, or no healthy line would have output.
+2. Its machine and its clocks stand still for 3 s, just before the instruction that sends that write. To the holder it is dead, so G4 makes the partner write within 2 s. Then it goes on.
+
+Up to that instruction, its memory, its clocks and all that it has read are the same in both. That holds for any check that is added, of the holder or of the device's heartbeat, since the pause can come after the last one.
+So it writes in both or in neither. The holder could prevent the second only by never replacing a writer that has not stood down, and a pair would then not outlive a gateway's death.
+
+Seed 31011736 is the mirror image: a claimant whose clock runs ten times too fast cannot tell that the old writer's permit still stands. So behind a pair, G9 needs the clocks of G12, unless [the device refuses a replaced writer](../../docs/modbus.md#behind-a-pair).

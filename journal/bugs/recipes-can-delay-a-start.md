@@ -9,3 +9,5 @@ No write is answered as saved until 2.17 s. We infer that the log's own recovery
 
 Taking the change back would have made the story pass and left the bug, so it was kept. All 800 seeds still run against the same limit, and 349 is expected to fail.
 That test rests on its draws, so a change of traffic may move it. It needs a story with the losses placed by hand.
+
+**Tried.** Two ways to [send fewer recipes twice](a-recipe-can-travel-twice.md), in case those crowd out the recovery. With a writer that turns to no further copy, seed 349 still takes 2.013 s. With a holder that fetches later, it takes 2.103.

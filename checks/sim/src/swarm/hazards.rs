@@ -95,7 +95,7 @@ pub enum Hazard {
     Forces,
     /// As [`Self::Revisions`], with random edits of units, spans, tuning, interlocks and programs, and blocks that go and return.
     Edits,
-    /// The seed draws any of [`Self::MIXED`], each in one seed of three.
+    /// The seed draws any of [`Self::MIXED`], most of them in one seed of three.
     Mixed,
 }
 
@@ -120,6 +120,7 @@ impl Hazard {
         Self::Revisions,
         Self::Members,
         Self::Forces,
+        Self::Edits,
     ];
 
     /// Every other hazard. Recorded seeds depend on their order.
@@ -155,6 +156,8 @@ impl Hazard {
             // These are slow to simulate.
             Self::LargeBatches | Self::RealState => 40,
             Self::DeadCopies => 10,
+            // It takes the place of plain revisions.
+            Self::Edits => 6,
             _ => 3,
         }
     }

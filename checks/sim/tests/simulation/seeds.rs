@@ -89,12 +89,10 @@ fn no_valve_bumps_in_the_storm_in_which_one_did() {
 
 #[test]
 fn output_is_in_time_in_the_storms_that_a_long_search_found() {
-    baton_known::still_fails("rare-storms-are-late", "accepted no computed command", || {
-        run_all(
-            [11_010_405, 11_015_154, 11_017_013, 11_023_982, 11_025_407].into_iter(),
-            Hazard::BASIC,
-        );
-    });
+    run_all(
+        [11_010_405, 11_015_154, 11_017_013, 11_023_982, 11_025_407].into_iter(),
+        Hazard::BASIC,
+    );
 }
 
 #[test]
@@ -161,6 +159,35 @@ fn storms_that_mix_every_hazard_break_no_promise() {
 #[test]
 fn the_mixed_storms_that_once_failed_pass() {
     run_all([20_000_725, 20_003_244, 20_005_285].into_iter(), &Hazard::usual());
+}
+
+/// Each of these broke a promise, or misled the judge.
+#[test]
+fn the_storms_that_a_search_with_edits_found_pass() {
+    let found =
+        [1_930, 2_377, 6_548, 10_263, 10_814, 12_375, 16_140, 17_849, 20_206, 21_362, 23_092];
+    run_all(found.into_iter().map(|it| 31_000_000 + it).chain([1_662]), &Hazard::usual());
+}
+
+#[test]
+fn a_holder_whose_threads_are_slow_to_pass_on_a_revision_is_replaced_in_time() {
+    baton_known::still_fails("rare-storms-are-late", "no computed command", || {
+        run_all([31_004_980].into_iter(), &Hazard::usual());
+    });
+}
+
+#[test]
+fn a_pair_starts_approximately_only_where_the_promises_allow_it() {
+    baton_known::still_fails("a-pair-forgets-needlessly", "comes from None, and forgets", || {
+        run_all([31_017_683, 31_031_860, 31_035_157, 31_045_580].into_iter(), &Hazard::usual());
+    });
+}
+
+#[test]
+fn no_takeover_in_a_storm_brings_back_a_force_a_revision_or_a_limit() {
+    baton_known::still_fails("a-takeover-in-a-storm-uses-old-values", "seed 310", || {
+        run_all([31_028_045, 31_043_294, 31_048_883].into_iter(), &Hazard::usual());
+    });
 }
 
 #[test]
