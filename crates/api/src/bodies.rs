@@ -273,10 +273,10 @@ pub struct CatalogPoint {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, String>)]
     pub states: BTreeMap<i32, String>,
-    /// Whether it is a written point that a program goes by, and may start anything for.
+    /// Whether it is a written point that a program or phase goes by or assigns to, so that a change of it may start anything.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub steers_program: bool,
-    /// An actuator that follows this written point or is switched by it, however indirectly.
+    /// An actuator that follows this written point, or is switched, limited or controlled by it, however indirectly.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moves: Option<String>,
     /// What it is for, if it is a written point: a `setting`, a `mode` that can move machinery, a `trip`, or a `record` that no backup keeps.

@@ -1,7 +1,7 @@
 //! A line's written points in a file, by name. Unlike a copy of a disk, it can be put back at any
 //! time: its values come in as new writes, and it says nothing about epochs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -34,6 +34,9 @@ pub struct Backup {
     /// The unit of each value that has one, or its name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub meanings: BTreeMap<String, String>,
+    /// The units that surely had no batch. In any other, a value that phases assign to may be a batch's.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub idle_units: BTreeSet<String>,
 }
 
 impl Backup {
@@ -41,6 +44,7 @@ impl Backup {
         line: &LineClient,
         catalog: &Catalog,
         mut points: BTreeMap<String, f64>,
+        mut idle_units: BTreeSet<String>,
     ) -> Result<Self> {
         let taken = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
         // A trip is named after its interlock's text, and no restore writes one of those.
@@ -60,7 +64,15 @@ impl Backup {
         let meanings = meanings
             .filter(|it| protocol >= FIRST_PROTOCOL_WITH_MEANINGS && !it.1.is_empty())
             .collect();
-        Ok(Self { line: line.name().into(), taken, last_known: false, points, meanings })
+        idle_units.retain(|_| protocol >= FIRST_PROTOCOL_WITH_MEANINGS);
+        Ok(Self {
+            line: line.name().into(),
+            taken,
+            last_known: false,
+            points,
+            meanings,
+            idle_units,
+        })
     }
 
     /// Refuses a value that would now stand for something else.

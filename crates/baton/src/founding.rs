@@ -10,6 +10,7 @@ use baton_admin::init::LineFile;
 use baton_model::{Command, Line, PointId, PointKind, Stop};
 
 use crate::backup::Backup;
+use crate::print;
 
 /// Gives each line its backup. One that was forgotten would leave its line to drive on the file's first values.
 pub fn take_backups(paths: &[PathBuf], lines: &mut [LineFile]) -> Result<()> {
@@ -33,7 +34,9 @@ pub fn take_backups(paths: &[PathBuf], lines: &mut [LineFile]) -> Result<()> {
         let backup = backups.get(name).with_context(|| {
             format!("{name} has no backup: add it, or if the line has never run, one whose `points` is empty")
         })?;
-        *saved = with_latches(line, values_of(line, backup)?);
+        let mut values = values_of(line, backup)?;
+        end_batches(line, backup, &mut values);
+        *saved = with_latches(line, values);
     }
     Ok(())
 }
@@ -58,6 +61,23 @@ fn point_for(line: &Line, backup: &Backup, name: &str, value: f64) -> Result<Poi
     backup.check_meaning(name, named.unwrap_or(line.catalog.unit(point)))?;
     let is_written = line.catalog.kind(point) == PointKind::Written;
     is_written.then_some(point).ok_or_else(|| "it is not a setting".into())
+}
+
+/// The new line has no batch, so nothing there would end what one had set going.
+fn end_batches(line: &Line, backup: &Backup, values: &mut BTreeMap<PointId, f64>) {
+    for unit in line.batch_units.iter().filter(|it| !backup.idle_units.contains(&it.name)) {
+        for (point, rest) in
+            unit.assigned_points().into_iter().filter_map(|it| baton_control::halt_of(line, it))
+        {
+            if let Some(value) = values.get_mut(&point).filter(|it| **it != rest) {
+                *value = rest;
+                let (tag, unit) = (line.catalog.name(point), &unit.name);
+                print::warning(format!(
+                    "{tag} starts at {rest}, since {unit} may have had a batch at the backup"
+                ));
+            }
+        }
+    }
 }
 
 /// Adds what control would have saved of its own, on the cautious side, so that nothing starts unasked.

@@ -40,6 +40,7 @@ pub use alarm::AlarmState;
 pub use carry::{Carry, Reset};
 pub use journal::Journal;
 pub use motor::{MotorState, Trip};
+pub use owners::halt_of;
 pub use pid::{Pid, Stuck, Tuning};
 pub use pid_loop::Stance;
 pub use section::{Readout, Section, Shown};

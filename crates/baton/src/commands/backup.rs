@@ -1,11 +1,14 @@
 //! `baton backup`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, bail, ensure};
-use baton_admin::client::State;
+use baton_admin::client::{CopyClient, State};
+use baton_api::Batch;
 
+use super::batch::text::unsaved_state;
 use crate::backup::{self, Backup};
 use crate::block_on;
 use crate::print::{self, Format};
@@ -63,6 +66,7 @@ fn take(target: &Target) -> Result<Backup> {
         let copy = line.current_copy().await?;
         let catalog = copy.catalog().await?;
         let names = backup::names_in(&catalog);
+        let idle_before = idle_units(copy).await?;
         let (state, points) = backup::read(copy, &names).await?;
         ensure!(
             state == State::Serving,
@@ -74,6 +78,14 @@ fn take(target: &Target) -> Result<Backup> {
         if let Some(name) = names.iter().find(|&&name| !points.contains_key(name)) {
             bail!("copy {} does not know the saved value of {name}: try again", copy.id());
         }
-        Backup::now(&line, &catalog, points).await
+        let idle = &idle_units(copy).await? & &idle_before;
+        Backup::now(&line, &catalog, points, idle.into_iter().map(|it| it.0).collect()).await
     })
+}
+
+/// The units that have no batch, each with the number of its last.
+async fn idle_units(copy: &CopyClient) -> Result<BTreeSet<(String, Option<u32>)>> {
+    let mut units = copy.batch_units(1).await?;
+    units.retain(|it| it.batches.iter().all(Batch::has_ended) && unsaved_state(it).is_none());
+    Ok(units.into_iter().map(|it| (it.unit, it.batches.first().map(|it| it.number))).collect())
 }

@@ -41,7 +41,7 @@ pub fn run(Args { file, target, format }: Args) -> Result<ExitCode> {
         };
         let points =
             readings.into_iter().filter_map(|(name, it)| Some((name, it.latest()?))).collect();
-        Ok(Backup { last_known: true, ..Backup::now(&line, &catalog, points).await? })
+        Ok(Backup { last_known: true, ..Backup::now(&line, &catalog, points, [].into()).await? })
     })?;
     export.write(&file, format)?;
     print::warning("this is no backup: no majority has confirmed it, so it may lack saved writes");

@@ -105,7 +105,9 @@ fn restore(args: &Args) -> Result<(serde_json::Value, String)> {
             |point| Change { point, from: present.get(point).copied(), to: backup.points[point] };
         let (same, differing): (Vec<_>, Vec<_>) =
             names.into_iter().map(change).partition(|it| it.from == Some(it.to));
-        warn_of_outputs_that_stay(copy, &backup, &only(Usage::Mode, &catalog, &same)).await?;
+        if args.with_modes {
+            warn_of_outputs_that_stay(copy, &backup, &only(Usage::Mode, &catalog, &same)).await?;
+        }
         let running = motors_not_stopped(copy, &only(Usage::Trip, &catalog, &differing)).await?;
         let effects = effects(&catalog);
         let (changes, left_out): (Vec<_>, Vec<_>) = differing.into_iter().partition(|change| {
@@ -162,7 +164,6 @@ fn choose<'a>(args: &Args, backup: &'a Backup, catalog: &Catalog) -> Result<Vec<
     let mut names = Vec::new();
     for (name, value) in &backup.points {
         match usage_if_fit(backup, known.get(name).copied(), *value) {
-            Ok(Usage::Mode) if !args.with_modes => {}
             // Any other cause of a trip would be a lie. It left its motor's command at stop.
             Ok(Usage::Trip) if Trip::of(*value) != Some(Trip::LockedOut) => {}
             Ok(_) => names.push(name.as_str()),
@@ -226,7 +227,10 @@ fn effects(catalog: &Catalog) -> BTreeMap<&str, String> {
     let moving = catalog.points.iter().filter_map(|it| Some((&it.name, it.moves.as_ref()?)));
     let moves =
         moving.chain(followed).map(|(point, name)| (&**point, format!("would move {name}")));
-    inputs.map(|it| (&*it.name, "a program reads".into())).chain(moves).collect()
+    let modes = catalog.points.iter().filter(|it| backup::usage(it) == Some(Usage::Mode));
+    (inputs.map(|it| (&*it.name, "a program reads or sets".into())).chain(moves))
+        .chain(modes.map(|it| (&*it.name, "can move machinery".into())))
+        .collect()
 }
 
 /// Warns if so.

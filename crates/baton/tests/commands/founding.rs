@@ -51,6 +51,15 @@ fn three_copies() -> Plant {
     Plant::run(site)
 }
 
+fn run_the_larger(site: &Site) -> Plant {
+    let larger = Site::new();
+    fs::rename(site.path("larger"), larger.path("plant")).unwrap();
+    let manifest = fs::read_to_string(larger.path("plant/processes.json")).unwrap();
+    let [old, new] = [site.path("larger"), larger.path("plant")].map(|it| it.display().to_string());
+    fs::write(larger.path("plant/processes.json"), manifest.replace(&old, &new)).unwrap();
+    Plant::run(larger)
+}
+
 fn wait_for(site: &Site, point: &str, value: f64) {
     eventually(|| (site.value(point) == value).then_some(()).ok_or(format!("{point} = {value}")));
 }
@@ -64,12 +73,7 @@ fn a_line_that_grows_by_the_runbook_moves_nothing_and_keeps_its_lock_outs() {
         site.ok(command);
     }
     supervisor.stop_all(std::time::Duration::ZERO);
-    let larger = Site::new();
-    fs::rename(site.path("larger"), larger.path("plant")).unwrap();
-    let manifest = fs::read_to_string(larger.path("plant/processes.json")).unwrap();
-    let [old, new] = [site.path("larger"), larger.path("plant")].map(|it| it.display().to_string());
-    fs::write(larger.path("plant/processes.json"), manifest.replace(&old, &new)).unwrap();
-    let plant = Plant::run(larger);
+    let plant = run_the_larger(site);
 
     plant.site.ok("set T-FEED.CMD=1");
     wait_for(&plant.site, "T-FEED.CMD", 0.0);
@@ -124,8 +128,36 @@ fn a_restore_brings_lock_outs_back_and_stops_a_motor_only_when_asked() {
     wait_for(site, "T-PUMP.STATE", 1.0);
     let trips = || ["T-FEED.TRIP", "T-PUMP.TRIP", "T-SUMP.TRIP"].map(|point| site.value(point));
 
-    assert_eq!(site.json("restore backup.json")["left_out"][0]["point"], "T-PUMP.TRIP");
+    let left_out = &site.json("restore backup.json")["left_out"];
+    assert_eq!([0, 1].map(|at| &left_out[at]["point"]), ["T-PUMP.CMD", "T-PUMP.TRIP"]);
     assert_eq!(trips(), [1.0, 0.0, 1.0]);
     site.ok("restore backup.json --with-modes");
     assert_eq!(trips(), [1.0, 1.0, 1.0]);
+}
+
+#[test]
+fn a_line_from_a_backup_does_not_go_on_with_what_a_batch_had_set_going() {
+    let site = Site::new();
+    write_file(&site, "line.toml", "abc");
+    let recipes = "\nphases = [{ name = 'HOT', file = 'hot.st' }]\nrecipes = [{ name = 'MIX', steps = [{ name = 'HOT' }] }]";
+    let file = fs::read_to_string(site.path("line.toml")).unwrap() + recipes;
+    fs::write(site.path("line.toml"), file).unwrap();
+    let phase = r#"PROGRAM Hot VAR_EXTERNAL HAND : REAL; Aim AT "TIC.SP" : REAL; Fan AT "FAN.CMD" : INT; END_VAR
+        IF State = Running THEN HAND := 60.0; Aim := 90.0; Fan := 1; Done := HAND > 99.0; END_IF; END_PROGRAM"#;
+    fs::write(site.path("hot.st"), phase).unwrap();
+    site.ok("init plant --from line.toml");
+    let Plant { supervisor, site } = &mut Plant::run(site);
+    site.ok("set T-HAND=30");
+    site.ok("backup idle.json");
+    site.ok("batch start MIX");
+    wait_for(site, "T-HAND", 60.0);
+    site.ok("backup busy.json");
+    supervisor.stop_all(std::time::Duration::ZERO);
+
+    for (backup, wanted) in [("idle", [30.0, 1.0, 1.0]), ("busy", [0.0; 3])] {
+        site.ok(&format!("init larger --from line.toml --backup {backup}.json"));
+        let Plant { site, .. } = &run_the_larger(site);
+        let values = ["T-HAND", "T-TIC.MODE", "T-FAN.CMD"].map(|it| site.value(it));
+        assert_eq!(values, wanted, "{backup}");
+    }
 }

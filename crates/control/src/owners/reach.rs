@@ -190,6 +190,16 @@ pub fn driven(line: &Line) -> BTreeSet<ActuatorId> {
     all
 }
 
+/// The write that halts whatever an assignment to this point may have set going.
+pub fn halt_of(line: &Line, point: PointId) -> Option<(PointId, f64)> {
+    match Output::of(line, Binding::Point(point))? {
+        Output::Valve(_) => None,
+        Output::Motor(at) => Some((line.motors[at].command, baton_model::Command::Stop.value())),
+        Output::Loop(at) => Some((line.loops[at].points.mode, baton_model::Mode::Manual.value())),
+        Output::Followed(point) => Some((point, value_at_rest(line, point))),
+    }
+}
+
 /// The value of a written point at which its follower is safe. A calculation cannot be undone, so behind one it is the initial value.
 pub(super) fn value_at_rest(line: &Line, point: PointId) -> f64 {
     let (min, max) = line.catalog.span(point);

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{ActuatorId, BlockId, Line, PointId, PointKind, Usage};
+use crate::{ActuatorId, BlockId, Line, PointId, PointKind, Remote, Usage};
 
 impl Line {
-    /// Each written point that an actuator follows or is switched by, with one such actuator. A loop's setpoint is none.
+    /// Each written point that an actuator follows, or is switched, limited or controlled by, with one such actuator. A loop's setpoint is none.
     pub fn points_that_move(&self) -> BTreeMap<PointId, ActuatorId> {
         let mut read = Vec::new();
         for block in self.every_block() {
@@ -16,14 +16,22 @@ impl Line {
             };
             read.extend(block.readings.iter().map(|it| (it.point, actuator)));
         }
+        let (mut inputs, mut setpoints) = (Vec::new(), BTreeSet::new());
         for block in &self.loops {
+            let remote = if let Some(Remote::Point(it)) = block.remote { Some(it) } else { None };
+            let others = block.inputs().filter(|&it| Some(it) != remote);
+            inputs.extend(others.map(|it| (it, block.actuator)));
+            setpoints.insert(block.points.setpoint);
             let conditions = block.tracking.iter().flat_map(|it| &it.when);
             read.extend(conditions.flat_map(|it| it.points()).map(|&it| (it, block.actuator)));
         }
-        self.written_sources(read)
+        let mut moving = self.written_sources(inputs);
+        moving.retain(|it, _| !setpoints.contains(it));
+        moving.extend(self.written_sources(read));
+        moving
     }
 
-    /// The settings that programs and phases go by, other than the parameters with which batches start.
+    /// The settings that programs and phases go by or assign to, other than the parameters with which batches start.
     pub fn points_that_steer_programs(&self) -> BTreeSet<PointId> {
         let parameters = BTreeSet::from_iter(self.recipe_parameters());
         let mut read = Vec::new();
@@ -35,7 +43,9 @@ impl Line {
                 _ => {}
             }
         }
-        let sources = self.written_sources(read).into_keys();
+        let sources = (self.written_sources(read).into_keys())
+            .chain(self.programs.iter().flat_map(|it| it.assigned_points()))
+            .chain(self.batch_units.iter().flat_map(|it| it.assigned_points()));
         sources.filter(|&it| self.catalog.usage(it) == Usage::Setting).collect()
     }
 

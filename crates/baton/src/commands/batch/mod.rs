@@ -1,6 +1,6 @@
 //! `baton batch`.
 
-mod text;
+pub mod text;
 
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
