@@ -126,18 +126,13 @@ impl Running {
             && (!self.revision.lists_its_nodes() || is_finished())
     }
 
-    /// The files that it ran before its last revision.
-    pub fn previous(&self) -> Result<LineFile> {
+    /// The revision whose files it ran before its last change.
+    pub fn previous(&self) -> Result<&Revision> {
         let newest = self.newest.as_ref().filter(|it| it.revision == self.revision);
         let newest =
             newest.context("the line runs its file, so there is no revision to take back")?;
         // To take back a claim is to give it up.
-        let before = if newest.claims.is_empty() { &newest.replaces } else { &newest.revision };
-        Ok(LineFile {
-            text: before.text().into(),
-            line: before.line_as_written()?,
-            saved: Vec::new(),
-        })
+        Ok(if newest.claims.is_empty() { &newest.replaces } else { &newest.revision })
     }
 
     /// Reads the points that control uses, and works out what `file` would do.

@@ -4,20 +4,22 @@ mod nodes;
 mod rollout;
 mod stopped;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::OnceLock;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use baton_admin::apply::{self, Proposal, Running};
 use baton_admin::client::LineClient;
 use baton_admin::init::{LineFile, check_apart};
 use baton_admin::manifest::Manifest;
+use baton_admin::plan::Move;
 use serde_json::json;
 
 use self::rollout::Rollout;
+use super::rollback::{self, Rollback};
 use crate::print::{self, BOLD, Format, styled};
 use crate::side_by_side::{self, block_on};
 use crate::target::{find_line, manifest_in};
@@ -54,6 +56,8 @@ pub struct Manner {
     /// Every gateway or device that this change concerns, and that is out of reach, has been switched off
     #[arg(long)]
     isolated: bool,
+    #[arg(skip)]
+    pub rollback: OnceLock<Rollback>,
     #[command(flatten)]
     author: Author,
     #[command(flatten)]
@@ -141,8 +145,9 @@ pub async fn change(
         };
         anyhow::Ok(Job { line, file, running, work, outcome: OnceLock::new() })
     };
-    let jobs = side_by_side::each(names, LINES_AT_ONCE, job);
-    let jobs = jobs.into_iter().collect::<Result<Vec<_>>>()?;
+    let plan_all =
+        || side_by_side::each(names, LINES_AT_ONCE, job).into_iter().collect::<Result<Vec<_>>>();
+    let jobs = plan_all()?;
     if !manner.format.json {
         print::line(plans(&jobs))?;
     }
@@ -158,6 +163,11 @@ pub async fn change(
         }
         print::confirm(manner.yes || is_done, "Apply this?", "nothing was changed")?;
         let _locks = locks.map_or_else(lock, Ok)?;
+        if !manner.yes && !is_done {
+            let fresh = plan_all()?;
+            jobs.iter().zip(&fresh).try_for_each(|(agreed, now)| agreed.check_covers(now))?;
+        }
+        names.iter().try_for_each(|it| rollback::note(dir, it, manner.rollback.get()))?;
         Rollout {
             dir,
             manifest,
@@ -211,6 +221,22 @@ impl Job {
             (Some(outcome), _) => outcome.number,
             (None, Work::Apply(proposal)) => proposal.number(),
             (None, Work::Finish(_)) => self.running,
+        }
+    }
+
+    /// The process goes on while a plan waits for its answer.
+    fn check_covers(&self, fresh: &Self) -> Result<()> {
+        let (Work::Apply(agreed), Work::Apply(now)) = (&self.work, &fresh.work) else {
+            return Ok(());
+        };
+        let way = |it: &Move| (it.actuator.clone(), it.from.map(|from| it.to > from));
+        let agreed = BTreeSet::from_iter(agreed.plan.moves.iter().map(way));
+        match now.plan.moves.iter().find(|it| !agreed.contains(&way(it))) {
+            Some(Move { actuator, to, .. }) => bail!(
+                "{} has changed since its plan was shown, and this would now move {actuator} to {to:.0}%; nothing was changed: run it again",
+                self.line.name()
+            ),
+            None => Ok(()),
         }
     }
 

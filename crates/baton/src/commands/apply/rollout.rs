@@ -118,6 +118,7 @@ impl Rollout<'_> {
     }
 
     pub(super) fn finish(&self, job: &Job, number: u64) -> Result<()> {
+        crate::commands::rollback::note(self.dir, job.line.name(), None)?;
         _ = job.outcome.set(Outcome { number, is_finished: true });
         if !self.format.json {
             print::line(format!("{} runs revision {number}.", job.line.name()))?;

@@ -3,6 +3,7 @@
 mod following;
 mod forecasts;
 mod meanings;
+mod questions;
 mod usages;
 
 use std::fs;
