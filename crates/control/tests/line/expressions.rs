@@ -218,3 +218,19 @@ fn an_expression_that_would_not_mean_what_it_seems_to_is_refused() {
         with(value).unwrap();
     }
 }
+
+#[test]
+fn an_old_limit_trips_nothing_at_an_approximate_start() {
+    let mut rig = running();
+    let readings = [("U-PT", 0.5), ("FAR-LT", 90.0)];
+    readings.into_iter().for_each(|(sensor, reading)| rig.force(sensor, reading));
+    for limit in [1.0, 8.0] {
+        rig.set("U-LIMIT", limit);
+        rig.run(0.5);
+    }
+    rig.force("U-PT", 4.0);
+    rig.restart_gateways();
+    rig.last[0] = rig.sections[0].blank().into();
+    rig.run(0.5);
+    assert_eq!((rig.get("U-M.TRIP"), rig.output("U-M")), (0.0, 100.0));
+}

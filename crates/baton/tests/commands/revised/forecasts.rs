@@ -85,6 +85,22 @@ fn a_plan_foresees_the_moves_that_come_of_a_bypass_a_returning_value_new_wiring_
     }
 }
 
+#[test]
+fn a_new_interlock_trips_nothing_for_an_old_write_even_after_a_blackout() {
+    let skid = Skid::start();
+    for write in ["set T-P2.TRIP=0 T-P2.CMD=1", "set T-LEVEL=97", "set T-LEVEL=60"] {
+        skid.site().ok(write);
+        skid.wait_for("T-P2", 100.0);
+    }
+    skid.edit(r#"actuator = "P2""#, r#"actuator = "P2", interlocks = ["LEVEL > 90"]"#);
+    skid.assert_as_forecast(APPLY);
+    skid.plant.supervisor.stop_all(Duration::ZERO);
+    skid.plant.supervisor.start_all().unwrap();
+    skid.site().wait_for_health("healthy");
+    skid.wait_for_cycles(8);
+    assert_eq!(skid.terminals()["T-P2"], 100.0);
+}
+
 /// `BATON_SEED` chooses other edits.
 #[test]
 fn random_edits_of_a_line_at_work_move_just_what_their_plans_say() {

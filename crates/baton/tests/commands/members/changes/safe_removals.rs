@@ -188,14 +188,50 @@ fn a_paired_line_is_removed_only_once_its_watchdog_has_tripped() {
     assert_eq!(works.valve(0), 0);
 }
 
-#[test]
-fn before_an_upgrade_is_finished_a_removal_also_counts_on_the_gateways_word() {
-    let mut works = Works::made(&[north().with(0, "g1").with(1, "g2")]);
+fn half_upgraded(north: Layout) -> Works {
+    let mut works = Works::made(&[north]);
     let keys = works.site.path("plant/lines/north/public-keys.toml");
     let text = fs::read_to_string(&keys).unwrap();
     fs::write(keys, text.replace("protocol = ", "# ")).unwrap();
     works.restart();
     assert!(works.site.ok("upgrade status").contains("14"));
+    works
+}
+
+#[test]
+fn before_an_upgrade_is_finished_dead_meters_block_no_removal_of_a_sound_rack() {
+    let mut works = half_upgraded(north().with(0, "g1"));
+    let meter = |host| {
+        format!(
+            "[[unit]]\nname = 'M{host}'\ngateways = ['g1']\nsensors = [{{ name = 'FT', span = [0, 9] }}]
+            [[modbus]]\nname = 'meter{host}'\ngateway = 'g1'\naddress = '{}'
+            inputs = [{{ tag = 'M{host}-FT', table = 'input', address = 0, raw = [0, 9] }}]\n",
+            works.site.address(host)
+        )
+    };
+    let metered = Layout { more: String::from_iter((240..244).map(meter)).leak(), ..north() };
+    works.apply("plant", &metered.with(0, "g1")).unwrap();
+    works.wait_until_open(0);
+    works.site.wait_for_health("degraded");
+    works.apply("plant", &metered).unwrap();
+    assert_eq!(works.valve(0), 0);
+}
+
+#[test]
+fn a_drain_beside_a_half_removed_line_says_to_finish_the_removal() {
+    let hasty = Layout { more: "[timing]\nhold_ms = 3000", ..south() };
+    let works = Works::made(&[north(), hasty.with(0, "g1")]);
+    let (site, _up) = (&works.site, works.site.spawn("up"));
+    works.wait_until_open(0);
+    works.racks[0].reply(|_| Reply::Ignore);
+    site.fails("line remove south --yes", "g1 of south");
+    assert_eq!(site.manifest().copies("south").count(), 0);
+    site.fails(&format!("drain {}", site.address(hasty.gateways[0].1)), "baton line remove");
+}
+
+#[test]
+fn before_an_upgrade_is_finished_a_removal_also_counts_on_the_gateways_word() {
+    let mut works = half_upgraded(north().with(0, "g1").with(1, "g2"));
     works.wait_until_open(0);
     works.apply("plant", &north().with(0, "g1")).unwrap();
     assert_eq!(works.valve(1), 0);
