@@ -218,3 +218,31 @@ fn it_names_a_changed_phase_and_a_batch_that_would_be_held() {
         assert_eq!(says, [is_held, !is_held], "{plan}");
     }
 }
+
+#[test]
+fn a_choice_that_left_unrecorded_is_checked_by_the_replaced_file_or_else_does_not_come_back() {
+    const LINE: &str = "name = 'l'
+        copy = [{ name = 'a', address = '10.0.0.1' }, { name = 'b', address = '10.0.0.2' }, { name = 'c', address = '10.0.0.3' }]
+        gateway = [{ name = 'g', address = '10.0.0.4', simulate = true }]
+        [[unit]]\nname = 'U'\ngateways = ['g']\nprograms = [{ name = 'MIX', file = 'mix.st' }]";
+    let file = |name, members| {
+        let program = format!(
+            "TYPE Stuff : (Nothing, {members}); END_TYPE PROGRAM Mix VAR_INPUT Feed : Stuff; END_VAR
+            VAR_OUTPUT Sour : BOOL; END_VAR Sour := Feed = Acid; END_PROGRAM"
+        );
+        let text = LINE.replace("MIX", name);
+        let line = Line::parse_with("", &text, &[("mix.st".into(), program)].into()).unwrap();
+        LineFile { text, line, saved: Vec::new() }
+    };
+    let (away, back) = (file("AWAY", "Acid"), file("MIX", "Water, Acid, Base"));
+    let plan = |replaced: Option<Line>| {
+        let dormant = [("U-MIX.Feed".into(), 2.0)].into();
+        let mut present = Present { dormant, ..Present::default() };
+        present.meanings.note_absent(present.dormant.keys(), || replaced);
+        Plan::of_revision(&Revision::first(&away.text, &away.line), &back, &present, &ALL)
+    };
+    let refusal = plan(Some(file("MIX", "Acid, Base").line)).unwrap_err();
+    assert!(refusal.to_string().contains("U-MIX.Feed can hold Base"), "{refusal}");
+    assert_eq!(plan(Some(back.line.clone())).unwrap().1.settled().count(), 0);
+    assert_eq!(Vec::from_iter(plan(None).unwrap().1.settled()), [("U-MIX.Feed", 0.0)]);
+}

@@ -39,6 +39,7 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
         // A task of its own, so that its many wake-ups do not poll all the rest.
         let turning = tokio::spawn(service.clone().keep_turning());
         tokio::spawn(service.clone().keep_records());
+        tokio::spawn(service.clone().finish_changes_of_voters());
         tokio::select! {
             result = turning => result?,
             result = service.keep_beat() => Ok(result?),

@@ -5,10 +5,13 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Result, bail};
 use baton_api::{Leftovers, Revisions};
+use baton_files::layout::PlantDir;
 use baton_model::modbus::Claim;
 use baton_model::{GatewayId, Line};
 use futures_util::future::join_all;
@@ -134,6 +137,15 @@ impl GivenUp {
         self.await_word(client, are_isolated || self.is_vouched_for && stay_free).await
     }
 
+    /// Those of which no command in the plant's directory has had the gateways' word.
+    pub fn unconfirmed_in(&self, dir: &Path) -> Vec<Claim> {
+        let noted = fs::read_to_string(note_in(dir, &self.line.name)).ok();
+        let is_confirmed =
+            !self.is_vouched_for && noted.and_then(|it| it.parse().ok()) > Some(self.last);
+        let due = self.due().filter(|_| !is_confirmed);
+        due.flat_map(|it| self.sections[self.line.name_of(it)].clone()).collect()
+    }
+
     /// Whether a later command would ask a person again.
     pub async fn lacks_a_word(&self, client: &LineClient) -> bool {
         let words = Words::of(client).await;
@@ -172,6 +184,16 @@ impl GivenUp {
         }
         Ok(unsettled)
     }
+}
+
+/// Notes that a command has seen this revision take full effect, for a time when its line has no majority to say so.
+/// Without the note, a later command is only more careful.
+pub(super) fn note_finished(dir: &Path, line: &str, revision: u64) {
+    _ = crate::files::write_public(&note_in(dir, line), revision.to_string().as_bytes());
+}
+
+fn note_in(dir: &Path, line: &str) -> PathBuf {
+    PlantDir::new(dir).line(line).path().join("revision.finished")
 }
 
 /// What only a person can settle, so that a command need not try again.

@@ -24,7 +24,7 @@ use baton_model::modbus::Claim;
 use baton_model::{Applied, Deed, Identity, Line, PointKind, Revision, Settlement, Signed, Step};
 pub use baton_wire::ArbiterKey;
 
-use self::letting_go::{GivenUp, Words};
+use self::letting_go::{GivenUp, Words, note_finished};
 pub use self::nodes::NodeChange;
 pub use self::other_lines::Taker;
 pub(crate) use self::progress::silent;
@@ -72,6 +72,8 @@ pub struct Proposal {
     /// The gateways that must hear that they are to stop, to restart or to let go.
     concerned: std::collections::BTreeSet<String>,
     given_up_before: Option<GivenUp>,
+    /// The plant's directory, if the line runs.
+    dir: Option<PathBuf>,
 }
 
 impl Running {
@@ -162,17 +164,25 @@ impl Running {
         let dirs = dirs_of(dir, manifest, &file.line.name);
         let has_neighbours = manifest.lines().len() > 1;
         let propose = move || self.proposal(&file, author, dirs, &words, has_neighbours);
-        tokio::task::spawn_blocking(propose).await?
+        Ok(Proposal { dir: Some(dir.into()), ..tokio::task::spawn_blocking(propose).await?? })
+    }
+
+    /// Call it before the next deed is made.
+    fn note_absent_points(&mut self) {
+        let Present { meanings, dormant, .. } = &mut self.present;
+        meanings.note_absent(dormant.keys(), || self.newest.as_ref()?.replaces.line().ok());
+        self.newest.iter_mut().for_each(|it| it.meanings.clone_from(meanings));
     }
 
     fn proposal(
-        self,
+        mut self,
         file: &LineFile,
         author: String,
         dirs: Vec<LineDir>,
         words: &Words,
         has_neighbours: bool,
     ) -> Result<Proposal> {
+        self.note_absent_points();
         let serving = Vec::from_iter(self.serving.iter().map(String::as_str));
         let (mut next, mut plan) =
             Plan::of_revision(&self.revision, file, &self.present, &serving)?;
@@ -208,6 +218,7 @@ impl Running {
         let Some(given_up) = self.given_up()? else { return Ok(self.revision.number()) };
         given_up.await_word(line, are_isolated).await?;
         if !(are_isolated && given_up.lacks_a_word(line).await) {
+            note_finished(dir, line.name(), self.revision.number());
             return Ok(self.revision.number());
         }
         let running = Self::of(line).await?;
@@ -222,7 +233,8 @@ impl Running {
     }
 
     /// The next revision, with the same files and nodes. A rollback still takes back the last edit.
-    fn repeated(self, author: String, summary: String) -> Deed {
+    fn repeated(mut self, author: String, summary: String) -> Deed {
+        self.note_absent_points();
         let next = self.revision.clone().above(self.logged.max(self.revision.number()));
         let applied = applied_now(&next, author, summary);
         let earlier = self.newest.as_ref().filter(|it| it.revision == self.revision);
@@ -270,7 +282,7 @@ impl Proposal {
         }
         stale.into_iter().for_each(|it| deed.supersede(it));
         deed.meanings.clone_from(&plan.meanings);
-        Self { plan, deed, drafts, concerned: Default::default(), given_up_before: None }
+        Self { plan, deed, drafts, concerned: Default::default(), given_up_before: None, dir: None }
     }
 
     /// The number that it would have.
@@ -310,7 +322,11 @@ impl Proposal {
     pub async fn await_letting_go(&self, line: &LineClient, are_isolated: bool) -> Result<()> {
         let deed = self.deed.clone();
         let given_up = tokio::task::spawn_blocking(move || GivenUp::by(&deed)).await??;
-        given_up.await_word(line, are_isolated).await.map(drop)
+        given_up.await_word(line, are_isolated).await?;
+        if let Some(dir) = self.dir.as_ref().filter(|_| !given_up.sections.is_empty()) {
+            note_finished(dir, line.name(), self.number());
+        }
+        Ok(())
     }
 
     /// Makes the plant's lists name the machines as `file` does. Its own files must have been written.

@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_model::modbus::Claim;
-use baton_model::{Deed, Fate, Line, NodeId, Step};
+use baton_model::{Deed, Fate, Line, NodeId, Revision, Step};
 use tokio::time::sleep;
 
-use super::letting_go::Unsettled;
+use super::letting_go::{Unsettled, note_finished};
 use super::past::check_past_stays;
 use super::progress::silent;
 use super::untold::{check_told, concerned, is_heard};
@@ -39,7 +39,9 @@ pub struct NodeChange<'a> {
     sent: Option<Deed>,
     /// Whether a person has said that any gateway which cannot be told is cut off from its devices.
     pub are_isolated: bool,
-    /// The number of the revision that the line was last seen to run.
+    /// The revision that the line was last seen to run.
+    seen: Revision,
+    /// Its number.
     pub number: u64,
 }
 
@@ -71,6 +73,7 @@ impl<'a> NodeChange<'a> {
             starting: BTreeSet::new(),
             sent: None,
             are_isolated: false,
+            seen: agreed.deed.replaces.clone(),
             number,
         }
     }
@@ -120,13 +123,19 @@ impl<'a> NodeChange<'a> {
     }
 
     fn catch_up_with(&mut self, running: &Running) -> Result<()> {
-        let is_ours = self.sent.take_if(|it| it.revision == running.revision).is_some();
+        // The copies may have taken the final step before us.
+        let leads_there = |it: &Revision| {
+            *it == running.revision || it.finished().as_ref() == Some(&running.revision)
+        };
         ensure!(
-            is_ours || running.revision.number() == self.number,
+            running.revision.number() == self.number
+                || leads_there(&self.seen)
+                || self.sent.as_ref().is_some_and(|it| leads_there(&it.revision)),
             "another revision of {} was applied meanwhile; look at `baton revisions`, and apply again",
             self.line.name()
         );
-        self.number = running.revision.number();
+        self.sent.take_if(|_| running.revision.number() != self.number);
+        (self.number, self.seen) = (running.revision.number(), running.revision.clone());
         self.starting.extend(running.write_nodes(self.dir)?);
         self.line = LineClient::new(&Manifest::load(self.dir)?, self.line.name());
         Ok(())
@@ -200,7 +209,11 @@ impl<'a> NodeChange<'a> {
             Some(Step::Text(_)) => &self.file.line,
             _ => &running.revision.line()?,
         };
-        given_up.make_way_for(next, &self.line, self.are_isolated).await
+        let unsettled = given_up.make_way_for(next, &self.line, self.are_isolated).await?;
+        if step.is_none() && unsettled.is_empty() {
+            note_finished(self.dir, self.line.name(), self.number);
+        }
+        Ok(unsettled)
     }
 
     /// It waits for any `baton line add` in this directory, which asks the lines before it lists its own.

@@ -9,14 +9,17 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use baton_files::layout::PlantDir;
 use baton_model::modbus::Claim;
-use baton_model::{Line, Revision, has_device_at};
+use baton_model::{Deed, Line, Revision, has_device_at};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 
 use super::Running;
+use super::letting_go::GivenUp;
 use super::progress::LOOK_EVERY;
 use super::stopped::{is_locked, newest_on_disk};
 use crate::client::{LINES_AT_ONCE, LineClient};
+use crate::credentials::offer_tokens;
+use crate::init::is_split;
 use crate::manifest::Manifest;
 use crate::unlisted::{HeardOf, is_known, lines_heard_of};
 
@@ -50,6 +53,7 @@ impl Taker<'_> {
 
     /// The same, and has each line cede those that one of its gateways would otherwise write on its return.
     pub async fn take_from_the_others(&self, author: &str) -> Result<()> {
+        self.introduce().await?;
         for Giver { client, running, unsettled } in self.givers().await? {
             let summary = format!("cede {} to {}", names(&unsettled), self.line);
             let mut deed = running.repeated(author.into(), summary);
@@ -59,6 +63,14 @@ impl Taker<'_> {
             super::save_aside(self.dir, &client, &deed).await?;
         }
         Ok(())
+    }
+
+    /// Tells the others of this line, if they were out of reach when it was added. They then refuse a directory that lacks it.
+    async fn introduce(&self) -> Result<()> {
+        let manifest = Manifest::load(self.dir)?;
+        let mut others = manifest.lines();
+        others.retain(|&it| it != self.line && !self.claims.is_empty());
+        offer_tokens(self.dir, &manifest, &others).await
     }
 
     async fn givers(&self) -> Result<Vec<Giver>> {
@@ -151,9 +163,29 @@ impl Taker<'_> {
 
     fn check_disks(&self, manifest: &Manifest, other: &str) -> Result<()> {
         match newest_on_disk(self.dir, manifest, other) {
-            Some(deed) => self.check_revision(other, &deed.revision),
+            Some(deed) => {
+                self.check_revision(other, &deed.revision)?;
+                // A gateway leaves alone what the files on its host give to another line.
+                let has_our_files =
+                    !is_split(self.dir) && is_stopped_here(self.dir, manifest, other);
+                if has_our_files { Ok(()) } else { self.check_owes_nothing(other, &deed) }
+            }
             None => self.check_file(other),
         }
+    }
+
+    /// A line with no majority can cede nothing, and a gateway that is switched off now may come back.
+    fn check_owes_nothing(&self, other: &str, deed: &Deed) -> Result<()> {
+        let mut owed = GivenUp::by(deed)?.unconfirmed_in(self.dir);
+        owed.extend_from_slice(&deed.former_devices.unsettled);
+        owed.retain(|it| self.check_apart(other, std::slice::from_ref(it)).is_err());
+        ensure!(
+            owed.is_empty(),
+            "as far as this directory knows, a gateway of {other} has not let go of {}, and would write there on its \
+             return; nothing was changed. Bring back a majority of {other}, which can forbid that, or remove that line",
+            names(&owed)
+        );
+        Ok(())
     }
 
     /// The gateways of a line that has had no revision may have started on a later file than its copies.

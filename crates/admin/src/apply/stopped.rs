@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use baton_files::layout::PlantDir;
 use baton_files::load;
-use baton_model::{Deed, Line};
+use baton_model::{Deed, Line, Refusal};
 use futures_util::future::join_all;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -53,6 +53,9 @@ pub async fn propose_while_stopped(
     Taker { dir, line: line.name(), claims, are_isolated }.ask_the_others().await?;
     let next = replaces.next_while_stopped(&file.text, &file.line)?;
     last.meanings.check_returning(&file.line, |_, _| true)?;
+    if let Some(&point) = last.meanings.unknown_choices(&file.line).first() {
+        return Err(Refusal::ChoiceWhileStopped(file.line.catalog.name(point)).into());
+    }
     let present = Present { meanings: last.meanings.clone(), ..Present::default() };
     // The trial changes over between two cycles, so it needs one timing.
     let old = Line { timing: file.line.timing, ..old };

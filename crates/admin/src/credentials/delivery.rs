@@ -3,11 +3,13 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::net::TcpStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use baton_files::RELOAD_EVERY;
+use baton_files::disk::read_text;
+use baton_files::layout::PlantDir;
 use baton_files::tokens::TokenList;
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::sleep;
@@ -16,7 +18,7 @@ use super::{Credentials, POLL};
 use crate::client::{CopyClient, Error, LineClient, STATUS_TIMEOUT, TokensInForce};
 use crate::files;
 use crate::init::is_split;
-use crate::manifest::Process;
+use crate::manifest::{Manifest, Process};
 
 /// Copies read their files every second.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -35,20 +37,6 @@ impl Credentials {
         let distributed = self.distribute();
         let behind = self.deliver_tokens(lines, RELOAD_EVERY * 5 / 4).await;
         distributed.and(behind)
-    }
-
-    /// Gives each copy its list once, and does not wait for those that are away. They fetch it from the others.
-    pub(super) async fn offer_tokens(&self, lines: &[&str]) -> Result<()> {
-        let offer = async |line: &&str| {
-            let Some(signed) = &self.token_list(line)?.signed else { return Ok(()) };
-            let client = LineClient::new(&self.manifest, line);
-            let give = async |it: &CopyClient| {
-                it.clone().with_timeout(STATUS_TIMEOUT).give_tokens(&signed.into()).await
-            };
-            join_all(client.copies().iter().map(give)).await;
-            anyhow::Ok(())
-        };
-        try_join_all(lines.iter().map(offer)).await.map(drop)
     }
 
     /// Fails, and names the copies, unless all of these lines accept just the tokens that are here.
@@ -169,4 +157,19 @@ fn is_stopped(copy: &Process) -> bool {
     let socket = copy.http.as_ref().and_then(|root| root.split_once("://")?.1.parse().ok());
     let failure = socket.and_then(|socket| TcpStream::connect_timeout(&socket, POLL).err());
     failure.is_some_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+}
+
+/// Gives each copy its list once, and does not wait for those that are away. They fetch it from the others.
+pub(crate) async fn offer_tokens(dir: &Path, manifest: &Manifest, lines: &[&str]) -> Result<()> {
+    let offer = async |line: &&str| {
+        let list = read_text(&PlantDir::new(dir).line(line).api_tokens(), TokenList::from_text)?;
+        let Some(signed) = &list.signed else { return Ok(()) };
+        let client = LineClient::new(manifest, line);
+        let give = async |it: &CopyClient| {
+            it.clone().with_timeout(STATUS_TIMEOUT).give_tokens(&signed.into()).await
+        };
+        join_all(client.copies().iter().map(give)).await;
+        anyhow::Ok(())
+    };
+    try_join_all(lines.iter().map(offer)).await.map(drop)
 }

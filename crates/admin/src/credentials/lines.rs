@@ -69,7 +69,7 @@ impl Credentials {
                 changed.push(line);
             }
         }
-        self.offer_tokens(&changed).await
+        super::offer_tokens(&self.dir, &self.manifest, &changed).await
     }
 
     /// Checks that new lines fit together, and beside the ports of `others`. Only those themselves know their devices.

@@ -30,6 +30,7 @@ pub use baton_files::tls::{CERTIFICATE_LIFE, PREDECESSORS};
 pub use baton_files::tokens::{Grant, Role};
 pub use certificates::Succession;
 pub(crate) use certificates::certify;
+pub(crate) use delivery::offer_tokens;
 pub use reissue::Reissued;
 pub(crate) use removal::REMOVED;
 pub use rotation::{Extent, Step, plants_key};

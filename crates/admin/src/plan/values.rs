@@ -39,7 +39,7 @@ pub enum Fate {
 }
 
 /// A quantity comes to the nearer end of its span, and a code to the file's value. But the code next to
-/// a motor's `auto` is `run`, so a motor stops.
+/// a motor's `auto` is `run`, so a motor stops. A choice of unknown meaning comes to the file's value too.
 pub fn settled(old: &Line, new: &Line, present: &Present) -> Vec<(PointId, f64)> {
     let misfits = in_both(old, new, present)
         .filter(|&(_, id, now)| new.catalog.domain(id).admit(now).is_err());
@@ -53,7 +53,10 @@ pub fn settled(old: &Line, new: &Line, present: &Present) -> Vec<(PointId, f64)>
         }
     };
     let all = misfits.filter_map(settle).chain(super::faults::renumbered(old, new, present));
-    BTreeMap::from_iter(all).into_iter().collect()
+    let unknown = present.meanings.unknown_choices(new).into_iter();
+    let unknown = (unknown.map(|id| (id, new.catalog.initial(id))))
+        .filter(|&(id, file)| present.value(new, id).is_some_and(|it| it != file));
+    BTreeMap::from_iter(all.chain(unknown)).into_iter().collect()
 }
 
 /// The saved values of the points that come back from an earlier revision.

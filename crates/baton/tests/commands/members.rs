@@ -332,6 +332,33 @@ fn no_gateway_joins_while_every_older_one_would_miss_that() {
 }
 
 #[test]
+fn the_copies_leave_the_line_to_the_new_voters_though_the_command_is_cut_short() {
+    let plant = Plant::start("");
+    let mut newcomers = Newcomers::of(&plant);
+    let file = without(&plant.text(), "c") + &plant.table("copy", "d", 20);
+    fs::write(plant.site.path("new.toml"), file).unwrap();
+    plant.site.ok(&format!("{APPLY} --no-wait"));
+    newcomers.start();
+    plant.site.spawn(APPLY).wait_for("line-01: count a majority of a, b, d too");
+    eventually(|| {
+        let nodes = block_on(plant.client("a").revisions()).unwrap().nodes;
+        nodes.values().all(|&it| it == Some(4)).then_some(()).ok_or(format!("{nodes:?}"))
+    });
+
+    plant.kill(&["b", "c"]);
+    eventually(|| {
+        let output = plant.site.output(&format!("set {RECIPE}=7"));
+        output.status.success().then_some(()).ok_or(text(output.stderr))
+    });
+    newcomers.run(APPLY);
+    newcomers.black_out();
+    plant.assert_is_healthy_with("a b d g1 g2");
+    assert_eq!(plant.site.value(RECIPE), 7.0);
+    drop(newcomers);
+    plant.assert_audit_is_clean();
+}
+
+#[test]
 fn a_change_of_copies_can_be_taken_back_by_most_of_the_old_voters() {
     let plant = Plant::start("");
     fs::write(plant.site.path("old.toml"), plant.text()).unwrap();

@@ -9,10 +9,12 @@ use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
 
 use crate::modbus::Claim;
-use crate::{Declined, Identity, Line, Meanings, Release, Revision, RevisionId};
+use crate::{Declined, Identity, Line, Meanings, Release, Revision, RevisionId, Step};
 
 /// No token of the arbiter's begins with this.
 const PURPOSE: &[u8] = b"baton revision 1\n";
+/// It stands between the signature and the text of a deed that has been [finished](Signed::finished).
+const FINISHED: &[u8] = b"finished\n";
 const MOST_REMEMBERED: usize = 100;
 const LARGEST_UNPACKED: usize = 64 << 20;
 
@@ -116,6 +118,13 @@ impl Deed {
         }
     }
 
+    fn finished(mut self) -> Option<Self> {
+        (self.revision, self.settled) = (self.revision.finished()?, Vec::new());
+        let (number, summary) = (self.revision.number(), Step::Final.to_string());
+        self.history.push(Applied { number, summary, ..self.history.last()?.clone() });
+        Some(self)
+    }
+
     /// Makes it replace files that were found on a disk, though the line may never have run them. They are
     /// rewritten one at a time, programs first, so it also replaces each mixture that a blackout could leave.
     pub fn supersede(&mut self, mut found: Revision) {
@@ -216,17 +225,32 @@ impl Signed {
 
     /// Whether `verify` accepts its text and its signature.
     pub fn is_signed(&self, verify: impl FnOnce(&[u8], &[u8; 64]) -> bool) -> bool {
-        self.0.split_first_chunk().is_some_and(|(signature, text)| verify(text, signature))
+        self.parts().is_some_and(|(signature, _, text)| verify(text, signature))
+    }
+
+    /// The deed that follows one with joint voters, and leaves the line to the new. Whoever has signed the first has
+    /// asked for the second, so one signature serves both. No protocol before 15 has it.
+    pub fn finished(&self) -> Option<Self> {
+        self.parts().map(|(signature, _, text)| Self([signature, FINISHED, text].concat()))
+    }
+
+    /// Its signature, whether it has been finished, and the text that was signed.
+    fn parts(&self) -> Option<(&[u8; 64], bool, &[u8])> {
+        let (signature, rest) = self.0.split_first_chunk()?;
+        let text = rest.strip_prefix(FINISHED).filter(|it| it.starts_with(PURPOSE));
+        Some((signature, text.is_some(), text.unwrap_or(rest)))
     }
 
     /// What it says, whoever has signed it. A deed grows only at its end, so that any release can read its protocol.
     pub fn deed(&self) -> Option<Deed> {
-        let packed = self.0.split_first_chunk::<64>()?.1.strip_prefix(PURPOSE)?;
+        let (_, is_finished, text) = self.parts()?;
+        let packed = text.strip_prefix(PURPOSE)?;
         let plain = decompress_to_vec_with_limit(packed, LARGEST_UNPACKED).ok()?;
         // Earlier deeds end sooner, and zeros stand for what they lack.
         let ((mut deed, nodes, protocol), claims, meanings, former_devices): (StoredDeed, _, _, _) =
             postcard::from_bytes(&[&*plain, &[0; 8]].concat()).ok()?;
         (deed.revision.nodes, deed.protocol, deed.claims) = (nodes, protocol, claims);
-        Some(Deed { meanings, former_devices, ..deed })
+        let deed = Deed { meanings, former_devices, ..deed };
+        if is_finished { deed.finished() } else { Some(deed) }
     }
 }

@@ -37,11 +37,11 @@ pub struct Renewal {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Past {
     renewal: Renewal,
-    /// If it has left: in which edit, and what it meant until then.
-    left: Option<(u32, Meaning)>,
+    /// If it has left: in which edit, and what it meant until then, if that is known.
+    left: Option<(u32, Option<Meaning>)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Meaning {
     unit: String,
     members: Vec<(String, i32)>,
@@ -58,7 +58,7 @@ impl Meanings {
     pub fn after(&self, old: &Line, new: &Line) -> Self {
         let (edit, mut before, mut all) = (self.edits + 1, meanings_in(old), self.by_tag());
         for (tag, now) in meanings_in(new) {
-            let left = all.get_mut(&tag).and_then(|it| it.left.take()).map(|it| it.1);
+            let left = all.get_mut(&tag).and_then(|it| Some(it.left.take()?.1.unwrap_or_default()));
             if let Some(was) = before.remove(&tag).or(left).filter(|was| *was != now) {
                 let renewal = &mut all.entry(tag).or_default().renewal;
                 renewal.edit = edit;
@@ -68,14 +68,41 @@ impl Meanings {
             }
         }
         for (tag, was) in before {
-            all.entry(tag).or_default().left = Some((edit, was));
+            all.entry(tag).or_default().left = Some((edit, Some(was)));
         }
         Self::of(edit, all)
     }
 
+    /// Notes those of these saved points that have left unrecorded, under release 0.2.0 or before the line's first revision.
+    /// Only the line that the last edit has `replaced` can still say what they meant.
+    pub fn note_absent<'a>(
+        &mut self,
+        tags: impl Iterator<Item = &'a String>,
+        replaced: impl FnOnce() -> Option<Line>,
+    ) {
+        let unrecorded = Vec::from_iter(tags.filter(|it| self.get(it).is_none()));
+        if unrecorded.is_empty() {
+            return;
+        }
+        let mut known = replaced().map(|it| meanings_in(&it)).unwrap_or_default();
+        let mut all = self.by_tag();
+        for tag in unrecorded {
+            all.entry(tag.clone()).or_default().left = Some((0, known.remove(tag)));
+        }
+        *self = Self::of(self.edits + 1, all);
+    }
+
+    /// The points that come back as a choice, with a saved number of which nobody knows what it stood for.
+    pub fn unknown_choices(&self, new: &Line) -> Vec<PointId> {
+        let is_unknown = |&id: &PointId| {
+            matches!(self.get(&new.catalog.name(id)), Some(Past { left: Some((_, None)), .. }))
+        };
+        choices(new).into_keys().filter(is_unknown).collect()
+    }
+
     /// The unit in which a point was saved that has since left the line.
     pub fn unit_of_absent(&self, tag: &str) -> Option<&str> {
-        Some(&self.get(tag)?.left.as_ref()?.1.unit)
+        Some(&self.get(tag)?.left.as_ref()?.1.as_ref()?.unit)
     }
 
     /// Refuses a line that brings a point back, if a member that it may hold has another number.
@@ -86,8 +113,8 @@ impl Meanings {
     ) -> Result<(), Refusal> {
         choices(new).into_iter().try_for_each(|(id, now)| {
             let tag = new.catalog.name(id);
-            let was = self.get(&tag).and_then(|it| it.left.as_ref());
-            let was = was.map_or(&[][..], |it| &it.1.members);
+            let was = self.get(&tag).and_then(|it| it.left.as_ref()?.1.as_ref());
+            let was = was.map_or(&[][..], |it| &it.members);
             check_members(&tag, [was, now], |number| may_be_saved(&tag, number))
         })
     }

@@ -58,6 +58,11 @@ pub enum Refusal {
     )]
     ParameterWhileStopped(String),
     #[error(
+        "{0} would come back with a saved number, and no record says which choice that stood for; nothing was \
+         changed: start the line, and make that change then"
+    )]
+    ChoiceWhileStopped(String),
+    #[error(
         "{0} is forced, and would have another unit; nothing was changed: release it, and apply again"
     )]
     Forced(String),

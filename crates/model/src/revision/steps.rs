@@ -16,7 +16,7 @@ pub enum Step {
     Join(Vec<String>),
     /// From now on a majority is one of these copies too. They should be serving.
     Joint(Vec<String>),
-    /// Leaves the line to them, and tells the other copies to stop.
+    /// Leaves the line to them. The copies [take this step themselves](super::Signed::finished), if nobody else does.
     Final,
     /// Tells these nodes to stop.
     Dismiss(Vec<String>),
@@ -102,6 +102,13 @@ impl Revision {
             nodes.admit(node, place, Admission { revision: next.number, edition, key });
         }
         Ok(Self { nodes: Some(nodes), ..next })
+    }
+
+    /// The revision that takes the [final step](Step::Final), if this one's voters are joint. That needs no file.
+    pub fn finished(&self) -> Option<Self> {
+        let mut nodes = self.nodes.clone().filter(|it| it.roster().voters.are_joint())?;
+        nodes.take(&Step::Final, &[]);
+        Some(Self { number: self.number.saturating_add(1), nodes: Some(nodes), ..self.clone() })
     }
 
     fn free_seats(&mut self, nodes: &Nodes) {
@@ -228,7 +235,7 @@ impl Nodes {
     /// Does all of a step but to admit its newcomers.
     fn take(&mut self, step: &Step, wanted: &[Place]) {
         let (roster, dismissed) = (self.roster(), self.membership.dismissed.clone());
-        let Voters { old, new, number } = roster.voters;
+        let Voters { new, number, .. } = roster.voters;
         match step {
             // A gateway's successor takes its seat, which is its section's too.
             Step::Join(_) => dismissed
@@ -242,10 +249,7 @@ impl Nodes {
                     .collect();
                 self.membership.voters = Some(Voters { old: new, new: next, number: number + 1 });
             }
-            Step::Final => {
-                self.membership.voters = Some(Voters { old: new, new, number });
-                self.membership.dismissed.extend(old.without(new).iter().map(NodeId::from));
-            }
+            Step::Final => self.membership.voters = Some(Voters { old: new, new, number }),
             Step::Dismiss(names) => {
                 self.membership
                     .dismissed

@@ -74,7 +74,7 @@ fn any_node_may_lose_its_power_at_any_step_of_a_change() {
     let victims = [&[A][..], &[B], &[C], &[D], &[G1], &[A, G1], &[A, B, C, D, E, G1, G2]];
     over_seeds(victims.len() as u64 * 2, |seed| {
         for ((first, aim), left) in
-            CHANGES.into_iter().flat_map(|it| (0..6).map(move |left| (it, left)))
+            CHANGES.into_iter().flat_map(|it| (0..7).map(move |left| (it, left)))
         {
             let mut story = Story::steady(made_with(first), seed);
             let saved = story.save(B);

@@ -18,6 +18,9 @@ use crate::access::{Caller, Role, engineers_points};
 use crate::copy::change_log::{Change, Outcome};
 use crate::copy::point_thread::PointThread;
 
+/// How often a copy looks whether a change of voters has been left half done.
+const LOOK_AT_VOTERS_EVERY: Duration = Duration::from_millis(500);
+
 /// What requests need of one revision.
 pub(super) struct Edition {
     pub line: Arc<Line>,
@@ -142,6 +145,23 @@ impl Service {
         Ok(self.revisions())
     }
 
+    /// Takes the final step of a change of voters whose command has been cut short, since the line needs two majorities
+    /// until then. A command that still runs has until the second look.
+    pub async fn finish_changes_of_voters(self) {
+        let mut was_due = false;
+        loop {
+            tokio::time::sleep(LOOK_AT_VOTERS_EVERY).await;
+            let due = final_step(&self.lock());
+            let is_overdue = std::mem::replace(&mut was_due, due.is_some());
+            if let Some((deed, signed)) =
+                due.filter(|_| is_overdue).and_then(|it| Some((it.deed()?, it)))
+            {
+                // If no other copy was first, the next look tries again.
+                _ = self.latest().save_revision(signed.into(), deed).await;
+            }
+        }
+    }
+
     fn has_logged(&self, signed: &Arc<Signed>) -> bool {
         self.lock().replica.logged_revision().is_some_and(|(_, logged)| logged == signed)
     }
@@ -245,13 +265,22 @@ fn saved(PointThread { replica, .. }: &PointThread, point: PointId) -> Option<f6
 /// The voters change only through a joint revision, and that lasts until both the lease and the log have changed.
 fn check_voters(thread: &PointThread, next: &Line, now: Now) -> Result<(), Refusal> {
     let (ours, theirs) = (thread.line.roster().voters, next.roster().voters);
-    let have_changed = thread.view.lease.changed_voters == Some(ours.number)
-        && thread.replica.has_changed_voters(ours.number);
     let serving = thread.replica.status(now).serving(thread.me).within(thread.view.lease.present);
     // The log refuses one that is not later than ours.
-    let may_follow = ours.may_become(theirs, have_changed, serving)
+    let may_follow = ours.may_become(theirs, have_voters_changed(thread), serving)
         || next.revision.number <= thread.line.revision.number;
     may_follow.then_some(()).ok_or_else(|| Refusal::Conflict("a change of copies takes a majority of the old and of the new, and a gateway that they drive".into()))
+}
+
+fn have_voters_changed(thread: &PointThread) -> bool {
+    let number = thread.line.roster().voters.number;
+    thread.view.lease.changed_voters == Some(number) && thread.replica.has_changed_voters(number)
+}
+
+/// The revision that leaves the line to its new voters, once that may be saved.
+fn final_step(thread: &PointThread) -> Option<Signed> {
+    let is_joint = thread.line.protocol >= 15 && thread.line.roster().voters.are_joint();
+    thread.applied.as_ref().filter(|_| is_joint && have_voters_changed(thread))?.finished()
 }
 
 /// The newest that was ever applied, whether or not this copy runs it.

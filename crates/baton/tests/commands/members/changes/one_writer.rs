@@ -2,6 +2,7 @@
 
 use baton_admin::apply::plants_key;
 use baton_admin::client::LineClient;
+use baton_admin::manifest::Manifest;
 use baton_files::disk::RevisionFile;
 use baton_files::layout::PlantDir;
 use baton_model::Line;
@@ -138,4 +139,41 @@ fn a_rollback_of_a_claim_gives_that_up_and_takes_back_no_edit() {
     eventually(|| works.run("rollback --line north --yes"));
     works.apply("plant", &south().with(1, "g1")).unwrap();
     works.wait_until_open(0);
+}
+
+#[test]
+fn a_skid_that_a_dead_gateway_never_let_go_of_passes_on_only_once_its_line_can_cede_it() {
+    let mut works = Works::start(&[north().with(0, "g1").with(1, "g2"), south()]);
+    works.wait_until_open(0);
+    works.supervisor.kill(&ProcessId::new("north", "g1")).unwrap();
+    let copies = ["a", "b"].map(|it| ProcessId::new("north", it));
+    for (how, edit) in [("plant --isolated", north().with(1, "g2")), ("plant", north())] {
+        copies.iter().for_each(|it| works.supervisor.resume(it).unwrap());
+        eventually(|| works.apply(how, &edit));
+        copies.iter().for_each(|it| works.supervisor.pause(it).unwrap());
+        assert_refused(works.apply("plant --isolated", &south().with(0, "g1")), "has not let go");
+    }
+    works.apply("plant --isolated", &south().with(1, "g1")).unwrap();
+
+    copies.iter().for_each(|it| works.supervisor.resume(it).unwrap());
+    eventually(|| works.apply("plant --isolated", &south().with(0, "g1").with(1, "g1")));
+}
+
+#[test]
+fn lines_that_were_down_when_another_was_added_hear_of_it_before_it_gets_a_device() {
+    let mut works = Works::start(&[north()]);
+    works.copy_the_directory();
+    works.supervisor.stop_all(Duration::ZERO);
+    // North runs from the first directory, which gets none of this.
+    works.site.ok(&format!("line add --plant other {}", works.file(&south())));
+    works.restart();
+    let mut added = Manifest::load(&works.site.path("other")).unwrap();
+    added.processes.retain(|it| it.line == "south");
+    let added = Supervisor::new(added, &works.site.path("plant/output"));
+    added.start_all().unwrap();
+    eventually(|| works.apply("other", &south().with(0, "g1")));
+    assert_refused(
+        works.apply("plant", &north().with(0, "g1")),
+        "south, which this directory lacks",
+    );
 }
