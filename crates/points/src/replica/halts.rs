@@ -96,6 +96,11 @@ impl Halts {
         Ok(ticket)
     }
 
+    /// This write is not about to be saved, so any halt in it waits no longer.
+    pub fn hurry(&mut self, cx: &Context, ticket: Ticket) {
+        self.open.entry(ticket).and_modify(|it| it.due = it.due.min(cx.now.local));
+    }
+
     pub fn revise(&mut self, cx: &mut Context, transition: &Transition) {
         for Open { halt, .. } in self.open.values_mut() {
             halt.values = transition.ids.keys(std::mem::take(&mut halt.values));

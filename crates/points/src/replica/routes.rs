@@ -248,6 +248,7 @@ impl Replica {
         super::revisions::announce(&mut self.cx);
         self.actions.answer(&mut self.cx);
         self.control.list_sources(&mut self.cx);
+        self.writes.hearings.stuck(&self.cx).for_each(|it| self.halts.hurry(&self.cx, it));
         self.halts.advance(&mut self.cx);
     }
 

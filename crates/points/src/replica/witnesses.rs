@@ -17,6 +17,9 @@ use crate::{Error, Notice, Testimony, Ticket};
 const LEAST_APART: Duration = Duration::from_millis(2);
 const REPEAT_AFTER: Duration = Duration::from_millis(40);
 
+/// A gateway that has obeyed no step for so many cycles is not about to.
+const UNDRIVEN_AFTER_CYCLES: u32 = 3;
+
 /// No more writes than this wait at a time.
 const MOST_WAITING: usize = 4_096;
 
@@ -40,6 +43,8 @@ struct Hearing {
     /// Each copy's first answer.
     answers: BTreeMap<CopyId, Testimony>,
     witnesses: Option<Witnesses>,
+    /// Whether a holder has said that it does not drive one of those gateways.
+    is_undriven: bool,
 }
 
 /// The registers of a request that could lift a halt.
@@ -66,6 +71,7 @@ impl Hearings {
             asked: None,
             answers: BTreeMap::new(),
             witnesses: None,
+            is_undriven: false,
         };
         let ticket = cx.ticket();
         self.open.insert(ticket, hearing);
@@ -96,12 +102,20 @@ impl Hearings {
         let is_fresh = |asked: Stamp| asked.precedes(testimony.asked.next());
         for it in self.open.values_mut().filter(|it| it.asked.is_some_and(is_fresh)) {
             it.answers.entry(from).or_insert_with(|| testimony.clone());
+            it.is_undriven |= it.is_undriven_in(cx, testimony);
             it.witnesses = it
                 .witnesses
                 .take()
                 .or_else(|| it.agreed(cx))
                 .or_else(|| it.proven(from, testimony));
         }
+    }
+
+    /// Those that wait for a copy or a gateway to come back.
+    pub fn stuck(&self, cx: &Context) -> impl Iterator<Item = Ticket> {
+        let now = Stamp::new(cx.boot, cx.now.local);
+        let open = self.open.iter();
+        open.filter(move |it| it.1.is_undriven && it.1.is_overdue(now)).map(|it| *it.0)
     }
 
     /// Those that wait no longer, oldest first, with their deadlines.
@@ -120,11 +134,7 @@ impl Hearings {
         let stamp = Stamp::new(cx.boot, cx.now.local);
         self.asked_at = Some(cx.now.local);
         // Either plane alone may be cut, so a repeat goes by both.
-        if self
-            .open
-            .values()
-            .any(|it| it.asked.and_then(|it| stamp.since(it)) >= Some(REPEAT_AFTER))
-        {
+        if self.open.values().any(|it| it.is_overdue(stamp)) {
             cx.others().for_each(|peer| cx.link.send(peer, Part::WantWitnesses(stamp)));
         }
         self.open.values_mut().for_each(|it| _ = it.asked.get_or_insert(stamp));
@@ -143,6 +153,17 @@ impl Hearings {
 }
 
 impl Hearing {
+    fn is_overdue(&self, now: Stamp) -> bool {
+        self.asked.and_then(|it| now.since(it)) >= Some(REPEAT_AFTER)
+    }
+
+    fn is_undriven_in(&self, cx: &Context, Testimony { time, obeyed, .. }: &Testimony) -> bool {
+        let idle = (cx.line.timing.cycle * UNDRIVEN_AFTER_CYCLES).as_micros() as u64;
+        let lately = DriveTime { micros: time.micros.saturating_sub(idle), ..*time };
+        obeyed.iter().any(|&it| it > lately)
+            && self.gateways.iter().any(|it| obeyed.get(it.index()) <= Some(&lately))
+    }
+
     /// A survivor may have answered a halt's client, and have yet to make its step.
     fn agreed(&self, cx: &Context) -> Option<Witnesses> {
         let time = |copy| Some((copy, self.answers.get(&copy).filter(|it| !it.is_surviving)?.time));

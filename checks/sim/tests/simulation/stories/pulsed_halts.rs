@@ -1,6 +1,9 @@
 //! Control misses no saved halt, even if the next write clears it before any step.
 
-use super::unsaved_halts::{START, answer_to, runs};
+use baton_points::Error;
+use baton_sim::Answer;
+
+use super::unsaved_halts::{START, STOP, answer_to, runs};
 use super::*;
 
 const PULSE: [(&str, f64); 2] = [("T1-RCP0001", 1.0), ("T1-RCP0001", 0.0)];
@@ -79,8 +82,8 @@ fn a_value_that_a_long_burst_has_pushed_out_is_not_taken_for_the_one_before_it()
     story.end();
 }
 
-#[test]
-fn a_halt_that_frees_another_motor_is_saved_without_that_ones_gateway_and_a_copy() {
+/// The point that trips the motor above 0.5 also trips one at the other gateway, above 50.
+fn running_beside_a_higher_limit() -> Story {
     let amendments = &[
         (r#"interlocks = ["T1-TE > 98"]"#, PLAIN),
         (
@@ -90,12 +93,37 @@ fn a_halt_that_frees_another_motor_is_saved_without_that_ones_gateway_and_a_copy
         ),
     ];
     let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
-    story.kill(&[C, G2]);
-    story.wait(5_000);
-    let answer = answer_to(&mut story, B, &PULSE[..1]);
-    baton_known::still_fails("a-halt-with-two-limits-is-not-saved", "it is not saved", || {
-        assert!(answer.saved().is_some(), "it is not saved: {answer:?}");
-    });
+    story.order(A, &[START]);
+    story.within(1_000, runs);
+    story
+}
+
+#[test]
+fn a_halt_that_frees_another_motor_is_saved_while_only_a_copy_or_only_that_ones_gateway_is_away() {
+    for away in [C, G2] {
+        let mut story = running_beside_a_higher_limit();
+        story.kill(&[away]);
+        story.wait(5_000);
+        assert!(answer_to(&mut story, B, &PULSE[..1]).saved().is_some());
+        story.within(300, |it| !runs(it));
+    }
+}
+
+// Limit: a-lifting-write-needs-witnesses
+#[test]
+fn a_halt_acts_at_once_though_its_write_could_lift_another_and_gets_no_witnesses() {
+    for write in [&PULSE[..1], &[STOP, PULSE[1]]] {
+        let mut story = running_beside_a_higher_limit();
+        story.kill(&[C, G2]);
+        story.wait(5_000);
+        let call = story.order(B, write);
+        story.within(300, |it| !runs(it));
+        assert_eq!(story.await_answer(call), Answer::Failed(Error::HaltedUnsaved));
+        story.start(&[C, G2]);
+        story.wait(6_000);
+        assert_eq!((runs(&mut story), story.value_at(C, write[0].0)), (false, Some(write[0].1)));
+        story.end();
+    }
 }
 
 // Limit: a-lifting-write-needs-witnesses
