@@ -8,6 +8,6 @@
 
 **Fix.** A value is unknown wherever a write may be missing. A blank state judges only present values, as alarms already did.
 
-**Test.** `a_value_that_a_long_burst_has_pushed_out_is_not_taken_for_the_one_before_it`. The other two have only the finder's scripts.
+**Test.** `a_value_that_a_long_burst_has_pushed_out_is_not_taken_for_the_one_before_it`, `an_old_limit_trips_nothing_at_an_approximate_start` and `a_new_interlock_trips_nothing_for_an_old_write_even_after_a_blackout`.
 
 **Cost.** An interlock that is set and cleared while control has no state trips nothing, as with a sensor's.

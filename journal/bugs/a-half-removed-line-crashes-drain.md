@@ -8,6 +8,6 @@
 
 **Fix.** It says to finish the removal.
 
-**Test.** The finder's script alone.
+**Test.** `a_drain_beside_a_half_removed_line_says_to_finish_the_removal`.
 
 **Cost.** None.

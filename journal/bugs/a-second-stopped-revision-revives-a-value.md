@@ -6,8 +6,9 @@
 
 **Cause.** A stopped revision saves nothing, so the 90 only reads as 60. The next revision of the running line saves the 60, and a stopped one cannot.
 
-**Fix.** None yet, and none was built. The copies could save the 60 when they start. But a write that nobody has asked for would beat an absent survivor's, [as renewals once did](a-respelt-unit-drops-a-survivors-write.md).
+**Fix.** A copy whose log holds a value that does not fit has the log *fit* it: the 60 replaces the 90 under the same version. Readers have had the 60 all along, so nothing changes for them. The same goes for a survivor's write that is merged after a narrowing.
+A write of the 60 was not built, since it would beat an absent survivor's, [as renewals once did](a-respelt-unit-drops-a-survivors-write.md). A fit with no guard would let a copy with an old share narrow a later write. So each names its revision, the log ignores one from an earlier, and a stopped revision is told to the log before any write under it.
 
-**Test.** `a_second_stopped_revision_revives_a_value`, which is expected to fail.
+**Test.** `a_second_stopped_revision_revives_no_value`. `every_short_history_of_renewals_fits_and_revisions_keeps_their_promises` plays all 100,000 histories of five such entries.
 
-**Cost.** None.
+**Cost.** Protocol 15 has one more operation, and a flag in deeds. The first start after `apply --stopped` refuses writes for one commit. Nothing is fitted until an upgrade is finished, or on a line that has had no revision.

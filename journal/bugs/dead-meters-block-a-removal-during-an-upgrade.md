@@ -8,6 +8,6 @@
 
 **Fix.** The rule holds only for a gateway's own list.
 
-**Test.** The finder's script alone.
+**Test.** `before_an_upgrade_is_finished_dead_meters_block_no_removal_of_a_sound_rack`.
 
 **Cost.** None.

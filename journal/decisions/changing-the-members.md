@@ -11,7 +11,7 @@ Each step is [a revision](applying-a-revision.md), so it is signed, saved in the
 |---|---|---|---|
 | Join | the old nodes and the newcomers, which follow the log and sign leases but do not count | most of the old voters | at once |
 | Joint | the same | most of the old voters *and* most of the new | the newcomers serve, and so do most of each set. There is no way back, so the copy checks the latter |
-| Final | those that leave are told to stop, and are then forgotten | most of the new voters | rules 3 and 8 are met. The copy that takes the revision checks those, so no tool can hurry them |
+| Final | the same. Later steps tell those that leave to stop, and forget them | most of the new voters | rules 3 and 8 are met. The copy that takes the revision checks those, so no tool can hurry them. If none comes, [the copies take the step](../bugs/a-cut-short-apply-leaves-two-majorities.md) |
 
 Each set of voters has a *number*. A node *knows* the number of the newest set in its revision, so the joint and the final step have the same one. A node may forget its revisions at any restart.
 
@@ -93,6 +93,7 @@ The other way was to take the gateways' word only with a current log. That would
 ## What remains
 
 - A joint step cannot go back, even where the absent copies are too few to have finished it. The log needs both majorities to save the revision that would say so, so it takes a protocol of its own.
+- A copy that moves under its own name leaves first. To join first, its old self would need another name for a while, and keys, folders, logs and `processes.json` all go by name. A refusal would take `baton replace` from any running machine, and whoever stopped the copy first would have two voters all the same.
 - A gateway is built as single or paired when it starts, so a change of partners restarts it.
 
 ## Options that were not built

@@ -117,6 +117,9 @@ pub enum Operation {
     },
     /// A [`Self::Revise`] that is refused if the table of forces has been changed since its line of this number.
     ReviseUnlessForced(Box<Revise>, u64),
+    /// Keeps values as the revision of this number reads them, unless a later one is known. Each has the version that
+    /// it must still have, and keeps.
+    Fit(u64, Vec<(Register, Version, f64)>),
 }
 
 /// One write that a survivor took without a majority.
@@ -256,6 +259,7 @@ impl Operation {
             Self::Revise(revise) | Self::ReviseUnlessForced(revise, _) => {
                 Box::new(revise.registers())
             }
+            Self::Fit(_, values) => Box::new(values.iter().map(|it| it.0)),
             Self::Renew(renewals) => Box::new(renewals.iter().map(|it| it.0)),
             Self::Raise(register, _) => Box::new([*register].into_iter()),
             Self::Act(_, dose) => Box::new([dose.actuator].into_iter()),

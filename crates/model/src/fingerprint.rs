@@ -34,6 +34,7 @@ impl Line {
             identity: _,
             predates_identities: _,
             ceded: _,
+            is_unlogged: _,
             // Each message names its own.
             revision: _,
             // Only a revision changes these.

@@ -102,4 +102,4 @@ pub struct Encodings(revision::StoredDeed);
 /// The same for what may follow a deed and its claims, since protocol 15.
 #[derive(serde::Deserialize)]
 #[allow(dead_code, reason = "only its shape is used")]
-pub struct DeedsEnd(Meanings, revision::FormerDevices);
+pub struct DeedsEnd(Meanings, revision::FormerDevices, bool);

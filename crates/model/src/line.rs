@@ -24,6 +24,8 @@ pub struct Line {
     pub ceded: Vec<(crate::modbus::Claim, u64)>,
     /// The revision that its ids are of.
     pub revision: RevisionId,
+    /// Whether that was [given to a stopped line](crate::Deed::is_unlogged).
+    pub is_unlogged: bool,
     /// The written points whose numbers meant something else under an earlier revision. They come from its deed.
     pub renewals: std::collections::BTreeMap<PointId, crate::Renewal>,
     /// The newest [protocol](crate::Release) whose formats its nodes may send and store.

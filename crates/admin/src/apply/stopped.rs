@@ -62,7 +62,8 @@ pub async fn propose_while_stopped(
     let (was, now) = ((replaces.text(), &old), (next.text(), &next.line()?));
     let plan = Plan::between(was, now, &present);
     let applied = applied_now(&next, author.into(), plan.summary());
-    let deed = Deed::new(last.identity, Some(last), [replaces, next], applied);
+    let mut deed = Deed::new(last.identity, Some(last), [replaces, next], applied);
+    deed.is_unlogged = true;
     Ok(Proposal::in_place_of(dirs, plan, deed))
 }
 

@@ -27,6 +27,8 @@ pub(super) struct Annex {
     pub renewals: Renewals,
     pub halts: LastHalts,
     pub made_up_keys: Keys,
+    /// The newest revision to which values have been [fitted](crate::Operation::Fit), or zero.
+    pub fitted: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,11 +50,12 @@ enum Part {
     Renewals(Renewals),
     Halts(LastHalts),
     MadeUpKeys(Keys),
+    Fitted(u64),
 }
 
 impl From<Annex> for Stored {
     fn from(
-        Annex { revision, books, spent, lost_merges, slips, renewals, halts, made_up_keys }: Annex,
+        Annex { revision, books, spent, lost_merges, slips, renewals, halts, made_up_keys, fitted }: Annex,
     ) -> Self {
         let parts = [
             (books != Books::default()).then_some(Part::Books(books)),
@@ -62,6 +65,7 @@ impl From<Annex> for Stored {
             (!renewals.is_empty()).then_some(Part::Renewals(renewals)),
             (!halts.is_empty()).then_some(Part::Halts(halts)),
             (made_up_keys.len() > 0).then_some(Part::MadeUpKeys(made_up_keys)),
+            (fitted > 0).then_some(Part::Fitted(fitted)),
         ];
         match Vec::from_iter(parts.into_iter().flatten()) {
             parts if parts.is_empty() => revision.map_or(Self::Empty, Self::Revision),
@@ -86,6 +90,7 @@ impl From<Stored> for Annex {
                 Part::LostMerges(lost) => annex.lost_merges = lost,
                 Part::Halts(halts) => annex.halts = halts,
                 Part::MadeUpKeys(keys) => annex.made_up_keys = keys,
+                Part::Fitted(revision) => annex.fitted = revision,
                 Part::Slips(slips) => annex.slips = slips,
                 Part::Renewals(renewals) => annex.renewals = renewals,
             }

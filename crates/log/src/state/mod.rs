@@ -173,7 +173,7 @@ pub struct Change {
     pub entered: Vec<(Ledger, BookLine)>,
     /// Those of control's values that their registers already had.
     pub unchanged: Vec<(Register, f64)>,
-    /// The registers that it gave a new version and did not write, [as they now read](State::as_read).
+    /// The registers that it renewed or fitted, and did not write, [as they now read](State::as_read).
     pub renewed: Vec<(Register, Cell)>,
 }
 
@@ -482,6 +482,7 @@ impl State {
                 self.check_forces(*seen)?;
                 self.revise(revise, change)?;
             }
+            Operation::Fit(revision, values) => self.fit(*revision, values, change),
             Operation::Renew(renewals) => self.renew(renewals, change),
             Operation::Append(append) => {
                 let added = self.annex.books.append(append)?;

@@ -60,6 +60,30 @@ impl State {
         self.annex.revision.as_ref().map(|(number, signed)| (*number, signed))
     }
 
+    /// The number of that, or of a later one that was given to a stopped line and has [fitted](crate::Operation::Fit) its values.
+    pub fn last_revision(&self) -> u64 {
+        self.revision().map_or(0, |it| it.0).max(self.annex.fitted)
+    }
+
+    /// It is no write, so it fails nobody's condition, and a survivor's write from before it still lands.
+    pub(super) fn fit(
+        &mut self,
+        revision: u64,
+        values: &[(Register, Version, f64)],
+        change: &mut Change,
+    ) {
+        if revision < self.last_revision() {
+            return;
+        }
+        self.annex.fitted = revision;
+        for &(register, version, value) in values {
+            if self.at(register).version == version {
+                self.cells.set(register, Cell { version, value });
+                change.renewed.push((register, self.as_read(register)));
+            }
+        }
+    }
+
     pub(super) fn check_forces(&self, seen: u64) -> Result<(), Refusal> {
         let last = self.book(Ledger::Forces.name()).and_then(|it| it.lines().next_back());
         last.is_none_or(|it| it.number == seen).then_some(()).ok_or(Refusal::Overtaken)

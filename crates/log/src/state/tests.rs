@@ -4,6 +4,7 @@ use super::*;
 use crate::history::History;
 
 mod books;
+mod generated;
 mod notes;
 mod orders;
 mod renewals;

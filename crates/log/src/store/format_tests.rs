@@ -165,7 +165,7 @@ fn format_8_has_no_operation_that_its_sample_lacks() {
         postcard::from_bytes::<Operation>(&[&[variant][..], &[0; 64]].concat()).is_ok()
     };
     // No line stores these until its upgrade is finished, after which no earlier release starts.
-    let of_protocol_15 = ["Adopt", "ConfirmAll", "Renew", "Halting", "ReviseUnlessForced"];
+    let of_protocol_15 = ["Adopt", "ConfirmAll", "Renew", "Halting", "ReviseUnlessForced", "Fit"];
     let known = operations(View::default()).len() + of_protocol_15.len();
     assert_eq!((0..).take_while(decodes).count(), known);
 }

@@ -129,6 +129,7 @@ fn resolve(file: &file::File, seated: Option<&Nodes>, read: sources::Reader<'_>)
         identity: None,
         predates_identities: false,
         ceded: Vec::new(),
+        is_unlogged: false,
         renewals: Default::default(),
         protocol: crate::Release::THIS.newest,
         revision: RevisionId::OF_A_FILE,

@@ -42,9 +42,12 @@ pub struct Deed {
     /// What its points meant before.
     #[serde(skip)]
     pub meanings: Meanings,
-    /// What has become of the devices that were taken from isolated gateways. That comes last.
+    /// What has become of the devices that were taken from isolated gateways.
     #[serde(skip)]
     pub former_devices: FormerDevices,
+    /// Whether it was given to a stopped line, and so has no entry in the log. That comes last.
+    #[serde(skip)]
+    pub is_unlogged: bool,
 }
 
 /// Devices that a line gave up on a person's word, since their gateway could give none.
@@ -115,6 +118,7 @@ impl Deed {
             claims: Vec::new(),
             meanings,
             former_devices,
+            is_unlogged: false,
         }
     }
 
@@ -122,7 +126,7 @@ impl Deed {
         (self.revision, self.settled) = (self.revision.finished()?, Vec::new());
         let (number, summary) = (self.revision.number(), Step::Final.to_string());
         self.history.push(Applied { number, summary, ..self.history.last()?.clone() });
-        Some(self)
+        Some(Self { is_unlogged: false, ..self })
     }
 
     /// Makes it replace files that were found on a disk, though the line may never have run them. They are
@@ -195,6 +199,7 @@ impl Deed {
             revision: self.id(),
             protocol,
             renewals,
+            is_unlogged: self.is_unlogged,
             ceded: self.former_devices.ceded.clone(),
             ..line
         })
@@ -204,13 +209,18 @@ impl Deed {
     pub fn signed(&self, sign: impl FnOnce(&[u8]) -> [u8; 64]) -> Signed {
         let stored = (self, &self.revision.nodes, self.protocol);
         let plain = match self.claims.is_empty()
+            && !self.is_unlogged
             && self.meanings == Meanings::default()
             && self.former_devices == FormerDevices::default()
         {
             true => postcard::to_stdvec(&stored),
-            false => {
-                postcard::to_stdvec(&(stored, &self.claims, &self.meanings, &self.former_devices))
-            }
+            false => postcard::to_stdvec(&(
+                stored,
+                &self.claims,
+                &self.meanings,
+                &self.former_devices,
+                self.is_unlogged,
+            )),
         };
         let plain = plain.expect("a deed is plain data");
         let text = [PURPOSE, &compress_to_vec(&plain, Signed::DEFLATE_LEVEL)].concat();
@@ -247,10 +257,15 @@ impl Signed {
         let packed = text.strip_prefix(PURPOSE)?;
         let plain = decompress_to_vec_with_limit(packed, LARGEST_UNPACKED).ok()?;
         // Earlier deeds end sooner, and zeros stand for what they lack.
-        let ((mut deed, nodes, protocol), claims, meanings, former_devices): (StoredDeed, _, _, _) =
-            postcard::from_bytes(&[&*plain, &[0; 8]].concat()).ok()?;
+        let ((mut deed, nodes, protocol), claims, meanings, former_devices, is_unlogged): (
+            StoredDeed,
+            _,
+            _,
+            _,
+            _,
+        ) = postcard::from_bytes(&[&*plain, &[0; 8]].concat()).ok()?;
         (deed.revision.nodes, deed.protocol, deed.claims) = (nodes, protocol, claims);
-        let deed = Deed { meanings, former_devices, ..deed };
+        let deed = Deed { meanings, former_devices, is_unlogged, ..deed };
         if is_finished { deed.finished() } else { Some(deed) }
     }
 }

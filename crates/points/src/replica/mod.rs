@@ -27,6 +27,7 @@ mod dated;
 mod disk;
 mod effects;
 mod eras;
+mod fits;
 mod forces;
 mod freshness;
 mod halts;

@@ -336,12 +336,14 @@ impl Replica {
         let current_at =
             self.freshness.in_doubt_since().map_or(current_at, |it| it.min(current_at));
         let wait = (self.disk.save_with(position), current_at);
+        let mut has_misfits = false;
         for &(register, value) in &values {
             match self.cx.registers.purpose(register) {
                 Some(Purpose::Point(point)) => {
                     let version =
                         own_versions.get(&register).copied().unwrap_or(Version::of(position));
                     self.shown.show(&self.disk, wait, point, Cell { version, value });
+                    has_misfits |= super::fits::fitted(&self.cx, point, value).is_some();
                     if is_merge || through != Some(self.cx.me) {
                         self.writes.note_rival(&self.cx, point);
                     }
@@ -358,6 +360,9 @@ impl Replica {
         }
         if !change.renewed.is_empty() {
             super::renewals::ask(cx);
+        }
+        if has_misfits || !change.renewed.is_empty() {
+            super::fits::ask(cx);
         }
         action.into_iter().for_each(|id| self.actions.follow(cx, id));
         if is_merge && !values.is_empty() {
@@ -390,6 +395,7 @@ impl Replica {
         }
         self.actions.follow_all(cx);
         super::renewals::ask(cx);
+        super::fits::ask(cx);
         cx.effects.push(Effect::Recorded(crate::Recorded::Unknown));
     }
 
@@ -406,6 +412,7 @@ impl Replica {
             cx.chores.add(Operation::Declare(names.into()));
         }
         super::renewals::ask(cx);
+        super::fits::ask(cx);
         self.follow_eras();
     }
 }

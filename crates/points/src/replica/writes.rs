@@ -134,6 +134,7 @@ impl Writes {
         }
         let is_outdated = |it: &&(PointId, _)| super::renewals::owed(cx, it.0).is_some();
         conditions.iter().find(is_outdated).map_or(Ok(()), |it| Err(Error::Condition(it.0)))?;
+        (!super::fits::is_untold(cx)).then_some(()).ok_or(Error::CatchingUp)?;
         cx.link.check_for_queue()?;
         let conditions =
             conditions.into_iter().map(|(point, seen)| Ok((register_of(cx, point)?, seen)));

@@ -148,7 +148,7 @@ fn a_force_or_a_batch_that_was_meant_in_the_old_unit_is_refused() {
 }
 
 #[test]
-fn a_second_stopped_revision_revives_a_value() {
+fn a_second_stopped_revision_revives_no_value() {
     let skid = Skid::start();
     skid.revise("setpoint = 50", "setpoint = 40");
     skid.site().ok("set T-FIC.SP=90");
@@ -160,10 +160,9 @@ fn a_second_stopped_revision_revives_a_value() {
         skid.plant.supervisor.start_all().unwrap();
         skid.site().wait_for_health("healthy");
     }
-    let value = skid.site().value("T-FIC.SP");
-    baton_known::still_fails("a-second-stopped-revision-revives-a-value", "is back", || {
-        assert_eq!(value, 60.0, "the value that did not fit is back")
-    });
+    assert_eq!(skid.site().value("T-FIC.SP"), 60.0);
+    skid.site().ok("set T-FIC.SP=90");
+    assert_eq!(skid.site().value("T-FIC.SP"), 90.0);
 }
 
 #[test]
