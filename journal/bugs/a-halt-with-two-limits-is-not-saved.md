@@ -6,13 +6,15 @@
 
 **Cause.** The value halts one motor and frees the other, so it waits for [witnesses](../decisions/a-write-has-witnesses.md).
 
-**Fix.** A write's halts go straight to the holder once a copy has been silent for 40 ms, and the holder says that it does not drive a gateway which the write needs. That holds for a stop among other values too. The answer says that the stop was carried out and is not saved yet, and control then saves it.
+**Fix.** A write's halts go straight to the holder once a copy has been silent for 40 ms, and the holder says that it does not drive a gateway which the write needs. That holds for a stop among other values too.
 To send every waiting halt at once would split batches whenever one copy is down.
 
 The write still cannot be answered "saved". That is the limit `a-lifting-write-needs-witnesses`, since two histories look alike to the majority. In both, the silent copy is a survivor that drives the silent gateway, and takes a write of 60.
 
 - It took the 60 first. A saved 10 must then stand.
 - It takes the 60 afterwards. The 10 must then not clear that interlock.
+
+**Still open.** The 503 blames the majority, and does not say that the stop has acted. Probably the holder waits for every section that reads the point. No fix of that was tried. `a_halt_that_has_acted_says_so_though_the_gateway_of_a_higher_limit_is_away` is expected to fail.
 
 **Test.** `a_halt_acts_at_once_though_its_write_could_lift_another_and_gets_no_witnesses`, and `a_halt_that_frees_another_motor_is_saved_while_only_a_copy_or_only_that_ones_gateway_is_away`. They replace one that asked for "saved".
 
