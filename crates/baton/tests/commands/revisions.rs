@@ -273,7 +273,7 @@ fn a_line_that_waits_for_the_plants_lists_holds_up_no_other() {
     for line in ["line-01", "line-02", "line-03"] {
         let text = fs::read_to_string(site.path(&format!("plant/lines/{line}/line.toml"))).unwrap();
         let edited = match line {
-            "line-02" => text.replacen("name = \"a\",", "name = \"a\", host = \"edge\",", 1),
+            "line-02" => text.replacen("[[copy]]\n", "[[copy]]\nhost = 'edge'\n", 1),
             _ => format!("{text}\n# Edited\n"),
         };
         assert_ne!(edited, text);
