@@ -10,7 +10,7 @@
 
 ## What remains
 
-`a-burst-of-large-recipes-times-out` is open. These many writes got 503 on three simulated copies, each burst within 512 kB at its copy:
+`a-burst-of-large-recipes-times-out` was left open, and [has since been narrowed](writes-collapse-under-overload.md). These many writes got 503 on three simulated copies, each burst within 512 kB at its copy:
 
 | At each copy | Round trip | At one follower | At two |
 |---|--:|--:|--:|

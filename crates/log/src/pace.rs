@@ -18,13 +18,10 @@ use crate::timer::Timer;
 const SAMPLES: usize = 8;
 
 /// A link that could be filled would delay some of those answers by more than this.
-const QUICK: Duration = Duration::from_millis(3);
+const QUICK: Duration = Pacer::FAR;
 
 /// Any other bears so many datagrams at once, as does its peer's socket.
 const QUICK_WINDOW: usize = 32;
-
-/// No window has more datagrams.
-const MOST: usize = 120;
 
 /// While a queue stands, each peer has a turn only this often.
 const REST: Duration = Duration::from_millis(200);
@@ -92,14 +89,17 @@ impl Pace {
         self.lanes[to.index()].turn = now;
     }
 
+    /// How many bytes may be on their way to a copy.
+    pub fn window(&self) -> usize {
+        let window = self.pacer.window();
+        ROOM * if self.may_be_narrow() { window } else { window.max(QUICK_WINDOW) }
+    }
+
     /// Whether more may join so many bytes that are on their way to that copy.
     pub fn has_room(&mut self, now: LocalTime, to: CopyId, in_flight: usize) -> bool {
-        let (may_be_narrow, lane) = (self.may_be_narrow(), &mut self.lanes[to.index()]);
-        lane.filled_at.take_if(|&mut at| now - at > CYCLE * 10);
         self.pacer.handle_timeout(now);
-        let window = self.pacer.window();
-        let has_room =
-            in_flight < ROOM * if may_be_narrow { window } else { window.max(QUICK_WINDOW) };
+        let (has_room, lane) = (in_flight < self.window(), &mut self.lanes[to.index()]);
+        lane.filled_at.take_if(|&mut at| now - at > CYCLE * 10);
         lane.filled_at = lane.filled_at.max((!has_room).then_some(now));
         has_room
     }
@@ -114,7 +114,7 @@ impl Pace {
     pub fn note_arrival(&mut self, at: CopyId, bytes: usize) {
         let users = self.lanes.iter().filter(|it| it.filled_at.is_some()).count();
         if self.lanes[at.index()].filled_at.is_some() {
-            self.pacer.grow(self.heard_at, bytes as f64 / (ROOM * users) as f64, MOST);
+            self.pacer.grow(self.heard_at, bytes as f64 / (ROOM * users) as f64, Pacer::MOST);
         }
     }
 }

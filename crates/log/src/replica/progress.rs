@@ -12,6 +12,8 @@ use crate::{Operation, View};
 
 /// That is the largest recipe, and a little more.
 const MOST_LACKED: usize = 64 << 10;
+/// Where nothing is lost or queued, it may lack what so many round trips would bring.
+const LACKED_WINDOWS: usize = 4;
 
 /// What an entry takes in a message, if its request has gone ahead.
 const HOLLOW: usize = 40;
@@ -136,7 +138,10 @@ impl Progress {
         let is_recent =
             |it: &&Chained| time.saturating_sub(it.entry.time) < LONGEST_WAIT.as_millis() as u64;
         let lacked = node.history.after(self.held).rev().take_while(is_recent).map(|it| it.size);
-        self.member.is_some() && self.takes_entries(node) && lacked.sum::<usize>() > MOST_LACKED
+        let (pace, link) = (&node.peers.pace, node.peers.links().link(self.copy));
+        let is_clear = pace.pacer.is_clear() && !link.is_lossy(node.now());
+        let most = MOST_LACKED.max(if is_clear { pace.window() * LACKED_WINDOWS } else { 0 });
+        self.member.is_some() && self.takes_entries(node) && lacked.sum::<usize>() > most
     }
 
     pub fn remind(&mut self) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use baton_model::{Copies, CopyId, LocalTime};
 use baton_wire::{HEARTBEAT, Health};
 
-use super::{LONGEST_WAIT, MOST_BYTES, longest_wait};
+use super::{Flight, LONGEST_WAIT, MOST_BYTES, longest_wait};
 use crate::entry::{Entry, RequestId, size_of};
 use crate::history::Run;
 use crate::message::{Body, LARGE, LARGEST_WHOLE};
@@ -97,6 +97,27 @@ impl Large {
     /// The request that was `sent`, or else the one that has come ahead.
     pub fn fill(&self, id: RequestId, sent: &Option<Arc<Request>>) -> Option<Arc<Request>> {
         sent.as_ref().or_else(|| self.kept.iter().rfind(|it| it.0 == id).map(|it| &it.1)).cloned()
+    }
+}
+
+/// Our requests that have gone ahead, and have no entries yet. The rest wait here, where they cost nothing and can still
+/// be refused. In the transport's queue they would pass for lost, and be sent by other ways too.
+#[derive(Default)]
+pub(super) struct Convoy(Vec<(usize, Flight)>);
+
+impl Convoy {
+    pub fn add(&mut self, size: usize, flight: Flight) {
+        self.0.push((size, flight));
+    }
+
+    /// Whether a request of this size may set out, if a round trip carries a `window` of bytes. It waits for none that
+    /// is far larger, since the transport lets it pass those.
+    pub fn has_room(&self, size: usize, window: usize) -> bool {
+        let bytes = |flight| -> usize {
+            self.0.iter().filter(|it| it.0 <= size * 2 && it.1 == flight).map(|it| it.0).sum()
+        };
+        // One window travels while the next stands ready. An entry then takes up to three round trips to reach a follower.
+        bytes(Flight::Waiting) < window * 2 + size && bytes(Flight::OnItsWay) < window * 3 + size
     }
 }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use baton_model::{Copies, CopyId, LocalTime, Stamp};
 
+use self::large::Convoy;
 pub(crate) use self::large::Large;
 pub(crate) use self::slips::SavedSlips;
 pub(crate) use self::unsaved::Unsaved;
@@ -27,6 +28,9 @@ pub const LONGEST_WAIT: Duration = Duration::from_millis(1_750);
 
 /// No client waits for a merge, and a large one would only begin again. So it has this long to cross a slow link.
 const LONGEST_MERGE: Duration = Duration::from_secs(60);
+
+/// A request may take so many times as long as those before it.
+const LEEWAY: f64 = 1.25;
 
 /// The longest key or id of an action, in bytes.
 pub const LONGEST_KEY: usize = 128;
@@ -102,6 +106,10 @@ struct Open {
     /// The branch on which it began. A later one may give up its entry.
     branch: u64,
     was_forwarded: bool,
+    /// Whether it found no room when it last tried.
+    is_held: bool,
+    /// The last view in which it has found some, and when it first did.
+    set_out: Option<(View, LocalTime)>,
     stage: Stage,
     repeat: Repeat,
 }
@@ -177,6 +185,8 @@ impl Requests {
             deadline: if known.is_some() { longest } else { deadline.min(longest) },
             branch: node.open.branch(),
             was_forwarded: known.is_some(),
+            is_held: false,
+            set_out: None,
             stage: known.map_or(Stage::Proposing(Attempt::default()), Stage::Committed),
             repeat: Repeat::default(),
         };
@@ -218,11 +228,16 @@ impl Requests {
         }
     }
 
-    /// Answers what is saved, or out of time.
+    /// Answers what is saved, or out of time, or has waited for room until its time would no longer do. That one would
+    /// only take the link from a later request, which would then be as late.
     pub fn answer(&mut self, node: &mut Node) {
         let mut doubters = Copies::default();
+        let longest = self.open.values().filter_map(|it| it.under_way_for(node)).max();
+        let saved_by = node.now() + longest.unwrap_or_default().mul_f64(LEEWAY);
         self.open.retain(|&serial, open| {
-            let Some(answer) = open.answer(node, &mut doubters) else { return true };
+            let is_hopeless = open.is_held && !open.was_forwarded && open.deadline < saved_by;
+            let refusal = is_hopeless.then_some(Err(Error::Busy));
+            let Some(answer) = open.answer(node, &mut doubters).or(refusal) else { return true };
             self.bytes -= open.size;
             if !open.request.operation.is_merge() {
                 node.effects.push_back(Effect::Answer(Ticket(serial), answer));
@@ -286,12 +301,24 @@ impl Requests {
         if leader != node.me.copy && !node.peers.pace.has_turn(&node.timer, leader, waiting.all) {
             return due;
         }
+        let mut convoy = Convoy::default();
+        for open in self.open.values().filter(|it| it.goes_ahead && it.has_set_out(view)) {
+            convoy.add(open.size, open.flight(view));
+        }
         for open in self.open.values_mut() {
             let is_new = open.flight(view) == Flight::Waiting;
-            if is_new
-                && !node.peers.pace.has_room(node.timer.now.local, leader, in_flight.ahead_of(open))
-            {
+            let joins = is_new && open.goes_ahead && !open.has_set_out(view);
+            let pace = &mut node.peers.pace;
+            open.is_held = joins && !convoy.has_room(open.size, pace.window())
+                || is_new && !pace.has_room(node.timer.now.local, leader, in_flight.ahead_of(open));
+            if open.is_held {
                 continue;
+            }
+            if joins {
+                convoy.add(open.size, Flight::Waiting);
+            }
+            if !open.has_set_out(view) {
+                open.set_out = Some((view, node.now()));
             }
             due.extend(open.propose(node, moment));
             if is_new && open.flight(view) == Flight::OnItsWay {
@@ -334,6 +361,17 @@ impl Open {
             Stage::Proposing(_) => Flight::Waiting,
             Stage::Committed(_) => Flight::Arrived,
         }
+    }
+
+    fn has_set_out(&self, view: View) -> bool {
+        self.set_out.is_some_and(|it| it.0 == view)
+    }
+
+    /// An election, or a merge of any size, says nothing of what the next request will take.
+    fn under_way_for(&self, node: &Node) -> Option<Duration> {
+        let (view, since) = self.set_out?;
+        (view == node.label.promised && !self.request.operation.is_merge())
+            .then(|| node.now() - since)
     }
 
     fn size_as_sent(&self) -> usize {

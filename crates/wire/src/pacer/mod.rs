@@ -95,6 +95,20 @@ impl Default for Pacer {
 }
 
 impl Pacer {
+    /// No window has more datagrams.
+    pub const MOST: usize = 120;
+    /// A shorter round trip has neither distance nor a queue in it.
+    pub const FAR: Duration = Duration::from_millis(3);
+
+    /// Whether the network has so far carried the window with no sign of a queue.
+    pub fn is_clear(&self) -> bool {
+        let is_clear = |path: &Path| {
+            let round_trip = path.samples.iter().map(|it| it.1).min();
+            round_trip <= path.unloaded.map(|it| it + OWN_QUEUE)
+        };
+        self.room == Room::default() && self.paths.values().all(is_clear)
+    }
+
     /// A datagram that this has let go has arrived. The sender never has more than `most` on their way.
     pub fn note_arrival(&mut self, now: LocalTime, at: NodeId, round_trip: Duration, most: usize) {
         self.note_sample(now, at, round_trip);

@@ -300,11 +300,16 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
     }
 
     /// Distance holds pieces as a queue does not. So while nothing is lost, a paced sender may have more on a long path.
+    /// While that shows no delay either, a burst is left to the pacer alone. A cut then wastes more, so nothing else is.
     fn window(&self, pacer: Option<&Pacer>) -> usize {
         let is_awaited = self.preferred.is_some_and(|peer| self.subjects(peer).next().is_some());
         let least = 1 + usize::from(is_awaited);
         let is_clean = !self.outgoing.values().any(Outgoing::has_lost_any);
         let distance = pacer.filter(|_| is_clean).map(Pacer::distance).unwrap_or_default();
+        let is_clear = distance >= Pacer::FAR && pacer.is_some_and(Pacer::is_clear);
+        if is_clear && self.outgoing.values().any(Outgoing::is_in_a_burst) {
+            return Pacer::MOST;
+        }
         WINDOW * (distance.div_duration_f64(TIME_FOR_A_WINDOW) as usize).clamp(least, MOST_WINDOWS)
     }
 

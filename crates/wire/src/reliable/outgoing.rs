@@ -213,6 +213,10 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         self.has_lost_any
     }
 
+    pub fn is_in_a_burst(&self) -> bool {
+        !self.messages.is_empty() && self.messages.len() + self.delivered.len() > 1
+    }
+
     pub fn is_silent(&self) -> bool {
         self.is_silent
     }
