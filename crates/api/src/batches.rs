@@ -14,6 +14,8 @@ pub struct BatchUnit {
     pub recipes: Vec<Recipe>,
     /// Its latest batches, newest first.
     pub batches: Vec<Batch>,
+    /// The number of the next batch, if its start is saved and the record has yet to show it. It can be held, stopped or aborted.
+    pub starting: Option<u32>,
     /// The state of its batch as control last showed it, which may be ahead of what is saved.
     pub live_state: Option<String>,
     /// It is `stale` at a copy that may lack the newest lines.

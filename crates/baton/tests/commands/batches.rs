@@ -155,6 +155,19 @@ fn the_first_of_two_operators_wins_and_a_survivor_ends_a_batch_but_resumes_none(
     assert!(site.ok("batch abort").contains("not saved"));
 }
 
+#[test]
+fn a_batch_whose_start_is_saved_can_be_aborted_before_control_has_taken_that() {
+    let plant = kettle();
+    plant.kill(&["g1", "g1b"]);
+    let order =
+        |it| block_on(plant.client("a").order_batch("K1", 1, it)).map_err(|it| format!("{it:?}"));
+    let start = BatchOrder::Start { recipe: "UF".into(), parameters: [].into(), units: [].into() };
+    eventually(|| order(&start));
+    eventually(|| order(&BatchOrder::Abort {}));
+    assert_eq!(block_on(plant.client("a").batch_units(1)).unwrap()[0].starting, Some(1));
+    plant.site.fails("batch abort", "the order is saved, but the record does not show it taken");
+}
+
 /// A token for `c`, which has missed the start of a batch. The others have lost their disks.
 fn survivor_of_a_missed_start() -> Plant {
     let plant = kettle();

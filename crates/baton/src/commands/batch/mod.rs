@@ -138,10 +138,10 @@ impl Session<'_> {
                 let start = BatchOrder::Start { recipe, parameters, units: Default::default() };
                 return self.order(number, start).await;
             }
-            Command::Hold => BatchOrder::Hold {},
+            Command::Hold => return self.halt(BatchOrder::Hold {}).await,
             Command::Resume => BatchOrder::Restart { line: self.batch()?.line },
-            Command::Stop => BatchOrder::Stop {},
-            Command::Abort => BatchOrder::Abort {},
+            Command::Stop => return self.halt(BatchOrder::Stop {}).await,
+            Command::Abort => return self.halt(BatchOrder::Abort {}).await,
             Command::Answer { value, step } => {
                 BatchOrder::Answer { line: self.question(step)?, value }
             }
@@ -155,6 +155,11 @@ impl Session<'_> {
             Command::Status | Command::List => unreachable!("they take any number of units"),
         };
         self.order(self.batch()?.number, order).await
+    }
+
+    async fn halt(&self, order: BatchOrder) -> Result<()> {
+        let number = self.unit.starting.map_or_else(|| self.batch().map(|it| it.number), Ok)?;
+        self.order(number, order).await
     }
 
     fn batch(&self) -> Result<&Batch> {

@@ -30,7 +30,7 @@ impl Service {
                 (self.book_of(&unit.name)?, self.sample_at_once(&[unit.points.state])?);
             let saved = record::batches(&book).take(last);
             let mut batches = Vec::from_iter(saved.map(|it| it.summary(line, &unit.name)));
-            let newest = batches.first().map_or(0, |it| it.number);
+            let newest = record::batches(&book).next().and_then(|it| it.number()).unwrap_or(0);
             if let (State::Survivor, Some(live)) = self.live_batch(unit)?
                 && live.number > newest
             {
@@ -40,6 +40,7 @@ impl Service {
             Ok(api::BatchUnit {
                 unit: unit.name.clone(),
                 recipes: unit.recipes.iter().map(|it| listed(line, it)).collect(),
+                starting: self.starting(unit, batches.first().map_or(newest, |it| it.number))?,
                 batches,
                 live_state: live[0].latest().map(|it| BatchState::of(it).to_string()),
                 quality,
@@ -72,9 +73,12 @@ impl Service {
         let line = self.line();
         let config = unit_named(line, unit)?;
         let values = values_for(line, config, number, order)?;
+        let seen = self.batch_record(unit, number)?.map(|it| it.batch.line);
         let receipt = || {
             let its = self.batch_record(unit, number)?;
-            let is_taken = its.as_ref().is_some_and(|it| is_taken(it, order, caller.name()));
+            let is_taken = its.as_ref().is_some_and(|it| {
+                is_taken(it, order, caller.name()) || has_halted_since(it, order, seen)
+            });
             let saved = BatchReceipt { is_taken, batch: its.map(|it| it.batch) };
             if is_stop { self.with_unsaved_halt((config, number), order, saved) } else { Ok(saved) }
         };
@@ -87,6 +91,11 @@ impl Service {
             let is_ahead =
                 |it: &Batch| it.number > newest || it.number == newest && state == State::Survivor;
             let last = live.filter(|it| is_stop && is_ahead(it)).or(last);
+            if is_stop
+                && self.starting(config, last.as_ref().map_or(0, |it| it.number))? == Some(number)
+            {
+                return Ok(());
+            }
             check(last.as_ref(), number, order).or_else(|refusal| {
                 let forestalled =
                     self.batch_record(unit, number)?.and_then(|it| rivals::winner(&it, order));
@@ -127,6 +136,14 @@ impl Service {
             tokio::time::sleep(LOOK_EVERY).await;
         }
         receipt()
+    }
+
+    /// The number after the `newest`, if a start of that batch is saved.
+    fn starting(&self, unit: &BatchUnit, newest: u32) -> Result<Option<u32>, Refusal> {
+        let (_, starts) =
+            self.sample_at_once(&Vec::from_iter(unit.recipes.iter().map(|it| it.start)))?;
+        let next = newest.checked_add(1);
+        Ok(next.filter(|&next| starts.iter().any(|it| it.latest() == Some(next.into()))))
     }
 
     /// This copy's state, and the unit's last batch as control's own points show it.
@@ -228,6 +245,13 @@ fn answer_to(lines: &[api::RecordLine], line: u64) -> Option<&api::RecordLine> {
     let step = &since.next().filter(|it| it.kind == "asked")?.step;
     let next = since.find(|it| it.step == *step && !["report", "output"].contains(&&*it.kind));
     next.filter(|it| it.kind == "answered")
+}
+
+/// A stop that cannot run is held again at once, and has been taken all the same.
+fn has_halted_since(record: &BatchRecord, order: &BatchOrder, seen: Option<u64>) -> bool {
+    let states = record.lines.iter().filter(|it| it.kind == "state" && Some(it.line) > seen);
+    *order == (BatchOrder::Stop {})
+        && states.filter_map(|it| it.text.as_deref()).any(|it| has_halted(order, it))
 }
 
 fn has_halted(order: &BatchOrder, state: &str) -> bool {
