@@ -32,6 +32,8 @@ pub struct Echo {
     pub gateway: String,
     mirror: Mirror,
     out_of_reach: Timer,
+    /// Whether the phase moves anything there other than by a loop that it watches.
+    is_relied_on: bool,
 }
 
 impl Outpost {
@@ -43,7 +45,7 @@ impl Outpost {
 
     fn of(layout: &mut Layout<'_>, phase: &Phase) -> Option<Self> {
         let (line, _named) = (layout.line, layout.name(Scope::Batch(phase.state)));
-        let ours = actuators_of(line, phase).into_iter().filter(|&id| layout.has(id));
+        let ours = actuators_of(line, phase, |_| true).into_iter().filter(|&id| layout.has(id));
         let actuators =
             Box::from_iter(ours.map(|id| (layout.output(id), line.actuators[id.index()].safe)));
         (!actuators.is_empty()).then(|| Self {
@@ -81,15 +83,18 @@ impl Outpost {
 impl Echo {
     pub fn all(layout: &mut Layout<'_>, phase: &Phase) -> Box<[Self]> {
         let line = layout.line;
-        let gateways =
-            actuators_of(line, phase).into_iter().map(|id| line.actuators[id.index()].gateway);
+        let gateways = actuators_of(line, phase, |_| true)
+            .into_iter()
+            .map(|id| line.actuators[id.index()].gateway);
         let others: BTreeSet<GatewayId> = gateways.filter(|&it| it != layout.gateway).collect();
+        let relied_on = actuators_of(line, phase, |it| !is_watched_loop(line, phase, it));
         Box::from_iter(others.into_iter().map(|id| {
             let gateway = line.name_of(id).to_string();
             let _named = layout.name(Scope::Item(&gateway));
             Self {
                 mirror: layout.echo(phase.state, id),
                 out_of_reach: Timer::added(layout),
+                is_relied_on: relied_on.iter().any(|it| line.actuators[it.index()].gateway == id),
                 gateway,
             }
         }))
@@ -107,6 +112,9 @@ impl Echo {
 
     /// Whether any is forced, or has long been out of reach.
     pub fn disobeys(&self, scan: &Scan<'_>) -> bool {
+        if !self.is_relied_on {
+            return false;
+        }
         self.heard(scan).is_some_and(|it| it.is_overruled)
             || self
                 .out_of_reach
@@ -119,10 +127,22 @@ impl Echo {
     }
 }
 
+fn is_watched_loop(line: &Line, phase: &Phase, output: Output) -> bool {
+    let Output::Loop(at) = output else { return false };
+    let shown = [line.loops[at].pv, line.loops[at].points.actual_mode];
+    phase.bindings.iter().filter_map(|it| it.point()).any(|it| shown.contains(&it))
+}
+
 /// The states of protocol 14 have no words for any of this.
-fn actuators_of(line: &Line, phase: &Phase) -> BTreeSet<ActuatorId> {
-    let ordered =
-        phase.targets().filter_map(|it| Output::of(line, it)).flat_map(|it| it.actuators(line));
+fn actuators_of(
+    line: &Line,
+    phase: &Phase,
+    counts: impl Fn(Output) -> bool,
+) -> BTreeSet<ActuatorId> {
+    let ordered = phase
+        .targets()
+        .filter_map(|it| Output::of(line, it).filter(|&it| counts(it)))
+        .flat_map(|it| it.actuators(line));
     let all = ordered.chain(moved_by(line, phase.points.iter().map(|it| it.1)));
     all.filter(|_| line.protocol >= 15).collect()
 }

@@ -67,9 +67,11 @@ impl Trust {
         let above = master.map(|it| it.stance(scan)).unwrap_or_default();
         let is_orphan = above.is_owned && master.is_some_and(|it| !it.is_heard(scan));
 
+        let goes_on_alone = grip.is_steered && !is_manual(self.cascade[0].0.mode);
         if let Some(at) = leader {
             let below = scan.grip(Output::Loop(at));
-            below.owns_followers |= grip.is_kept || grip.is_guided || above.is_owned;
+            below.owns_followers |=
+                grip.is_kept && !goes_on_alone || grip.is_guided || above.is_owned;
             below.entrusts_followers |= is_entrusted || above.is_entrusted;
         }
         let is_by_hand = self.is_by_hand(scan, is_blind);

@@ -205,3 +205,16 @@ fn a_program_keeps_a_phases_results_and_what_the_abort_has_asked_of_it() {
         }
     }
 }
+
+#[test]
+fn a_silent_gateway_disturbs_no_master_that_a_program_has_left_in_automatic_or_a_phase_watches() {
+    let program = [(RECIPE, "programs = [{ name = 'P', file = 'k.st' }]")];
+    let mut rig = Rig::of(line("Mode := 1;", &[CHAINS[2].1, &program].concat()));
+    rig.run(2.0);
+    silence(&mut rig, 3.0);
+    assert!(rig.output("FAR-FV") > 0.0);
+
+    let mut rig = started("T(TRUE, T#9s); Mode := 1;", CHAINS[2].1);
+    silence(&mut rig, 3.0);
+    assert_eq!(state(&rig), Running);
+}
