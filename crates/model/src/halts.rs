@@ -13,6 +13,8 @@ pub struct Halts {
     uses: BTreeMap<PointId, Vec<Use>>,
     /// Each mode, and each setting that can halt, with every gateway whose blocks use it.
     readers: BTreeSet<(PointId, GatewayId)>,
+    /// The written points in the expressions of interlocks and alarms. Any value may set one, with the right others.
+    operands: BTreeSet<PointId>,
     /// A bit for each point that is among any of those, or takes orders.
     special: FixedBitSet,
 }
@@ -65,11 +67,24 @@ impl Halts {
             [it.hold, it.stop, it.abort].map(|point| (point, Role::Batch { restart: it.restart }))
         });
         let roles = motors.chain(loops).chain(programs).chain(batches).chain(alarms).collect();
+        let conditions =
+            line.interlocks().map(|it| it.1).chain(line.alarms.iter().map(|it| &it.when));
+        let operands =
+            conditions.filter(|it| it.formula.is_some()).flat_map(|it| it.points()).copied();
+        let operands = operands.filter(|&it| line.catalog.kind(it) == PointKind::Written).collect();
         let special = FixedBitSet::new();
-        let mut halts = Self { roles, uses: BTreeMap::new(), readers: BTreeSet::new(), special };
+        let mut halts =
+            Self { roles, uses: BTreeMap::new(), readers: BTreeSet::new(), operands, special };
         note_uses(line, &mut halts);
         let orders = line.orders().into_iter().chain(halts.readers.iter().copied()).map(|it| it.0);
-        for point in halts.roles.keys().chain(halts.uses.keys()).copied().chain(orders) {
+        for point in halts
+            .roles
+            .keys()
+            .chain(halts.uses.keys())
+            .chain(&halts.operands)
+            .copied()
+            .chain(orders)
+        {
             halts.special.grow_and_insert(point.index());
         }
         halts
@@ -87,7 +102,7 @@ impl Halts {
         self.readers.retain(|it| is_wanted(it.0));
     }
 
-    /// Whether this write is a halt that the next could hide from control, since it leaves no [mark](Line::marks).
+    /// Whether this write may be a halt that the next could hide from control, since it leaves no [mark](Line::marks).
     pub fn is_fleeting(&self, point: PointId, value: f64) -> bool {
         if self.is_plain(point) {
             return false;
@@ -98,6 +113,7 @@ impl Halts {
         };
         match self.roles.get(&point) {
             Some(role) => matches!(role, Role::Batch { .. }) && self.stops(point, value),
+            None if self.operands.contains(&point) => true,
             None => self.uses.get(&point).is_some_and(|uses| uses.iter().any(stops)),
         }
     }

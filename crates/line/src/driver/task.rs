@@ -9,8 +9,8 @@ use std::time::Duration;
 use baton_control::{Aged, Offer, Placed, Section, Settings, State, Step, Stepped};
 use baton_lease::{Cause, Certificate, Lease, Proof, Report, Start};
 use baton_model::{
-    BootId, CopyId, DriveTime, Epoch, Forces, GatewayId, Halts, KeyId, Line, LocalTime, OpenBooks,
-    PointId, Stamp, Timing,
+    BootId, CopyId, DriveTime, Epoch, Forces, GatewayId, Halts, KeyId, Line, LocalTime,
+    LogPosition, OpenBooks, PointId, Stamp, Timing,
 };
 
 pub(super) use self::revision::Successor;
@@ -54,6 +54,8 @@ pub(super) struct Task {
     pub halts: Arc<Halts>,
     pub section: Section,
     pub settings: Settings,
+    /// Under a token: how far those covered the log when it began.
+    survives_from: Option<LogPosition>,
     /// The newest scan, and when it came.
     scan: Option<(Scan, LocalTime)>,
     /// What it read while it was starting, and the earliest that it can have.
@@ -148,6 +150,7 @@ impl Task {
             successor: None,
             halts: halts.clone(),
             settings: Settings::new(&section),
+            survives_from: None,
             section,
             scan: None,
             inputs: None,
@@ -602,6 +605,12 @@ impl Task {
             unsettled: context.unsettled,
             forces: context.forces,
         };
+        // A stop that a survivor cannot hear may have followed any order that it has inherited.
+        self.survives_from = self.survives_from.or(step.through).filter(|_| epoch.is_token());
+        let offered = step.offers.iter_mut().map(|it| &mut it.setting);
+        offered
+            .filter(|it| Some(it.position) <= self.survives_from)
+            .for_each(|it| *it = it.undated());
         step.offers.extend(context.unsaved_halts);
         let stepped = self.section.step(&parent.state, &step);
         let to = (self.writer.into(), epoch);

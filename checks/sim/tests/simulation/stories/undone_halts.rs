@@ -282,6 +282,57 @@ fn halted_by_a_survivor_after_a_missed_start(halt: (&str, f64)) -> Story {
 }
 
 #[test]
+fn no_revision_lets_the_next_write_hide_one_that_set_an_interlocks_expression() {
+    for (pulse, output) in [(0.25, 100.0), (1.0, 0.0)] {
+        let amendments =
+            &[(r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['2 * RCP0001 + RCP0002 > 1']")];
+        let mut story = Story::steady(
+            Setup { has_logic: true, is_revised: true, amendments, ..Setup::default() },
+            0,
+        );
+        story.order(A, &[unsaved_halts::START]);
+        story.within(1_000, unsaved_halts::runs);
+        let unheard = story.part(&[G1, G2], &[A, B, C]);
+        for value in [pulse, 0.0] {
+            assert!(
+                unsaved_halts::answer_to(&mut story, A, &[("T1-RCP0001", value)]).saved().is_some()
+            );
+        }
+        for number in [2, 3] {
+            story.world.apply(copy(B));
+            story.within(500, |it| {
+                [A, B, C].iter().all(|&at| it.world.revision_at(at) == Some(number))
+            });
+        }
+        story.heal(unheard);
+        story.wait(2_000);
+        assert_eq!(story.outputs(G1)[MOTOR], output);
+        story.end();
+    }
+}
+
+#[test]
+fn a_survivor_carries_out_no_start_from_before_its_token_since_a_stop_may_have_followed() {
+    let amendments = &[(r#""M", safe = 0"#, r#""M", safe = "hold""#)];
+    let setup = Setup {
+        has_logic: true,
+        amendments,
+        saved_action_deadline: Some(ms(15_000)),
+        ..Setup::default()
+    };
+    let mut story = Story::steady(setup, 0);
+    story.part(&[G1, G2], &[B, C]);
+    let unheard = story.part(&[G1, G2], &[A]);
+    assert!(unsaved_halts::answer_to(&mut story, A, &[("T1-M.CMD", 1.0)]).saved().is_some());
+    story.part(&[A], &[B, C]);
+    assert!(unsaved_halts::answer_to(&mut story, B, &[("T1-M.CMD", 0.0)]).saved().is_some());
+    story.wait(1_000);
+    story.heal(unheard);
+    story.survive(A, false);
+    assert_that_it_stays_at_zero(story, MOTOR);
+}
+
+#[test]
 fn an_earlier_start_does_not_undo_a_survivors_stop() {
     let story = halted_by_a_survivor_after_a_missed_start(("T1-M.CMD", 0.0));
     assert_that_it_stays_at_zero(story, MOTOR);
