@@ -6,12 +6,13 @@
 
 **Cause.** Only a phase's outputs were in the record, and only when it was held or asked for a report.
 
-**Fix.** In part. A timed phase reports every 10 s, with its timers and any time that it has yet to count. A recall sets them again.
-To set every timer would cut doses short: a phase may add its timer to a total that was recalled too, or be back at an earlier stage. A trial scan rules those out.
-To give the uncounted time to the first scan failed, since a timer that starts in that scan misses it. The second has it, unless the first is the last.
+**Fix.** A phase's [checkpoint](../decisions/a-phases-checkpoint.md) is overwritten each second.
+The first fix entered a report with three timers every 10 s, and set them again by trial scans. It repeated up to 10 s, and missed timers that had run out, stages and sums.
 
-**What is still open.** A resume repeats what was fed after the last report, and the hold says so. A report in every cycle would fill the record in two minutes. Even that would miss the time until the device's watchdog acts, which no node sees.
+**What no node can know.** Take two histories. In both, the nodes last save anything at time t, lose their power, return a minute later, and find the valve shut.
+In one, the valve lost its power with them. In the other it kept it, and stood open until its watchdog tripped. Every disk and every later reading of the valve is the same, and the doses differ by the watchdog's time.
+So no count is right in both. The batch counts none of that time, holds, and says so. The checkpoint's age adds up to a second, which a save in every cycle would cut to a cycle and a sync, for ten times the writes.
 
-**Test.** `after_a_blackout_a_timed_dose_goes_on_from_its_last_ten_seconds_however_it_counts`, and the expected failure `a_blackout_repeats_no_part_of_a_dose`, in `crates/control/tests/line/owners`.
+**Test.** `a_blackout_repeats_no_part_of_a_dose` and `a_blackout_repeats_a_second_of_a_dose_at_most`, in `crates/control/tests/line/owners`.
 
-**Cost.** About 5 KiB of record for an hour of a phase with one timer. Three trial scans after a blackout. Two words for each phase, and one for each timer, under protocol 15.
+**Cost.** That of the checkpoint.

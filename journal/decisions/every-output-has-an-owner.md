@@ -76,4 +76,4 @@ There is no model check of this, since a step is a pure function and no message 
 ## Cost
 
 A word for each motor, six for each loop, two for each timer of a phase, and three or four for each point by which logic moves machinery. They change only when an order does.
-Time since a phase's last report is [still lost in a blackout](../bugs/a-blackout-repeats-the-end-of-a-dose.md). The batch is then held, and says so.
+What a phase has timed outlasts a blackout in [its checkpoint](a-phases-checkpoint.md).

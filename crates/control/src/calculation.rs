@@ -84,7 +84,7 @@ impl Origin {
 }
 
 /// A curve is level beyond its ends, and an empty one changes nothing.
-fn along(curve: &[(f64, f64)], input: f64) -> f64 {
+pub fn along(curve: &[(f64, f64)], input: f64) -> f64 {
     let (before, after) = curve.split_at(curve.partition_point(|&(at, _)| at <= input));
     match (before.last(), after.first()) {
         (Some(&(x0, y0)), Some(&(x1, y1))) => y0 + (y1 - y0) * (input - x0) / (x1 - x0),

@@ -29,12 +29,24 @@ pub struct Sample {
 /// Where the safe state or a device has put actuators, or where a starting gateway found them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Readback {
-    /// An output for each actuator. It is NaN for one that control placed last.
+    /// An output for each actuator. It is NaN for one that control placed last. Any [lateness](Self::lateness) follows.
     pub outputs: Vec<f32>,
     /// Those that have been in the safe state.
     pub safe: Vec<u16>,
     /// Those of the last command of an earlier life, if its log is sure of them.
     pub latches: Option<Box<Latches>>,
+}
+
+impl Readback {
+    /// Says that its gateway stood still, and so gave the safe state this late. That came with protocol 15.
+    pub fn note_lateness(&mut self, lateness: Duration) {
+        self.outputs.push(lateness.as_secs_f32());
+    }
+
+    /// What was noted so, at a gateway with so many actuators.
+    pub fn lateness(&self, actuators: usize) -> Option<Duration> {
+        Duration::try_from_secs_f32(*self.outputs.get(actuators)?).ok()
+    }
 }
 
 /// What control has decided that no device shows. It may never be saved, so the gateway logs it.

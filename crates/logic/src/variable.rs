@@ -75,6 +75,41 @@ impl Variable {
         Some(Text { at: self.offset, capacity }.read(kept).into_iter().map(char::from).collect())
     }
 
+    /// What names it in every revision that can take its value.
+    pub fn identity(&self) -> String {
+        let name = self.name.to_ascii_uppercase();
+        match self.kind {
+            Kind::Scalar(scalar) => format!("{name} {scalar}"),
+            Kind::Enumeration(_) => format!("{name} ()"),
+            Kind::Text(_) => format!("{name} STRING"),
+        }
+    }
+
+    /// Its value among the words that are `kept`, in a form that any such revision can [take](Self::unpack).
+    pub fn pack(&self, kept: &[u64]) -> Vec<u8> {
+        let word = kept[self.offset as usize];
+        match &self.kind {
+            &Kind::Text(capacity) => Text { at: self.offset, capacity }.read(kept),
+            Kind::Enumeration(all) => {
+                let member = all.0.iter().find(|it| it.1 as u64 == word);
+                member.map(|it| it.0.clone().into_bytes()).unwrap_or_default()
+            }
+            Kind::Scalar(_) => word.to_be_bytes().into_iter().skip_while(|&it| it == 0).collect(),
+        }
+    }
+
+    /// Gives it a value that was [packed](Self::pack).
+    pub fn unpack(&self, kept: &mut [u64], packed: &[u8]) {
+        let word = match &self.kind {
+            &Kind::Text(capacity) => return Text { at: self.offset, capacity }.write(kept, packed),
+            Kind::Enumeration(all) => {
+                all.value_of(&String::from_utf8_lossy(packed)).map(|it| it as u64)
+            }
+            Kind::Scalar(_) => Some(packed.iter().fold(0, |word, &it| word << 8 | u64::from(it))),
+        };
+        word.into_iter().for_each(|it| kept[self.offset as usize] = it);
+    }
+
     /// For each of its words, how many bits can change.
     pub fn widths(&self) -> impl Iterator<Item = u32> {
         let words = if let Kind::Text(capacity) = self.kind { Text::words(capacity) } else { 1 };
@@ -92,19 +127,6 @@ impl Variable {
 
     /// A member of an enumeration goes by its name, since members may have been added before it.
     pub(crate) fn carry(&self, kept: &mut [u64], old: &Self, old_kept: &[u64]) {
-        let (at, word) = (self.offset, old_kept[old.offset as usize]);
-        match (&self.kind, &old.kind) {
-            (&Kind::Text(capacity), &Kind::Text(was)) => {
-                Text { at, capacity }
-                    .write(kept, &Text { at: old.offset, capacity: was }.read(old_kept));
-            }
-            (Kind::Enumeration(new), Kind::Enumeration(was)) => {
-                let member = was.0.iter().find(|&&(_, value)| value as u64 == word);
-                if let Some(value) = member.and_then(|(name, _)| new.value_of(name)) {
-                    kept[at as usize] = value as u64;
-                }
-            }
-            _ => kept[at as usize] = word,
-        }
+        self.unpack(kept, &old.pack(old_kept));
     }
 }

@@ -36,9 +36,31 @@ pub struct Append {
     pub keep_from: Option<u64>,
 }
 
+impl BookLine {
+    /// A line with this number or a higher one is a *bookmark*. It goes to [a book of its own](Append::bookmark_of),
+    /// which keeps only the highest. So it is saved together with the lines before it, and uses up no room.
+    pub const FIRST_BOOKMARK: u64 = 1 << 61;
+
+    /// Whether it is one. Those came with protocol 15.
+    pub fn is_bookmark(&self) -> bool {
+        self.number >= Self::FIRST_BOOKMARK
+    }
+}
+
 impl Append {
+    /// The name of the book that has this one's bookmark.
+    pub fn bookmark_of(book: &str) -> String {
+        format!("bookmark/{book}")
+    }
+
     /// Does to some books what the log would, for a trial that has none and so has only one author.
-    pub fn add_to(self, books: &mut OpenBooks) {
+    pub fn add_to(mut self, books: &mut OpenBooks) {
+        if let Some(mark) = self.lines.pop_if(|it| it.is_bookmark()) {
+            let book = Arc::make_mut(books).entry(Self::bookmark_of(&self.book)).or_default();
+            if book.iter().all(|it| it.number < mark.number) {
+                *book = [mark].into();
+            }
+        }
         let book = Arc::make_mut(books).entry(self.book).or_default();
         let last = book.last().map_or(0, |it| it.number);
         let all = book.iter().cloned().chain(self.lines.into_iter().filter(|it| it.number > last));

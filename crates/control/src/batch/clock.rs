@@ -3,9 +3,9 @@
 //! The logic for a hold needs timers too. So the clock runs ahead during a hold, and is put back when the work goes on.
 
 use baton_logic::Scalar;
+use baton_model::BatchState;
 
-use super::Values;
-use super::progress::PERIOD;
+use super::checkpoint::{Saved, saved};
 use crate::State;
 use crate::carry::Scope;
 use crate::layout::Layout;
@@ -13,9 +13,6 @@ use crate::program::{Memory, Variable};
 use crate::scan::{Millis, Scan};
 use crate::state::Cell;
 
-/// These keep a line of the record short: how many timers it has, and the bytes of each one's name.
-const MOST_REPORTED: usize = 3;
-const LONGEST_NAME: usize = 64;
 /// The record's name for time that the outputs have acted since the work's last scan. No timer can have it.
 const UNCOUNTED: &str = "(uncounted).ET";
 
@@ -27,12 +24,10 @@ pub struct Clock {
     ahead: Cell<Millis>,
     /// For how long its outputs have acted since its work was last scanned.
     unseen: Cell<Millis>,
-    /// The work's time when the record was last given its progress.
-    reported_at: Cell<Millis>,
-    /// Whether the work has yet to be scanned since it lost its memory.
+    /// The state that it was scanned in.
+    pub worked_in: Cell<BatchState>,
+    /// Whether the work has yet to be scanned since it was restored.
     pub is_recalled: Cell<bool>,
-    /// Whether a stop or an abort has begun since the last report. Its logic may put the timers to another use.
-    pub is_report_outdated: Cell<bool>,
     timers: Box<[Timer]>,
 }
 
@@ -41,18 +36,14 @@ pub struct Clock {
 struct Timer {
     /// That of its `ET`.
     name: String,
-    was_on: Option<Variable>,
     start: Variable,
     elapsed: Variable,
     output: Variable,
-    preset: Option<Variable>,
     /// Its `Q` and its `ET` when the present hold interrupted the work, if it was timing that.
     resumed_output: Cell<Option<f32>>,
     resumed_count: Cell<Millis>,
-    /// What the record last said that it had counted.
-    reported: Cell<Millis>,
-    /// Whether it has yet to be given that, since it has not run after a loss of memory.
-    is_owed: Cell<bool>,
+    /// What it is to go on from when it next starts.
+    owed: Cell<Millis>,
 }
 
 impl Clock {
@@ -65,15 +56,12 @@ impl Clock {
             let (elapsed, _named) = (memory.variable(it)?, layout.name(Scope::Item(name)));
             ([start.scalar, elapsed.scalar] == [Scalar::Time; 2]).then(|| Timer {
                 name: it.name.to_string(),
-                was_on: member("M"),
-                preset: member("PT"),
                 start,
                 elapsed,
                 output,
                 resumed_output: layout.added_cell(),
                 resumed_count: layout.added_cell(),
-                reported: layout.added_cell(),
-                is_owed: layout.added_cell(),
+                owed: layout.added_cell(),
             })
         });
         Self {
@@ -81,9 +69,8 @@ impl Clock {
             timers: timers.collect(),
             ahead: layout.added_cell(),
             unseen: layout.added_cell(),
-            reported_at: layout.added_cell(),
+            worked_in: layout.added_cell(),
             is_recalled: layout.added_cell(),
-            is_report_outdated: layout.added_cell(),
         }
     }
 
@@ -91,97 +78,58 @@ impl Clock {
     pub fn reset(&self, scan: &mut Scan<'_>) {
         self.put_back(scan);
         scan.set(self.unseen, 0);
-        self.owe(scan, |_, _| false);
-        self.note_report(scan, &Values::new());
+        self.owe_nothing(scan);
     }
 
-    /// The seconds on each timer that has long been timing the work, or what the record has if those `are_lost`.
-    pub fn counts(&self, scan: &Scan<'_>, are_lost: bool) -> Values {
-        let count = |it: &Timer| {
-            let is_lost = are_lost || scan.get(it.is_owed);
-            let count =
-                if is_lost { scan.get(it.reported) as i32 } else { it.for_the_work(scan).1 };
-            // One that was recalled has no preset until it is called.
-            let preset = it.preset?.read(&scan.next.state);
-            let has_time_left = is_lost || preset == 0.0 || f64::from(count) < preset;
-            (it.reported.exists() && has_time_left && count >= PERIOD as i32)
-                .then(|| (it.name.clone(), f64::from(count) / 1000.0))
-        };
-        let timers =
-            self.timers.iter().filter(|it| it.name.len() <= LONGEST_NAME).filter_map(count);
-        let uncounted = self.uncounted(scan).map(|it| (UNCOUNTED.into(), it as f64 / 1000.0));
-        uncounted.into_iter().chain(timers.take(MOST_REPORTED)).collect()
+    /// The timers are put to another use.
+    pub fn owe_nothing(&self, scan: &mut Scan<'_>) {
+        scan.set(self.is_recalled, false);
+        self.timers.iter().for_each(|it| scan.set(it.owed, 0));
     }
 
-    pub fn note_report(&self, scan: &mut Scan<'_>, values: &Values) {
-        scan.set(self.reported_at, self.works_time(scan));
-        let millis = |name: &str| {
-            values.iter().find(|it| it.0 == name).map_or(0, |it| (it.1 * 1000.0).round() as Millis)
-        };
-        scan.set(self.is_report_outdated, false);
-        self.timers.iter().for_each(|it| scan.set(it.reported, millis(&it.name)));
-        if millis(UNCOUNTED) != 0 || self.uncounted(scan).is_some() {
-            scan.set(self.unseen, millis(UNCOUNTED));
-        }
-    }
-
-    /// What the work has yet to be told of, if that is more than the usual cycle.
-    fn uncounted(&self, scan: &Scan<'_>) -> Option<Millis> {
-        Some(scan.get(self.unseen)).filter(|&it| it > scan.timing.cycle.as_millis() as Millis)
-    }
-
-    /// For how long a timer that began just after that has counted. The states of protocol 14 cannot tell.
-    pub fn unreported(&self, scan: &Scan<'_>) -> Millis {
-        let from =
-            scan.get(self.reported_at).saturating_add(scan.timing.cycle.as_millis() as Millis);
-        if self.reported_at.exists() { self.works_time(scan).saturating_sub(from) } else { 0 }
-    }
-
-    /// Has the chosen timers count on from what the record has of them. Returns whether it has anything.
-    pub fn recall(&self, scan: &mut Scan<'_>, is_chosen: impl Fn(usize) -> bool) -> bool {
-        let mut has_any = false;
-        for (at, timer) in self.timers.iter().enumerate() {
-            let count = scan.get(timer.reported) as i32;
-            if let Some(was_on) = timer.was_on.filter(|_| count > 0 && is_chosen(at)) {
-                if !timer.is_on(&scan.next.state) {
-                    was_on.write(&mut scan.next.state, 1.0);
-                }
-                timer.show(scan, count, scan.get(self.time));
-                has_any = true;
+    /// Call this after each scan of the work. The first after a blackout may reset a timer only because its pump has stopped.
+    pub fn keep_counts(&self, scan: &mut Scan<'_>, before: &[Reading]) {
+        for (timer, was) in self.timers.iter().zip(before) {
+            let (is, owed) = (timer.reading(&scan.next.state), scan.get(timer.owed));
+            if owed != 0 && is.start != was.start {
+                timer.show(scan, owed as i32, scan.get(self.time));
+                scan.set(timer.owed, 0);
+            } else if scan.get(self.is_recalled)
+                && was.count > 0
+                && (is.start, is.count, is.output, was.output) == (was.start, 0, 0.0, 0.0)
+            {
+                scan.set(timer.owed, was.count as Millis);
             }
         }
-        has_any
+        scan.set(self.is_recalled, false);
     }
 
-    /// Chooses the timers that are owed their counts, by their positions and by whether they were.
-    pub fn owe(&self, scan: &mut Scan<'_>, is_owed: impl Fn(usize, bool) -> bool) {
-        for (at, it) in self.timers.iter().enumerate() {
-            scan.set(it.is_owed, scan.get(it.reported) != 0 && is_owed(at, scan.get(it.is_owed)));
-        }
+    /// For the record: the seconds that the work has yet to be told of, if that is more than the usual cycle.
+    pub fn uncounted(&self, scan: &Scan<'_>) -> Option<(String, f64)> {
+        let unseen = scan.get(self.unseen);
+        (unseen > scan.timing.cycle.as_millis() as Millis)
+            .then(|| (UNCOUNTED.into(), unseen as f64 / 1000.0))
     }
 
-    /// By the timers: whether it is owed its count, and has been started.
-    pub fn are_due(&self, scan: &Scan<'_>) -> Vec<bool> {
-        self.timers.iter().map(|it| scan.get(it.is_owed) && it.is_on(&scan.next.state)).collect()
+    /// Its words that move in every scan, even of a hold that does nothing.
+    pub fn hands(&self) -> [Saved; 2] {
+        [saved("time", self.time), saved("ahead", self.ahead)]
     }
 
-    /// The most that the record lacks of any of the work's timers, during a hold.
-    pub fn unreported_in_a_hold(&self, scan: &Scan<'_>) -> Millis {
-        let lack = |it: &Timer| {
-            let count = Millis::try_from(it.mark(scan)?.1).ok()?;
-            let lack = count.checked_sub(scan.get(it.reported)).filter(|&it| it >= PERIOD)?;
-            self.counts(scan, false).iter().any(|(name, _)| *name == it.name).then_some(lack)
-        };
-        self.timers.iter().filter_map(lack).max().unwrap_or(0)
+    /// Its other words.
+    pub fn words(&self) -> impl Iterator<Item = Saved> {
+        let marks = self.timers.iter().flat_map(|it| {
+            let name = it.name.to_ascii_uppercase();
+            [
+                saved(&format!("{name} Q"), it.resumed_output),
+                saved(&name, it.resumed_count),
+                saved(&format!("{name} owed"), it.owed),
+            ]
+        });
+        marks.chain([saved("unseen", self.unseen), saved("worked in", self.worked_in)])
     }
 
-    /// By the timers: whether it has counted on from there.
-    pub fn have_gone_on(&self, scan: &Scan<'_>) -> Vec<bool> {
-        let has = |it: &Timer| it.reading(&scan.next.state).count > scan.get(it.reported) as i32;
-        self.timers.iter().map(has).collect()
-    }
-
-    fn works_time(&self, scan: &Scan<'_>) -> Millis {
+    pub fn works_time(&self, scan: &Scan<'_>) -> Millis {
         scan.get(self.time).wrapping_sub(scan.get(self.ahead))
     }
 
@@ -191,10 +139,9 @@ impl Clock {
     }
 
     /// How far it has gone for a scan of the work. Logic may divide by that, so a step's first has a cycle.
-    /// So has the first after a recall, in which timers start again, and the next has the rest.
     pub fn worked(&self, scan: &Scan<'_>) -> Millis {
         Some(scan.get(self.unseen))
-            .filter(|&it| it != 0 && !scan.get(self.is_recalled))
+            .filter(|&it| it != 0)
             .unwrap_or(scan.timing.cycle.as_millis() as Millis)
     }
 
@@ -202,15 +149,13 @@ impl Clock {
         scan.get(self.time).wrapping_add(elapsed)
     }
 
-    /// A scan has seen so much time.
-    pub fn note_scan(&self, scan: &mut Scan<'_>, elapsed: Millis, is_in_a_hold: bool) {
-        scan.set(self.time, self.after(scan, elapsed));
+    /// A scan has seen this time.
+    pub fn note_scan(&self, scan: &mut Scan<'_>, time: Millis, is_in_a_hold: bool) {
+        let elapsed = time.wrapping_sub(scan.get(self.time));
+        scan.set(self.time, time);
         match is_in_a_hold {
             true => scan.set(self.ahead, scan.get(self.ahead).wrapping_add(elapsed)),
-            false => {
-                scan.set(self.unseen, scan.get(self.unseen).saturating_sub(elapsed));
-                scan.set(self.is_recalled, false);
-            }
+            false => scan.set(self.unseen, 0),
         }
     }
 
@@ -304,10 +249,6 @@ impl Reading {
 }
 
 impl Timer {
-    fn is_on(&self, state: &State) -> bool {
-        self.was_on.into_iter().chain([self.output]).any(|it| it.read(state) != 0.0)
-    }
-
     fn reading(&self, state: &State) -> Reading {
         let [start, count, output] =
             [self.start, self.elapsed, self.output].map(|it| it.read(state));

@@ -18,12 +18,14 @@ pub struct Contrast {
     pub own_outputs: Vec<PointId>,
     /// By the timers: whether it keeps going the work that each times.
     pub goes_on: Vec<bool>,
+    /// Whether it keeps going only some of the outputs that one timer ends.
+    pub is_split: bool,
 }
 
 impl Contrast {
     pub fn with_nothing(real: &Finished<'_>) -> Self {
         let is_own = real.assigned.iter().map(Option::is_some).collect();
-        Self { is_own, own_outputs: Vec::new(), goes_on: Vec::new() }
+        Self { is_own, own_outputs: Vec::new(), goes_on: Vec::new(), is_split: false }
     }
 }
 
@@ -99,7 +101,7 @@ impl PhaseBlock {
         let own_outputs = own_outputs.map(|((point, _), _)| point).collect();
         self.routine.remember(scan, &work.run);
         if matches!(state, BatchState::Stopping | BatchState::Aborting) || self.is_done(scan) {
-            return Contrast { is_own, own_outputs, goes_on: Vec::new() };
+            return Contrast { is_own, own_outputs, goes_on: Vec::new(), is_split: false };
         }
 
         let planned = self.routine.links.iter().map(|it| scan.get(it.order()?.planned));
@@ -109,6 +111,7 @@ impl PhaseBlock {
         let is_kept = |at: usize| given[at] == wanted[at];
         let (keeps_any, keeps_all) = (all().any(is_kept), all().all(is_kept));
         // If it keeps only a part, each timer goes with the outputs that it would switch off.
+        let mut is_split = false;
         let mut keeps_its_own = |timer| {
             self.routine.memory.store(&mut scan.next.state, &before);
             self.clock.run_out(scan, timer, moment.clock_ms);
@@ -118,11 +121,13 @@ impl PhaseBlock {
                 let next = self.try_scan(scan, BatchState::Running, moment, &mut budget)?;
                 left = self.going(&next, Some(&left));
             }
-            all().filter(|&at| left[at].is_none()).map(is_kept).reduce(|a, b| a && b)
+            let ended = || all().filter(|&at| left[at].is_none());
+            is_split |= ended().any(is_kept) && !ended().all(is_kept);
+            ended().map(is_kept).reduce(|a, b| a && b)
         };
         let goes_on = (0..self.clock.timers())
             .map(|timer| keeps_any && (keeps_all || keeps_its_own(timer) == Some(true)));
-        Contrast { is_own, own_outputs, goes_on: goes_on.collect() }
+        Contrast { is_own, own_outputs, goes_on: goes_on.collect(), is_split }
     }
 
     /// It leaves its variables in the state, and takes its instructions from the budget.

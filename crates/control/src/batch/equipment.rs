@@ -2,6 +2,7 @@
 
 use baton_model::{ActuatorId, Binding, Command, Line, Mode, Phase, PointId, ROUNDING};
 
+use super::gates::Gates;
 use crate::MotorState;
 use crate::carry::Scope;
 use crate::layout::Layout;
@@ -17,7 +18,8 @@ pub struct Equipment {
     ordered: Box<[Ordered]>,
     /// What it moves behind other gateways.
     echoes: Box<[Echo]>,
-    /// For how long a loop that the work relies on has not controlled.
+    gates: Gates,
+    /// For how long a loop that the work relies on has not controlled, or a follower has been kept shut.
     idle_loop: Timer,
 }
 
@@ -90,14 +92,24 @@ impl Equipment {
                 is_trip_watched,
             }
         });
-        Self { valves: valves.collect(), ordered: ordered.collect(), echoes, idle_loop }
+        Self {
+            valves: valves.collect(),
+            ordered: ordered.collect(),
+            gates: Gates::new(layout, config),
+            echoes,
+            idle_loop,
+        }
     }
 
     /// Call this in every step.
     pub fn watch_loops(&self, scan: &mut Scan<'_>, is_at_work: bool) {
         self.echoes.iter().for_each(|it| it.watch(scan));
-        self.idle_loop
-            .run(scan, is_at_work && self.ordered.iter().any(|it| self.is_idle(scan, it)));
+        self.idle_loop.run(
+            scan,
+            is_at_work
+                && (self.ordered.iter().any(|it| self.is_idle(scan, it))
+                    || self.gates.kept_shut(scan).is_some()),
+        );
     }
 
     /// Whether the phase counts on this loop to control, and it did not in the last step.
@@ -151,6 +163,11 @@ impl Equipment {
             .idle_loop
             .since(&scan.next.state)
             .is_some_and(|it| scan.seconds_since(it) >= GRACE_S);
+        if let Some(name) = has_lasted.then(|| self.gates.kept_shut(scan)).flatten() {
+            return Some(format!(
+                "{name} is kept in its safe state by the calculation that it follows"
+            ));
+        }
         let overruled = self.ordered.iter().find(|it| {
             it.is_relied_on(scan) && it.is_overruled(scan) || has_lasted && self.is_idle(scan, it)
         })?;
@@ -158,7 +175,11 @@ impl Equipment {
     }
 
     /// Whether a motor that was told to run was off after the last step, or a loop that was to control stood shut or interlocked.
+    /// Or a follower that was asked for stood shut.
     pub fn was_held_up(&self, scan: &Scan<'_>) -> bool {
+        if self.gates.kept_shut(scan).is_some() {
+            return true;
+        }
         self.ordered.iter().filter(|it| it.is_relied_on(scan)).any(|it| {
             let doing = it.doing(scan);
             match it.order.output {

@@ -20,9 +20,19 @@ impl PhaseBlock {
     pub fn keep_time(&self, scan: &mut Scan<'_>, was_safe: bool) {
         let is_cut = !was_safe && self.equipment.was_found_shut(scan)
             || scan.get(self.state) == Running && self.equipment.was_held_up(scan);
-        if scan.get(self.routine.memory.has_run) {
-            self.clock.count(scan, if is_cut { 1 } else { scan.time_before_safe(was_safe) });
+        if !self.has_begun(&scan.next.state) {
+            self.afterrun.forget(scan);
+        } else if scan.get(self.routine.memory.has_run) {
+            let coasts = self.lacks_input.since(&scan.next.state).is_some();
+            let acted = self.afterrun.while_at_work(scan, was_safe, coasts);
+            self.clock.count(scan, if is_cut { 1 } else { acted });
+        } else {
+            let acted = self.afterrun.after_work(scan);
+            self.clock.count(scan, acted);
         }
+        let has_acted = scan.get(self.routine.memory.has_run) && self.afterrun.was_on(scan);
+        scan.set(self.has_acted, scan.get(self.has_acted) || has_acted);
+        self.legacy.follow(scan, scan.get(self.state));
         scan.set(self.routine.memory.has_run, false);
         self.equipment.watch_loops(scan, matches!(scan.get(self.state), Running | Stopping));
     }
@@ -123,15 +133,35 @@ impl PhaseBlock {
 
     /// For a scan in this state.
     fn set_clock(&self, scan: &mut Scan<'_>, state: BatchState) -> Moment {
-        let mut elapsed_ms = scan.time_before_safe(true);
-        if is_work(state) {
-            self.clock.put_back(scan);
-            self.foresee_the_end(scan, state, self.moment(scan, self.clock.worked(scan)));
-            elapsed_ms = self.clock.worked(scan);
+        let cycle = scan.timing.cycle.as_millis() as Millis;
+        if scan.get(self.has_lost_memory) && scan.get(self.is_restored) {
+            let clock_ms = self.clock.works_time(scan);
+            self.forget_if_expected(scan, state, Moment { clock_ms, ..self.moment(scan, cycle) });
         }
-        let moment = self.moment(scan, elapsed_ms);
-        self.recall_timers(scan, state, moment);
-        moment
+        if !is_work(state) {
+            // Timers run on into a hold, but its own logic has yet to act.
+            let moment = self.moment(scan, scan.time_before_safe(true));
+            let is_new = state == Holding && scan.get(self.is_unscanned);
+            return Moment { elapsed_ms: if is_new { cycle } else { moment.elapsed_ms }, ..moment };
+        }
+        self.clock.put_back(scan);
+        self.settle_earlier_work(scan, state);
+        self.moment(scan, self.clock.worked(scan))
+    }
+
+    /// Time for which one state's outputs ran on is not the next one's. It gets a last scan to count that, which moves nothing.
+    fn settle_earlier_work(&self, scan: &mut Scan<'_>, state: BatchState) {
+        let earlier = scan.get(self.clock.worked_in);
+        if earlier == state {
+            return;
+        }
+        self.clock.owe_nothing(scan);
+        if self.clock.uncounted(scan).is_some() {
+            let moment = self.moment(scan, self.clock.worked(scan));
+            self.try_scan(scan, earlier, moment, &mut { self.routine.budget });
+            self.clock.note_scan(scan, moment.clock_ms, false);
+        }
+        scan.set(self.clock.worked_in, state);
     }
 
     fn scan(&self, scan: &mut Scan<'_>, state: BatchState) -> Result<Said, Stop> {
@@ -152,8 +182,8 @@ impl PhaseBlock {
         } else {
             finished
         };
-        let readings = if is_in_a_hold { self.clock.readings(scan) } else { Vec::new() };
-        let Contrast { is_own, own_outputs, goes_on } = match is_compared {
+        let readings = self.clock.readings(scan);
+        let Contrast { is_own, own_outputs, goes_on, is_split } = match is_compared {
             true => self.contrast(scan, state, moment, &finished),
             false => Contrast::with_nothing(&finished),
         };
@@ -162,8 +192,12 @@ impl PhaseBlock {
         self.routine.remember(scan, &run);
         if is_in_a_hold {
             self.clock.mark_timers(scan, &readings, &goes_on);
+            scan.set(self.repeats_an_output, scan.get(self.repeats_an_output) || is_split);
         }
-        self.clock.note_scan(scan, moment.elapsed_ms, is_in_a_hold);
+        self.clock.note_scan(scan, moment.clock_ms, is_in_a_hold);
+        if is_work(state) {
+            self.clock.keep_counts(scan, &readings);
+        }
         scan.set(self.routine.memory.has_run, is_work(state));
         [self.has_lost_memory, self.is_unscanned].into_iter().for_each(|it| scan.set(it, false));
         let said = self.said(scan, state, &before);
@@ -233,6 +267,8 @@ impl PhaseBlock {
             is_done && state != Held && scan.get(order.standing) != Some(value as f32);
         let sets_the_mode =
             self.routine.orders().any(|(_, it)| (it.kind, it.output) == (Kind::Mode, order.output));
+        let stays = is_leaving && (order.kind == Kind::Setpoint || is_last_word);
+        self.legacy.note(scan, order, stays.then_some(value));
         let grip = scan.grip(order.output);
         match order.kind {
             Kind::Setpoint => (grip.is_steered, grip.wakes) = (is_leaving, !sets_the_mode),

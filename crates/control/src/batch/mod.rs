@@ -3,10 +3,14 @@
 //!
 //! A phase moves nothing until the log has the line that lets it. To hold, stop or abort waits for no line.
 
+mod afterrun;
+mod checkpoint;
 mod clock;
 mod contrast;
 mod entry;
 mod equipment;
+mod gates;
+mod legacy;
 mod logic;
 mod orders;
 mod outbox;
@@ -27,6 +31,7 @@ pub use self::entry::{Entry, Order, Values};
 use self::orders::Orders;
 use self::outbox::Outbox;
 use self::phase::PhaseBlock;
+use self::progress::Progress;
 use self::recipe::RecipeBlock;
 use self::restate::Restating;
 use self::upsets::Subject;
@@ -55,6 +60,7 @@ pub(crate) struct BatchBlock {
     /// Where its number, its state and its cause are shown.
     summary: [Cell<Option<f32>>; 3],
     outbox: Outbox,
+    progress: Progress,
     restating: Restating,
 
     // What the lines of the record give.
@@ -127,6 +133,7 @@ impl BatchBlock {
             bytes: layout.cell(),
             is_full: layout.cell(),
             restating: Restating::new(layout),
+            progress: Progress::new(layout),
             outbox: Outbox::new(layout),
         }
     }
@@ -136,6 +143,7 @@ impl BatchBlock {
         self.phases.iter().for_each(|it| it.keep_time(scan, was_safe));
         self.phases.iter().for_each(|it| it.note_stops(scan));
         self.take_record(scan);
+        self.note_lost_variables(scan);
         self.restate(scan);
         self.hold_if_upset(scan);
         self.take_orders(scan);
@@ -144,6 +152,7 @@ impl BatchBlock {
         self.run_steps(scan);
         self.phases.iter().for_each(|it| it.guide_loops(scan));
         self.compute_points(scan);
+        self.note_progress(scan);
     }
 
     pub fn show(&self, state: &State, shown: &mut Vec<Shown>) {
@@ -153,7 +162,9 @@ impl BatchBlock {
 
     /// All of its lines that the log may lack. So whichever of these requests are saved, the record has no hole.
     pub fn unsaved(&self, state: &State, date: impl Fn(Millis) -> u64) -> Option<Append> {
-        let (lines, keep_from) = (self.outbox.unsaved(state, date), Some(state.get(self.began_at)));
+        let (mut lines, keep_from) =
+            (self.outbox.unsaved(state, date), Some(state.get(self.began_at)));
+        lines.extend(self.unsaved_bookmark(state));
         (!lines.is_empty()).then(|| Append { book: self.book.clone(), lines, keep_from })
     }
 

@@ -91,10 +91,13 @@ impl BatchBlock {
             Running | Restarting | Stopping | Aborting if self.was_safe(scan) => {
                 self.hold(scan, HoldCause::SafeState, "its actuators went to their safe state");
             }
-            // To hold an abort would stop its other outputs too, such as a quench.
+            // An abort holds only if that stops no other output, such as a quench.
             Aborting if scan.get(self.cause) == HoldCause::None as u64 => {
                 if let Some(why) = self.doubt(scan) {
                     self.enter_cause(scan, HoldCause::Failed, &why);
+                    if self.has_come_to_a_stand(scan) {
+                        self.enter_state(scan, Holding);
+                    }
                 }
             }
             Running | Restarting | Stopping => {
@@ -104,6 +107,12 @@ impl BatchBlock {
             }
             _ => {}
         }
+    }
+
+    /// Whether it had something going, and now has nothing. An abort whose pump never starts must still end.
+    fn has_come_to_a_stand(&self, scan: &Scan<'_>) -> bool {
+        let active = || self.phases.iter().filter(|it| scan.get(it.state).is_active());
+        active().any(|it| scan.get(it.has_acted)) && !active().any(|it| it.afterrun.was_on(scan))
     }
 
     /// A start or a restart moves nothing until it is in the saved record, and must not lie in wait for that.
@@ -121,10 +130,15 @@ impl BatchBlock {
                 && it.routine.memory.code.keeps_time()
         });
         timed.find_map(|it| {
+            let revised = scan
+                .get(it.has_lost_a_variable)
+                .then(|| "a revision took one of its variables".into());
             Some(format!(
                 "phase {} cannot time its work: {}",
                 it.name,
-                it.equipment.disobedience(scan)?
+                revised
+                    .or_else(|| it.equipment.disobedience(scan))
+                    .or_else(|| it.afterrun.doubt(scan))?
             ))
         })
     }
@@ -140,12 +154,14 @@ impl BatchBlock {
         self.enter(scan, &Entry::Cause { cause, why: why.into(), digest, is_stranded });
     }
 
-    /// After a recall the plant may have moved, so even a phase that was held runs its logic for that again.
+    /// A held phase runs its logic for that again only if nothing else says how that has left its loops.
     pub(super) fn hold_anew(&self, scan: &mut Scan<'_>, cause: HoldCause, why: &str) {
         if scan.get(self.state).is_active() {
             self.hold(scan, cause, why);
             for phase in &self.phases {
-                if scan.get(phase.state) == Held {
+                if scan.get(phase.state) == Held && scan.get(phase.is_restored) {
+                    phase.legacy.renew(scan, &phase.routine);
+                } else if scan.get(phase.state) == Held {
                     self.enter_phase(scan, phase, Holding);
                 }
             }
@@ -155,6 +171,7 @@ impl BatchBlock {
     /// A gateway that has restarted does not know that a watchdog has tripped meanwhile.
     pub(super) fn was_safe(&self, scan: &Scan<'_>) -> bool {
         self.actuators.iter().any(|&it| scan.upset(it).was_safe)
+            || self.phases.iter().any(|it| it.afterrun.has_gone_safe(scan))
             || self.phases.iter().any(|it| it.equipment.was_cut_afar(scan))
             || scan.gap > scan.timing.hold
                 && self.phases.iter().any(|it| it.equipment.was_found_shut(scan))
@@ -163,8 +180,12 @@ impl BatchBlock {
     /// A recipe that is gone may have come back if the others' names have changed.
     pub(super) fn recipes_digest(&self, scan: &Scan<'_>) -> u64 {
         let names = self.recipes.iter().map(|it| fingerprint_of_bytes(it.config.name.as_bytes()));
-        self.chosen_recipe(scan)
-            .map_or_else(|| names.fold(0, u64::wrapping_add), |it| it.config.digest)
+        let digest = self
+            .chosen_recipe(scan)
+            .map_or_else(|| names.fold(0, u64::wrapping_add), |it| it.config.digest);
+        // So may a variable that is gone.
+        let harmed = self.phases.iter().filter(|it| scan.get(it.has_lost_a_variable));
+        harmed.map(|it| it.contents.digest).fold(digest, u64::wrapping_add)
     }
 
     fn take_start(&self, scan: &mut Scan<'_>) {

@@ -14,7 +14,7 @@ use crate::state::Cell;
 const MOST_WITH_ROOM: u64 = 1 << 10;
 
 /// What cannot wait has a bound: each of six steps runs, is held, is stopped and is aborted. That is three lines with
-/// twelve values under the longest names, of 540 bytes each, and four of 50. Its timers add 250. Orders and causes take the rest.
+/// twelve values under the longest names, of 540 bytes each, and four of 50. Orders and causes take the rest.
 const BYTES: usize = 16 << 10;
 const WORD_BYTES: usize = size_of::<u64>();
 
@@ -42,6 +42,11 @@ impl Outbox {
     /// The number of the last line that the log is known to have.
     pub fn saved(self, state: &State) -> u64 {
         state.get(self.saved)
+    }
+
+    /// The number of the last line that has been entered.
+    pub fn last(self, state: &State) -> u64 {
+        state.get(self.lines)
     }
 
     pub fn has_room(self, state: &State) -> bool {

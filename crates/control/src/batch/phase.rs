@@ -6,8 +6,11 @@ use baton_model::{
 };
 
 use super::Values;
+use super::afterrun::Afterrun;
+use super::checkpoint::{Contents, saved};
 use super::clock::Clock;
 use super::equipment::Equipment;
+use super::legacy::Legacy;
 use crate::carry::Scope;
 use crate::layout::Layout;
 use crate::owners::{Output, downstream_of, followers_of, is_relayed, upstream_of};
@@ -42,6 +45,17 @@ pub struct PhaseBlock {
     pub lacks_input: Timer,
     pub cannot_run: Cell<bool>,
     pub clock: Clock,
+    pub afterrun: Afterrun,
+    pub legacy: Legacy,
+    pub contents: Contents,
+    /// Whether it was last recalled from a checkpoint of the state that it was in.
+    pub is_restored: Cell<bool>,
+    /// Whether a revision has taken away a variable that this step had changed.
+    pub has_lost_a_variable: Cell<bool>,
+    /// Whether any of its actuators has been on in its present state.
+    pub has_acted: Cell<bool>,
+    /// Whether the present hold has kept going an output that a resume will time again.
+    pub repeats_an_output: Cell<bool>,
     /// Whether a hold, a stop or an abort has found it `Starting`. Its record says no more than that until it is `Idle`.
     pub is_diverted: Cell<bool>,
     /// Whether it has yet to be scanned in its present state.
@@ -66,8 +80,6 @@ struct Recorded {
     point: PointId,
     followed: Option<Followed>,
     variable: Variable,
-    /// What the record had of it when the phase last lost its memory, if that has timers to recall.
-    recalled: Cell<f64>,
     shown: Cell<Option<f32>>,
 }
 
@@ -125,21 +137,15 @@ impl PhaseBlock {
                 point,
                 followed: Followed::of(layout, config, at, point),
                 variable: memory.variable(it)?,
-                recalled: match it.role == Role::Output && code.keeps_time() {
-                    true => {
-                        let _named = layout.name(Scope::Batch(point));
-                        layout.added_cell()
-                    }
-                    false => Cell::ABSENT,
-                },
                 shown,
             })
         }));
         let routine = Routine::new(layout, memory.clone(), &config.bindings, config.budget);
+        let legacy = Legacy::new(layout, &routine);
         let downstream = downstream_of(layout.line, config.points.iter().map(|it| it.1));
         let is_circular =
             config.bindings.iter().map(|it| it.point().is_some_and(|it| downstream.contains(&it)));
-        Self {
+        let mut block = Self {
             name: config.name.clone(),
             equipment: Equipment::new(layout, config, &routine),
             routine,
@@ -160,8 +166,22 @@ impl PhaseBlock {
             clock: Clock::new(layout, &memory),
             is_unscanned: layout.added_cell(),
             is_diverted: layout.added_cell(),
+            afterrun: Afterrun::new(layout, config),
+            legacy,
+            contents: Contents::default(),
+            is_restored: layout.added_cell(),
+            has_lost_a_variable: layout.added_cell(),
+            has_acted: layout.added_cell(),
+            repeats_an_output: layout.added_cell(),
             is_unattended: layout.added_cell(),
-        }
+        };
+        let words = block.clock.words().chain(block.clock.hands()).chain(block.legacy.words());
+        let left = block
+            .variables
+            .iter()
+            .filter_map(|it| Some(saved(&format!("output {}", it.name), it.followed?.left)));
+        block.contents = Contents::new(&block.routine, words.chain(left));
+        block
     }
 
     /// Each step begins from the initial values.
@@ -181,6 +201,16 @@ impl PhaseBlock {
         if !matches!(state, BatchState::Holding | BatchState::Held) {
             scan.set(self.is_unattended, false);
         }
+        if !state.is_active() {
+            [self.is_restored, self.has_lost_a_variable]
+                .into_iter()
+                .for_each(|it| scan.set(it, false));
+        }
+        scan.set(self.has_acted, false);
+        scan.set(
+            self.repeats_an_output,
+            state == BatchState::Held && scan.get(self.repeats_an_output),
+        );
         self.withdraw(scan);
         scan.set(self.state, state);
         scan.set(self.is_unscanned, true);
@@ -195,8 +225,6 @@ impl PhaseBlock {
     /// Its work will not be taken up again.
     pub fn forget_plans(&self, scan: &mut Scan<'_>) {
         self.routine.orders().for_each(|(_, it)| scan.set(it.planned, None));
-        scan.set(self.clock.is_report_outdated, true);
-        self.clock.owe(scan, |_, _| false);
     }
 
     /// Whether it is at work for the step of this name.
@@ -205,9 +233,9 @@ impl PhaseBlock {
             && scan.get(self.step) == fingerprint_of_bytes(step.as_bytes())
     }
 
-    /// Whether a revision has changed its inputs or outputs since its step began.
+    /// Whether a revision has changed its inputs or outputs since its step began, or has taken some of its memory.
     pub fn is_reshaped(&self, scan: &Scan<'_>) -> bool {
-        scan.get(self.shape_at_start) != self.shape
+        scan.get(self.shape_at_start) != self.shape || scan.get(self.has_lost_a_variable)
     }
 
     /// Its inputs for a new step. `given` has the values that replace the initial ones.
@@ -227,17 +255,11 @@ impl PhaseBlock {
         outputs.map(|it| (it.name.clone(), value(it.variable))).collect()
     }
 
-    /// Its variables are now just what the record has of them.
-    pub fn note_recall(&self, scan: &mut Scan<'_>) {
-        [self.has_lost_memory, self.is_unattended].into_iter().for_each(|it| scan.set(it, true));
-        for &Recorded { variable, recalled, .. } in &self.variables {
-            scan.set(recalled, value_of(variable.scalar, variable.read(&scan.next.state)));
-        }
-    }
-
-    pub fn recalled_outputs(&self, scan: &Scan<'_>) -> Vec<f64> {
-        let outputs = self.variables.iter().filter(|it| it.role == Role::Output);
-        outputs.map(|it| scan.get(it.recalled)).collect()
+    /// Its outputs, and any time that those have yet to count.
+    pub fn progress(&self, scan: &Scan<'_>) -> Values {
+        let uncounted =
+            self.clock.uncounted(scan).filter(|_| self.routine.memory.code.keeps_time());
+        uncounted.into_iter().chain(self.outputs(scan)).collect()
     }
 
     pub fn set_values(&self, scan: &mut Scan<'_>, values: &Values) {

@@ -1,94 +1,134 @@
-//! How far a timed phase has got, for the record, so that a resume after a blackout need not dose it all again.
+//! Keeps the [checkpoints](Checkpoint) of a unit's phases in its record's bookmark.
+//!
+//! That goes with every line of the record, so it is never behind those. Between lines it is renewed each second.
 
-use baton_logic::Moment;
-use baton_model::BatchState;
+use baton_model::{Append, BatchState, BookLine, fingerprint_of_bytes};
 
-use super::logic::is_work;
+use super::checkpoint::Checkpoint;
 use super::phase::PhaseBlock;
-use super::{BatchBlock, Entry, Values};
+use super::{BatchBlock, Entry};
+use crate::State;
+use crate::layout::Layout;
 use crate::scan::{Millis, Scan};
+use crate::state::Cell;
 
-/// How often that is entered while a record is short. A timer that has counted less is left out.
-pub const PERIOD: Millis = 10_000;
-/// The period doubles with each so many bytes, so that no phase fills its record.
-const DOUBLING_BYTES: u64 = 4 << 10;
+/// It is renewed this often, or if that is less, at a byte in each millisecond.
+const PERIOD: Millis = 1_000;
+/// A bookmark's number has that of the record's last line, and below that so many bits that count its renewals.
+const RENEWAL_BITS: u32 = 26;
 
-impl BatchBlock {
-    /// While nothing can be saved, such reports must not use up the room for questions and answers.
-    pub(super) fn owes_progress(&self, scan: &Scan<'_>, phase: &PhaseBlock) -> bool {
-        let is_report = |it| matches!(it, Entry::Report { .. });
-        let unreported = phase.clock.unreported(scan).max(phase.clock.unreported_in_a_hold(scan));
-        scan.get(phase.state) != BatchState::Starting
-            && !scan.get(phase.is_diverted)
-            && phase.routine.memory.code.keeps_time()
-            && unreported >= PERIOD << (scan.get(self.bytes) / DOUBLING_BYTES).min(30)
-            && !phase.progress(scan).is_empty()
-            && self.outbox.first_unsaved(&scan.next.state, is_report).is_none()
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    number: Cell<u64>,
+    is_unsaved: Cell<bool>,
+    /// When it is next looked at, and a digest of what was last seen.
+    due_at: Cell<Millis>,
+    seen: Cell<u64>,
+    /// A digest of the phases' variables in the last step.
+    contents: Cell<u64>,
+}
+
+impl Progress {
+    pub fn new(layout: &mut Layout<'_>) -> Self {
+        Self {
+            number: layout.added_cell(),
+            is_unsaved: layout.added_cell(),
+            due_at: layout.added_cell(),
+            seen: layout.added_cell(),
+            contents: layout.added_cell(),
+        }
     }
 }
 
-impl PhaseBlock {
-    /// Its outputs, and the seconds that its timers have counted.
-    pub fn progress(&self, scan: &Scan<'_>) -> Values {
-        let keeps_time = self.routine.memory.code.keeps_time();
-        let counts = keeps_time.then(|| self.clock.counts(scan, scan.get(self.has_lost_memory)));
-        [counts.unwrap_or_default(), self.outputs(scan)].concat()
-    }
-
-    /// If the first scan of the work after a recall will be its last, that must be given all of the uncounted time.
-    pub fn foresee_the_end(&self, scan: &mut Scan<'_>, state: BatchState, moment: Moment) {
-        if scan.get(self.clock.is_recalled) {
-            let (before, mut budget) =
-                (self.routine.memory.load(&scan.next.state), self.routine.budget);
-            let ends =
-                self.try_scan(scan, state, moment, &mut budget).is_some() && self.is_done(scan);
-            self.routine.memory.store(&mut scan.next.state, &before);
-            scan.set(self.clock.is_recalled, !ends);
+impl BatchBlock {
+    /// Call this at the end of each step.
+    pub(super) fn note_progress(&self, scan: &mut Scan<'_>) {
+        let Progress { number, is_unsaved, due_at, seen, .. } = self.progress;
+        let line = self.outbox.last(&scan.next.state);
+        if !number.exists() || line == 0 {
+            return;
         }
+        if line_of(scan.get(number)) != line {
+            scan.set(
+                number,
+                BookLine::FIRST_BOOKMARK | ((line << RENEWAL_BITS) % BookLine::FIRST_BOOKMARK),
+            );
+        }
+        let is_active = scan.get(self.state).is_active();
+        if is_active && scan.now >= scan.get(due_at) {
+            let news = encode(self.phases.iter().filter_map(|it| it.news(&scan.next.state)));
+            let digest = fingerprint_of_bytes(&news);
+            scan.set(number, scan.get(number).saturating_add((scan.get(seen) != digest).into()));
+            scan.set(seen, digest);
+            scan.set(due_at, scan.now.saturating_add(PERIOD.max(news.len() as Millis)));
+        }
+        let saved = self.saved_bookmark(scan).map_or(0, |it| it.number);
+        scan.set(is_unsaved, is_active && saved < scan.get(number));
     }
 
-    /// After a loss of memory, sets the work's timers as the record last had them. Call it before each scan.
-    ///
-    /// The work may wait for a pump, or be back at an earlier stage. A timer that it does not run at once is set when it does.
-    pub fn recall_timers(&self, scan: &mut Scan<'_>, state: BatchState, moment: Moment) {
-        if moment.has_lost_memory {
-            scan.set(self.clock.is_recalled, true);
-            let is_current = !scan.get(self.clock.is_report_outdated);
-            self.clock.owe(scan, |_, _| is_current);
-            self.set_timers(scan, BatchState::Running, moment, |_| true);
-        } else if is_work(state) {
-            let are_due = self.clock.are_due(scan);
-            if are_due.contains(&true) {
-                self.set_timers(scan, state, moment, |at| are_due[at]);
+    /// A batch that waits for a revision to be rolled back keeps the one from before that.
+    pub(super) fn unsaved_bookmark(&self, state: &State) -> Option<BookLine> {
+        let is_kept = state.get(self.progress.contents) != self.contents()
+            || state.get(self.is_stranded)
+                && matches!(state.get(self.state), BatchState::Holding | BatchState::Held);
+        (state.get(self.progress.is_unsaved) && !is_kept).then(|| BookLine {
+            number: state.get(self.progress.number),
+            unix_ms: 0,
+            body: encode(self.phases.iter().filter_map(|it| it.checkpoint(state))).into(),
+        })
+    }
+
+    /// After a revision, finds the phases that have lost a variable which they had changed.
+    pub(super) fn note_lost_variables(&self, scan: &mut Scan<'_>) {
+        if scan.get(self.progress.contents) != self.contents() {
+            scan.set(self.progress.contents, self.contents());
+            for (phase, saved) in self.saved_checkpoints(scan, &self.whole_record(scan)) {
+                if phase.lacks_any_of(&saved) {
+                    // Its next scan may spoil its outputs.
+                    if !phase.is_reshaped(scan) && self.has_spare_room(scan) {
+                        let outputs = phase.progress(scan);
+                        self.enter(scan, &Entry::Report { phase: phase.name.clone(), outputs });
+                    }
+                    scan.set(phase.has_lost_a_variable, true);
+                }
             }
         }
     }
 
-    /// A trial scan shows where that would cut a dose short: the work may not run a timer, or may add it to a total
-    /// that already has that time.
-    fn set_timers(
+    /// Those that are of the steps which are active after these lines.
+    pub(super) fn saved_checkpoints(
         &self,
-        scan: &mut Scan<'_>,
-        state: BatchState,
-        moment: Moment,
-        is_chosen: impl Fn(usize) -> bool,
-    ) {
-        let (memory, mut budget) = (&self.routine.memory, self.routine.budget);
-        let (before, recorded) = (memory.load(&scan.next.state), self.recalled_outputs(scan));
-        if !self.clock.recall(scan, &is_chosen) {
-            return;
-        }
-        let mut jump = |scan: &mut Scan<'_>| {
-            self.try_scan(scan, state, moment, &mut budget)?;
-            let pairs = self.outputs(scan).into_iter().zip(&recorded);
-            Some(pairs.map(|(is, was)| (is.1 - was).abs()).sum::<f64>())
+        scan: &Scan<'_>,
+        lines: &[BookLine],
+    ) -> Vec<(&PhaseBlock, Checkpoint)> {
+        let Some(mark) = self.saved_bookmark(scan) else { return Vec::new() };
+        let later =
+            lines.iter().filter(|it| it.number > line_of(mark.number)).filter_map(Entry::of);
+        let begun = Vec::from_iter(later.filter(|it| matches!(it, Entry::Step { .. })));
+        let all: Vec<Checkpoint> = postcard::from_bytes(&mark.body).unwrap_or_default();
+        let with_its_phase = |saved: Checkpoint| {
+            let phase = self.phases.iter().find(|it| it.name == saved.phase)?;
+            let is_current = begun.iter().all(|it| it.phase() != Some(&phase.name));
+            (is_current && phase.has_begun(&scan.next.state)).then_some((phase, saved))
         };
-        let (with_timers, are_called) = (jump(scan), self.clock.have_gone_on(scan));
-        memory.store(&mut scan.next.state, &before);
-        let fits = with_timers.zip(jump(scan)).is_some_and(|(with, without)| with <= without);
-        memory.store(&mut scan.next.state, &before);
-        let is_settled = |at| is_chosen(at) && are_called[at];
-        self.clock.recall(scan, |at| fits && is_settled(at));
-        self.clock.owe(scan, |at, was_owed| was_owed && !is_settled(at));
+        all.into_iter().filter_map(with_its_phase).collect()
     }
+
+    fn saved_bookmark<'a>(&self, scan: &Scan<'a>) -> Option<&'a BookLine> {
+        scan.step.books.get(&Append::bookmark_of(&self.book))?.last()
+    }
+
+    /// The states of protocol 14 have no such word, and so always have this.
+    fn contents(&self) -> u64 {
+        let phases = self.phases.iter().filter(|_| self.progress.contents.exists());
+        phases.fold(0, |all, it| all.rotate_left(1).wrapping_add(it.contents.digest))
+    }
+}
+
+fn line_of(bookmark: u64) -> u64 {
+    (bookmark % BookLine::FIRST_BOOKMARK) >> RENEWAL_BITS
+}
+
+fn encode(all: impl Iterator<Item = Checkpoint>) -> Vec<u8> {
+    postcard::to_stdvec(&Vec::from_iter(all)).expect("a checkpoint is plain data")
 }

@@ -1,7 +1,8 @@
 //! What each line of the record does to a batch, whether it is new or recalled.
 
-use baton_model::{BatchState, BookLine, HoldCause, fingerprint_of_bytes};
+use baton_model::{BatchState, BookLine, HoldCause, RecipeStep, fingerprint_of_bytes};
 
+use super::checkpoint::Checkpoint;
 use super::phase::PhaseBlock;
 use super::recipe::RecipeBlock;
 use super::{BatchBlock, Entry, WatchedAlarm};
@@ -17,7 +18,7 @@ impl BatchBlock {
             return;
         }
         self.outbox.go_on_from(scan, book.last().map_or(0, |it| it.number));
-        self.recall(scan, book);
+        self.recall(scan, book, Vec::new());
         // A step that the record shows as running may have done all, part or none of its work.
         for phase in &self.phases {
             if scan.get(phase.state).is_active()
@@ -38,15 +39,42 @@ impl BatchBlock {
             .iter()
             .any(|it| scan.get(it.state).is_active() && it.routine.memory.code.keeps_time())
         {
-            why += ". What it had timed since its last report is not counted, so a resume repeats that";
+            let has_all = self
+                .phases
+                .iter()
+                .all(|it| scan.get(it.is_restored) || !it.has_begun(&scan.next.state));
+            why += match (has_all, cause) {
+                (true, HoldCause::MemoryLost) => {
+                    ". What it had fed in its last second, and from then until a watchdog tripped,"
+                }
+                (true, _) => ". What it had timed in its last second",
+                (false, _) => ". What it had timed since its last report",
+            };
+            why += " is not counted, so a resume repeats that";
         }
         self.hold_anew(scan, cause, &why);
     }
 
     /// A revision that takes a step or a variable away takes its words too. When it is put back, the record has them.
     pub(super) fn recall_what_was_revised_away(&self, scan: &mut Scan<'_>) {
-        let unsaved = self.outbox.unsaved(&scan.next.state, |_| 0);
-        self.recall(scan, &[self.book_in(scan), &unsaved].concat());
+        let unharmed = self
+            .phases
+            .iter()
+            .filter(|it| !scan.get(it.has_lost_a_variable) && it.is_restored.exists());
+        let exact =
+            unharmed.filter_map(|it| Some((it, it.checkpoint(&scan.next.state)?))).collect();
+        // A hold that has finished under the other revision is not made again.
+        let held = self.phases.iter().filter(|it| scan.get(it.state) == BatchState::Held);
+        let held = Vec::from_iter(held);
+        self.recall(scan, &self.whole_record(scan), exact);
+        for phase in held {
+            scan.set(phase.is_restored, true);
+            phase.legacy.words().for_each(|(_, it)| scan.set(it, scan.before.get(it)));
+        }
+    }
+
+    pub(super) fn whole_record(&self, scan: &Scan<'_>) -> Vec<BookLine> {
+        [self.book_in(scan), &self.outbox.unsaved(&scan.next.state, |_| 0)].concat()
     }
 
     /// Whether this copy's log has every line that the state knows to be saved.
@@ -58,12 +86,17 @@ impl BatchBlock {
         self.recipes.iter().find(|it| scan.get(it.is_chosen))
     }
 
-    /// Whether every step that has begun is still in the recipe, and each that is half done has its phase as it was.
+    /// Whether every step that has begun is still in the recipe, after none but complete ones, and each that is half done has its phase as it was.
     pub(super) fn is_intact(&self, scan: &Scan<'_>) -> bool {
         let Some(recipe) = self.chosen_recipe(scan) else { return false };
         let states = || recipe.steps.iter().map(|&it| scan.get(it));
         let active = || self.phases.iter().filter(|it| scan.get(it.state).is_active());
+        let is_in_turn = |(step, state): (&RecipeStep, _)| {
+            matches!(state, BatchState::Idle | BatchState::Starting)
+                || step.after.iter().all(|&at| scan.get(recipe.steps[at]) == BatchState::Complete)
+        };
         states().filter(|&it| it != BatchState::Idle).count() as u64 == scan.get(self.steps_begun)
+            && recipe.config.steps.iter().zip(states()).all(is_in_turn)
             && !scan.get(self.has_lost_a_parameter)
             && states().filter(|it| it.is_active()).count() == active().count()
             && active().all(|it| !it.is_reshaped(scan) && self.step_of(scan, it).is_some())
@@ -139,14 +172,8 @@ impl BatchBlock {
             Entry::Phase { state, outputs, .. } => {
                 phase.enter(scan, *state);
                 phase.set_values(scan, outputs);
-                if *state == BatchState::Held || !outputs.is_empty() {
-                    phase.clock.note_report(scan, outputs);
-                }
             }
-            Entry::Report { outputs, .. } => {
-                phase.set_values(scan, outputs);
-                phase.clock.note_report(scan, outputs);
-            }
+            Entry::Report { outputs, .. } => phase.set_values(scan, outputs),
             Entry::Asked { prompt, .. } => {
                 phase.withdraw(scan);
                 named(prompt).for_each(|it| scan.set(it.asked_at, line));
@@ -174,7 +201,13 @@ impl BatchBlock {
         scan.step.books.get(&self.book).map_or(&[], |it| it)
     }
 
-    fn recall(&self, scan: &mut Scan<'_>, lines: &[BookLine]) {
+    /// Checkpoints that are `exact` take the place of the saved ones.
+    fn recall(
+        &self,
+        scan: &mut Scan<'_>,
+        lines: &[BookLine],
+        exact: Vec<(&PhaseBlock, Checkpoint)>,
+    ) {
         let first = lines.first().map_or(0, |it| it.number);
         let mut is_whole = matches!(lines.first().and_then(Entry::of), Some(Entry::Begun { .. }));
         self.forget(scan, first);
@@ -190,7 +223,11 @@ impl BatchBlock {
         }
         self.restating.begin_at(scan, lines.last().filter(|_| !is_whole).map_or(0, |it| it.number));
         self.recall_unrecorded_stops(scan, lines);
-        self.phases.iter().for_each(|it| it.note_recall(scan));
+        for (phase, saved) in self.saved_checkpoints(scan, lines).into_iter().chain(exact) {
+            phase.restore(scan, &saved);
+        }
+        let flags = self.phases.iter().flat_map(|it| [it.has_lost_memory, it.is_unattended]);
+        flags.for_each(|it| scan.set(it, true));
         // A reseed has given up some lines, and any step may have been done in those.
         if !is_whole {
             scan.set(self.steps_begun, u64::from(u32::MAX));

@@ -130,7 +130,11 @@ impl BatchBlock {
     fn run_phase(&self, scan: &mut Scan<'_>, phase: &PhaseBlock) {
         let (state, name, could_run) =
             (scan.get(phase.state), &phase.name, !scan.get(phase.cannot_run));
+        let was_told = scan.get(phase.repeats_an_output);
         let outcome = phase.run(scan, state);
+        if !was_told && scan.get(phase.repeats_an_output) && state != Restarting {
+            self.tell_of_a_repeat(scan, phase);
+        }
         let (said, stop) = (outcome.ok().flatten(), outcome.err());
         said.into_iter().for_each(|said| self.take_requests(scan, phase, said));
         stop.into_iter().for_each(|stop| self.take_stop(scan, phase, stop, could_run));
@@ -157,6 +161,24 @@ impl BatchBlock {
         }
     }
 
+    /// One timer cannot be right for both outputs, and it is the stopped one that must get its whole time.
+    fn tell_of_a_repeat(&self, scan: &mut Scan<'_>, phase: &PhaseBlock) {
+        let text = "keeps an output on in this hold whose timer is put back for another, so it runs longer";
+        match self.has_spare_room(scan) {
+            true => {
+                _ = self.enter(
+                    scan,
+                    &Entry::Upset {
+                        subject: format!("phase {}", phase.name),
+                        text: text.into(),
+                        value: None,
+                    },
+                )
+            }
+            false => scan.set(phase.repeats_an_output, false),
+        }
+    }
+
     fn take_stop(&self, scan: &mut Scan<'_>, phase: &PhaseBlock, stop: Stop, is_news: bool) {
         let cause =
             if let Stop::BadInput(_) = stop { HoldCause::BadInput } else { HoldCause::Fault };
@@ -180,9 +202,7 @@ impl BatchBlock {
     }
 
     fn take_requests(&self, scan: &mut Scan<'_>, block: &PhaseBlock, said: Said) {
-        let owes_report = said.wants_report
-            || scan.get(block.owes_report)
-            || (!said.is_done || scan.get(block.state) == Held) && self.owes_progress(scan, block);
+        let owes_report = said.wants_report || scan.get(block.owes_report);
         let reports = owes_report && self.has_spare_room(scan);
         scan.set(block.owes_report, owes_report && !reports);
         if reports {

@@ -1,5 +1,6 @@
 //! Programs. Their variables are words of the state like any other, so a takeover needs nothing more.
 
+mod afterrun;
 mod clock;
 mod link;
 mod memory;
@@ -9,6 +10,7 @@ mod routine;
 use baton_logic::{Moment, Role};
 use baton_model::{PointId, Stop};
 
+pub use self::afterrun::Guarded;
 use self::clock::Clock;
 pub use self::link::Link;
 pub use self::memory::{Memory, Variable};
@@ -18,7 +20,7 @@ use crate::carry::Scope;
 use crate::layout::{Layout, Signal, Slot};
 use crate::order::Halt;
 use crate::owners::{Output, followers_of};
-use crate::scan::Scan;
+use crate::scan::{Millis, Scan};
 use crate::state::Cell;
 use crate::watch::{GRACE_S, Timer};
 use crate::{Shown, State};
@@ -34,6 +36,7 @@ pub struct ProgramBlock {
     positions: Box<[(Cell<f32>, Cell<bool>)]>,
     /// The actuators that it moves, by itself or through motors, loops and the points that they follow.
     moved: Box<[Cell<f32>]>,
+    guarded: Box<[Guarded]>,
     /// Those that it assigns to or that follow its outputs, and where each goes when it stops.
     valves: Box<[(Cell<f32>, f32)]>,
     /// If it latches: the motors whose `.STATE` it does not read, each with its external's position and its actuator.
@@ -68,7 +71,8 @@ impl ProgramBlock {
             .targets()
             .filter_map(|it| Output::of(line, it))
             .flat_map(|it| it.actuators(line));
-        let valves = config.targets().filter_map(|it| it.actuator()).chain(followers.clone());
+        let moved = Vec::from_iter(moved.chain(followers.clone()));
+        let valves = config.targets().filter_map(|it| it.actuator()).chain(followers);
         let valves = valves.filter(|&id| layout.has(id));
         let valves = valves
             .filter_map(|id| Some((layout.output(id), line.actuators[id.index()].safe?)))
@@ -90,7 +94,8 @@ impl ProgramBlock {
             positions: positions
                 .map(|&(id, it)| (layout.output(id), layout.soundness(it)))
                 .collect(),
-            moved: layout.outputs(moved.chain(followers)),
+            guarded: moved.iter().filter_map(|&id| Guarded::of(layout, id)).collect(),
+            moved: layout.outputs(moved),
             valves,
             stop: Halt::new(layout, config.fault, config.locked),
             clock: Clock::new(layout),
@@ -121,7 +126,9 @@ impl ProgramBlock {
         }
         let was_safe = !scan.has_no_past() && self.moved.iter().any(|&it| scan.upset(it).was_safe);
         let was_halted = self.stop.point.value(scan.before) != 0.0;
-        let passed = if was_halted { 0 } else { scan.time_before_safe(was_safe) };
+        let stood = self.guarded.iter().filter_map(|it| it.went_safe_after(scan)).min();
+        let stood = stood.map_or(scan.time_before_safe(was_safe), |it| it.as_millis() as Millis);
+        let passed = if was_halted { 0 } else { stood };
         let (clock_ms, elapsed_ms) = self.clock.advance(scan, passed);
         let moment =
             Moment { clock_ms, elapsed_ms, has_lost_memory: scan.get(self.has_lost_memory) };

@@ -31,6 +31,8 @@ pub struct Rig {
     pub lost: BTreeSet<u16>,
     /// How old the readings from behind another gateway are.
     pub remote_age: Duration,
+    /// How late the gateways give the safe state, if they stand still.
+    pub lateness: Option<Duration>,
     pub sections: Vec<Section>,
     cycles: u64,
     /// For how long the gateways were down before their present lives.
@@ -139,6 +141,7 @@ impl Rig {
             patch_bytes: vec![0; line.gateways.len()],
             lost: BTreeSet::new(),
             remote_age: Duration::ZERO,
+            lateness: None,
             sections: ids.clone().map(|id| Section::new(&line, id)).collect(),
             cycles: 0,
             downtime: Duration::ZERO,
@@ -404,11 +407,12 @@ impl Rig {
         let (at, config) = (id.index(), &self.line.gateways[id.index()]);
         let (gateway, section) = (&self.gateways[at], &self.sections[at]);
         let positions = || config.actuators.clone().zip(0..);
-        let readback = Readback {
+        let mut readback = Readback {
             outputs: gateway.process.outputs().to_vec(),
             safe: positions().filter(|_| gateway.is_safe).map(|(_, at)| at).collect(),
             latches: gateway.latches.clone().map(Box::new),
         };
+        self.lateness.into_iter().for_each(|it| readback.note_lateness(it));
         let remote = |(point, of): (_, GatewayId)| {
             let stance = self.sections[of.index()].stance(&self.last[of.index()].state, point);
             Some(Aged { value: Some(self.value(point) as f32), stance, age: self.remote_age })

@@ -35,6 +35,9 @@ pub(super) struct Actuators {
     sweeps: Sweeps,
     /// When the safe state comes, unless a command does first.
     hold_until: Option<LocalTime>,
+    /// How late it came, if the gateway stood still, and whether the protocol can say so.
+    lateness: Option<Duration>,
+    tells_lateness: bool,
     /// The last command, or the last time since that the want of one was logged.
     wait_noted_at: Option<LocalTime>,
     /// How often something other than control has placed an actuator, the start included.
@@ -110,6 +113,8 @@ impl Actuators {
             doses: Vec::new(),
             sweeps: Sweeps::default(),
             hold_until: Some(now + line.timing.hold),
+            lateness: None,
+            tells_lateness: line.protocol >= 15 && line.partner(gateway).is_none(),
             wait_noted_at: None,
             upsets: 1,
             latches: None,
@@ -152,11 +157,14 @@ impl Actuators {
     /// Where the actuators stand that something else has placed since the last command.
     pub fn readback(&self) -> Option<Readback> {
         let output = |it: &Actuator| if it.is_upset { it.commanded } else { f32::NAN };
-        self.each.iter().any(|it| it.is_upset || it.was_safe).then(|| Readback {
-            outputs: self.each.iter().map(output).collect(),
-            safe: self.positions(|actuator| actuator.was_safe),
-            latches: self.latches.clone().map(Box::new),
-        })
+        let mut readback =
+            self.each.iter().any(|it| it.is_upset || it.was_safe).then(|| Readback {
+                outputs: self.each.iter().map(output).collect(),
+                safe: self.positions(|actuator| actuator.was_safe),
+                latches: self.latches.clone().map(Box::new),
+            })?;
+        self.lateness.into_iter().for_each(|it| readback.note_lateness(it));
+        Some(readback)
     }
 
     /// `read_at` is when its inputs were read. Returns the moves back from the actions that it cuts
@@ -181,7 +189,7 @@ impl Actuators {
         let is_forced = |dose: &Dose| positions.contains(&dose.position);
         let moves = self.end(now, Some(Cut::Interlock), is_forced);
         (self.interlocked, self.forced) = (interlocked, forced.into());
-        (self.controlled_from, self.latches) = (Some(read_at), None);
+        (self.controlled_from, self.latches, self.lateness) = (Some(read_at), None, None);
         (self.hold_until, self.wait_noted_at) = (Some(now + self.timing.hold), Some(now));
         moves
     }
@@ -361,7 +369,10 @@ impl Actuators {
 
     /// Returns the moves to the safe state, if its time has just come.
     pub fn fall_safe(&mut self, now: LocalTime) -> Option<Vec<(usize, f32)>> {
-        self.hold_until.take_if(|until| now >= *until)?;
+        let lateness = now - self.hold_until.take_if(|until| now >= *until)?;
+        if self.tells_lateness && lateness > self.timing.cycle {
+            self.lateness.get_or_insert(lateness);
+        }
         for &(position, value) in &self.safe_state {
             let actuator = &mut self.each[position];
             (actuator.commanded, actuator.stays_safe, actuator.is_upset) = (value, true, true);

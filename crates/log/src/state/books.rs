@@ -92,13 +92,23 @@ impl Books {
         }
         let (mut added, most_bytes) =
             (Vec::new(), Ledger::named(&append.book).map_or(BOOK_BYTES, Ledger::bytes));
-        for line in &append.lines {
+        for line in append.lines.iter().filter(|it| !it.is_bookmark()) {
             if line.number == 0 || line.number > book.last {
                 added.push(book.add(line.clone(), most_bytes));
             }
         }
         if !added.is_empty() {
             book.keep_from = append.keep_from;
+        }
+        for mark in append.lines.iter().filter(|it| it.is_bookmark()) {
+            let book = self.0.entry(Append::bookmark_of(&append.book)).or_default();
+            if mark.number > book.last {
+                let book = Arc::make_mut(book);
+                added.push(book.add(mark.clone(), 0));
+                book.keep_from = Some(mark.number);
+            }
+        }
+        if !added.is_empty() {
             self.make_room();
         }
         Ok(added)

@@ -187,16 +187,17 @@ fn through_a_blackout(count: &str, after_s: u32, is_held_first: bool) -> f64 {
 const BY_A_TIMER: &str = "T(TRUE, T#60s); Done := T.Q;";
 
 #[test]
-fn after_a_blackout_a_timed_dose_goes_on_from_its_last_ten_seconds_however_it_counts() {
+fn after_a_blackout_a_timed_dose_goes_on_from_its_last_second_however_it_counts() {
     for count in [
         BY_A_TIMER,
         "T(TRUE, T#60s); Done := T.Q; Out := TIME_TO_REAL(T.ET);",
         "Out := Out + TIME_TO_REAL(CYCLE_TIME()); Done := Out >= 6E4;",
         "IF NOT Once THEN U.PT := REAL_TO_TIME(Out); END_IF; Once := TRUE; T(TRUE, T#1h); Out := TIME_TO_REAL(U.PT + T.ET); Done := Out >= 6E4;",
+        "IF NOT Once THEN U.PT := TIME(); END_IF; Once := TRUE; Done := TIME() - U.PT >= T#60s;",
     ] {
-        for (is_held_first, expected) in [(false, 63.5), (true, 60.0)] {
+        for (is_held_first, most) in [(false, 61.05), (true, 60.35)] {
             let on_s = through_a_blackout(count, 44, is_held_first);
-            assert!((on_s - expected).abs() < 0.35, "{on_s} s with {count}");
+            assert!((59.65..most).contains(&on_s), "{on_s} s with {count}");
         }
     }
 }
@@ -257,7 +258,80 @@ fn a_later_stages_timer_is_not_recalled_to_run_out_while_an_earlier_stage_is_rep
 
 #[test]
 fn a_blackout_repeats_no_part_of_a_dose() {
-    baton_known::still_fails("a-blackout-repeats-the-end-of-a-dose", "is not within", || {
-        assert_near(through_a_blackout(BY_A_TIMER, 48, false), 60.0, 1.0);
-    });
+    assert_near(through_a_blackout(BY_A_TIMER, 48, false), 60.0, 1.0);
+}
+
+#[test]
+fn a_dose_that_makes_up_for_a_blackout_by_itself_is_not_cut_short() {
+    let count = "T(TRUE, T#1h); Out := TIME_TO_REAL(U.PT + T.ET); Done := Out >= 6E4; END_IF;
+        IF MEMORY_LOST() THEN U.PT := REAL_TO_TIME(Out); END_IF; IF State = Running THEN";
+    assert_near(through_a_blackout(count, 20, true), 60.0, 0.35);
+}
+
+#[test]
+fn a_loop_stays_as_a_hold_has_left_it_through_a_blackout_unless_that_was_at_rest() {
+    for (hold, stays) in
+        [("Sp := 25.0;", true), ("Mode := 0; Man := 70.0;", true), ("N := 0.0;", false)]
+    {
+        let body =
+            format!("CASE State OF Running: Mode := 1; Sp := 40.0; Holding: {hold} END_CASE;");
+        let mut rig = started(&body, &[]);
+        give(&mut rig, "K-BATCH.HOLD", 1.0, 3.0);
+        for _ in 0..2 {
+            rig.coast(5.0);
+            rig.restart();
+            rig.run(5.0);
+            assert_eq!((state(&rig), rig.output("K-FV") > 0.0), (Held, stays), "{hold}");
+        }
+    }
+}
+
+#[test]
+fn an_abort_that_a_trip_has_brought_to_a_stand_holds_and_then_gives_the_rest_or_ends_without_it() {
+    for is_mended in [true, false] {
+        let body = "IF State = Aborting THEN T(TRUE, T#4s); Done := T.Q; Pump := NOT Done; END_IF;";
+        let mut rig = started(body, &[]);
+        give(&mut rig, "K-BATCH.ABORT", 1.0, 1.0);
+        give(&mut rig, "K-ODD", 2.0, 9.0);
+        assert_eq!((state(&rig), doubts_the_pump(&rig)), (Held, true));
+        if is_mended {
+            rig.set("K-ODD", 0.0);
+            give(&mut rig, "D-PUMP.TRIP", 0.0, 0.5);
+        }
+        rig.set("K-BATCH.ABORT", 1.0);
+        assert_near(seconds_on(&mut rig, "D-PUMP", 6), if is_mended { 3.0 } else { 0.0 }, 0.35);
+        assert_eq!(state(&rig), Aborted);
+    }
+}
+
+#[test]
+fn the_record_says_when_a_hold_keeps_only_one_of_the_outputs_that_a_timer_ends() {
+    for (pump, lines) in [("NOT T.Q", 1), ("TRUE", 0)] {
+        let body = format!("T(TRUE, T#60s); Pump := {pump}; FEED := State = Running AND NOT T.Q;");
+        let mut rig = started(&body, &[]);
+        give(&mut rig, "K-BATCH.HOLD", 1.0, 3.0);
+        resume(&mut rig);
+        rig.run(1.0);
+        let says =
+            |it: &Entry| matches!(it, Entry::Upset { text, .. } if text.contains("runs longer"));
+        assert_eq!(record(&rig).iter().filter(|it| says(&it.1)).count(), lines);
+    }
+}
+
+#[test]
+fn a_shut_follower_holds_a_batch_only_if_its_phase_asked_for_it_and_cannot_see_why() {
+    for (value, demand, end) in [
+        ("SEL(FT > 50, 0, P.On)", "On := TRUE;", Held),
+        ("SEL(FT > 50 AND P.Out = 2, 0, 1)", "Out := 2.0;", Held),
+        ("SEL(FT > 50 AND P.Out = 2, 0, 1)", "Out := 1.0;", Complete),
+        ("SEL(KG > 90, 0, P.On)", "On := TRUE;", Complete),
+    ] {
+        let gate = format!(
+            "calculations = [{{ name = 'GATE', value = '{value}', span = [0, 1] }}]\nphases"
+        );
+        let body = format!("IF State = Running THEN T(TRUE, T#4s); Done := T.Q; {demand} END_IF;");
+        let mut rig = started(&body, &[("\"YV\",", "'YV', follows = 'GATE',"), ("phases", &gate)]);
+        rig.run(4.0);
+        assert_eq!(state(&rig), end, "{value} {demand}");
+    }
 }

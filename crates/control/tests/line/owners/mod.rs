@@ -8,6 +8,7 @@ mod holds;
 mod orders;
 mod rest;
 mod stops;
+mod timed;
 
 use baton_control::batch::Entry;
 use baton_model::{BatchState, Line};

@@ -50,6 +50,15 @@ fn a_pump_that_is_stopped_at_its_device_does_not_shut_the_valve_beside_it() {
 }
 
 #[test]
+fn control_is_told_how_late_the_safe_state_came_after_a_stall() {
+    for (now, lateness) in [(3_010, None), (11_000, Some(Duration::from_secs(8)))] {
+        let mut actuators = driven(50.0);
+        actuators.fall_safe(at(now)).unwrap();
+        assert_eq!(actuators.readback().unwrap().lateness(2), lateness);
+    }
+}
+
+#[test]
 fn a_dose_is_done_only_if_its_device_has_acknowledged_it() {
     let mut actuators = dosing(20);
     actuators.pump_moved(0.0, 0, 0);

@@ -25,6 +25,17 @@ fn a_numbered_line_lands_once_and_another_in_its_place_adds_nothing() {
 }
 
 #[test]
+fn only_the_highest_bookmark_is_kept_and_none_that_comes_with_a_refused_line() {
+    let (mut log, first, marks) = (Log::new(), BookLine::FIRST_BOOKMARK, Append::bookmark_of("b"));
+    log.apply(append("b", &[(1, b"a"), (first, b"m")], Some(1)));
+    assert_eq!(log.apply(append("b", &[(first + 2, b"o")], Some(1))).1.book, Some("b".into()));
+    log.apply(append("b", &[(first + 1, b"n")], Some(1)));
+    log.apply(append("b", &[(1, b"x"), (first + 3, b"p")], Some(1)));
+    assert_eq!((numbers(&log, "b"), numbers(&log, &marks)), (vec![1], vec![first + 2]));
+    assert_eq!(log.state().book(&marks).unwrap().in_use().count(), 1);
+}
+
+#[test]
 fn a_full_book_loses_its_oldest_lines() {
     let (mut log, third) = (Log::new(), vec![0; BOOK_BYTES * 3 / 10]);
     (0..5).for_each(|_| _ = log.apply(append("b", &[(0, &third)], None)));

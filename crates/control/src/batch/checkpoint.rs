@@ -1,0 +1,167 @@
+//! All that an active phase remembers, in a form that outlasts a blackout and a revision.
+
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+
+use baton_logic::{Moment, Role, Variable};
+use baton_model::{BatchState, fingerprint_of_bytes};
+use serde::{Deserialize, Serialize};
+
+use super::phase::PhaseBlock;
+use crate::State;
+use crate::program::Routine;
+use crate::scan::Scan;
+use crate::state::Cell;
+
+/// A phase that has changed more than this has no checkpoint, or its record's lines could be too large to save.
+const MOST_BYTES: usize = 32 << 10;
+
+/// A digest of a name.
+type Key = [u8; 6];
+/// One of control's own words.
+pub type Saved = (Key, Cell<u64>);
+
+/// It leaves out whatever has its initial value.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub phase: String,
+    state: BatchState,
+    variables: BTreeMap<Key, Vec<u8>>,
+    words: BTreeMap<Key, u64>,
+}
+
+/// What goes into one phase's.
+#[derive(Debug, Default)]
+pub struct Contents {
+    /// Each with its position among the variables.
+    variables: BTreeMap<Key, usize>,
+    words: Box<[Saved]>,
+    pub digest: u64,
+}
+
+impl Contents {
+    pub fn new(routine: &Routine, words: impl Iterator<Item = Saved>) -> Self {
+        let code = &routine.memory.code;
+        let is_set_for_each_scan = |it: &Variable| {
+            matches!(
+                it.name.strip_prefix("VAR_GLOBAL."),
+                Some("State" | "Done" | "Failed" | "Report")
+            )
+        };
+        let variables = code.variables().iter().zip(0..).filter(|it| !is_set_for_each_scan(it.0));
+        let variables = BTreeMap::from_iter(variables.map(|(it, at)| (key(&it.identity()), at)));
+        let plans = routine
+            .orders()
+            .map(|(at, it)| saved(&format!("plan {}", code.externals()[at].tag()), it.planned));
+        let digest = fingerprint_of_bytes(&Vec::from_iter(variables.keys().flatten().copied()));
+        Self { variables, words: words.chain(plans).collect(), digest }
+    }
+}
+
+impl PhaseBlock {
+    /// A step that has not begun its work takes its bearings afresh, and needs none.
+    pub fn checkpoint(&self, state: &State) -> Option<Checkpoint> {
+        if !self.has_begun(state) {
+            return None;
+        }
+        let memory = &self.routine.memory;
+        let (kept, initial) = (memory.load(state), memory.code.initial());
+        let variables =
+            BTreeMap::from_iter(self.contents.variables.iter().filter_map(|(&key, &at)| {
+                let it = &memory.code.variables()[at];
+                Some((key, it.pack(&kept))).filter(|now| now.1 != it.pack(&initial))
+            }));
+        let words = self.contents.words.iter().map(|it| (it.0, state.get(it.1)));
+        let bytes: usize = variables.values().map(|it| size_of::<Key>() + it.len()).sum();
+        (bytes <= MOST_BYTES).then(|| Checkpoint {
+            phase: self.name.clone(),
+            state: state.get(self.state),
+            variables,
+            words: words.filter(|it| it.1 != 0).collect(),
+        })
+    }
+
+    /// The same without its clock, unless the mere passing of time is worth saving.
+    pub fn news(&self, state: &State) -> Option<Checkpoint> {
+        let mut news = self.checkpoint(state)?;
+        if news.state == BatchState::Held || !self.routine.memory.code.keeps_time() {
+            self.clock.hands().iter().for_each(|it| _ = news.words.remove(&it.0));
+        }
+        Some(news)
+    }
+
+    pub fn has_begun(&self, state: &State) -> bool {
+        let now = state.get(self.state);
+        now.is_active() && now != BatchState::Starting && !state.get(self.is_diverted)
+    }
+
+    /// Whether a revision has taken away any variable that this has.
+    pub fn lacks_any_of(&self, saved: &Checkpoint) -> bool {
+        saved.variables.keys().any(|it| !self.contents.variables.contains_key(it))
+    }
+
+    pub fn restore(&self, scan: &mut Scan<'_>, saved: &Checkpoint) {
+        let memory = &self.routine.memory;
+        let mut kept = memory.code.initial();
+        // The record has the inputs, whatever their initial values have become.
+        let recorded = memory.load(&scan.next.state);
+        for (key, &at) in &self.contents.variables {
+            let it = &memory.code.variables()[at];
+            match saved.variables.get(key) {
+                Some(packed) => it.unpack(&mut kept, packed),
+                None if it.role == Role::Input => it.unpack(&mut kept, &it.pack(&recorded)),
+                None => {}
+            }
+        }
+        memory.store(&mut scan.next.state, &kept);
+        for (key, cell) in &self.contents.words {
+            scan.set(*cell, saved.words.get(key).copied().unwrap_or(0));
+        }
+        scan.set(self.clock.is_recalled, true);
+        scan.set(self.has_lost_a_variable, self.lacks_any_of(saved));
+        scan.set(self.is_restored, saved.state == scan.get(self.state));
+    }
+
+    /// Logic that asks `MEMORY_LOST()` may count on its other variables' beginning again, as when it adds a timer to
+    /// the total that it then finds. They do, if that keeps its outputs nearer to what they would have been.
+    pub fn forget_if_expected(&self, scan: &mut Scan<'_>, state: BatchState, moment: Moment) {
+        let (memory, mut budget) = (&self.routine.memory, self.routine.budget);
+        let (restored, mut blank) = (memory.load(&scan.next.state), memory.code.initial());
+        let is_an_answer = |it: &Variable| {
+            self.prompts
+                .iter()
+                .any(|asked| it.name.strip_suffix(".Value") == Some(&asked.config.name))
+        };
+        for it in memory.code.variables() {
+            if matches!(it.role, Role::Input | Role::Output) || is_an_answer(it) {
+                it.unpack(&mut blank, &it.pack(&restored));
+            }
+        }
+        let [undisturbed, with, without] = [(&restored, false), (&restored, true), (&blank, true)]
+            .map(|(kept, has_lost_memory)| {
+                memory.store(&mut scan.next.state, kept);
+                for (state, has_lost_memory) in
+                    [(state, has_lost_memory), (BatchState::Running, false)]
+                {
+                    let moment = Moment { has_lost_memory, ..moment };
+                    self.try_scan(scan, state, moment, &mut budget)?;
+                }
+                Some(self.outputs(scan))
+            });
+        let [with, without] = [with, without].map(|outputs| {
+            let pairs = outputs?.into_iter().zip(undisturbed.as_ref()?);
+            Some(pairs.map(|(is, due)| (is.1 - due.1).abs()).sum::<f64>())
+        });
+        let forgets = without.is_some() && without < with;
+        memory.store(&mut scan.next.state, if forgets { &blank } else { &restored });
+    }
+}
+
+pub fn saved<T>(name: &str, cell: Cell<T>) -> Saved {
+    (key(name), Cell(cell.0, PhantomData))
+}
+
+fn key(name: &str) -> Key {
+    let [key @ .., _, _] = fingerprint_of_bytes(name.as_bytes()).to_le_bytes();
+    key
+}

@@ -1,0 +1,74 @@
+//! For how long an actuator has stood where control left it, when no command could reach it.
+
+use std::time::Duration;
+
+use baton_model::ActuatorId;
+
+use crate::layout::Layout;
+use crate::scan::Scan;
+use crate::state::Cell;
+
+/// An actuator that has a safe state.
+#[derive(Clone, Copy, Debug)]
+pub struct Guarded {
+    pub actuator: Cell<f32>,
+    safe: f32,
+    /// These are its device's, if it has one.
+    pub device: Option<Patience>,
+    is_paired: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Patience {
+    /// If the file does not say, it is taken to be `hold_ms`.
+    pub watchdog: Duration,
+    /// For how long it has been silent when its gateway takes it for lost.
+    pub notice: Duration,
+}
+
+impl Guarded {
+    /// Unless it is behind another gateway, or its safe state is to hold.
+    pub fn of(layout: &Layout<'_>, id: ActuatorId) -> Option<Self> {
+        let line = layout.line;
+        let safe = line.actuators[id.index()].safe.filter(|_| layout.has(id))?;
+        let mut devices = line.gateways[layout.gateway.index()].devices.iter();
+        let device =
+            devices.find(|it| it.outputs.iter().any(|it| it.0 == usize::from(layout.position(id))));
+        Some(Self {
+            actuator: layout.output(id),
+            safe,
+            device: device.map(|it| Patience {
+                watchdog: it.watchdog.unwrap_or(line.timing.hold),
+                notice: it.timeout * 2,
+            }),
+            is_paired: line.partner(layout.gateway).is_some(),
+        })
+    }
+
+    /// Whether the last step left it elsewhere than in its safe state.
+    pub fn was_on(self, scan: &Scan<'_>) -> bool {
+        !scan.is_start && scan.before.get(self.actuator) != self.safe
+    }
+
+    /// How soon after the last step it went to its safe state, if it has for want of commands.
+    ///
+    /// A gateway that runs gives that after `hold_ms`. A pair never does, and one that hung or was down has left it
+    /// to the watchdog. After a restart it does not know that this has tripped.
+    pub fn went_safe_after(self, scan: &Scan<'_>) -> Option<Duration> {
+        let (upset, hold) = (scan.upset(self.actuator), scan.timing.hold);
+        let life =
+            scan.timing.cycle.saturating_mul(scan.step.sample.number.try_into().unwrap_or(!0));
+        let lateness =
+            scan.step.sample.readback.as_ref().and_then(|it| it.lateness(scan.upsets.len()));
+        let absence = if scan.is_new_life { Some(scan.gap.saturating_sub(life)) } else { lateness };
+        let after = match self.device {
+            Some(it) if self.is_paired || scan.gap < hold && upset.was_safe => it.watchdog,
+            Some(it) => absence.map_or(hold, |late| it.watchdog.min(hold.saturating_add(late))),
+            None => hold,
+        };
+        let is_found_safe = upset.is_moved && scan.get(self.actuator) == self.safe;
+        let has_tripped =
+            scan.gap > after && (is_found_safe || upset.is_lost && self.device.is_some());
+        (self.was_on(scan) && (upset.was_safe || has_tripped)).then(|| after.min(scan.gap))
+    }
+}
