@@ -95,10 +95,11 @@ impl PhaseBlock {
             real.assigned[at].is_some() && differs(real) && after_work.as_ref().is_none_or(differs)
         });
         let is_own = is_own.collect();
-        let pairs = self.assigned_outputs(real).into_iter().zip(self.assigned_outputs(&work));
-        let own_outputs =
-            self.followed().zip(pairs).filter(|(_, (real, work))| real.is_some() && real != work);
-        let own_outputs = own_outputs.map(|((point, _), _)| point).collect();
+        let [now, at_work, again] =
+            [real, &work, after_work.as_ref().unwrap_or(real)].map(|it| self.assigned_outputs(it));
+        let differs = |at: usize| now[at].is_some() && ![now[at], again[at]].contains(&at_work[at]);
+        let own_outputs = self.followed().zip(0..).filter(|it| differs(it.1)).map(|it| it.0.0);
+        let own_outputs = own_outputs.collect();
         self.routine.remember(scan, &work.run);
         if matches!(state, BatchState::Stopping | BatchState::Aborting) || self.is_done(scan) {
             return Contrast { is_own, own_outputs, goes_on: Vec::new(), is_split: false };

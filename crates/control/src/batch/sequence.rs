@@ -142,9 +142,7 @@ impl BatchBlock {
         let is_at_work = matches!(state, Starting | Running | Restarting);
         let may_hold = match scan.get(self.state) {
             Running | Restarting => is_at_work,
-            Stopping => {
-                said.is_some_and(|it| !it.is_done) && self.outbox.has_room(&scan.next.state)
-            }
+            Stopping => said.is_some_and(|it| !it.is_done) && self.may_hold_a_stop(scan),
             _ => false,
         };
         if has_failed && may_hold {
@@ -179,6 +177,11 @@ impl BatchBlock {
         }
     }
 
+    /// Under protocol 14 it would take the same stop again at once.
+    fn may_hold_a_stop(&self, scan: &Scan<'_>) -> bool {
+        self.ending.exists() && self.outbox.has_room(&scan.next.state)
+    }
+
     fn take_stop(&self, scan: &mut Scan<'_>, phase: &PhaseBlock, stop: Stop, is_news: bool) {
         let cause =
             if let Stop::BadInput(_) = stop { HoldCause::BadInput } else { HoldCause::Fault };
@@ -191,7 +194,7 @@ impl BatchBlock {
             Holding | Held if scan.get(self.cause) == HoldCause::Ordered as u64 => {
                 self.hold(scan, cause, &why())
             }
-            Stopping if cause == HoldCause::BadInput && self.outbox.has_room(&scan.next.state) => {
+            Stopping if cause == HoldCause::BadInput && self.may_hold_a_stop(scan) => {
                 self.hold(scan, cause, &why())
             }
             Stopping | Aborting if is_news && self.outbox.has_room(&scan.next.state) => {

@@ -218,3 +218,13 @@ fn a_silent_gateway_disturbs_no_master_that_a_program_has_left_in_automatic_or_a
     silence(&mut rig, 3.0);
     assert_eq!(state(&rig), Running);
 }
+
+#[test]
+fn a_dribble_that_a_program_carries_out_is_not_the_aborts_own() {
+    let mut rig = beside(
+        "IF State = Running THEN T(TRUE, T#9s); END_IF; Out := 90.0 - TIME_TO_REAL(T.ET) / 1000.0;",
+        "Man := Out;",
+    );
+    give(&mut rig, "K-BATCH.ABORT", 1.0, 1.0);
+    assert_eq!(rig.output("K-FV"), 0.0);
+}
