@@ -123,7 +123,8 @@ fn a_halt_that_has_acted_says_so_though_the_gateway_of_a_higher_limit_is_away() 
 // Limit: a-lifting-write-needs-witnesses
 #[test]
 fn a_halt_acts_at_once_though_its_write_could_lift_another_and_gets_no_witnesses() {
-    for write in [&PULSE[..1], &[STOP, PULSE[1]]] {
+    // The judge would take a 1 for the value of the first call.
+    for write in [&[(PULSE[0].0, 10.0)][..], &[STOP, PULSE[1]]] {
         let mut story = running_beside_a_higher_limit();
         story.kill(&[C, G2]);
         story.wait(5_000);
