@@ -86,6 +86,19 @@ tests:
 
   - interval: 30s
     input_series:
+      - {series: 'baton_recent_blackout{line="l",copy="a",gateway="g1"}', values: _x20 1x30}
+    alert_rule_test:
+      - {alertname: BatonLongOutputGap, eval_time: 5m}
+      - alertname: BatonLongOutputGap
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: critical, line: l, gateway: g1}
+            exp_annotations:
+              summary: "g1 of l had no command for over 2 s"
+              remedy: "Unless the majority or the gateway was lost, this breaks a promise. Keep the logs and run `baton audit`."
+
+  - interval: 30s
+    input_series:
       - {series: 'baton_state{line="l",copy="a",state="survivor"}', values: 0x20 1x30}
     alert_rule_test:
       - {alertname: BatonSurvivor, eval_time: 5m}

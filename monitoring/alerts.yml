@@ -39,6 +39,7 @@ groups:
           max by (line, gateway) (increase(baton_gateway_gap_seconds_count[5m])
           - ignoring (le) increase(baton_gateway_gap_seconds_bucket{le=~"2|2.0"}[5m])) > 0
           or max by (line, gateway) (increase(baton_outages_total[5m])) > 0
+          or max by (line, gateway) (baton_recent_blackout) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.gateway }} of {{ $labels.line }} had no command for over 2 s"

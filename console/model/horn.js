@@ -17,6 +17,8 @@ let plant = { lines: /** @type {Line[]} */ ([]) };
 let audio = /** @type {AudioContext | undefined} */ (undefined);
 /** For each line, what somebody has heard of. */
 const heard = /** @type {Map<Line, Awaiting>} */ (new Map());
+/** For each line with news, how many alarms awaited somebody then. While as many do, it has at most returned. */
+const calling = /** @type {Map<Line, number>} */ (new Map());
 
 export const isHornOn = () => localStorage.getItem("horn") === "on";
 
@@ -34,12 +36,18 @@ const awaiting = (line) => ({
 const isNew = (now, then) =>
   now.priority !== then?.priority ||
   (then.state === "returned" && now.state !== "returned") ||
-  (now.raised_unix_ms ?? 0) > (then.raised_unix_ms ?? Infinity);
+  Boolean(now.raised_unix_ms && then.raised_unix_ms && now.raised_unix_ms !== then.raised_unix_ms);
 
 /** @type {(line: Line) => boolean} */
 function hasNews(line) {
   const [now, then] = [awaiting(line), heard.get(line) ?? { count: 0, raising: "", system: new Map() }];
-  return now.count > then.count || now.raising > then.raising || [...now.system].some(([name, it]) => isNew(it, then.system.get(name)));
+  const isMore = now.count > then.count || now.raising > then.raising;
+  if (isMore || [...now.system].some(([name, it]) => isNew(it, then.system.get(name)))) {
+    calling.set(line, now.count + now.system.size);
+  } else if (line.overview?.process_alarms && now.count + now.system.size < (calling.get(line) ?? 0)) {
+    calling.delete(line);
+  }
+  return calling.has(line);
 }
 
 /** A browser plays nothing until its page has been touched, so after a reload the horn is `blocked`. */
@@ -54,6 +62,7 @@ export function pressHorn() {
   const state = hornState();
   if (state === "sounding") plant.lines.forEach((line) => heard.set(line, awaiting(line)));
   else localStorage.setItem("horn", state === "on" ? "off" : "on");
+  calling.clear();
   wake();
   announce();
 }

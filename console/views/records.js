@@ -13,6 +13,7 @@ import { choice, flag, panel, searchBox, symbol, table } from "./widgets.js";
  */
 
 const ASK_EVERY_MS = 1000;
+const CLOCKS_AGREE_MS = 2000;
 const SHOWN = 200;
 const POINTS_SHOWN = 12;
 /** @type {Record<string, string[]>} */
@@ -28,13 +29,13 @@ const KINDS = {
 export function recordsPage(line, signal, chosen) {
   const query = () => JSON.stringify({ prefix: chosen.prefix?.trim(), kinds: KINDS[chosen.kind ?? "All"], limit: SHOWN });
   /** A copy that has been replaced lacks the older records, so every copy is asked. */
-  const answers = /** @type {Map<string, { asked: string, records: Entry[] }>} */ (new Map());
+  const answers = /** @type {Map<string, { asked: string, records: Entry[], incomplete: boolean }>} */ (new Map());
   for (const copy of line.copies) {
     repeat(signal, ASK_EVERY_MS, async () => {
       const asked = query();
       const request = { body: JSON.parse(asked), patience: undefined };
       const answer = await call(line.roots[copy], "/v1/records", request).catch(() => undefined);
-      if (answer) answers.set(copy, { asked, records: answer.records });
+      if (answer) answers.set(copy, { asked, ...answer });
       else answers.delete(copy);
       announce();
     });
@@ -42,21 +43,50 @@ export function recordsPage(line, signal, chosen) {
 
   return () => {
     const current = [...answers.values()].filter(({ asked }) => asked === query());
-    const each = new Map(current.flatMap(({ records }) => records).map((entry) => [keyOf(entry), entry]));
-    const entries = [...each.values()].sort((a, b) => b.unix_ms - a.unix_ms || b.number - a.number).slice(0, SHOWN);
+    const entries = merged(current, line.now);
+    const mayLack = current.length > 0 && current.every(({ incomplete }) => incomplete);
     const { prefix = "", kind = "All" } = chosen;
     const tools = [
       flag(answers.size || !line.hasBeenAsked ? "good" : "stale"),
+      flag(mayLack ? "incomplete" : "good"),
       choice(Object.keys(KINDS).map((name) => [name, name]), kind, (/** @type {string} */ name) => (chosen.kind = name)),
       searchBox("Tags that begin with", prefix, (/** @type {string} */ typed) => (chosen.prefix = typed)),
     ];
-    const nothing = current.length ? "Nothing of this kind has been recorded." : "Asking the copies…";
+    const none = mayLack
+      ? "None was found, but some may be missing: no copy is sure that it has all."
+      : "Nothing of this kind has been recorded.";
+    const nothing = current.length ? none : "Asking the copies…";
     return panel("Records", tools, h(".scroll", table(["Time", "Kind", "Who", "Subject", "What"], entries.map(row), nothing)));
   };
 }
 
 /** @type {(entry: Entry) => string} */
 const keyOf = ({ unix_ms, series, number }) => `${unix_ms} ${series} ${number}`;
+
+/**
+ * As `RecordQuery::merge`: each answer keeps its order, since its copy knows when a misdated record came.
+ * @type {(answers: { records: Entry[], incomplete: boolean }[], now: number) => Entry[]}
+ */
+function merged(answers, now) {
+  const rests = answers.map(({ records, incomplete }) => ({ incomplete, left: new Map(records.map((it) => [keyOf(it), it])) }));
+  const isPast = (/** @type {Entry | undefined} */ it) => it !== undefined && it.unix_ms <= now + CLOCKS_AGREE_MS;
+  const entries = [];
+  while (entries.length < SHOWN) {
+    const pastIsDue = rests.some(({ incomplete, left }) => !incomplete && isPast(left.values().next().value));
+    const heads = rests.flatMap(({ incomplete, left }) => {
+      const [entry] = left.values();
+      if (!entry) return [];
+      const key = keyOf(entry);
+      const isNext = rests.every((it) => it.incomplete || !it.left.has(key) || it.left.keys().next().value === key);
+      return { entry, merit: 2 * Number(isNext) + Number(isPast(entry) || !(incomplete || pastIsDue)) };
+    });
+    const [best] = heads.sort((a, b) => b.merit - a.merit || b.entry.unix_ms - a.entry.unix_ms || b.entry.number - a.entry.number);
+    if (!best) break;
+    entries.push(best.entry);
+    for (const { left } of rests) left.delete(keyOf(best.entry));
+  }
+  return entries;
+}
 
 /** @type {(entry: Entry) => object} */
 function row({ unix_ms, kind, who, from, subject, text, priority, points = {}, more = 0 }) {

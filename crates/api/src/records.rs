@@ -1,10 +1,13 @@
 //! The line's records: who changed what, with its alarms, takeovers and revisions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_model::Priority;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+
+/// Clocks that differ by no more agree. A record from further in the future was dated by a fast one.
+pub const CLOCKS_AGREE_MS: u64 = 2_000;
 
 /// What a record is of. Disks hold these by number, so a new one goes last.
 #[derive(
@@ -147,17 +150,40 @@ impl RecordQuery {
         (self.from_ms.unwrap_or(0)..=self.to_ms.unwrap_or(i64::MAX)).contains(&(unix_ms as i64))
     }
 
-    /// The newest of these, each once. Of two in one place, the first counts.
-    pub fn newest(&self, mut records: Vec<Record>) -> Vec<Record> {
-        records.sort_by(|a, b| b.place().cmp(&a.place()));
-        records.dedup_by(|a, b| a.place() == b.place());
-        records.truncate(self.count());
-        records
+    /// The newest of several answers, each once. Of two in one place, the earlier answer's counts.
+    ///
+    /// Each answer keeps its order, since its copy knows when a misdated record came. Where they differ, or
+    /// only an incomplete answer has it, it goes last.
+    pub fn merge(&self, answers: &[Records], now_ms: u64) -> Vec<Record> {
+        let places =
+            Vec::from_iter(answers.iter().map(|answer| {
+                BTreeMap::from_iter(answer.records.iter().map(|it| (it.place(), it)))
+            }));
+        let mut rests = Vec::from_iter(answers.iter().map(|it| (&it.records[..], it.incomplete)));
+        let (mut merged, mut taken) = (Vec::new(), BTreeSet::new());
+        while merged.len() < self.count() {
+            let is_past = |it: &Record| it.unix_ms <= now_ms + CLOCKS_AGREE_MS;
+            let past_is_due = rests.iter().any(|it| !it.1 && it.0.first().is_some_and(is_past));
+            let heads = rests.iter().filter_map(|&(rest, incomplete)| {
+                let place = rest.first()?.place();
+                let is_next = rests.iter().zip(&places).all(|(other, has)| {
+                    other.1 || !has.contains_key(&place) || other.0[0].place() == place
+                });
+                Some((is_next, is_past(&rest[0]) || !(incomplete || past_is_due), place))
+            });
+            let Some((.., place)) = heads.max() else { break };
+            merged.extend(places.iter().find_map(|it| it.get(&place).copied().cloned()));
+            taken.insert(place);
+            for (rest, _) in &mut rests {
+                *rest = &rest[rest.iter().take_while(|it| taken.contains(&it.place())).count()..];
+            }
+        }
+        merged
     }
 }
 
 impl Record {
-    /// Its place in the list, oldest first.
+    /// It names the record, and gives its place in the list unless it is from the future.
     pub fn place(&self) -> (u64, &str, u64) {
         (self.unix_ms, &self.series, self.number)
     }

@@ -46,6 +46,13 @@ fn an_alarm_that_chatters_beyond_all_room_pushes_out_only_its_own_oldest_changes
 }
 
 #[test]
+fn a_backlog_says_when_it_drops_changes() {
+    let mut backlog = Backlog::default();
+    let mut chatter = |count| backlog.add(&[], 0, vec![change(8, 0, 20); count]);
+    assert_eq!([5_000, 1, 1].map(&mut chatter), [false, false, true]);
+}
+
+#[test]
 fn a_late_change_is_entered_unless_a_successor_found_the_alarm_so_and_hides_no_later_one() {
     let (mut ring, [mut first, mut second]) = (Vec::new(), <[Backlog; 2]>::default());
     let found =

@@ -51,14 +51,14 @@ pub fn run(
         [since, until].map(|age| Some(now.saturating_sub(age?).as_millis() as i64));
     let query =
         RecordQuery { prefix, who, kinds: kind, from_ms, to_ms, bulk, limit: Some(n.into()) };
-    let found = block_on(gather(&target, &query))?;
+    let found = block_on(gather(&target, &query, now.as_millis() as u64))?;
     let rows = found.records.iter().rev().flat_map(rows);
     format.report(&found, print::table("TIME\tKIND\tWHO\tSUBJECT\tWHAT", rows))?;
     Ok(ExitCode::SUCCESS)
 }
 
 /// One copy may lack what another has, so every copy is asked.
-async fn gather(target: &Target, query: &RecordQuery) -> Result<Records> {
+async fn gather(target: &Target, query: &RecordQuery, now_ms: u64) -> Result<Records> {
     let line = target.connect().await?;
     let answers = join_all(line.copies().iter().map(|copy| copy.records(query))).await;
     let incomplete = answers.iter().flatten().all(|it| it.incomplete);
@@ -77,8 +77,8 @@ async fn gather(target: &Target, query: &RecordQuery) -> Result<Records> {
             "some records may be missing, since no copy is sure that it has all; `baton status` says more",
         );
     }
-    let all = answers.into_iter().flatten().flat_map(|it| it.records);
-    Ok(Records { records: query.newest(all.collect()), incomplete })
+    let all = Vec::from_iter(answers.into_iter().flatten());
+    Ok(Records { records: query.merge(&all, now_ms), incomplete })
 }
 
 fn rows(record: &Record) -> Vec<String> {

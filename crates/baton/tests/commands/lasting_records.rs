@@ -2,6 +2,7 @@
 //! restarts, wrong clocks, full disks and new hosts, in a random order. `BATON_SEED` draws another.
 
 mod in_a_minority;
+mod wrong_clocks;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -9,9 +10,8 @@ use std::{env, fs};
 
 use baton_api::client::{CopyClient, Write};
 use baton_api::{Record, RecordKind, RecordQuery};
-use baton_lab::faults::with_wrong_clock;
 
-use crate::harness::{Plant, block_on, eventually, id};
+use crate::harness::{Plant, block_on, eventually};
 use crate::one_record::LINE;
 
 const COPIES: [&str; 3] = ["a", "b", "c"];
@@ -33,6 +33,13 @@ impl Story {
             raised: 0,
             seen: Vec::new(),
         }
+    }
+
+    fn with_alarms() -> Self {
+        let alarm = r#"{ name = "A", when = "T-SP < 10", text = "No air", on_delay_s = 0 }"#;
+        Self::of(&format!(
+            "{LINE}[[unit]]\nname = \"U{{001..{ALARMS}}}\"\ngateways = [\"g1\"]\nalarms = [{alarm}]"
+        ))
     }
 
     fn write(&mut self, copy: &str, values: &[(String, f64)]) {
@@ -84,11 +91,8 @@ impl Story {
 
     fn mislead_a_clock(&mut self, copy: &str) {
         for hours in [5, -5, 0] {
-            let dir = self.plant.site.path(&format!("clock{hours}"));
-            fs::create_dir(&dir).unwrap();
-            let launch = with_wrong_clock(&dir, hours * 3_600_000).unwrap();
             self.plant.kill(&[copy]);
-            self.plant.supervisor.set_launch(&id(copy), launch);
+            wrong_clocks::set_clock(&mut self.plant, copy, hours);
             self.plant.restart(&[copy]);
             self.write(copy, &[("T-R002".into(), 9.0 + hours as f64)]);
         }
@@ -151,11 +155,7 @@ impl Story {
 
 #[test]
 fn each_saved_change_keeps_its_one_record_at_every_copy() {
-    let alarm = r#"{ name = "A", when = "T-SP < 10", text = "No air", on_delay_s = 0 }"#;
-    let units = format!(
-        "{LINE}[[unit]]\nname = \"U{{001..{ALARMS}}}\"\ngateways = [\"g1\"]\nalarms = [{alarm}]"
-    );
-    let mut story = Story::of(&units);
+    let mut story = Story::with_alarms();
     story.write("a", &[("T-SP".into(), 85.0), ("T-OLD".into(), 1.0)]);
     let mut steps = [
         Story::burst,
@@ -194,20 +194,47 @@ fn a_handover_is_on_record_though_its_copy_dies_as_it_answers() {
 }
 
 /// The full disks stand for a sync that has yet to end.
+fn black_out_before_archiving(story: &mut Story, work: fn(&mut Story)) {
+    let full = COPIES.map(|copy| story.fill_archive(copy));
+    work(story);
+    story.plant.kill(&COPIES);
+    full.iter().for_each(|path| fs::remove_file(path).unwrap());
+    story.plant.restart(&COPIES);
+    story.plant.site.wait_for_health("healthy");
+    eventually(|| {
+        let answer = block_on(story.plant.client("a").records(&RecordQuery::default()));
+        answer.is_ok_and(|it| !it.incomplete).then_some(()).ok_or("a whole answer".into())
+    });
+    story.check("a").unwrap();
+}
+
 #[test]
 fn a_burst_keeps_its_records_though_every_copy_dies_before_it_has_archived_them() {
-    baton_known::still_fails("a-blackout-takes-a-bursts-records", "40 writes and 0 alarms", || {
-        let mut story = Story::of(LINE);
-        let full = COPIES.map(|copy| story.fill_archive(copy));
-        story.burst("a");
-        story.plant.kill(&COPIES);
-        full.iter().for_each(|path| fs::remove_file(path).unwrap());
-        story.plant.restart(&COPIES);
-        story.plant.site.wait_for_health("healthy");
+    black_out_before_archiving(&mut Story::of(LINE), |story| story.burst("a"));
+}
+
+#[test]
+fn a_flood_keeps_its_records_though_every_copy_dies_before_it_has_archived_them() {
+    black_out_before_archiving(&mut Story::with_alarms(), |story| {
+        story.flood("a");
         eventually(|| {
-            let answer = block_on(story.plant.client("a").records(&RecordQuery::default()));
-            answer.is_ok_and(|it| !it.incomplete).then_some(()).ok_or("a whole answer".into())
+            let query = RecordQuery { prefix: "U".into(), ..RecordQuery::default() };
+            let answer = block_on(story.plant.client("a").records(&query));
+            let is_last = |it: &Record| it.number >= ALARMS as u64;
+            let is_over = answer.is_ok_and(|it| it.records.iter().any(is_last));
+            is_over.then_some(()).ok_or("the flood's end".into())
         });
-        story.check("a").unwrap();
     });
+}
+
+#[test]
+fn a_blackout_is_on_record_as_a_stop_and_the_first_start_is_not() {
+    let plant = Plant::start("");
+    let (site, all) = (&plant.site, ["a", "b", "c", "g1", "g2"]);
+    site.wait_for_row("records", &["takeover"]);
+    assert!(!site.ok("records").contains("the line was down"));
+    plant.kill(&all);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    plant.restart(&all);
+    site.wait_for_row("alarms", &["returned", "SYS-STOPPED"]);
 }

@@ -87,6 +87,17 @@ def new_copy(plant, page):
     expect(page.locator(".figures")).to_contain_text("3 of 4 copies")
 
 
+def incomplete_records(plant, page):
+    go(page, "line-01/records")
+    mark = page.locator('[data-mark="incomplete"]')
+    expect(page.locator("tr", has_text="takeover").first).to_be_visible()
+    expect(mark).to_have_count(0)
+    plant.kill("b", "c")
+    expect(mark).to_be_visible()
+    page.get_by_text("Changes", exact=True).click()
+    expect(page.get_by_role("region", name="Records")).to_contain_text("may be missing")
+
+
 def long_summary(plant, page):
     file = plant.directory.parent / "skid/skid.toml"
     file.write_text(file.read_text().replace('{ name = "SPARE3", span = [0, 100] },', ""))
@@ -132,6 +143,17 @@ def worse_alarm(plant, page):
         else:
             expect(page.locator('tr.returned[data-alarm="T-LAH"]')).to_be_visible()
         expect(horn).to_have_text("Horn on")
+    # An alarm that had returned comes and goes, and nobody silences it.
+    for level, active in [(50, 0), (95, 1), (50, 0)]:
+        plant.baton("set", f"T-SPARE2={level}")
+        eventually(lambda active=active: plant.value("T-LAHH.ACTIVE") == active, "the alarm")
+        for _ in range(12):
+            page.wait_for_event("requestfinished", lambda it: it.url.endswith("/v1/overview"))
+        if active:
+            expect(horn).to_have_text("Silence")
+    assert horn.inner_text() == "Silence"
+    page.get_by_role("button", name="Acknowledge all").click()
+    expect(horn).to_have_text("Horn on")
     page.unroute_all(behavior="ignoreErrors")
 
 

@@ -25,6 +25,16 @@ pub enum Ledger {
     Revisions,
     /// Each line is the whole table of forces.
     Forces,
+    /// Each line is a write to the ring of process alarms, which a flood overruns.
+    Journal,
+    /// The book of [`Self::Changes`], with the room that it has while its lines wait for an archive.
+    WaitingChanges,
+    /// The same for [`Self::Journal`].
+    WaitingJournal,
+    /// The [mark](Self::mark) of the changes.
+    ArchivedChanges,
+    /// That of the journal.
+    ArchivedJournal,
 }
 
 /// What a request is to be recorded with.
@@ -55,19 +65,39 @@ pub struct Replacement {
 impl Ledger {
     /// Those whose lines outlast their time in the log.
     pub const KEPT: [Self; 4] = [Self::Changes, Self::Alarms, Self::Takeovers, Self::Revisions];
-    const ALL: [Self; 6] =
-        [Self::Changes, Self::Bulk, Self::Alarms, Self::Takeovers, Self::Revisions, Self::Forces];
+    /// Those that a burst can overrun, whose lines therefore [wait for an archive](Self::mark).
+    pub const ARCHIVED: [Self; 2] = [Self::Changes, Self::Journal];
+    const ALL: [Self; 9] = [
+        Self::Changes,
+        Self::Bulk,
+        Self::Alarms,
+        Self::Takeovers,
+        Self::Revisions,
+        Self::Forces,
+        Self::Journal,
+        Self::ArchivedChanges,
+        Self::ArchivedJournal,
+    ];
 
     /// Its book's.
     pub fn name(self) -> &'static str {
         match self {
-            Self::Changes => "changes",
+            Self::Changes | Self::WaitingChanges => "changes",
             Self::Bulk => "bulk",
             Self::Alarms => "alarms",
             Self::Takeovers => "takeovers",
             Self::Revisions => "revisions",
             Self::Forces => "forces",
+            Self::Journal | Self::WaitingJournal => "journal",
+            Self::ArchivedChanges => "archived changes",
+            Self::ArchivedJournal => "archived journal",
         }
+    }
+
+    /// For one of the [`Self::ARCHIVED`]: the book whose last number is that of its first line which no archive is
+    /// known to have. No line waits until that of the changes has been begun, since release 0.2.0 drops its own.
+    pub fn mark(self) -> &'static str {
+        if self == Self::Journal { Self::ArchivedJournal } else { Self::ArchivedChanges }.name()
     }
 
     /// The one whose book has this name.
@@ -79,7 +109,9 @@ impl Ledger {
     pub(super) fn bytes(self) -> usize {
         match self {
             Self::Changes | Self::Alarms => 48 << 10,
-            Self::Bulk => 16 << 10,
+            Self::Bulk | Self::Journal => 16 << 10,
+            Self::WaitingChanges | Self::WaitingJournal => 512 << 10,
+            Self::ArchivedChanges | Self::ArchivedJournal => 0,
             Self::Takeovers | Self::Revisions | Self::Forces => 4 << 10,
         }
     }
@@ -96,7 +128,11 @@ impl Ledger {
 
     /// How many of a write's values its line lists.
     pub fn most_values(self) -> usize {
-        if self == Self::Bulk { 8 } else { 100 }
+        match self {
+            Self::Bulk => 8,
+            Self::Journal => usize::MAX,
+            _ => 100,
+        }
     }
 }
 
@@ -152,7 +188,34 @@ impl State {
             line = postcard::to_extend(&replacement, line).expect("our types encode");
         }
         let line = BookLine { number: 0, unix_ms: note.unix_ms, body: line[..].into() };
-        self.annex.books.enter(note.ledger, line, change);
+        let is_overrun = || {
+            self.has_more_waiting(note.ledger, note.ledger.bytes().saturating_sub(weight_of(&line)))
+        };
+        let room = match note.ledger {
+            Ledger::Changes if is_overrun() => Ledger::WaitingChanges,
+            Ledger::Journal if is_overrun() => Ledger::WaitingJournal,
+            ledger => ledger,
+        };
+        self.annex.books.enter(room, line, change);
+        if let Some((ledger, _)) = change.entered.last_mut() {
+            *ledger = note.ledger;
+        }
+    }
+
+    /// The lines that no archive is known to have, once they take half of their ledger.
+    pub fn awaiting_archive(&self, ledger: Ledger) -> impl Iterator<Item = &BookLine> {
+        let is_due = self.has_more_waiting(ledger, ledger.bytes() / 2);
+        self.waiting(ledger).take_while(move |_| is_due)
+    }
+
+    fn has_more_waiting(&self, ledger: Ledger, bytes: usize) -> bool {
+        self.waiting(ledger).try_fold(bytes, |left, it| left.checked_sub(weight_of(it))).is_none()
+    }
+
+    fn waiting(&self, ledger: Ledger) -> impl Iterator<Item = &BookLine> {
+        let archived = self.book(ledger.mark()).map_or(0, |it| it.last().saturating_sub(1));
+        let book = self.book(Ledger::Changes.mark()).and(self.book(ledger.name()));
+        book.into_iter().flat_map(move |it| it.after(archived))
     }
 
     fn replacement(
@@ -168,4 +231,9 @@ impl State {
         let values = ledger.select(each);
         Replacement { version, more: all.len() - values.len(), values }
     }
+}
+
+/// No less than it weighs in its book.
+fn weight_of(line: &BookLine) -> usize {
+    line.body.len() + size_of_val(&line.number) + size_of_val(&line.unix_ms)
 }

@@ -51,13 +51,22 @@ impl Backlog {
         self.0.is_empty()
     }
 
-    /// These have come after all that is `entered`, and after the log's entry of that `index`.
-    pub fn add(&mut self, entered: &[JournalEntry], index: u64, mut changes: Vec<AlarmChange>) {
+    /// These have come after all that is `entered`, and after the log's entry of that `index`. Returns whether older
+    /// ones were dropped for them.
+    pub fn add(
+        &mut self,
+        entered: &[JournalEntry],
+        index: u64,
+        mut changes: Vec<AlarmChange>,
+    ) -> bool {
         for change in &mut changes {
             (change.entry.sequence, change.saved_before) = (last_number(entered), index);
         }
+        let before = self.0.len();
         self.thin();
+        let has_dropped = self.0.len() < before;
         self.0.append(&mut changes);
+        has_dropped
     }
 
     fn thin(&mut self) {

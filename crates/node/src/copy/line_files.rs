@@ -45,6 +45,17 @@ impl LineFiles {
     }
 }
 
+/// Gives a file other contents, whole or not at all.
+pub fn replace_file(path: &Path, text: &[u8]) -> io::Result<()> {
+    let next = path.with_extension("next");
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    let mut file =
+        File::options().write(true).create(true).truncate(true).mode(0o640).open(&next)?;
+    let written = file.write_all(text).and_then(|()| file.sync_data());
+    written.and_then(|()| fs::rename(&next, path)).inspect_err(|_| _ = fs::remove_file(&next))?;
+    sync_entry(path)
+}
+
 /// An end that cannot be read counts as torn.
 fn ends_torn(file: &File, length: u64) -> bool {
     let Some(end) = length.checked_sub(1) else { return false };

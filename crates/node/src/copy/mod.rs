@@ -53,8 +53,8 @@ pub fn start(
     let changes_dir = node.changes_dir(options);
     let thread = start_planes(node, me, data, &access, &changes_dir)?;
     let (lost, health) = (thread.metrics.changes_lost.clone(), thread.record_health.clone());
-    let change_log = ChangeLog::start(changes_dir, lost, health)?;
-    Ok(Service::new(thread, access, change_log, DirectoryFile::of(node)))
+    let change_log = ChangeLog::start(changes_dir.clone(), lost, health)?;
+    Ok(Service::new(thread, access, change_log, DirectoryFile::of(node), &changes_dir))
 }
 
 fn start_planes(

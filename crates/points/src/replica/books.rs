@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_log::{
-    Book, Change, Effect, Key, LONGEST_WAIT, Ledger, Note, Operation, Register, Request, Version,
+    Book, Change, Effect, Key, LONGEST_WAIT, Ledger, Note, Operation, Register, Replacement,
+    Request, Version,
 };
-use baton_model::{Append, LocalTime, Now, OpenBooks, PointId};
+use baton_model::{Append, BookLine, Journal, LocalTime, Now, OpenBooks, PointId};
 
 use super::context::Context;
 use super::{Replica, writes};
@@ -90,13 +91,34 @@ impl Replica {
     pub fn latest_records(&self) -> Vec<Recorded> {
         let books = Ledger::KEPT
             .into_iter()
+            .chain([Ledger::Journal])
             .filter_map(|it| Some((it, self.cx.log.state().book(it.name())?)));
-        let lines = books.flat_map(|(ledger, book)| {
-            book.lines().map(move |it| Recorded::Line(ledger, it.clone()))
-        });
+        let lines = books
+            .flat_map(|(ledger, book)| book.lines().map(move |it| self.recorded_in(ledger, it)));
         let slots = self.cx.line.journal.iter().flat_map(|ring| ring.slots());
         let slots = slots.map(|slot| slot.map(|it| self.saved_value(it)));
         lines.chain([Recorded::Journal(slots.collect())]).collect()
+    }
+
+    /// The lines that keep a ledger too heavy until an archive has them, each with its number.
+    pub fn awaiting_archive(&self, ledger: Ledger) -> Vec<(u64, Recorded)> {
+        let lines = self.cx.log.state().awaiting_archive(ledger);
+        lines.map(|it| (it.number, self.recorded_in(ledger, it))).collect()
+    }
+
+    fn recorded_in(&self, ledger: Ledger, line: &BookLine) -> Recorded {
+        if ledger != Ledger::Journal {
+            return Recorded::Line(ledger, line.clone());
+        }
+        let written =
+            postcard::from_bytes(&line.body).map_or(Vec::new(), |it: Replacement| it.values);
+        let values =
+            written.into_iter().filter_map(|(it, _, value)| Some((self.point_in(it)?, value)));
+        let values = BTreeMap::from_iter(values);
+        let slots = self.cx.line.journal.iter().flat_map(|ring| ring.slots());
+        let filled = slots.filter(|slot| values.contains_key(&slot[0]));
+        let value = |point| values.get(&point).copied().unwrap_or(Journal::BLANK);
+        Recorded::Journal(filled.map(|slot| slot.map(value)).collect())
     }
 
     /// The committed lines of a book. It has none if it has not been begun.

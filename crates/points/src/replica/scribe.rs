@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_log::{LONGEST_WAIT, Operation, Ticket};
+use baton_log::{LONGEST_WAIT, Ledger, Note, Operation, Request, Ticket};
 use baton_model::{Alarm, AlarmChange, Backlog, JournalEntry, LocalTime, PointId};
 
 use super::Replica;
@@ -24,9 +24,15 @@ pub(super) struct Scribe {
     moved_at: LocalTime,
     /// Whether the backlog has been through a token or a restart, and so will not be in the journal soon.
     is_stranded: bool,
+    has_lost_some: bool,
 }
 
 impl Replica {
+    /// Whether the backlog has overflowed since this was last asked.
+    pub fn take_loss_of_alarms(&mut self) -> bool {
+        std::mem::take(&mut self.scribe.has_lost_some)
+    }
+
     /// What this copy shows after the journal's saved entries.
     pub fn survivors_alarms(&self) -> Backlog {
         if self.scribe.is_stranded { self.scribe.backlog.clone() } else { Backlog::default() }
@@ -37,11 +43,19 @@ impl Scribe {
     pub fn new(cx: &Context) -> Self {
         let backlog = Backlog::from_numbers(cx.log.memo());
         let is_stranded = !backlog.is_empty();
-        Self { backlog, in_flight: None, is_due: false, moved_at: cx.now.local, is_stranded }
+        Self {
+            backlog,
+            in_flight: None,
+            is_due: false,
+            moved_at: cx.now.local,
+            is_stranded,
+            has_lost_some: false,
+        }
     }
 
     pub fn take(&mut self, cx: &Context, changes: Vec<AlarmChange>) {
-        self.backlog.add(&entered(cx), cx.log.status().committed.index, changes);
+        self.has_lost_some |=
+            self.backlog.add(&entered(cx), cx.log.status().committed.index, changes);
         self.is_due = true;
         self.is_stranded |= cx.is_surviving();
     }
@@ -79,7 +93,11 @@ impl Scribe {
             && cx.log.unsaved().is_empty()
             && let Some(write) = self.next_write(cx, &entered, &keys)
         {
-            self.in_flight = cx.log.submit(cx.now, write.into(), cx.now.local + LONGEST_WAIT).ok();
+            let note =
+                Note { ledger: Ledger::Journal, unix_ms: 0, body: vec![], signatures: vec![] };
+            let note = cx.log.state().book(Ledger::Changes.mark()).map(|_| note.into());
+            let request = Request { note, ..write.into() };
+            self.in_flight = cx.log.submit(cx.now, request, cx.now.local + LONGEST_WAIT).ok();
         }
     }
 

@@ -154,3 +154,8 @@ fn a_typed_amount_stays_while_a_parameter_before_it_comes_and_goes() {
 fn a_silenced_horn_sounds_for_an_alarm_that_comes_again_or_takes_anothers_place() {
     at_the_skid("revisions.py", "worse_alarm", "");
 }
+
+#[test]
+fn the_records_are_marked_while_no_copy_is_sure_to_have_all() {
+    at_the_skid("revisions.py", "incomplete_records", "");
+}

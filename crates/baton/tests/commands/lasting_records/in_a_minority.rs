@@ -30,6 +30,29 @@ fn a_survivors_alarm_is_recorded_once_a_majority_is_back_and_awaits_an_operator(
 }
 
 #[test]
+fn a_survivors_alarm_outlasts_its_restart() {
+    let plant = Plant::start("");
+    plant.kill(&["a", "b"]);
+    plant.site.ok("arbiter grant plant --line line-01 --survivor c --yes");
+    plant.kill(&["g1"]);
+    let file = plant.site.path("plant/lines/line-01/c/changes/unsaved-alarms");
+    eventually(|| {
+        let has_it = std::fs::read_to_string(&file).is_ok_and(|it| it.contains("SYS-GATEWAY-g1"));
+        has_it.then_some(()).ok_or("the alarm on the survivor's disk".into())
+    });
+    let died_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+    plant.kill(&["c"]);
+    plant.restart(&["g1", "a", "b", "c"]);
+    let (prefix, to_ms) = ("SYS-GATEWAY-g1".into(), Some(died_ms));
+    let query = RecordQuery { prefix, to_ms, ..RecordQuery::default() };
+    eventually(|| {
+        let answer = block_on(plant.client("a").records(&query));
+        let is_done = answer.is_ok_and(|it| !it.records.is_empty()) && !file.exists();
+        is_done.then_some(()).ok_or("its record".into())
+    });
+}
+
+#[test]
 fn a_copy_that_hears_the_others_but_falls_behind_calls_its_records_incomplete() {
     Site::apart(|| {
         let plant = Plant::of_units(LINE);

@@ -39,6 +39,27 @@ fn an_edit_of_a_table_of_forces_that_the_book_has_long_dropped_is_refused() {
 }
 
 #[test]
+fn lines_wait_for_an_archive_once_marks_have_begun_and_go_when_it_has_them() {
+    let mut log = Log::new();
+    let enter = |log: &mut Log| {
+        let note =
+            Note { ledger: Ledger::Changes, unix_ms: 5, body: vec![0; 30_000], signatures: vec![] };
+        log.apply(Request { note: Some(note.into()), ..Operation::Confirm(vec![]).into() });
+        lines(log).len()
+    };
+    let mark = |number| {
+        let lines = vec![BookLine { number, unix_ms: 0, body: [0].into() }];
+        Operation::Append(Append { book: Ledger::Changes.mark().into(), lines, keep_from: None })
+    };
+    assert_eq!([enter(&mut log), enter(&mut log)], [1, 1]);
+    log.apply(mark(1));
+    assert_eq!([enter(&mut log), enter(&mut log)], [2, 3]);
+    log.apply(mark(5));
+    assert_eq!(enter(&mut log), 1);
+    assert_eq!((0..40).map(|_| enter(&mut log)).max(), Some(17));
+}
+
+#[test]
 fn a_request_with_a_note_is_stored_as_it_always_was() {
     let (request, stored) = (noted(Operation::Confirm(vec![])), [2, 0, 0, 5, 0, 0, 0, 0, 1, 0]);
     assert_eq!(postcard::to_stdvec(&request).unwrap(), stored);

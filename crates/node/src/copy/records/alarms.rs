@@ -8,6 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_api::{RecordKind, SystemAlarm};
 use baton_control::AlarmState;
@@ -16,9 +17,15 @@ use baton_points::{Book, Error, Ledger, Note, Replica};
 use serde::{Deserialize, Serialize};
 
 use super::shelves::{Shelf, may_be_shelved};
-use super::{Remark, alarm_text};
+use super::{Ages, Remark, alarm_text, unix_ms};
+use crate::copy::report::history::Outage;
 
 pub const STOPPED: &str = "SYS-STOPPED";
+
+/// Changes of process alarms have been dropped. It is over as soon as it is raised.
+const LOST: &str = "SYS-JOURNAL";
+/// By another leader's clock, an outage may seem to have ended this much sooner.
+const ENDED_SOONER: Duration = Duration::from_secs(10);
 
 /// The book whose last line is the ledger of alarms, added up as far as that line's number.
 pub const SUMMARIES: &str = "alarm summaries";
@@ -189,15 +196,36 @@ impl Remembered {
     }
 
     /// The lines of a time without output, unless it was recorded while it lasted. Mostly nothing could be then.
-    pub fn outage(&self, from_ms: u64, to_ms: u64) -> Option<[Note; 2]> {
-        let middle = from_ms.midpoint(to_ms);
-        let is_new = |it: &Episode| it.cleared_ms.is_some_and(|cleared| cleared < middle);
-        let text = format!("Output stopped for {:.1} s", (to_ms - from_ms) as f64 / 1e3);
+    pub fn outage(
+        &self,
+        Outage { ago, gap, is_measured }: Outage,
+        ages: &Ages,
+    ) -> Option<[Note; 2]> {
+        let within = ago + ENDED_SOONER.min(gap / 2);
+        let is_new = |it: &Episode| it.cleared_ms.is_some_and(|cleared| ages.of(cleared) > within);
+        let text = if is_measured {
+            format!("Output stopped for {:.1} s", gap.as_secs_f64())
+        } else {
+            "Output stopped for as long as the line was down".into()
+        };
+        let [from_ms, to_ms] = [ago.saturating_add(gap), ago]
+            .map(|it| unix_ms().saturating_sub(it.as_millis() as u64));
         self.episodes.get(STOPPED).is_none_or(is_new).then(|| {
             let began = raised(STOPPED, &text, Priority::High).note_at(Ledger::Alarms, from_ms);
             [began, cleared(STOPPED, &text).note_at(Ledger::Alarms, to_ms)]
         })
     }
+
+    /// When each alarm was last raised and cleared.
+    pub fn times(&self) -> impl Iterator<Item = u64> {
+        self.episodes.values().flat_map(|it| [Some(it.raised_ms), it.cleared_ms]).flatten()
+    }
+}
+
+/// The line that tells of dropped changes of process alarms.
+pub fn loss() -> Remark {
+    let text = "Too many changes of alarms waited to be saved, and the busiest lost their oldest";
+    raised(LOST, text, Priority::High)
 }
 
 /// The ledger of alarms, and its summaries.

@@ -7,14 +7,15 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use baton_api::{Record, RecordQuery};
 use baton_model::fingerprint_of_bytes;
 use baton_os::random;
 
-use super::damage::{PastBadSectors, line_of, record_in};
-use crate::copy::line_files::LineFiles;
+use super::damage::{PastBadSectors, line_of, record_in, sealed};
+use super::order::{listed_times, newest_first, present_ms};
+use crate::copy::line_files::{LineFiles, replace_file};
 use crate::transport::records::RecordId;
 
 /// While the disk takes nothing, so many bytes wait. The rest must come from the other copies.
@@ -26,6 +27,8 @@ pub struct Archive {
     files: LineFiles,
     index: Index,
     unwritten: BTreeMap<RecordId, String>,
+    /// Those, in the order in which they came.
+    arrivals: Vec<RecordId>,
     unwritten_bytes: usize,
 }
 
@@ -75,7 +78,14 @@ impl Archive {
     /// It keeps at least so many `bytes`, and knows of none until it has [looked](Self::follow_files).
     pub fn within(dir: PathBuf, bytes: u64) -> Self {
         let files = LineFiles { name: "records.log", bytes, older: 1 };
-        Self { dir, files, index: Index::new(), unwritten: BTreeMap::new(), unwritten_bytes: 0 }
+        Self {
+            dir,
+            files,
+            index: Index::new(),
+            unwritten: BTreeMap::new(),
+            arrivals: Vec::new(),
+            unwritten_bytes: 0,
+        }
     }
 
     /// Takes a record for the next [write](Self::write), unless it has one of that id.
@@ -85,6 +95,7 @@ impl Archive {
             let line = line_of(record);
             self.unwritten_bytes += line.len();
             self.unwritten.insert(id, line);
+            self.arrivals.push(id);
         }
     }
 
@@ -94,12 +105,12 @@ impl Archive {
 
     /// Writes and syncs what has been added. After a failure, that waits for the next try.
     pub fn write(&mut self) -> io::Result<()> {
-        let owed = self.unwritten.iter().filter(|it| !self.index.has(*it.0));
-        let text = String::from_iter(owed.map(|it| it.1.as_str()));
+        let owed = self.arrivals.iter().filter(|&&it| !self.index.has(it));
+        let text = String::from_iter(owed.map(|it| self.unwritten[it].as_str()));
         if !text.is_empty() {
             self.files.append(&self.dir, text.as_bytes())?;
         }
-        (self.unwritten, self.unwritten_bytes) = Default::default();
+        (self.unwritten, self.arrivals, self.unwritten_bytes) = Default::default();
         self.follow_files()
     }
 
@@ -133,22 +144,53 @@ impl Archive {
         Ok(())
     }
 
-    /// At least the newest of those that a query asks for, in any order.
+    /// The newest of those that a query asks for, newest first.
     pub fn find(&mut self, query: &RecordQuery) -> io::Result<Vec<Record>> {
-        let mut found = Vec::<Record>::new();
-        for nth in (0..self.index.sorted.len()).rev() {
-            let position = self.index.sorted[nth];
-            let unix_ms = self.index.lines[position as usize].unix_ms;
-            if found.get(query.count() - 1).is_some_and(|last| last.unix_ms > unix_ms) {
+        let ids = self.ids_from(0).chain(self.arrivals.iter().copied());
+        let mut times = listed_times(ids.map(|it| it.0));
+        let of_unwritten = times.split_off(self.index.lines.len());
+        let mut positions = self.index.sorted.clone();
+        positions.sort_by_key(|&it| times[it as usize]);
+        let mut found = Vec::<(u64, Record)>::new();
+        for position in positions.into_iter().rev() {
+            let (listed, unix_ms) =
+                (times[position as usize], self.index.lines[position as usize].unix_ms);
+            let last = found.get(query.count() - 1);
+            if last.is_some_and(|last| (last.0, last.1.unix_ms) > (listed, unix_ms)) {
                 break;
             }
             if query.spans(unix_ms) {
-                found.extend(self.at(position)?.filter(|it| query.admits(it)));
+                found.extend(
+                    self.at(position)?.filter(|it| query.admits(it)).map(|it| (listed, it)),
+                );
             }
         }
-        let unwritten = self.unwritten.values().filter_map(|line| record_in(line.as_bytes()));
-        found.extend(unwritten.filter(|it| query.admits(it)));
-        Ok(found)
+        for (listed, id) in of_unwritten.into_iter().zip(&self.arrivals) {
+            let line = &self.unwritten[id];
+            found.extend(
+                record_in(line.as_bytes()).filter(|it| query.admits(it)).map(|it| (listed, it)),
+            );
+        }
+        Ok(newest_first(found).into_iter().take(query.count()).collect())
+    }
+
+    /// Gives a checksum to each line that release 0.2.0 has left without one.
+    pub fn seal(&self) -> io::Result<()> {
+        for path in self.files.newest_first(&self.dir).iter().filter(|it| it.is_file()) {
+            if let Some(text) = sealed(File::open(path)?)? {
+                replace_file(&path.canonicalize()?, &text)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn has_synced(&self, record: &Record) -> bool {
+        let id = RecordId::of(record);
+        self.index.has(id) && !self.unwritten.contains_key(&id)
     }
 
     /// The record at this position. If it has been damaged, the files are indexed anew at the next look.
@@ -187,7 +229,9 @@ impl Index {
 
     /// The median, which a few records from a wrong clock do not move.
     fn middle_ms(&self) -> u64 {
-        self.sorted.get(self.sorted.len() / 2).map_or(0, |&it| self.lines[it as usize].unix_ms)
+        let (time, present) = (|it: &u32| self.lines[*it as usize].unix_ms, present_ms());
+        let past = &self.sorted[..self.sorted.partition_point(|it| time(it) <= present)];
+        past.get(past.len() / 2).map_or(0, time)
     }
 
     fn length(&self) -> u32 {

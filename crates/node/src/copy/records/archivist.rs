@@ -71,6 +71,9 @@ impl Archivist {
         let (mut worker, theirs) =
             (Worker { archive, exchange, sync_at, cannot_write, is_failing }, desk.clone());
         let thread = threads::spawn("records", move || {
+            if let Err(error) = worker.archive.seal() {
+                tracing::warn!("cannot add checksums to the older records: {error}");
+            }
             loop {
                 match worker.take_turn(&theirs, &waker) {
                     Some(next) => thread::park_timeout(next - Instant::now()),

@@ -1,13 +1,19 @@
-//! The changes of system alarms that a copy sees while it drives without a majority. They wait here for the ledger.
+//! The changes of system alarms that a copy sees while it drives without a majority. They wait here for the ledger,
+//! and in a file, which outlasts a restart.
 
 use std::collections::VecDeque;
+use std::path::Path;
+use std::{fs, io};
 
+use baton_files::disk::checked;
 use baton_model::BookLine;
 use baton_points::{Ledger, Note};
+use serde::{Deserialize, Serialize};
 
 use super::Remark;
 use super::alarms::Remembered;
 
+const FILE: &str = "unsaved-alarms";
 /// Beyond this many, the oldest go.
 const MOST: usize = 16_384;
 /// So many are offered at a time, which a summary can keep up with.
@@ -15,6 +21,7 @@ const AT_ONCE: usize = 100;
 /// Another copy may have entered a change this long before we saw it.
 const SOONER_MS: u64 = 5_000;
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Belated {
     /// The ledger as it will be once it has them.
     pub alarms: Remembered,
@@ -24,7 +31,25 @@ pub struct Belated {
     changes: VecDeque<(u64, Remark)>,
 }
 
+/// The rest follows from the changes and the ledger.
+impl PartialEq for Belated {
+    fn eq(&self, other: &Self) -> bool {
+        self.changes == other.changes
+    }
+}
+
 impl Belated {
+    pub fn load(dir: &Path) -> Option<Self> {
+        serde_json::from_str(&checked::read(&dir.join(FILE))?).ok()
+    }
+
+    pub fn store(belated: Option<&Self>, dir: &Path) -> io::Result<()> {
+        let path = dir.join(FILE);
+        let Some(belated) = belated else { return fs::remove_file(path) };
+        fs::create_dir_all(dir)?;
+        checked::replace(&path, &serde_json::to_string(belated)?)
+    }
+
     /// None yet, after a ledger that ends at `last`.
     pub fn after(last: u64, alarms: Remembered) -> Self {
         Self { alarms, last, changes: VecDeque::new() }
@@ -34,6 +59,13 @@ impl Belated {
         self.alarms.take_remark(unix_ms, remark.clone());
         self.changes.push_back((unix_ms, remark));
         self.changes.drain(..self.changes.len().saturating_sub(MOST));
+    }
+
+    /// The same, unless one like it is still owed.
+    pub fn push_once(&mut self, unix_ms: u64, remark: Remark) {
+        if !self.changes.iter().any(|it| it.1.is_like(&remark)) {
+            self.push(unix_ms, remark);
+        }
     }
 
     /// Forgets those that the ledger has gained, from us or from a leader that saw them too.

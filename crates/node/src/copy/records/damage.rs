@@ -1,6 +1,6 @@
 //! Damage to an archive must cost only the lines that it has touched, and must never pass for a record.
 
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 
 use baton_api::Record;
 use baton_model::fingerprint_of_bytes;
@@ -20,6 +20,24 @@ pub fn record_in(text: &[u8]) -> Option<Record> {
     let line = str::from_utf8(text.split(|&it| it == b'\n').next()?).ok()?.trim_end();
     let is_sound = line.rsplit_once(CHECK).is_none_or(|(fields, rest)| rest == ending(fields));
     serde_json::from_str(line).ok().filter(|_| is_sound)
+}
+
+/// The file's text with a checksum in each line, if a sound one lacks that.
+pub fn sealed(file: impl Read + Seek) -> io::Result<Option<Vec<u8>>> {
+    let bare = |line: &[u8]| {
+        record_in(str::from_utf8(line).ok().filter(|it| !it.contains(CHECK))?.as_bytes())
+    };
+    let mut file = BufReader::new(file);
+    if !file.by_ref().split(b'\n').map_while(Result::ok).any(|line| bare(&line).is_some()) {
+        return Ok(None);
+    }
+    file.rewind()?;
+    let mut text = Vec::new();
+    for line in file.split(b'\n') {
+        let line = line?;
+        text.extend(bare(&line).map_or([&line[..], b"\n"].concat(), |it| line_of(&it).into()));
+    }
+    Ok(Some(text))
 }
 
 fn ending(fields: &str) -> String {

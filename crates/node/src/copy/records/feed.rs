@@ -6,6 +6,7 @@ use baton_api::{State, Wait};
 use baton_model::{LocalTime, NodeId, Now};
 use baton_points::Recorded;
 
+use super::marks::Marks;
 use super::{Archivist, PROTOCOL, render};
 use crate::copy::point_thread::PointThread;
 use crate::copy::report::waits;
@@ -13,13 +14,14 @@ use crate::transport::Payload;
 
 pub struct Feed {
     pub archivist: Archivist,
+    pub(super) marks: Marks,
     /// Whether the log may hold records that the archivist has not been given.
     is_in_doubt: bool,
 }
 
 impl Feed {
     pub fn to(archivist: Archivist) -> Self {
-        Self { archivist, is_in_doubt: true }
+        Self { archivist, marks: Marks::default(), is_in_doubt: true }
     }
 }
 
@@ -38,7 +40,7 @@ impl PointThread {
             NodeId::Copy(copy) if now.local - heard? < self.line.timing.lease => Some(copy),
             _ => None,
         });
-        let Feed { archivist, is_in_doubt } = &self.records;
+        let Feed { archivist, is_in_doubt, .. } = &self.records;
         archivist.set_heard(heard.filter(|_| self.line.protocol >= PROTOCOL).collect());
         if *is_in_doubt
             && archivist.is_level()
@@ -47,6 +49,10 @@ impl PointThread {
             && self.state(now) != State::CatchingUp
         {
             self.records.is_in_doubt = !archivist.keep(self.records_in_log());
+        }
+        self.begin_marks(now);
+        if !self.records.is_in_doubt && !self.records.archivist.is_failing() {
+            self.move_marks(now);
         }
     }
 

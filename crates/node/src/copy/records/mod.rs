@@ -2,6 +2,7 @@
 //! [renders](render()) a record once, as it applies that entry, and keeps it in its [`archive`]. What a copy has missed
 //! it gets in [`exchange`] with the others.
 
+mod ages;
 pub mod alarms;
 mod archive;
 mod archivist;
@@ -10,6 +11,8 @@ mod damage;
 mod exchange;
 mod feed;
 mod gloss;
+mod marks;
+pub mod order;
 mod outbox;
 mod render;
 pub mod shelves;
@@ -26,6 +29,7 @@ use baton_os::clock;
 use baton_points::{Ledger, Note, Replacement};
 use serde::{Deserialize, Serialize};
 
+pub use self::ages::Ages;
 pub use self::archivist::Archivist;
 pub use self::belated::Belated;
 pub use self::feed::Feed;

@@ -38,7 +38,7 @@ fn with(records: impl IntoIterator<Item = Record>) -> (Archive, TempDir) {
 
 fn newest(archive: &mut Archive, count: usize) -> Vec<Record> {
     let query = RecordQuery { limit: Some(count), ..RecordQuery::default() };
-    query.newest(archive.find(&query).unwrap())
+    archive.find(&query).unwrap()
 }
 
 /// Every third answer is lost. Returns how many bytes were new.
@@ -100,6 +100,19 @@ fn a_flipped_bit_is_neither_shown_nor_passed_on() {
         assert_eq!(fetch(&mut theirs, &mut ours), 0);
         assert_eq!(newest(&mut ours, 9), all);
     }
+}
+
+#[test]
+fn a_line_with_no_checksum_gets_one_so_that_later_damage_shows() {
+    let (mut archive, dir) = with([]);
+    let (path, all) = (dir.path().join("records.log"), [record(2, 1_002), record(1, 1_001)]);
+    fs::write(&path, all.each_ref().map(|it| serde_json::to_string(it).unwrap() + "\n").concat())
+        .unwrap();
+    archive.seal().unwrap();
+    archive.follow_files().unwrap();
+    assert_eq!(newest(&mut archive, 9), all);
+    fs::write(&path, fs::read_to_string(&path).unwrap().replacen("handed", "landed", 1)).unwrap();
+    assert_eq!(newest(&mut open(&dir), 9), all[1..]);
 }
 
 #[test]

@@ -11,6 +11,16 @@ use baton_model::{Epoch, GatewayId, Line, LocalTime, Loop};
 #[derive(Default)]
 pub struct History(BTreeMap<GatewayId, (HolderHistory, LocalTime)>);
 
+/// A time without commands.
+#[derive(Clone, Copy)]
+pub struct Outage {
+    /// Since it ended.
+    pub ago: Duration,
+    pub gap: Duration,
+    /// Otherwise nobody saw it begin, and `gap` is the least that it can have been.
+    pub is_measured: bool,
+}
+
 /// The last time that a holder missed a cycle at a gateway.
 pub struct Lateness {
     pub gateway: GatewayId,
@@ -72,8 +82,8 @@ impl History {
         positions.filter_map(|position| line.loops.get(position))
     }
 
-    /// The gaps that no gateway was spared, oldest first: how long ago each ended, and its length.
-    pub fn shared_gaps(&self, now: LocalTime) -> Vec<[Duration; 2]> {
+    /// The gaps that no gateway was spared, oldest first.
+    pub fn shared_gaps(&self, now: LocalTime) -> impl Iterator<Item = Outage> {
         let mut shortest = BTreeMap::<Epoch, [Duration; 2]>::new();
         for (history, heard) in self.0.values() {
             for (seen, gap) in history.tenures.iter().filter_map(|it| Some((it, it.gap?))) {
@@ -89,7 +99,7 @@ impl History {
         let within = ended.zip(began).map(|(ended, began)| [ended, began.saturating_sub(ended)]);
         let mut gaps = Vec::from_iter(shortest.into_values().chain(within));
         gaps.sort_by(|a, b| b.cmp(a));
-        gaps
+        gaps.into_iter().map(|[ago, gap]| Outage { ago, gap, is_measured: true })
     }
 
     pub fn lateness(&self, now: LocalTime) -> impl Iterator<Item = Lateness> {

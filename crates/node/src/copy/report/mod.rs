@@ -11,7 +11,7 @@ mod adapters;
 mod ailments;
 mod devices;
 mod files;
-mod history;
+pub mod history;
 mod impairment;
 mod machines;
 mod metrics;

@@ -4,6 +4,7 @@
 //! for many sensors or motors, and that of a loss of memory stands for minutes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use baton_api::SystemAlarm;
 use baton_model::Now;
@@ -11,25 +12,26 @@ use baton_points::Version;
 
 use super::failures::BadSensors;
 use crate::copy::point_thread::PointThread;
-use crate::copy::records::unix_ms;
+use crate::copy::records::Ages;
 
 /// Longer than it takes to enter that an alarm is over.
-const KEPT_FOR_MS: u64 = 5_000;
+const KEPT_FOR: Duration = Duration::from_secs(5);
 /// Control counts the time since a loss of memory in whole seconds.
-const COARSE_MS: u64 = 1_000;
+const COARSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Recurrences {
     /// By the alarm's name.
     causes: BTreeMap<String, Sighting>,
-    last_loss_ms: Option<u64>,
+    /// The last look, and how long before it control lost its memory.
+    last_loss: Option<(Instant, Duration)>,
 }
 
 struct Sighting {
     causes: BTreeSet<Cause>,
-    seen_ms: u64,
+    seen: Instant,
     /// When one of them came that the last look had not seen.
-    recurred_ms: Option<u64>,
+    recurred: Option<Instant>,
 }
 
 /// It names its point, since a revision gives points other ids.
@@ -43,26 +45,27 @@ enum Cause {
 
 impl Recurrences {
     pub fn look(&mut self, thread: &PointThread, bad: &BadSensors, now: Now) {
-        let seen_ms = unix_ms();
+        let seen = Instant::now();
         for (name, causes) in causes(thread, bad, now) {
-            let recurred_ms = self.causes.get(&name).and_then(|last| {
-                if causes.is_subset(&last.causes) { last.recurred_ms } else { Some(seen_ms) }
+            let recurred = self.causes.get(&name).and_then(|last| {
+                if causes.is_subset(&last.causes) { last.recurred } else { Some(seen) }
             });
-            self.causes.insert(name, Sighting { causes, seen_ms, recurred_ms });
+            self.causes.insert(name, Sighting { causes, seen, recurred });
         }
-        self.causes.retain(|_, it| it.seen_ms.abs_diff(seen_ms) < KEPT_FOR_MS);
+        self.causes.retain(|_, it| seen - it.seen < KEPT_FOR);
         let ago = thread.history.approximate_starts(now.local).map(|(_, ago)| ago).min();
-        self.last_loss_ms =
-            ago.map(|it| seen_ms.saturating_sub(COARSE_MS).saturating_sub(it.as_millis() as u64));
+        self.last_loss = ago.map(|it| (seen, it.saturating_add(COARSE)));
     }
 
     /// Whether its cause is later than the line that raised it.
-    pub fn has_recurred(&self, alarm: &SystemAlarm) -> bool {
-        let caused_ms = match &*alarm.name {
-            "SYS-APPROXIMATE" => self.last_loss_ms,
-            name => self.causes.get(name).and_then(|it| it.recurred_ms),
+    pub fn has_recurred(&self, alarm: &SystemAlarm, ages: &Ages) -> bool {
+        let caused = match &*alarm.name {
+            "SYS-APPROXIMATE" => {
+                self.last_loss.map(|(seen, ago)| ago.saturating_add(seen.elapsed()))
+            }
+            name => self.causes.get(name).and_then(|it| Some(it.recurred?.elapsed())),
         };
-        alarm.raised_unix_ms.is_some() && alarm.raised_unix_ms < caused_ms
+        alarm.raised_unix_ms.zip(caused).is_some_and(|(raised, caused)| ages.of(raised) > caused)
     }
 }
 

@@ -109,6 +109,7 @@ impl Service {
         access: Access,
         change_log: ChangeLog,
         directory: DirectoryFile,
+        changes_dir: &std::path::Path,
     ) -> Self {
         let edition = Edition::of(thread.line.clone());
         Self(
@@ -117,7 +118,7 @@ impl Service {
                 life: random::number() as u32,
                 access,
                 change_log,
-                recorder: Mutex::default(),
+                recorder: Recorder::within(changes_dir).into(),
                 directory,
                 watchers: Watchers::new(),
                 thread: Mutex::new(thread),

@@ -5,18 +5,20 @@
 //! on where the last one stopped. A copy that drives without a leader keeps its alarms until there is one.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::MutexGuard;
 use std::time::{Duration, Instant};
 
-use baton_api::{Overview, RecordKind, Tenure};
+use baton_api::{Overview, RecordKind, State, Tenure};
 use baton_model::{Append, Force, ForcePhase, Line};
 use baton_points::{Key, LONGEST_WAIT, Ledger, Note};
 
 use super::{Service, Terms};
 use crate::copy::records::alarms::{self, Remembered};
-use crate::copy::records::{Belated, Outbox, PROTOCOL, Remark, numbered, unix_ms};
+use crate::copy::records::{Ages, Belated, Outbox, PROTOCOL, Remark, numbered, unix_ms};
 use crate::copy::report::failures::BadSensors;
 use crate::copy::report::forces::{ending, name_of};
+use crate::copy::report::history::Outage;
 use crate::copy::report::recurrences::Recurrences;
 use crate::copy::report::system_alarms::{self, STOPPED_AFTER_MS};
 use crate::copy::report::tallies::Tallies;
@@ -32,7 +34,10 @@ pub(super) struct Recorder {
     pub alarms: Remembered,
     pub bad_sensors: BadSensors,
     pub outbox: Outbox,
+    ages: Ages,
     belated: Option<Belated>,
+    /// What the disk was last given of those.
+    stored: Option<Belated>,
     /// What the last look would have entered of alarms. Some stand for an instant in every takeover.
     suspected: Vec<Remark>,
     recurrences: Recurrences,
@@ -41,12 +46,18 @@ pub(super) struct Recorder {
 }
 
 impl Recorder {
+    /// With what an earlier life has left in this directory.
+    pub fn within(dir: &Path) -> Self {
+        let belated = Belated::load(dir);
+        Self { stored: belated.clone(), belated, ..Self::default() }
+    }
+
     /// The changes of alarms that have lasted since the last look: this copy's own, and with `of_line` all others'.
     fn news(&mut self, seen: &Overview, of_line: bool) -> Vec<Remark> {
         let alarms = self.belated.as_ref().map_or(&self.alarms, |it| &it.alarms);
         let mut standing = seen.system_alarms.clone();
         standing.iter_mut().for_each(|it| alarms.annotate(it));
-        let recurred = standing.iter().filter(|it| self.recurrences.has_recurred(it));
+        let recurred = standing.iter().filter(|it| self.recurrences.has_recurred(it, &self.ages));
         let anew = recurred.filter_map(|it| Remembered::default().raising(it));
         let is_ours = |it: &Remark| {
             system_alarms::only_seen_by(&it.subject).map_or(of_line, |it| it == seen.status.copy)
@@ -60,9 +71,12 @@ impl Recorder {
     /// Notes the news while the ledger, which ends at `last`, can take none.
     fn keep_for_later(&mut self, seen: &Overview, last: u64) {
         for remark in self.news(seen, true) {
-            let none_yet = || Belated::after(last, self.alarms.clone());
-            self.belated.get_or_insert_with(none_yet).push(unix_ms(), remark);
+            self.belated(last).push(unix_ms(), remark);
         }
+    }
+
+    fn belated(&mut self, last: u64) -> &mut Belated {
+        self.belated.get_or_insert_with(|| Belated::after(last, self.alarms.clone()))
     }
 }
 
@@ -119,6 +133,7 @@ impl Service {
         let seen = self.overview_of_system();
         self.change(|thread, now| self.recorder().outbox.repeat(now, &mut thread.replica));
         self.enter_alarms(&seen, leads, leader.is_some());
+        self.store_belated();
         let seen = self.set_aside(seen);
         self.change(|thread, now| thread.tallies = Some(Tallies::new(now.local, seen)));
         if leads {
@@ -146,19 +161,29 @@ impl Service {
     }
 
     fn enter_alarms(&self, seen: &Overview, leads: bool, can_save: bool) {
-        let Ok(book) = self.lock().replica.book(Ledger::Alarms.name()) else { return };
+        let Ok([book, summaries]) = alarms::books(&self.lock().replica) else { return };
+        let has_lost_some = self.lock().replica.take_loss_of_alarms();
         let outages = if leads { self.outages() } else { Vec::new() };
         let notes = {
             let mut recorder = self.recorder();
             recorder.belated.iter_mut().for_each(|it| it.follow(book.lines()));
-            if !can_save && seen.status.holder.as_ref() == Some(&seen.status.copy) {
+            let Recorder { alarms, ages, .. } = &mut *recorder;
+            alarms.follow(&book, &summaries);
+            ages.follow(alarms.times());
+            if has_lost_some {
+                recorder.belated(book.last()).push_once(unix_ms(), alarms::loss());
+            }
+            // A survivor that lacks a gateway may name no holder.
+            let drives = seen.status.state == State::Survivor
+                || seen.status.holder.as_ref() == Some(&seen.status.copy);
+            if !can_save && drives {
                 return recorder.keep_for_later(seen, book.last());
             }
             let mut notes = recorder.belated.as_ref().map_or(Vec::new(), Belated::owed);
             if notes.is_empty() {
                 recorder.belated = None;
                 let outage =
-                    outages.iter().find_map(|&(from, to)| recorder.alarms.outage(from, to));
+                    outages.iter().find_map(|&it| recorder.alarms.outage(it, &recorder.ages));
                 notes.extend(outage.into_iter().flatten());
                 notes.extend(recorder.news(seen, leads).iter().map(|it| it.note(Ledger::Alarms)));
             } else if !can_save {
@@ -167,6 +192,20 @@ impl Service {
             notes
         };
         self.append(numbered(Ledger::Alarms, (book.last() + 1..).zip(notes)));
+    }
+
+    fn store_belated(&self) {
+        let (thread, mut recorder) = (self.lock(), self.recorder());
+        if thread.records.archivist.is_failing() || recorder.stored == recorder.belated {
+            return;
+        }
+        let belated = recorder.belated.clone();
+        recorder.stored.clone_from(&belated);
+        thread.records.archivist.search(Box::new(move |archive| {
+            if let Err(error) = Belated::store(belated.as_ref(), archive.dir()) {
+                tracing::error!("cannot keep the alarms that wait for a majority: {error}");
+            }
+        }));
     }
 
     fn sum_up_alarms(&self) {
@@ -178,22 +217,17 @@ impl Service {
             .for_each(|it| self.append(it));
     }
 
-    /// The times of the last minute at which output came back to every gateway, each with when it had stopped.
-    fn outages(&self) -> Vec<(u64, u64)> {
+    /// The times without output at any gateway that have ended in the last minute.
+    fn outages(&self) -> Vec<Outage> {
         let mut thread = self.lock();
-        let (now, wall_ms) = (thread.clock.now().local, unix_ms());
-        let gaps = thread
-            .history
-            .shared_gaps(now)
-            .into_iter()
-            .map(|it| it.map(|it| it.as_millis() as u64));
-        let long = gaps.filter(|&[ago, gap]| {
+        let now = thread.clock.now().local;
+        let all = thread.blackout(now).into_iter().chain(thread.history.shared_gaps(now));
+        let mut long = Vec::from_iter(all.filter(|it| {
+            let [ago, gap] = [it.ago, it.gap].map(|it| it.as_millis() as u64);
             gap >= STOPPED_AFTER_MS && (TOLD_AFTER_MS..60_000).contains(&ago)
-        });
-        long.map(|[ago, gap]| {
-            (wall_ms.saturating_sub(ago.saturating_add(gap)), wall_ms.saturating_sub(ago))
-        })
-        .collect()
+        }));
+        long.sort_by_key(|it| std::cmp::Reverse(it.ago));
+        long
     }
 
     fn enter_takeovers(&self) {

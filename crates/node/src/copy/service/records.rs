@@ -34,9 +34,12 @@ impl Service {
         let latest =
             if incomplete { self.look(|thread, _| thread.records_in_log()) } else { Vec::new() };
         let bulk = self.latest_in(Ledger::Bulk, if query.bulk { usize::MAX } else { 0 });
-        let mut found = archived.unwrap_or_default();
-        found.extend(latest.into_iter().chain(bulk).filter(|it| query.admits(it)));
-        Ok(Records { records: query.newest(found), incomplete })
+        let [latest, bulk] = [latest, bulk.into_iter().rev().collect()].map(|all| {
+            Vec::from_iter(records::order::listed(all).into_iter().filter(|it| query.admits(it)))
+        });
+        let parts = [(archived.unwrap_or_default(), false), (latest, true), (bulk, false)]
+            .map(|(records, incomplete)| Records { records, incomplete });
+        Ok(Records { records: query.merge(&parts, records::unix_ms()), incomplete })
     }
 
     /// Tokens take turns, and each pays for its own search alone.

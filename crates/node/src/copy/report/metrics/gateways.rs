@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use baton_lease::Rejection;
-use baton_model::{Line, NodeId};
+use baton_model::{GatewayId, Line, NodeId};
 use baton_wire::Dropped;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet};
@@ -40,6 +41,12 @@ impl Gateways {
 
     pub fn telemetry_of(&self, node: NodeId) -> Option<Telemetry> {
         self.heard().get(&node).cloned()
+    }
+
+    /// In its present life, and since the last command in its log if it has no partner.
+    pub fn time_without_commands(&self, gateway: GatewayId, cycle: Duration) -> Option<Duration> {
+        let Buckets { counts, sum } = self.heard().get(&gateway.into())?.gaps;
+        Some(sum.saturating_sub(cycle.saturating_mul(counts.iter().sum::<u64>() as u32)))
     }
 
     fn heard(&self) -> MutexGuard<'_, BTreeMap<NodeId, Telemetry>> {

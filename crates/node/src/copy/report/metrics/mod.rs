@@ -80,6 +80,8 @@ pub struct Metrics {
     heard: By<Gauge>,
     driven: By<Gauge>,
     outages: By<Counter>,
+    recent_blackout: By<Gauge>,
+    returns: BTreeMap<GatewayId, outages::Return>,
     /// For each section, when it was last seen to be driven, and how old its last command was then.
     commanded_at: BTreeMap<GatewayId, (LocalTime, Duration)>,
     silent_links: By<Gauge>,
@@ -134,6 +136,12 @@ impl Metrics {
             heard: add(r, "node_heard", "1 while this copy hears the node"),
             driven: add(r, "gateway_driven", "1 while the gateway takes the holder's commands"),
             outages: add(r, "outages", "Gaps of over 2 s in commands that this copy has ended"),
+            recent_blackout: add(
+                r,
+                "recent_blackout",
+                "1 for five minutes after a gap in which the gateways restarted",
+            ),
+            returns: BTreeMap::new(),
             commanded_at: BTreeMap::new(),
             silent_links: add(
                 r,
@@ -251,6 +259,12 @@ impl Metrics {
         self.unsaved.set(points.unsaved as i64);
         self.disk_failing.set(points.disk_error.is_some().into());
         self.sensor_lag.clear();
+        for id in thread.line.roster().gateway_ids() {
+            let is_recent =
+                thread.blackout_of(id, now.local).is_some_and(|it| it.ago.as_secs() < 300);
+            let labels = [("gateway", thread.line.name_of(id).to_owned())];
+            self.recent_blackout.get_or_create(&labels).set(is_recent.into());
+        }
         for gateway in thread.line.each_gateway() {
             let ends = [gateway.sensors.clone().next(), gateway.sensors.clone().next_back()];
             let ends: Vec<_> = ends.into_iter().flatten().map(PointId).collect();

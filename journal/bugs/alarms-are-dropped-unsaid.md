@@ -1,0 +1,13 @@
+# Changes of alarms are dropped unsaid
+
+**Found by** reading the code.
+
+**It showed** as a journal with holes, after over 5,000 changes had waited to be saved.
+
+**Cause.** The backlog must have a bound, and told nobody when it reached that.
+
+**Fix.** It raises `SYS-JOURNAL`, which is on record and awaits an operator. The changes are still lost.
+
+**Test.** `a_backlog_says_when_it_drops_changes`.
+
+**Cost.** None.
