@@ -70,6 +70,20 @@ pub struct Remap {
     shown: Shown,
 }
 
+/// Refuses a file that has been edited to take another line's device. `baton apply` asks the other lines itself.
+/// A device that its last life drove has passed on by a revision that it missed, and that it must start to hear of.
+pub fn check_are_ours(node: &Node, me: GatewayId, data: &Path) -> Result<()> {
+    if node.applied.is_some() || load::check_devices(&node.line_dir, &node.line, me).is_ok() {
+        return Ok(());
+    }
+    let driven = Vec::from_iter(OutputsFile::new(data).load().iter().map(DrivenDevice::device));
+    let mut line = Line::clone(&node.line);
+    line.gateways[me.index()].devices.retain(|it| {
+        !driven.iter().any(|was| (&was.address, was.unit_id) == (&it.address, it.unit_id))
+    });
+    load::check_devices(&node.line_dir, &line, me)
+}
+
 pub fn start(
     node: &Node,
     me: GatewayId,

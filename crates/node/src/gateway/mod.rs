@@ -18,7 +18,7 @@ mod uncommanded;
 
 use anyhow::{Context, Result, bail};
 use baton_files::disk::{EpochSaver, PositionsFile};
-use baton_files::{load, log_files};
+use baton_files::log_files;
 use baton_line::MapDoubt;
 use baton_model::{BootId, Epoch, NodeId};
 use baton_os::clock::SystemClock;
@@ -43,11 +43,8 @@ pub fn start(mut node: Node, options: &NodeOptions) -> Result<(PointThread, Leav
     let (NodeId::Gateway(me), Some(readout)) = (node.id, node.readout.take()) else {
         bail!("{} is a copy; start it with `baton copy`", node.name());
     };
-    // `baton apply` has asked the other lines, which know better than this host's files of them.
-    if node.applied.is_none() {
-        load::check_devices(&node.line_dir, &node.line, me)?;
-    }
     let data = node.open_data(options)?;
+    devices::check_are_ours(&node, me, &data.path)?;
     let log_dir = options.log.clone().unwrap_or_else(|| node.dir.log());
     check_log_owner(&log_dir, &node.line, me)?;
     std::fs::create_dir_all(&log_dir)

@@ -104,6 +104,22 @@ fn an_isolated_gateway_leaves_a_skid_alone_that_passed_on_several_edits_after_it
     pass_a_skid_on(&[north(), north().with(1, "g2"), north()]);
 }
 
+#[test]
+fn a_gateway_that_missed_its_lines_first_revision_starts_though_a_neighbour_has_its_skid() {
+    let mut works = Works::start(&[north().with(0, "g1"), south()]);
+    works.wait_until_open(0);
+    works.copy_the_directory();
+    works.supervisor.kill(&ProcessId::new("north", "g1")).unwrap();
+    for line in [north(), south().with(0, "g1")] {
+        works.apply("other --isolated", &line).unwrap();
+    }
+    works.take_writers(0);
+    works.supervisor.start(&ProcessId::new("north", "g1")).unwrap();
+    eventually(|| works.apply("other", &north()));
+    let (writers, old) = (works.take_writers(0), works.site.address(north().gateways[0].1));
+    assert!(!writers.contains(&old.parse().unwrap()), "it has written: {writers:?}");
+}
+
 fn pass_a_skid_on(edits: &[Layout]) {
     let mut works = Works::start(&[north().with(0, "g1"), south()]);
     works.wait_until_open(0);
