@@ -10,6 +10,7 @@
 | 31010263, 31016140 | [A returning block lacked its saved values](a-returning-block-lacks-its-saved-values.md) |
 | 31017849, 31021362, 31028827 | [A new holder explained away a found valve](a-new-holder-explains-away-a-found-valve.md) |
 | 31010814 | [A deaf survivor kept its write in use](a-deaf-survivor-keeps-its-write-in-use.md) |
+| 31028045 | A force of 3 s was in use 4.9 s after it was asked for. A new holder went on from a pair's state at the other gateway, and had no age for a state that it had not computed. So control's clock skipped the outage. It now takes the age that the old writer reported |
 | 31020206 | A holder dropped its state, since the writer had carried its own through other revisions. The writer then died, and the spare started approximately. The holder now sets that state aside until it has the writer's |
 
 31025490, 31025603, 31030836, 31038766, 31039315 and 31041168 pass after these changes and the judge's, and were not traced. They may only be hidden.
@@ -27,8 +28,7 @@
 
 | Seeds | What happens | Known issue |
 |---|---|---|
-| 31028045 | A force of 3 s is in use 4.9 s after it was asked for. A new holder had fetched a pair's state, and went on from it at the other gateway. It has no age for a state that it did not compute, so the outage probably did not count | `a-takeover-in-a-storm-uses-old-values` |
-| 31048883 | A spare starts approximately on revision 5, after its partner had obeyed 6. The new holder took up 6 only 50 ms later | The same |
+| 31048883 | A spare starts approximately on revision 5, after its partner had obeyed 6. The new holder took up 6 only 50 ms later | `a-takeover-in-a-storm-uses-old-values` |
 | 31043294 | An alarm's limit is an earlier file's just after a takeover, amid six revisions in a second. Not traced | The same |
 | 31017683, 31031860, 31035157, 31045580, 31048094 | A pair starts approximately where the judge allows no such start. Not traced | `a-pair-forgets-needlessly` |
 | 31004980 | The queue between a holder's threads takes 3 s, so a pair's spare changes over before the holder's driver does. The holder calls it, cannot command it, and keeps its lease through the other pair. Output stops for 2.65 s | `rare-storms-are-late` |

@@ -184,9 +184,14 @@ fn a_pair_starts_approximately_only_where_the_promises_allow_it() {
 }
 
 #[test]
-fn no_takeover_in_a_storm_brings_back_a_force_a_revision_or_a_limit() {
+fn an_outage_counts_against_a_force_though_a_new_holder_goes_on_at_the_partner() {
+    run_all([31_028_045].into_iter(), &Hazard::usual());
+}
+
+#[test]
+fn no_takeover_in_a_storm_brings_back_a_revision_or_a_limit() {
     baton_known::still_fails("a-takeover-in-a-storm-uses-old-values", "seed 310", || {
-        run_all([31_028_045, 31_043_294, 31_048_883].into_iter(), &Hazard::usual());
+        run_all([31_043_294, 31_048_883].into_iter(), &Hazard::usual());
     });
 }
 

@@ -84,6 +84,8 @@ pub(super) struct Task {
     set_aside: Option<Lineage>,
     /// The read-back of a called spare's scan, before what its partner wrote was taken out.
     whole_readback: Option<(Stamp, baton_control::Readback)>,
+    /// The latest that a pair can have obeyed the state which we inherit.
+    inherited_at: Option<LocalTime>,
     /// The life of the gateway that we last heard.
     life: Option<BootId>,
     /// What a life that was ready said of its past. It says so only until it obeys, be that only a hold.
@@ -168,6 +170,7 @@ impl Task {
             ended: None,
             set_aside: None,
             whole_readback: None,
+            inherited_at: None,
             life: None,
             start: None,
             bequest: None,
@@ -594,7 +597,7 @@ impl Task {
             sample: scan.sample.clone(),
             sample_age: age.unwrap_or(Duration::MAX).max(now - *came),
             made_at: DriveTime::new(epoch, now),
-            downtime: parent.age(now).unwrap_or_default(),
+            downtime: parent.age(now).or(self.inherited_at.map(|at| now - at)).unwrap_or_default(),
             books: context.books,
             remote: context.remote,
             offers: self.settings.offers(&self.section, &parent.state),

@@ -64,7 +64,8 @@ impl Pair {
             self.put_off_until = self.leased_at + cx.timing.max_input_age;
         }
         self.writer = Some(writer);
-        task.begin_with(self.partners[writer].id);
+        let obeyed_at = least_age.filter(|_| is_exact).map(|it| now - it.min(lived));
+        task.begin_with(self.partners[writer].id, obeyed_at);
     }
 
     /// The longest ago that a command can have been obeyed. A report that shows our fence is from after our claim.

@@ -11,7 +11,8 @@ use crate::driver::staging::{Arrears, Staging};
 
 impl Task {
     /// Another copy may have driven since we did, so only what this gateway says counts.
-    pub fn begin_with(&mut self, writer: GatewayId) {
+    pub fn begin_with(&mut self, writer: GatewayId, obeyed_at: Option<LocalTime>) {
+        self.inherited_at = obeyed_at;
         (self.writer, self.lineage, self.set_aside, self.scan) = (writer, None, None, None);
     }
 
