@@ -34,3 +34,16 @@
 | 31004980 | The queue between a holder's threads takes 3 s, so a pair's spare changes over before the holder's driver does. The holder calls it, cannot command it, and keeps its lease through the other pair. Output stops for 2.65 s | `rare-storms-are-late` |
 | 31011736 | A claimant's clock runs ten times too fast, and both gateways of a pair write. The judge excuses G2 and G12, and not G9 | [`a-paused-writer-obeys-an-old-command`](a-paused-writer-obeys-an-old-command.md) |
 | 31008227, without `Edits` | A gateway with an empty disk is not driven. It has the line's first files, and every copy that they name has been replaced. The simulator's operator probably should have given it new ones | |
+
+## After the fixes
+
+With all but the force's fix, 6 of the next 17,000 seeds failed. None of these is traced, or has a test.
+
+| Seeds | What the judge says |
+|---|---|
+| 31064613 | G8: a pump opened again. A late write had opened it just before a dose, and its watchdog then tripped |
+| 31065337 | G6: a paired sensor lost its version, just after two revisions |
+| 31067244 | G4: a pair had no output for 3.7 s |
+| 31058216, 31065231, 31065487 | G9: an approximate start that it does not allow |
+
+The first three fail without the fixes too.
