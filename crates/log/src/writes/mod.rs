@@ -32,6 +32,9 @@ const LONGEST_MERGE: Duration = Duration::from_secs(60);
 /// A request may take so many times as long as those before it.
 const LEEWAY: f64 = 1.25;
 
+/// An overloaded link still saves something. So long a time in which nothing is saved says nothing of the next request.
+const OUTAGE: Duration = Duration::from_millis(600);
+
 /// The longest key or id of an action, in bytes.
 pub const LONGEST_KEY: usize = 128;
 
@@ -92,6 +95,8 @@ pub(crate) struct Requests {
     serial: u64,
     open: BTreeMap<u64, Open>,
     bytes: usize,
+    /// When the first and the last of them were saved, since the last [outage](OUTAGE).
+    flow: Option<(LocalTime, LocalTime)>,
 }
 
 #[derive(Clone, Debug)]
@@ -233,12 +238,18 @@ impl Requests {
     pub fn answer(&mut self, node: &mut Node) {
         let mut doubters = Copies::default();
         let longest = self.open.values().filter_map(|it| it.under_way_for(node)).max();
-        let saved_by = node.now() + longest.unwrap_or_default().mul_f64(LEEWAY);
+        let now = node.now();
+        self.flow.take_if(|it| now - it.1 > OUTAGE);
+        let longest = longest.min(self.flow.map(|it| now - it.0));
+        let saved_by = now + longest.unwrap_or_default().mul_f64(LEEWAY);
         self.open.retain(|&serial, open| {
             let is_hopeless = open.is_held && !open.was_forwarded && open.deadline < saved_by;
             let refusal = is_hopeless.then_some(Err(Error::Busy));
             let Some(answer) = open.answer(node, &mut doubters).or(refusal) else { return true };
             self.bytes -= open.size;
+            if answer.is_ok() {
+                self.flow.get_or_insert((now, now)).1 = now;
+            }
             if !open.request.operation.is_merge() {
                 node.effects.push_back(Effect::Answer(Ticket(serial), answer));
             }

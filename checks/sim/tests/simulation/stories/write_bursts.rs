@@ -78,3 +78,23 @@ fn a_copy_that_is_given_more_than_its_link_carries_saves_what_it_sends_and_refus
         assert!(saved > in_doubt * 2, "of {load:?}, {saved} are saved and {in_doubt} in doubt");
     }
 }
+
+#[test]
+fn a_short_outage_is_not_taken_for_overload() {
+    let mut story = Story::driven(Setup { encodes: false, ..with_points(2_000) });
+    story.lead_from(A);
+    let network = Conditions { latency: ms(10), ..QUIET };
+    story.inject(Fault::Network(network));
+    story.wait(12_000);
+    let (all, mut calls) = (story.world.writable_points(), Vec::new());
+    for (loss, writes) in [(0.0, 20), (1.0, 22), (0.0, 20)] {
+        story.inject(Fault::Network(Conditions { loss, ..network }));
+        for _ in 0..writes {
+            calls.push(story.world.write(copy(B), &all[..80]));
+            story.wait(50);
+        }
+    }
+    story.wait(2_000);
+    let answers = calls.iter().map(|&it| story.world.answer(it).unwrap());
+    assert_eq!(answers.filter(|it| matches!(it, Answer::Failed(Error::Busy))).count(), 0);
+}
