@@ -21,6 +21,7 @@ pub mod halts;
 pub mod handback;
 pub mod held_up;
 pub mod inheritance;
+pub mod laps;
 pub mod lease;
 pub mod lineage;
 pub mod log;

@@ -87,3 +87,10 @@ mod successors_without_clocks {
         without_doubting_a_partners_earlier_lives: DoubtEarlierLives keeps TakeoverChangesNothing in PAIR;
     }
 }
+
+#[test]
+fn a_moved_device_refuses_a_replaced_writer_since_only_the_writer_begins_a_lap() {
+    use baton_modelcheck::{Guarantee, laps};
+    common::holds(laps::Laps { without: None });
+    common::breaks(Guarantee::OneWriter, laps::Laps { without: Some(laps::Rule::StillCommanded) });
+}

@@ -11,14 +11,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use baton_model::Deadline;
-use baton_model::modbus::{Device, Table};
+use baton_model::modbus::{Device, TURN_REGISTERS, Table};
+use baton_model::{Deadline, Epoch, Timing};
 use baton_os::clock::{deadline_in, moment, since};
 use baton_os::threads::Timer;
 use tokio_modbus::{ExceptionCode, Request, Response};
 
 use self::overdue::{Markers, Overdue};
 use super::channels::{self, Block};
+use super::laps::Laps;
 use super::mailbox::Inputs;
 use super::serial;
 use super::server::{Answer, Caller, Server, is_write, wait_until};
@@ -44,6 +45,7 @@ pub struct Connection {
     /// Any server may be a bridge to a serial bus, and need not say so.
     overdue: Overdue,
     markers: Markers,
+    pub laps: Laps,
     /// Whether the device itself has answered since this was last cleared.
     pub has_answered: bool,
 }
@@ -94,6 +96,7 @@ impl Connection {
         Ok(Self {
             overdue: Overdue::unknown(device.reads_at_once),
             markers,
+            laps: Laps::default(),
             device,
             seat: server.users.clone(),
             server,
@@ -110,7 +113,7 @@ impl Connection {
         if are_own && self.server.is_like(&old.server) {
             (self.server, self.seat) = (old.server.clone(), old.seat);
         }
-        self.unanswered = old.unanswered;
+        (self.unanswered, self.laps) = (old.unanswered, old.laps);
         self.markers.inherit(old.markers);
         self.overdue.inherit(old.overdue);
         Arc::ptr_eq(&self.server, &old.server)
@@ -190,6 +193,16 @@ impl Connection {
         };
         let answers = answers.into_iter().zip(blocks);
         Ok(answers.map(|(answer, block)| answer.map(|it| words(it, block.count))).collect())
+    }
+
+    /// Reads why the device has refused the turn of a command that was `given_at` that time.
+    pub async fn learn_the_lap(&mut self, turn: (Epoch, u32), given_at: Deadline, timing: &Timing) {
+        let Some(first) = self.device.turn else { return };
+        let block =
+            Block::<()> { table: Table::Holding, first, count: TURN_REGISTERS, channels: &[] };
+        if let Ok([Ok(words)]) = self.read(&[block], || ()).await.as_deref() {
+            self.laps.note_refusal(turn, words, given_at, timing.lease * 2);
+        }
     }
 
     /// Reads only to see that the device answers, which an overdue answer shows as well as any.

@@ -117,12 +117,6 @@ impl Pairing {
     }
 }
 
-/// What a device is told of an epoch and a turn.
-pub fn turn_words((epoch, turn): (Epoch, u32)) -> [u16; 6] {
-    let both = u128::from(epoch.0) << u32::BITS | u128::from(turn);
-    [80, 64, 48, 32, 16, 0].map(|shift| (both >> shift) as u16)
-}
-
 impl Orders {
     /// What the next round is for. It is due when this changes.
     pub fn round(&self) -> Round {

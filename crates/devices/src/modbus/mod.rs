@@ -10,6 +10,7 @@ mod evidence;
 mod frames;
 mod inspection;
 mod knowledge;
+mod laps;
 mod link;
 mod mailbox;
 #[cfg(test)]

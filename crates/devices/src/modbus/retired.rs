@@ -21,7 +21,7 @@ use tokio_modbus::ExceptionCode::{IllegalDataAddress, IllegalFunction};
 
 use super::channels::Block;
 use super::connection::Connection;
-use super::mailbox::{Mailbox, turn_words};
+use super::mailbox::Mailbox;
 use super::server::Answer;
 
 /// A device that has left the map gets no heartbeat, so its watchdog has tripped after this many times `hold_ms`.
@@ -347,11 +347,15 @@ impl Retirement {
             permit().is_some_and(|it| it.1 == turn) && left_until(until) > timeout
         };
         if let Some(first) = self.turn {
-            let (table, words) = (Table::Holding, turn_words(turn));
+            let (table, words) = (Table::Holding, connection.laps.words(turn));
             let block = Block::<()> { table, first, count: words.len() as u16, channels: &[] };
             match connection.write(&block, &words, Some(until), &mut may_leave).await? {
                 Some(Ok(())) => {}
-                failure => return Ok(failure),
+                None => return Ok(None),
+                refusal => {
+                    connection.learn_the_lap(turn, moment(), &self.timing).await;
+                    return Ok(refusal);
+                }
             }
         }
         connection.write(&block, safe_words, Some(until), may_leave).await

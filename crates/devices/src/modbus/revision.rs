@@ -63,9 +63,10 @@ impl Modbus {
             self.warrant = Warrant::None;
         }
         let links = self.map(line, gateway, configs, &transition.old.behind(gateway).devices)?;
-        for ((link, connection), device) in links.into_iter().zip(&mut self.devices) {
+        for ((link, mut connection), device) in links.into_iter().zip(&mut self.devices) {
             let Some(before) = take_predecessor(&mut old, &device.config) else {
                 device.ask_for_readings(self.timing.cycle);
+                connection.laps.is_newcomer = true;
                 self.runtime.spawn(link.run(connection));
                 continue;
             };

@@ -473,3 +473,35 @@ fn a_writer_gives_a_removed_output_no_safe_value_once_its_turn_may_be_over() {
         assert_eq!(rack.moves(Holding, REMOVED), [0_u16; 0], "{is_told}");
     }
 }
+
+#[test]
+fn a_motor_that_was_reset_just_after_its_dying_writers_start_stays_stopped() {
+    let (rack, [mut old, mut new]) = pair("");
+    old.call();
+    old.command(RUNNING);
+    rack.set(Coil, 0, &[0]);
+    new.call();
+    // The holder has had no receipt, so it gives that command again.
+    let began = Instant::now();
+    while rack.moves(Coil, 0).len() < 2 && began.elapsed() < PATIENCE {
+        new.command(RUNNING);
+    }
+    baton_known::still_fails("an-unconfirmed-start-is-written-again", "started twice", || {
+        assert!(rack.moves(Coil, 0).len() < 2, "it is started twice");
+    });
+}
+
+#[test]
+fn the_first_scan_after_a_long_takeover_has_the_sensors_of_a_device_with_one_connection() {
+    let (_rack, [mut writer, _]) = pair("one_connection = true");
+    writer.call();
+    writer.command(RUNNING);
+    writer.io.keep_connections(deadline_in(Duration::ZERO));
+    writer.idle_until(|it| it.readings["T-S01"].is_nan() && it.access().reads == Proof::Untried);
+    writer.scan();
+    writer.io.scan(&mut Vec::new());
+    let is_put_off = writer.io.take_findings().contains(&Finding::Unread);
+    baton_known::still_fails("a-long-takeover-restarts-loops", "a bad reading", || {
+        assert!(is_put_off, "the new holder is given a bad reading");
+    });
+}

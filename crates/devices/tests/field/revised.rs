@@ -86,3 +86,33 @@ fn a_second_partner_names_its_turn_to_a_removed_rack_at_its_own_address() {
     let first = state.requests.iter().find(|it| !it.written.is_empty()).unwrap();
     assert_eq!((first.first, &first.written[..]), (110, &[0, 0, 0, 8, 0, 3][..]));
 }
+
+#[test]
+fn a_rack_that_has_seen_a_later_turn_elsewhere_obeys_its_new_pair_in_order() {
+    let (rack, mut highest) = (Rack::at("127.0.0.1"), vec![0, 0, 0, 800, 0, 7]);
+    rack.set(Holding, 110, &highest);
+    rack.reply(move |it| match it.writes(110) {
+        Some(_) if it.written < highest => Reply::Refuse(3),
+        Some(_) => {
+            highest.clone_from(&it.written);
+            Reply::Serve
+        }
+        None => Reply::Serve,
+    });
+    let paired = |keys: &str, unit: &str| {
+        let partner = "'127.0.0.5' }, { name = 'g1b', address = '127.0.0.6', partner_of = 'g1' }";
+        let text = text_of_line(&rack, 1, &[keys]).replace("'127.0.0.5' }", partner);
+        Line::parse("line.toml", &text.replace("unit_id = 1", unit)).unwrap()
+    };
+    let with_it = paired(&format!("heartbeat = 100\nturn = 110\ntimeout_ms = 400\n{SKID}"), "");
+    let mut first = Gateway::start(paired(WITHOUT_OUTPUTS, "unit_id = 2"));
+    first.revise(GatewayId(0), with_it.clone());
+    let mut second = Gateway::start_as(with_it, GatewayId(1));
+    for (turn, writer) in [(1, &mut first), (2, &mut second)] {
+        writer.io.set_duty(Duty::Writer);
+        writer.io.set_turn(Epoch(8), turn.into());
+        writer.until("its turn is taken", |_| rack.state().value(115) == turn);
+    }
+    first.until_faulty(DeviceFault::RefusesWrites);
+    assert_eq!(rack.moves(Holding, 115), [1, 2]);
+}

@@ -115,3 +115,24 @@ fn a_successor_that_keeps_writing_a_valve_is_left_alone_though_no_heartbeat_show
     let writes = writes_until_left_alone("", |it, _| it.set(Holding, 0, &[4_000]));
     assert_eq!(writes.iter().filter(|it| it.table == Coil).count(), 1);
 }
+
+#[test]
+fn a_device_that_counts_its_own_heartbeat_is_brought_to_rest() {
+    let counts: Habit = |it, n| it.set(Holding, HEARTBEAT, &[n]);
+    let rack = run("heartbeat = 100", counts, |_, cycle| cycle > LATER).unwrap();
+    baton_known::still_fails("a-device-passes-for-a-writer", "left running", || {
+        assert!(is_at_rest(&rack), "it is left running");
+    });
+}
+
+#[test]
+fn a_successor_behind_a_slow_read_back_is_left_alone() {
+    let hidden: Habit = |it, _| {
+        it.set(Holding, 0, &[4_000]);
+        answer_reads(it, Holding, 0, Reply::ShowFirst(4_000));
+    };
+    let fifth_write = run("", hidden, |rack, _| rack.moves(Holding, 0).len() > 4);
+    baton_known::still_fails("a-slow-read-back-hides-a-writer", "goes on", || {
+        assert!(fifth_write.is_none(), "the gateway goes on");
+    });
+}

@@ -50,21 +50,25 @@ struct Witness {
 struct Pace {
     from: Stamp,
     until: Stamp,
-    /// Its answer to the last.
+    /// Its answer to the last, and when that came.
     theirs: Stamp,
+    heard: Stamp,
 }
 
 impl Pace {
-    /// Takes an answer that has arrived at `now`. Drift is no excuse here: it could as well be a freeze.
+    /// Takes an answer that has arrived at `now`. Drift is no excuse here: it could as well be a freeze or a jump.
     fn after(last: Option<Self>, now: Stamp, question: Stamp, theirs: Stamp) -> Self {
         let has_kept_pace = |last: &Self| {
             let spans = theirs.since(last.theirs).zip(now.since(last.until));
-            spans.is_some_and(|(by_theirs, by_ours)| by_theirs <= by_ours + ON_TIME)
+            let least = question.since(last.heard).unwrap_or_default().saturating_sub(ON_TIME);
+            spans.is_some_and(|(by_theirs, most)| (least..=most + ON_TIME).contains(&by_theirs))
         };
         match last {
             Some(last) if question.precedes(last.until) => last,
-            Some(last) if has_kept_pace(&last) => Self { until: question, theirs, ..last },
-            _ => Self { from: question, until: question, theirs },
+            Some(last) if has_kept_pace(&last) => {
+                Self { until: question, theirs, heard: now, ..last }
+            }
+            _ => Self { from: question, until: question, theirs, heard: now },
         }
     }
 }

@@ -622,6 +622,16 @@ fn clocks_as_far_apart_as_they_may_be_cut_no_dose() {
 }
 
 #[test]
+fn a_dose_that_a_jump_of_its_gateways_clock_has_shortened_is_not_done() {
+    let mut story = Story::of(3, Fence);
+    story.begin_dose();
+    story.wait(100);
+    story.world.step_clock(G1, 600);
+    story.wait(4_000);
+    assert_eq!(story.doses_and_outcome(1).1, Some(Outcome::Unknown));
+}
+
+#[test]
 fn one_copy_whose_clock_jumps_does_not_shorten_a_dose() {
     let mut story = Story::of(3, Fence);
     story.begin_dose();

@@ -14,7 +14,7 @@ use super::requests::{Purpose, Written};
 use super::{Link, Reach};
 use crate::modbus::channels::Block;
 use crate::modbus::connection::Connection;
-use crate::modbus::mailbox::{Orders, Pairing, turn_words};
+use crate::modbus::mailbox::{Orders, Pairing};
 use crate::modbus::revision::Places;
 
 /// The share of a slow command's time that is remembered at the next.
@@ -205,8 +205,10 @@ impl Link {
             self.pair.stage = Stage::Cleared;
         }
         if !self.name_the_turn(connection, Purpose::Command(until)).await? {
+            self.follow_the_lap(connection, &orders).await;
             return Ok(false);
         }
+        connection.laps.is_newcomer = false;
         if !self.should_starve(&orders) {
             self.beat(connection, Purpose::Command(until)).await?;
         }
@@ -225,7 +227,7 @@ impl Link {
         let Some((first, (turn, _))) = self.device.turn.zip(self.pair.turn) else {
             return Ok(true);
         };
-        let words = turn_words(turn);
+        let words = connection.laps.words(turn);
         Ok(self.write_registers(connection, first, &words, purpose).await.1? == Written::Taken)
     }
 
@@ -236,6 +238,20 @@ impl Link {
             || outputs
                 .iter()
                 .any(|(at, channel)| self.is_a_refused_stop(*at, channel, orders.wanted(*at)))
+    }
+
+    /// A refusal that another lap will mend is no failure of this gateway's.
+    async fn follow_the_lap(&mut self, connection: &mut Connection, orders: &Orders) {
+        let Some(((turn, _), command)) = self.pair.turn.zip(orders.command.as_ref()) else {
+            return;
+        };
+        if self.device.turn.is_some_and(|it| self.refusals.refuses_register(it)) {
+            let refused = connection.laps.words(turn);
+            connection.learn_the_lap(turn, command.given_at, &self.timing).await;
+            if connection.laps.words(turn) != refused {
+                self.refusals.forget_writes();
+            }
+        }
     }
 
     /// The partner's last command may have landed since the scan that ours was computed from, which is no
