@@ -1,0 +1,16 @@
+# An unconfirmed start is written again
+
+**Found by** an outside test.
+
+**How it showed.** A rack reset, and its writer died, within 20 ms of a motor's start. The partner started the motor again.
+
+**Cause.** Two histories look alike. In both the holder has no receipt, and the partner reads the motor as off.
+
+1. The writer died before its write. The saved start must be carried out.
+2. It died after its write, and a reset then stopped the motor. That must stay off.
+
+**Fix.** None. To drop every such start would make a switch lose a saved move.
+
+**Test.** `a_motor_that_was_reset_just_after_its_dying_writers_start_stays_stopped` is expected to fail.
+
+**Cost.** None.
