@@ -246,3 +246,10 @@ fn a_choice_that_left_unrecorded_is_checked_by_the_replaced_file_or_else_does_no
     assert_eq!(plan(Some(back.line.clone())).unwrap().1.settled().count(), 0);
     assert_eq!(Vec::from_iter(plan(None).unwrap().1.settled()), [("U-MIX.Feed", 0.0)]);
 }
+
+#[test]
+fn only_a_stop_or_a_move_beyond_noise_needs_a_new_answer() {
+    let of = |from, to| baton_admin::plan::Move { actuator: "V".into(), from: Some(from), to };
+    let moves = [of(50.0, 48.0), of(50.0, 90.0), of(50.0, 30.0), of(4.0, 0.0)];
+    assert_eq!(moves.map(|it| it.goes_beyond(&[of(50.0, 70.0)])), [false, false, true, true]);
+}

@@ -23,6 +23,20 @@ pub struct Move {
     pub to: f64,
 }
 
+impl Move {
+    /// A measurement's noise alone can change a loop's forecast by some percent.
+    const NOISE: f64 = 10.0;
+
+    /// Whether someone who has agreed to those moves, of an earlier plan, should be asked again.
+    pub fn goes_beyond(&self, agreed: &[Self]) -> bool {
+        let rises = |it: &Self| it.from.map(|from| it.to > from);
+        let is_slight =
+            self.to > 0.0 && self.from.is_some_and(|it| (self.to - it).abs() < Self::NOISE);
+        !is_slight
+            && !agreed.iter().any(|it| it.actuator == self.actuator && rises(it) == rises(self))
+    }
+}
+
 /// Something that a plan's list of moves does not cover.
 #[derive(Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]

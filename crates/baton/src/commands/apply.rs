@@ -4,7 +4,7 @@ mod nodes;
 mod rollout;
 mod stopped;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -229,9 +229,7 @@ impl Job {
         let (Work::Apply(agreed), Work::Apply(now)) = (&self.work, &fresh.work) else {
             return Ok(());
         };
-        let way = |it: &Move| (it.actuator.clone(), it.from.map(|from| it.to > from));
-        let agreed = BTreeSet::from_iter(agreed.plan.moves.iter().map(way));
-        match now.plan.moves.iter().find(|it| !agreed.contains(&way(it))) {
+        match now.plan.moves.iter().find(|it| it.goes_beyond(&agreed.plan.moves)) {
             Some(Move { actuator, to, .. }) => bail!(
                 "{} has changed since its plan was shown, and this would now move {actuator} to {to:.0}%; nothing was changed: run it again",
                 self.line.name()

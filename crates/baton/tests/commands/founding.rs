@@ -141,6 +141,7 @@ fn a_line_from_a_backup_does_not_go_on_with_what_a_batch_had_set_going() {
     write_file(&site, "line.toml", "abc");
     let recipes = "\nphases = [{ name = 'HOT', file = 'hot.st' }]\nrecipes = [{ name = 'MIX', steps = [{ name = 'HOT' }] }]";
     let file = fs::read_to_string(site.path("line.toml")).unwrap() + recipes;
+    let file = file.replace("latch = true", "select_low = ['HAND']");
     fs::write(site.path("line.toml"), file).unwrap();
     let phase = r#"PROGRAM Hot VAR_EXTERNAL HAND : REAL; Aim AT "TIC.SP" : REAL; Fan AT "FAN.CMD" : INT; END_VAR
         IF State = Running THEN HAND := 60.0; Aim := 90.0; Fan := 1; Done := HAND > 99.0; END_IF; END_PROGRAM"#;
@@ -154,10 +155,10 @@ fn a_line_from_a_backup_does_not_go_on_with_what_a_batch_had_set_going() {
     site.ok("backup busy.json");
     supervisor.stop_all(std::time::Duration::ZERO);
 
-    for (backup, wanted) in [("idle", [30.0, 1.0, 1.0]), ("busy", [0.0; 3])] {
+    for (backup, wanted) in [("idle", [30.0, 1.0, 1.0, 1.0]), ("busy", [0.0; 4])] {
         site.ok(&format!("init larger --from line.toml --backup {backup}.json"));
         let Plant { site, .. } = &run_the_larger(site);
-        let values = ["T-HAND", "T-TIC.MODE", "T-FAN.CMD"].map(|it| site.value(it));
+        let values = ["T-HAND", "T-TIC.MODE", "T-HIC.MODE", "T-FAN.CMD"].map(|it| site.value(it));
         assert_eq!(values, wanted, "{backup}");
     }
 }

@@ -303,8 +303,10 @@ impl Wire {
 
     fn note_hang_up(&mut self) {
         let Self { ref address, answers, .. } = *self;
-        if answers > 0 && self.closed_after.replace(answers) == Some(answers) {
-            self.most_answers = Some(answers);
+        if answers > 0
+            && self.closed_after.replace(answers) == Some(answers)
+            && self.most_answers.replace(answers) != Some(answers)
+        {
             tracing::info!(
                 "{address} hangs up after answer {answers}, so each connection is renewed then"
             );

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{ActuatorId, BlockId, Line, PointId, PointKind, Remote, Usage};
+use crate::{ActuatorId, BlockId, Command, Line, Mode, PointId, PointKind, Remote, Usage};
 
 impl Line {
     /// Each written point that an actuator follows, or is switched, limited or controlled by, with one such actuator. A loop's setpoint is none.
@@ -29,6 +29,27 @@ impl Line {
         moving.retain(|it, _| !setpoints.contains(it));
         moving.extend(self.written_sources(read));
         moving
+    }
+
+    /// The writes that take out of automatic each loop and motor that goes by any of these written points.
+    pub fn orders_to_ignore(&self, points: &BTreeSet<PointId>) -> Vec<(PointId, f64)> {
+        let loops = self.loops.iter().map(|it| {
+            let tracked = it.tracking.iter().flat_map(|it| &it.when).flat_map(|it| it.points());
+            (
+                Vec::from_iter(it.inputs().chain(tracked.copied())),
+                it.points.mode,
+                Mode::Manual.value(),
+            )
+        });
+        let motors = self
+            .motors
+            .iter()
+            .filter_map(|it| Some((vec![it.auto?.pv], it.command, Command::Stop.value())));
+        let goes_by_one = |read: &[PointId]| {
+            let sources = self.written_sources(read.iter().map(|&it| (it, ())).collect());
+            sources.keys().any(|it| points.contains(it))
+        };
+        loops.chain(motors).filter(|it| goes_by_one(&it.0)).map(|it| (it.1, it.2)).collect()
     }
 
     /// The settings that programs and phases go by or assign to, other than the parameters with which batches start.
