@@ -6,8 +6,9 @@
 
 **Cause.** A running batch owned the outputs of its complete steps, against the guide.
 
-**Fix.** It keeps only results: reals that come from readings, answers or the time, and that another phase or a program reads. To drop those too would have had a later step dose a ratio of zero.
+**Fix.** An output rests with its step if no other logic reads it, and its initial value can open nothing. Any other stays while the batch runs.
+The first fix kept only reals that came from readings, answers or the time. That erased [a verdict](a-verdict-is-erased-for-the-next-step.md) and [a limit](a-target-vanishes-with-its-step.md).
 
-**Test.** `what_a_phase_asks_for_by_an_output_or_a_point_ends_with_its_work`, in `crates/control/tests/line/owners/chains.rs`.
+**Test.** `an_output_that_only_a_valve_follows_ends_with_its_work`, in `crates/control/tests/line/owners/chains.rs`.
 
 **Cost.** A step that is to leave something on must use a written point or a motor.

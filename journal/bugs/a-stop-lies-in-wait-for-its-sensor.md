@@ -6,8 +6,8 @@
 
 **Cause.** In `Stopping`, neither held the batch.
 
-**Fix.** Both do, and the stop must be given again. `Failed` does not hold a stop that is `Done` in the same scan, or a phase that sets it in every state could never be stopped.
+**Fix.** A lacking input does, and the stop must be given again. At first `Failed` did too, which [defeated a quench](an-overheated-batch-cannot-be-stopped.md).
 
-**Test.** `a_stop_that_lacks_an_input_or_fails_holds_until_it_is_given_again`, in `crates/control/tests/line/owners/stops.rs`.
+**Test.** `a_stop_that_lacks_an_input_holds_until_it_is_given_again`, in `crates/control/tests/line/owners/stops.rs`.
 
 **Cost.** A batch whose phase lacks a sensor can only be aborted, as before.

@@ -6,8 +6,8 @@
 
 **Cause.** Ownership was followed only through calculations.
 
-**Fix.** [Rest travels down a chain](../decisions/rest-travels-down-a-chain.md). It is followed through programs too, by what each value can affect in their code.
+**The attempt, which was undone.** Ownership was followed through programs, by what each value can affect in their code. That had to guess whether a value is a request or a result.
+An outside test showed four wrong guesses in plain use: [a total](a-hold-zeroes-a-total-and-opens-a-feed.md), [a verdict](a-verdict-is-erased-for-the-next-step.md), [a limit](a-target-vanishes-with-its-step.md) and [a lamp](a-far-lamp-holds-a-batch.md). Two of them opened valves on lines that had worked.
+A trial scan would not do either, since a program has memory and may act on a zero much later.
 
-**Test.** `a_program_keeps_a_phases_results_and_what_the_abort_has_asked_of_it` and `what_a_phase_asks_for_by_an_output_or_a_point_ends_with_its_work`, in `crates/control/tests/line/owners/chains.rs`.
-
-**Cost.** A program that moves machinery by a phase's output sees its initial value once the phase is held or has ended.
+**Test.** `an_abort_shuts_the_valve_that_a_program_opened_for_its_phase`, in `crates/control/tests/line/owners/chains.rs`, is expected to fail.

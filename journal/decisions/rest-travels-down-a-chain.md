@@ -26,14 +26,13 @@ A phase's output may be a request, such as `Open`, or a result, such as `Charged
 |---|---|
 | All that a program with actuators reads | A program that drives a valve and adds up the day's charges would lose those |
 | Only switches | A position would stay open |
-| **What can affect an actuator, a motor or a loop's mode or output** | Chosen. A walk of the program's instructions finds it, when the section is laid out |
-
-That still cannot tell a thermostat's target from a valve's position. So a written point that starts from other than 0, or a number that the phase reads back, is left as a setting. What an abort newly asks for in its last scan stays, or the program would never see it.
+| What can affect an actuator, a motor or a loop's mode or output | Built, by a walk of the program's instructions, and [undone](../bugs/an-abort-leaves-a-programs-valve-open.md). Totals and limits affect actuators too, and a zero then opened valves |
+| **Nothing** | Chosen. A program sees to its own valves |
 
 ## The generated test
 
-Its stories now also run with a cascade, a master, a far master and a program in the way, and with phases that leave their outputs on. Every story checks that a pump which an operator has stopped stays off until a resume or a new step.
+Its stories now also run with a cascade, a master and a far master in the way, and with phases that leave their outputs on. Every story checks that a pump which an operator has stopped stays off until a resume or a new step.
 
 ## Cost
 
-One to three words for each loop of a chain, one for each request, and about ten for each phase that reaches behind another gateway. They exist only under protocol 15, so a line has these fixes once its upgrade is finished.
+One to three words for each loop of a chain, and about ten for each phase that reaches behind another gateway. They exist only under protocol 15, so a line has these fixes once its upgrade is finished.

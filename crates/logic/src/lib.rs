@@ -22,7 +22,6 @@
 
 mod compiler;
 mod expression;
-mod influence;
 mod machine;
 mod program;
 mod scalar;
@@ -31,7 +30,6 @@ mod syntax;
 mod variable;
 
 pub use expression::Expression;
-pub use influence::Influence;
 pub use machine::{Cause, Fault, Moment};
 pub use program::{External, Program, Run};
 pub use scalar::Scalar;

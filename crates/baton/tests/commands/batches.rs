@@ -168,6 +168,23 @@ fn a_batch_whose_start_is_saved_can_be_aborted_before_control_has_taken_that() {
     plant.site.fails("batch abort", "the order is saved, but the record does not show it taken");
 }
 
+#[test]
+fn a_start_that_waits_is_not_repeated_once_its_batch_is_aborted() {
+    let plant = kettle();
+    plant.kill(&["g1", "g1b"]);
+    let order =
+        |it| block_on(plant.client("a").order_batch("K1", 1, it)).map_err(|it| format!("{it:?}"));
+    let start = BatchOrder::Start { recipe: "UF".into(), parameters: [].into(), units: [].into() };
+    eventually(|| order(&start));
+    let site = &plant.site;
+    std::thread::scope(|scope| {
+        let command = scope.spawn(|| site.fails("batch start UF", "while its start waited"));
+        while !command.is_finished() {
+            eventually(|| order(&BatchOrder::Abort {}));
+        }
+    });
+}
+
 /// A token for `c`, which has missed the start of a batch. The others have lost their disks.
 fn survivor_of_a_missed_start() -> Plant {
     let plant = kettle();

@@ -1,7 +1,7 @@
 //! How the logic for a hold, a stop or an abort differs from the work. Trial scans find that out.
 
 use baton_logic::Moment;
-use baton_model::{BatchState, PointId};
+use baton_model::BatchState;
 
 use super::phase::PhaseBlock;
 use crate::program::{Finished, Kind, Link};
@@ -14,8 +14,6 @@ const DAY: Millis = 24 * 3_600_000;
 pub struct Contrast {
     /// By the externals: whether this state has assigned what the work would not.
     pub is_own: Vec<bool>,
-    /// The followed outputs of which that is so.
-    pub own_outputs: Vec<PointId>,
     /// By the timers: whether it keeps going the work that each times.
     pub goes_on: Vec<bool>,
     /// Whether it keeps going only some of the outputs that one timer ends.
@@ -25,7 +23,7 @@ pub struct Contrast {
 impl Contrast {
     pub fn with_nothing(real: &Finished<'_>) -> Self {
         let is_own = real.assigned.iter().map(Option::is_some).collect();
-        Self { is_own, own_outputs: Vec::new(), goes_on: Vec::new(), is_split: false }
+        Self { is_own, goes_on: Vec::new(), is_split: false }
     }
 }
 
@@ -95,14 +93,9 @@ impl PhaseBlock {
             real.assigned[at].is_some() && differs(real) && after_work.as_ref().is_none_or(differs)
         });
         let is_own = is_own.collect();
-        let [now, at_work, again] =
-            [real, &work, after_work.as_ref().unwrap_or(real)].map(|it| self.assigned_outputs(it));
-        let differs = |at: usize| now[at].is_some() && ![now[at], again[at]].contains(&at_work[at]);
-        let own_outputs = self.followed().zip(0..).filter(|it| differs(it.1)).map(|it| it.0.0);
-        let own_outputs = own_outputs.collect();
         self.routine.remember(scan, &work.run);
         if matches!(state, BatchState::Stopping | BatchState::Aborting) || self.is_done(scan) {
-            return Contrast { is_own, own_outputs, goes_on: Vec::new(), is_split: false };
+            return Contrast { is_own, goes_on: Vec::new(), is_split: false };
         }
 
         let planned = self.routine.links.iter().map(|it| scan.get(it.order()?.planned));
@@ -128,7 +121,7 @@ impl PhaseBlock {
         };
         let goes_on = (0..self.clock.timers())
             .map(|timer| keeps_any && (keeps_all || keeps_its_own(timer) == Some(true)));
-        Contrast { is_own, own_outputs, goes_on: goes_on.collect(), is_split }
+        Contrast { is_own, goes_on: goes_on.collect(), is_split }
     }
 
     /// It leaves its variables in the state, and takes its instructions from the budget.
@@ -150,15 +143,6 @@ impl PhaseBlock {
         let followed = self.followed().filter_map(|it| self.routine.memory.variable(it.1));
         let shown = followed.chain(self.requests()).map(|it| Some(it.read(&scan.next.state)));
         shown.chain(finished.assigned.iter().copied()).collect()
-    }
-
-    /// By the followed outputs: what a scan has assigned.
-    fn assigned_outputs(&self, finished: &Finished<'_>) -> Vec<Option<f64>> {
-        let mut kept = vec![0; self.routine.memory.code.words()];
-        finished.run.keep(&mut kept);
-        self.followed()
-            .map(|(_, it)| it.number(&kept).filter(|_| finished.run.has_assigned(it)))
-            .collect()
     }
 
     /// What a scan has going, by the externals and then by the followed outputs. For the work, `earlier` orders stand.

@@ -1,10 +1,11 @@
-//! Whether a calculation keeps shut a valve that a phase has asked for.
+//! Whether a calculation keeps shut a valve that a phase has asked for, other than by a sound measurement.
 //!
 //! A shut follower may be just what the phase wants, as in another stage. So the calculations are tried with other
 //! values of their other inputs: the phase has asked for whatever its demand would then open.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use baton_logic::Scalar;
 use baton_model::{Binding, Calculation, Input, Line, Phase, PointId, PointKind};
 
 use crate::calculation::along;
@@ -37,6 +38,8 @@ struct Follower {
     span: (f64, f64),
     /// Whether the phase reads the point that it follows, or all that is measured for that, and so deals with this itself.
     is_watched: bool,
+    /// Whether a measurement or other logic has a say in it, as in a thermostat. To shut it is then control.
+    is_controlled: bool,
 }
 
 impl Gates {
@@ -73,6 +76,7 @@ impl Gates {
                 point,
                 span: line.catalog.span(point),
                 is_watched: reads(point) || reads_enough,
+                is_controlled: !read.iter().chain(&unread).all(|&it| is_set_by_hand(line, it)),
             })
         });
         Self {
@@ -86,7 +90,10 @@ impl Gates {
     /// The name of a follower that the last step has kept shut, though it opened no other in its place.
     pub fn kept_shut(&self, scan: &Scan<'_>) -> Option<&str> {
         let was_shut = |it: &Follower| scan.before.get(it.actuator) == it.safe;
-        let shut = || self.followers.iter().filter(|it| !it.is_watched && was_shut(it));
+        let is_meant = |it: &Follower| {
+            it.is_watched || it.is_controlled && scan.section.read(scan.before, it.point).is_some()
+        };
+        let shut = || self.followers.iter().filter(|it| was_shut(it) && !is_meant(it));
         shut().next()?;
         let demanded = |&(point, rest): &(_, f64)| {
             (point, scan.section.read(scan.before, point).unwrap_or(rest))
@@ -112,24 +119,71 @@ impl Gates {
             .zip(digits)
             .map(|(&(point, (min, max)), digit)| (point, min + (max - min) * digit / 2.0));
         let mut values = BTreeMap::from_iter(others.chain(demands.iter().copied()));
-        for it in &self.calculations {
-            if let Input::Value(formula) = &it.input {
-                let value = formula.value(formula.inputs.iter().map(|it| values.get(it).copied()));
-                values.extend(value.map(|value| (it.point, along(&it.curve, value))));
-            }
-        }
+        calculate(&self.calculations, &mut values);
         values
     }
 }
 
 impl Follower {
     fn is_open_with(&self, values: &BTreeMap<PointId, f64>) -> bool {
-        let position = |value: f64| 100.0 * (value - self.span.0) / (self.span.1 - self.span.0);
-        values
-            .get(&self.point)
-            .copied()
-            .map(position)
-            .is_some_and(|it| it.clamp(0.0, 100.0) as f32 != self.safe)
+        values.get(&self.point).is_some_and(|&it| position(it, self.span) != self.safe)
+    }
+}
+
+/// Whether it is certain that this value of a point takes no follower away from its safe state. Behind a calculation
+/// that is known only of a few switches of phases, whose combinations can all be tried.
+pub fn rest_opens_nothing(line: &Line, point: PointId, rest: f64) -> bool {
+    let is_switch = is_a_phases_switch(line, point);
+    let calculations = calculations_from(line, vec![point]);
+    let inputs = calculations.iter().flat_map(Calculation::input_points);
+    let others = BTreeSet::from_iter(
+        inputs.filter(|&id| id != point && calculations.iter().all(|it| it.point != id)),
+    );
+    let trials = 2_usize.saturating_pow(others.len() as u32);
+    let can_try =
+        is_switch && trials <= MOST_TRIALS && others.iter().all(|&it| is_a_phases_switch(line, it));
+    let followers = followers_of(line, [point]);
+    (calculations.is_empty() || can_try)
+        && (0..trials).all(|trial| {
+            let [rested, standing] = [rest, 1.0 - rest].map(|value| {
+                let others =
+                    others.iter().enumerate().map(|(at, &it)| (it, (trial >> at & 1) as f64));
+                let mut values = BTreeMap::from_iter(others.chain([(point, value)]));
+                calculate(&calculations, &mut values);
+                values
+            });
+            followers.iter().map(|id| &line.actuators[id.index()]).all(|it| {
+                let [rested, standing] = [&rested, &standing].map(|values| {
+                    Some(position(*values.get(&it.follows?)?, line.catalog.span(it.follows?)))
+                });
+                rested.is_some() && (rested == it.safe || is_switch && rested == standing)
+            })
+        })
+}
+
+fn is_a_phases_switch(line: &Line, point: PointId) -> bool {
+    line.batch_units.iter().flat_map(|it| &it.phases).any(|phase| {
+        let scalar = |at: u32| phase.code.variables()[at as usize].kind.scalar();
+        phase.points.iter().any(|&(at, it)| it == point && scalar(at) == Some(Scalar::Bool))
+    })
+}
+
+fn is_set_by_hand(line: &Line, point: PointId) -> bool {
+    let phases = line.batch_units.iter().flat_map(|it| &it.phases).flat_map(Phase::targets);
+    let mut targets = line.programs.iter().flat_map(|it| it.targets()).chain(phases);
+    line.catalog.kind(point) == PointKind::Written && !targets.any(|it| it == Binding::Point(point))
+}
+
+fn position(value: f64, (min, max): (f64, f64)) -> f32 {
+    (100.0 * (value - min) / (max - min)).clamp(0.0, 100.0) as f32
+}
+
+fn calculate(calculations: &[Calculation], values: &mut BTreeMap<PointId, f64>) {
+    for it in calculations {
+        if let Input::Value(formula) = &it.input {
+            let value = formula.value(formula.inputs.iter().map(|it| values.get(it).copied()));
+            values.extend(value.map(|value| (it.point, along(&it.curve, value))));
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! What a finished hold has left loops and programs to do. After a blackout they go on with it, though the hold's logic, which may dose, does not run again.
+//! What a finished hold has left loops to do. After a blackout they go on with it, though the hold's logic, which may dose, does not run again.
 
 use baton_model::BatchState;
 
@@ -16,15 +16,14 @@ pub struct Legacy(Box<[Bequest]>);
 struct Bequest {
     name: String,
     order: Order,
-    /// A loop's setpoint or output, or a request to a program.
+    /// A loop's setpoint or output.
     value: Cell<Option<f32>>,
 }
 
 impl Legacy {
     pub fn new(layout: &mut Layout<'_>, routine: &Routine) -> Self {
-        let orders = routine
-            .orders()
-            .filter(|it| matches!(it.1.kind, Kind::Setpoint | Kind::Manual) || it.1.is_relayed);
+        let orders =
+            routine.orders().filter(|it| matches!(it.1.kind, Kind::Setpoint | Kind::Manual));
         let bequest = |(at, order): (usize, _)| {
             let name = format!("left {}", routine.memory.code.externals()[at].tag());
             let _named = layout.name(Scope::Item(&name));
@@ -67,9 +66,7 @@ impl Legacy {
                 .orders()
                 .filter(|(_, it)| (it.kind, it.output) == (Kind::Mode, order.output));
             let is_saved = scan.setting(order.slot) as f32 == value;
-            if order.kind == Kind::Followed {
-                scan.grip(order.output).is_left |= is_saved;
-            } else if order.kind == Kind::Setpoint {
+            if order.kind == Kind::Setpoint {
                 let grip = scan.grip(order.output);
                 (grip.is_steered, grip.is_blind) = (is_saved, !is_saved);
             } else if modes.all(|(_, it)| it.is_halt(scan.setting(it.slot))) {

@@ -170,7 +170,7 @@ impl PhaseBlock {
         let (is_diverted, is_first) = (scan.get(self.is_diverted), scan.get(self.is_unscanned));
         let may_work_on = is_in_a_hold && self.routine.memory.code.keeps_time();
         let is_compared = !matches!(state, Starting | Running)
-            && (is_diverted || may_work_on || self.moves_a_loop() || self.asks_a_program());
+            && (is_diverted || may_work_on || self.moves_a_loop());
         let before = self.variables_for(scan, state);
         let finished = self.routine.run(scan, (&before, moment, budget), |_| 0.0)?;
         let in_vain = self.equipment.lost(scan, &finished.assigned).or(self.no_number(&finished));
@@ -183,7 +183,7 @@ impl PhaseBlock {
             finished
         };
         let readings = self.clock.readings(scan);
-        let Contrast { is_own, own_outputs, goes_on, is_split } = match is_compared {
+        let Contrast { is_own, goes_on, is_split } = match is_compared {
             true => self.contrast(scan, state, moment, &finished),
             false => Contrast::with_nothing(&finished),
         };
@@ -229,9 +229,6 @@ impl PhaseBlock {
         // After a loss of memory it may place a valve, as ever, but starts no motor and no loop.
         let may_start = !moment.has_lost_memory && !scan.get(self.is_unattended);
         self.routine.carry_out(scan, &assigned, |kind| may_start || kind == Kind::Manual);
-        if said.is_done && matches!(state, Holding | Stopping | Aborting) {
-            self.leave_outputs(scan, &own_outputs, (!is_first).then_some(&before));
-        }
         let is_over = said.is_done && matches!(state, Stopping | Aborting);
         if !is_over && state != Starting {
             self.routine.orders().for_each(|(_, it)| it.keep(scan));
@@ -252,7 +249,6 @@ impl PhaseBlock {
     }
 
     /// A loop stays as a hold, a stop or an abort has chosen: on its setpoint, or at the output with which that logic has ended.
-    /// So does what that has asked of a program at its end, which would otherwise never see it.
     fn steer(
         &self,
         scan: &mut Scan<'_>,
@@ -273,8 +269,7 @@ impl PhaseBlock {
         match order.kind {
             Kind::Setpoint => (grip.is_steered, grip.wakes) = (is_leaving, !sets_the_mode),
             Kind::Manual => grip.is_left |= is_leaving && is_last_word,
-            Kind::Followed => grip.is_left |= is_leaving && is_last_word && order.is_relayed,
-            Kind::Command | Kind::Mode => {}
+            Kind::Command | Kind::Mode | Kind::Followed => {}
         }
     }
 

@@ -37,7 +37,7 @@ use self::restate::Restating;
 use self::upsets::Subject;
 use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
-use crate::owners::{Output, followers_of, moved_by};
+use crate::owners::{Output, followers_of};
 use crate::scan::{Millis, Scan};
 use crate::state::{Cell, Word};
 use crate::{AlarmState, Shown, State};
@@ -100,9 +100,7 @@ impl BatchBlock {
         let outputs =
             config.phases.iter().flat_map(Phase::targets).filter_map(|it| Output::of(line, it));
         let moved = outputs.flat_map(|it| it.actuators(line));
-        let own = config.phases.iter().flat_map(|it| &it.points).map(|it| it.1);
-        let followers =
-            followers_of(line, config.computed_points()).into_iter().chain(moved_by(line, own));
+        let followers = followers_of(line, config.computed_points());
         let actuators = BTreeSet::from_iter(moved.chain(followers).chain(config.actuators.clone()));
         Self {
             subjects: Subject::all(layout, config, &actuators),

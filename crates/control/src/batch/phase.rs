@@ -7,13 +7,14 @@ use baton_model::{
 
 use super::Values;
 use super::afterrun::Afterrun;
-use super::checkpoint::{Contents, saved};
+use super::checkpoint::Contents;
 use super::clock::Clock;
 use super::equipment::Equipment;
+use super::gates::rest_opens_nothing;
 use super::legacy::Legacy;
 use crate::carry::Scope;
 use crate::layout::Layout;
-use crate::owners::{Output, downstream_of, followers_of, is_relayed, upstream_of};
+use crate::owners::{Output, downstream_of, followers_of, upstream_of};
 use crate::program::{Routine, Variable};
 use crate::scan::Scan;
 use crate::state::Cell;
@@ -83,15 +84,13 @@ struct Recorded {
     shown: Cell<Option<f32>>,
 }
 
-/// How a variable moves an actuator, by itself or through calculations and programs.
+/// How a variable moves an actuator, by itself or through calculations.
 #[derive(Clone, Copy, Debug)]
 struct Followed {
     /// Among the variables.
     position: u32,
-    /// Whether it is a number that the phase has found out for others, which outlasts a complete step.
-    is_result: bool,
-    /// If only programs act on it: the last word of a hold, a stop or an abort, until the phase next assigns to it.
-    left: Cell<Option<f32>>,
+    /// Whether no other logic reads it, and its initial value opens nothing. Any other outlasts a complete step.
+    ends_with_its_step: bool,
 }
 
 #[derive(Debug)]
@@ -135,7 +134,7 @@ impl PhaseBlock {
                 name: it.name.to_string(),
                 role: it.role,
                 point,
-                followed: Followed::of(layout, config, at, point),
+                followed: Followed::of(layout.line, config, at, point),
                 variable: memory.variable(it)?,
                 shown,
             })
@@ -176,11 +175,7 @@ impl PhaseBlock {
             is_unattended: layout.added_cell(),
         };
         let words = block.clock.words().chain(block.clock.hands()).chain(block.legacy.words());
-        let left = block
-            .variables
-            .iter()
-            .filter_map(|it| Some(saved(&format!("output {}", it.name), it.followed?.left)));
-        block.contents = Contents::new(&block.routine, words.chain(left));
+        block.contents = Contents::new(&block.routine, words);
         block
     }
 
@@ -350,27 +345,6 @@ impl PhaseBlock {
         }
     }
 
-    /// These outputs stay for the programs that act on them, unless they were so `before` this scan already.
-    pub fn leave_outputs(&self, scan: &mut Scan<'_>, points: &[PointId], before: Option<&[u64]>) {
-        for it in self.variables.iter().filter(|it| points.contains(&it.point)) {
-            let Some(Followed { position, left, .. }) = it.followed else { continue };
-            let (variable, value) = (
-                &self.routine.memory.code.variables()[position as usize],
-                it.variable.read(&scan.next.state),
-            );
-            if before.and_then(|it| variable.number(it)) != Some(value) {
-                scan.set(left, Some(value as f32));
-                scan.grip(Output::Followed(it.point)).is_left = true;
-            }
-        }
-    }
-
-    /// Whether it has a program move anything.
-    pub fn asks_a_program(&self) -> bool {
-        self.variables.iter().any(|it| it.followed.is_some_and(|it| it.left.exists()))
-            || self.routine.orders().any(|(_, it)| it.is_relayed)
-    }
-
     /// Its variables that actuators follow.
     pub fn followed(&self) -> impl Iterator<Item = (PointId, &baton_logic::Variable)> {
         let all = self.routine.memory.code.variables();
@@ -380,8 +354,7 @@ impl PhaseBlock {
     }
 
     /// Its outputs are bad while it cannot run, unless that alone would keep it from ever running. One that an actuator
-    /// follows shows its initial value while nobody owns it. A complete step's results last while its batch `is_running`,
-    /// and for programs beyond that.
+    /// follows shows its initial value while nobody owns it. A batch that `is_running` owns what outlasts its complete steps.
     pub fn compute_points(&self, scan: &mut Scan<'_>, is_running: bool) {
         let state = scan.get(self.state);
         scan.set(self.shown, Some(state.value() as f32));
@@ -395,20 +368,10 @@ impl PhaseBlock {
         };
         for it in &self.variables {
             let grip = scan.grips.get(&Output::Followed(it.point)).copied().unwrap_or_default();
-            if let Some(followed) = it.followed.filter(|_| !grip.is_left) {
-                let value = it.variable.read(&scan.next.state) as f32;
-                scan.set(
-                    followed.left,
-                    scan.get(followed.left).filter(|&it| it == value && !grip.is_kept),
-                );
-            }
             let is_owned = grip.is_kept
-                || it.followed.is_some_and(|it| {
-                    scan.get(it.left).is_some()
-                        || state == BatchState::Complete
-                            && it.is_result
-                            && (is_running || it.left.exists())
-                });
+                || is_running
+                    && state == BatchState::Complete
+                    && it.followed.is_some_and(|it| !it.ends_with_its_step);
             let value = match it.followed {
                 _ if is_bad && it.role == Role::Output => f64::NAN,
                 Some(_) if !is_owned => it.variable.initial(),
@@ -424,23 +387,24 @@ impl PhaseBlock {
 }
 
 impl Followed {
-    fn of(layout: &mut Layout<'_>, phase: &Phase, position: u32, point: PointId) -> Option<Self> {
-        let (line, _named) = (layout.line, layout.name(Scope::Batch(point)));
+    fn of(line: &Line, phase: &Phase, position: u32, point: PointId) -> Option<Self> {
+        followers_of(line, [point]).first()?;
         let variable = &phase.code.variables()[position as usize];
-        let is_relayed = variable.role == Role::Output && is_relayed(line, point);
-        (is_relayed || !followers_of(line, [point]).is_empty()).then(|| Self {
+        let is_harmless = variable
+            .number(&phase.code.initial())
+            .is_some_and(|it| rest_opens_nothing(line, point, it));
+        Some(Self {
             position,
-            is_result: variable.kind.scalar().is_some_and(|it| it.is_real())
-                && (is_relayed || is_read_by_a_phase(line, point))
-                && (!phase.prompts.is_empty()
-                    || phase.code.influence_of_the_world().reaches(variable)),
-            left: if is_relayed { layout.added_cell() } else { Cell::ABSENT },
+            ends_with_its_step: is_harmless && !is_read_by_others(line, phase, point),
         })
     }
 }
 
-fn is_read_by_a_phase(line: &Line, point: PointId) -> bool {
-    let read = line.batch_units.iter().flat_map(|it| &it.phases).flat_map(|it| &it.bindings);
+fn is_read_by_others(line: &Line, phase: &Phase, point: PointId) -> bool {
+    let phases =
+        line.batch_units.iter().flat_map(|it| &it.phases).filter(|it| it.state != phase.state);
+    let read =
+        phases.flat_map(|it| &it.bindings).chain(line.programs.iter().flat_map(|it| &it.bindings));
     upstream_of(line, read.copied().filter_map(Binding::point)).contains(&point)
 }
 

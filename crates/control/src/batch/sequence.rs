@@ -140,12 +140,7 @@ impl BatchBlock {
         stop.into_iter().for_each(|stop| self.take_stop(scan, phase, stop, could_run));
         let has_failed = said.is_some_and(|said| said.has_failed);
         let is_at_work = matches!(state, Starting | Running | Restarting);
-        let may_hold = match scan.get(self.state) {
-            Running | Restarting => is_at_work,
-            Stopping => said.is_some_and(|it| !it.is_done) && self.may_hold_a_stop(scan),
-            _ => false,
-        };
-        if has_failed && may_hold {
+        if has_failed && is_at_work && matches!(scan.get(self.state), Running | Restarting) {
             self.hold(scan, HoldCause::Failed, &format!("phase {name} asked for a hold"));
         }
         let is_done = match (state, stop) {

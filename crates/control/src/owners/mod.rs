@@ -11,9 +11,7 @@ use baton_model::{ActuatorId, BlockId, Command, Mode, PointId};
 
 pub use self::outpost::Echo;
 use self::outpost::Outpost;
-pub use self::reach::{
-    Output, downstream_of, driven, followers_of, halt_of, is_relayed, moved_by, upstream_of,
-};
+pub use self::reach::{Output, downstream_of, driven, followers_of, halt_of, upstream_of};
 use self::trust::Trust;
 use crate::carry::Scope;
 use crate::layout::{Layout, Slot};

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use baton_model::{ActuatorId, BatchState, GatewayId, Line, Phase};
 
-use super::{Output, moved_by};
+use super::{Output, followers_of};
 use crate::Stance;
 use crate::carry::Scope;
 use crate::layout::{Layout, Mirror, Signal};
@@ -143,6 +143,6 @@ fn actuators_of(
         .targets()
         .filter_map(|it| Output::of(line, it).filter(|&it| counts(it)))
         .flat_map(|it| it.actuators(line));
-    let all = ordered.chain(moved_by(line, phase.points.iter().map(|it| it.1)));
+    let all = ordered.chain(followers_of(line, phase.points.iter().map(|it| it.1)));
     all.filter(|_| line.protocol >= 15).collect()
 }

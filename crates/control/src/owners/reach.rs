@@ -2,9 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use baton_logic::Scalar;
 use baton_model::{
-    ActuatorId, Binding, BlockId, GatewayId, Line, Loop, Phase, PointId, Program, Remote, Target,
+    ActuatorId, Binding, BlockId, GatewayId, Line, Loop, Phase, PointId, Remote, Target,
 };
 
 /// Something that logic can set going.
@@ -15,30 +14,20 @@ pub enum Output {
     /// These two go by their positions among the line's.
     Motor(usize),
     Loop(usize),
-    /// A point that an actuator follows, perhaps through calculations, or by which a phase has a program move one.
+    /// A point that an actuator follows, perhaps through calculations.
     Followed(PointId),
 }
 
 impl Output {
     /// What an assignment to this moves, if anything.
     pub fn of(line: &Line, target: Binding) -> Option<Self> {
-        Self::ordered_by(line, target).or_else(|| {
-            let point = target.point()?;
-            let is_followed = || !followers_of(line, [point]).is_empty() || is_request(line, point);
-            let steered = line.loops.iter().position(|it| steers(it, point)).map(Self::Loop);
-            steered.or_else(|| is_followed().then_some(Self::Followed(point)))
-        })
-    }
-
-    /// The same, for an actuator, a `.CMD`, a `.MODE` or a `.MAN`.
-    fn ordered_by(line: &Line, target: Binding) -> Option<Self> {
         let point = match target {
             Binding::Actuator(id) => return Some(Self::Valve(id)),
             Binding::Point(point) => point,
         };
-        let has_it = |it: &Loop| [it.points.mode, it.points.manual].contains(&point);
         let motor = line.motors.iter().position(|it| it.command == point).map(Self::Motor);
-        motor.or_else(|| line.loops.iter().position(has_it).map(Self::Loop))
+        (motor.or_else(|| line.loops.iter().position(|it| steers(it, point)).map(Self::Loop)))
+            .or_else(|| followers_of(line, [point]).first().map(|_| Self::Followed(point)))
     }
 
     /// Those that a block assigns to.
@@ -66,17 +55,8 @@ impl Output {
             (0..line.motors.len()).filter(|&at| ours.contains(&line.motors[at].actuator.0));
         let loops = (0..line.loops.len()).filter(|&at| line.loops[at].gateway == gateway);
         let followed = upstream_of(line, line.actuators.iter().filter_map(|it| it.follows));
-        let read = line.programs.iter().flat_map(|it| &it.bindings).filter_map(|it| it.point());
-        let read = upstream_of(line, read);
         (valves.map(Self::Valve).chain(motors.map(Self::Motor)).chain(loops.map(Self::Loop)))
-            .chain(
-                written
-                    .filter(|&it| {
-                        followed.contains(&it)
-                            || read.contains(&it) && !moved_by(line, [it]).is_empty()
-                    })
-                    .map(Self::Followed),
-            )
+            .chain(written.filter(|it| followed.contains(it)).map(Self::Followed))
             .collect()
     }
 
@@ -85,7 +65,7 @@ impl Output {
         match self {
             Self::Valve(id) => vec![id],
             Self::Motor(at) => vec![line.motors[at].actuator],
-            Self::Followed(point) => moved_by(line, [point]),
+            Self::Followed(point) => followers_of(line, [point]),
             Self::Loop(at) => match &line.loops[at].target {
                 Target::Legs(legs) => legs.iter().map(|it| it.actuator).collect(),
                 Target::Selector(_) => Vec::new(),
@@ -104,58 +84,6 @@ pub fn followers_of(line: &Line, points: impl IntoIterator<Item = PointId>) -> V
     all.filter(|(_, it)| it.follows.is_some_and(|it| reached.contains(&it)))
         .map(|it| it.0)
         .collect()
-}
-
-/// Those, and the actuators that programs move by what these points say. A setpoint moves none, since no owner takes it back.
-pub fn moved_by(line: &Line, points: impl IntoIterator<Item = PointId>) -> Vec<ActuatorId> {
-    let (mut reached, mut moved) = (BTreeSet::new(), BTreeSet::new());
-    let mut next = Vec::from_iter(points);
-    while let Some(point) = next.pop() {
-        if !reached.insert(point) {
-            continue;
-        }
-        next.extend(calculations(line).filter(|it| it.0.contains(&point)).flat_map(|it| it.1));
-        // The states of protocol 14 have no words for what a phase leaves to a program.
-        let programs = line.programs.iter().filter(|_| line.protocol >= 15);
-        for target in programs.flat_map(|it| influenced(it, point)) {
-            next.extend(target.point());
-            moved.extend(
-                Output::ordered_by(line, target).into_iter().flat_map(|it| it.actuators(line)),
-            );
-        }
-    }
-    moved.extend(followers_of(line, reached));
-    moved.into_iter().collect()
-}
-
-/// Whether only programs move anything by this point.
-pub fn is_relayed(line: &Line, point: PointId) -> bool {
-    followers_of(line, [point]).is_empty() && !moved_by(line, [point]).is_empty()
-}
-
-/// Whether a phase asks a program for something by this written point. One that starts from other than 0 is taken
-/// for a setting, and a number that the phase also reads for a count. Neither may be put back.
-fn is_request(line: &Line, point: PointId) -> bool {
-    let phases = line.batch_units.iter().flat_map(|it| &it.phases);
-    let mut externals = phases.flat_map(|it| it.code.externals().iter().zip(&it.bindings));
-    externals.any(|(it, to)| {
-        to.point() == Some(point) && it.is_assigned && (!it.is_read || it.scalar == Scalar::Bool)
-    }) && line.catalog.initial(point) == 0.0
-        && is_relayed(line, point)
-}
-
-/// The variables and the targets of a program on which this point bears.
-fn influenced(program: &Program, point: PointId) -> Vec<Binding> {
-    let externals = || program.code.externals().iter().zip(program.bindings.iter().copied());
-    let mut all = Vec::new();
-    for (read, _) in externals().filter(|it| it.0.is_read && it.1 == Binding::Point(point)) {
-        let influence = program.code.influence_of(read);
-        all.extend(externals().filter(|it| influence.reaches_external(it.0)).map(|it| it.1));
-        all.extend(
-            program.variables().filter(|it| influence.reaches(it.0)).map(|it| Binding::Point(it.1)),
-        );
-    }
-    all
 }
 
 /// These points, and all that calculations work them out from.
@@ -208,7 +136,7 @@ pub(super) fn value_at_rest(line: &Line, point: PointId) -> f64 {
 }
 
 fn steers(config: &Loop, point: PointId) -> bool {
-    config.points.setpoint == point
+    [config.points.setpoint, config.points.mode, config.points.manual].contains(&point)
         || matches!(config.remote, Some(Remote::Point(it) | Remote::Ratio { ratio: it, .. }) if it == point)
 }
 

@@ -4,7 +4,7 @@ use baton_model::{Command, Line, Mode, PointId, Target};
 
 use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
-use crate::owners::{Output, is_relayed};
+use crate::owners::Output;
 use crate::scan::Scan;
 use crate::state::Cell;
 
@@ -14,8 +14,6 @@ pub struct Order {
     pub output: Output,
     pub slot: Slot,
     pub span: (f64, f64),
-    /// Whether it moves nothing but through programs.
-    pub is_relayed: bool,
     /// What the logic assigned in its last scan, if anything.
     pub last: Cell<Option<f32>>,
     /// What it last assigned in any scan, until it lets go.
@@ -69,7 +67,6 @@ impl Order {
             output,
             slot,
             span: line.catalog.span(point),
-            is_relayed: kind == Kind::Followed && is_relayed(line, point),
             last,
             standing,
             planned,

@@ -3,10 +3,12 @@
 pub mod text;
 
 use std::process::ExitCode;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_admin::client::LineClient;
+use baton_api::client::{CopyClient, Error};
 use baton_api::{Batch, BatchOrder, BatchRecord, BatchUnit};
 
 use super::set;
@@ -188,9 +190,22 @@ impl Session<'_> {
 
     async fn order(&self, number: u32, order: BatchOrder) -> Result<()> {
         let (unit, began) = (&self.unit.unit, Instant::now());
+        let earlier_halt = OnceLock::new();
         while began.elapsed() < PATIENCE {
-            let receipt =
-                self.line.any(async |copy| copy.order_batch(unit, number, &order).await).await?;
+            let give = async |copy: &CopyClient| {
+                if let BatchOrder::Start { .. } = order {
+                    let halt = last_halt(copy, unit, number).await?;
+                    if halt > *earlier_halt.get_or_init(|| halt.clone())
+                        && copy.batch_record(unit, number).await.is_err()
+                    {
+                        return Ok(None);
+                    }
+                }
+                copy.order_batch(unit, number, &order).await.map(Some)
+            };
+            let receipt = self.line.any(give).await?.with_context(|| {
+                format!("batch {number} was held, stopped or aborted while its start waited, so that is not repeated")
+            })?;
             if let Some(batch) = receipt.batch.filter(|_| receipt.is_taken) {
                 return Ok(self.format.report(&batch, text::heading(unit, &batch))?);
             }
@@ -228,4 +243,12 @@ impl Session<'_> {
             tokio::time::sleep(LOOK_EVERY).await;
         }
     }
+}
+
+/// The version of the last saved hold, stop or abort that names this batch.
+async fn last_halt(copy: &CopyClient, unit: &str, number: u32) -> Result<Option<String>, Error> {
+    let names = ["HOLD", "STOP", "ABORT"].map(|it| format!("{unit}-BATCH.{it}"));
+    let readings = copy.read_confirmed(&names.each_ref().map(String::as_str)).await?;
+    let halts = readings.points.into_values().filter(|it| it.value == Some(number.into()));
+    Ok(halts.filter_map(|it| it.version).max())
 }

@@ -135,7 +135,7 @@ fn a_timed_dose_holds_if_its_valve_behind_another_gateway_does_not_obey() {
 }
 
 /// A second into a batch whose first step runs `phase`, beside a program. The second step never ends.
-fn beside(phase: &str, program: &str) -> Rig {
+fn beside(phase: &str, program: &str, edits: &[(&str, &str)]) -> Rig {
     let text = [UNIT, RECIPE, "\nprograms = [{ name = 'EM', file = 'k.st' }]"].concat();
     let text = text.replace("{ name = \"P\" }", "{ name = 'P' }, { name = 'Q' }");
     let source = format!(
@@ -145,65 +145,99 @@ fn beside(phase: &str, program: &str) -> Rig {
         PROGRAM Em {EXTERNALS} VAR_EXTERNAL Out AT "P.Out" : REAL; Wanted AT "P.On" : BOOL; END_VAR VAR Sum : REAL; T : TON; END_VAR
         {program} END_PROGRAM"#
     );
-    let mut rig = Rig::of(parse(&text.replace("\"YV\",", "'YV', follows = 'P.Direct',"), source));
+    let text = text.replace("\"YV\",", "'YV', follows = 'P.Direct',");
+    let text = edits.iter().fold(text, |text, (from, to)| text.replace(from, to));
+    let mut rig = Rig::of(parse(&text, source));
     give(&mut rig, "K-R.START", 1.0, 1.0);
     rig
 }
 
+/// By this order, or else by completing the first step.
+fn end_the_work(rig: &mut Rig, order: Option<&str>) {
+    match order {
+        Some(order) => rig.set(order, 1.0),
+        None => rig.force("K-KG", 95.0),
+    }
+    rig.run(0.5);
+}
+
 #[test]
-fn what_a_phase_asks_for_by_an_output_or_a_point_ends_with_its_work() {
-    for (phase, program, actuator) in [
-        ("Direct := TRUE;", "Sum := 0.0;", "K-YV"),
-        ("On := TRUE;", "FEED := Wanted;", "K-FEED"),
-        (
-            "On := TRUE;",
-            "T(Wanted, T#200ms); IF T.Q THEN Pump := TRUE; ELSE Pump := FALSE; END_IF;",
-            "D-PUMP",
-        ),
-        ("Out := 60.0;", "Man := Sum; Sum := Out;", "K-FV"),
-        ("NOTE := 2.0;", "FEED := NOTE > 1.0;", "K-FEED"),
-    ] {
-        for order in [Some("K-BATCH.HOLD"), Some("K-BATCH.ABORT"), None] {
-            let mut rig = beside(&format!("IF State = Running THEN {phase} END_IF;"), program);
-            assert!(rig.output(actuator) > 0.0, "{program}");
-            match order {
-                Some(order) => rig.set(order, 1.0),
-                None => rig.force("K-KG", 95.0),
-            }
-            rig.run(0.5);
-            let stays = order.is_none() && phase.contains("NOTE");
-            assert_eq!(rig.output(actuator) > 0.0, stays, "{program} after {order:?}");
-        }
+fn an_output_that_only_a_valve_follows_ends_with_its_work() {
+    for order in [Some("K-BATCH.HOLD"), Some("K-BATCH.ABORT"), None] {
+        let mut rig = beside("IF State = Running THEN Direct := TRUE; END_IF;", "Sum := 0.0;", &[]);
+        assert!(rig.output("K-YV") > 0.0);
+        end_the_work(&mut rig, order);
+        assert_eq!(rig.output("K-YV"), 0.0, "after {order:?}");
     }
 }
 
 #[test]
-fn a_program_keeps_a_phases_results_and_what_the_abort_has_asked_of_it() {
-    let mut rig = beside("Out := 7.0; NOTE := 2.0;", "FEED := KG < 90.0; Sum := Out + NOTE;");
-    give(&mut rig, "K-BATCH.ABORT", 1.0, 1.0);
-    assert_eq!(rig.get("K-EM.Sum"), 9.0);
-
-    let mut rig = beside("Out := KG;", "Man := Out;");
-    rig.force("K-KG", 95.0);
-    rig.run(1.0);
-    assert_eq!(rig.output("K-FV"), 95.0);
-
-    for (asks, program) in
-        [("On := TRUE;", "FEED := Wanted;"), ("NOTE := 2.0;", "FEED := NOTE > 1.0;")]
-    {
-        for (phase, expected) in [
-            (format!("IF State = Aborting THEN {asks} END_IF;"), 100.0),
-            (
-                format!("IF State = Aborting THEN {asks} T(TRUE, T#500ms); Done := T.Q; END_IF;"),
-                0.0,
-            ),
-            (asks.into(), 0.0),
-        ] {
-            let mut rig = beside(&phase, program);
-            give(&mut rig, "K-BATCH.ABORT", 1.0, 1.0);
-            assert_eq!(rig.output("K-FEED"), expected, "{phase}");
-        }
+fn a_program_sees_a_phases_outputs_as_it_left_them() {
+    for order in [Some("K-BATCH.HOLD"), Some("K-BATCH.ABORT"), None] {
+        let mut rig = beside(
+            "IF State = Running THEN Out := 99.0; On := TRUE; NOTE := 2.0; END_IF;",
+            "FEED := KG > Out OR NOT Wanted OR NOTE < 1.0;",
+            &[],
+        );
+        end_the_work(&mut rig, order);
+        assert_eq!(rig.output("K-FEED"), 0.0, "after {order:?}");
     }
+}
+
+#[test]
+fn a_complete_steps_output_stays_if_logic_reads_it_or_its_rest_could_open_a_valve() {
+    let mut rig = beside("On := TRUE;", "FEED := NOT Wanted;", &[("P.Direct", "P.On")]);
+    end_the_work(&mut rig, None);
+    assert_eq!(rig.output("K-FEED"), 0.0);
+
+    for value in ["KG > P.Out", "P.Direct < 1"] {
+        let dump = format!(
+            "calculations = [{{ name = 'DUMP', value = 'SEL({value}, 0, 1)', span = [0, 1] }}]\nphases"
+        );
+        let mut rig = beside(
+            "Out := 99.0; Direct := TRUE;",
+            "Sum := 0.0;",
+            &[("P.Direct", "DUMP"), ("programs =", "#"), ("phases", &dump)],
+        );
+        end_the_work(&mut rig, None);
+        assert_eq!(rig.output("K-YV"), 0.0, "{value}");
+    }
+}
+
+#[test]
+fn an_abort_shuts_the_valve_that_a_program_opened_for_its_phase() {
+    baton_known::still_fails("an-abort-leaves-a-programs-valve-open", "still feeds", || {
+        let mut rig = beside("IF State = Running THEN On := TRUE; END_IF;", "FEED := Wanted;", &[]);
+        end_the_work(&mut rig, Some("K-BATCH.ABORT"));
+        assert_eq!(rig.output("K-FEED"), 0.0, "it still feeds");
+    });
+}
+
+#[test]
+fn a_hold_keeps_the_limit_by_which_a_calculation_opens_a_valve() {
+    baton_known::still_fails("a-hold-resets-a-calculations-limit", "it dumps", || {
+        let dump = "calculations = [{ name = 'DUMP', value = 'SEL(KG > P.Out, 0, 1)', span = [0, 1] }]\nphases";
+        let mut rig = beside(
+            "IF State = Running THEN Out := 99.0; END_IF;",
+            "Sum := 0.0;",
+            &[("P.Direct", "DUMP"), ("phases", dump)],
+        );
+        end_the_work(&mut rig, Some("K-BATCH.HOLD"));
+        assert_eq!(rig.output("K-YV"), 0.0, "it dumps");
+    });
+}
+
+#[test]
+fn a_dose_goes_on_without_the_gateway_whose_program_only_reads_its_total() {
+    let panel = "name = 'FAR'\nactuators = [{ name = 'LAMP', safe = 0 }]\nprograms = [{ name = 'PANEL', file = 'k.st' }]";
+    let source = r#"PROGRAM P VAR_OUTPUT Out : REAL; END_VAR Out := TIME_TO_REAL(TIME()); Done := Done; END_PROGRAM
+        PROGRAM Q Done := Done; END_PROGRAM
+        PROGRAM Panel VAR_EXTERNAL Out AT "K-P.Out" : REAL; LAMP : BOOL; END_VAR LAMP := Out < 0.0; END_PROGRAM"#;
+    let mut rig = Rig::of(parse(&[UNIT, RECIPE].concat().replace(FAR, panel), source.into()));
+    give(&mut rig, "K-R.START", 1.0, 1.0);
+    silence(&mut rig, 3.0);
+    rig.run(1.0);
+    assert_eq!(state(&rig), Running);
 }
 
 #[test]
@@ -217,14 +251,4 @@ fn a_silent_gateway_disturbs_no_master_that_a_program_has_left_in_automatic_or_a
     let mut rig = started("T(TRUE, T#9s); Mode := 1;", CHAINS[2].1);
     silence(&mut rig, 3.0);
     assert_eq!(state(&rig), Running);
-}
-
-#[test]
-fn a_dribble_that_a_program_carries_out_is_not_the_aborts_own() {
-    let mut rig = beside(
-        "IF State = Running THEN T(TRUE, T#9s); END_IF; Out := 90.0 - TIME_TO_REAL(T.ET) / 1000.0;",
-        "Man := Out;",
-    );
-    give(&mut rig, "K-BATCH.ABORT", 1.0, 1.0);
-    assert_eq!(rig.output("K-FV"), 0.0);
 }

@@ -321,16 +321,25 @@ fn the_record_says_when_a_hold_keeps_only_one_of_the_outputs_that_a_timer_ends()
 #[test]
 fn a_shut_follower_holds_a_batch_only_if_its_phase_asked_for_it_and_cannot_see_why() {
     for (value, demand, end) in [
-        ("SEL(FT > 50, 0, P.On)", "On := TRUE;", Held),
-        ("SEL(FT > 50 AND P.Out = 2, 0, 1)", "Out := 2.0;", Held),
-        ("SEL(FT > 50 AND P.Out = 2, 0, 1)", "Out := 1.0;", Complete),
+        ("SEL(PERMIT > 0, 0, P.On)", "On := TRUE;", Held),
+        ("SEL(FT > 50, 0, P.On)", "On := TRUE;", Complete),
+        ("SEL(FT < NOTE, 0, 1)", "NOTE := 5.0;", Complete),
+        ("SEL(PERMIT > 0 AND P.Out = 2, 0, 1)", "Out := 2.0;", Held),
+        ("SEL(PERMIT > 0 AND P.Out = 2, 0, 1)", "Out := 1.0;", Complete),
         ("SEL(KG > 90, 0, P.On)", "On := TRUE;", Complete),
     ] {
         let gate = format!(
             "calculations = [{{ name = 'GATE', value = '{value}', span = [0, 1] }}]\nphases"
         );
         let body = format!("IF State = Running THEN T(TRUE, T#4s); Done := T.Q; {demand} END_IF;");
-        let mut rig = started(&body, &[("\"YV\",", "'YV', follows = 'GATE',"), ("phases", &gate)]);
+        let mut rig = started(
+            &body,
+            &[
+                ("\"YV\",", "'YV', follows = 'GATE',"),
+                ("phases", &gate),
+                ("points = [", "points = [{ name = 'PERMIT', span = [0, 1] }, "),
+            ],
+        );
         rig.run(4.0);
         assert_eq!(state(&rig), end, "{value} {demand}");
     }

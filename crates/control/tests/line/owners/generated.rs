@@ -107,7 +107,7 @@ struct Story {
     dice: Rng,
     /// Whether it has stirred phases, a flow meter that fails, and phases that are removed and put back.
     is_rich: bool,
-    /// Whether its loop and its outputs reach their actuators through another loop and a program. No amounts are judged then.
+    /// Whether its loop reaches its actuator through another. No amounts are judged then.
     is_chained: bool,
     actuators: [&'static str; ACTUATORS.len()],
     /// Whether that loop is the operator's, as at first and after a complete step. The one below then works to its least setpoint.
@@ -136,21 +136,16 @@ impl Story {
         let (valve, edits) =
             if is_chained { CHAINS[seed as usize % CHAINS.len()] } else { ("K-FV", &[][..]) };
         let bare = edits.iter().fold(String::from(UNIT), |text, (from, to)| text.replace(from, to));
-        let (follows, relay) = match is_chained {
-            true => ("", "programs = [{ name = 'RELAY', file = 'k.st' }]\n"),
-            false => ("follows = 'ANY',", ""),
-        };
         let steps = (0..dice.u8(1..5))
             .map(|it| format!("{{ name = 'S{it}', phase = 'P{}' }},", dice.usize(..PHASES)));
         let text = format!(
-            "{}{relay}calculations = [{{ name = 'ANY', value = 'MAX(P0.On, P1.On, P2.On)', span = [0, 1] }}]
+            "{}calculations = [{{ name = 'ANY', value = 'MAX(P0.On, P1.On, P2.On)', span = [0, 1] }}]
             phases = [{}]\nrecipes = [{{ name = 'R', steps = [{}] }}]",
-            bare.replace("\"YV\",", &format!("'YV', {follows} safe = 0 }}, {{ name = 'MIX',")),
+            bare.replace("\"YV\",", "'YV', follows = 'ANY', safe = 0 }, { name = 'MIX',"),
             String::from_iter((0..PHASES).map(|it| format!("{{ name = 'P{it}', file = 'k.st' }},"))),
             String::from_iter(steps),
         );
-        let put = "FUNCTION Put : BOOL VAR_INPUT Now, Value : BOOL; END_VAR VAR_IN_OUT It : BOOL; END_VAR IF Now THEN It := Value; END_IF; END_FUNCTION
-            PROGRAM Relay VAR_EXTERNAL Wanted AT \"ANY\" : BOOL; YV : BOOL; END_VAR YV := GOOD(Wanted) AND Wanted; END_PROGRAM ";
+        let put = "FUNCTION Put : BOOL VAR_INPUT Now, Value : BOOL; END_VAR VAR_IN_OUT It : BOOL; END_VAR IF Now THEN It := Value; END_IF; END_FUNCTION ";
         let source =
             dosers.iter().enumerate().fold(String::from(put), |all, (at, it)| all + &it.source(at));
         let log = format!("seed {seed}: {dosers:?}\n");
@@ -308,9 +303,8 @@ impl Story {
                 && f64::from(self.blind) * CYCLE_S <= baton_control::GRACE_S;
             let is_owned = is_owned || self.is_loop_left && *feed == "K-FV";
             *unowned = if self.rig.output(actuator) > 0.0 && !is_owned { *unowned + 1 } else { 0 };
-            // What a state's last scan has assigned stands until the next. Another gateway, and a program whose
-            // device is out of reach, wait for word as long as a phase does.
-            let may_wait = self.is_chained && ["FAR-FV", "K-YV"].contains(&actuator);
+            // What a state's last scan has assigned stands until the next. Another gateway waits for word as long as a phase does.
+            let may_wait = self.is_chained && actuator == "FAR-FV";
             let most = if may_wait { 2 + (baton_control::GRACE_S / CYCLE_S) as u32 } else { 1 };
             assert!(
                 *unowned <= most,

@@ -78,23 +78,32 @@ fn no_scan_of_a_hold_starts_a_pump_after_a_blackout_until_the_batch_is_resumed()
 }
 
 #[test]
-fn a_stop_that_lacks_an_input_or_fails_holds_until_it_is_given_again() {
-    for reading in [f32::NAN, 95.0] {
-        let mut rig = started(
-            "IF State = Stopping THEN Failed := KG > 90.0; Done := FALSE; Pump := NOT Failed; END_IF;",
-            &[],
-        );
-        rig.force("K-KG", reading);
-        give(&mut rig, "K-BATCH.STOP", 1.0, 5.0);
-        rig.release("K-KG");
-        rig.run(1.0);
-        assert_eq!(
-            (state(&rig), rig.output("D-PUMP"), rig.get("K-BATCH-HELD.ACTIVE")),
-            (Held, 0.0, 1.0)
-        );
-        give(&mut rig, "K-BATCH.STOP", 1.0, 1.0);
-        assert_eq!(rig.output("D-PUMP"), 100.0);
-    }
+fn a_stop_that_lacks_an_input_holds_until_it_is_given_again() {
+    let mut rig = started("IF State = Stopping THEN Done := FALSE; Pump := TRUE; END_IF;", &[]);
+    rig.force("K-KG", f32::NAN);
+    give(&mut rig, "K-BATCH.STOP", 1.0, 5.0);
+    rig.release("K-KG");
+    rig.run(1.0);
+    assert_eq!(
+        (state(&rig), rig.output("D-PUMP"), rig.get("K-BATCH-HELD.ACTIVE")),
+        (Held, 0.0, 1.0)
+    );
+    give(&mut rig, "K-BATCH.STOP", 1.0, 1.0);
+    assert_eq!(rig.output("D-PUMP"), 100.0);
+}
+
+#[test]
+fn a_stop_is_carried_out_though_its_phase_has_failed() {
+    let mut rig = started(
+        "Failed := KG > 90.0; IF State = Stopping THEN T(TRUE, T#3s); Done := T.Q; FEED := NOT Done; END_IF;",
+        &[],
+    );
+    rig.force("K-KG", 95.0);
+    rig.run(1.0);
+    give(&mut rig, "K-BATCH.STOP", 1.0, 2.5);
+    assert_eq!(rig.output("K-FEED"), 100.0);
+    rig.run(1.0);
+    assert_eq!(state(&rig), Stopped);
 }
 
 #[test]

@@ -194,7 +194,7 @@ impl Story {
                 self.trip_the_watchdog();
             }
             Upset::ShutFollower => {
-                self.rig.force("K-TEMP", if self.dice.bool() { 95.0 } else { f32::NAN });
+                self.rig.force("K-TEMP", f32::NAN);
                 self.run(50);
                 self.rig.force("K-TEMP", 50.0);
             }

@@ -82,25 +82,14 @@ impl Service {
             let saved = BatchReceipt { is_taken, batch: its.map(|it| it.batch) };
             if is_stop { self.with_unsaved_halt((config, number), order, saved) } else { Ok(saved) }
         };
-        let verdict = || {
-            let last =
-                record::batches(&*self.book_of(unit)?).next().map(|it| it.summary(line, unit));
-            // No halt waits for a record that lacks what control does.
-            let (state, live) = self.live_batch(config)?;
-            let newest = last.as_ref().map_or(0, |it| it.number);
-            let is_ahead =
-                |it: &Batch| it.number > newest || it.number == newest && state == State::Survivor;
-            let last = live.filter(|it| is_stop && is_ahead(it)).or(last);
-            if is_stop
-                && self.starting(config, last.as_ref().map_or(0, |it| it.number))? == Some(number)
-            {
-                return Ok(());
+        let earlier_halt = self.last_halt(config, number)?;
+        let verdict = || match order {
+            BatchOrder::Start { .. } if self.last_halt(config, number)? > earlier_halt => {
+                Err(Refusal::Conflict(format!(
+                    "batch {number} was held, stopped or aborted while its start waited"
+                )))
             }
-            check(last.as_ref(), number, order).or_else(|refusal| {
-                let forestalled =
-                    self.batch_record(unit, number)?.and_then(|it| rivals::winner(&it, order));
-                Err(forestalled.map_or(refusal, Refusal::Conflict))
-            })
+            _ => self.judge_order((config, number), order, is_stop),
         };
         // Its caller may have seen later lines at another copy.
         if verdict().is_err() {
@@ -136,6 +125,41 @@ impl Service {
             tokio::time::sleep(LOOK_EVERY).await;
         }
         receipt()
+    }
+
+    /// Whether the batch's state allows this order.
+    fn judge_order(
+        &self,
+        (config, number): (&BatchUnit, u32),
+        order: &BatchOrder,
+        is_stop: bool,
+    ) -> Result<(), Refusal> {
+        let (line, unit) = (self.line(), &*config.name);
+        let last = record::batches(&*self.book_of(unit)?).next().map(|it| it.summary(line, unit));
+        // No halt waits for a record that lacks what control does.
+        let (state, live) = self.live_batch(config)?;
+        let newest = last.as_ref().map_or(0, |it| it.number);
+        let is_ahead =
+            |it: &Batch| it.number > newest || it.number == newest && state == State::Survivor;
+        let last = live.filter(|it| is_stop && is_ahead(it)).or(last);
+        if is_stop
+            && self.starting(config, last.as_ref().map_or(0, |it| it.number))? == Some(number)
+        {
+            return Ok(());
+        }
+        check(last.as_ref(), number, order).or_else(|refusal| {
+            let forestalled =
+                self.batch_record(unit, number)?.and_then(|it| rivals::winner(&it, order));
+            Err(forestalled.map_or(refusal, Refusal::Conflict))
+        })
+    }
+
+    /// The version of the last hold, stop or abort that names this batch.
+    fn last_halt(&self, unit: &BatchUnit, number: u32) -> Result<Option<impl Ord>, Refusal> {
+        let (_, halts) =
+            self.sample_at_once(&[unit.points.hold, unit.points.stop, unit.points.abort])?;
+        let halts = halts.iter().filter(|it| it.latest() == Some(number.into()));
+        Ok(halts.filter_map(|it| it.version).max())
     }
 
     /// The number after the `newest`, if a start of that batch is saved.
