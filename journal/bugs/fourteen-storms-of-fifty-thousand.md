@@ -26,5 +26,5 @@ Taking the word unasked [was tried before, and let an epoch fall](waiting-gatewa
 
 ## A ceiling that nobody can raise
 
-A starting copy now leaves its ceiling alone if the log has no leader, no room has been made above it, and the gateways have given their word. To take it would gain no vote. The copy stays free to take that word when a candidate asks.
+A starting copy now leaves its ceiling alone if the log has no leader, no room has been made above it, and the gateways have given their word for a lower epoch. At first any word would do, even one that is the ceiling itself, which an older test caught. To take it would gain no vote. The copy stays free to take that word when a candidate asks.
 This only puts off a step, so it needs nothing new of the models. All ten late seeds pass, of which only 11015154 still failed before it. [A later search](a-search-with-every-hazard.md#open) found another cause.

@@ -22,6 +22,7 @@ pub fn describe(protocol: u8) -> Vec<String> {
         ("the log", trace::<(baton_log::Message, baton_log::Save, baton_log::Replacement)>()),
         ("the log's heading", trace::<baton_model::Owner>()),
         ("books", trace::<(baton_control::batch::Entry, baton_model::Forces)>()),
+        ("a phase's checkpoint", trace::<baton_control::batch::Checkpoint>()),
         ("revisions", trace::<baton_model::Encodings>()),
         ("claims, at the end of a revision", trace::<baton_model::modbus::Claim>()),
         ("what follows those", trace::<baton_model::DeedsEnd>()),

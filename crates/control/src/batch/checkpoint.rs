@@ -24,7 +24,7 @@ pub type Saved = (Key, Cell<u64>);
 /// It leaves out whatever has its initial value.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Checkpoint {
-    pub phase: String,
+    pub(super) phase: String,
     state: BatchState,
     variables: BTreeMap<Key, Vec<u8>>,
     words: BTreeMap<Key, u64>,

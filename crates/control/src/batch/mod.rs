@@ -27,6 +27,7 @@ use std::collections::BTreeSet;
 
 use baton_model::{Append, BatchPoints, BatchState, BatchUnit, Phase, PointId};
 
+pub use self::checkpoint::Checkpoint;
 pub use self::entry::{Entry, Order, Values};
 use self::orders::Orders;
 use self::outbox::Outbox;

@@ -146,7 +146,7 @@ impl Elector {
         // With no leader to raise it, it would cost us the vote that a candidate can have on the gateways' word.
         let is_a_dead_end = !self.log_has_leader
             && self.ceiling.bound() >= Some(self.ceiling.saved())
-            && self.gateways_word(false).is_some();
+            && self.gateways_word(false).is_some_and(|word| Some(word) < self.ceiling.bound());
         let is_due = self.is_caught_up && hears_a_majority && !may_hear_enough && !is_a_dead_end;
         self.ceiling.bound().filter(|_| is_due).map(|ceiling| ceiling.max(recall.newest()))
     }
