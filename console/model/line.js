@@ -1,5 +1,6 @@
 // One line, known through whichever of its copies answer.
 
+import { byName } from "../format.js";
 import { PROMPTLY_MS, call, timeAt } from "./api.js";
 import { announce, repeat } from "./tasks.js";
 
@@ -45,6 +46,12 @@ export class Line {
   saidBy(copy) {
     const answer = this.#answers.get(copy);
     return answer && performance.now() - answer.at < this.#trustedForMs ? answer.overview : null;
+  }
+
+  /** The copies that the line has now. `copies` are those whose addresses we have been told, which may be out of date. */
+  get members() {
+    const status = this.overview?.status;
+    return status ? [status.copy, ...status.peers.map(({ name }) => name)].sort(byName) : this.copies;
   }
 
   /** The time of day, by the line's clock. */

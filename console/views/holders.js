@@ -41,7 +41,7 @@ function lanes(line) {
   };
   const lane = (copy) => [h("b", copy), h(".lane", line.holders.filter(({ holder }) => holder === copy).map(bar))];
   const ticks = [0, 0.25, 0.5, 0.75, 1].map((share) => h("span", timeOfDay(view.min + share * (now - view.min))));
-  return h(".lanes", line.copies.map(lane), h("b"), h(".ticks", ticks));
+  return h(".lanes", line.members.map(lane), h("b"), h(".ticks", ticks));
 }
 
 function row(tenure, now) {

@@ -44,7 +44,7 @@ function figures(line, overview) {
     figure(
       "Redundancy",
       redundancy,
-      `${Math.floor(line.copies.length / 2) + 1} of ${line.copies.length} copies are a majority`,
+      `${Math.floor(line.members.length / 2) + 1} of ${line.members.length} copies are a majority`,
       spare <= 0 && "medium",
     ),
     figure("Gateways driven", `${driven} of ${gateways}`, "as the gateways report", hasGatewayAlarm && "high"),
@@ -68,9 +68,9 @@ function topology(line, overview) {
   const sections = [...Map.groupBy(overview.status.gateways, ({ name, partner_of }) => partner_of ?? name).values()];
   const gateways = sections.map((both) => both.sort((a, b) => !!a.spare - !!b.spare)[0]);
   const centre = (at, all) => `${(100 * (at + 0.5)) / all.length}%`;
-  const wires = line.copies.flatMap((copy, from) =>
+  const wires = line.members.flatMap((copy, from) =>
     gateways.map(({ name }, to) => {
-      const ends = { x1: centre(from, line.copies), y1: 0, x2: centre(to, gateways), y2: "100%" };
+      const ends = { x1: centre(from, line.members), y1: 0, x2: centre(to, gateways), y2: "100%" };
       return h("line", { ...ends, class: wire(line, overview, copy, name) });
     }),
   );
@@ -78,7 +78,7 @@ function topology(line, overview) {
   return [
     h(
       ".nodes",
-      line.copies.map((copy) => copyCard(line, overview, copy)),
+      line.members.map((copy) => copyCard(line, overview, copy)),
     ),
     h("svg.wires", wires),
     h(
@@ -113,6 +113,7 @@ function copyCard(line, overview, copy) {
       : silence
         ? `Last heard ${span(silence)} ago.`
         : "It has not been heard.";
+  const address = line.roots[copy] ? new URL(line.roots[copy]).host : "Newer than this page. Run baton console to reach it.";
   const canTake = state === "serving" && !isHolder && overview.status.holder;
   return h(
     ".node",
@@ -128,7 +129,7 @@ function copyCard(line, overview, copy) {
     own ? own.status.waiting.map(({ reason }) => h("p", `${sentence(reason)}.`)) : h("p", absence),
     h(
       "footer",
-      h("small", own && hears(own.status.peers), h("div", new URL(line.roots[copy]).host)),
+      h("small", own && hears(own.status.peers), h("div", address)),
       canTake && guarded(line, `hand ${copy}`, "Hand over", () => handOver(line, copy), onlyFor("engineer")),
     ),
   );

@@ -21,7 +21,7 @@ export function outage(line) {
 
 function explanation(line) {
   const last = line.holders[0];
-  const waits = line.copies.map((copy) => [copy, line.saidBy(copy)?.status.waiting]);
+  const waits = line.members.map((copy) => [copy, line.saidBy(copy)?.status.waiting]);
   const why = waits.flatMap(([copy, waiting]) =>
     waiting ? waiting.map(({ reason }) => `Copy ${copy}: ${reason}.`) : `Copy ${copy} does not answer.`,
   );

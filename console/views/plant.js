@@ -88,7 +88,7 @@ function tile({ line, overview, alarms, worst, condition }, size) {
   };
   const chips = h(
     ".chips",
-    line.copies.map((copy) => chip(copy, overview)),
+    line.members.map((copy) => chip(copy, overview)),
   );
   if (size === "small") {
     // Among hundreds, the part of a name that they all share says nothing.

@@ -62,6 +62,7 @@ class Crowd:
                 {"name": "SYS-REDUNDANCY", "priority": priority, "text": f"Redundancy is {loss}: {dead} is silent"}
             )
         seen = copy.deepcopy(self.model)
-        seen["status"].update(line=line, copy=name, holder=holder)
+        peers = [seen["status"]["peers"][0] | {"name": other} for other in copies if other != name]
+        seen["status"].update(line=line, copy=name, holder=holder, peers=peers)
         seen["process_alarms"] = dict.fromkeys(seen["process_alarms"], 0) | self.process_alarms.get(line, {})
         return seen | {"copies": dict.fromkeys(alive, "serving"), "spare": spare, "system_alarms": alarms}

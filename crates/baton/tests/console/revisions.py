@@ -157,6 +157,24 @@ def worse_alarm(plant, page):
     page.unroute_all(behavior="ignoreErrors")
 
 
+def replaced_copy(plant, page):
+    """Only the copy that served the page is believed about addresses, so the page never learns that of the new one."""
+    old = next(name for name in plant.copies if page.url.startswith(plant.nodes[name]["http"]))
+    plant.kill(old)
+    expect(page.locator(f'[data-copy="{old}"]')).to_contain_text("Silent")
+    file, address = plant.directory.parent / "skid/skid.toml", plant.nodes[old]["address"]
+    moved = file.read_text().replace(f'"{address}"', f'"{address.rsplit(".", 1)[0]}.5"')
+    file.write_text(moved.replace(f'name = "{old}"', 'name = "d"'))
+    plant.baton("apply", "plant", file, "--yes", "--no-wait")
+    plant.nodes |= Plant(plant.directory).nodes
+    plant.start("d")
+    plant.baton("apply", "plant", file, "--yes")
+    expect(page.locator('[data-copy="d"]')).to_contain_text(re.compile("Serving.*this console does not.*baton console"))
+    expect(page.locator(f'[data-copy="{old}"]')).to_have_count(0)
+    expect(page.locator(".figures")).to_contain_text(re.compile("1 spare copy.*2 of 3 copies"))
+    expect(page.locator(".lanes").get_by_text("d", exact=True)).to_be_visible()
+
+
 with Plant(sys.argv[2]) as plant, browser(plant.manifest["console"]) as page:
     expect(page.locator(".bar")).to_be_visible()
     globals()[sys.argv[1]](plant, page)

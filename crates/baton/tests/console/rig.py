@@ -49,12 +49,12 @@ class Plant:
     def __exit__(self, *_):
         self.kill(*self.running)
 
-    def start(self, *names):
+    def start(self, *names, env=None):
         def die_with_parent():
             ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
 
         for name in names:
-            self.running[name] = subprocess.Popen(self.nodes[name]["argv"], preexec_fn=die_with_parent)
+            self.running[name] = subprocess.Popen(self.nodes[name]["argv"], env=env, preexec_fn=die_with_parent)
 
     def kill(self, *names):
         for name in names:

@@ -1,12 +1,15 @@
 //! What the console shows is the truth: through failures, forces and revisions, and on any screen.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
+
+use baton_lab::faults::with_wrong_clock;
 
 use super::{in_a_browser, in_a_browser_at};
 use crate::batches::{KETTLE, put_kettle};
 use crate::guide;
-use crate::harness::copy_tree;
+use crate::harness::{SMALL, Site, copy_tree};
 
 const SKID: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/console/skid");
 
@@ -158,4 +161,36 @@ fn a_silenced_horn_sounds_for_an_alarm_that_comes_again_or_takes_anothers_place(
 #[test]
 fn the_records_are_marked_while_no_copy_is_sure_to_have_all() {
     at_the_skid("revisions.py", "incomplete_records", "");
+}
+
+#[test]
+fn an_open_page_shows_the_copy_that_has_replaced_the_one_that_served_it() {
+    at_the_skid("revisions.py", "replaced_copy", "");
+}
+
+#[test]
+fn a_pairs_writer_and_spare_are_shown_through_a_switch_and_a_death() {
+    in_a_browser("machines.py", "pair", "--paired");
+}
+
+#[test]
+fn an_open_page_names_the_network_that_has_failed_and_operates_by_the_other() {
+    // With loopback's addresses, which need no TLS.
+    let flags = |_: &Site| format!("{SMALL} --networks 2");
+    Site::apart(|| in_a_browser_at("machines.py", "lost_network", flags));
+}
+
+#[test]
+fn a_trend_draws_and_exports_each_of_several_days_at_its_time() {
+    in_a_browser_at("trends.py", "days", |site| {
+        for hours in [72, 24, 0] {
+            let dir = site.path(&format!("slow-{hours}"));
+            fs::create_dir(&dir).unwrap();
+            let env = with_wrong_clock(&dir, -hours * 3_600_000).unwrap().env;
+            let env = env.iter().map(|(name, value)| (name.to_str().unwrap(), value.to_str()));
+            let env = serde_json::to_vec(&BTreeMap::from_iter(env)).unwrap();
+            fs::write(dir.join("env.json"), env).unwrap();
+        }
+        format!("{SMALL} --history {}", site.base())
+    });
 }
