@@ -49,3 +49,5 @@ The rule had no model, and only the bound of 16 kept a replaced line from follow
 
 Let `baton replace` give the pass, since a person is there anyway. It must then also work where the arbiter's key is kept elsewhere.
 And `admit` must not trust a status in the first lease after a restart, which still shows the gateway's last life as driven.
+
+Its code and its model are kept as [a patch](a-blank-gateway-needs-a-voucher.patch) to commit `04148f3f`.
