@@ -50,6 +50,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A silent spare is left out](decisions/a-silent-spare-is-left-out.md): the holder stops quoting it, and pledges not to switch, so the order of leases alone shows that the writer's state is the last. *Current.*
 - [No provisional restarts](decisions/no-provisional-restarts.md): the setting is deleted, since it could lose a saved write. *Current.*
 - [One account of each device](decisions/one-account-of-each-device.md): a pair's writer, alarms and drains go by what each gateway has proven of each device. *Current.*
+- [A pair owes a removed output](decisions/a-pair-owes-a-removed-output.md): both gateways owe its safe value until the copies say that it was taken. *Current.*
+- [A blank gateway needs a voucher](decisions/a-blank-gateway-needs-a-voucher.md): a wait that keeps epochs from falling. *Built and not kept, since it left a line dark.*
 - [Whose answer it is, and whose turn](decisions/whose-answer-it-is.md): a gateway lists the answers that a unit owes, and serves written units first. *Current.*
 
 ## What is true
@@ -122,6 +124,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Blocks that connect](decisions/blocks-that-connect.md): a loop without an output reads its users' points, so no wire back is ever drawn or forgotten. *Current.*
 - [Blocks run in the order of their dependencies](decisions/blocks-run-in-order.md): sort them and cut each circle once, so that a start waits only for links that lag. *Current.*
 - [Every output has an owner](decisions/every-output-has-an-owner.md): one sweep puts to rest what no logic claims, and a phase has one account of time. *Current.*
+- [Rest travels down a chain](decisions/rest-travels-down-a-chain.md): each link passes rest on, but a program is no link. *Current.*
+- [A phase's checkpoint](decisions/a-phases-checkpoint.md): its memory is saved every second, in the place of interim reports. *Current.*
 - [Alarms keep their own time](decisions/alarms-keep-their-own-time.md). *Current.*
 - [Why a loop does not listen](decisions/why-a-loop-does-not-listen.md). *Current.*
 - [A loop says that it has left](decisions/a-loop-says-that-it-has-left.md)

@@ -36,6 +36,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A test of a migration asks two copies](a-test-of-a-migration-asks-two-copies.md)
 - [A paused history misdated a feed, and a hung disk went unreported](a-paused-history-misdates-a-feed.md)
 - [Tests read half of a package](a-test-reads-half-a-package.md)
+- [A lone history cannot check its clock](a-lone-history-cannot-check-its-clock.md)
+- [A search with every hazard](a-search-with-every-hazard.md)
 
 ## Saved data is lost
 
@@ -133,6 +135,11 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [Refused writes cost the next one its record](refused-writes-cost-the-next-its-record.md)
 - [Replacing each copy erases the history](replacing-each-copy-erases-the-history.md)
 - [Replacing each copy erased the records](replacing-each-copy-erases-the-records.md)
+- [A returning block lacks its saved values](a-returning-block-lacks-its-saved-values.md)
+- [A survivor that restarts forgets its system alarms](a-survivor-forgets-its-system-alarms.md)
+- [Changes of alarms are dropped unsaid](alarms-are-dropped-unsaid.md)
+- [The records of 0.2.0 have no checksum](older-records-have-no-checksum.md)
+- [What an unfinished upgrade still lacks](what-an-unfinished-upgrade-still-lacks.md)
 
 ## Machinery moves when it should not
 
@@ -334,6 +341,56 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [Tracking slammed a resting analyser's valve](tracking-slams-a-resting-analysers-valve.md)
 - [A blackout repeated a dose that waits for its pump](a-blackout-repeats-a-dose-that-waits-for-its-pump.md)
 - [An abort after a blackout started a stopped pump](an-abort-after-a-blackout-starts-a-stopped-pump.md)
+- [A blackout forgets an unrecorded stop](a-blackout-forgets-an-unrecorded-stop.md)
+- [A blackout opens a rested cascade's feed](a-blackout-opens-a-rested-cascades-feed.md)
+- [A blackout repeats a finished dose](a-blackout-repeats-a-finished-dose.md)
+- [A blackout repeats a hold's dose](a-blackout-repeats-a-holds-dose.md)
+- [A blind follower keeps heating after an abort](a-blind-follower-keeps-heating-after-an-abort.md)
+- [A complete step's output keeps its feed open](a-complete-steps-output-keeps-its-feed-open.md)
+- [A deaf survivor keeps its write in use](a-deaf-survivor-keeps-its-write-in-use.md)
+- [A dose counts while its follower is safe](a-dose-counts-while-its-follower-is-safe.md)
+- [A dose ignores the watchdog's time](a-dose-ignores-the-watchdogs-time.md)
+- [A far lamp holds a batch](a-far-lamp-holds-a-batch.md)
+- [A feed outlives its phase's gateway](a-feed-outlives-its-phases-gateway.md)
+- [A hang-up is logged every second](a-hang-up-is-logged-every-second.md)
+- [A hold resets a calculation's limit](a-hold-resets-a-calculations-limit.md)
+- [A hold starts a motor that was forced off](a-hold-starts-a-motor-that-was-forced-off.md)
+- [A hold starts a pump after a blackout](a-hold-starts-a-pump-after-a-blackout.md)
+- [A hold zeroes a total and opens a feed](a-hold-zeroes-a-total-and-opens-a-feed.md)
+- [A line from a backup opens a batch's feed](a-line-from-a-backup-opens-a-batchs-feed.md)
+- [A line from a backup opens a limited feed](a-line-from-a-backup-opens-a-limited-feed.md)
+- [A device passed on from a line that could not cede it](a-line-with-no-majority-cedes-nothing.md)
+- [A long takeover restarts loops](a-long-takeover-restarts-loops.md)
+- [A moment of silence is not counted](a-moment-of-silence-is-not-counted.md)
+- [A needless acknowledgement fails at a survivor](a-needless-acknowledgement-fails-at-a-survivor.md)
+- [A new holder explains away a found valve](a-new-holder-explains-away-a-found-valve.md)
+- [A new partner leaves a removed pump on](a-new-partner-leaves-a-removed-pump-on.md)
+- [A plain restore heats a held kettle](a-plain-restore-heats-a-held-kettle.md)
+- [A plain restore lifts a valve's limit](a-plain-restore-lifts-a-valves-limit.md)
+- [A repeated rollback undoes itself](a-repeated-rollback-undoes-itself.md)
+- [A retried start undoes its abort](a-retried-start-undoes-its-abort.md)
+- [A retuning is refused after its yes](a-retuning-is-refused-after-its-yes.md)
+- [A revision starts a dose again](a-revision-starts-a-dose-again.md)
+- [A second partner leaves a removed pump on](a-second-partner-leaves-a-removed-pump-on.md)
+- [A short outage refuses writes as overload](a-short-outage-refuses-writes-as-overload.md)
+- [A silent rack overdoses unrecorded](a-silent-rack-overdoses-unrecorded.md)
+- [A snapshot hides a pulse in an expression](a-snapshot-hides-a-pulse-in-an-expression.md)
+- [A soak holds once it is warm](a-soak-holds-once-it-is-warm.md)
+- [A stale plan is applied](a-stale-plan-is-applied.md)
+- [A stop lies in wait for its sensor](a-stop-lies-in-wait-for-its-sensor.md)
+- [A survivor starts a motor after an unheard stop](a-survivor-starts-after-an-unheard-stop.md)
+- [A switch makes apply forget a running pump](a-switch-makes-apply-forget-a-running-pump.md)
+- [A target vanishes with its step](a-target-vanishes-with-its-step.md)
+- [A trip cuts an abort's dose short](a-trip-cuts-an-aborts-dose-short.md)
+- [A verdict is erased for the next step](a-verdict-is-erased-for-the-next-step.md)
+- [Adding a meter hangs up on its bridge](adding-a-meter-hangs-up-on-its-bridge.md)
+- [An abort leaves a master's feed open](an-abort-leaves-a-masters-feed-open.md)
+- [An abort leaves a program's valve open](an-abort-leaves-a-programs-valve-open.md)
+- [An abort misses a saved start](an-abort-misses-a-saved-start.md)
+- [An abort's dose is charged with the feed's time](an-aborts-dose-is-charged-with-the-feeds-time.md)
+- [An overheated batch cannot be stopped](an-overheated-batch-cannot-be-stopped.md)
+- [An unconfirmed start is written again](an-unconfirmed-start-is-written-again.md)
+- [Removing a dead unit stops its neighbour's pump](removing-a-dead-unit-stops-its-neighbours-pump.md)
 
 ## An epoch falls, or output is late
 
@@ -424,6 +481,19 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A lost reset darkens a rack for good](a-lost-reset-darkens-a-rack-for-good.md)
 - [A restart and a fast clock hide a switch](a-restart-and-a-fast-clock-hide-a-switch.md)
 - [A switch hides a late stop](a-switch-hides-a-late-stop.md)
+- [An apply that was cut short left a line needing two majorities](a-cut-short-apply-leaves-two-majorities.md)
+- [A gateway's restart can delay the others](a-gateways-restart-can-delay-the-others.md)
+- [A moved rack refuses its new pair](a-moved-rack-refuses-its-new-pair.md)
+- [A rack that has passed on keeps its old gateway down](a-passed-rack-keeps-its-old-gateway-down.md)
+- [A past clock error hides later outages](a-past-clock-error-hides-later-outages.md)
+- [A past clock error hides the latest records](a-past-clock-error-hides-the-latest-records.md)
+- [A recipe can travel twice](a-recipe-can-travel-twice.md)
+- [A resume undoes a later stop](a-resume-undoes-a-later-stop.md)
+- [An inserted step runs beside a later one](an-inserted-step-runs-beside-a-later-one.md)
+- [Changes of many lines stalled each other](changes-of-many-lines-stall-each-other.md)
+- [Heavy programs slowed a takeover](heavy-programs-slow-a-takeover.md)
+- [Two hang-ups slow a device for good](two-hang-ups-slow-a-device-for-good.md)
+- [Writes collapsed under overload](writes-collapse-under-overload.md)
 
 ## An answer is wrong
 
@@ -710,6 +780,17 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A blackout repeated a dose outside `Running`](a-blackout-repeats-a-dose-outside-running.md)
 - [A blind kettle never reached its caustic](a-blind-kettle-never-reaches-its-caustic.md)
 - [A long recipe slowed a step with many alarms](a-long-recipe-slows-a-step-with-many-alarms.md)
+- [A blackout leaves no stop on record](a-blackout-leaves-no-stop-on-record.md)
+- [A jump of a gateway's clock passes a short dose](a-jump-of-a-gateways-clock-passes-a-short-dose.md)
+- [A line that was added while the others were down stayed unknown to them](a-line-added-in-the-dark-stays-unknown.md)
+- [A repeated switch was made and recorded twice](a-repeated-switch-is-made-twice.md)
+- [A reseed put a force that had ended into a batch's record](a-reseed-records-a-force-that-had-ended.md)
+- [A restore says that nothing differs](a-restore-says-that-nothing-differs.md)
+- [A revision turns a value to hearsay](a-revision-turns-a-value-to-hearsay.md)
+- [A choice that had left unrecorded came back as another](an-unrecorded-choice-returns-as-another.md)
+- [The console hides that records are incomplete](the-console-hides-that-records-are-incomplete.md)
+- [The console showed a copy that had been replaced, and not its replacement](the-console-shows-a-replaced-copy.md)
+- [The horn stops unsilenced](the-horn-stops-unsilenced.md)
 
 ## Security, crashes and hangs
 
