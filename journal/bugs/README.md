@@ -791,6 +791,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [The console hides that records are incomplete](the-console-hides-that-records-are-incomplete.md)
 - [The console showed a copy that had been replaced, and not its replacement](the-console-shows-a-replaced-copy.md)
 - [The horn stops unsilenced](the-horn-stops-unsilenced.md)
+- [A clock that is put right repeats an outage](a-clock-put-right-repeats-an-outage.md)
+- [A survivor leaves no stop on record](a-survivor-leaves-no-stop-on-record.md)
 
 ## Security, crashes and hangs
 

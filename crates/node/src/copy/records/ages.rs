@@ -8,29 +8,44 @@ use baton_api::CLOCKS_AGREE_MS;
 
 use super::unix_ms;
 
-/// By wall time: when we first saw it, and its age then. It is `None` before the first look.
+/// By wall time. It is `None` before the first look.
 #[derive(Default)]
-pub struct Ages(Option<BTreeMap<u64, (Instant, Duration)>>);
+pub struct Ages(Option<BTreeMap<u64, Sighting>>);
+
+/// When we first saw a time, by both our clocks, and its age then.
+#[derive(Clone, Copy)]
+struct Sighting {
+    at: Instant,
+    at_ms: u64,
+    age: Duration,
+}
 
 impl Ages {
     /// Takes all the times that the ledger now has.
     pub fn follow(&mut self, times: impl Iterator<Item = u64>) {
-        self.0 = Some(times.map(|time| (time, self.sighting(time))).collect());
+        self.0 = Some(times.map(|time| (time, self.sighting(time, unix_ms()))).collect());
     }
 
     pub fn of(&self, time: u64) -> Duration {
-        let (seen, age) = self.sighting(time);
-        age.saturating_add(seen.elapsed())
+        let Sighting { at, age, .. } = self.sighting(time, unix_ms());
+        age.saturating_add(at.elapsed())
     }
 
     /// A time in the future is new if it has come since the last look, and of any age if it was there at our start.
-    fn sighting(&self, time: u64) -> (Instant, Duration) {
-        let (now, now_ms) = (Instant::now(), unix_ms());
-        match &self.0 {
-            Some(known) if known.contains_key(&time) => known[&time],
-            None if time > now_ms + CLOCKS_AGREE_MS => (now, Duration::MAX),
-            _ => (now, Duration::from_millis(now_ms.saturating_sub(time))),
-        }
+    /// If our own clock then steps past it, ours was the wrong one.
+    fn sighting(&self, time: u64, now_ms: u64) -> Sighting {
+        let is_future = time > now_ms + CLOCKS_AGREE_MS;
+        let was_misjudged = |it: &Sighting| {
+            let has_stepped =
+                now_ms > it.at_ms + it.at.elapsed().as_millis() as u64 + CLOCKS_AGREE_MS;
+            it.age == Duration::MAX && has_stepped && !is_future
+        };
+        let age = match self.0.as_ref().map(|known| known.get(&time)) {
+            Some(Some(known)) if !was_misjudged(known) => return *known,
+            None if is_future => Duration::MAX,
+            _ => Duration::from_millis(now_ms.saturating_sub(time)),
+        };
+        Sighting { at: Instant::now(), at_ms: now_ms, age }
     }
 }
 
@@ -47,5 +62,13 @@ mod tests {
         std::thread::sleep(Duration::from_millis(5));
         assert_eq!(ages.of(before), Duration::MAX);
         assert!((5..3_600_000).contains(&ages.of(since).as_millis()));
+    }
+
+    #[test]
+    fn a_time_that_only_our_slow_clock_had_put_in_the_future_gets_its_age() {
+        let time = unix_ms() - 30_000;
+        let first = Ages::default().sighting(time, time - 3_600_000);
+        let age = Ages(Some([(time, first)].into())).of(time);
+        assert!((30..600).contains(&age.as_secs()), "{age:?}");
     }
 }
