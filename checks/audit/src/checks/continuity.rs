@@ -69,17 +69,19 @@ fn is_no_older(read: &Read, shown: &Reading, floor: &Floor<'_>, verdicts: &mut V
     let shown_at = floor.call.begun - Duration::from_nanos(1);
     let has_restarted = || verdicts.conditions.was_down(copy, shown_at, *ended);
     let awaits_its_unit = || {
-        shown.value.is_none()
+        shown.origin == Origin::Live
+            && shown.value.is_none()
             && verdicts.conditions.may_have_new_unit(&shown.point, floor.call.begun, *ended)
     };
     let may_lack_version = || match shown.origin {
-        Origin::Live => {
-            has_restarted() || awaits_its_unit() || verdicts.conditions.has_had_token(copy, *ended)
-        }
+        Origin::Live => has_restarted() || verdicts.conditions.has_had_token(copy, *ended),
         _ => read.state == State::Survivor && has_restarted(),
     };
     if shown.version.is_none() && may_lack_version() {
         return;
+    }
+    if shown.version.is_none() && awaits_its_unit() {
+        return verdicts.allow_a_new_unit(Promise::G6);
     }
     let is_kept = shown.version >= floor.reading.version;
     if !is_kept && verdicts.conditions.may_be_given_up(floor.written, *ended) {

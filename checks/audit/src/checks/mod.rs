@@ -79,6 +79,13 @@ impl<'a> Verdicts<'a> {
         }
     }
 
+    /// A change of unit that is on record is no failure. One that is only supposed is an excuse.
+    fn allow_a_new_unit(&mut self, promise: Promise) {
+        if !self.conditions.are_all_recorded() {
+            self.excuse(promise);
+        }
+    }
+
     fn excuse(&mut self, promise: Promise) {
         self.by_promise[promise as usize].excused += 1;
     }

@@ -202,18 +202,11 @@ impl<'a> Chance<'a> {
         let is_parted = |a: &Name, b: &Name, blocks: fn(&FaultKind, &Name, &Name) -> bool| {
             faults.iter().any(|fault| blocks(&fault.what, a, b) || blocks(&fault.what, b, a))
         };
-        let mut spared: Vec<&Name> = Vec::new();
-        for copy in copies {
-            if !gateways.iter().any(|gateway| is_parted(copy, gateway, FaultKind::blocks))
-                && !spared
-                    .iter()
-                    .chain([&copy])
-                    .any(|peer| is_parted(copy, peer, FaultKind::blocks_points))
-            {
-                spared.push(copy);
-            }
-        }
-        self.is_majority(|it| spared.contains(&it))
+        let is_cut = |a: &Name, b: &Name| is_parted(a, b, FaultKind::blocks_points);
+        let drives =
+            |copy: &Name| !gateways.iter().any(|it| is_parted(copy, it, FaultKind::blocks));
+        let able = Vec::from_iter(copies.iter().filter(|it| drives(it) && !is_cut(it, it)));
+        self.has_clique(&[], &able, &|a, b| !is_cut(a, b))
     }
 
     fn has_obeyed(&self, gateway: &Name, from: Time, until: Time) -> bool {
@@ -366,7 +359,9 @@ impl<'a> Chance<'a> {
         // If all of them are restarting, it is a blackout, and they wait a little for the rest.
         able.iter().filter(|copy| self.is_caught_up(copy)).any(|first| {
             let others = able.iter().filter(|c| c != &first && self.are_linked(first, c));
-            self.has_clique(&[first], &others.copied().collect::<Vec<_>>())
+            self.has_clique(&[first], &Vec::from_iter(others.copied()), &|a, b| {
+                self.are_linked(a, b)
+            })
         })
     }
 
@@ -379,11 +374,20 @@ impl<'a> Chance<'a> {
     }
 
     /// Whether some of these copies are all linked with one another, and make a majority with those `chosen`.
-    fn has_clique(&self, chosen: &[&Name], copies: &[&Name]) -> bool {
+    fn has_clique(
+        &self,
+        chosen: &[&Name],
+        copies: &[&Name],
+        are_linked: &dyn Fn(&Name, &Name) -> bool,
+    ) -> bool {
         self.is_majority(|it| chosen.contains(&it))
             || copies.iter().enumerate().any(|(index, first)| {
-                let linked = copies[index + 1..].iter().filter(|c| self.are_linked(first, c));
-                self.has_clique(&[chosen, &[first]].concat(), &linked.copied().collect::<Vec<_>>())
+                let linked = copies[index + 1..].iter().filter(|c| are_linked(first, c));
+                self.has_clique(
+                    &[chosen, &[first]].concat(),
+                    &Vec::from_iter(linked.copied()),
+                    are_linked,
+                )
             })
     }
 }

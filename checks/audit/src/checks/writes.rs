@@ -107,7 +107,9 @@ fn settled_reads_agree(records: &Records, index: &WriteIndex<'_>, verdicts: &mut
                         call.ended,
                     )
             };
-            if agree || !(was_written() || was_renewed()) {
+            if !agree && !was_written() && was_renewed() {
+                verdicts.allow_a_new_unit(Promise::G7);
+            } else if agree || !was_written() {
                 verdicts.test(Promise::G7, call.ended, agree, || {
                     format!(
                         "{} settled on version {} at {}, but on {} at {}",

@@ -22,3 +22,15 @@ fn only_a_long_outage_whose_log_still_has_no_majority_excuses_output() {
     assert!(owes_output(20_000, 5_000));
     assert!(owes_output(5_000, 0));
 }
+
+#[test]
+fn output_is_owed_whichever_one_copy_is_cut_from_the_point_plane() {
+    for [lone, holder, other] in [["c", "a", "b"], ["b", "c", "a"], ["a", "b", "c"]] {
+        let mut story = Story::watched(60_000);
+        story.drive(holder, 1, 0..40_000).drive(holder, 2, 45_000..60_000);
+        let cut = FaultKind::Cut { from: vec![lone.into()], to: vec![holder.into(), other.into()] };
+        story.fault(5_000..60_000, FaultKind::Points(cut.into()));
+        story.status(holder, 500, State::Serving).status(other, 500, State::Serving);
+        assert!(story.verdict(Promise::G4).broken > 0, "{lone}");
+    }
+}

@@ -57,3 +57,22 @@ fn a_sensor_shows_nothing_only_until_its_first_reading_in_the_new_unit() {
     showing(&[old, new, nothing]).breaks(&[G6]);
     showing(&[old, (Some(20.0), "")]).breaks(&[G6]);
 }
+
+#[test]
+fn without_a_run_a_new_settled_version_counts_as_excused() {
+    let mut story = with_a_new_unit_for("q");
+    story.0.run = None;
+    story.read("a", 3_000..3_001, &[RENEWED]).settled().is_excused(G7);
+}
+
+#[test]
+fn without_a_run_a_blank_sensor_counts_as_excused() {
+    let mut story = with_a_new_unit_for("q");
+    story.0.run = None;
+    for (ms, value, version) in [(1_500, Some(20.0), "v1"), (2_500, None, "")] {
+        story.read("a", ms..ms + 1, &[("s", 0.0, version)]).but(|read| {
+            (read.points[0].origin, read.points[0].value) = (Origin::Live, value);
+        });
+    }
+    story.is_excused(G6);
+}
