@@ -149,6 +149,21 @@ fn forces_keep_to_their_time_and_yield_to_lock_outs_through_storms_revisions_and
     run_all(0..100, &[Hazard::Forces, Hazard::Revisions, Hazard::Pairs]);
 }
 
+/// What a seed draws from the usual hazards but for edits, which would tell its story anew.
+fn run_without_edits(seeds: impl Iterator<Item = u64>) {
+    let (retold, same): (Vec<_>, Vec<_>) = seeds.partition(|&it| Hazard::Edits.is_in(it));
+    run_all(same.into_iter(), &Hazard::usual());
+    for seed in retold {
+        let mixed = Hazard::MIXED.iter().filter(|&&it| it != Hazard::Edits && it.is_in(seed));
+        run_all([seed].into_iter(), &Vec::from_iter(Hazard::BASIC.iter().chain(mixed).copied()));
+    }
+}
+
+#[test]
+fn the_mixed_storms_that_have_edits_break_no_promise_without_them() {
+    run_without_edits((0..300).filter(|&it| Hazard::Edits.is_in(it)));
+}
+
 #[test]
 fn storms_that_mix_every_hazard_break_no_promise() {
     let seeds = 0..300;
@@ -158,7 +173,7 @@ fn storms_that_mix_every_hazard_break_no_promise() {
 
 #[test]
 fn the_mixed_storms_that_once_failed_pass() {
-    run_all([20_000_725, 20_003_244, 20_005_285].into_iter(), &Hazard::usual());
+    run_without_edits([20_000_725, 20_003_244, 20_005_285].into_iter());
 }
 
 /// Each of these broke a promise, or misled the judge.
@@ -190,17 +205,33 @@ fn an_outage_counts_against_a_force_though_a_new_holder_goes_on_at_the_partner()
 
 #[test]
 fn no_takeover_in_a_storm_brings_back_a_revision_or_a_limit() {
-    baton_known::still_fails("a-takeover-in-a-storm-uses-old-values", "seed 310", || {
-        run_all([31_043_294, 31_048_883].into_iter(), &Hazard::usual());
-    });
+    for (seed, symptom) in
+        [(31_043_294, "for T1-TAH.LIMIT, and the log"), (31_048_883, "old revision: g1 went from")]
+    {
+        baton_known::still_fails("a-takeover-in-a-storm-uses-old-values", symptom, || {
+            run_all([seed].into_iter(), &Hazard::usual());
+        });
+    }
 }
 
 #[test]
 fn a_spare_that_has_missed_a_revision_takes_its_section_back_to_no_older_one() {
-    run_all([20_001_135].into_iter(), &Hazard::usual());
+    run_without_edits([20_001_135].into_iter());
 }
 
 #[test]
 fn a_motor_that_a_late_write_stops_just_after_a_switch_stays_stopped() {
-    run_all([20_002_319].into_iter(), &Hazard::usual());
+    run_without_edits([20_002_319].into_iter());
+}
+
+#[test]
+fn a_pair_forgets_no_step_though_a_claimants_clock_is_ten_times_too_fast() {
+    baton_known::still_fails("a-paused-writer-obeys-an-old-command", "and forgets", || {
+        run_all([31_011_736].into_iter(), &Hazard::usual());
+    });
+}
+
+#[test]
+fn the_storm_in_which_a_blank_gateway_was_not_driven_passes() {
+    run_without_edits([31_008_227].into_iter());
 }

@@ -478,6 +478,19 @@ fn a_starting_copy_names_its_ceiling_early_beside_a_gateway_that_cannot_bear_wit
 }
 
 #[test]
+fn one_election_is_enough_beside_a_gateway_that_cannot_bear_witness() {
+    let mut story = beside_a_gateway_that_cannot_bear_witness();
+    story.forget();
+    let elections = [SLOW_SILENCE, 2_000].map(|millis| {
+        story.wait(millis);
+        story.reports(|event| matches!(event, Event::Elected(..))).len()
+    });
+    baton_known::still_fails("a-starting-copy-backs-a-claimant-late", "[1, 2]", || {
+        assert_eq!(elections, [1, 1]);
+    });
+}
+
+#[test]
 fn the_gateway_that_cannot_bear_witness_is_driven_in_time_too() {
     baton_known::still_fails("a-starting-copy-backs-a-claimant-late", "< G4_LIMIT", || {
         assert_elected_during_the_silence(
