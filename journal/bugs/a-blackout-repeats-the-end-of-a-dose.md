@@ -13,6 +13,10 @@ The first fix entered a report with three timers every 10 s, and set them again 
 In one, the valve lost its power with them. In the other it kept it, and stood open until its watchdog tripped. Every disk and every later reading of the valve is the same, and the doses differ by the watchdog's time.
 So no count is right in both. The batch counts none of that time, holds, and says so. The checkpoint's age adds up to a second, which a save in every cycle would cut to a cycle and a sync, for ten times the writes.
 
-**Test.** `a_blackout_repeats_no_part_of_a_dose` and `a_blackout_repeats_a_second_of_a_dose_at_most`, in `crates/control/tests/line/owners`.
+An independent reading agreed that the watchdog's time is a limit, and that second a choice.
+
+**Still open.** `a-large-phase-repeats-more-of-a-dose`. A checkpoint of over 1 kB is saved less often. There is none over 32 KiB, or under protocol 14.
+
+**Test.** `a_blackout_repeats_what_was_fed_until_the_watchdog`, `a_blackout_repeats_a_second_at_most_of_a_phase_that_remembers_much`, `a_blackout_repeats_no_part_of_a_dose` and `a_blackout_repeats_a_second_of_a_dose_at_most`, in `crates/control/tests/line/owners`.
 
 **Cost.** That of the checkpoint.

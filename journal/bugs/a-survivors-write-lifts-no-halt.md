@@ -6,7 +6,9 @@
 
 **Cause.** Such a write had no date, so it could lift no pin. It was excused only for a survivor's halt, and only if it came straight from the survivor.
 
-**Fix.** It is dated while its token lasts, and then follows any halt of an earlier epoch. A merge follows a survivor's halt by its serial. A merge that control never had from its survivor still yields to a majority's unsaved halt, since nothing orders those two.
+**Fix.** It is dated while its token lasts, and then follows any halt of an earlier epoch. A merge follows a survivor's halt by its serial. A merge that control never had from its survivor still yields to a majority's unsaved halt.
+
+**Still open.** An independent reading ruled that a bug if the halt is from before the token, and the survivor's control had it. The merge could carry the write's date. That has not been tried. One simulated story, with the gateway cut off until after the merge, did not show it.
 
 **Test.** `a_survivors_write_lifts_a_halt_that_could_not_be_saved_before_its_token` and `a_survivors_write_lifts_its_own_halt_though_control_gets_it_only_once_it_is_saved`.
 

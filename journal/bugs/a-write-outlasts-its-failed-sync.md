@@ -1,6 +1,6 @@
 # A survivor's write outlasts its failed sync
 
-**Found by** a reading of the code. It is still open.
+**Found by** a reading of the code. An independent reading agreed that it is a limit.
 
 **How it shows.** A survivor's disk takes a write's frame and hangs in that sync. The client gets 503, "may or may not take effect", and reads show the old value. After a reboot the write is saved.
 
@@ -17,4 +17,4 @@
 
 The answer's words are true, and a majority has [the same limit](what-no-design-can-save.md).
 
-**Test.** `a_survivors_write_does_not_come_back_if_the_disk_hangs_in_its_own_sync`.
+**Test.** `a_survivors_write_comes_back_if_the_disk_hangs_in_its_own_sync`.

@@ -10,4 +10,6 @@
 
 **Test.** `a_stop_has_its_turn_and_its_room_though_its_users_reads_have_taken_all`.
 
-**Cost.** A token that floods both queues gets more of the thread. One connection's requests still take their turns in order, and so do one token's writes. Neither is a bug: a stop that passed a start would leave its motor running, and to find one behind a connection's earlier requests, the server would have to hold any number of those.
+**Cost.** A token that floods both queues gets more of the thread. One token's writes take their turns in order, since a stop that passed a start would leave its motor running.
+
+**Still open.** A stop waits behind earlier reads on its own connection. An independent reading ruled that a bug: the server could read ahead a bounded number of requests, refuse the excess reads, and let brief writes pass reads. That has not been tried, and no test shows the wait.

@@ -308,6 +308,43 @@ fn a_blackout_repeats_a_second_of_a_dose_at_most() {
     doses_are_whole_through(Upset::Blackout);
 }
 
+fn fed_by_a_valve() -> Story {
+    (0..).map(|seed| Story::new(seed, &[])).find(|it| it.feed == 0 && !it.has_water).unwrap()
+}
+
+/// The rack keeps its power, and its valve stays open.
+// Limit: a-blackout-repeats-the-end-of-a-dose
+#[test]
+fn a_blackout_repeats_what_was_fed_until_the_watchdog() {
+    let mut story = fed_by_a_valve();
+    story.run(50);
+    story.deliver(story.watchdog);
+    story.suffer(Upset::Blackout);
+    resume(&mut story.rig);
+    story.run(400);
+    story.expect(Complete);
+    let excess = story.delivered[0] - 240;
+    assert!((story.watchdog - 3..=story.watchdog + 13).contains(&excess), "{excess} cycles");
+}
+
+#[test]
+fn a_blackout_repeats_a_second_at_most_of_a_phase_that_remembers_much() {
+    let numbers = 2_000;
+    let mut story = fed_by_a_valve();
+    let table = format!("VAR Table : ARRAY[1..{numbers}] OF LREAL; I, J : DINT; Acid1");
+    let fill =
+        format!("FOR J := 1 TO 100 DO I := I MOD {numbers} + 1; Table[I] := 0.1; END_FOR; Seen :=");
+    let source = story.files[1].replace("VAR Acid1", &table).replace("Seen :=", &fill);
+    story.rig = Rig::unstarted(parse(&story.files[0], source));
+    ["K-TEMP", "K-KG"].into_iter().for_each(|it| story.rig.force(it, 50.0));
+    story.rig.run(1.0);
+    story.rig.set("K-R.START", 1.0);
+    story.run(100);
+    baton_known::still_fails("a-large-phase-repeats-more-of-a-dose", "K-ACID ran for", || {
+        story.tell(&[Upset::Blackout]);
+    });
+}
+
 #[test]
 fn a_blackout_in_a_hold_repeats_no_dose_of_the_work_or_the_hold() {
     doses_are_whole_through(Upset::BlackoutInAHold);

@@ -137,8 +137,9 @@ fn a_survivors_writes_appear_in_their_order_even_if_they_take_several_entries() 
     assert_eq!([POINT, PointId(10_000)].map(|it| trio.read(A, it).value), [Some(2.0), Some(1.0)]);
 }
 
+// Limit: a-write-outlasts-its-failed-sync
 #[test]
-fn a_survivors_write_does_not_come_back_if_the_disk_hangs_in_its_own_sync() {
+fn a_survivors_write_comes_back_if_the_disk_hangs_in_its_own_sync() {
     let mut trio = Trio::serving();
     trio.save(C, 1.0);
     trio.survive(C);
@@ -152,9 +153,7 @@ fn a_survivors_write_does_not_come_back_if_the_disk_hangs_in_its_own_sync() {
     trio.copies[C].is_cut_off = false;
     trio.restart(C);
     trio.run(6_000);
-    baton_known::still_fails("a-write-outlasts-its-failed-sync", "come back", || {
-        assert_eq!(trio.read(A, POINT).value, Some(1.0), "it has come back");
-    });
+    assert_eq!(trio.read(A, POINT).value, Some(8.0));
 }
 
 /// A line on protocol 14, whose survivor has taken a keyed write.
