@@ -34,3 +34,43 @@ The same command compared 0.2.0 with `a003ade8`, which has witnesses, meanings a
 
 Every audit was clean, and no write of the steady case failed. Memory has risen by 12%, and the median of cores by 13%. In the two quiet pairs, the worst gap was 30 ms longer, and the writes' p99 0.7 ms.
 The long tails of the first comparison did not recur. The guess about them was wrong: a count of syncs matched 0.2.0's.
+
+## With checkpoints, waiting records and the refusal of overload
+
+The first command compared 0.2.0 with `9439e7f3`. Each run went on with `--seconds 6 --recipe-in-flight --case steady,kill --network congested`. A cell has the three runs in order. Every audit was clean, and no write failed.
+
+| | Old | New |
+|---|---|---|
+| Cores | 8.75, 8.61, 8.29 | 10.17, 10.37, 9.56 |
+| MiB | 1,612, 1,610, 1,611 | 1,827, 1,827, 1,828 |
+| Gap after a kill, median, ms | 109, 108, 104 | 120, 122, 106 |
+| The worst | 167, 160, 140 | 185, 161, 144 |
+| Saved write, p99, ms | 5.2, 5.1, 5.0 | 6.3, 8.2, 5.5 |
+| Congested: gap, median | 713, 703, 716 | 721, 714, 690 |
+| The worst | 1,141, 1,093, 1,037 | 1,078, 1,123, 1,060 |
+| Congested: a write's p99 through the kill | 792, 715, 769 | 1,156, 1,117, 1,006 |
+| Seconds that its cores waited for the host | 14.6, 19.2, 7.2 | 2.5, 3.7, 0.9 |
+
+Cores have risen by 18%, and memory by 13%. Writes through a congested takeover are 45% slower, which is not traced.
+
+### Sixty paired lines
+
+These compared 0.2.0 with `04148f3f`.
+
+```sh
+baton bench --json --lines 60 --paired --networks 2 --modbus --rounds 1 --seconds 8 --case steady,apply-plant,change-copies
+```
+
+| | Old | New |
+|---|---|---|
+| Cores | 13.15, 11.74, 11.90 | 14.33, 14.48, 14.51 |
+| Needless takeovers with no fault | 0, 0, 0 | 2, 1, 3 |
+| An apply to all lines, s | 37, 31, 31 | 27, 25, 27 |
+| Its worst gap, ms | 301, 164, 157 | 328, 208, 485 |
+| Its lost cycles | 42, 0, 0 | 31, 1, 8 |
+| Changes of copies: worst gap, ms | 606, 187, 203 | 437, 702, 699 |
+| Seconds that its cores waited for the host | 114.4, 0.5, 0.9 | 1.0, 0.8, 1.3 |
+
+No promise was broken, and no write failed. All six runs ended in under 145 s, but **all six failed**: the benchmark gave a new copy an address that another line had, so not every line changed. That is probably `checks/lab/src/guests.rs`.
+
+The needless takeovers and the longer gaps are not traced. The first suspect is [the shorter patience with a slow holder](../bugs/heavy-programs-slow-a-takeover.md), which a busy host also meets. The second is that `apply` now takes more cores at once.
