@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_logic::Scalar;
-use baton_model::{Binding, Calculation, Input, Line, Phase, PointId, PointKind};
+use baton_model::{Binding, Calculation, Line, Phase, PointId, PointKind};
 
-use crate::calculation::along;
+use crate::calculation::{position, work_out};
 use crate::layout::Layout;
 use crate::owners::{followers_of, upstream_of};
 use crate::scan::Scan;
@@ -119,7 +119,7 @@ impl Gates {
             .zip(digits)
             .map(|(&(point, (min, max)), digit)| (point, min + (max - min) * digit / 2.0));
         let mut values = BTreeMap::from_iter(others.chain(demands.iter().copied()));
-        calculate(&self.calculations, &mut values);
+        work_out(&self.calculations, &mut values);
         values
     }
 }
@@ -149,7 +149,7 @@ pub fn rest_opens_nothing(line: &Line, point: PointId, rest: f64) -> bool {
                 let others =
                     others.iter().enumerate().map(|(at, &it)| (it, (trial >> at & 1) as f64));
                 let mut values = BTreeMap::from_iter(others.chain([(point, value)]));
-                calculate(&calculations, &mut values);
+                work_out(&calculations, &mut values);
                 values
             });
             followers.iter().map(|id| &line.actuators[id.index()]).all(|it| {
@@ -172,19 +172,6 @@ fn is_set_by_hand(line: &Line, point: PointId) -> bool {
     let phases = line.batch_units.iter().flat_map(|it| &it.phases).flat_map(Phase::targets);
     let mut targets = line.programs.iter().flat_map(|it| it.targets()).chain(phases);
     line.catalog.kind(point) == PointKind::Written && !targets.any(|it| it == Binding::Point(point))
-}
-
-fn position(value: f64, (min, max): (f64, f64)) -> f32 {
-    (100.0 * (value - min) / (max - min)).clamp(0.0, 100.0) as f32
-}
-
-fn calculate(calculations: &[Calculation], values: &mut BTreeMap<PointId, f64>) {
-    for it in calculations {
-        if let Input::Value(formula) = &it.input {
-            let value = formula.value(formula.inputs.iter().map(|it| values.get(it).copied()));
-            values.extend(value.map(|value| (it.point, along(&it.curve, value))));
-        }
-    }
 }
 
 /// Those that lead from these points to a follower, and answer at once.

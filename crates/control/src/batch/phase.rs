@@ -14,7 +14,7 @@ use super::gates::rest_opens_nothing;
 use super::legacy::Legacy;
 use crate::carry::Scope;
 use crate::layout::Layout;
-use crate::owners::{Output, downstream_of, followers_of, upstream_of};
+use crate::owners::{Limit, Output, downstream_of, followers_of, upstream_of};
 use crate::program::{Routine, Variable};
 use crate::scan::Scan;
 use crate::state::Cell;
@@ -85,12 +85,13 @@ struct Recorded {
 }
 
 /// How a variable moves an actuator, by itself or through calculations.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 struct Followed {
     /// Among the variables.
     position: u32,
     /// Whether no other logic reads it, and its initial value opens nothing. Any other outlasts a complete step.
     ends_with_its_step: bool,
+    limit: Limit,
 }
 
 #[derive(Debug)]
@@ -350,11 +351,11 @@ impl PhaseBlock {
         let all = self.routine.memory.code.variables();
         self.variables
             .iter()
-            .filter_map(|it| Some((it.point, &all[it.followed?.position as usize])))
+            .filter_map(|it| Some((it.point, &all[it.followed.as_ref()?.position as usize])))
     }
 
     /// Its outputs are bad while it cannot run, unless that alone would keep it from ever running. One that an actuator
-    /// follows shows its initial value while nobody owns it. A batch that `is_running` owns what outlasts its complete steps.
+    /// follows shows its initial value while nobody owns it, unless it is a [`Limit`]. A batch that `is_running` owns what outlasts its complete steps.
     pub fn compute_points(&self, scan: &mut Scan<'_>, is_running: bool) {
         let state = scan.get(self.state);
         scan.set(self.shown, Some(state.value() as f32));
@@ -371,10 +372,12 @@ impl PhaseBlock {
             let is_owned = grip.is_kept
                 || is_running
                     && state == BatchState::Complete
-                    && it.followed.is_some_and(|it| !it.ends_with_its_step);
-            let value = match it.followed {
+                    && it.followed.as_ref().is_some_and(|it| !it.ends_with_its_step);
+            let value = match &it.followed {
                 _ if is_bad && it.role == Role::Output => f64::NAN,
-                Some(_) if !is_owned => it.variable.initial(),
+                Some(Followed { limit, .. }) if !is_owned => {
+                    limit.value_at_rest(it.variable.read(&scan.next.state))
+                }
                 _ => it.variable.read(&scan.next.state),
             };
             show(scan, it.shown, value);
@@ -390,12 +393,12 @@ impl Followed {
     fn of(line: &Line, phase: &Phase, position: u32, point: PointId) -> Option<Self> {
         followers_of(line, [point]).first()?;
         let variable = &phase.code.variables()[position as usize];
-        let is_harmless = variable
-            .number(&phase.code.initial())
-            .is_some_and(|it| rest_opens_nothing(line, point, it));
+        let rest = variable.number(&phase.code.initial())?;
+        let is_harmless = rest_opens_nothing(line, point, rest);
         Some(Self {
             position,
             ends_with_its_step: is_harmless && !is_read_by_others(line, phase, point),
+            limit: Limit::new(line, point, rest),
         })
     }
 }

@@ -3,12 +3,14 @@
 //! Logic owns what it has set going only for as long as it says so in every step. So nobody has to remember to stop
 //! anything: a phase that is held, cannot run or has been revised away just falls silent.
 
+mod limit;
 mod outpost;
 mod reach;
 mod trust;
 
 use baton_model::{ActuatorId, BlockId, Command, Mode, PointId};
 
+pub use self::limit::Limit;
 pub use self::outpost::Echo;
 use self::outpost::Outpost;
 pub use self::reach::{Output, downstream_of, driven, followers_of, halt_of, upstream_of};
@@ -67,7 +69,7 @@ enum Rest {
     },
     Followed {
         point: Slot,
-        value: f64,
+        limit: Box<Limit>,
         is_owned: Cell<bool>,
     },
     Loop {
@@ -134,8 +136,8 @@ impl Rest {
                 Self::Motor { is_owned: word(point), command: layout.slot(point) }
             }
             Output::Followed(id) => {
-                let value = reach::value_at_rest(line, id);
-                Self::Followed { is_owned: word(id), point: layout.slot(id), value }
+                let limit = reach::limit_of(line, id).into();
+                Self::Followed { is_owned: word(id), point: layout.slot(id), limit }
             }
             Output::Loop(number) => {
                 let points = line.loops[number].points;
@@ -168,9 +170,9 @@ impl Rest {
                     scan.ask(command, Command::Stop.value());
                 }
             }
-            Self::Followed { point, value, is_owned } => {
+            Self::Followed { point, ref limit, is_owned } => {
                 if grip.has_lost_its_owner(scan, is_owned) {
-                    scan.reply(point, value);
+                    scan.reply(point, limit.value_at_rest(scan.setting(point)));
                 }
             }
             Self::Loop {

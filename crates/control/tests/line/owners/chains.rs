@@ -213,16 +213,82 @@ fn an_abort_shuts_the_valve_that_a_program_opened_for_its_phase() {
     });
 }
 
+/// The valve YV follows the calculation GATE, which has these keys.
+fn behind_a_gate(phase: &str, keys: &str, edits: &[(&str, &str)]) -> Rig {
+    let gate = format!("calculations = [{{ name = 'GATE', {keys}, span = [0, 1] }}]\nphases");
+    let all = [&[("P.Direct", "GATE"), ("phases", &*gate)], edits].concat();
+    beside(&format!("IF State = Running THEN {phase} END_IF;"), "Sum := 0.0;", &all)
+}
+
+const HALTS: [&str; 3] = ["K-BATCH.HOLD", "K-BATCH.STOP", "K-BATCH.ABORT"];
+
 #[test]
 fn a_hold_keeps_the_limit_by_which_a_calculation_opens_a_valve() {
-    baton_known::still_fails("a-hold-resets-a-calculations-limit", "it dumps", || {
-        let dump = "calculations = [{ name = 'DUMP', value = 'SEL(KG > P.Out, 0, 1)', span = [0, 1] }]\nphases";
-        let mut rig = beside(
-            "IF State = Running THEN Out := 99.0; END_IF;",
-            "Sum := 0.0;",
-            &[("P.Direct", "DUMP"), ("phases", dump)],
-        );
+    for (phase, keys) in [
+        ("Out := 99.0;", "value = 'SEL(KG > P.Out, 0, 1)'"),
+        ("Out := 3.0;", "value = 'SEL(KG > 48 + P.Out, 0, 1)'"),
+        ("Out := 3.0;", "value = 'SEL(KG - FT > 38 + P.Out AND ODD = 0, 0, 1)'"),
+        ("Out := 99.0;", "value = 'SEL(KG > P.Out, 0, 1)', lag_s = 0.1"),
+        ("Out := 99.0;", "two_of_three = ['KG - P.Out > 0', 'FT - P.Out > 0', 'KG > 99']"),
+        ("On := TRUE;", "value = '1 - P.On'"),
+        ("Out := 20.0; NOTE := 4.0;", "value = 'SEL(KG > P.Out * NOTE, 0, 1)'"),
+        ("NOTE := 9.0;", "value = 'SEL(KG > NOTE * 10, 0, 1)'"),
+    ] {
+        for order in HALTS {
+            let mut rig = behind_a_gate(phase, keys, &[]);
+            rig.run(3.0);
+            rig.set(order, 1.0);
+            for nth in 0..30 {
+                (nth == 20).then(|| rig.restart());
+                rig.run(0.1);
+                assert!(rig.output("K-YV") < 0.01, "{order} opens {keys} in scan {nth}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_kept_limit_still_acts_and_may_be_behind_another_gateway() {
+    let far = (FAR, "name = 'FAR'\nactuators = [{ name = 'FV', safe = 0, follows = 'K-GATE' }]");
+    let mut rig = behind_a_gate("Out := 80.0;", "value = 'SEL(KG > P.Out, 0, 1)'", &[far]);
+    end_the_work(&mut rig, Some("K-BATCH.HOLD"));
+    assert_eq!(rig.output("FAR-FV"), 0.0);
+    rig.force("K-KG", 85.0);
+    rig.run(0.5);
+    assert_eq!(rig.output("FAR-FV"), 100.0);
+}
+
+#[test]
+fn a_request_rests_whatever_limits_stand_beside_it() {
+    for (phase, value) in [
+        ("Out := 80.0;", "SEL(KG < P.Out, 0, 1)"),
+        ("Out := 1.0;", "SEL(KG > 90, P.Out, 0)"),
+        ("Out := 0.5;", "SEL(P.Out > 0, NOTE, P.Out)"),
+        ("Out := 10.0; On := TRUE;", "SEL(KG > P.Out, 0, P.On)"),
+        ("Out := 2.0; NOTE := 9.0;", "SEL(P.Out < NOTE, 0, 1)"),
+    ] {
+        for order in HALTS {
+            let mut rig = behind_a_gate(phase, &format!("value = '{value}'"), &[]);
+            assert!(rig.output("K-YV") > 0.0, "{value}");
+            end_the_work(&mut rig, Some(order));
+            assert_eq!(rig.output("K-YV"), 0.0, "{order} {value}");
+        }
+    }
+}
+
+#[test]
+fn a_hold_opens_no_dump_by_a_target_that_a_feed_follows_too() {
+    baton_known::still_fails("a-hold-resets-a-shared-target", "it dumps", || {
+        let feed = [
+            (
+                "calculations = [",
+                "calculations = [{ name = 'LOW', value = 'SEL(KG < P.Out, 0, 1)', span = [0, 1] }, ",
+            ),
+            ("follows = \"OPEN\"", "follows = 'LOW'"),
+        ];
+        let mut rig = behind_a_gate("Out := 80.0;", "value = 'SEL(KG > P.Out + 5, 0, 1)'", &feed);
         end_the_work(&mut rig, Some("K-BATCH.HOLD"));
+        assert_eq!(rig.output("K-XV"), 0.0);
         assert_eq!(rig.output("K-YV"), 0.0, "it dumps");
     });
 }
