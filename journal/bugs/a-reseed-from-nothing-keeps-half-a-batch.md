@@ -8,7 +8,7 @@
 
 **Fix.** A survivor whose log is empty when it may reseed saves none of those. It remembers that until it has dropped them, since the reseed itself gives the log entries while the token still stands.
 
-Having the audit excuse a batch from before a reseed was rejected: G7 makes no such exception. A survivor that has its disk can still [save half of a batch that it has missed](a-reseed-saves-half-a-batch.md).
+Having the audit excuse a batch from before a reseed was rejected: G7 makes no such exception. A survivor that had its disk could still [save half of a batch that it has missed](a-reseed-saves-half-a-batch.md).
 
 **Tests.** `a_reseed_with_every_disk_lost_returns_to_the_configured_values`, and that seed in `output_is_in_time_behind_a_deep_queue_that_only_the_line_could_fill`.
 

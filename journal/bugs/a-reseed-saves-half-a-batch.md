@@ -1,21 +1,24 @@
-# A reseed saves half of a write
+# A reseed saved half of a write
 
-**Found by** an outside test of the fixes.
+**Found by** an outside test of the fixes, and again by the outside check of the promises (seeds 172101 and 172103).
 
-**How it showed.** A reseed keeps only a part of a write of several points that its survivor had missed: the values that control uses. Release 0.2.0 lost all of it.
+**How it showed.** A reseed kept only a part of a write of several points that its survivor had missed: the values that control uses. Release 0.2.0 lost all of it.
 
-**Cause.** The survivor saves what it has from the gateways' states, which hold only control's settings.
+**Cause.** [An earlier fix](a-reseed-drops-what-its-survivor-drives-on.md) had the survivor save all that it has from the gateways' states. Those hold only control's settings, and nothing said what else each write had.
 
-**Two histories look alike.** In one, the missed write was `{SET: 100, P1: 100}`, and in the other `{SET: 100, P1: 7}`. Control uses only `SET`. After the disks are lost, every running node has the same bytes in both, so the rest cannot be saved. Only the part that control uses could be given up.
+**Fix.** One spare bit beside each setting in a state says that its write had no other point. The survivor keeps that bit on its disk with the value. A reseed saves those values, and every halt. It gives up the rest, as 0.2.0 did. Where the bit is unknown it is clear: under protocol 14, and for a value that its holder had from a snapshot.
 
-| Design | Why it was not built |
+We first took this for a limit, since the rest of the write is on no running node. That shows only that the write cannot be kept whole. It can still be given up whole.
+
+| Other design | Why it was not built |
 |---|---|
-| Give up all that the survivor's log lacks, as 0.2.0 did | [A valve goes back by itself](a-reseed-drops-what-its-survivor-drives-on.md), and so does a value that holds an interlock. That bug is worse |
-| Mark each setting in a gateway's state that came with a point which it lacks, and give up those | The same valve goes back if it was part of a recipe. It is no cure either: after `{X, Y}` and then `{Y, P1}`, giving up `Y` leaves half of the first write. A holder that has only a snapshot cannot work out the mark |
-| One such mark for a whole section | One missed recipe then takes back every setting of the section |
+| Give up all that the survivor's log lacks | A stopped machine could start again, and every valve would go back, even after a plain write of its setting |
+| Refuse the reseed until a person accepts the half | The runbook of 0.2.0 would stop working, and the half would still be saved |
+| Mark the writes that lie wholly in one section | After `{X, Y}` and then `{Y, P1}`, giving up `Y` leaves half of the first write. Writes of one point have no such chains |
+| One position for each section, of its last write that had other points | One missed recipe would take back every setting of the section, such as a program's switch that was written by itself |
 
-**Fix.** None. It is the price of moving nothing at a reseed.
+**What remains.** A halt is kept though the rest of its write is lost, as a stop acts though the rest of its write is refused. The histories `{VALVE: shut}` with `P1: 100`, and with `P1: 7`, leave the same bytes on every running node. So either the valve opens by itself, or the write is kept in part.
 
-**Test.** `a_reseed_keeps_a_missed_batch_whole_or_not_at_all`, which is expected to fail.
+**Tests.** `a_reseed_keeps_a_missed_batch_whole_or_not_at_all`, and the stories in `reseeded_batches.rs`.
 
-**Cost.** None.
+**Cost.** A setting that came in a missed write of several points goes back at the reseed, even if control uses all of those points.

@@ -63,6 +63,8 @@ pub struct Held {
     pub author: Author,
     /// That of the last write by a survivor that it has had.
     pub serial: Serial,
+    /// Whether the value is all of its write, so that a reseed can save it.
+    pub is_single: bool,
 }
 
 /// Where a slot's value has come from. If that is not the log, the holder sees to it that the log gets it.
@@ -111,6 +113,8 @@ impl Slot {
     /// The second word, from its low bits up. The token's number has the rest.
     const AUTHOR_BITS: u32 = 2;
     const COUNT_BITS: u32 = 36;
+    /// The highest of the count's bits, which no count reaches.
+    const SINGLE: u64 = 1 << (Self::COUNT_BITS - 1);
     /// In the author's bits, where it reads as [`Author::Log`].
     const OUTDATED: u64 = (1 << Self::AUTHOR_BITS) - 1;
 
@@ -127,16 +131,14 @@ impl Slot {
         let author =
             Author::from_repr(word as usize % (1 << Self::AUTHOR_BITS)).unwrap_or_default();
         let rest = word >> Self::AUTHOR_BITS;
-        let serial = Serial {
-            token: (rest >> Self::COUNT_BITS) as u32,
-            count: rest % (1 << Self::COUNT_BITS),
-        };
-        Held { value: self.value(state), author, serial }
+        let serial =
+            Serial { token: (rest >> Self::COUNT_BITS) as u32, count: rest % Self::SINGLE };
+        Held { value: self.value(state), author, serial, is_single: rest & Self::SINGLE != 0 }
     }
 
-    pub fn set(self, state: &mut State, Held { value, author, serial }: Held) {
+    pub fn set(self, state: &mut State, Held { value, author, serial, is_single }: Held) {
         state.set(self.moved, value.to_bits() ^ u64::from_ne_bytes(self.initial));
-        let count = serial.count.min((1 << Self::COUNT_BITS) - 1);
+        let count = serial.count.min(Self::SINGLE - 1) | if is_single { Self::SINGLE } else { 0 };
         let serial = u64::from(serial.token) << Self::COUNT_BITS | count;
         state.set(self.provenance(), serial << Self::AUTHOR_BITS | author as u64);
     }

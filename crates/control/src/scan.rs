@@ -311,7 +311,8 @@ impl Scan<'_> {
     pub fn reply(&mut self, slot: Slot, value: f64) {
         let last = slot.get(&self.next.state);
         if last.value != value {
-            slot.set(&mut self.next.state, Held { value, author: Author::Control, ..last });
+            let held = Held { value, author: Author::Control, is_single: false, ..last };
+            slot.set(&mut self.next.state, held);
             self.changed_words += REPLY_WORDS;
         }
     }

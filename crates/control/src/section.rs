@@ -74,6 +74,8 @@ pub struct Section {
     pub(crate) pins: Pins,
     relief: Relief,
     is_paired: bool,
+    /// A holder of protocol 14 would misread [`Held::is_single`].
+    marks_singles: bool,
     forces: Forces,
 }
 
@@ -134,6 +136,7 @@ impl Section {
             timing: line.timing,
             relief,
             is_paired: line.partner(gateway).is_some(),
+            marks_singles: line.protocol >= 15,
             rests: line.actuators_of(gateway).iter().map(|actuator| actuator.rest).collect(),
             blocks,
             owners: Owners::new(layout, &Vec::from_iter(ids)),
@@ -525,13 +528,15 @@ impl Section {
         if !is_later && self.pins.holds(scan, point, held.value) {
             // Control saves the halt after the write.
             let value = if self.pins.lifts_nothing(point, value) { value } else { held.value };
-            return slot.set(&mut scan.next.state, Held { value, author: Author::Control, serial });
+            let held = Held { value, author: Author::Control, serial, is_single: false };
+            return slot.set(&mut scan.next.state, held);
         }
         self.pins.note(scan, point, [held.value, value], route);
         let issued = self.issued(scan, setting.issued().filter(|_| is_later));
         let turn = (setting.position, setting.serial);
         scan.written.insert(index, Written { issued, turn, since: repeats.unwrap_or(turn) });
-        slot.set(&mut scan.next.state, Held { value, author, serial });
+        let is_single = setting.is_single && self.marks_singles;
+        slot.set(&mut scan.next.state, Held { value, author, serial, is_single });
     }
 
     /// When an order of this date was given, if it is in time.

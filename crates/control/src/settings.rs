@@ -288,6 +288,7 @@ impl Settings {
         let missed = |&(point, slot): &(_, Slot)| {
             let (held, saved) = (slot.get(state), self.saved[slot.index as usize].as_ref());
             let used = Setting::new(held.value, position?, Writer::Client(None));
+            let used = Setting { is_single: held.is_single, ..used };
             let missed = match held.author {
                 Author::Log if used.position > self.through => used,
                 Author::Survivor => {

@@ -61,6 +61,8 @@ pub struct Setting {
     pub serial: Serial,
     /// Who wrote it.
     pub writer: Writer,
+    /// Whether that write is known to have had no other point, but for [marks](crate::Line::marks).
+    pub is_single: bool,
 }
 
 /// What some whole entries have written.
@@ -101,7 +103,7 @@ impl LogPosition {
 impl Setting {
     /// A write in the log that no survivor took.
     pub fn new(value: f64, position: LogPosition, writer: Writer) -> Self {
-        Self { value, position, serial: Serial::default(), writer }
+        Self { value, position, serial: Serial::default(), writer, is_single: false }
     }
 
     /// The same write, which now starts nothing.

@@ -2,8 +2,6 @@
 
 use std::process::Command;
 
-use baton_known::still_fails;
-
 use crate::harness::{Site, text};
 
 /// A busy machine can keep a story from reaching its trigger.
@@ -39,8 +37,6 @@ fn assert_is_sound(script: &str) {
 #[test]
 fn a_reseed_saves_half_a_batch() {
     if can_run() {
-        still_fails("a-reseed-saves-half-a-batch", "BUG:", || {
-            assert_is_sound("a-reseed-saves-half-a-batch")
-        });
+        assert_is_sound("a-reseed-saves-half-a-batch");
     }
 }

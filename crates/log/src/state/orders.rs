@@ -134,6 +134,7 @@ impl State {
         let cell = self.cell(register).filter(|it| it.version != Version::INITIAL)?;
         Some(Setting {
             value: cell.value,
+            is_single: false,
             position: self.written_at(register).position().unwrap_or_default().into(),
             serial: self
                 .merged(register)

@@ -183,11 +183,13 @@ fn applied(cx: &Context, effects: &[Effect]) -> Vec<(PointId, Setting)> {
         effects.iter().filter_map(|it| if let Effect::Applied(it) = it { Some(it) } else { None });
     let mut settings = Vec::with_capacity(changes.clone().map(|it| it.values.len()).sum());
     for change in changes {
+        let is_single =
+            cx.halts.is_single(change.values.iter().filter_map(|it| cx.registers.point(it.0)));
         settings.extend(change.values.iter().filter_map(|&(register, value)| {
             let (point, position) = (cx.registers.point(register)?, change.position.into());
             let last = Some(cx.setting(point)).filter(|last| last.value == value);
             let other = Setting::new(value, position, Writer::Client(None));
-            Some((point, last.map_or(other, |last| Setting { position, ..last })))
+            Some((point, Setting { position, is_single, ..last.unwrap_or(other) }))
         }));
     }
     settings

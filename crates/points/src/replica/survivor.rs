@@ -17,8 +17,10 @@ use crate::{Effect, Error, MAX_BATCH, Notice, Position, Ticket, Version, Written
 pub(super) struct Survivor {
     /// What counts in place of the committed values.
     overlay: BTreeMap<PointId, Setting>,
-    /// Those of its points whose values we have only from a gateway's state.
+    /// Those of its points whose values we have only from a gateway's state, and that a reseed saves.
     borrowed: Vec<PointId>,
+    /// Whether any value from a gateway's state may be a part of a write whose rest we lack.
+    has_a_part: bool,
     /// Our writes that only put such values back.
     restored: BTreeSet<Serial>,
     /// Whether a reseed has found our log empty, and so gives up all that we have inherited.
@@ -94,6 +96,11 @@ impl Survivor {
         self.get(point).is_some_and(|it| {
             it.position != LogPosition::UNSAVED || self.restored.contains(&it.serial)
         })
+    }
+
+    /// Whether the overlay may have a part of a write. Nobody can tell which other points that wrote.
+    pub fn has_a_part(&self) -> bool {
+        self.has_a_part
     }
 
     pub fn points(&self) -> usize {
@@ -243,8 +250,8 @@ impl Survivor {
         Ok(cx.log.write_alone_by_name(cx.now, token, write)?)
     }
 
-    /// A reseed gives up the entries that we lack, so what we run on of them becomes our own to save.
-    /// But an empty log goes back to the configured values, since a gateway has only a part of each batch.
+    /// A reseed gives up the entries that we lack, so their halts and their writes of one point become our own to save.
+    /// But an empty log goes back to the configured values.
     pub fn restore_borrowed(&mut self, cx: &mut Context) {
         self.starts_afresh |= cx.log.status().tip.index == 0;
         let has_any = !self.starts_afresh && !self.borrowed.is_empty();
@@ -300,7 +307,7 @@ impl Survivor {
             .into_iter()
             .map(|(point, it)| (point, Setting { position: it.position.min(through), ..it }));
         for (point, it) in latest(inherited(cx).into_iter().chain(settings)) {
-            let position = Version(it.position.view, 0, it.position.index, 0);
+            let position = Version(it.position.view, it.is_single.into(), it.position.index, 0);
             let version = Version::of_survivor(position, (it.serial.token, it.serial.count));
             let serial = (0, version.3);
             let name = cx.line.catalog.point(point).name.into();
@@ -392,6 +399,9 @@ impl Survivor {
         inherited.retain(|point, it| self.get(*point) == Some(*it) && own.get(point) != Some(it));
         let logged = |point| uncommitted.get(&point).map_or(cx.cell(point).value, |it| it.value);
         inherited.retain(|point, it| it.value != logged(*point));
+        self.has_a_part = inherited.values().any(|it| !it.is_single);
+        inherited
+            .retain(|&point, it| it.is_single || cx.halts.halts(point, logged(point), it.value));
         self.borrowed = inherited.into_keys().collect();
     }
 
@@ -426,6 +436,8 @@ impl Survivor {
             !self.syncing.values().any(|it| serial_of(it.version) == *serial)
         });
         kept.flat_map(move |(serial, merge)| {
+            let is_single =
+                cx.halts.is_single(merge.values.iter().filter_map(|it| cx.written_point(&it.0)));
             merge.values.iter().filter_map(move |&(ref name, value, replaced)| {
                 let point = cx.written_point(name)?;
                 let date =
@@ -434,7 +446,7 @@ impl Survivor {
                 let writer = if is_reply { Writer::Control } else { Writer::Client(date) };
                 Some((
                     point,
-                    Setting { value, position: LogPosition::UNSAVED, serial, writer },
+                    Setting { value, position: LogPosition::UNSAVED, serial, writer, is_single },
                     replaced,
                 ))
             })
@@ -455,15 +467,23 @@ impl Uncommitted {
 }
 
 /// What control has had from a gateway's state, and our log lacks. Each has that state's position, and counts only under a token.
+/// The second part of its version says whether it is [single](Setting::is_single).
 fn inherited(cx: &Context) -> BTreeMap<PointId, Setting> {
     let values = cx.log.inherited().iter().flat_map(|it| &it.values);
-    let settings = values.filter_map(|&(ref name, value, version @ Version(view, _, index, _))| {
-        let (position, writer) = (LogPosition { view, index }, Writer::Client(None));
-        Some((
-            cx.written_point(name)?,
-            Setting { value, position, serial: serial_of(version), writer },
-        ))
-    });
+    let settings =
+        values.filter_map(|&(ref name, value, version @ Version(view, single, index, _))| {
+            let (position, writer) = (LogPosition { view, index }, Writer::Client(None));
+            Some((
+                cx.written_point(name)?,
+                Setting {
+                    value,
+                    position,
+                    serial: serial_of(version),
+                    writer,
+                    is_single: single != 0,
+                },
+            ))
+        });
     settings.collect()
 }
 

@@ -67,6 +67,7 @@ mod blind_writes;
 mod devices;
 mod orders;
 mod overtaking;
+mod reseeded_batches;
 mod reseeded_orders;
 mod undelivered_orders;
 mod undone_halts;

@@ -6,10 +6,10 @@ use super::merging::{keyed, sync_after, with_points};
 use super::*;
 
 impl Trio {
-    /// A gateway's state brings the survivor a saved value of [`POINT`].
-    fn inherit(&mut self, survivor: usize, value: f64, written: Written) {
+    /// A gateway's state brings the survivor a saved value of [`POINT`], and says whether that was all of its write.
+    fn inherit(&mut self, survivor: usize, value: f64, written: Written, is_single: bool) {
         let position = LogPosition::from(written.version.position().unwrap());
-        let setting = Setting::new(value, position, Writer::Client(None));
+        let setting = Setting { is_single, ..Setting::new(value, position, Writer::Client(None)) };
         self.request(survivor, Request::InUse(Writes::new(position, vec![(POINT, setting)])));
     }
 
@@ -37,7 +37,7 @@ fn after_a_reseed(has_leader_its_disk: bool, state_comes_after: usize) -> f64 {
     trio.run(state_comes_after);
     // Control takes a state for news only if it is ahead of the log.
     if trio.status(survivor).view.reseed() == 0 {
-        trio.inherit(survivor, 2.0, missed);
+        trio.inherit(survivor, 2.0, missed, true);
     }
     trio.run(9_000);
     assert!(trio.status(other).leader.is_some());
@@ -106,18 +106,16 @@ fn a_halt_that_went_round_the_log_is_recorded_once_whether_its_note_or_its_write
 }
 
 #[test]
-fn a_survivor_that_has_missed_a_batch_shows_it_whole_or_not_at_all() {
+fn a_survivor_that_has_a_part_of_a_batch_gives_the_other_points_only_as_last_known() {
     let mut trio = Trio::serving();
     let [leader, _, survivor] = trio.roles();
     trio.write(survivor, vec![(POINT, 1.0), (OTHER, 1.0)]).unwrap();
     trio.survive(survivor);
     let missed = trio.write(leader, vec![(POINT, 0.0), (OTHER, 0.0)]).unwrap();
-    trio.inherit(survivor, 0.0, missed);
+    trio.inherit(survivor, 0.0, missed, false);
     let [used, other] = [POINT, OTHER].map(|it| trio.read(survivor, it));
-    assert_eq!((used.value, other.value, used.unsaved), (Some(1.0), Some(1.0), Some(0.0)));
-    baton_known::still_fails("a-survivor-shows-half-a-batch", "half a batch", || {
-        assert_eq!(used.latest(), other.latest(), "half a batch");
-    });
+    assert_eq!((used.value, used.unsaved), (Some(1.0), Some(0.0)));
+    assert_eq!((other.value, other.last_known, other.quality), (None, Some(1.0), Quality::Stale));
 }
 
 #[test]
@@ -227,7 +225,7 @@ fn batch_after_a_reseed(has_survivor_its_disk: bool) -> [f64; 2] {
         trio.vouch(at, Position::default());
     }
     trio.request(survivor, Request::Survive { number: 3, reseed: true });
-    trio.inherit(survivor, 2.0, missed);
+    trio.inherit(survivor, 2.0, missed, false);
     trio.run(9_000);
     assert!(trio.status(other).leader.is_some());
     [POINT, OTHER].map(|it| trio.copies[other].replica.saved_value(it))
@@ -242,8 +240,5 @@ fn a_reseed_with_every_disk_lost_returns_to_the_configured_values() {
 
 #[test]
 fn a_reseed_keeps_a_missed_batch_whole_or_not_at_all() {
-    let [used, other] = batch_after_a_reseed(true);
-    baton_known::still_fails("a-reseed-saves-half-a-batch", "half a batch", || {
-        assert_eq!(used, other, "half a batch");
-    });
+    assert_eq!(batch_after_a_reseed(true), [1.0; 2]);
 }

@@ -1,0 +1,128 @@
+//! A survivor has missed writes, and has from a gateway only those of their values that control uses.
+
+use baton_points::Standing;
+use baton_sim::{FaultId, MOTOR, STATION};
+
+use super::*;
+
+/// Control uses the first two, and not the last.
+const POINTS: [&str; 3] = ["T1-HS", "T1-FIC.SP", "T1-RCP0001"];
+const SETPOINT: f64 = 40.0;
+const INTERLOCK: &str = "T1-BAR";
+
+/// Writes the first and the last of [`POINTS`] together, and returns their value.
+fn write_batch(story: &mut Story, at: NodeId) -> f64 {
+    let (value, answer) = story.write(at, &[POINTS[0], POINTS[2]].map(|it| story.world.point(it)));
+    answer.unwrap();
+    story.wait(400);
+    value
+}
+
+fn save(story: &mut Story, values: &[(&str, f64)]) {
+    assert!(unsaved_halts::answer_to(story, A, values).saved().is_some());
+    story.wait(400);
+}
+
+/// The motor runs, and C is cut off. Returns the value of the last batch that it has.
+fn without_c() -> (Story, f64, Vec<FaultId>) {
+    let amendments = &[
+        (r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['BAR > 0.5']"),
+        ("points = [", "points = [{ name = 'BAR', span = [0, 1], initial = 0 }, "),
+    ];
+    let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
+    save(&mut story, &[("T1-M.CMD", 1.0), (POINTS[1], SETPOINT)]);
+    let before = write_batch(&mut story, C);
+    assert_eq!(story.outputs(G1)[MOTOR], 100.0);
+    let cut = story.part(&[C], &[A, B]);
+    story.wait(2_000);
+    (story, before, cut)
+}
+
+fn lose_the_other_disks(story: &mut Story, cut: Vec<FaultId>) {
+    [A, B].into_iter().for_each(|node| story.restart_with(node, Damage::Empty));
+    story.heal(cut);
+}
+
+fn values(story: &mut Story, at: NodeId) -> [Option<f64>; 3] {
+    POINTS.map(|it| story.value_at(at, it))
+}
+
+/// The value that the station's valve stands at. Its span is a thousand times the valve's.
+fn followed(story: &mut Story) -> f64 {
+    (f64::from(story.outputs(G1)[STATION]) * 1_000.0).round()
+}
+
+fn reseed(story: &mut Story) {
+    story.survive(C, true);
+    story.wait(6_000);
+    story.expect_all(Standing::Serving);
+}
+
+#[test]
+fn a_reseed_gives_up_the_whole_of_a_missed_batch_and_keeps_a_write_of_one_point() {
+    for restarts_first in [false, true] {
+        let (mut story, before, cut) = without_c();
+        save(&mut story, &[(POINTS[1], 45.0)]);
+        write_batch(&mut story, A);
+        lose_the_other_disks(&mut story, cut);
+        if restarts_first {
+            story.survive(C, false);
+            story.wait(1_000);
+            story.restart(&[C, G1, G2]);
+            story.wait(3_000);
+        }
+        reseed(&mut story);
+        assert_eq!(values(&mut story, A), [before, 45.0, before].map(Some));
+        assert_eq!(followed(&mut story), before);
+        story.end();
+    }
+}
+
+#[test]
+fn a_reseed_that_gives_up_a_batch_keeps_its_halts() {
+    for halt in [("T1-M.CMD", 0.0), ("T1-M.TRIP", 1.0), (INTERLOCK, 1.0)] {
+        let (mut story, before, cut) = without_c();
+        save(&mut story, &[halt, ("T1-FIC.MODE", 0.0), (POINTS[1], 45.0)]);
+        lose_the_other_disks(&mut story, cut);
+        story.survive(C, true);
+        for _ in 0..200 {
+            story.wait(30);
+            assert_eq!(story.outputs(G1)[MOTOR], 0.0, "it has started again");
+        }
+        story.expect_all(Standing::Serving);
+        assert_eq!(values(&mut story, A), [before, SETPOINT, before].map(Some));
+        assert_eq!(
+            [halt.0, "T1-FIC.MODE"].map(|it| story.value_at(A, it)),
+            [halt.1, 0.0].map(Some)
+        );
+        story.end();
+    }
+}
+
+#[test]
+fn a_survivor_vouches_for_no_other_value_beside_a_part_of_a_batch() {
+    let (mut story, before, cut) = without_c();
+    let missed = write_batch(&mut story, A);
+    lose_the_other_disks(&mut story, cut);
+    story.survive(C, false);
+    story.wait(1_000);
+    assert_eq!(values(&mut story, C), [Some(before), None, None]);
+    assert_eq!(followed(&mut story), missed);
+    let again = write_batch(&mut story, C);
+    assert_eq!(values(&mut story, C), [before, SETPOINT, before].map(Some));
+    reseed(&mut story);
+    assert_eq!(values(&mut story, A), [again, SETPOINT, again].map(Some));
+    story.end();
+}
+
+#[test]
+fn a_survivor_that_has_missed_only_writes_of_one_point_gives_all_its_values() {
+    let (mut story, before, cut) = without_c();
+    save(&mut story, &[(POINTS[1], 45.0)]);
+    save(&mut story, &[("T1-M.CMD", 0.0)]);
+    lose_the_other_disks(&mut story, cut);
+    story.survive(C, false);
+    story.wait(1_000);
+    assert_eq!(values(&mut story, C), [before, SETPOINT, before].map(Some));
+    story.end();
+}
