@@ -12,4 +12,19 @@
 
 **Cost.** A token that floods both queues gets more of the thread. One token's writes take their turns in order, since a stop that passed a start would leave its motor running.
 
-**Still open.** A stop waits behind earlier reads on its own connection. An independent reading ruled that a bug: the server could read ahead a bounded number of requests, refuse the excess reads, and let brief writes pass reads. That has not been tried, and no test shows the wait.
+## On its own connection
+
+**Found by** an independent reading.
+
+**How it showed.** A client sent a thousand costly reads and then a write. The write lay unread in the socket for over a second, and got `BadOutOfService`.
+
+**Cause.** A connection read nothing while a request waited for its token's turn.
+
+**Fix.** It reads on. Requests that must wait go to a backlog, which writes pass. A token's backlogs hold up to 16 MiB, and further requests get `BadServerTooBusy`.
+A task stands in the token's queue for the backlog, and keeps its place for at most a tick. Had the connection done so itself, one slow client would have held up its token's other connections.
+
+**Test.** `a_brief_write_passes_the_reads_on_its_own_connection`.
+
+**Cost.** Up to 48 MiB. A client that sends over 16 MiB ahead of its share is refused, where it was slowed. A read may show a write that was sent after it.
+
+**What remains.** A connection reads nothing while its client is slow to take an answer, and no stop can pass the bytes that its client has sent before it. Both need a slow link or a client that does not read. No test shows either.

@@ -23,6 +23,8 @@ pub const IN_HAND: Quota = Quota { own: 2000, most: 2 * MOST_NODES, common: 300_
 /// Bytes of requests that have yet to end.
 pub const UNFINISHED: Quota =
     Quota { own: 256 << 10, most: 2 * MAX_MESSAGE, common: 3 * MAX_MESSAGE };
+/// Bytes of requests that wait for their turn.
+pub const WAITING: Quota = Quota { own: 256 << 10, most: MAX_MESSAGE, common: 2 * MAX_MESSAGE };
 /// What the library keeps for unfinished browsing of the standard nodes.
 pub const REFERENCES: Quota = Quota { own: 1000, most: 200_000, common: 250_000 };
 /// Changes that are kept until they are acknowledged. Old ones make way, so this is split evenly.
@@ -122,8 +124,14 @@ mod tests {
     use super::*;
 
     /// Each with the bytes of one.
-    const QUOTAS: [(Quota, usize); 5] =
-        [(ITEMS, 400), (PLACES, 80), (IN_HAND, 256), (UNFINISHED, 1), (REFERENCES, 250)];
+    const QUOTAS: [(Quota, usize); 6] = [
+        (ITEMS, 400),
+        (PLACES, 80),
+        (IN_HAND, 256),
+        (UNFINISHED, 1),
+        (WAITING, 1),
+        (REFERENCES, 250),
+    ];
 
     /// What each of so many tokens has, if each takes all that it can up to `wanted`.
     fn taken(quota: Quota, tokens: usize, wanted: usize) -> Vec<usize> {

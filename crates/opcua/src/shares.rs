@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 use baton_adapter::lock;
 use opcua::types::StatusCode;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::{sleep, sleep_until};
 
-use crate::quotas::IN_HAND;
+use crate::quotas::{IN_HAND, WAITING};
 use crate::transport::messages::MOST_NODES;
 use crate::transport::{Result, require};
 
@@ -41,6 +41,9 @@ const TIME_OF_A_WRITE: Duration = Duration::from_micros(100);
 /// So many are taken, whatever room their user's other requests hold.
 const SPARE_WRITES: usize = 32;
 
+/// The bytes that a waiting request takes beside its own.
+const BYTES_OF_A_WAIT: usize = 256;
+
 /// The shares of all tokens.
 #[derive(Default)]
 pub struct Shares(Mutex<Vec<Weak<Share>>>);
@@ -51,7 +54,9 @@ pub struct Share {
     owed: u32,
     in_hand: Arc<Semaphore>,
     spare_writes: Arc<Semaphore>,
+    waiting: Arc<Semaphore>,
     requests: Lane,
+    /// It also pays for taking in requests, which must go on while those wait.
     writes: Lane,
     /// The weight that is kept free for it, and until when.
     claim: Mutex<(usize, Instant)>,
@@ -68,12 +73,13 @@ impl Lane {
         Self { queue: Semaphore::new(1), busy_until: Mutex::new(Instant::now()) }
     }
 
-    async fn wait_for_turn(&self) {
-        let _first = self.queue.acquire().await;
+    async fn take_turn(&self) -> Option<SemaphorePermit<'_>> {
+        let first = self.queue.acquire().await;
         let until = *lock(&self.busy_until);
         if until > Instant::now() {
             sleep_until(until.into()).await;
         }
+        first.ok()
     }
 }
 
@@ -98,19 +104,47 @@ impl Share {
     }
 
     fn new(all: Arc<Shares>, size: usize, owed: u32) -> Self {
-        let [in_hand, spare_writes] = [size, SPARE_WRITES].map(|it| Arc::new(Semaphore::new(it)));
+        let [in_hand, spare_writes, waiting] =
+            [size, SPARE_WRITES, WAITING.most].map(|it| Arc::new(Semaphore::new(it)));
         let (requests, writes, claim) = (Lane::new(), Lane::new(), Mutex::new((0, Instant::now())));
-        Self { all, size, owed, in_hand, spare_writes, requests, writes, claim }
+        Self { all, size, owed, in_hand, spare_writes, waiting, requests, writes, claim }
     }
 
     /// Returns once the time that the user has taken is paid for.
     pub async fn wait_for_turn(&self) {
-        self.requests.wait_for_turn().await;
+        self.take_turn().await;
+    }
+
+    /// The same, and the user's other connections wait until this is dropped.
+    pub async fn take_turn(&self) -> Option<SemaphorePermit<'_>> {
+        self.requests.take_turn().await
+    }
+
+    /// Whether that would return at once.
+    pub fn has_turn(&self) -> bool {
+        self.requests.queue.available_permits() > 0
+            && *lock(&self.requests.busy_until) <= Instant::now()
+    }
+
+    /// Opens a chunk, whatever the user owes for its requests.
+    pub async fn take_in<T>(&self, open: impl FnOnce() -> T) -> T {
+        self.writes.take_turn().await;
+        let (result, took) = timed(open);
+        self.charge_to(&self.writes, took);
+        result
+    }
+
+    /// Makes room for a request of so many bytes to wait for its turn.
+    pub fn keep_waiting(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        let kept = |share: &Self| WAITING.most - share.waiting.available_permits();
+        let (bytes, others) = (bytes + BYTES_OF_A_WAIT, self.all.beside(self));
+        (kept(self) + bytes <= WAITING.limit(others.iter().map(|it| kept(it)))).then_some(())?;
+        self.waiting.clone().try_acquire_many_owned(bytes as u32).ok()
     }
 
     /// The same for a [brief write](BRIEF_WRITE), which waits only for the time of those before it.
     pub async fn wait_to_write(&self) {
-        self.writes.wait_for_turn().await;
+        self.writes.take_turn().await;
         self.charge_to(&self.writes, TIME_OF_A_WRITE);
     }
 

@@ -16,6 +16,11 @@ fn a_viewers_flood_of_reads_refuses_no_operators_write() {
 }
 
 #[test]
+fn a_brief_write_passes_the_reads_on_its_own_connection() {
+    play("own_reads");
+}
+
+#[test]
 fn a_viewer_who_takes_every_item_that_it_can_leaves_an_operator_its_own() {
     play("items");
 }

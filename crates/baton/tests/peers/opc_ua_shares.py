@@ -8,7 +8,7 @@ from asyncua import ua
 from asyncua.ua.ua_binary import struct_from_binary, struct_to_binary
 
 import plant
-from opc_ua import Screen, connected, outcome, point
+from opc_ua import Screen, Writer, connected, outcome, point
 from opc_ua_subscriptions import DISABLED, REPORTING, Bare, Display, request_of, value_of
 from plant import RECIPE, eventually
 
@@ -70,6 +70,27 @@ async def reads():
         await asyncio.sleep(0.1)
         await point(operator).write_value(value)
     await is_served(operator)
+
+
+async def own_reads():
+    """A write passes the reads before it on its own connection. Those are answered in their turn, or refused."""
+    session = Bare(await sign_in("operator"))
+    writer = Writer(session.client, "a")
+
+    def read(node, count):
+        return repeating(session, request_of(ua.ReadRequest, NodesToRead=[value_of(node)]), value_of(node), count)
+
+    costly, large = read(BINARY_SCHEMA, 2), read(RECIPE, 60_000)
+    waiting = [send(session, costly) for _ in range(1000)]
+    await writer.write(1.0)
+    assert not waiting[-1].done(), "the write has waited for the reads"
+    surplus = [send(session, large) for _ in range(12)]
+    refusal = await asyncio.wait_for(surplus[-1], plant.PATIENCE)
+    assert struct_from_binary(ua.ServiceFault, refusal).ResponseHeader.ServiceResult.name == "BadServerTooBusy"
+    await writer.write(2.0)
+    assert not waiting[-1].done(), "the write has waited for the reads"
+    following = next(it for it in waiting if not it.done())
+    await asyncio.wait_for(following, plant.PATIENCE)
 
 
 async def items():

@@ -1,5 +1,6 @@
 //! One client's connection: its secure channel on one side, and the library on the other.
 
+mod backlog;
 mod publishing;
 mod requests;
 
@@ -19,6 +20,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinSet;
 use tokio::time::{Interval, timeout, timeout_at};
 
+use self::backlog::Backlog;
 use self::publishing::PublishQueue;
 use self::requests::{Relayed, Request};
 use crate::TICK;
@@ -27,10 +29,9 @@ use crate::handshake::Handshake;
 use crate::lateness::{ClientClock, Upload};
 use crate::library::Library;
 use crate::nodes::Nodes;
-use crate::shares::BRIEF_WRITE;
 use crate::socket::Socket;
 use crate::subscriptions::Subscriptions;
-use crate::transport::chunk::{self, Hello, Message};
+use crate::transport::chunk::{self, Hello, MAX_CHUNK, Message};
 use crate::transport::{Channel, Result, messages, require};
 
 const TIME_FOR_HELLO: Duration = Duration::from_secs(30);
@@ -59,6 +60,7 @@ struct Connection<'a> {
     clock: ClientClock,
     /// The request that has yet to end.
     upload: Option<Upload>,
+    backlog: Backlog,
     /// By the id that the library knows them by.
     relayed: HashMap<u32, Relayed>,
     /// They end with the connection, and the copy sees that.
@@ -101,6 +103,7 @@ async fn converse(client: &mut Socket, place: &Place, services: &Services) -> Re
         ticks: ticks(TICK),
         clock: ClientClock::default(),
         upload: None,
+        backlog: Backlog::default(),
         relayed: HashMap::new(),
         writes: JoinSet::new(),
         publishes: PublishQueue::default(),
@@ -129,6 +132,7 @@ impl Connection<'_> {
                 let (chunk, came) = chunk?;
                 self.handle_chunk(chunk.into(), came).await
             }
+            request = self.backlog.next(self.place.share()) => self.handle_request(request).await,
             response = response => self.handle_response(response?).await,
             Some(Ok((caller, answer, _room))) = self.writes.join_next() => {
                 self.reply(caller, answer.map(Into::into)).await
@@ -143,30 +147,53 @@ impl Connection<'_> {
     async fn handle_chunk(&mut self, chunk: Vec<u8>, came: Instant) -> Result<()> {
         let is_known = self.place.is_known();
         require_brevity(&chunk, is_known)?;
-        // A brief request is opened first, to see which turn it waits for.
-        let is_brief = is_known && chunk.starts_with(b"MSGF") && chunk.len() <= 2 * BRIEF_WRITE;
-        if !is_brief {
+        let share = self.place.share();
+        // A user's request is opened first, to see which turn it waits for.
+        let is_early = is_known && chunk.starts_with(b"MSG");
+        if !is_early {
             self.place.wait_for_turn().await;
         }
+        let open = || self.channel.handle_chunk(&chunk);
+        let message = match &chunk[..3] {
+            b"OPN" => return self.open(chunk, is_known).await,
+            b"CLO" => return Err(StatusCode::BadConnectionClosed),
+            _ if is_early => share.take_in(open).await?,
+            _ => share.spend(open)?,
+        };
+        let has_room = self.place.keep_unfinished(self.channel.unfinished());
+        require(has_room, StatusCode::BadTcpNotEnoughResources)?;
+        let upload = Upload::with_chunk(self.upload, came, Instant::now());
+        self.upload = (self.channel.unfinished() > 0).then_some(upload);
+        let Some(Message { request_id, body }) = message else { return Ok(()) };
+        let header = share.spend(|| messages::header_of(&body))?;
+        let caller = Caller { request_id, handle: header.request_handle };
+        let request =
+            Request { caller, body, sent: upload.sent(&mut self.clock, header.timestamp) };
+        if is_early { self.line_up(request).await } else { self.handle_request(request).await }
+    }
+
+    /// Writes keep their order, and pass all other requests that wait.
+    async fn line_up(&mut self, mut request: Request) -> Result<()> {
         let share = self.place.share();
-        match &chunk[..3] {
-            b"OPN" => self.open(chunk, is_known).await,
-            b"CLO" => Err(StatusCode::BadConnectionClosed),
-            _ => {
-                let request = share.spend(|| self.channel.handle_chunk(&chunk))?;
-                match &request {
-                    _ if !is_brief => {}
-                    Some(it) if requests::is_brief_write(&it.body) => share.wait_to_write().await,
-                    _ => self.place.wait_for_turn().await,
-                }
-                let has_room = self.place.keep_unfinished(self.channel.unfinished());
-                require(has_room, StatusCode::BadTcpNotEnoughResources)?;
-                let upload = Upload::with_chunk(self.upload, came, Instant::now());
-                self.upload = (self.channel.unfinished() > 0).then_some(upload);
-                let Some(request) = request else { return Ok(()) };
-                self.handle_request(request, upload).await
-            }
+        if requests::is_brief_write(&request.body) {
+            share.wait_to_write().await;
+            return self.handle_request(request).await;
         }
+        let must_wait = !self.backlog.is_empty() || !share.has_turn();
+        if must_wait && !messages::is_write(&request.body) {
+            let Some(surplus) = self.backlog.push(&share, request) else { return Ok(()) };
+            if !self.backlog.is_empty() {
+                share.wait_to_write().await;
+                return self.reply(surplus.caller, Err(StatusCode::BadServerTooBusy)).await;
+            }
+            request = surplus;
+        }
+        // Its bytes are still ours to keep.
+        let has_room = self.place.keep_unfinished(request.body.len().saturating_sub(MAX_CHUNK));
+        require(has_room, StatusCode::BadTcpNotEnoughResources)?;
+        share.wait_for_turn().await;
+        self.place.keep_unfinished(0);
+        self.handle_request(request).await
     }
 
     async fn open(&mut self, chunk: Vec<u8>, is_known: bool) -> Result<()> {
@@ -181,11 +208,9 @@ impl Connection<'_> {
         self.client.send(&seal.await?).await
     }
 
-    async fn handle_request(&mut self, message: Message, upload: Upload) -> Result<()> {
-        let header = self.place.share().spend(|| messages::header_of(&message.body))?;
-        let caller = Caller { request_id: message.request_id, handle: header.request_handle };
-        let sent = upload.sent(&mut self.clock, header.timestamp);
-        match self.answer(Request { caller, body: &message.body, sent }).await.transpose() {
+    async fn handle_request(&mut self, request: Request) -> Result<()> {
+        let caller = request.caller;
+        match self.answer(request).await.transpose() {
             None => Ok(()),
             Some(Err(StatusCode::BadConnectionClosed)) => Err(StatusCode::BadConnectionClosed),
             Some(answer) => self.reply(caller, answer).await,

@@ -32,9 +32,9 @@ pub struct Relayed {
 }
 
 /// A request, as it came.
-pub struct Request<'a> {
+pub struct Request {
     pub caller: Caller,
-    pub body: &'a [u8],
+    pub body: Vec<u8>,
     /// When its client began to wait.
     pub sent: Option<Sent>,
 }
@@ -45,10 +45,10 @@ pub fn is_brief_write(body: &[u8]) -> bool {
 
 impl Connection<'_> {
     /// Gives nothing for a request that will be answered later.
-    pub(super) async fn answer(&mut self, raw: Request<'_>) -> Result<Option<ResponseMessage>> {
+    pub(super) async fn answer(&mut self, raw: Request) -> Result<Option<ResponseMessage>> {
         let (services, share) = (self.services, self.place.share());
         let client = handshake::Client { place: self.place, peer: self.channel.peer().cloned() };
-        let (request, allocations) = share.spend(|| messages::decode_and_count(raw.body))?;
+        let (request, allocations) = share.spend(|| messages::decode_and_count(&raw.body))?;
         let size = weights::of_size(raw.body.len(), allocations);
         let held = share.hold(size)?;
         Ok(Some(match request {
@@ -114,18 +114,13 @@ impl Connection<'_> {
     }
 
     /// Begins a request that may wait for the copy, if its user has room for it.
-    async fn begin(
-        &mut self,
-        raw: Request<'_>,
-        request: RequestMessage,
-        size: usize,
-    ) -> Result<()> {
+    async fn begin(&mut self, raw: Request, request: RequestMessage, size: usize) -> Result<()> {
         let (services, share, now) = (self.services, self.place.share(), Instant::now());
         let (tree, sessions) = (&*services.nodes.tree(), &services.handshake.sessions);
         let (caller, token) = (raw.caller, &request.request_header().authentication_token);
         let session = lock(sessions).find(token, self.place.channel_id(), now)?;
         let weight = share.spend(|| weights::of(&request, size, tree, &services.library))?;
-        let room = match is_brief_write(raw.body) {
+        let room = match is_brief_write(&raw.body) {
             true => share.admit_write(weight.work)?,
             false => share.admit(weight.work)?,
         };
@@ -159,7 +154,7 @@ impl Connection<'_> {
                 let read = messages::encode(&RequestMessage::from(read))?;
                 self.relay(&read, Relayed { caller, items: Some(items), _room: room }).await
             }
-            _ => self.relay(raw.body, Relayed { caller, items: None, _room: room }).await,
+            _ => self.relay(&raw.body, Relayed { caller, items: None, _room: room }).await,
         }
     }
 
