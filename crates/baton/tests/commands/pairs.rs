@@ -70,3 +70,20 @@ fn a_writer_that_has_a_devices_only_connection_and_no_spare_lives_through_a_free
     // Nobody starts it again.
     wait_for_commands();
 }
+
+#[test]
+fn a_survivor_drives_through_a_blank_gateway_whose_partner_is_isolated() {
+    let plant = Plant::start("--paired");
+    plant.site.wait_for_health("healthy");
+    plant.kill(&["b", "c", "g1", "g1b", "g2", "g2b"]);
+    let blank = plant.process("g1");
+    fs::remove_dir_all(&blank.data).unwrap();
+    fs::remove_dir_all(blank.log.as_ref().unwrap()).unwrap();
+    plant.restart(&["g1"]);
+    let grant = "arbiter grant plant --line line-01 --survivor a --yes --isolated g1b,g2,g2b";
+    eventually(|| {
+        let output = plant.site.output(grant);
+        output.status.success().then_some(()).ok_or(String::from_utf8_lossy(&output.stderr).into())
+    });
+    plant.wait_for_command("g1", "a");
+}

@@ -14,6 +14,8 @@ pub struct MapDoubt {
     pub logged: Option<u64>,
     /// Whether its data directory is whole.
     pub has_disk: bool,
+    /// Whether a holder has called it to write for its pair. That gets no scan until the devices have been read.
+    pub was_called: bool,
 }
 
 /// What is known of a map.
@@ -21,7 +23,7 @@ pub struct MapDoubt {
 pub enum Standing {
     /// It is the line's.
     Confirmed,
-    /// An earlier life may have left outputs on by it.
+    /// An earlier life may have left outputs on by it, or a holder wants them read.
     Unconfirmed,
     /// It is out of date, or is only a blank machine's file. The devices' watchdogs see to the outputs.
     Unfounded,
@@ -37,7 +39,7 @@ impl MapDoubt {
         } else if voters.all().without(heard).is_empty() || is_answered && voters.is_majority(heard)
         {
             Standing::Confirmed
-        } else if self.has_disk || self.logged.is_some() {
+        } else if self.has_disk || self.logged.is_some() || self.was_called {
             Standing::Unconfirmed
         } else {
             Standing::Unfounded

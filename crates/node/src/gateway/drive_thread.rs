@@ -215,7 +215,7 @@ impl DriveThread {
                     }
                 }
                 GatewayEffect::Retreat(moves) => self.io.retreat(&moves),
-                GatewayEffect::Duty(duty) => self.io.take_duty(duty),
+                GatewayEffect::Duty(duty) => self.take_duty(duty),
                 GatewayEffect::Turn(turn) => self.io.set_turn(turn.epoch, turn.number),
                 GatewayEffect::LimitRetreats(until) => {
                     self.io.limit_retreats(self.clock.deadline(until))

@@ -75,7 +75,8 @@ pub fn start(mut node: Node, options: &NodeOptions) -> Result<(PointThread, Leav
     let leaving = Leaving::new(node.line.partner(me).is_some(), drive_waker.clone());
     let last_cycle = uncommanded::last_cycle(&log_dir);
     let has_disk = data.epoch_file.load().is_some();
-    let doubt = MapDoubt { logged: last_cycle.as_ref().map(|it| it.revision), has_disk };
+    let doubt =
+        MapDoubt { logged: last_cycle.as_ref().map(|it| it.revision), has_disk, was_called: false };
     // A partner may have been commanded since.
     let alone = last_cycle.filter(|_| node.line.partner(me).is_none());
     let last_command = alone.as_ref().map(|it| (clock.now().local, it.age));

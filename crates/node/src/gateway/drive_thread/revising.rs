@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use baton_line::{Courier, GatewayRevision, Inputs, MapDoubt, Message, Standing};
-use baton_model::{GatewayId, LocalTime};
+use baton_model::{Duty, GatewayId, LocalTime};
 use baton_os::clock::host_time;
 use baton_os::threads::Waker;
 
@@ -139,6 +139,11 @@ impl DriveThread {
         }
         run_courier(courier, now, &mut self.transport, |offer| reviser.offer(offer));
         self.weigh_doubt(false);
+    }
+
+    pub(super) fn take_duty(&mut self, duty: Duty) {
+        self.revising.doubt.iter_mut().for_each(|it| it.was_called |= duty == Duty::Called);
+        self.io.take_duty(duty);
     }
 
     pub(super) fn take_standing(&mut self, standing: Standing) {
