@@ -154,6 +154,9 @@ pub struct Neighbour {
     /// Whether its file differs from this copy's, though not so far that the two do not talk.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub other_file: bool,
+    /// Whether that is because it last said that it runs another revision.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub other_revision: bool,
     /// Whether it is a gateway whose disk hangs, or takes no writes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub disk_fails: bool,

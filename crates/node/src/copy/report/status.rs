@@ -174,6 +174,8 @@ impl PointThread {
             keys: telemetry.as_ref().map(|telemetry| telemetry.keys),
             simulated: telemetry.as_ref().is_some_and(|telemetry| telemetry.is_simulated),
             other_file: link == Link::Up && self.files.differs(node),
+            other_revision: link == Link::Up
+                && self.files.revision_of(node).is_some_and(|it| it != self.line.revision.number),
             disk_fails: telemetry.as_ref().is_some_and(|it| it.is_disk_failing),
             faulty_devices: telemetry
                 .filter(|_| link == Link::Up)

@@ -130,6 +130,14 @@ pub fn lacking_for_a_quorum(
 }
 
 pub fn for_other_files(status: &Status) -> Option<Wait> {
+    let revised = status.peers.iter().chain(&status.gateways).filter(|it| it.other_revision);
+    let revised = Vec::from_iter(revised.map(|it| it.name.as_str()));
+    if !revised.is_empty() {
+        return Some(wait(
+            format!("it runs another revision than {}", revised.join(", ")),
+            "nothing, while a change is being taken up; if this lasts, see `baton revisions`",
+        ));
+    }
     let differing = status.with_other_files();
     (!differing.is_empty()).then(|| {
         wait(
@@ -528,6 +536,28 @@ mod tests {
 
     use super::*;
 
+    fn status(state: State) -> Status {
+        Status {
+            revision: 1,
+            line: baton_model::example(3).name,
+            copy: "a".into(),
+            state,
+            epoch: 9,
+            holder: None,
+            log: Default::default(),
+            keys: Default::default(),
+            waiting: Vec::new(),
+            peers: Vec::new(),
+            gateways: Vec::new(),
+            driven: Vec::new(),
+            adapters: Vec::new(),
+            networks: Vec::new(),
+            machines: Vec::new(),
+            lost_disk: false,
+            has_records_of: None,
+        }
+    }
+
     /// The waits of copy a, which hears the others and whose points once caught up.
     fn waits(state: State, readiness: Readiness) -> Vec<Wait> {
         waits_after(state, readiness, |_, _| {})
@@ -547,25 +577,8 @@ mod tests {
         mishap: impl FnOnce(&mut points::Status, &mut lease::Status, &mut DriveTroubles),
     ) -> Vec<Wait> {
         let line = baton_model::example(3);
-        let mut status = Status {
-            revision: 1,
-            line: line.name.clone(),
-            copy: "a".into(),
-            state,
-            epoch: 9,
-            holder: (readiness == Readiness::Voting).then(|| "b".into()),
-            log: Default::default(),
-            keys: Default::default(),
-            waiting: Vec::new(),
-            peers: Vec::new(),
-            gateways: Vec::new(),
-            driven: Vec::new(),
-            adapters: Vec::new(),
-            networks: Vec::new(),
-            machines: Vec::new(),
-            lost_disk: false,
-            has_records_of: None,
-        };
+        let holder = (readiness == Readiness::Voting).then(|| "b".into());
+        let mut status = Status { holder, ..status(state) };
         let mut points = points::Status {
             standing: Standing::Serving,
             surviving: false,
@@ -612,6 +625,20 @@ mod tests {
     fn a_serving_copy_that_lacks_saved_writes_says_so() {
         let waits = waits_after(State::Serving, Readiness::Voting, |it, _| it.is_stale = true);
         assert!(waits.iter().any(|wait| wait.reason.contains("may lack saved writes")));
+    }
+
+    #[test]
+    fn a_node_that_has_yet_to_take_up_a_revision_is_not_said_to_have_another_file() {
+        let reason = |other_revision: bool| {
+            let peer = serde_json::json!({
+                "name": "b", "link": "up", "other_file": true, "other_revision": other_revision,
+                "faulty_devices": {},
+            });
+            let peers = vec![serde_json::from_value(peer).unwrap()];
+            for_other_files(&Status { peers, ..status(State::Serving) }).unwrap().reason
+        };
+        assert_eq!(reason(true), "it runs another revision than b");
+        assert_eq!(reason(false), "it started from another line.toml than b");
     }
 
     #[test]
