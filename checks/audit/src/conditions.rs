@@ -272,6 +272,11 @@ impl Run {
         Duration::from_millis(self.lease_ms)
     }
 
+    /// On a clock that is 10% fast.
+    pub(crate) fn settings_lapse_after(&self) -> Duration {
+        Duration::from_millis(self.max_settings_age_ms) * 9 / 10
+    }
+
     /// Every set of voters that may have counted in this span.
     pub(crate) fn voters_in(&self, from: Time, until: Time) -> impl Iterator<Item = &[Name]> {
         let listed = self.voters.iter().filter(move |it| it.from <= until && from <= it.until);

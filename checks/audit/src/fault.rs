@@ -21,6 +21,9 @@ pub struct Run {
     pub lease_ms: u64,
     /// How long an action may wait to be accepted.
     pub action_deadline_ms: u64,
+    /// How long control may run on settings that no majority has confirmed.
+    #[serde(default = "usual_settings_age_ms")]
+    pub max_settings_age_ms: u64,
     /// Whether a restarting copy counts toward G4's majority. It does not if the line's
     /// catch-up rate is too low to fetch the written points in half a lease.
     #[serde(default)]
@@ -29,6 +32,10 @@ pub struct Run {
     /// Whose votes counted when. If it is empty, every copy's always did.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub voters: Vec<Voters>,
+}
+
+fn usual_settings_age_ms() -> u64 {
+    30_000
 }
 
 /// A set of copies whose votes counted. While one gives way to the next, their times overlap.

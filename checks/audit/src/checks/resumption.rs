@@ -14,8 +14,6 @@ use crate::output::Output;
 use crate::{Fault, FaultKind, GatewayLog, LogRecord, Name, Promise, Records, Run, Time};
 
 const LIMIT: Duration = Duration::from_secs(2);
-/// The default of 30 s, on a clock that is 10% fast.
-const SETTINGS_LAPSE_AFTER_S: u64 = 27;
 
 pub(super) fn check(
     records: &Records,
@@ -166,7 +164,8 @@ impl<'a> Chance<'a> {
         };
         // While the point plane still has no majority, it does not matter which faults came before.
         let is_still_so = is_troubled(&self.faults);
-        (LIMIT.as_secs()..SETTINGS_LAPSE_AFTER_S).map(faults_of).all(|faults| {
+        let oldest = self.run.settings_lapse_after().as_secs().max(LIMIT.as_secs() + 1);
+        (LIMIT.as_secs()..oldest).map(faults_of).all(|faults| {
             is_troubled(&faults) || is_still_so && !self.spares_points_of_a_majority(&faults)
         })
     }
@@ -268,7 +267,7 @@ impl<'a> Chance<'a> {
     /// On a strict line every gateway must tell a restarting copy the epoch. Its vote is of use only
     /// while the settings in use were confirmed lately, and follows a survivor only with enough that have caught up.
     fn can_stand_in(&self, copy: &Name) -> bool {
-        let lapse = self.until - Duration::from_secs(SETTINGS_LAPSE_AFTER_S);
+        let lapse = self.until - self.run.settings_lapse_after();
         let bears_witness = |gateway: &Name| {
             let is_hindered = |fault: &Fault| {
                 let what = &fault.what;

@@ -39,6 +39,7 @@ impl Story {
             gateways: names(&GATEWAYS),
             lease_ms: 1500,
             action_deadline_ms: 5000,
+            max_settings_age_ms: 30_000,
             restarts_count: true,
             voters: Vec::new(),
         }));

@@ -264,6 +264,7 @@ fn begin_run(manifest: &Manifest, line: &str, options: &PlantOptions) -> Run {
         gateways: manifest.gateways(line).map(|gateway| gateway.id.as_str().into()).collect(),
         lease_ms: timing.lease.as_millis() as u64,
         action_deadline_ms: timing.action_deadline.as_millis() as u64,
+        max_settings_age_ms: timing.max_settings_age.as_millis() as u64,
         restarts_count: options.catch_up_rate.is_none_or(|rate| rate >= BRISK_CATCH_UP),
         voters: Vec::new(),
     }

@@ -320,6 +320,7 @@ impl Judge {
             gateways: roster.gateway_ids().map(|gateway| self.name(gateway)).collect(),
             lease_ms: timing.lease.as_millis() as u64,
             action_deadline_ms: timing.action_deadline.as_millis() as u64,
+            max_settings_age_ms: timing.max_settings_age.as_millis() as u64,
             restarts_count: self.restarts_count(),
             voters: std::mem::take(&mut self.voters),
         });
