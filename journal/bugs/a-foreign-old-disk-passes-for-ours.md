@@ -14,3 +14,13 @@ To ask whenever two disks share no write would refuse those. To compare with a b
 **Tests.** `most_disks_do_not_outvote_one_that_saw_the_gateways_last_epoch_or_is_vouched_for`, and `two_foreign_disks_are_refused_beside_the_plants_own_even_if_that_is_vouched_for`.
 
 **Cost.** None for disks that share a write.
+
+**A refusal was considered again, and not built.** Each of the three cases has the same bytes as a migration that the runbook makes unasked.
+
+| Harmful | Harmless |
+|---|---|
+| Two foreign disks, and ours with no write | Two of ours, and one that was emptied or always away |
+| Two foreign disks, and ours with older writes, from before the last epoch | Two of ours, and a stale or foreign one that is left out |
+| A foreign unsaved write, and two of ours with no write | Our survivor's first write |
+
+So a refusal would stop those too, until a person added `--own`. That is a choice for the runbook to make.

@@ -262,6 +262,30 @@ fn a_survivors_write_lifts_its_own_halt_though_control_gets_it_only_once_it_is_s
     story.end();
 }
 
+#[test]
+fn a_survivors_write_lifts_a_majoritys_halt_though_control_gets_it_only_once_it_is_saved() {
+    let mut story = line();
+    let cut = [story.part(&[A], &[B, C]), story.part(&[B], &[C])].concat();
+    let halt = story.order(B, &[("T1-RCP0001", 1.0)]);
+    assert_eq!(story.await_answer(halt), Answer::Failed(Error::HaltedUnsaved));
+    story.plane = None;
+    let away = story.part(&[A, C], &[B, G1, G2]);
+    story.survive(B, false);
+    story.wait(2_000);
+    let unheard = story.part(&[A, B, C], &[G1]);
+    let lift = unsaved_halts::answer_to(&mut story, B, &[("T1-RCP0001", 0.0)]);
+    assert!(matches!(lift, Answer::Written(_)));
+    story.heal([cut, away].concat());
+    story.wait(6_000);
+    assert_eq!(story.value_at(B, "T1-RCP0001"), Some(0.0));
+    story.heal(unheard);
+    story.wait(10_000);
+    let value = story.value_at(B, "T1-RCP0001");
+    baton_known::still_fails("a-merged-write-yields-to-an-earlier-halt", "taken back", || {
+        assert_eq!(value, Some(0.0), "the later write was taken back");
+    });
+}
+
 /// A hidden majority saves a reset and a start. The survivor halts the motor, and hears of them within their deadline.
 fn halted_by_a_survivor_after_a_missed_start(halt: (&str, f64)) -> Story {
     let mut story = line();
@@ -281,34 +305,49 @@ fn halted_by_a_survivor_after_a_missed_start(halt: (&str, f64)) -> Story {
     story
 }
 
+/// The motor's output, once its holder has had these values of an operand only by way of two revisions.
+fn output_after_revisions(values: impl IntoIterator<Item = f64>) -> f32 {
+    let amendments =
+        &[(r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['2 * RCP0001 + RCP0002 > 1']")];
+    let mut story = Story::steady(
+        Setup { has_logic: true, is_revised: true, amendments, ..Setup::default() },
+        0,
+    );
+    story.order(A, &[unsaved_halts::START]);
+    story.within(1_000, unsaved_halts::runs);
+    let unheard = story.part(&[G1, G2], &[A, B, C]);
+    for value in values {
+        assert!(
+            unsaved_halts::answer_to(&mut story, A, &[("T1-RCP0001", value)]).saved().is_some()
+        );
+    }
+    for number in [2, 3] {
+        story.world.apply(copy(B));
+        story
+            .within(500, |it| [A, B, C].iter().all(|&at| it.world.revision_at(at) == Some(number)));
+    }
+    story.heal(unheard);
+    story.wait(2_000);
+    let output = story.outputs(G1)[MOTOR];
+    story.end();
+    output
+}
+
 #[test]
 fn no_revision_lets_the_next_write_hide_one_that_set_an_interlocks_expression() {
     for (pulse, output) in [(0.25, 100.0), (1.0, 0.0)] {
-        let amendments =
-            &[(r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['2 * RCP0001 + RCP0002 > 1']")];
-        let mut story = Story::steady(
-            Setup { has_logic: true, is_revised: true, amendments, ..Setup::default() },
-            0,
-        );
-        story.order(A, &[unsaved_halts::START]);
-        story.within(1_000, unsaved_halts::runs);
-        let unheard = story.part(&[G1, G2], &[A, B, C]);
-        for value in [pulse, 0.0] {
-            assert!(
-                unsaved_halts::answer_to(&mut story, A, &[("T1-RCP0001", value)]).saved().is_some()
-            );
-        }
-        for number in [2, 3] {
-            story.world.apply(copy(B));
-            story.within(500, |it| {
-                [A, B, C].iter().all(|&at| it.world.revision_at(at) == Some(number))
-            });
-        }
-        story.heal(unheard);
-        story.wait(2_000);
-        assert_eq!(story.outputs(G1)[MOTOR], output);
-        story.end();
+        assert_eq!(output_after_revisions([pulse, 0.0]), output);
     }
+}
+
+#[test]
+fn no_revision_lets_many_writes_hide_one_that_set_an_interlocks_expression() {
+    let followed_by =
+        |count: u8| [1.0].into_iter().chain((0..count).map(|it| f64::from(it) / 100.0));
+    assert_eq!(output_after_revisions(followed_by(7)), 0.0);
+    baton_known::still_fails("many-writes-hide-a-pulse", "the motor runs on", || {
+        assert_eq!(output_after_revisions(followed_by(40)), 0.0, "the motor runs on");
+    });
 }
 
 #[test]
