@@ -37,8 +37,8 @@ pub enum Entry {
     Alarm { alarm: String, state: u8 },
     /// The batch has so many lines that it gets no more alarms, and no more reports on request.
     Full,
-    /// Some of its equipment was forced, bypassed, tripped, lost or set by hand, or is back to normal.
-    Upset { subject: String, text: String, value: Option<f64> },
+    /// Some of its equipment was forced, bypassed, tripped, lost or set by hand, or is back to normal. `index` is as in an order.
+    Upset { subject: String, text: String, value: Option<f64>, index: u64 },
     /// A reseed has given up earlier lines of the batch of this number, which began so.
     Gap { number: u32, recipe: Option<String>, parameters: Values },
     /// How one of its steps stood after that.

@@ -273,6 +273,6 @@ impl BatchBlock {
 }
 
 /// That of the log's entry which has had this turn, or 0.
-fn index_of(turn: Option<Turn>) -> u64 {
+pub(super) fn index_of(turn: Option<Turn>) -> u64 {
     turn.map(|it| it.0).filter(|&it| it != LogPosition::UNSAVED).unwrap_or_default().index
 }

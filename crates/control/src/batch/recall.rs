@@ -145,7 +145,7 @@ impl BatchBlock {
                 let alarm = self.alarms.iter().find(|it| it.name == *alarm);
                 alarm.into_iter().for_each(|it| scan.set(it.entered, WatchedAlarm::word(state)));
             }
-            Entry::Upset { ref subject, ref text, value } => {
+            Entry::Upset { ref subject, ref text, value, .. } => {
                 self.subjects
                     .iter()
                     .filter(|it| it.name == *subject)

@@ -165,6 +165,7 @@ impl BatchBlock {
                         subject: format!("phase {}", phase.name),
                         text: text.into(),
                         value: None,
+                        index: 0,
                     },
                 )
             }

@@ -65,13 +65,17 @@ impl BatchBlock {
         let Some((since, index)) = last_go.filter(|_| scan.is_start) else { return };
         for offer in &scan.step.offers {
             let (point, write) = (scan.section.point_of(offer), offer.setting);
-            let recorded =
-                since.iter().filter_map(|it| self.command_in(it)).find(|it| it.0 == point);
+            let last = since.iter().find(|it| self.command_in(it).is_some_and(|it| it.0 == point));
+            // An unsaved stop gets its place in the log only later.
+            let stopped_nothing = last.is_some_and(|it| {
+                matches!(*it, Entry::Upset { index, .. } if index == 0 || index >= write.position.index)
+                    && self.command_in(it) == Some((point, None))
+            });
             let is_stop = self.orders_by(point).any(|it| it.is_halt(write.value));
             if is_stop
                 && write.writer != Writer::Control
                 && write.position.index > index
-                && recorded != Some((point, None))
+                && !stopped_nothing
             {
                 self.note_stop(scan, point, true);
             }

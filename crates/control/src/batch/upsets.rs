@@ -7,13 +7,14 @@ use baton_model::{
     fingerprint_of_bytes,
 };
 
+use super::orders::index_of;
 use super::stops::is_stopped_by_force;
 use super::{BatchBlock, Entry};
 use crate::Trip;
 use crate::carry::Scope;
 use crate::layout::Layout;
 use crate::owners::{Output, upstream_of};
-use crate::scan::Scan;
+use crate::scan::{Scan, Turn};
 use crate::state::Cell;
 
 /// Something that belongs to the unit, or that its phases use.
@@ -120,6 +121,12 @@ impl Subject {
         Some((point, (text != STOP).then_some([STOP_WHILE_ON, STOP_BY_FORCE].contains(&text))))
     }
 
+    /// That of the write of its point which this step has taken, if any.
+    fn turn(&self, scan: &Scan<'_>) -> Option<Turn> {
+        let Sort::Control(point, _) = self.sort else { return None };
+        Some(scan.written.get(&scan.section.index_of(point)?)?.turn)
+    }
+
     /// What the record should say of it now, if it has not.
     fn news(&self, scan: &Scan<'_>) -> Option<(String, Option<f64>)> {
         let stands = |it: &&Force| {
@@ -172,7 +179,8 @@ impl BatchBlock {
             if self.has_spare_room(scan)
                 || is_a_first_force && self.outbox.has_room(&scan.next.state)
             {
-                self.enter(scan, &Entry::Upset { subject: subject.name.clone(), text, value });
+                let (index, subject) = (index_of(subject.turn(scan)), subject.name.clone());
+                self.enter(scan, &Entry::Upset { subject, text, value, index });
             }
         }
     }

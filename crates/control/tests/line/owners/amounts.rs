@@ -84,7 +84,7 @@ fn the_record_has_each_force_bypass_trip_and_order_by_hand() {
     give(&mut rig, "K-ODD", 2.0, 0.5);
     give(&mut rig, "D-PUMP.CMD", 0.0, 0.5);
     let said = |(_, it)| match it {
-        Entry::Upset { subject, text, value } => Some(format!("{subject} {text} {value:?}")),
+        Entry::Upset { subject, text, value, .. } => Some(format!("{subject} {text} {value:?}")),
         _ => None,
     };
     assert_eq!(

@@ -66,6 +66,26 @@ fn a_blackout_forgets_no_saved_stop_that_the_record_lacks() {
 }
 
 #[test]
+fn a_stop_that_the_record_lacks_is_not_taken_for_an_earlier_one_of_the_idle_pump() {
+    for is_stopped in [false, true] {
+        let mut rig = started(
+            "IF State = Running THEN Pump := NOTE > 0.0; END_IF; IF State = Aborting THEN Pump := TRUE; Done := FALSE; END_IF;",
+            &[],
+        );
+        give(&mut rig, STOP, 0.0, 1.0);
+        if is_stopped {
+            give(&mut rig, "K-NOTE", 1.0, 1.0);
+            assert_eq!(rig.output("D-PUMP"), 100.0);
+            rig.set(STOP, 0.0);
+        }
+        rig.restart();
+        rig.run(1.0);
+        give(&mut rig, "K-BATCH.ABORT", 1.0, 1.0);
+        assert_eq!(rig.output("D-PUMP") == 0.0, is_stopped);
+    }
+}
+
+#[test]
 fn no_scan_of_a_hold_starts_a_pump_after_a_blackout_until_the_batch_is_resumed() {
     let mut rig = started("T(State = Held, T#1s); Pump := T.Q;", &[]);
     rig.restart();

@@ -116,7 +116,7 @@ fn spell(mut row: RecordLine, entry: Entry) -> Vec<RecordLine> {
             let state = AlarmState::from_repr(state.into());
             (row.name, row.text) = (Some(alarm), state.map(|it| format!("{it:?}").to_lowercase()));
         }
-        Entry::Upset { subject, text, value } => {
+        Entry::Upset { subject, text, value, .. } => {
             (row.name, row.text, row.value) = (Some(subject), Some(text), value)
         }
         Entry::Full => row.text = Some("no more alarms or interim reports are entered".into()),
