@@ -10,4 +10,7 @@
 An outside test showed four wrong guesses in plain use: [a total](a-hold-zeroes-a-total-and-opens-a-feed.md), [a verdict](a-verdict-is-erased-for-the-next-step.md), [a limit](a-target-vanishes-with-its-step.md) and [a lamp](a-far-lamp-holds-a-batch.md). Two of them opened valves on lines that had worked.
 A trial scan would not do either, since a program has memory and may act on a zero much later.
 
+**A second idea, not built.** Run the program twice, once with the outputs at rest, and give each valve the safer position. That opens nothing, but it is the same guess: `COOL := P.Charged > 0` would lose its cooling in a hold.
+Nor can `baton check` refuse the form, since the guides of 0.2.0 let any program read any phase's output.
+
 **Test.** `an_abort_shuts_the_valve_that_a_program_opened_for_its_phase`, in `crates/control/tests/line/owners/chains.rs`, is expected to fail.

@@ -132,7 +132,9 @@ impl Follower {
 
 /// Whether it is certain that this value of a point takes no follower away from its safe state. Behind a calculation
 /// that is known only of a few switches of phases, whose combinations can all be tried.
-pub fn rest_opens_nothing(line: &Line, point: PointId, rest: f64) -> bool {
+///
+/// One that moves a follower only together with a later phase's switch is a verdict for that phase, and stays.
+pub fn may_rest_with_its_step(line: &Line, phase: &Phase, point: PointId, rest: f64) -> bool {
     let is_switch = is_a_phases_switch(line, point);
     let calculations = calculations_from(line, vec![point]);
     let inputs = calculations.iter().flat_map(Calculation::input_points);
@@ -142,23 +144,55 @@ pub fn rest_opens_nothing(line: &Line, point: PointId, rest: f64) -> bool {
     let trials = 2_usize.saturating_pow(others.len() as u32);
     let can_try =
         is_switch && trials <= MOST_TRIALS && others.iter().all(|&it| is_a_phases_switch(line, it));
-    let followers = followers_of(line, [point]);
-    (calculations.is_empty() || can_try)
-        && (0..trials).all(|trial| {
-            let [rested, standing] = [rest, 1.0 - rest].map(|value| {
-                let others =
-                    others.iter().enumerate().map(|(at, &it)| (it, (trial >> at & 1) as f64));
-                let mut values = BTreeMap::from_iter(others.chain([(point, value)]));
-                work_out(&calculations, &mut values);
-                values
-            });
-            followers.iter().map(|id| &line.actuators[id.index()]).all(|it| {
-                let [rested, standing] = [&rested, &standing].map(|values| {
-                    Some(position(*values.get(&it.follows?)?, line.catalog.span(it.follows?)))
-                });
-                rested.is_some() && (rested == it.safe || is_switch && rested == standing)
-            })
+    if !calculations.is_empty() && !can_try {
+        return false;
+    }
+    let switches = |trial: usize| {
+        others.iter().enumerate().map(move |(at, &it)| (it, (trial >> at & 1) as f64))
+    };
+    let later = points_of_later_phases(line, phase);
+    let is_alone = |trial| switches(trial).all(|(id, value)| value == 0.0 || !later.contains(&id));
+    let tried = Vec::from_iter((0..trials).map(|trial| {
+        [rest, 1.0 - rest].map(|value| {
+            let mut values = BTreeMap::from_iter(switches(trial).chain([(point, value)]));
+            work_out(&calculations, &mut values);
+            values
         })
+    }));
+    followers_of(line, [point]).iter().map(|id| &line.actuators[id.index()]).all(|it| {
+        let at = |values: &BTreeMap<_, _>| {
+            Some(position(*values.get(&it.follows?)?, line.catalog.span(it.follows?)))
+        };
+        let positions = Vec::from_iter(tried.iter().map(|both| both.each_ref().map(at)));
+        let moving = || (0..trials).filter(|&trial| positions[trial][0] != positions[trial][1]);
+        let opens_nothing = positions.iter().all(|&[rested, standing]| {
+            rested.is_some() && (rested == it.safe || is_switch && rested == standing)
+        });
+        opens_nothing && (moving().next().is_none() || moving().any(is_alone))
+    })
+}
+
+/// Those of the other phases that some recipe runs only after this one.
+fn points_of_later_phases(line: &Line, phase: &Phase) -> BTreeSet<PointId> {
+    let mut points = BTreeSet::new();
+    for unit in &line.batch_units {
+        for steps in unit.recipes.iter().map(|it| &it.steps) {
+            let is_ours = |at: usize| unit.phases[steps[at].phase].state == phase.state;
+            let mut later = BTreeSet::new();
+            while let Some(at) = (0..steps.len()).find(|at| {
+                !later.contains(at)
+                    && steps[*at].after.iter().any(|it| is_ours(*it) || later.contains(it))
+            }) {
+                later.insert(at);
+            }
+            let phases = later
+                .into_iter()
+                .filter(|&at| !is_ours(at))
+                .map(|at| &unit.phases[steps[at].phase]);
+            points.extend(phases.flat_map(|it| &it.points).map(|it| it.1));
+        }
+    }
+    points
 }
 
 fn is_a_phases_switch(line: &Line, point: PointId) -> bool {

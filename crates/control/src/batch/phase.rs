@@ -1,16 +1,14 @@
 //! One phase's variables, and what passes between them and the batch.
 
 use baton_logic::Role;
-use baton_model::{
-    BatchState, Binding, Line, Phase, PointId, Prompt, fingerprint_of_bytes, value_of,
-};
+use baton_model::{BatchState, Binding, Phase, PointId, Prompt, fingerprint_of_bytes, value_of};
 
 use super::Values;
 use super::afterrun::Afterrun;
 use super::checkpoint::Contents;
 use super::clock::Clock;
 use super::equipment::Equipment;
-use super::gates::rest_opens_nothing;
+use super::gates::may_rest_with_its_step;
 use super::legacy::Legacy;
 use crate::carry::Scope;
 use crate::layout::Layout;
@@ -89,7 +87,7 @@ struct Recorded {
 struct Followed {
     /// Among the variables.
     position: u32,
-    /// Whether no other logic reads it, and its initial value opens nothing. Any other outlasts a complete step.
+    /// Whether its initial value opens nothing, and no later step or program would miss it. Any other outlasts a complete step.
     ends_with_its_step: bool,
     limit: Limit,
 }
@@ -135,7 +133,7 @@ impl PhaseBlock {
                 name: it.name.to_string(),
                 role: it.role,
                 point,
-                followed: Followed::of(layout.line, config, at, point),
+                followed: Followed::of(layout, config, at, point),
                 variable: memory.variable(it)?,
                 shown,
             })
@@ -381,6 +379,9 @@ impl PhaseBlock {
                 _ => it.variable.read(&scan.next.state),
             };
             show(scan, it.shown, value);
+            if it.followed.is_some() {
+                scan.grip(Output::Followed(it.point)).is_shown = true;
+            }
         }
         for (variable, shown) in self.prompts.iter().filter_map(|it| Some((it.value?, it.shown))) {
             let value = variable.read(&scan.next.state);
@@ -390,25 +391,35 @@ impl PhaseBlock {
 }
 
 impl Followed {
-    fn of(line: &Line, phase: &Phase, position: u32, point: PointId) -> Option<Self> {
+    fn of(layout: &Layout<'_>, phase: &Phase, position: u32, point: PointId) -> Option<Self> {
+        let line = layout.line;
         followers_of(line, [point]).first()?;
         let variable = &phase.code.variables()[position as usize];
         let rest = variable.number(&phase.code.initial())?;
-        let is_harmless = rest_opens_nothing(line, point, rest);
+        let is_harmless = may_rest_with_its_step(line, phase, point, rest);
         Some(Self {
             position,
-            ends_with_its_step: is_harmless && !is_read_by_others(line, phase, point),
+            ends_with_its_step: is_harmless && !is_rest_seen_by_logic(layout, phase, point),
             limit: Limit::new(line, point, rest),
         })
     }
 }
 
-fn is_read_by_others(line: &Line, phase: &Phase, point: PointId) -> bool {
-    let phases =
-        line.batch_units.iter().flat_map(|it| &it.phases).filter(|it| it.state != phase.state);
-    let read =
-        phases.flat_map(|it| &it.bindings).chain(line.programs.iter().flat_map(|it| &it.bindings));
-    upstream_of(line, read.copied().filter_map(Binding::point)).contains(&point)
+/// Other logic sees that only through a calculation, or from behind another gateway.
+fn is_rest_seen_by_logic(layout: &Layout<'_>, phase: &Phase, point: PointId) -> bool {
+    let line = layout.line;
+    let phases = line.batch_units.iter().flat_map(|unit| {
+        unit.phases
+            .iter()
+            .filter(|it| it.state != phase.state)
+            .map(|it| (unit.gateway, &it.bindings))
+    });
+    let logic = phases.chain(line.programs.iter().map(|it| (it.gateway, &it.bindings)));
+    let read = logic.flat_map(|(gateway, bindings)| {
+        let points = bindings.iter().copied().filter_map(Binding::point);
+        points.filter(move |&it| it != point || gateway != layout.gateway)
+    });
+    upstream_of(line, read).contains(&point)
 }
 
 impl PromptBlock {

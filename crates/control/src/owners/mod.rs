@@ -3,6 +3,7 @@
 //! Logic owns what it has set going only for as long as it says so in every step. So nobody has to remember to stop
 //! anything: a phase that is held, cannot run or has been revised away just falls silent.
 
+mod left;
 mod limit;
 mod outpost;
 mod reach;
@@ -10,6 +11,7 @@ mod trust;
 
 use baton_model::{ActuatorId, BlockId, Command, Mode, PointId};
 
+use self::left::Left;
 pub use self::limit::Limit;
 pub use self::outpost::Echo;
 use self::outpost::Outpost;
@@ -44,6 +46,8 @@ pub struct Grip {
     pub entrusts_followers: bool,
     /// Logic may have put it to rest, in a state that has just been lost.
     pub is_forgotten: bool,
+    /// Its phase has given this point its value for the step.
+    pub is_shown: bool,
 }
 
 /// All that logic could own in one section, under this revision or the last.
@@ -52,6 +56,7 @@ pub struct Owners {
     /// Each after so many blocks have run, the last of which assigns to it. They are in that order.
     outputs: Box<[(usize, Output, Rest)]>,
     outposts: Box<[Outpost]>,
+    pub left: Left,
 }
 
 /// How an output is put to rest. One whose safe state is to hold has no way.
@@ -95,7 +100,7 @@ impl Owners {
             Some((turn, output, Rest::of(layout, output, turn != 0)?))
         }));
         outputs.sort_by_key(|it| it.0);
-        Self { outputs: outputs.into(), outposts: Outpost::all(layout) }
+        Self { outputs: outputs.into(), outposts: Outpost::all(layout), left: Left::new(layout) }
     }
 
     /// Puts to rest what has lost its owner, of the outputs on which logic has had its say once so many blocks have run.

@@ -134,6 +134,57 @@ fn a_timed_dose_holds_if_its_valve_behind_another_gateway_does_not_obey() {
     }
 }
 
+/// Nothing in a line's file tells a lamp from a valve.
+#[test]
+fn a_timed_batch_waits_for_the_gateway_of_whatever_follows_it_and_then_goes_on() {
+    let mut rig = started(
+        "IF State = Running THEN T(TRUE, T#9s); Done := T.Q; NOTE := 9.0; END_IF;",
+        &[FAR_VALVE],
+    );
+    silence(&mut rig, 5.0);
+    assert_eq!((state(&rig), rig.get("K-BATCH-HELD.ACTIVE")), (Held, 1.0));
+    rig.run(1.0);
+    resume(&mut rig);
+    rig.run(10.0);
+    assert_eq!(state(&rig), Complete);
+}
+
+#[test]
+fn a_dose_that_is_cut_behind_another_gateway_is_given_whole() {
+    baton_known::still_fails("a-far-dose-is-out-by-seconds", "s of 9", || {
+        let body = "IF State = Running THEN T(TRUE, T#9s); Done := T.Q; NOTE := SEL(Done, 9.0, 0.0); END_IF;";
+        let mut rig = Rig::of(line(body, &[FAR_VALVE]));
+        rig.set("K-R.START", 1.0);
+        let mut on_s = seconds_on(&mut rig, "FAR-FV", 1);
+        // Its device falls silent, and a watchdog as long as the hold shuts the valve.
+        rig.lose("FAR-FV", true);
+        rig.run(5.0);
+        on_s += rig.line.timing.hold.as_secs_f64();
+        rig.lose("FAR-FV", false);
+        rig.run(1.0);
+        resume(&mut rig);
+        on_s += seconds_on(&mut rig, "FAR-FV", 12);
+        assert_eq!(state(&rig), Complete);
+        assert!((on_s - 9.0).abs() < 0.35, "{on_s} s of 9");
+    });
+}
+
+#[test]
+fn a_cascade_at_rest_stays_shut_through_a_blackout_after_its_phases_are_removed() {
+    baton_known::still_fails("a-blackout-opens-an-orphaned-cascade", "feeds again", || {
+        let (valve, edits) = CHAINS[0];
+        let mut rig = started(BY_MODE, edits);
+        give(&mut rig, "K-BATCH.ABORT", 1.0, 1.0);
+        let bare = edits.iter().fold(String::from(UNIT), |text, (from, to)| text.replace(from, to));
+        rig.revise(parse(&bare, String::new()));
+        rig.run(3.0);
+        assert_eq!(rig.output(valve), 0.0);
+        rig.restart();
+        rig.run(3.0);
+        assert_eq!(rig.output(valve), 0.0, "it feeds again");
+    });
+}
+
 /// A second into a batch whose first step runs `phase`, beside a program. The second step never ends.
 fn beside(phase: &str, program: &str, edits: &[(&str, &str)]) -> Rig {
     let text = [UNIT, RECIPE, "\nprograms = [{ name = 'EM', file = 'k.st' }]"].concat();
@@ -181,6 +232,59 @@ fn a_program_sees_a_phases_outputs_as_it_left_them() {
         );
         end_the_work(&mut rig, order);
         assert_eq!(rig.output("K-FEED"), 0.0, "after {order:?}");
+    }
+}
+
+#[test]
+fn a_program_sees_them_so_though_they_rest_for_a_valve_that_follows_them() {
+    for order in HALTS.map(Some).into_iter().chain([None]) {
+        let phase = "IF State = Running THEN On := TRUE; END_IF;";
+        let mut rig = beside(phase, "FEED := NOT Wanted;", &[("P.Direct", "P.On")]);
+        assert_eq!(["K-YV", "K-FEED"].map(|it| rig.output(it)), [100.0, 0.0]);
+        end_the_work(&mut rig, order);
+        for has_blackout in [false, true] {
+            has_blackout.then(|| rig.restart());
+            rig.run(0.5);
+            assert_eq!(["K-YV", "K-FEED"].map(|it| rig.output(it)), [0.0; 2], "after {order:?}");
+        }
+    }
+}
+
+#[test]
+fn a_complete_steps_valve_shuts_though_a_program_reads_its_output_from_afar() {
+    baton_known::still_fails("a-complete-steps-valve-stays-open", "still feeds", || {
+        let panel = "name = 'FAR'\nactuators = [{ name = 'LAMP', safe = 0 }]\nprograms = [{ name = 'PANEL', file = 'k.st' }]";
+        let program = r#"Sum := 0.0; END_PROGRAM
+            PROGRAM Panel VAR_EXTERNAL Direct AT "K-P.Direct" : BOOL; LAMP : BOOL; END_VAR LAMP := Direct;"#;
+        let mut rig = beside("Direct := TRUE;", program, &[(FAR, panel)]);
+        end_the_work(&mut rig, None);
+        assert_eq!(rig.output("K-YV"), 0.0, "it still feeds");
+    });
+}
+
+#[test]
+fn a_complete_steps_switch_stays_if_it_opens_a_valve_only_together_with_a_later_phases() {
+    for (value, output) in [("MIN(P.On, Q.On)", 100.0), ("MIN(P.On, P.Direct)", 0.0)] {
+        let gate = format!(
+            "calculations = [{{ name = 'GATE', value = '{value}', span = [0, 1] }}]\nphases"
+        );
+        let text = [UNIT, RECIPE]
+            .concat()
+            .replace("phases", &gate)
+            .replace("\"YV\",", "'YV', follows = 'GATE',");
+        let source = "PROGRAM P VAR_OUTPUT On, Direct : BOOL; END_VAR On := TRUE; Direct := TRUE; Done := TRUE; END_PROGRAM
+            PROGRAM Q VAR_OUTPUT On : BOOL; END_VAR VAR T : TON; END_VAR On := State = Running; T(On, T#3s); Done := T.Q OR NOT On; END_PROGRAM
+            PROGRAM W Done := Done; END_PROGRAM";
+        let mut rig = Rig::of(parse(
+            &text
+                .replace("{ name = \"P\" }", "{ name = 'P' }, { name = 'Q' }, { name = 'W' }")
+                .replace("phases = [", "phases = [{ name = 'W', file = 'k.st' }, "),
+            source.into(),
+        ));
+        give(&mut rig, "K-R.START", 1.0, 2.0);
+        assert_eq!(rig.output("K-YV"), output, "{value}");
+        rig.run(4.0);
+        assert_eq!((state(&rig), rig.output("K-YV")), (Running, 0.0), "{value}");
     }
 }
 
@@ -317,4 +421,22 @@ fn a_silent_gateway_disturbs_no_master_that_a_program_has_left_in_automatic_or_a
     let mut rig = started("T(TRUE, T#9s); Mode := 1;", CHAINS[2].1);
     silence(&mut rig, 3.0);
     assert_eq!(state(&rig), Running);
+}
+
+#[test]
+fn a_dose_does_not_count_while_a_program_or_a_cut_off_keeps_its_valve_shut() {
+    let dose = "T(TRUE, T#4s); Done := T.Q; On := NOT Done;";
+    let by_program = beside(
+        &format!("IF State = Running THEN {dose} END_IF;"),
+        "FEED := Wanted AND KG < 60.0;",
+        &[],
+    );
+    let by_cut_off = behind_a_gate(dose, "value = 'SEL(KG > 60, P.On, 0)'", &[]);
+    for (mut rig, valve) in [(by_program, "K-FEED"), (by_cut_off, "K-YV")] {
+        baton_known::still_fails("a-dose-counts-behind-a-cut-off", "complete unfed", move || {
+            rig.force("K-KG", 70.0);
+            assert_eq!(seconds_on(&mut rig, valve, 5), 0.0);
+            assert_ne!(BatchState::of(rig.get("K-P.STATE")), Complete, "it is complete unfed");
+        });
+    }
 }

@@ -5,12 +5,7 @@ use baton_model::BatchState::*;
 use super::*;
 use crate::rig::assert_near;
 
-/// For how long an actuator is on in so many seconds.
-fn seconds_on(rig: &mut Rig, actuator: &str, seconds: u32) -> f64 {
-    (0..seconds * 10).filter(|_| (rig.run(0.1), rig.output(actuator) > 0.0).1).count() as f64 / 10.0
-}
-
-/// The same for a whole batch, which is held for a time after its first second.
+/// For how long an actuator is on in a whole batch, which is held for a time after its first second.
 fn through_a_hold(body: &str, actuator: &str, held_s: u32) -> f64 {
     let body = format!("T(State <> Starting, T#6s); {body}");
     let mut rig = Rig::of(line(&body, &[("\"YV\",", "'YV', follows = 'P.On',")]));
@@ -80,6 +75,31 @@ fn an_abort_whose_pump_trips_goes_on_with_the_rest_and_says_that_its_dose_is_in_
         assert_near(seconds_on(&mut rig, "K-FEED", 5), 3.0, 0.25);
         assert_eq!((state(&rig), doubts_the_pump(&rig)), (Aborted, trips));
     }
+}
+
+#[test]
+fn an_abort_whose_pump_trips_beside_a_quench_can_give_the_rest() {
+    baton_known::still_fails("a-trip-cuts-an-aborts-dose-short", "s of 4", || {
+        let mut rig = flushing_in(Aborting);
+        rig.set("K-BATCH.ABORT", 1.0);
+        let mut on_s = seconds_on(&mut rig, "D-PUMP", 1);
+        give(&mut rig, "K-ODD", 2.0, 9.0);
+        rig.set("K-ODD", 0.0);
+        give(&mut rig, "D-PUMP.TRIP", 0.0, 0.5);
+        rig.set("K-BATCH.ABORT", 1.0);
+        on_s += seconds_on(&mut rig, "D-PUMP", 6);
+        assert!((on_s - 4.0).abs() < 0.35, "{on_s} s of 4");
+    });
+}
+
+#[test]
+fn a_hold_prolongs_neither_of_two_outputs_that_one_timer_ends() {
+    baton_known::still_fails("a-shared-timer-prolongs-a-dose", "the pump", || {
+        let body = "Pump := NOT T.Q; FEED := State = Running AND NOT T.Q;";
+        assert_near(through_a_hold(body, "K-FEED", 3), 6.0, 0.35);
+        let on_s = through_a_hold(body, "D-PUMP", 3);
+        assert!((on_s - 6.0).abs() < 0.35, "the pump ran for {on_s} s of 6");
+    });
 }
 
 #[test]

@@ -99,3 +99,8 @@ fn resume(rig: &mut Rig) {
     let held_at = record(rig).into_iter().rfind(|it| matches!(it.1, Entry::State { .. }));
     rig.set("K-BATCH.RESTART", held_at.map_or(0, |it| it.0) as f64);
 }
+
+/// For how long an actuator is on in so many seconds.
+fn seconds_on(rig: &mut Rig, actuator: &str, seconds: u32) -> f64 {
+    (0..seconds * 10).filter(|_| (rig.run(0.1), rig.output(actuator) > 0.0).1).count() as f64 / 10.0
+}
