@@ -22,6 +22,8 @@ pub(super) struct Pulse {
     closed_at: Option<Time>,
     /// Whether a late write opened the pump. That may have been an earlier dose's, and this one's opening be yet to come.
     was_open: bool,
+    /// Whether its gateway has sent an opening, or has found it open. On an open pump neither changes anything.
+    is_begun: bool,
     /// Whether a late write closed it, and since when another has had it open again.
     was_interrupted: bool,
     resumed_at: Option<Time>,
@@ -41,6 +43,11 @@ impl Judge {
             self.use_up_order(t, gateway);
         }
         self.watch_machinery(t, gateway, change);
+    }
+
+    /// From now on, a watchdog's trip ends the dose for good.
+    pub fn pump_may_be_open(&mut self, gateway: GatewayId) {
+        self.pulses.entry(gateway).and_modify(|pulse| pulse.is_begun = true);
     }
 
     /// For how long a gateway may hold its pump open for the last dose that it accepted.
@@ -86,7 +93,7 @@ impl Judge {
                     Pulse { asked_for: pulse.asked_for, opened_at: Some(t), ..Pulse::default() };
             }
             Some(pulse @ Pulse { opened_at: Some(_), .. }) if !is_open => {
-                pulse.was_open &= mover != Mover::Watchdog;
+                pulse.was_open &= mover != Mover::Watchdog || !pulse.is_begun;
                 let was_running = pulse.closed_at.is_none() || pulse.resumed_at.is_some();
                 pulse.was_interrupted = was_running && mover == Mover::LateWrite;
                 pulse.ran_again += pulse.resumed_at.take().map_or(Duration::ZERO, |at| t - at);

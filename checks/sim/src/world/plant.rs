@@ -93,6 +93,9 @@ impl World {
 
     /// Shows the judge what has moved behind a gateway.
     pub(super) fn judge_devices(&mut self, gateway: GatewayId) {
+        if self.field(gateway).devices.take_opening() {
+            self.judge.pump_may_be_open(self.line.section_of(gateway));
+        }
         let changes = std::mem::take(&mut self.field(gateway).devices.unjudged);
         self.share_changes(gateway, &changes);
         for change in changes {

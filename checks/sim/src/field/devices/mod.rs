@@ -53,6 +53,8 @@ pub(crate) struct Devices {
     pub last_moves: Vec<Move<LocalTime>>,
     /// The changes to the outputs, until the judge has seen them.
     pub unjudged: Vec<(usize, f32, Mover)>,
+    /// Whether a write that opens the pump has left since the judge last looked.
+    has_sent_an_opening: bool,
     /// Whether its time is being kept. It is only once it has a watchdog, or a write is delayed.
     pub is_ticking: bool,
     /// Until when the holder's writes may leave, on the gateway's clock.
@@ -98,6 +100,7 @@ impl Devices {
             last_moves: outputs.iter().map(|&value| moved(value, LocalTime::default())).collect(),
             outputs,
             unjudged: Vec::new(),
+            has_sent_an_opening: false,
             is_ticking: false,
             permit: None,
             is_stalled: false,
@@ -129,6 +132,11 @@ impl Devices {
         let is_lost = Device::BOTH.map(|it| is_cut_off[it as usize] || self.is_shut_out(it));
         self.is_lost = is_lost;
         self.was_away = [0, 1].map(|device| self.was_away[device] || is_lost[device]);
+    }
+
+    /// Whether the gateway takes the pump for open, or has tried to open it since this was last asked.
+    pub fn take_opening(&mut self) -> bool {
+        std::mem::take(&mut self.has_sent_an_opening) || self.last_moves[PUMP].value > 0.0
     }
 
     /// Whether no write is in flight.
@@ -240,6 +248,7 @@ impl Devices {
     }
 
     fn send(&mut self, now: LocalTime, device: Device, moves: Vec<(usize, f32)>, is_retreat: bool) {
+        self.has_sent_an_opening |= moves.iter().any(|&(at, value)| at == PUMP && value > 0.0);
         if let Some(takes) = self.delays[device as usize].take() {
             let request = Request {
                 moves,

@@ -275,6 +275,42 @@ fn an_opening_that_lands_after_it_was_given_up_moves_the_valve_until_the_next_wr
     assert_eq!(trace.last(), Some(&false), "the next write has not shut the valve");
 }
 
+/// A late write opens the pump, a second dose is accepted, and the watchdog shuts the pump. Returns whether
+/// it opens after that, and how that dose ends.
+fn dose_on_a_pump_that_a_late_write_has_opened(is_sent_at_once: bool) -> (bool, Option<Outcome>) {
+    let mut story = Story::of(3, Takeover::Fence);
+    story.wait_until_after_a_command(10);
+    story.delay_next_write(ms(2_030));
+    story.dose_at(B, 1);
+    story.within(2_500, |story| story.pump() > 0.0);
+    if !is_sent_at_once {
+        story.delay_next_write(NEVER);
+        story.wait_until_after_a_command(10);
+    }
+    story.dose_at(B, 2);
+    assert_eq!(story.until(Path::ActionRun), G1);
+    story.wait(10);
+    assert_eq!(story.pump(), 100.0);
+    let away = story.inject(Fault::DeviceLost(gateway(G1), Device::Pump));
+    story.world.trip_watchdog(gateway(G1), Device::Pump);
+    story.heal(away);
+    let is_open = |_| {
+        story.wait(1);
+        story.pump() > 0.0
+    };
+    let opens = Vec::from_iter((0..2_000).map(is_open)).contains(&true);
+    let (_, outcome) = story.doses_and_outcome(2);
+    story.end();
+    (opens, outcome)
+}
+
+#[test]
+fn a_dose_opens_a_pump_that_its_watchdog_has_shut_only_if_it_had_sent_no_opening() {
+    assert_eq!(dose_on_a_pump_that_a_late_write_has_opened(false), (true, Some(Outcome::Done)));
+    let sent = dose_on_a_pump_that_a_late_write_has_opened(true);
+    assert!(matches!(sent, (false, Some(Outcome::Cut { .. }))), "{sent:?}");
+}
+
 #[test]
 fn until_it_lands_its_device_stands_just_as_if_it_had_been_lost() {
     let [late, lost] = [ms(2_030), NEVER].map(|delay| {
