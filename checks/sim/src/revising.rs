@@ -8,6 +8,7 @@ use std::sync::Arc;
 use baton_line::{Courier, DriverRevision, GatewayRevision, Message};
 use baton_model::{Line, LocalTime, NodeId, Now, PointId, Signed, Transition};
 
+use crate::field::Field;
 use crate::thread::{Input, Machine, Output};
 
 /// So long that it takes a courier several pieces.
@@ -123,11 +124,18 @@ impl Revising {
     }
 
     /// Comes after the machine has acted.
-    pub fn act(&mut self, now: Now, machine: &mut Machine, outbox: &mut VecDeque<Output>) {
+    pub fn act(
+        &mut self,
+        now: Now,
+        machine: &mut Machine,
+        field: Option<&mut Field>,
+        outbox: &mut VecDeque<Output>,
+    ) {
         if let (Machine::Gateway { gateway, inputs, .. }, NodeId::Gateway(me)) = (machine, self.me)
             && let Some(transition) = gateway.change_over(now)
         {
             (self.line, *inputs) = (transition.new.clone(), inputs.revised(&transition, me));
+            field.into_iter().for_each(|it| it.sensors.tell_again());
             outbox.push_back(Output::Revision(News::ForPublisher(transition)));
         }
         let Some(courier) = &mut self.courier else { return };

@@ -104,7 +104,7 @@ impl Thread {
     }
 
     /// Feeds the machine all that waits, then lets it do what is due.
-    pub fn step(&mut self, t: Time, readings: [Duration; 2], field: Option<&mut Field>) {
+    pub fn step(&mut self, t: Time, readings: [Duration; 2], mut field: Option<&mut Field>) {
         let now = self.clock.advance(readings);
         self.stepped = (t, now);
         if let (Machine::Gateway { gateway, .. }, Some(field)) = (&mut self.machine, &field) {
@@ -120,8 +120,10 @@ impl Thread {
             };
             self.outbox.extend(input.and_then(|input| self.machine.feed(now, input)));
         }
-        self.machine.act(t, now, field, self.revising.as_ref(), &mut self.outbox);
-        self.revising.iter_mut().for_each(|it| it.act(now, &mut self.machine, &mut self.outbox));
+        self.machine.act(t, now, field.as_deref_mut(), self.revising.as_ref(), &mut self.outbox);
+        if let Some(revising) = &mut self.revising {
+            revising.act(now, &mut self.machine, field, &mut self.outbox);
+        }
     }
 
     /// Whether a save that has succeeded is worth waking it.

@@ -25,6 +25,8 @@ pub(crate) struct Sensors {
     pub lag: Duration,
     /// In the present life of the gateway.
     scans: u32,
+    /// Whether the next scan is to tell of every sensor.
+    is_untold: bool,
     /// Its own, so that noise changes nothing else that is left to chance.
     rng: Rng,
 }
@@ -42,6 +44,7 @@ impl Sensors {
             changes_per_scan: setup.changes_per_scan,
             lag: Duration::ZERO,
             scans: 0,
+            is_untold: true,
             rng: Rng::with_seed(seed),
         }
     }
@@ -53,6 +56,12 @@ impl Sensors {
 
     pub fn reconnect(&mut self) {
         self.scans = 0;
+        self.tell_again();
+    }
+
+    /// Real I/O tells of every sensor in its first scan under a revision, too.
+    pub fn tell_again(&mut self) {
+        self.is_untold = true;
         self.told.clear();
     }
 
@@ -60,7 +69,13 @@ impl Sensors {
     pub fn scan(&mut self, flow_is_lost: bool) -> Vec<(PointId, f32)> {
         self.scans += 1;
         let mut changed = self.scan_displayed();
-        if !self.scans.is_multiple_of(4) && !self.steady.contains_key(&self.temperature) {
+        let is_untold = std::mem::take(&mut self.is_untold);
+        if is_untold {
+            changed.extend(self.displayed.iter().copied());
+        }
+        if (is_untold || !self.scans.is_multiple_of(4))
+            && !self.steady.contains_key(&self.temperature)
+        {
             changed.insert(self.temperature, (self.scans % 100) as f32);
         }
         for &point in &self.more_flows {
@@ -87,7 +102,7 @@ impl Sensors {
     fn scan_displayed(&mut self) -> BTreeMap<PointId, f32> {
         let count = self.displayed.len();
         if self.scans == 1 {
-            return self.displayed.iter().copied().collect();
+            return BTreeMap::new();
         }
         // The first steps of a shuffle choose that many, and none twice.
         let changes = self.changes_per_scan.min(count);

@@ -123,3 +123,22 @@ fn a_survivor_takes_the_new_files_values_though_no_majority_has_driven_that_revi
         story.end();
     });
 }
+
+/// Its reading never changes, so only the gateway's first scan under the new revision can tell of it.
+#[test]
+fn a_steady_sensor_is_shown_again_after_a_change_of_its_unit() {
+    over_seeds(4, |seed| {
+        let mut story = Story::driven(Setup { edits: Some(seed), ..revisable() });
+        story.world.set_sensor("T1-TE", 50.0);
+        let sensors = ["T1-FT", "T1-TE"].map(|it| story.world.point(it));
+        for number in 2..=9 {
+            story.apply(number);
+            story.wait(500);
+            assert!(
+                sensors.iter().all(|&it| story.read(B, it).unwrap().value.is_some()),
+                "{number}"
+            );
+        }
+        story.end();
+    });
+}
