@@ -154,6 +154,8 @@ impl Publisher {
         (self.roster, self.revision) = (line.roster(), line.revision);
         self.positions.grow_to(self.roster.copy_seats());
         self.outbox.revise(line);
+        // Until the next scan the table lacks what is new, which a copy may already have from our partner.
+        self.is_hidden |= self.place.is_some();
     }
 
     /// A node has been heard in some other way than by a message.
@@ -251,6 +253,41 @@ mod tests {
             parts.any(|it| matches!(it, Part::Page { .. }))
         };
         assert_eq!([false, true].map(sends_a_page), [true, false]);
+    }
+
+    /// A copy would take such a page in place of the partner's, whose era is lower, and so lose a value.
+    #[test]
+    fn a_paired_gateway_sends_no_page_between_a_change_of_unit_and_its_next_scan() {
+        let with_unit = |unit| {
+            let text = format!(
+                "name = 'test'
+                copy = [{{ name = 'a', address = '127.0.0.1' }}, {{ name = 'b', address = '127.0.0.2' }}, {{ name = 'c', address = '127.0.0.3' }}]
+                gateway = [{{ name = 'g1', address = '127.0.0.4', simulate = true }}]
+                unit = [{{ name = 'T1', gateways = ['g1'], sensors = [{{ name = 'TE', unit = '{unit}', span = [0, 100] }}] }}]"
+            );
+            Line::parse("line.toml", &text).unwrap()
+        };
+        let (transition, now) =
+            (Transition::between(with_unit("C"), with_unit("K")), Now::default());
+        let sensors = transition.new.gateways[0].sensors.clone();
+        let scanned =
+            Scanned { changed: vec![(PointId(sensors.start), 1.0)], ..Scanned::default() };
+        let mut publisher = Publisher::new(transition.old.clone(), GatewayId(0), BootId(1));
+        publisher.place = Some(0);
+        let sends_a_page = |publisher: &mut Publisher| {
+            let mut mirror = crate::stream::Mirror::new(sensors.clone(), now.local);
+            let receipt = mirror.receipt(now.local, 1, 1, false, true).unwrap();
+            let message = Outbox::new(&transition.new, BootId(2))
+                .address(GatewayId(0).into(), Part::Receipt { stream: 0, receipt });
+            publisher.handle_message(now, CopyId(0).into(), message);
+            let parts = std::iter::from_fn(|| publisher.poll_effect()).flat_map(|it| it.1.parts);
+            parts.filter(|it| matches!(it, Part::Page { .. })).count() > 0
+        };
+        publisher.handle_scan(now, &scanned);
+        publisher.handle_revision(&transition);
+        assert!(!sends_a_page(&mut publisher));
+        publisher.handle_scan(now, &scanned);
+        assert!(sends_a_page(&mut publisher));
     }
 
     #[test]
