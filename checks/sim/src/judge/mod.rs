@@ -75,6 +75,8 @@ pub(crate) struct Judge {
     windows: BTreeMap<GatewayId, Epoch>,
     /// Each pair's last command, by section.
     written: BTreeMap<GatewayId, pairs::Written>,
+    /// When each life of a gateway first told a copy that it was ready.
+    readied: BTreeMap<(GatewayId, baton_model::BootId), Time>,
     pulses: BTreeMap<GatewayId, devices::Pulse>,
     /// Those that were on time by their gateway's clock, and have been judged so.
     unconfirmed_doses: BTreeSet<baton_model::ActionId>,
@@ -120,6 +122,7 @@ impl Judge {
             outages: BTreeMap::new(),
             windows: BTreeMap::new(),
             written: BTreeMap::new(),
+            readied: BTreeMap::new(),
             pulses: BTreeMap::new(),
             unconfirmed_doses: BTreeSet::new(),
             machinery: tanks.iter().map(|_| machinery::Machinery::default()).collect(),

@@ -32,13 +32,16 @@ pub(super) enum Word {
 
 impl Judge {
     /// A copy is about to read this message.
-    pub fn heard(&mut self, copy: CopyId, message: &Message) {
+    pub fn heard(&mut self, t: Time, copy: CopyId, message: &Message) {
         let (Message::Scan(Scan { report, .. })
         | Message::Beacon(report, _)
         | Message::Receipt(_, report)) = message
         else {
             return;
         };
+        if report.ready {
+            self.readied.entry((report.quote.gateway, report.quote.stamp.boot())).or_insert(t);
+        }
         let Some(obeyed) = report.pair.and_then(|it| it.obeyed) else { return };
         if let Some(last) = self.written.get_mut(&self.line.section_of(report.quote.gateway))
             && obeyed.state == (StateId { epoch: last.epoch, cycle: last.cycle })
@@ -87,7 +90,8 @@ impl Judge {
         has_lost_state
             || unheard_since(writer).is_some()
             || self.has_restarted(spare.into(), lately)
-            || unheard_since(spare).is_some_and(may_have_been_commanded)
+            || (unheard_since(spare).or(self.starting_since(spare, taken_at)))
+                .is_some_and(may_have_been_commanded)
     }
 
     /// When another copy was first elected, or a token began or ended. The holder's own election counts too
@@ -119,6 +123,14 @@ impl Judge {
             || self.records.faults.iter().any(|it| it.what == down && it.until >= since)
     }
 
+    /// When a gateway last went down, if at this time it had yet to say that it was ready again.
+    fn starting_since(&self, gateway: GatewayId, t: Time) -> Option<Time> {
+        let down = FaultKind::Down(self.name(gateway));
+        let last = self.records.faults.iter().rfind(|it| it.what == down && it.from <= t)?;
+        let mut lives = self.readied.iter().filter(|it| it.0.0 == gateway);
+        (!lives.any(|it| (last.until..=t).contains(it.1))).then_some(last.from)
+    }
+
     /// The start of the latest fault that may have kept a gateway from a copy, at some time in that span.
     fn unheard_since(&self, gateway: GatewayId, from: Time, until: Time) -> Option<Time> {
         let name = self.name(gateway);
@@ -126,6 +138,8 @@ impl Judge {
             FaultKind::Down(node) | FaultKind::Stalled(node) => *node == name,
             FaultKind::Cut { from, to } => from.contains(&name) || to.contains(&name),
             FaultKind::Network { severe } => *severe,
+            // A gateway whose clock stands still sends no beacon.
+            FaultKind::ClockRate { node, percent } => *node == name && *percent == -100.0,
             _ => false,
         };
         let faults = self.records.faults.iter().filter(|it| it.from <= until && it.until >= from);

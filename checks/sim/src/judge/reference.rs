@@ -68,13 +68,18 @@ impl Reference {
             .or_insert_with(|| (line.clone(), Section::new(line, self.gateway)));
     }
 
-    /// Takes a step from a state of any revision, or from the blank one. The state has come by moves that the holder
-    /// or the section's gateways really made. The holder may have its own or theirs, so either will do.
+    /// Takes a step from a state of any revision, or from the blank one.
     fn step(&self, parent: Option<(u64, &State)>, trace: &Trace) -> State {
+        let section = &self.sections[&trace.revision.number].1;
+        section.step(&self.carried_for(parent, trace), &trace.step).state
+    }
+
+    /// Such a state, as a step began from it. It has come by moves that the holder or the section's gateways
+    /// really made. The holder may have its own or theirs, so either will do.
+    fn carried_for<'a>(&self, parent: Option<(u64, &'a State)>, trace: &Trace) -> Cow<'a, State> {
         let to = trace.revision.number;
-        let step = |parent: &State| self.sections[&to].1.step(parent, &trace.step).state;
         let Some((from, state)) = parent.filter(|it| it.0 < to) else {
-            return step(&self.carried(parent, to));
+            return self.carried(parent, to);
         };
         let mut ways = vec![(from, state.clone())];
         for &(old, new, node) in &self.moves {
@@ -88,8 +93,9 @@ impl Reference {
                 }
             }
         }
-        let ends = ways.iter().filter(|it| it.0 == to).map(|it| step(&it.1));
-        ends.max_by_key(|it| *it == *trace.state).unwrap_or_else(|| step(&self.carried(parent, to)))
+        let ends = ways.into_iter().filter(|it| it.0 == to).map(|it| Cow::Owned(it.1));
+        ends.max_by_key(|it| self.sections[&to].1.step(it, &trace.step).state == *trace.state)
+            .unwrap_or_else(|| self.carried(parent, to))
     }
 
     /// Such a state, as this revision lays it out.
@@ -147,7 +153,7 @@ impl Reference {
         let (own, section) = &self.sections[&trace.revision.number];
         let parent =
             trace.parent.map(|id| &self.steps[&id]).map(|it| (it.0.revision.number, &it.1));
-        let parent = self.carried(parent, trace.revision.number);
+        let parent = self.carried_for(parent, trace);
         prefix.check([line, own], section, &trace.step, [&parent, next])
     }
 

@@ -269,7 +269,7 @@ impl World {
             for input in &thread.inbox {
                 match input {
                     Input::Request(request) => self.judge.scrutinise_request(copy, request),
-                    Input::Lease(_, message) => self.judge.heard(copy, message),
+                    Input::Lease(_, message) => self.judge.heard(self.now, copy, message),
                     _ => {}
                 }
             }
