@@ -499,8 +499,11 @@ impl Driver {
     fn handle_report(&mut self, now: Now, gateway: GatewayId, report: Report) {
         self.elector.handle_report(now, gateway, report);
         let rival = self.elector.last_rival_driver();
+        // One from a spare's start would cast doubt on all that its partner has done since.
+        let newest = self.elector.gateway_view(now, gateway).filter(|_| report.pair.is_some());
+        let is_old = newest.is_some_and(|it| report.quote.stamp.precedes(it.report.quote.stamp));
         let task = self.task_of(gateway);
-        if task.writer == gateway {
+        if task.writer == gateway && !is_old {
             task.handle_report(&report, rival);
         }
     }
