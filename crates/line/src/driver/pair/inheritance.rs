@@ -38,7 +38,13 @@ impl Pair {
         let may_obey = |it: &Heard| {
             it.report.ready && (cx.epoch.is_token() || it.report.floor <= Some(cx.epoch))
         };
+        // It may be heard and yet hear nothing. A takeover that has already taken a lease has little time left,
+        // and on a quiet network our fence has gone several times within one retry.
+        let is_overdue = least_age >= Some(cx.timing.lease)
+            && now - self.leased_at >= cx.timing.retry
+            && cx.elector.network_is_quiet(now);
         let is_coming = cx.fenced(other).is_none()
+            && !is_overdue
             && cx.heard(other).is_some_and(|it| may_obey(&it) && it.age < cx.timing.max_input_age);
         let may_be_dated = least_age.is_some_and(|it| Some(it + heard.age) < clear_for)
             && !self.partners[writer].watch.has_answered_since(self.leased_at - cx.timing.retry);

@@ -277,3 +277,20 @@ fn a_command_that_is_lost_on_its_way_to_the_devices_is_made_up_for_within_its_cy
         story.end_undisturbed(seed);
     });
 }
+
+/// The writer stays with the majority, which waits out the old lease. The spare is heard there, and hears nothing of it.
+#[test]
+fn a_spare_that_hears_no_successor_does_not_make_the_takeover_late() {
+    over_seeds(10, |seed| {
+        let mut story = Story::of_pairs(paired(), QUIET, seed);
+        let (writer, spare) = (story.writer(G1), story.spare(G1));
+        story.inject_at(&story.nodes(), |it| Fault::ClockRate(it, -10));
+        let frozen = story.inject(Fault::Stall(spare, None));
+        story.wait(700 + 30 * seed);
+        story.cut(&[B, C, writer], &story.all_but(&[B, C, writer]));
+        story.wait(450);
+        story.heal(frozen);
+        story.within(1_550, |story| story.holder_at(G1).is_some_and(|it| it != A));
+        story.end();
+    });
+}
