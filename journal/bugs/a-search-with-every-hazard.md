@@ -28,22 +28,32 @@
 
 | Seeds | What happens | Known issue |
 |---|---|---|
-| 31048883 | A spare starts approximately on revision 5, after its partner had obeyed 6. The new holder took up 6 only 50 ms later | `a-takeover-in-a-storm-uses-old-values` |
-| 31043294 | An alarm's limit is an earlier file's just after a takeover, amid six revisions in a second. Not traced | The same |
-| 31017683, 31031860, 31035157, 31045580, 31048094 | A pair starts approximately where the judge allows no such start. Not traced | `a-pair-forgets-needlessly` |
+| 31048883 | [A pair goes back to a revision that its dead writer had left](a-takeover-brings-back-a-revision.md) | `a-takeover-in-a-storm-uses-old-values` |
+| 31017683 | With 10% loss, a new holder hears nothing of the writer for 50 ms. It switches before it has that one's state | `a-pair-forgets-needlessly` |
+| 31048094 | After a token, both gateways have a floor above the new epoch and still obey it. The holder puts the start off for an election that never comes, and does not decide again when the spare takes its fence | The same |
+| 31045580 | The holder does not wait for a spare that has just become ready, and takes the fence 0.1 ms after the lease. Why was not found | The same |
+| 31031860 | A token is given and never drives, and the spare is starting. The holder rightly doubts, by the look of it, and the judge counts only tokens that drove. It passes now only because its draws have moved | The same |
 | 31004980 | The queue between a holder's threads takes 3 s, so a pair's spare changes over before the holder's driver does. The holder calls it, cannot command it, and keeps its lease through the other pair. Output stops for 2.65 s | `rare-storms-are-late` |
 | 31011736 | A claimant's clock runs ten times too fast, and both gateways of a pair write. The judge excuses G2 and G12, and not G9 | [`a-paused-writer-obeys-an-old-command`](a-paused-writer-obeys-an-old-command.md) |
 | 31008227, without `Edits` | A gateway with an empty disk is not driven. It has the line's first files, and every copy that they name has been replaced. The simulator's operator probably should have given it new ones | |
 
 ## After the fixes
 
-With all but the force's fix, 6 of the next 17,000 seeds failed. None of these is traced, or has a test.
+With all but the force's fix, 6 of the next 17,000 seeds failed. These are they, with two that were open above.
 
-| Seeds | What the judge says |
+| Seeds | The product's fault |
 |---|---|
-| 31064613 | G8: a pump opened again. A late write had opened it just before a dose, and its watchdog then tripped |
-| 31065337 | G6: a paired sensor lost its version, just after two revisions |
-| 31067244 | G4: a pair had no output for 3.7 s |
-| 31058216, 31065231, 31065487 | G9: an approximate start that it does not allow |
+| 31065231, 31035157 | [A spare's old report costs a switch its state](a-spares-old-report-costs-a-switch-its-state.md) |
+| 31067244 | [A deaf spare makes a takeover late](a-deaf-spare-makes-a-takeover-late.md) |
 
-The first three fail without the fixes too.
+The other five were the simulator's.
+
+| Seed | What happened | Change |
+|---|---|---|
+| 31064613 | A late write opened a pump, which is the limit `a-late-write-moves-machinery-again`. A dose was accepted while the device was busy, and the watchdog shut the pump. The dose then sent its first opening, and ran for its time. The judge took that for a second | A watchdog's trip ends a dose only once its gateway has sent an opening, or has found the pump open. A story shows both cases |
+| 31065337 | A sensor got a new unit, and the simulated sensors left it out of the next scan. A replaced writer then published its table without it | They tell of every sensor in that scan, as real I/O does. That moves the draws of every seed with revisions. Reading the code showed [a real race of that kind](a-replaced-writer-shows-a-table-with-a-hole.md) |
+| 31043294 | A holder whose log is behind its state keeps an earlier file's value, which the judge allows if the parent state had it. The alarm had been removed and put back. The judge carried that parent past those revisions, and the gateway by way of them. The new limit had never been in use | It takes the parent that the step began from. Only the seed shows this |
+| 31058216 | After a blackout the holder was elected twice in 5 ms, and made an approximate start each time. The spare had restarted 2.4 s before, and was still waiting for its floor | A spare that has yet to say that it is ready counts as unheard. Counting the half second after that too would have hidden 31017683 and 31045580 |
+| 31065487 | The spare's clock stood still, so it sent no beacon, and the claimant's ran ten times too fast | A gateway whose clock stands still counts as unheard |
+
+The last two have only their seeds as tests.

@@ -194,7 +194,7 @@ fn a_holder_whose_threads_are_slow_to_pass_on_a_revision_is_replaced_in_time() {
 #[test]
 fn a_pair_starts_approximately_only_where_the_promises_allow_it() {
     baton_known::still_fails("a-pair-forgets-needlessly", "comes from None, and forgets", || {
-        run_all([31_017_683, 31_031_860, 31_035_157, 31_045_580].into_iter(), &Hazard::usual());
+        run_all([31_017_683, 31_031_860, 31_045_580, 31_048_094].into_iter(), &Hazard::usual());
     });
 }
 
@@ -203,15 +203,11 @@ fn an_outage_counts_against_a_force_though_a_new_holder_goes_on_at_the_partner()
     run_all([31_028_045].into_iter(), &Hazard::usual());
 }
 
+/// Each of these broke a promise, or misled the judge.
 #[test]
-fn no_takeover_in_a_storm_brings_back_a_revision_or_a_limit() {
-    for (seed, symptom) in
-        [(31_043_294, "for T1-TAH.LIMIT, and the log"), (31_048_883, "old revision: g1 went from")]
-    {
-        baton_known::still_fails("a-takeover-in-a-storm-uses-old-values", symptom, || {
-            run_all([seed].into_iter(), &Hazard::usual());
-        });
-    }
+fn the_storms_that_the_next_search_found_pass() {
+    let found = [35_157, 43_294, 58_216, 64_613, 65_231, 65_337, 65_487, 67_244];
+    run_all(found.into_iter().map(|it| 31_000_000 + it), &Hazard::usual());
 }
 
 #[test]
