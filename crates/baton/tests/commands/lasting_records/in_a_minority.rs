@@ -40,7 +40,7 @@ fn a_survivors_alarm_outlasts_its_restart() {
         let has_it = std::fs::read_to_string(&file).is_ok_and(|it| it.contains("SYS-GATEWAY-g1"));
         has_it.then_some(()).ok_or("the alarm on the survivor's disk".into())
     });
-    let died_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+    let died_ms = now_ms();
     plant.kill(&["c"]);
     plant.restart(&["g1", "a", "b", "c"]);
     let (prefix, to_ms) = ("SYS-GATEWAY-g1".into(), Some(died_ms));
@@ -50,6 +50,44 @@ fn a_survivors_alarm_outlasts_its_restart() {
         let is_done = answer.is_ok_and(|it| !it.records.is_empty()) && !file.exists();
         is_done.then_some(()).ok_or("its record".into())
     });
+}
+
+/// The restart stands for a majority that stays away until the gateways no longer tell of the outage.
+#[test]
+fn an_outage_that_a_token_ends_is_recorded_once_however_long_the_majority_stays_away() {
+    for restarts in [true, false] {
+        let plant = Plant::start("");
+        let from_ms = Some(now_ms() - 1_000);
+        plant.kill(&["a", "b"]);
+        sleep(Duration::from_secs(4));
+        let (prefix, to_ms) = ("SYS-STOPPED".into(), Some(now_ms() - 2_000));
+        plant.site.ok("arbiter grant plant --line line-01 --survivor c --yes");
+        let file = plant.site.path("plant/lines/line-01/c/changes/unsaved-alarms");
+        eventually(|| {
+            let kept = std::fs::read_to_string(&file).unwrap_or_default();
+            kept.contains("Output stopped for").then_some(()).ok_or(kept)
+        });
+        if restarts {
+            plant.kill(&["c", "g1", "g2"]);
+            plant.restart(&["c", "g1", "g2"]);
+        }
+        plant.restart(&["a", "b"]);
+        eventually(|| (!file.exists()).then_some(()).ok_or("the survivor's alarms".into()));
+        // A leader that would enter it again has had its turn.
+        sleep(Duration::from_secs(2));
+        let query = RecordQuery { prefix, from_ms, to_ms, ..Default::default() };
+        eventually(|| {
+            let answer = block_on(plant.client("a").records(&query));
+            let records = answer.map_err(|it| it.to_string())?.records;
+            let changes = Vec::from_iter(records.iter().filter_map(|it| it.text.split(':').next()));
+            (changes == ["raised"]).then_some(()).ok_or(format!("its start, in {records:?}"))
+        });
+        plant.site.wait_for_row("alarms", &["returned", "SYS-STOPPED"]);
+    }
+}
+
+fn now_ms() -> i64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64
 }
 
 #[test]

@@ -13,7 +13,7 @@ use std::time::Duration;
 use baton_api::{RecordKind, SystemAlarm};
 use baton_control::AlarmState;
 use baton_model::{Append, BookLine, Priority};
-use baton_points::{Book, Error, Ledger, Note, Replica};
+use baton_points::{Book, Error, Ledger, Replica};
 use serde::{Deserialize, Serialize};
 
 use super::shelves::{Shelf, may_be_shelved};
@@ -195,12 +195,12 @@ impl Remembered {
         raised.chain(over.map(|(name, it)| cleared(name, &it.text)))
     }
 
-    /// The lines of a time without output, unless it was recorded while it lasted. Mostly nothing could be then.
+    /// The dated changes of a time without output, unless it was recorded while it lasted. Mostly nothing could be then.
     pub fn outage(
         &self,
         Outage { ago, gap, is_measured }: Outage,
         ages: &Ages,
-    ) -> Option<[Note; 2]> {
+    ) -> Option<[(u64, Remark); 2]> {
         let within = ago + ENDED_SOONER.min(gap / 2);
         let is_new = |it: &Episode| it.cleared_ms.is_some_and(|cleared| ages.of(cleared) > within);
         let text = if is_measured {
@@ -211,8 +211,7 @@ impl Remembered {
         let [from_ms, to_ms] = [ago.saturating_add(gap), ago]
             .map(|it| unix_ms().saturating_sub(it.as_millis() as u64));
         self.episodes.get(STOPPED).is_none_or(is_new).then(|| {
-            let began = raised(STOPPED, &text, Priority::High).note_at(Ledger::Alarms, from_ms);
-            [began, cleared(STOPPED, &text).note_at(Ledger::Alarms, to_ms)]
+            [(from_ms, raised(STOPPED, &text, Priority::High)), (to_ms, cleared(STOPPED, &text))]
         })
     }
 

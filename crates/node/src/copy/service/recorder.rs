@@ -68,8 +68,17 @@ impl Recorder {
         news
     }
 
+    /// The dated changes of the first of these outages that is news.
+    fn outage(&self, outages: &[Outage]) -> impl Iterator<Item = (u64, Remark)> + use<> {
+        let alarms = self.belated.as_ref().map_or(&self.alarms, |it| &it.alarms);
+        outages.iter().find_map(|&it| alarms.outage(it, &self.ages)).into_iter().flatten()
+    }
+
     /// Notes the news while the ledger, which ends at `last`, can take none.
-    fn keep_for_later(&mut self, seen: &Overview, last: u64) {
+    fn keep_for_later(&mut self, seen: &Overview, outages: &[Outage], last: u64) {
+        for (unix_ms, remark) in self.outage(outages) {
+            self.belated(last).push(unix_ms, remark);
+        }
         for remark in self.news(seen, true) {
             self.belated(last).push(unix_ms(), remark);
         }
@@ -163,7 +172,7 @@ impl Service {
     fn enter_alarms(&self, seen: &Overview, leads: bool, can_save: bool) {
         let Ok([book, summaries]) = alarms::books(&self.lock().replica) else { return };
         let has_lost_some = self.lock().replica.take_loss_of_alarms();
-        let outages = if leads { self.outages() } else { Vec::new() };
+        let outages = if leads || !can_save { self.outages() } else { Vec::new() };
         let notes = {
             let mut recorder = self.recorder();
             recorder.belated.iter_mut().for_each(|it| it.follow(book.lines()));
@@ -177,14 +186,13 @@ impl Service {
             let drives = seen.status.state == State::Survivor
                 || seen.status.holder.as_ref() == Some(&seen.status.copy);
             if !can_save && drives {
-                return recorder.keep_for_later(seen, book.last());
+                return recorder.keep_for_later(seen, &outages, book.last());
             }
             let mut notes = recorder.belated.as_ref().map_or(Vec::new(), Belated::owed);
             if notes.is_empty() {
                 recorder.belated = None;
-                let outage =
-                    outages.iter().find_map(|&it| recorder.alarms.outage(it, &recorder.ages));
-                notes.extend(outage.into_iter().flatten());
+                let outage = recorder.outage(&outages).filter(|_| leads);
+                notes.extend(outage.map(|(unix_ms, it)| it.note_at(Ledger::Alarms, unix_ms)));
                 notes.extend(recorder.news(seen, leads).iter().map(|it| it.note(Ledger::Alarms)));
             } else if !can_save {
                 return;
