@@ -41,6 +41,22 @@ These were argued, and not built.
 - Protocol 15 has one more operation, two more messages, and one more word in each pin.
 - Until an upgrade from 0.2.0 is finished there are no witnesses. Such a write then bears its first gateway's last stamp, as an order does, and is refused if that gateway and some copy are both silent. An unsaved halt stands against it if the stamp is earlier, or another gateway's.
 
+## Can the refusal be narrower?
+
+The outside check of the promises meets it in most runs, one to three times in 30,000 writes. We traced eight such refusals, in three runs. Each wrote a valve's setting, with a value other than the safe one. Each had waited out its deadline.
+In six the majority was cut off from both that gateway and a copy, which still reached each other. In two both were dead. In four of the six the arbiter did grant that copy a token, before the write or within 2 s of it.
+
+| Narrower rule | Why not |
+|---|---|
+| Wait longer | A write must be answered within 2 s, and already waits for 1.8 s |
+| Spare a write that moves an open valve to another open position | The hidden halt has shut that valve, whatever the log says |
+| Spare it while the silent copy can have no token yet | Only a clock can say so, and the writer's may have stood still |
+| Take the word of a gateway that answers, though it is not driven | It would be sound, but needs a new message, and none of the eight could reach its gateway |
+| Save it, and let any hidden halt stand | A halt from before the write then takes a saved write back |
+| Save it, and let it win | A halt from after the write is then undone, and a valve opens by itself |
+
+The last two are one pair of histories: a survivor shuts the valve just before the write, or just after it. Every node sees the same in both, so a write that is saved is wrong in one. The refusal stays.
+
 ## Checks
 
 `checks/modelcheck/src/witnesses.rs` needs each of its six rules. It assumes that a restarted copy knows its own epochs, so the token's number is left to a story.
