@@ -10,4 +10,4 @@
 
 **Test.** `the_repeat_of_an_acknowledgement_that_found_nothing_to_do_leaves_a_later_trip_alone`.
 
-**Cost.** Such a request now needs a majority, and gets 503 without one.
+**Cost.** Such a request now needs a majority, or [a survivor](a-needless-acknowledgement-fails-at-a-survivor.md), and gets 503 without either.

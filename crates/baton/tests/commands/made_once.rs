@@ -242,14 +242,30 @@ fn a_change_that_takes_no_key_is_not_made_again_by_its_repeat() {
 
 #[test]
 fn the_repeat_of_an_acknowledgement_that_found_nothing_to_do_leaves_a_later_trip_alone() {
+    assert_that_a_repeat_leaves_a_later_trip_alone(|_, acknowledge| acknowledge("a"));
+}
+
+#[test]
+fn a_survivor_keeps_the_key_of_an_acknowledgement_that_found_nothing_to_do() {
+    assert_that_a_repeat_leaves_a_later_trip_alone(|plant, acknowledge| {
+        plant.kill(&["a", "b"]);
+        plant.site.ok("arbiter grant plant --line line-01 --survivor c --yes");
+        acknowledge("c");
+        plant.kill(&["c"]);
+        plant.restart(&["a", "b", "c"]);
+        plant.site.wait_for_health("healthy");
+    });
+}
+
+fn assert_that_a_repeat_leaves_a_later_trip_alone(first: impl Fn(&Plant, &dyn Fn(&str))) {
     let plant = Plant::of_units(LINE);
-    let acknowledge = |copy| {
+    let acknowledge = |copy: &str| {
         let client = plant.client(copy);
         eventually(|| {
             block_on(client.acknowledge(&["SYS-TRIP-T-M1"], "k")).map_err(|it| it.to_string())
         })
     };
-    acknowledge("a");
+    first(&plant, &|copy| _ = acknowledge(copy));
     insist(&plant.site, "set T-M1.CMD=1");
     eventually(|| (plant.site.value("T-M1") == 100.0).then_some(()).ok_or("a start".into()));
     insist(&plant.site, "set T-HOT=9");

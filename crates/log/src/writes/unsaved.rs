@@ -204,7 +204,10 @@ impl Unsaved {
         }
         let (serial, version) = (merge.serial, Version::of_survivor(after, merge.serial));
         self.last = serial;
-        self.insert(merge);
+        // A key alone needs only its slip.
+        if !merge.values.is_empty() {
+            self.insert(merge);
+        }
         let stage = match deadline {
             Some(deadline) => {
                 node.saver.wants_probe = true;

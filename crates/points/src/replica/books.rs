@@ -43,8 +43,12 @@ impl Replica {
     }
 
     /// Begins to save the key of a change that has found nothing to do. No leader takes it after the `deadline`.
+    /// A survivor keeps it with its writes.
     pub fn handle_key(&mut self, now: Now, key: Key, deadline: LocalTime) {
         self.take_input(now);
+        if self.cx.is_surviving() {
+            return self.survivor.keep_key(&mut self.cx, key, deadline);
+        }
         let request = Request { key: Some(key), ..Operation::Confirm(Vec::new()).into() };
         _ = self.cx.log.submit(now, request, deadline);
     }

@@ -181,6 +181,16 @@ impl Survivor {
         Ok(ticket)
     }
 
+    /// Takes a key that has no values. Its client repeats it until it has a [first answer](super::Replica::first_answer).
+    pub fn keep_key(&mut self, cx: &mut Context, key: Key, deadline: LocalTime) {
+        let (none, slip) = (BTreeMap::new(), Slip { key: Some(key.clone()), ..Slip::default() });
+        if self.first_under(cx, &key).is_none()
+            && let Ok((theirs, version)) = self.write_alone(cx, &none, Some(deadline), Some(slip))
+        {
+            self.syncing.insert(theirs, Syncing { version, key: Some(key), tickets: Vec::new() });
+        }
+    }
+
     fn slip(
         &self,
         cx: &Context,

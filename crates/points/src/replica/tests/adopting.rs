@@ -212,6 +212,35 @@ fn a_survivors_saved_write_has_not_given_way_to_one_that_comes_before_its_key_is
     assert_eq!(trio.read(leader, POINT).value, Some(2.0));
 }
 
+#[test]
+fn a_survivor_keeps_a_key_that_has_no_write_until_the_log_has_it() {
+    for (protocol, restarts) in [(14, false), (14, true), (15, false), (15, true)] {
+        let line = Line { protocol, ..baton_model::example(3) };
+        let mut trio = Trio::on(line, |disk, line, copy| Store::init(disk, line, copy).unwrap());
+        let key = Key { name: "idle".into(), digest: 1 };
+        let knows = |trio: &Trio, at: usize| {
+            trio.copies[at].replica.first_answer(&key).is_some_and(|it| it.is_ok())
+        };
+        trio.survive(C);
+        trio.write(C, vec![(OTHER, 1.0)]).unwrap();
+        for _ in 0..2 {
+            let deadline = trio.now.local + LONGEST_WAIT;
+            trio.copies[C].replica.handle_key(trio.now, key.clone(), deadline);
+            assert!(!knows(&trio, C), "its disk lacks it");
+        }
+        trio.run(300);
+        assert!(knows(&trio, C));
+        trio.write(C, keyed(8.0)).unwrap();
+        trio.copies[C].is_cut_off = false;
+        if restarts {
+            trio.restart(C);
+        }
+        trio.run(6_000);
+        assert!(knows(&trio, A));
+        assert_eq!([POINT, OTHER].map(|it| trio.read(A, it).value), [Some(8.0), Some(1.0)]);
+    }
+}
+
 /// What a reseed leaves of a batch of 2s, of which only a gateway has a part. The survivor's disk had a batch of 1s.
 fn batch_after_a_reseed(has_survivor_its_disk: bool) -> [f64; 2] {
     let mut trio = Trio::serving();
