@@ -1,19 +1,22 @@
-# A survivor showed half of a batch that it had missed
+# A survivor shows half of a batch that it has missed
 
-**Found by** an outside test.
+**Found by** an outside test. It is still open.
 
-**How it showed.** A copy missed a saved batch of two points, and became the survivor. It gave the new value of the point that control uses as `unsaved`, beside the old `value` of the other. A client that prefers `unsaved` saw half of the batch.
+**How it shows.** A copy misses a saved batch of two points, and becomes the survivor. It gives the new value of the point that control uses, as `unsaved`, and only the old one of the other. The `value` of both is the old batch, whole.
 
-**Cause.** A gateway's state has only the points that its section uses. The survivor cannot tell which others the batch wrote, and vouched for them all.
+**Cause.** A gateway's state has only the points that its section uses. The rest of the batch is on no running node. The histories `{SET: 100, P1: 100}` and `{SET: 100, P1: 7}` look alike to the survivor, if control uses only `SET`.
 
-**Fix.** While control uses a missed value that is not known to be [all of its write](a-reseed-saves-half-a-batch.md), every point with no `unsaved` value has only `last_known`, and is `stale`. Clients know that form from a survivor that has restarted. It ends once those values are written again, or a majority returns. An independent reader proposed this.
-
-| Other way | Why not |
+| Way out | Why not |
 |---|---|
-| Drive on the old batch | An actuator would go back to an older setting, though the majority may return with the new one |
+| Drive on the old batch | An actuator would go back to an older setting |
 | Drive on the new value, and show the old | An operator would see a setpoint that is not in use, just when asked to check it for a reseed |
+| Give the new value in a new field | The same, for every client that follows the guide of 0.2.0 |
 | Put every written point into the gateways' states | A state travels with each cycle's command, and a line may have 200,000 such points |
 
-**Tests.** `a_survivor_that_has_a_part_of_a_batch_gives_the_other_points_only_as_last_known`, and `a_survivor_vouches_for_no_other_value_beside_a_part_of_a_batch`. The first replaces a test which asked that the two points be equal even with `last_known`, which only driving on the old batch could meet.
+None of those was built.
 
-**Cost.** Such a survivor gives no `value` for points that the batch never touched.
+**An attempt failed.** While control used a value that was not known to be [all of its write](a-reseed-saves-half-a-batch.md), the survivor gave every other written point only as `last_known`. That passed 224 stories of survivors, but seed 51 with `Flapping Logic Watchdogs LateWrites` broke G6: a copy that had never restarted took back values and versions that it had shown. It did so for every written point of the line, which the guide of 0.2.0 allows only after a restart. And `baton get` still showed the half, since it falls back on `last_known`. So it was undone.
+
+[The guide](../../docs/points.md#a-survivor) says what such a survivor shows.
+
+**Test.** `a_survivor_that_has_missed_a_batch_shows_it_whole_or_not_at_all`.

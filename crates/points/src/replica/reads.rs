@@ -110,9 +110,7 @@ impl Replica {
         let withheld = self.shown.withheld_since(point);
         let (age, unsaved) =
             (now - withheld.unwrap_or(current_at).min(current_at), self.unsaved(point));
-        // The rest of a write that control has a part of may have replaced any other value.
-        let is_in_doubt = unsaved.is_none() && self.survivor.has_a_part();
-        let saved = if self.cx.is_caught_up() && !is_in_doubt {
+        let saved = if self.cx.is_caught_up() {
             let quality = if self.cx.is_surviving() {
                 Quality::Unconfirmed
             } else if withheld.is_some() && !self.disk.seems_to_work(now) {

@@ -19,8 +19,6 @@ pub(super) struct Survivor {
     overlay: BTreeMap<PointId, Setting>,
     /// Those of its points whose values we have only from a gateway's state, and that a reseed saves.
     borrowed: Vec<PointId>,
-    /// Whether any value from a gateway's state may be a part of a write whose rest we lack.
-    has_a_part: bool,
     /// Our writes that only put such values back.
     restored: BTreeSet<Serial>,
     /// Whether a reseed has found our log empty, and so gives up all that we have inherited.
@@ -96,11 +94,6 @@ impl Survivor {
         self.get(point).is_some_and(|it| {
             it.position != LogPosition::UNSAVED || self.restored.contains(&it.serial)
         })
-    }
-
-    /// Whether the overlay may have a part of a write. Nobody can tell which other points that wrote.
-    pub fn has_a_part(&self) -> bool {
-        self.has_a_part
     }
 
     pub fn points(&self) -> usize {
@@ -409,7 +402,6 @@ impl Survivor {
         inherited.retain(|point, it| self.get(*point) == Some(*it) && own.get(point) != Some(it));
         let logged = |point| uncommitted.get(&point).map_or(cx.cell(point).value, |it| it.value);
         inherited.retain(|point, it| it.value != logged(*point));
-        self.has_a_part = inherited.values().any(|it| !it.is_single);
         inherited
             .retain(|&point, it| it.is_single || cx.halts.halts(point, logged(point), it.value));
         self.borrowed = inherited.into_keys().collect();

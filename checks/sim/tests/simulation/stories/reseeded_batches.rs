@@ -100,29 +100,16 @@ fn a_reseed_that_gives_up_a_batch_keeps_its_halts() {
 }
 
 #[test]
-fn a_survivor_vouches_for_no_other_value_beside_a_part_of_a_batch() {
+fn a_reseed_keeps_a_missed_batch_that_has_been_written_again_at_its_survivor() {
     let (mut story, before, cut) = without_c();
     let missed = write_batch(&mut story, A);
     lose_the_other_disks(&mut story, cut);
     story.survive(C, false);
     story.wait(1_000);
-    assert_eq!(values(&mut story, C), [Some(before), None, None]);
+    assert_eq!(values(&mut story, C), [before, SETPOINT, before].map(Some));
     assert_eq!(followed(&mut story), missed);
     let again = write_batch(&mut story, C);
-    assert_eq!(values(&mut story, C), [before, SETPOINT, before].map(Some));
     reseed(&mut story);
     assert_eq!(values(&mut story, A), [again, SETPOINT, again].map(Some));
-    story.end();
-}
-
-#[test]
-fn a_survivor_that_has_missed_only_writes_of_one_point_gives_all_its_values() {
-    let (mut story, before, cut) = without_c();
-    save(&mut story, &[(POINTS[1], 45.0)]);
-    save(&mut story, &[("T1-M.CMD", 0.0)]);
-    lose_the_other_disks(&mut story, cut);
-    story.survive(C, false);
-    story.wait(1_000);
-    assert_eq!(values(&mut story, C), [before, SETPOINT, before].map(Some));
     story.end();
 }

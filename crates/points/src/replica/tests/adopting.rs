@@ -106,7 +106,7 @@ fn a_halt_that_went_round_the_log_is_recorded_once_whether_its_note_or_its_write
 }
 
 #[test]
-fn a_survivor_that_has_a_part_of_a_batch_gives_the_other_points_only_as_last_known() {
+fn a_survivor_that_has_missed_a_batch_shows_it_whole_or_not_at_all() {
     let mut trio = Trio::serving();
     let [leader, _, survivor] = trio.roles();
     trio.write(survivor, vec![(POINT, 1.0), (OTHER, 1.0)]).unwrap();
@@ -114,8 +114,10 @@ fn a_survivor_that_has_a_part_of_a_batch_gives_the_other_points_only_as_last_kno
     let missed = trio.write(leader, vec![(POINT, 0.0), (OTHER, 0.0)]).unwrap();
     trio.inherit(survivor, 0.0, missed, false);
     let [used, other] = [POINT, OTHER].map(|it| trio.read(survivor, it));
-    assert_eq!((used.value, used.unsaved), (Some(1.0), Some(0.0)));
-    assert_eq!((other.value, other.last_known, other.quality), (None, Some(1.0), Quality::Stale));
+    assert_eq!((used.value, other.value, used.unsaved), (Some(1.0), Some(1.0), Some(0.0)));
+    baton_known::still_fails("a-survivor-shows-half-a-batch", "half a batch", || {
+        assert_eq!(used.latest(), other.latest(), "half a batch");
+    });
 }
 
 #[test]
