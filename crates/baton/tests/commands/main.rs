@@ -50,7 +50,6 @@ mod opc_ua;
 mod opc_ua_abandoned;
 mod opc_ua_shares;
 mod opc_ua_subscriptions;
-mod open_bugs;
 mod operate;
 mod output;
 mod own_files;
