@@ -14,8 +14,8 @@ The write still cannot be answered "saved". That is the limit `a-lifting-write-n
 - It took the 60 first. A saved 10 must then stand.
 - It takes the 60 afterwards. The 10 must then not clear that interlock.
 
-**Still open.** The 503 blames the majority, and does not say that the stop has acted. Probably the holder waits for every section that reads the point. No fix of that was tried. `a_halt_that_has_acted_says_so_though_the_gateway_of_a_higher_limit_is_away` is expected to fail.
+**The answer.** The 503 still blamed the majority, and did not say that the stop had acted, since the holder waited for every gateway that reads the point. It now waits only for those at which the value may halt something. An expression, a program or a limit that can be moved counts as that.
 
-**Test.** `a_halt_acts_at_once_though_its_write_could_lift_another_and_gets_no_witnesses`, and `a_halt_that_frees_another_motor_is_saved_while_only_a_copy_or_only_that_ones_gateway_is_away`. They replace one that asked for "saved".
+**Test.** `a_halt_that_has_acted_says_so_though_the_gateway_of_a_higher_limit_is_away`, `a_halt_acts_at_once_though_its_write_could_lift_another_and_gets_no_witnesses`, and `a_halt_that_frees_another_motor_is_saved_while_only_a_copy_or_only_that_ones_gateway_is_away`. They replace one that asked for "saved".
 
 **Cost.** None.

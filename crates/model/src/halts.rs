@@ -11,6 +11,8 @@ use crate::{BlockId, Command, GatewayId, Line, Mode, PointId, PointKind, Purpose
 pub struct Halts {
     roles: BTreeMap<PointId, Role>,
     uses: BTreeMap<PointId, Vec<Use>>,
+    /// The same, by the gateway of each block.
+    uses_at: BTreeMap<(PointId, GatewayId), Vec<Use>>,
     /// Each mode, and each setting that can halt, with every gateway whose blocks use it.
     readers: BTreeSet<(PointId, GatewayId)>,
     /// The written points in the expressions of interlocks and alarms. Any value may set one, with the right others.
@@ -73,8 +75,14 @@ impl Halts {
             conditions.filter(|it| it.formula.is_some()).flat_map(|it| it.points()).copied();
         let operands = operands.filter(|&it| line.catalog.kind(it) == PointKind::Written).collect();
         let special = FixedBitSet::new();
-        let mut halts =
-            Self { roles, uses: BTreeMap::new(), readers: BTreeSet::new(), operands, special };
+        let mut halts = Self {
+            roles,
+            uses: BTreeMap::new(),
+            uses_at: BTreeMap::new(),
+            readers: BTreeSet::new(),
+            operands,
+            special,
+        };
         note_uses(line, &mut halts);
         let orders = line.orders().into_iter().chain(halts.readers.iter().copied()).map(|it| it.0);
         for point in halts
@@ -104,6 +112,7 @@ impl Halts {
     pub fn retain(&mut self, is_wanted: impl Fn(PointId) -> bool) {
         self.roles.retain(|&point, _| is_wanted(point));
         self.uses.retain(|&point, _| is_wanted(point));
+        self.uses_at.retain(|it, _| is_wanted(it.0));
         self.readers.retain(|it| is_wanted(it.0));
     }
 
@@ -185,6 +194,17 @@ impl Halts {
         sets_all || uses.iter().any(|it| it.bars(to)[0]) && !uses.iter().any(lifts)
     }
 
+    /// Whether this gateway's blocks read the point, and this value is known to stand in the way of none of them.
+    pub fn spares(&self, gateway: GatewayId, point: PointId, value: f64) -> bool {
+        let spares = |it: &Use| match it {
+            Use::Condition(test) if test.is_movable() => false,
+            Use::Condition(_) | Use::SafeAt(_) => !it.bars(value)[0],
+            Use::Opaque => false,
+        };
+        !self.roles.contains_key(&point)
+            && self.uses_at.get(&(point, gateway)).is_some_and(|uses| uses.iter().all(spares))
+    }
+
     /// Whether a write of one of [`Line::orders`] counts however late it is.
     pub fn is_never_late(&self, point: PointId, value: f64) -> bool {
         self.voids(point, value).any(|voided| voided == point)
@@ -221,7 +241,7 @@ impl Use {
 }
 
 /// An alarm that a block reads is taken to stand in that block's way while it is raised.
-fn note_uses(line: &Line, Halts { uses, readers, .. }: &mut Halts) {
+fn note_uses(line: &Line, Halts { uses, uses_at, readers, .. }: &mut Halts) {
     for block in line.schedule().blocks {
         let is_written = |it: &&Reading| line.catalog.kind(it.point) == PointKind::Written;
         for &Reading { point, test } in block.readings.iter().filter(is_written) {
@@ -237,6 +257,7 @@ fn note_uses(line: &Line, Halts { uses, readers, .. }: &mut Halts) {
                 (None, None) => Use::Opaque,
             };
             uses.entry(point).or_default().push(used);
+            uses_at.entry((point, block.gateway)).or_default().push(used);
             readers.insert((point, block.gateway));
         }
     }

@@ -124,7 +124,14 @@ impl Taking {
             (asked.awaited, asked.heard_at) =
                 (Some(line.roster().gateway_ids().filter(uses).collect()), now);
         }
-        let is_done = asked.awaited.as_ref().is_some_and(Vec::is_empty);
+        // A gateway at which the values halt nothing is offered them too, but may be away.
+        let is_spared = |&id: &GatewayId| {
+            let task = &tasks[id.index()];
+            let own =
+                asked.values.iter().filter_map(|(&it, &value)| Some((task.own_id(it)?, value)));
+            own.filter(|it| task.section.uses(it.0)).all(|it| task.halts.spares(id, it.0, it.1))
+        };
+        let is_done = asked.awaited.as_ref().is_some_and(|it| it.iter().all(is_spared));
         if is_done { HaltAnswer::Done } else { HaltAnswer::Echo(asked.stamp) }
     }
 

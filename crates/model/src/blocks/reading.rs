@@ -78,6 +78,11 @@ pub struct Described {
 }
 
 impl Test {
+    /// Whether a write can move its limit.
+    pub(crate) fn is_movable(&self) -> bool {
+        self.movable_limit.is_some()
+    }
+
     /// Whether it holds for `value`: as it is, and eased by its deadband. `setting` gives a written point's value.
     pub fn verdict(&self, value: f64, setting: impl Fn(PointId) -> Option<f64>) -> [bool; 2] {
         let limit = self.movable_limit.and_then(&setting).unwrap_or(self.limit);

@@ -111,13 +111,19 @@ fn a_halt_that_frees_another_motor_is_saved_while_only_a_copy_or_only_that_ones_
 
 #[test]
 fn a_halt_that_has_acted_says_so_though_the_gateway_of_a_higher_limit_is_away() {
-    let mut story = running_beside_a_higher_limit();
-    story.kill(&[C, G2]);
-    story.wait(5_000);
-    let answer = answer_to(&mut story, B, &PULSE[..1]);
-    baton_known::still_fails("a-halt-with-two-limits-is-not-saved", "does not say so", || {
-        assert_eq!(answer, Answer::Failed(Error::HaltedUnsaved), "it does not say so");
-    });
+    for (value, halts_only_here) in [(10.0, true), (60.0, false)] {
+        let mut story = running_beside_a_higher_limit();
+        story.plane = Some(Plane::Points);
+        if !halts_only_here {
+            // It would be saved, since it frees nothing.
+            story.part(&[A], &[B]);
+        }
+        story.kill(&[C, G2]);
+        story.wait(5_000);
+        let answer = answer_to(&mut story, B, &[(PULSE[0].0, value)]);
+        let error = if halts_only_here { Error::HaltedUnsaved } else { Error::NoMajority };
+        assert_eq!((answer, runs(&mut story)), (Answer::Failed(error), false));
+    }
 }
 
 // Limit: a-lifting-write-needs-witnesses
