@@ -3,7 +3,7 @@
 
 use std::iter::successors;
 
-use baton_model::{LoopPoints, Mode, Target};
+use baton_model::{Line, Loop, LoopPoints, Mode, Phase, Target};
 
 use super::{Grip, Output};
 use crate::layout::{Layout, Signal};
@@ -23,6 +23,8 @@ pub struct Trust {
     leader: Option<usize>,
     /// Its own master, and whether an operator has placed its output since it could last control.
     master: Option<(Master, Cell<bool>)>,
+    /// Whether that is behind another gateway, and a phase can move it.
+    has_a_far_phase: bool,
 }
 
 impl Trust {
@@ -36,6 +38,7 @@ impl Trust {
             leader: cascade.clone().find(|&at| matches!(loops[at].target, Target::Followers(_))),
             cascade: cascade.map(|at| (loops[at].points, layout.signal(loops[at].pv))).collect(),
             master: Master::of(layout, &loops[number]).map(|it| (it, layout.added_cell())),
+            has_a_far_phase: has_a_far_phase(layout.line, number),
             is_entrusted: layout.added_cell(),
             blind: Timer::added(layout),
         }
@@ -64,6 +67,13 @@ impl Trust {
             |it: &LoopPoints| read(it.mode).map(Mode::of) == Some(Mode::Cascade) || is_latched(it);
         let leader = self.leader.filter(|_| self.cascade[1..].iter().all(|it| follows(&it.0)));
         let master = self.master.map(|it| it.0).filter(|_| follows(&self.cascade[0].0));
+        // Its last word is lost with the state, and it may never give another.
+        if self.has_a_far_phase && scan.is_start && scan.is_approximate {
+            master
+                .filter(|it| !it.is_heard(scan))
+                .into_iter()
+                .for_each(|it| it.take_for_owned(scan));
+        }
         let above = master.map(|it| it.stance(scan)).unwrap_or_default();
         let is_orphan = above.is_owned && master.is_some_and(|it| !it.is_heard(scan));
 
@@ -85,5 +95,20 @@ impl Trust {
             !scan.is_start && self.cascade.iter().any(|it| scan.is_point_written(it.0.manual));
         scan.set(cell, is_blind && (is_moved || scan.get(cell)));
         scan.get(cell)
+    }
+}
+
+fn has_a_far_phase(line: &Line, follower: usize) -> bool {
+    let is_far_master = |it: &Loop| {
+        it.gateway != line.loops[follower].gateway
+            && matches!(&it.target, Target::Followers(all) if all.contains(&follower))
+    };
+    line.loops.iter().any(is_far_master) && {
+        let targets = line.batch_units.iter().flat_map(|it| &it.phases).flat_map(Phase::targets);
+        let ours = Output::Loop(follower).actuators(line);
+        let outputs = targets
+            .filter_map(|it| Output::of(line, it))
+            .filter(|&it| it != Output::Loop(follower));
+        outputs.flat_map(|it| it.actuators(line)).any(|it| ours.contains(&it))
     }
 }

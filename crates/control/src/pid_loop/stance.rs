@@ -110,6 +110,11 @@ impl Master {
         scan.raw(self.mode).is_some()
     }
 
+    /// Until it is next heard.
+    pub fn take_for_owned(self, scan: &mut Scan<'_>) {
+        scan.set(self.stance, Stance { is_owned: true, ..self.stance(scan) });
+    }
+
     /// Its last word stands while it is out of hearing.
     pub fn stance(self, scan: &Scan<'_>) -> Stance {
         scan.get(self.stance)

@@ -115,6 +115,27 @@ fn what_a_phase_has_opened_behind_another_gateway_shuts_once_the_phase_is_out_of
 }
 
 #[test]
+fn a_far_follower_shuts_if_its_phase_is_not_heard_after_a_blackout_but_a_plain_masters_holds() {
+    for has_phases in [true, false] {
+        let mut rig = if has_phases {
+            started(BY_MODE, CHAINS[2].1)
+        } else {
+            let mut rig = Rig::of(line("", &[CHAINS[2].1, &[(RECIPE, "")]].concat()));
+            give(&mut rig, "K-FIC.MODE", 1.0, 2.0);
+            rig
+        };
+        rig.remote_age = rig.line.timing.hold;
+        rig.restart();
+        silence(&mut rig, 3.0);
+        assert_eq!(rig.output("FAR-FV") == 0.0, has_phases);
+        rig.run(1.0);
+        has_phases.then(|| resume(&mut rig));
+        rig.run(4.0);
+        assert!(rig.output("FAR-FV") > 0.0, "{has_phases}");
+    }
+}
+
+#[test]
 fn a_timed_dose_holds_if_its_valve_behind_another_gateway_does_not_obey() {
     let upsets: [(fn(&mut Rig), _); 5] = [
         (|it| it.take_over(), Running),
