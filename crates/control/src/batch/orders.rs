@@ -1,7 +1,7 @@
 //! What operators can ask of a batch, and what else holds it.
 
 use baton_model::BatchState::{self, *};
-use baton_model::{BatchPoints, HoldCause, LogPosition, fingerprint_of_bytes};
+use baton_model::{BatchPoints, HoldCause, LogPosition, Serial, fingerprint_of_bytes};
 
 use super::{BatchBlock, Entry, Order};
 use crate::layout::{Layout, Slot};
@@ -49,9 +49,9 @@ impl BatchBlock {
         match scan.get(self.state) {
             Idle | Stopped | Aborted | Complete => self.take_start(scan),
             Aborting => {}
-            _ if is_to_abort => self.obey(scan, abort_order, Aborting),
+            _ if is_to_abort => self.end(scan, abort, abort_order, Aborting),
             Stopping => self.take_answer(scan),
-            _ if is_to_stop => self.obey(scan, stop_order, Stopping),
+            _ if is_to_stop => self.end(scan, stop, stop_order, Stopping),
             Running | Restarting if is_to_hold => {
                 self.enter_order(scan, hold_order);
                 self.hold(scan, HoldCause::Ordered, "an operator held it");
@@ -67,6 +67,32 @@ impl BatchBlock {
                 }
             }
             _ => self.take_answer(scan),
+        }
+    }
+
+    /// A survivor saves no record, so the state that was lost may have carried out its order. That logic may dose.
+    fn end(
+        &self,
+        scan: &mut Scan<'_>,
+        slot: Slot,
+        order: (Order, Option<Turn>),
+        state: BatchState,
+    ) {
+        let may_be_done = self.ending.exists()
+            && scan.get(self.cause) == HoldCause::MemoryLost as u64
+            && order.1.is_some_and(|turn| {
+                turn.1 != Serial::default()
+                    && scan.writes(slot).any(|it| it.turn == turn && !it.is_timely)
+            });
+        if !may_be_done {
+            self.obey(scan, order, state);
+        } else if scan.get(self.ending) != state {
+            self.obey(scan, order, state);
+            let why = format!(
+                "control lost its memory of an unknown time under a token, in which this {0} may have been carried out. Check the vessel, and {0} again to run that logic",
+                order.0
+            );
+            self.hold(scan, HoldCause::MemoryLost, &why);
         }
     }
 

@@ -51,6 +51,9 @@ impl BatchBlock {
                 (false, _) => ". What it had timed since its last report",
             };
             why += " is not counted, so a resume repeats that";
+            if has_all && cause == HoldCause::MemoryLost {
+                why += ". If the line had no majority just before, an unknown time more is missing";
+            }
         }
         self.hold_anew(scan, cause, &why);
     }

@@ -233,6 +233,16 @@ impl Rig {
         self.write(self.id(name), value);
     }
 
+    /// The log takes in a write that a survivor had taken, so long ago that it has no date.
+    pub fn merge(&mut self, name: &str, value: f64) {
+        self.counter += 1;
+        let serial = baton_model::Serial { token: 1, count: 1 };
+        let setting =
+            Setting { serial, ..Setting::new(value, self.position(), Writer::Client(None)) };
+        self.saved.insert(self.id(name), setting);
+        self.tell(&Writes::new(self.position(), vec![(self.id(name), setting)]));
+    }
+
     pub fn force(&mut self, sensor: &str, reading: f32) {
         self.forced.insert(self.id(sensor), reading);
     }

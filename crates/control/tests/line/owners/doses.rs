@@ -282,6 +282,55 @@ fn a_blackout_repeats_no_part_of_a_dose() {
 }
 
 #[test]
+fn a_survivors_stop_or_abort_doses_after_a_blackout_only_once_it_is_given_again() {
+    for (ending, order, end) in
+        [(Aborting, "K-BATCH.ABORT", Aborted), (Stopping, "K-BATCH.STOP", Stopped)]
+    {
+        for (has_blackout, is_merged_late) in [(true, false), (true, true), (false, false)] {
+            let mut rig = flushing_in(ending);
+            has_blackout.then(|| rig.restart());
+            rig.run(if is_merged_late { 2.0 } else { 0.0 });
+            rig.merge(order, 1.0);
+            if has_blackout {
+                for _ in 0..2 {
+                    assert_eq!(seconds_on(&mut rig, "K-FEED", 5), 0.0, "{order} {is_merged_late}");
+                    assert_eq!((state(&rig), rig.get("K-BATCH-HELD.ACTIVE")), (Held, 1.0));
+                    rig.restart();
+                }
+                rig.run(1.0);
+                rig.set(order, 1.0);
+            }
+            assert_near(seconds_on(&mut rig, "K-FEED", 9), 4.0, 0.35);
+            assert_eq!(state(&rig), end);
+        }
+    }
+}
+
+#[test]
+fn a_blackout_repeats_nothing_that_was_dosed_while_nothing_could_be_saved() {
+    baton_known::still_fails("a-blackout-repeats-what-a-survivor-dosed", "s of 60", || {
+        let body = format!("IF State = Running THEN {BY_A_TIMER} FEED := NOT Done; END_IF;");
+        let mut rig = Rig::of(line(&body, &[]));
+        rig.set("K-R.START", 1.0);
+        let mut on_s = seconds_on(&mut rig, "K-FEED", 2);
+        rig.loses_saves = true;
+        on_s += seconds_on(&mut rig, "K-FEED", 20);
+        rig.loses_saves = false;
+        rig.restart();
+        on_s += seconds_on(&mut rig, "K-FEED", 5);
+        let warns =
+            |it: &Entry| matches!(it, Entry::Cause { why, .. } if why.contains("an unknown time"));
+        assert!(
+            state(&rig) == Held && record(&rig).iter().any(|it| warns(&it.1)),
+            "it is not said"
+        );
+        resume(&mut rig);
+        on_s += seconds_on(&mut rig, "K-FEED", 90);
+        assert!(on_s < 61.05, "{on_s} s of 60");
+    });
+}
+
+#[test]
 fn a_dose_that_makes_up_for_a_blackout_by_itself_is_not_cut_short() {
     let count = "T(TRUE, T#1h); Out := TIME_TO_REAL(U.PT + T.ET); Done := Out >= 6E4; END_IF;
         IF MEMORY_LOST() THEN U.PT := REAL_TO_TIME(Out); END_IF; IF State = Running THEN";

@@ -1,0 +1,16 @@
+# A blackout repeats what a survivor dosed
+
+**Found by** an outside test.
+
+**How it showed.** A survivor ran a dose of 15 s to its end. After a blackout the batch said that only a second was missing, and the resume made it 29 s. An abort that the survivor had finished dosed again, with nobody there.
+
+**Cause.** A batch's lines and checkpoints are saved only in the log. A survivor's disk has its writes, so the abort was merged, and what it had done was not.
+
+**Fix.** In part. If a batch is held for its lost memory, a survivor's stop or abort with no timely date is entered, and the batch holds until it is given again. The cause of every such hold of a timed batch says that an unknown time may be missing, since control cannot tell whether it is.
+
+**Still open.** A resume, or a second abort, repeats the dose, and the record counts it once. The logic for a hold runs again too. So does an abort that a majority saved in its last moment.
+The survivor's disk would have to keep lines and checkpoints, and a merge to bring them in. That would not cover a line that drives with no majority and no token. To hold whenever saves stall would cut every dose under a token, which the guides promise to finish.
+
+**Test.** `a_survivors_stop_or_abort_doses_after_a_blackout_only_once_it_is_given_again`, in `crates/control/tests/line/owners/doses.rs`. The one after it is expected to fail.
+
+**Cost.** Such an order must be given again even if the survivor never carried it out.
