@@ -33,6 +33,7 @@ use self::reach::Reach;
 use self::watch::Watch;
 use super::task::Task;
 use super::{Driver, DriverEffect};
+use crate::clock_bound::ClockBound;
 use crate::transfer::{self, Transfers};
 use crate::{Command, Heartbeat, Message, Permit, Scan, Spare, StateId};
 
@@ -133,6 +134,12 @@ impl Context<'_> {
     /// The same, if it shows our epoch, and so all that the gateway did for earlier ones.
     fn fenced(&self, gateway: GatewayId) -> Option<Heard> {
         self.heard(gateway).filter(|heard| heard.report.quote.fence == self.epoch)
+    }
+
+    /// The earliest that a gateway can have issued a stamp, since a report that shows our fence is from after our claim.
+    fn earliest(&self, gateway: GatewayId, stamp: Stamp) -> Option<LocalTime> {
+        let fenced = self.fenced(gateway)?.report.quote.stamp;
+        ClockBound::new(fenced, self.claimed_at?).earliest(stamp, self.timing)
     }
 
     /// The lease under which a gateway would be commanded now.
@@ -307,13 +314,15 @@ impl Pair {
         }
         if let Some(readback) = scan.sample.readback.as_mut().filter(|_| goes_on) {
             let last = task.relieved_at(scan.sample.taken.boot());
-            let read_at = watch.earliest(scan.sample.taken.earlier_by(scan.input_lag), cx.timing);
-            let (read, stops) =
-                ((read_at.unwrap_or_default(), last), cx.stops(self.partners[1 - writer].id));
-            if self.outputs.may_hide_a_stop(cx.now.local, readback, read.0, &stops, cx.timing) {
+            let read = scan.sample.taken.earlier_by(scan.input_lag);
+            // With no date, any old command would explain a stop. A receipt will date a later scan.
+            let by_claim = cx.earliest(self.partners[writer].id, read);
+            let Some(read_at) = watch.earliest(read, cx.timing).or(by_claim) else { return };
+            let stops = cx.stops(self.partners[1 - writer].id);
+            if self.outputs.may_hide_a_stop(cx.now.local, readback, read_at, &stops, cx.timing) {
                 return;
             }
-            self.outputs.explain(cx.now.local, readback, read, &stops, cx.timing);
+            self.outputs.explain(cx.now.local, readback, (read_at, last), &stops, cx.timing);
         }
         // A heartbeat may have answered it.
         scan.awaits_command |= is_called;

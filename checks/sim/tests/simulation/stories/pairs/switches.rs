@@ -201,6 +201,38 @@ fn a_new_writer_restarts_nothing_that_a_watchdog_has_stopped() {
 }
 
 #[test]
+fn a_pair_that_restarts_as_its_device_resets_does_not_start_a_motor_again() {
+    // Any other output that the reset moved would give it away.
+    let amendments = &[
+        ("T1-TE > 98", "FT > 98"),
+        (r#""LV", safe = 0"#, r#""LV", safe = "hold""#),
+        (r#""TV{1..2}", safe = 0"#, r#""TV{1..2}", safe = "hold""#),
+    ];
+    over_seeds(4, |seed| {
+        let setup = Setup { gateways: 1, amendments, ..paired() };
+        let mut story = Story::of_pairs(setup, Conditions::HEALTHY, seed);
+        if seed % 2 == 0 {
+            let dead = story.deal(Blow::WriterKilled);
+            story.wait(1_000);
+            story.heal(dead);
+            story.wait(3_000);
+        }
+        story.order(A, &[("T1-M.CMD", 0.0)]);
+        story.wait(500);
+        story.order(A, &[("T1-M.CMD", 1.0)]);
+        story.wait(300 + seed * 431);
+        assert_eq!(story.outputs(G1)[MOTOR], 100.0);
+        let dead = story.kill(&[story.writer(G1), story.spare(G1)]);
+        story.world.trip_watchdog(gateway(G1), baton_sim::Device::Pump);
+        story.wait(100);
+        story.heal(dead);
+        story.wait(3_000);
+        assert_eq!(story.outputs(G1)[MOTOR], 0.0, "{seed}");
+        story.end();
+    });
+}
+
+#[test]
 fn first_commands_that_were_lost_do_not_explain_away_a_watchdogs_work() {
     let mut story = Story::of_pairs(paired(), Conditions::HEALTHY, 0);
     let to_spare = Links { from: vec![A], to: vec![story.spare(G1)], only: Some(Plane::Lease) };
