@@ -513,8 +513,13 @@ impl Section {
         let Some(&(point, slot)) = self.settings.get(index as usize) else { return };
         let held = slot.get(&scan.next.state);
         let (value, serial) = (setting.value, held.serial.max(setting.serial));
+        let is_own_reply = setting.writer == Writer::Control
+            && slot.is_kept
+            && (scan.is_start || held.author == Author::Control);
         let author = match route {
             Route::Log | Route::Ahead => Author::Log,
+            // What control has decided holds whatever becomes of the survivor, so any later holder saves it.
+            Route::Survivor if is_own_reply => Author::Control,
             Route::Survivor => Author::Survivor,
             Route::Unsaved(_) => Author::Control,
         };

@@ -407,3 +407,105 @@ fn an_earlier_write_never_moves_a_valve_that_a_survivor_has_made_safe_even_if_th
         assert_that_it_stays_at(story, STATION, 100.0);
     }
 }
+
+/// A survivor takes `orders` after the saved `halt`, and dies as the majority returns.
+fn after_a_dead_survivors(halt: (&str, f64), orders: &[(&str, f64)]) -> Story {
+    let mut story = line();
+    story.plane = None;
+    story.order(A, &[halt]);
+    story.wait(500);
+    let cut = story.part(&[A, G1, G2], &[B, C]);
+    story.survive(A, false);
+    story.wait(2_000);
+    story.order(A, orders);
+    story.wait(1_000);
+    story.kill(&[A]);
+    story.heal(cut);
+    story.wait(3_000);
+    story
+}
+
+#[test]
+fn a_saved_start_or_reset_outlasts_the_same_order_to_a_dead_survivor() {
+    for (point, halt, order) in [("T1-M.CMD", 0.0, 1.0), ("T1-M.TRIP", 1.0, 0.0)] {
+        let mut story = after_a_dead_survivors((point, halt), &[(point, order)]);
+        assert!(unsaved_halts::answer_to(&mut story, B, &[(point, order)]).saved().is_some());
+        story.wait(8_000);
+        assert_eq!(story.value_at(B, point), Some(order), "{point} was undone");
+        story.end();
+    }
+}
+
+#[test]
+fn a_dead_survivors_start_or_reset_that_nobody_repeats_gives_way_to_the_saved_halt() {
+    for halt in [("T1-M.CMD", 0.0), ("T1-M.TRIP", 1.0)] {
+        let mut story = after_a_dead_survivors(halt, &[("T1-M.TRIP", 0.0), ("T1-M.CMD", 1.0)]);
+        assert_eq!(story.outputs(G1)[MOTOR], 100.0);
+        story.wait(8_000);
+        assert_eq!(story.value_at(B, halt.0), Some(halt.1));
+        assert_that_it_stays_at_zero(story, MOTOR);
+    }
+}
+
+#[test]
+fn a_majority_shows_at_once_the_alarm_that_a_dead_survivor_has_raised() {
+    let mut story = after_a_dead_survivors(("T1-M.CMD", 0.0), &[("T1-M.TRIP", 1.0)]);
+    let shown = ["T1-XA.ACTIVE", "T1-XA.ACKED"].map(|it| story.value_at(B, it));
+    assert_eq!(shown, [Some(1.0), Some(0.0)]);
+    story.end();
+}
+
+#[test]
+fn a_majority_shows_at_once_the_alarm_that_a_dead_survivor_raised_before_a_blackout() {
+    let mut story = line();
+    story.plane = None;
+    let cut = story.part(&[A, G1, G2], &[B, C]);
+    story.survive(A, false);
+    story.order(A, &[("T1-M.TRIP", 1.0)]);
+    story.wait(1_000);
+    story.restart(&[A, G1, G2]);
+    story.wait(2_000);
+    story.survive(A, false);
+    story.wait(2_000);
+    story.kill(&[A]);
+    story.heal(cut);
+    story.wait(3_000);
+    assert_ne!(story.holder_at(G1), Some(A));
+    let shown = story.value_at(B, "T1-XA.ACTIVE");
+    baton_known::still_fails("a-restarted-survivors-alarm-shows-late", "it is hidden", || {
+        assert_eq!(shown, Some(1.0), "it is hidden");
+    });
+    story.within(8_000, |story| story.value_at(B, "T1-XA.ACTIVE") == Some(1.0));
+}
+
+#[test]
+fn a_survivors_late_reset_does_not_lift_a_later_trip_with_the_same_cause() {
+    let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
+    story.world.set_sensor("T1-TE", 50.0);
+    story.order(A, &[("T1-M.CMD", 1.0)]);
+    let trip = |story: &mut Story| {
+        for value in [99.0, 50.0] {
+            story.world.set_sensor("T1-TE", value);
+            story.wait(400);
+        }
+    };
+    story.wait(500);
+    trip(&mut story);
+    assert_eq!(story.value_at(B, "T1-M.TRIP"), Some(10.0));
+    let cut = story.part(&[A, G1, G2], &[B, C]);
+    story.survive(A, false);
+    story.wait(2_000);
+    story.order(A, &[("T1-M.TRIP", 0.0), ("T1-M.CMD", 1.0)]);
+    story.wait(1_000);
+    story.kill(&[A]);
+    story.heal(cut);
+    story.wait(3_000);
+    assert_eq!(story.outputs(G1)[MOTOR], 100.0);
+    trip(&mut story);
+    assert_eq!(story.outputs(G1)[MOTOR], 0.0);
+    story.blackout();
+    story.start_all();
+    story.wait(10_000);
+    assert_eq!(story.value_at(B, "T1-M.TRIP"), Some(10.0));
+    story.end();
+}
