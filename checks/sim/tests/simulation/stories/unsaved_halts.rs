@@ -62,6 +62,44 @@ fn a_halt_is_carried_out_while_every_disk_is_full_and_is_saved_later() {
     }
 }
 
+/// The motor runs behind another interlock, and every disk is full when this is written.
+fn with_full_disks(amendments: &'static [(&str, &str)], value: (&str, f64)) -> (Story, Answer) {
+    let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
+    story.world.set_sensor("T1-TE", 50.0);
+    story.order(A, &[START]);
+    story.wait(1_000);
+    assert!(runs(&mut story));
+    let full = story.inject_at(&[A, B, C], Fault::DiskFull);
+    let answer = answer_to(&mut story, C, &[value]);
+    story.heal(full);
+    (story, answer)
+}
+
+#[test]
+fn a_value_that_sets_an_interlocks_expression_is_a_halt_and_one_that_does_not_is_none() {
+    let amendments = &[("T1-TE > 98", "SQRT(RCP0001) * 2 > 5")];
+    let (mut story, answer) = with_full_disks(amendments, ("T1-RCP0001", 9.0));
+    assert_eq!((answer, runs(&mut story)), (Answer::Failed(Error::HaltedUnsaved), false));
+    story.wait(5_000);
+    assert_eq!(story.value_at(B, "T1-RCP0001"), Some(9.0));
+    let lift = [("T1-RCP0001", 4.0), ("T1-M.TRIP", 0.0), START];
+    assert!(answer_to(&mut story, B, &lift).saved().is_some());
+    story.within(500, runs);
+    story.end();
+
+    let (mut story, answer) = with_full_disks(amendments, ("T1-RCP0001", 4.0));
+    assert!(answer != Answer::Failed(Error::HaltedUnsaved) && runs(&mut story));
+}
+
+#[test]
+fn a_value_that_sets_an_interlock_on_several_points_is_a_halt() {
+    let (mut story, _) = with_full_disks(&[("T1-TE > 98", "RCP0001 > TE")], ("T1-RCP0001", 90.0));
+    let runs = runs(&mut story);
+    baton_known::still_fails("an-interlock-on-several-points-waits", "the motor runs on", || {
+        assert!(!runs, "the motor runs on");
+    });
+}
+
 #[test]
 fn a_stop_that_never_reached_the_log_outlasts_its_holder_and_yields_to_the_next_start() {
     let mut story = running();
