@@ -34,6 +34,12 @@ pub type HistorySample = (u64, Option<f64>, Quality);
 /// Unix time in milliseconds, and a point's unit from then on, if that was recorded.
 pub type HistoryUnit = (u64, Option<String>);
 
+/// Unix time in milliseconds, and the names of a point's values from then on.
+pub type HistoryStates = (u64, BTreeMap<i32, String>);
+
+/// Begins the names of a point's values, where they stand in place of its unit.
+const STATES: char = '\0';
+
 /// What points read in the past.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct History {
@@ -50,6 +56,10 @@ pub struct History {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, Vec<Vec<serde_json::Value>>>)]
     pub units: BTreeMap<String, Vec<HistoryUnit>>,
+    /// For each point whose values were codes, their names from each moment on: `[ms, {value: name}]`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, Vec<Vec<serde_json::Value>>>)]
+    pub states: BTreeMap<String, Vec<HistoryStates>>,
     /// The clock of this history's machine, in Unix time, if no point was asked for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(format = "uint64")]
@@ -88,9 +98,21 @@ pub struct FeedPoint {
     pub kind: Kind,
     /// The width of its span.
     pub span: f64,
-    /// Its unit. The units follow the rest of a feed, and release 0.2.0 neither sends nor reads them.
+    /// Its unit, or [the names of its values](Self::unit_for). The units follow the rest of a feed, and release 0.2.0 neither sends nor reads them.
     #[serde(skip)]
     pub unit: Option<String>,
+}
+
+impl FeedPoint {
+    /// Names say what a number means, as a unit does, so a history keeps them in its place.
+    pub fn unit_for(states: &BTreeMap<i32, String>) -> String {
+        format!("{STATES}{}", serde_json::json!(states))
+    }
+
+    /// The reverse, unless this is a true unit.
+    pub fn states_in(unit: &str) -> Option<BTreeMap<i32, String>> {
+        serde_json::from_str(unit.strip_prefix(STATES)?).ok()
+    }
 }
 
 impl Feed {

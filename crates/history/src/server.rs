@@ -17,7 +17,10 @@ use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
-use baton_api::{AdapterListener, BYTES, HistoryRequest, MendRequest, Problem, Run};
+use baton_api::{
+    AdapterListener, BYTES, FeedPoint, HistoryRequest, HistoryStates, HistoryUnit, MendRequest,
+    Problem, Run,
+};
 use futures_util::{StreamExt, stream};
 use serde_json::json;
 use tokio::net::TcpListener;
@@ -115,15 +118,38 @@ fn pieces_of(names: &[String], answer: Answer, is_whole: bool) -> Vec<Vec<u8>> {
             false => open.extend(json),
         }
     }
-    let units = BTreeMap::from_iter(names.iter().zip(units).filter(|it| !it.1.is_empty()));
+    let (all_units, mut units, mut states) = (units, BTreeMap::new(), BTreeMap::new());
+    for (name, its) in names.iter().zip(all_units) {
+        let (its_units, its_states) = parted(its);
+        units.extend((!its_units.is_empty()).then_some((name, its_units)));
+        states.extend((!its_states.is_empty()).then_some((name, its_states)));
+    }
     let rest = [
         (!units.is_empty()).then(|| format!(r#","units":{}"#, json!(units))),
+        (!states.is_empty()).then(|| format!(r#","states":{}"#, json!(states))),
         is_thinned.then(|| r#","thinned":true"#.into()),
         (!is_whole).then(|| r#","incomplete":true"#.into()),
     ];
     open.extend(format!("}}{}}}", String::from_iter(rest.into_iter().flatten())).bytes());
     pieces.push(open);
     pieces
+}
+
+/// Takes the names of values out from among a point's units. Either list is empty if it would say nothing.
+fn parted(mut units: Vec<HistoryUnit>) -> (Vec<HistoryUnit>, Vec<HistoryStates>) {
+    let mut states = Vec::new();
+    for (ms, unit) in &mut units {
+        let names = unit.as_deref().and_then(FeedPoint::states_in);
+        if names.is_some() {
+            *unit = Some(String::new());
+        }
+        states.push((*ms, names.unwrap_or_default()));
+    }
+    units.dedup_by(|later, earlier| later.1 == earlier.1);
+    states.dedup_by(|later, earlier| later.1 == earlier.1);
+    let has_units = units.iter().any(|it| it.1.as_deref() != Some(""));
+    let has_states = states.iter().any(|it| !it.1.is_empty());
+    (if has_units { units } else { Vec::new() }, if has_states { states } else { Vec::new() })
 }
 
 /// It is compressed here, so that the copy has only to pass it on.

@@ -1,6 +1,6 @@
 //! No number comes to mean something else unnoticed, however many revisions lie between.
 
-use baton_model::{Keeping, Line, Meanings, Refusal};
+use baton_model::{Keeping, Line, Meanings, Refusal, Transition};
 
 const LINE: &str = "name = 'l'
     copy = [{ name = 'a', address = '10.0.0.1' }, { name = 'b', address = '10.0.0.2' }, { name = 'c', address = '10.0.0.3' }]
@@ -13,7 +13,7 @@ const LINE: &str = "name = 'l'
     phases = [{ name = 'FEED', file = 'feed.st' }]
     recipes = [{ name = 'GLUE', parameters = [{ name = 'Mass', unit = 'kg', span = [0, 9] }], steps = [{ name = 'FEED', with = { Amount = 'Mass' } }] }]";
 const MIX: &str = "TYPE Stuff : (Nothing, Acid, Base); END_TYPE
-    PROGRAM Mix VAR_INPUT Feed : Stuff; END_VAR VAR_OUTPUT Sour : BOOL; END_VAR Sour := Feed = Acid; END_PROGRAM";
+    PROGRAM Mix VAR_INPUT Feed : Stuff; END_VAR VAR_OUTPUT Sour : BOOL; Now : Stuff; END_VAR Sour := Feed = Acid; Now := Feed; END_PROGRAM";
 const FEED: &str = "PROGRAM Feed VAR_INPUT Amount : REAL; END_VAR Done := Amount < 1; END_PROGRAM";
 
 fn line((from, to): (&str, &str)) -> Line {
@@ -41,6 +41,15 @@ fn only_the_numbers_that_go_to_other_members_are_void() {
     let renewals = Meanings::default().after(&old, &new).renewals(&new);
     assert_eq!(Vec::from_iter(renewals.into_values().map(|it| it.void)), [[1, 2]]);
     assert_eq!(Keeping(&old, &new).at_stake(), [old.catalog.find("U-MIX.Feed").unwrap()]);
+}
+
+#[test]
+fn an_outputs_old_number_is_not_shown_under_other_members() {
+    let is_carried = |members| {
+        let step = Transition::between(line(("", "")), line(("Acid, Base", members)));
+        step.streamed(step.old.catalog.find("U-MIX.Now").unwrap()).is_some()
+    };
+    assert_eq!(["Water, Acid, Base", "Acid, Base, Water"].map(is_carried), [false, true]);
 }
 
 #[test]

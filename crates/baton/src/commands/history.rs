@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use baton_admin::client::{Catalog, CatalogPoint, LineClient};
 use baton_api::client::{Error, Method};
-use baton_api::{History, HistoryRequest, HistorySample, HistoryUnit};
+use baton_api::{History, HistoryRequest, HistorySample, HistoryStates, HistoryUnit};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
@@ -57,7 +57,8 @@ pub fn run(
     let by_name = BTreeMap::from_iter(catalog.points.iter().map(|point| (&point.name, point)));
     let rows = history.points.iter().flat_map(|(name, samples)| {
         let units = history.units.get(name).map_or(&[][..], Vec::as_slice);
-        samples.iter().map(|sample| row(name, by_name.get(name).copied(), units, sample))
+        let states = history.states.get(name).map_or(&[][..], Vec::as_slice);
+        samples.iter().map(|sample| row(name, by_name.get(name).copied(), (units, states), sample))
     });
     if format.json {
         format.report(&history, "")?;
@@ -114,10 +115,12 @@ fn names(catalog: &Catalog, given: Vec<String>) -> Result<Vec<String>> {
 fn row(
     name: &str,
     point: Option<&CatalogPoint>,
-    units: &[HistoryUnit],
+    (units, states): (&[HistoryUnit], &[HistoryStates]),
     &(ms, value, quality): &HistorySample,
 ) -> [String; 5] {
     let choice = point.zip(value).and_then(|(point, value)| point.choices.get(value as usize));
+    let named = states.iter().rfind(|it| it.0 <= ms).zip(value);
+    let choice = named.and_then(|(names, value)| names.1.get(&(value as i32))).or(choice);
     let since = &units[units.partition_point(|it| it.0 <= ms).saturating_sub(1)..];
     let present = point.map(|point| &point.unit).filter(|_| !since.is_empty());
     let unit = since.iter().find_map(|it| it.1.as_ref()).or(present);
@@ -160,8 +163,9 @@ mod tests {
     #[test]
     fn a_row_has_the_unit_of_its_time() {
         let units = [(0, None), (1000, Some("°F".into())), (5000, Some("°C".into()))];
-        let unit =
-            |ms| row("T", None, &units, &(ms, Some(212.0), baton_api::Quality::Good))[3].clone();
+        let unit = |ms| {
+            row("T", None, (&units, &[]), &(ms, Some(212.0), baton_api::Quality::Good))[3].clone()
+        };
         assert_eq!([0, 4000, 5000].map(unit), ["°F", "°F", "°C"]);
     }
 }

@@ -186,6 +186,12 @@ pub(super) fn choices(line: &Line) -> BTreeMap<PointId, Members<'_>> {
     all
 }
 
+/// The computed points of programs that stand for an enumeration.
+pub(super) fn shown_choices(line: &Line) -> BTreeMap<PointId, Members<'_>> {
+    let all = line.programs.iter().flat_map(|it| it.variables());
+    all.filter(|it| line.catalog.kind(it.1) == PointKind::Computed).filter_map(members).collect()
+}
+
 impl Line {
     /// The members of the enumeration that a recipe's parameter stands for, by their numbers.
     pub fn choices_of_parameter(&self, point: PointId) -> Option<BTreeMap<i32, String>> {

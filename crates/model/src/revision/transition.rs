@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
+use super::keeping::{renumbered, shown_choices};
 use super::terminals::terminals;
 use crate::{ActuatorId, GatewayId, Line, NodeId, PointId, Renumbering};
 
@@ -17,7 +18,7 @@ pub struct Transition {
     pub ids: Renumbering,
     /// And the other way.
     pub back: Renumbering,
-    /// By their new ids, the points that another gateway's blocks now keep, or that have another unit.
+    /// By their new ids, the points that another gateway's blocks now keep, or whose numbers mean something else.
     moved: BTreeSet<PointId>,
 }
 
@@ -44,7 +45,12 @@ impl Transition {
         let has_another_unit = |&point: &_| {
             back.point(point).is_some_and(|was| old.catalog.unit(was) != new.catalog.unit(point))
         };
-        let moved = new.keepers().filter(has_moved).map(|it| it.0);
+        let before = shown_choices(&old);
+        let reordered = shown_choices(&new).into_iter().filter(|&(point, now)| {
+            let was = back.point(point).and_then(|it| before.get(&it));
+            was.is_some_and(|was| renumbered(was, now).next().is_some())
+        });
+        let moved = new.keepers().filter(has_moved).map(|it| it.0).chain(reordered.map(|it| it.0));
         let moved = moved.chain(new.catalog.ids().filter(has_another_unit)).collect();
         Self { old: old.into(), new: new.into(), ids, back, moved }
     }
@@ -56,7 +62,7 @@ impl Transition {
         }
     }
 
-    /// The new id of a measured or computed point, if its values go on coming from where they did, in the same unit.
+    /// The new id of a measured or computed point, if its values go on coming from where they did, with the same meaning.
     pub fn streamed(&self, point: PointId) -> Option<PointId> {
         self.ids.point(point).filter(|it| !self.moved.contains(it))
     }

@@ -1,7 +1,8 @@
 //! What a copy does for its history: it tells it what has changed, and knows where to pass requests on.
 
-use baton_api::{AdapterKind, AdapterListener, Feed, FeedPoint, FeedRequest, Quality};
-use baton_model::{Catalog, PointId, RevisionId};
+use baton_api::{AdapterKind, AdapterListener, Feed, FeedPoint, FeedRequest, Kind, Quality};
+use baton_control::codes;
+use baton_model::{Line, PointId, RevisionId};
 use baton_os::random;
 use baton_points::{Bookmark, Reading};
 
@@ -32,7 +33,7 @@ impl Service {
             let fed = last.take().filter(|it| Some(it.number) == request.after);
             let fed = fed.filter(|it| it.revision == revision).map(|it| (it.bookmark, it.marked));
             open_state(thread, now)?;
-            let points = fed.is_none().then(|| described(catalog));
+            let points = fed.is_none().then(|| described(&thread.line));
             let (mut bookmark, were_marked) = fed.unwrap_or_default();
             let marked = thread.marks().into_iter().map(|(id, _)| id);
             // A forced actuator is marked too, and is no point.
@@ -87,11 +88,15 @@ fn change(
     (id.0, reading.forced.or(reading.latest()), quality)
 }
 
-fn described(catalog: &Catalog) -> Vec<FeedPoint> {
+fn described(line: &Line) -> Vec<FeedPoint> {
+    let catalog = &line.catalog;
     let point = |id| {
         let (min, max) = catalog.span(id);
-        let (name, unit) = (catalog.name(id), Some(catalog.unit(id).into()));
-        FeedPoint { name, kind: catalog.kind(id).into(), span: max - min, unit }
+        let (kind, unit) = (Kind::from(catalog.kind(id)), catalog.unit(id));
+        let states = (kind != Kind::Measured && unit.is_empty()).then(|| codes::names(line, id));
+        let states = states.filter(|it| !it.is_empty());
+        let unit = Some(states.map_or_else(|| unit.into(), |it| FeedPoint::unit_for(&it)));
+        FeedPoint { name: catalog.name(id), kind, span: max - min, unit }
     };
     catalog.ids().map(point).collect()
 }
