@@ -66,6 +66,14 @@ impl History {
         all.into_values().rev().collect()
     }
 
+    /// How long ago each survivor began to drive this section.
+    pub fn tokens_at(&self, section: GatewayId, now: LocalTime) -> impl Iterator<Item = Duration> {
+        self.0.get(&section).into_iter().flat_map(move |(history, heard)| {
+            let tokens = history.tenures.iter().filter(|it| it.epoch.is_token());
+            tokens.map(move |it| it.first.saturating_add(now - *heard))
+        })
+    }
+
     /// The gateways at which control began again without its memory, and how long ago.
     pub fn approximate_starts(
         &self,

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use baton_api::{ForceRequest, Interlocks, RecordKind, StandingForce, State};
 use baton_model::{Force, ForceKind, ForcePhase, Forceable, Issued, Line, Now, as_shown};
-use baton_points::{Error, Key, Ledger};
+use baton_points::{Error, Key, Ledger, Note};
 
 use super::points::{enlist, open_state, wait_for};
 use super::writes::check_meant;
@@ -55,7 +55,9 @@ impl Service {
                     let text = format!("{} for {span}", describe(&thread.line, &force));
                     id = Some(force.id);
                     admit(table, force)?;
-                    Ok(Remark::new(RecordKind::Force, &request.subject, text).by(caller))
+                    Ok(Remark::new(RecordKind::Force, &request.subject, text)
+                        .by(caller)
+                        .note(Ledger::Changes))
                 })
                 .await?;
             let is_ours = |it: &Force| match id.filter(|_| is_new) {
@@ -84,7 +86,9 @@ impl Service {
                 let none =
                     || Refusal::Conflict(format!("{subject:.80} is neither forced nor bypassed"));
                 table.remove(at.ok_or_else(none)?);
-                Ok(Remark::new(RecordKind::Force, subject, "released").by(caller))
+                Ok(Remark::new(RecordKind::Force, subject, "released")
+                    .by(caller)
+                    .note(Ledger::Changes))
             })
             .await?;
             self.forces()
@@ -97,7 +101,7 @@ impl Service {
     pub(super) async fn edit_forces(
         &self,
         terms: &Terms,
-        edit: impl FnMut(&PointThread, Now, &mut Vec<Force>) -> Result<Remark, Refusal>,
+        edit: impl FnMut(&PointThread, Now, &mut Vec<Force>) -> Result<Note, Refusal>,
     ) -> Result<(), Refusal> {
         self.edit_forces_once(terms, None, edit).await.map(drop)
     }
@@ -107,7 +111,7 @@ impl Service {
         &self,
         terms: &Terms,
         key: Option<Key>,
-        mut edit: impl FnMut(&PointThread, Now, &mut Vec<Force>) -> Result<Remark, Refusal>,
+        mut edit: impl FnMut(&PointThread, Now, &mut Vec<Force>) -> Result<Note, Refusal>,
     ) -> Result<bool, Refusal> {
         let began = Instant::now();
         while !self.is_repeat(key.as_ref())? {
@@ -119,7 +123,7 @@ impl Service {
                     ));
                 }
                 let mut table = thread.replica.forces().to_vec();
-                let note = edit(thread, now, &mut table)?.note(Ledger::Changes);
+                let note = edit(thread, now, &mut table)?;
                 let deadline = terms.last_moment(&thread.clock, now.local);
                 let ticket =
                     thread.replica.handle_forces(now, &table, key.clone(), note, Some(deadline));

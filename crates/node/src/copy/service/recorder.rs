@@ -274,14 +274,24 @@ impl Service {
     }
 
     async fn enter_end(&self, id: u32, phase: ForcePhase) -> Result<(), super::Refusal> {
-        self.edit_forces(&Terms::default(), |thread, _, table| {
+        self.edit_forces(&Terms::default(), |thread, now, table| {
             let at = table.iter().position(|it| it.id == id);
             let force = table.remove(at.ok_or(super::Refusal::Late)?);
             let text = format!("ended: {}", ending(phase).unwrap_or_default());
-            Ok(Remark::new(RecordKind::Force, name_of(&thread.line, &force), text))
+            let remark = Remark::new(RecordKind::Force, name_of(&thread.line, &force), text);
+            let tokens = thread.history.tokens_at(force.gateway, now.local);
+            Ok(remark.note_at(Ledger::Changes, ended_ms(&force, tokens)))
         })
         .await
     }
+}
+
+/// Without a majority no end can be entered, so it may lie far back. No force outlasts its time, or a token that has
+/// begun to drive its section since. `tokens` says how long ago each did.
+fn ended_ms(force: &Force, tokens: impl Iterator<Item = Duration>) -> u64 {
+    let (now_ms, expiry_ms) = (unix_ms(), force.unix_ms.saturating_add(force.span_ms.into()));
+    let tokens = tokens.map(|ago| now_ms.saturating_sub(ago.as_millis() as u64));
+    tokens.filter(|&it| it > force.unix_ms).fold(now_ms.min(expiry_ms), u64::min)
 }
 
 /// For its first moments it stays in the table, so that its client can learn why it has ended.
