@@ -1,8 +1,10 @@
 //! Finds the changes of alarms in committed states. The point plane numbers them, and sees that they are saved.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{Alarm, AlarmChange, ForceKey, JournalEntry, Line};
+use baton_model::{Alarm, AlarmChange, ForceKey, JournalEntry, Line, Program, Wording};
 
 use crate::{AlarmState, Section, State};
 
@@ -14,6 +16,9 @@ const _: () = assert!(AlarmState::Normal as u8 == JournalEntry::NORMAL);
 pub struct Journal {
     /// Each alarm's.
     keys: Vec<u64>,
+    wordings: Vec<Arc<Wording>>,
+    /// By position, the alarms that watch a program, and say why that has stopped.
+    explained: BTreeMap<usize, (Alarm, Program)>,
     /// What a force of each alarm's point is known by, if the line's protocol lets entries say that.
     watched: Vec<Option<ForceKey>>,
     /// Each alarm's state as saved when this epoch began, and as last noted in it.
@@ -25,7 +30,13 @@ impl Journal {
     /// One that has noted nothing.
     pub fn of(line: &Line) -> Self {
         let watched = |it: &Alarm| ForceKey::of_sensor(&line.catalog.name(it.when.point));
+        let programs = BTreeMap::from_iter(line.programs.iter().map(|it| (it.fault, it)));
+        let explained = line.alarms.iter().enumerate().filter_map(|(at, it)| {
+            programs.get(&it.when.point).map(|&program| (at, (it.clone(), program.clone())))
+        });
         Self {
+            wordings: line.alarms.iter().map(|it| Wording::of(it, &it.text).into()).collect(),
+            explained: explained.collect(),
             watched: line
                 .alarms
                 .iter()
@@ -66,9 +77,17 @@ impl Journal {
                     is_forced: self.watched[at].is_some_and(|it| section.is_forced(committed, it)),
                 };
                 let found_over = last.is_none().then_some(self.saved[at] as u8);
-                changes.push(AlarmChange { entry, found_over, saved_before: 0 });
+                let wording = self.wording(at, value);
+                changes.push(AlarmChange { entry, wording, found_over, saved_before: 0 });
             }
         }
         changes
+    }
+
+    fn wording(&self, at: usize, watched: Option<f32>) -> Arc<Wording> {
+        let explained = self.explained.get(&at).and_then(|(alarm, program)| {
+            Some(Wording::of(alarm, &program.explain(watched?.into())?).into())
+        });
+        explained.unwrap_or_else(|| self.wordings[at].clone())
     }
 }

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 
 use baton_model::{
     Alarm, Backlog, Command, Condition, Journal, JournalEntry, Line, Loop, Mode, Motor, PointId,
-    PointKind, Priority, Program, Stop, Target, as_shown,
+    PointKind, Priority, Program, Stop, Target, WordedEntry, as_shown,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -151,7 +151,8 @@ pub struct JournalRow<'a> {
     /// When, by the clock of the holder of the time.
     pub unix_ms: Option<u64>,
     /// The alarm's tag.
-    pub name: &'a str,
+    #[schema(value_type = String)]
+    pub name: Cow<'a, str>,
     /// What the alarm tells the operator.
     #[schema(value_type = String)]
     pub text: Cow<'a, str>,
@@ -164,6 +165,22 @@ pub struct JournalRow<'a> {
     pub value: Option<f32>,
     /// Whether that point was forced.
     pub forced: bool,
+}
+
+impl JournalRow<'_> {
+    /// Gives those of the `rows`, newest first, that are among the `worded` the words that they have there.
+    pub fn reword(rows: &mut [Self], worded: impl IntoIterator<Item = WordedEntry>) {
+        for WordedEntry { sequence, unix_ms, wording, .. } in worded {
+            let at = rows.partition_point(|it| it.sequence > sequence);
+            if let Some(row) =
+                rows.get_mut(at).filter(|it| (it.sequence, it.unix_ms) == (sequence, unix_ms))
+            {
+                row.name = wording.name.clone().into();
+                row.text = wording.text.clone().into();
+                row.priority = wording.priority;
+            }
+        }
+    }
 }
 
 impl<'a, R: Source> Panel<'a, R> {
@@ -246,7 +263,8 @@ impl<'a, R: Source> Panel<'a, R> {
         rows
     }
 
-    /// The latest changes of alarm state, newest first.
+    /// The latest changes of alarm state, newest first. Points hold no words, so these are the present file's until
+    /// [those of their time](JournalRow::reword) are put in.
     pub fn journal(&self) -> Vec<JournalRow<'a>> {
         let Some(ring) = self.line.journal else { return Vec::new() };
         self.rows_of(ring.entries(|id| self.setting(id)))
@@ -257,9 +275,12 @@ impl<'a, R: Source> Panel<'a, R> {
         let Some(ring) = self.line.journal else { return Vec::new() };
         let mut entries = ring.entries(|id| self.setting(id));
         unsaved.sift(&entries, &Vec::from_iter(self.line.alarms.iter().map(Alarm::key)));
+        let worded = Vec::from_iter(unsaved.worded_after(&entries));
         entries.extend(Vec::from_iter(unsaved.after(&entries)));
         entries.drain(..entries.len().saturating_sub(Journal::LENGTH as usize));
-        self.rows_of(entries)
+        let mut rows = self.rows_of(entries);
+        JournalRow::reword(&mut rows, worded);
+        rows
     }
 
     fn rows_of(&self, entries: Vec<JournalEntry>) -> Vec<JournalRow<'a>> {
@@ -269,7 +290,7 @@ impl<'a, R: Source> Panel<'a, R> {
             JournalRow {
                 sequence: entry.sequence,
                 unix_ms: entry.unix_ms,
-                name: alarm.map_or("(removed)", |it| &it.name),
+                name: alarm.map_or("(removed)", |it| &it.name).into(),
                 text: alarm.map_or("An alarm that the line's file no longer has".into(), |it| {
                     self.text(it, Some(entry.value.into()))
                 }),

@@ -71,7 +71,7 @@ pub use graphic::{Drawing, Graphic};
 pub use halts::Halts;
 pub use ids::{ActuatorId, BootId, CopyId, GatewayId, NodeId, PointId};
 pub use io::{DeviceFault, Duty, Finding, Found, Io, Move, ROUNDING, SHOWN_WITHIN, stands_safe};
-pub use journal::{AlarmChange, Backlog, JournalEntry};
+pub use journal::{AlarmChange, Backlog, JournalEntry, WordedEntry, Wording};
 pub use line::{Actuator, CopyConfig, GatewayConfig, Line, Takeover};
 pub use network::{Network, Sockets};
 pub use owner::{Foreign, Identity, Owner};

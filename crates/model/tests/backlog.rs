@@ -1,12 +1,14 @@
 //! What a copy has seen of alarms is entered once, whoever has used the journal meanwhile.
 
-use baton_model::{AlarmChange, Backlog, JournalEntry};
+use baton_model::{AlarmChange, Backlog, JournalEntry, Priority, Wording};
 
 fn change(key: u64, state: u8, unix_ms: u64) -> AlarmChange {
     let (key, unix_ms) = (Some(key), Some(unix_ms));
     let entry =
         JournalEntry { sequence: 0, unix_ms, alarm: 0, key, state, value: 0.0, is_forced: false };
-    AlarmChange { entry, found_over: None, saved_before: 0 }
+    let wording =
+        Wording { name: format!("A{key:?}"), text: "≥ 5 °C".into(), priority: Priority::High };
+    AlarmChange { entry, wording: wording.into(), found_over: None, saved_before: 0 }
 }
 
 /// Returns all that it has added to the ring.
@@ -35,6 +37,18 @@ fn after_chatter(changes: u64) -> Vec<JournalEntry> {
 #[test]
 fn more_changes_than_the_ring_holds_are_all_entered_after_a_restart() {
     assert!(after_chatter(1_600).iter().map(|it| it.sequence).eq(1..=1_602));
+}
+
+#[test]
+fn each_change_keeps_its_own_words_through_a_restart() {
+    let mut changes = vec![change(8, 0, 10), change(7, 0, 11), change(8, 1, 12), change(8, 0, 13)];
+    std::sync::Arc::make_mut(&mut changes[2].wording).text = "reworded".into();
+    let mut backlog = Backlog::default();
+    backlog.add(&[], 0, changes.clone());
+    let found = Backlog::from_numbers(&backlog.to_numbers());
+    assert!(
+        found.worded_after(&[]).map(|it| it.wording).eq(changes.into_iter().map(|it| it.wording))
+    );
 }
 
 #[test]

@@ -50,7 +50,7 @@ pub enum Effect {
 pub enum Recorded {
     /// A line of a ledger that is [kept](Ledger::KEPT).
     Line(Ledger, BookLine),
-    /// Whole [slots](baton_model::Journal::slot) of the alarm journal.
+    /// Whole [slots](baton_model::Journal::slot) of the alarm journal, for entries that may have no line.
     Journal(Vec<[f64; 4]>),
     /// The log's state has come from a disk or a snapshot, so any record in it may be new.
     Unknown,

@@ -198,8 +198,9 @@ fn an_entry_names_its_own_alarm_after_the_file_has_been_edited() {
         edited.force("T-S1", 90.0);
         edited.start_on_the_disks_of(&rig, |_| true);
         edited.run(2.0);
-        let rows = edited.panel().journal().into_iter().map(|row| (row.name, row.value));
-        assert_eq!(rows.collect::<Vec<_>>(), [(name, Some(90.0))]);
+        let rows =
+            edited.panel().journal().into_iter().map(|row| (row.name.into_owned(), row.value));
+        assert_eq!(rows.collect::<Vec<_>>(), [(name.into(), Some(90.0))]);
     }
 }
 
@@ -216,7 +217,7 @@ fn an_entry_of_an_earlier_release_is_read_by_position_and_then_given_its_name() 
     edited.start_on_the_disks_of(&upgraded, |_| true);
     edited.run(1.0);
     for rig in [upgraded, edited] {
-        assert!(rig.panel().journal().iter().map(|row| row.name).eq(["T-HIGH"]));
+        assert!(rig.panel().journal().iter().map(|row| &*row.name).eq(["T-HIGH"]));
     }
 }
 

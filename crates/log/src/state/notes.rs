@@ -25,7 +25,7 @@ pub enum Ledger {
     Revisions,
     /// Each line is the whole table of forces.
     Forces,
-    /// Each line is a write to the ring of process alarms, which a flood overruns.
+    /// Each line has the entries of a write to the ring of process alarms, with the words that the ring lacks.
     Journal,
     /// The book of [`Self::Changes`], with the room that it has while its lines wait for an archive.
     WaitingChanges,
@@ -64,7 +64,8 @@ pub struct Replacement {
 
 impl Ledger {
     /// Those whose lines outlast their time in the log.
-    pub const KEPT: [Self; 4] = [Self::Changes, Self::Alarms, Self::Takeovers, Self::Revisions];
+    pub const KEPT: [Self; 5] =
+        [Self::Changes, Self::Alarms, Self::Takeovers, Self::Revisions, Self::Journal];
     /// Those that a burst can overrun, whose lines therefore [wait for an archive](Self::mark).
     pub const ARCHIVED: [Self; 2] = [Self::Changes, Self::Journal];
     const ALL: [Self; 9] = [
@@ -109,7 +110,9 @@ impl Ledger {
     pub(super) fn bytes(self) -> usize {
         match self {
             Self::Changes | Self::Alarms => 48 << 10,
-            Self::Bulk | Self::Journal => 16 << 10,
+            Self::Bulk => 16 << 10,
+            // The whole ring, at 160 bytes for a name and a text.
+            Self::Journal => 96 << 10,
             Self::WaitingChanges | Self::WaitingJournal => 512 << 10,
             Self::ArchivedChanges | Self::ArchivedJournal => 0,
             Self::Takeovers | Self::Revisions | Self::Forces => 4 << 10,
@@ -130,7 +133,7 @@ impl Ledger {
     pub fn most_values(self) -> usize {
         match self {
             Self::Bulk => 8,
-            Self::Journal => usize::MAX,
+            Self::Journal => 0,
             _ => 100,
         }
     }

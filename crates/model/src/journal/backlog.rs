@@ -4,18 +4,25 @@
 //! may enter the state in which it found the alarm. Only then are two clocks compared, to keep that from coming twice.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use super::{JournalEntry, LAST_NUMBER};
+use super::{JournalEntry, LAST_NUMBER, WordedEntry, Wording};
 use crate::Journal;
 
 /// Beyond so many, the alarms that have changed most often lose their oldest.
 const MOST: usize = 5_000;
+/// So many are written at once.
+const BATCH: usize = Journal::LENGTH as usize / 2;
+/// So many bytes fit in a number exactly.
+const PACKED: usize = 6;
 
 /// What a holder has seen of an alarm.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct AlarmChange {
     /// In a backlog, its number is that of the last entry which is known to be earlier.
     pub entry: JournalEntry,
+    /// By the revision under which it was seen.
+    pub wording: Arc<Wording>,
     /// If it only found the alarm so, at the start of an epoch or revision: the state that was saved then.
     pub found_over: Option<u8>,
     /// In a backlog, the index of an entry of the log that was saved before it.
@@ -132,13 +139,29 @@ impl Backlog {
         numbers.zip(&self.0).map(|(sequence, it)| JournalEntry { sequence, ..it.entry })
     }
 
+    /// The same, in words.
+    pub fn worded_after(&self, entered: &[JournalEntry]) -> impl Iterator<Item = WordedEntry> {
+        let entries = self.after(entered).zip(&self.0);
+        entries.map(|(JournalEntry { sequence, unix_ms, state, .. }, it)| WordedEntry {
+            sequence,
+            unix_ms,
+            state,
+            wording: it.wording.clone(),
+        })
+    }
+
+    /// The line of the ledger that goes with the [next batch](Self::next_batch).
+    pub fn next_line(&self, entered: &[JournalEntry]) -> Vec<u8> {
+        WordedEntry::to_line(&Vec::from_iter(self.worded_after(entered).take(BATCH)))
+    }
+
     /// What to write next, in rising order. It leaves half of the ring to those who have yet to look for their own
     /// entries there. The entries of an earlier release get their keys with it.
     pub fn next_batch(&self, entered: &[JournalEntry], keys: &[u64]) -> Vec<JournalEntry> {
         let keyless = entered.iter().filter(|it| it.key.is_none());
         let keyed = keyless
             .filter_map(|&it| Some(JournalEntry { key: Some(keys[it.position_in(keys)?]), ..it }));
-        keyed.chain(self.after(entered).take(Journal::LENGTH as usize / 2)).collect()
+        keyed.chain(self.after(entered).take(BATCH)).collect()
     }
 
     /// The alarms whose last change was a raising: by key, what was [saved before](AlarmChange::saved_before) that.
@@ -149,26 +172,42 @@ impl Backlog {
         raised.map(|(key, it)| (key, it.saved_before)).collect()
     }
 
-    /// As a disk holds it.
+    /// As a disk holds it: the count of changes, seven numbers for each, and the bytes of their distinct wordings.
     pub fn to_numbers(&self) -> Vec<f64> {
+        if self.is_empty() {
+            return Vec::new();
+        }
+        let wordings = Vec::from_iter(BTreeSet::from_iter(self.0.iter().map(|it| &it.wording)));
         let numbers = |it: &AlarmChange| {
-            let rest = [it.found_over.map_or(-1.0, f64::from), it.saved_before as f64];
+            let wording = wordings.partition_point(|&other| *other < it.wording) as f64;
+            let rest = [it.found_over.map_or(-1.0, f64::from), it.saved_before as f64, wording];
             it.entry.encode().into_iter().chain(rest)
         };
-        self.0.iter().flat_map(numbers).collect()
+        let bytes = postcard::to_stdvec(&wordings).expect("our types encode");
+        let pack = |bytes: &[u8]| bytes.iter().rfold(0.0, |sum, &it| sum * 256.0 + f64::from(it));
+        let changes = [self.0.len() as f64].into_iter().chain(self.0.iter().flat_map(numbers));
+        changes.chain(bytes.chunks(PACKED).map(pack)).collect()
     }
 
     /// The reverse.
     pub fn from_numbers(numbers: &[f64]) -> Self {
-        let changes =
-            numbers.as_chunks().0.iter().filter_map(|&[a, b, c, d, found_over, index]| {
-                let found_over = (found_over >= 0.0).then_some(found_over as u8);
-                Some(AlarmChange {
-                    entry: JournalEntry::decode([a, b, c, d])?,
-                    found_over,
-                    saved_before: index as u64,
-                })
-            });
+        let parts = numbers
+            .split_first()
+            .and_then(|(&count, rest)| rest.split_at_checked((count as usize).checked_mul(7)?));
+        let (changes, packed) = parts.unwrap_or_default();
+        let bytes =
+            packed.iter().flat_map(|&it| (it as u64).to_le_bytes().into_iter().take(PACKED));
+        let wordings: Vec<Arc<Wording>> =
+            postcard::from_bytes(&Vec::from_iter(bytes)).unwrap_or_default();
+        let changes = changes.as_chunks().0.iter();
+        let changes = changes.filter_map(|&[a, b, c, d, found_over, index, wording]| {
+            Some(AlarmChange {
+                entry: JournalEntry::decode([a, b, c, d])?,
+                wording: wordings.get(wording as usize)?.clone(),
+                found_over: (found_over >= 0.0).then_some(found_over as u8),
+                saved_before: index as u64,
+            })
+        });
         Self(changes.collect())
     }
 }

@@ -1,8 +1,10 @@
 //! The entries of the alarm [journal](Journal), as its points hold them.
 
 mod backlog;
+mod wording;
 
 pub use self::backlog::{AlarmChange, Backlog};
+pub use self::wording::{WordedEntry, Wording};
 use crate::{Journal, PointId};
 
 const BLANK: f64 = Journal::BLANK;

@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_log::{
-    Book, Change, Effect, Key, LONGEST_WAIT, Ledger, Note, Operation, Register, Replacement,
-    Request, Version,
+    Book, Change, Effect, Key, LONGEST_WAIT, Ledger, Note, Operation, Register, Request, Version,
 };
-use baton_model::{Append, BookLine, Journal, LocalTime, Now, OpenBooks, PointId};
+use baton_model::{Append, LocalTime, Now, OpenBooks, PointId};
 
 use super::context::Context;
 use super::{Replica, writes};
@@ -95,10 +94,10 @@ impl Replica {
     pub fn latest_records(&self) -> Vec<Recorded> {
         let books = Ledger::KEPT
             .into_iter()
-            .chain([Ledger::Journal])
             .filter_map(|it| Some((it, self.cx.log.state().book(it.name())?)));
-        let lines = books
-            .flat_map(|(ledger, book)| book.lines().map(move |it| self.recorded_in(ledger, it)));
+        let lines = books.flat_map(|(ledger, book)| {
+            book.lines().map(move |it| Recorded::Line(ledger, it.clone()))
+        });
         let slots = self.cx.line.journal.iter().flat_map(|ring| ring.slots());
         let slots = slots.map(|slot| slot.map(|it| self.saved_value(it)));
         lines.chain([Recorded::Journal(slots.collect())]).collect()
@@ -107,22 +106,12 @@ impl Replica {
     /// The lines that keep a ledger too heavy until an archive has them, each with its number.
     pub fn awaiting_archive(&self, ledger: Ledger) -> Vec<(u64, Recorded)> {
         let lines = self.cx.log.state().awaiting_archive(ledger);
-        lines.map(|it| (it.number, self.recorded_in(ledger, it))).collect()
+        lines.map(|it| (it.number, Recorded::Line(ledger, it.clone()))).collect()
     }
 
-    fn recorded_in(&self, ledger: Ledger, line: &BookLine) -> Recorded {
-        if ledger != Ledger::Journal {
-            return Recorded::Line(ledger, line.clone());
-        }
-        let written =
-            postcard::from_bytes(&line.body).map_or(Vec::new(), |it: Replacement| it.values);
-        let values =
-            written.into_iter().filter_map(|(it, _, value)| Some((self.point_in(it)?, value)));
-        let values = BTreeMap::from_iter(values);
-        let slots = self.cx.line.journal.iter().flat_map(|ring| ring.slots());
-        let filled = slots.filter(|slot| values.contains_key(&slot[0]));
-        let value = |point| values.get(&point).copied().unwrap_or(Journal::BLANK);
-        Recorded::Journal(filled.map(|slot| slot.map(value)).collect())
+    /// Of all that have been begun.
+    pub fn names_of_books(&self) -> Vec<String> {
+        self.cx.log.state().books().map(|it| it.0.into()).collect()
     }
 
     /// The committed lines of a book. It has none if it has not been begun.
@@ -141,7 +130,8 @@ pub(super) fn announce_records(cx: &mut Context, change: &Change) {
     for (ledger, line) in change.entered.iter().filter(|it| Ledger::KEPT.contains(&it.0)) {
         cx.effects.push(crate::Effect::Recorded(Recorded::Line(*ledger, line.clone())));
     }
-    let Some(ring) = cx.line.journal else { return };
+    let has_line = change.entered.iter().any(|it| it.0 == Ledger::Journal);
+    let Some(ring) = cx.line.journal.filter(|_| !has_line) else { return };
     let in_ring = |&(register, value): &(Register, f64)| {
         Some((cx.registers.point(register).filter(|&it| ring.has(it))?, value))
     };

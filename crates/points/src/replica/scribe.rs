@@ -93,8 +93,8 @@ impl Scribe {
             && cx.log.unsaved().is_empty()
             && let Some(write) = self.next_write(cx, &entered, &keys)
         {
-            let note =
-                Note { ledger: Ledger::Journal, unix_ms: 0, body: vec![], signatures: vec![] };
+            let body = self.backlog.next_line(&entered);
+            let note = Note { ledger: Ledger::Journal, unix_ms: 0, body, signatures: vec![] };
             let note = cx.log.state().book(Ledger::Changes.mark()).map(|_| note.into());
             let request = Request { note, ..write.into() };
             self.in_flight = cx.log.submit(cx.now, request, cx.now.local + LONGEST_WAIT).ok();

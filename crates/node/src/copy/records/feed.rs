@@ -1,5 +1,6 @@
 //! The point thread's part in keeping the records: it renders each as its entry is applied, and carries parcels.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use baton_api::{State, Wait};
@@ -64,7 +65,10 @@ impl PointThread {
 
     pub fn records_in_log(&self) -> Vec<baton_api::Record> {
         let latest = self.replica.latest_records();
-        latest.iter().flat_map(|it| render(&self.line, &self.replica, it).0).collect()
+        let all = latest.iter().flat_map(|it| render(&self.line, &self.replica, it).0);
+        // The ring comes last, and repeats the entries that have lines.
+        let mut seen = BTreeSet::new();
+        all.filter(|it| seen.insert((it.unix_ms, it.number, it.series.clone()))).collect()
     }
 
     /// Whether the line may have records that the archive lacks.

@@ -3,22 +3,23 @@
 use std::collections::BTreeMap;
 
 use baton_api::{Changed, Record, RecordKind};
+use baton_control::AlarmState;
 use baton_control::panel::Panel;
-use baton_model::{BookLine, Line};
+use baton_model::{BookLine, Line, WordedEntry, Wording};
 use baton_points::{Ledger, Recorded, Replacement, Replica, Winners};
 
 use super::{Gloss, Remark, alarm_text};
 
-/// The series of the process alarms' journal.
-const JOURNAL: &str = "journal";
-
-/// Also says whether that is all. It is not if the journal names an alarm that this revision lacks.
+/// Also says whether that is all. It is not if the ring names an alarm that this revision lacks.
 pub fn render(line: &Line, replica: &Replica, recorded: &Recorded) -> (Vec<Record>, bool) {
     match recorded {
+        Recorded::Line(Ledger::Journal, entry) => {
+            (WordedEntry::in_line(&entry.body).into_iter().map(of_alarm).collect(), true)
+        }
         Recorded::Line(ledger, entry) => {
             (Vec::from_iter(record(line, replica, *ledger, entry)), true)
         }
-        Recorded::Journal(slots) => of_journal(line, slots),
+        Recorded::Journal(slots) => of_ring(line, slots),
         Recorded::Unknown => (Vec::new(), false),
     }
 }
@@ -74,19 +75,23 @@ fn winners(entry: &BookLine) -> Option<Winners> {
     all.ok().map(|(_, _, winners): (Remark, Replacement, _)| winners)
 }
 
-fn of_journal(line: &Line, slots: &[[f64; 4]]) -> (Vec<Record>, bool) {
+fn of_alarm(WordedEntry { sequence, unix_ms, state, wording }: WordedEntry) -> Record {
+    let state = AlarmState::from_repr(state.into()).unwrap_or(AlarmState::Normal);
+    let remark = Remark::new(RecordKind::Alarm, &wording.name, alarm_text(state, &wording.text));
+    let remark = Remark { priority: Some(wording.priority), ..remark };
+    plain(Ledger::Journal.name(), sequence, unix_ms.unwrap_or(0), remark)
+}
+
+/// Release 0.2.0 saves no words with an entry, so those can only be the present file's.
+fn of_ring(line: &Line, slots: &[[f64; 4]]) -> (Vec<Record>, bool) {
     let points = line.journal.iter().flat_map(|ring| ring.slots().flatten());
     let values = BTreeMap::from_iter(points.zip(slots.as_flattened()));
     let rows = Panel::new(line, |point| values.get(&point).map(|&&it| it)).journal();
     let count = rows.len();
     let records = Vec::from_iter(rows.into_iter().filter(|it| it.name != "(removed)").map(|it| {
-        let remark = Remark::new(RecordKind::Alarm, it.name, alarm_text(it.state, &it.text));
-        plain(
-            JOURNAL,
-            it.sequence,
-            it.unix_ms.unwrap_or(0),
-            Remark { priority: Some(it.priority), ..remark },
-        )
+        let wording = Wording { name: it.name.into(), text: it.text.into(), priority: it.priority };
+        let (sequence, unix_ms, state) = (it.sequence, it.unix_ms, it.state as u8);
+        of_alarm(WordedEntry { sequence, unix_ms, state, wording: wording.into() })
     }));
     let is_all = records.len() == count;
     (records, is_all)

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use baton_api::{AlarmCount, Alarms, Faceplates, Overview, Quality, State, Tenure};
 use baton_control::AlarmState;
-use baton_control::panel::{Panel, Source};
-use baton_model::{Condition, ForceKey, Line, Now, PointId, Priority};
+use baton_control::panel::{JournalRow, Panel, Source};
+use baton_model::{Condition, ForceKey, Line, Now, PointId, Priority, WordedEntry};
 use baton_points::{self as points, Ledger, Standing};
 
 use super::points::open_state;
@@ -147,12 +147,17 @@ impl Service {
     pub fn alarms(&self) -> Result<Alarms<'_>, Refusal> {
         let system_journal = self.latest_in(Ledger::Alarms, JOURNAL_LENGTH);
         let unsaved = self.look(|thread, _| thread.replica.survivors_alarms());
-        self.at_panel(|panel, quality| Alarms {
+        let mut alarms = self.at_panel(|panel, quality| Alarms {
             system_journal,
             quality: quality(),
             alarms: panel.alarms(),
             journal: panel.journal_with(unsaved),
-        })
+        })?;
+        let book = self.look(|thread, _| thread.replica.book(Ledger::Journal.name()));
+        let book = book.map_err(|error| self.refusal(error))?;
+        let worded = book.lines().flat_map(|it| WordedEntry::in_line(&it.body));
+        JournalRow::reword(&mut alarms.journal, worded);
+        Ok(alarms)
     }
 
     /// Of the blocks whose names begin with `prefix`.
