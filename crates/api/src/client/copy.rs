@@ -237,6 +237,11 @@ impl CopyClient {
         self.get(&format!("/v1/batches?last={last}")).await
     }
 
+    /// The same, followed by the units that the line's file no longer has.
+    pub async fn batch_units_ever(&self, last: u16) -> Result<Vec<crate::BatchUnit>, Error> {
+        self.get(&format!("/v1/batches?last={last}&former=true")).await
+    }
+
     /// The record of one batch.
     pub async fn batch_record(&self, unit: &str, number: u32) -> Result<crate::BatchRecord, Error> {
         self.get(&format!("/v1/batches/{unit}/{number}")).await

@@ -26,6 +26,8 @@ struct Latest {
     /// How many of each unit's batches to give. One, unless you say.
     #[param(maximum = 65_535)]
     last: Option<u16>,
+    /// Whether to add the units that the file no longer has, whose records remain. They come last, and have no recipes.
+    former: Option<bool>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -48,7 +50,12 @@ async fn batch_units(
     latest: Result<Query<Latest>, QueryRejection>,
 ) -> Result<Json<Vec<BatchUnit>>, Problem> {
     let latest = latest.map_err(|error| Problem::new(error.status(), error.body_text()))?;
-    Ok(Json(service.latest().batch_units(latest.last.unwrap_or(1).into())?))
+    let (service, last) = (service.latest(), latest.last.unwrap_or(1).into());
+    let mut units = service.batch_units(last)?;
+    if latest.former == Some(true) {
+        units.extend(service.former_batch_units(last)?);
+    }
+    Ok(Json(units))
 }
 
 /// A batch's record, as far as it is saved on a majority.

@@ -91,7 +91,18 @@ pub fn run(Args { unit, target, format, command }: Args) -> Result<ExitCode> {
     block_on(async {
         let line = target.connect().await?;
         let last = if let Command::List = command { u16::MAX } else { 1 };
-        let mut units = line.any(async |copy| copy.batch_units(last).await).await?;
+        let ask = async |copy: &CopyClient| match command {
+            Command::List | Command::Record { .. } => copy.batch_units_ever(last).await,
+            _ => copy.batch_units(last).await,
+        };
+        let mut units = line.any(ask).await?;
+        // The only unit that makes batches need not be named, whichever once did.
+        if matches!(command, Command::Record { .. })
+            && unit.is_none()
+            && units.iter().any(|it| !it.recipes.is_empty())
+        {
+            units.retain(|it| !it.recipes.is_empty());
+        }
         // What control shows takes longer to reach a copy than what it has saved.
         if matches!(command, Command::Status)
             && units.iter().any(|it| text::unsaved_state(it).is_some())

@@ -3,6 +3,7 @@
 mod following;
 mod forecasts;
 mod meanings;
+mod past;
 mod questions;
 mod usages;
 

@@ -34,9 +34,12 @@ impl Service {
         let lasts = BTreeMap::from_iter(before.records.iter().rev().map(|it| (&it.subject, it)));
         let standing = lasts.into_values().filter(|it| it.who.is_some() && it.text != "released");
         let mut rows = Vec::from_iter(standing.chain(during.records.iter().rev()).flat_map(rows));
-        let own = self.points_of_orders(&record.unit);
+        // The batch's own lines tell of its orders and parameters. Their tags say which they are, under any revision.
+        let own = ["BATCH"].into_iter().chain(record.batch.recipe.as_deref());
+        let own = Vec::from_iter(own.map(|it| format!("{prefix}{it}.")));
+        let is_told = |tag: &str| own.iter().any(|it| tag.starts_with(it));
         rows.retain(|it| {
-            it.name.as_ref().is_some_and(|tag| tag.starts_with(&prefix) && !own.contains(tag))
+            it.name.as_ref().is_some_and(|tag| tag.starts_with(&prefix) && !is_told(tag))
         });
         if [before, during].iter().any(|it| it.incomplete || it.records.len() == RecordQuery::MOST)
         {
@@ -54,15 +57,6 @@ impl Service {
         let line = record.lines[..end].last().map(|it| it.line).unwrap_or_default();
         record.lines.splice(end..end, rows.into_iter().map(|row| RecordLine { line, ..row }));
         Ok(())
-    }
-
-    /// The batch's own lines tell of these.
-    fn points_of_orders(&self, unit: &str) -> Vec<String> {
-        let points = self.line().batch_units.iter().filter(|it| it.name == unit).flat_map(|unit| {
-            let parameters = unit.recipes.iter().flat_map(|it| &it.parameters).map(|it| it.1);
-            unit.orders().chain(parameters).chain([unit.points.answer])
-        });
-        points.map(|it| self.line().catalog.name(it)).collect()
     }
 }
 

@@ -49,6 +49,21 @@ impl Service {
         line.batch_units.iter().map(unit).collect()
     }
 
+    /// The same for those that have records, and that a revision has renamed or left without recipes.
+    pub fn former_batch_units(&self, last: usize) -> Result<Vec<api::BatchUnit>, Refusal> {
+        let (line, quality) = (self.line(), self.at_panel(|_, quality| quality())?);
+        let books = self.lock().replica.names_of_books();
+        let units = books.iter().filter_map(|it| it.strip_prefix(&BatchUnit::book_of("")));
+        let unit = |name: &str| {
+            let book = self.book_of(name)?;
+            let batches = record::batches(&book).take(last).map(|it| it.summary(line, name));
+            let (unit, batches) = (name.into(), batches.collect());
+            let (recipes, starting, live_state) = Default::default();
+            Ok(api::BatchUnit { unit, recipes, batches, starting, live_state, quality })
+        };
+        units.filter(|it| unit_named(line, it).is_err()).map(unit).collect()
+    }
+
     /// The record of a batch, if the line still has any of it. That outlives its unit.
     pub fn batch_record(&self, unit: &str, number: u32) -> Result<Option<BatchRecord>, Refusal> {
         let book = self.book_of(unit)?;
