@@ -15,7 +15,7 @@ const HOUR_MS = 3_600_000;
 
 export function alarmsPage(line, signal) {
   const [process, places] = [followAlarms(line, signal), new Places()];
-  return () => h(".alarms", alarmsPanel(allAlarms(line, process), process.quality, places), journal(process.answer));
+  return () => h(".alarms", alarmsPanel(allAlarms(line, process), process.quality, places), journal(process));
 }
 
 export function alarmsPanel(standing, quality, places, { showsLines = false } = {}) {
@@ -94,7 +94,8 @@ function shelf(line, alarm) {
   ];
 }
 
-function journal({ journal: process = [], system_journal: system = [] } = {}) {
+function journal({ answer, quality }) {
+  const { journal: process = [], system_journal: system = [] } = answer ?? {};
   const ofSystem = ({ unix_ms, subject: name, priority, text, who }) => {
     const [, state, rest] = /^(\w+):? ?(.*)/s.exec(text);
     return { unix_ms, name, priority, state, text: who ? `By ${who} ${rest}`.trim() : rest, value: null };
@@ -113,5 +114,6 @@ function journal({ journal: process = [], system_journal: system = [] } = {}) {
     );
   const headings = ["No.>", "Time", "", "Tag", "Alarm", "Value>", "Change"];
   const size = h("span.muted", plural(entries.length, "entry", "entries"));
-  return panel("Journal", size, h(".scroll", table(headings, entries.map(row), "Nothing has happened yet.")));
+  const nothing = quality === "good" ? "Nothing has happened yet." : "The journal is not known.";
+  return panel("Journal", [flag(quality), answer && size], h(".scroll", table(headings, entries.map(row), nothing)));
 }

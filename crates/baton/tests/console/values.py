@@ -42,6 +42,14 @@ def old_alarm_value(plant, page):
     eventually(lambda: plant.call("/v1/alarms")["quality"] == "stale", "the answer to doubt itself")
 
 
+def unknown_journal(plant, page):
+    go(page, "line-01/loops/T-TIC")
+    expect(page.locator(".detail .mode")).to_be_visible()
+    plant.kill(*plant.copies)
+    go(page, "line-01/alarms")
+    expect(page.get_by_role("region", name="Journal")).to_contain_text("The journal is not known.")
+
+
 def dead_program(plant, page):
     go(page, "line-01/programs")
     state = page.locator(".running")

@@ -33,6 +33,11 @@ fn an_alarms_value_is_stale_in_both_lists_once_its_gateway_is_dead() {
 }
 
 #[test]
+fn a_journal_that_no_copy_has_given_is_not_called_empty() {
+    at_the_skid("values.py", "unknown_journal", "");
+}
+
+#[test]
 fn a_program_is_called_running_only_while_that_is_known() {
     at_the_skid("values.py", "dead_program", "");
 }
