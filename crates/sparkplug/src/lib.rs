@@ -95,7 +95,20 @@ async fn publish(
         Some(doubt) if broker.has_hung_up => result.context(doubt),
         _ => result,
     };
-    result.and(broker.sign_out(node.death()).await)
+    let farewell = broker.sign_out(node.death()).await;
+    if result.is_err() && farewell.is_ok() && has_been_revised(adapter, node).await {
+        return Ok(());
+    }
+    result.and(farewell)
+}
+
+/// A revision that removes a point ends the watch before its catalog has come. This waits for that catalog.
+async fn has_been_revised(adapter: &Adapter, node: &EdgeNode<'_>) -> bool {
+    let status = adapter.copy().clone().with_timeout(COURTESY).status().await;
+    match status.ok().map(|it| it.revision).filter(|&it| it > node.catalog.revision) {
+        Some(revision) => adapter.catalog_of(revision).await.is_ok(),
+        None => false,
+    }
 }
 
 /// Returns when the lease is gone, the line has other points, or the adapter is stopped.

@@ -80,8 +80,11 @@ async def sparkplug() -> None:
     await eventually(lambda: socket.socket().connect_ex((broker.hostname, broker.port)) == 0)
     units: dict[int, str] = {}
     told: list[tuple[float, str]] = []
+    births: list[set[str]] = []
 
     def hear(message: mqtt.MQTTMessage) -> None:
+        if "/NBIRTH/" in message.topic:
+            births.append({metric.name for metric in Payload.FromString(message.payload).metrics})
         for metric in Payload.FromString(message.payload).metrics:
             if metric.name == "X-W":
                 units.clear()
@@ -102,6 +105,19 @@ async def sparkplug() -> None:
         plant.order("resume", adapter)
         await eventually(lambda weight=weight: told[-1:] == [weight])
     assert set(told) == {(500, "kg"), (0.5, "t")}, told
+
+    # The end of its watch comes before the catalog that lacks the point.
+    holder, born = plant.holder(), len(births)
+    plant.order("pause", f"{holder}.sparkplug")
+    await revise(KG.replace("'W'", "'OTHER'"), FEW_POINTS)
+    plant.order("resume", f"{holder}.sparkplug")
+
+    def is_born_without_trouble() -> bool:
+        adapters = plant.http(holder, "/v1/status")["adapters"]
+        assert "nothing is published" not in json.dumps(adapters), adapters
+        return any("X-OTHER" in names for names in births[born:])
+
+    await eventually(is_born_without_trouble)
 
 
 plant.tell(globals())
