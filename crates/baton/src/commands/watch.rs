@@ -133,9 +133,9 @@ impl Display<'_> {
     }
 
     fn take(&mut self, point: &CatalogPoint, mut reading: Reading, width: usize) -> Result<()> {
-        if let Some((was, old)) =
-            self.shown.get(&point.name).filter(|it| is_behind(&it.1, &reading))
-        {
+        // The versions of a sensor are not ordered beside those of a written point of the same tag.
+        let alike = self.shown.get(&point.name).filter(|it| it.0.kind == point.kind);
+        if let Some((was, old)) = alike.filter(|it| is_behind(&it.1, &reading)) {
             let since = self.behind.entry(point.name.clone()).or_insert_with(Instant::now);
             if reading.quality == Quality::Good && since.elapsed() < RETRY {
                 return Ok(());
@@ -149,7 +149,9 @@ impl Display<'_> {
 
     fn show(&mut self, point: &CatalogPoint, reading: Reading, width: usize) -> Result<()> {
         let old = self.shown.get(&point.name);
-        let old = old.filter(|(was, _)| (&was.unit, &was.states) == (&point.unit, &point.states));
+        let old = old.filter(|(was, _)| {
+            (was.kind, &was.unit, &was.states) == (point.kind, &point.unit, &point.states)
+        });
         if !self.is_over && is_news(old.map(|it| &it.1), &reading) {
             let is_read = print_change(self.args.format, point, &reading, width)?;
             self.shown.insert(point.name.clone(), (point.clone(), reading));

@@ -51,6 +51,30 @@ fn a_watch_shows_new_units_outlasts_a_removed_point_and_calls_a_lost_line_stale(
 }
 
 #[test]
+fn a_watch_follows_a_sensor_that_a_rollback_makes_a_written_point() {
+    let skid = Skid::start();
+    let version = || {
+        eventually(|| {
+            let mut read = block_on(skid.plant.client("a").read(&["U-LT"])).unwrap().points;
+            read.remove("U-LT").and_then(|it| it.version).ok_or("a reading".into())
+        })
+    };
+    let sensor = "[\"g2\"]\nsensors = [{ name = \"LT\", span";
+    let written = "[\"g2\"]\npoints = [{ name = \"LT\", span";
+    skid.revise(sensor, written);
+    skid.revise(written, sensor);
+    let (before, watch) = (version(), skid.site().spawn("watch U-LT"));
+    watch.wait_for("good");
+    skid.site().ok("rollback --yes");
+    skid.site().ok("set U-LT=987.25");
+    watch.wait_for("987.25");
+    let after = version();
+    baton_known::still_fails("a-sensor-that-becomes-written-lowers-its-version", "fell", || {
+        assert!(before < after, "its version fell from {before} to {after}");
+    });
+}
+
+#[test]
 fn the_versions_of_sensors_that_change_gateways_go_on_rising() {
     let skid = Skid::start();
     let versions = || {
@@ -74,7 +98,7 @@ fn an_opc_ua_session_outlasts_any_revision_but_one_that_changes_a_unit() {
 }
 
 #[test]
-fn a_sparkplug_host_is_told_a_new_unit_before_any_value_in_it() {
+fn a_sparkplug_host_is_told_a_new_unit_before_any_value_in_it_and_a_removed_point_is_no_trouble() {
     Plant::start_whole(|site| format!("{SMALL} --mqtt mqtt://{}:1883", site.address(1)))
         .play("revised.py", "sparkplug");
 }
