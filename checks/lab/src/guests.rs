@@ -40,7 +40,7 @@ impl Rig {
         for (name, beside) in guests.iter().zip(&own) {
             let addresses = beside
                 .all_addresses()
-                .map(spare)
+                .map(|it| spare(self.manifest(), it).map(|it| it.to_string()))
                 .collect::<Option<Vec<_>>>()
                 .context("guests need IPv4")?;
             let address = if let [one] = &addresses[..] {
@@ -100,8 +100,32 @@ impl Rig {
     }
 }
 
-/// An address near this one, which no generated plant uses.
-fn spare(address: IpAddr) -> Option<String> {
+/// The address of a guest beside this one. A generated plant's count up, so its guests' begin where they end.
+fn spare(manifest: &Manifest, address: IpAddr) -> Option<IpAddr> {
     let IpAddr::V4(address) = address else { return None };
-    Some(Ipv4Addr::from_bits(address.to_bits() + 200).to_string())
+    Some(Ipv4Addr::from_bits(address.to_bits() + manifest.processes.len() as u32).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use baton_admin::init::{PlantOptions, init};
+
+    use super::*;
+
+    #[test]
+    fn no_guest_of_a_large_plant_has_an_address_that_is_in_use() {
+        let dir = tempfile::tempdir().unwrap();
+        let (lines, paired, modbus) = (15, true, true);
+        let options = PlantOptions { lines, paired, modbus, networks: 2, ..Default::default() };
+        let plant = init(dir.path(), &options, "baton".as_ref()).unwrap();
+        let mut used =
+            BTreeSet::from_iter(plant.processes.iter().flat_map(|it| it.all_addresses()));
+        for copy in plant.lines().into_iter().flat_map(|line| plant.copies(line)) {
+            for guest in copy.all_addresses().map(|it| spare(&plant, it).unwrap()) {
+                assert!(used.insert(guest), "{guest} is in use");
+            }
+        }
+    }
 }
