@@ -71,6 +71,20 @@ baton bench --json --lines 60 --paired --networks 2 --modbus --rounds 1 --second
 | Changes of copies: worst gap, ms | 606, 187, 203 | 437, 702, 699 |
 | Seconds that its cores waited for the host | 114.4, 0.5, 0.9 | 1.0, 0.8, 1.3 |
 
-No promise was broken, and no write failed. All six runs ended in under 145 s, but **all six failed**: the benchmark gave a new copy an address that another line had, so not every line changed. That is probably `checks/lab/src/guests.rs`.
+No promise was broken, and no write failed. All six runs ended in under 145 s, but **all six failed**: the benchmark gave a new copy an address that another line had, so not every line changed. That [is fixed](../bugs/a-guest-had-another-lines-address.md).
 
-The needless takeovers and the longer gaps are not traced. The first suspect is [the shorter patience with a slow holder](../bugs/heavy-programs-slow-a-takeover.md), which a busy host also meets. The second is that `apply` now takes more cores at once.
+The needless takeovers with no fault were, as far as later runs show, [lines that went home after their first election](../bugs/the-benchmark-counted-a-way-home.md). The longer gaps are not traced. One guess is that `apply` now takes more cores at once.
+
+### Sixty changes of copies at once
+
+The same command compared 0.2.0 with `689c3dcc`, both with guests' addresses that no line has, and with a limit of 210 s.
+
+| | Old | New |
+|---|---|---|
+| `change-copies` ended after, s | over 135, 129, 112 | over 157, 158, 163 |
+| Its worst gap, ms | -, 1,815, 1,595 | not known |
+| Its needless takeovers | -, 84, 75 | not known |
+| Seconds that its cores waited for the host | 526, 17, 2 | 190, 31, 71 |
+
+**No run succeeded.** Four were stopped at the limit, and gave no report. In the other two a line's change was refused, because another held the lock on the plant's credentials: the benchmark runs sixty changes side by side in one directory.
+The machine was 85% busy in those two. So long gaps under this load are not new, but it is not known whether they have grown, or whether the new version would have ended.

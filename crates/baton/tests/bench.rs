@@ -2,9 +2,13 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
+use baton_lab::bench::{self, Options};
+use baton_lab::faults::Sandbox;
+use clap::{Args, FromArgMatches};
 use serde_json::Value;
 
 /// Whether the command succeeded, and its report.
@@ -85,4 +89,27 @@ fn a_killed_leader_gives_one_pause_in_writes_and_stays_out_of_the_gap_of_all_fai
     assert!(is_clean, "{report:#}");
     assert_eq!(report["cases"][0]["write_pause_ms"]["count"], 1);
     assert!(report["failure_gap_ms"].is_null());
+}
+
+#[test]
+fn no_case_begins_until_a_paired_line_whose_home_started_late_has_gone_home() {
+    let dir = tempfile::tempdir().unwrap();
+    let (plant, late) = (dir.path().join("plant"), dir.path().join("a-starts-late"));
+    let baton = env!("CARGO_BIN_EXE_baton");
+    let script = format!("#!/bin/sh\ncase $2 in */a) sleep 2; esac\nexec '{baton}' \"$@\"\n");
+    fs::write(&late, script).unwrap();
+    fs::set_permissions(&late, fs::Permissions::from_mode(0o755)).unwrap();
+    let flags = "bench --paired --case steady --seconds 1 --points 12000 --base-address 127.45.0.0";
+    let flags =
+        Options::augment_args(clap::Command::new("bench")).get_matches_from(flags.split(' '));
+    let options =
+        Options { dir: Some(plant.clone()), ..Options::from_arg_matches(&flags).unwrap() };
+
+    let report = bench::run(&Sandbox::enter(), &options, &late, &|step| {
+        if step == "steady" {
+            let log = fs::read_to_string(plant.join("output/line-01/a.log")).unwrap();
+            assert!(log.contains("holds the line"), "the handover is yet to come:\n{log}");
+        }
+    });
+    assert_eq!(report.unwrap().cases.len(), 1);
 }

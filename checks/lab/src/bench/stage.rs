@@ -152,8 +152,12 @@ impl<'a> Stage<'a> {
 
     /// Starts what lasts through all cases. The network's capacity is sampled before any burst.
     fn raise_backdrop(&self) -> Result<Vec<Injected>> {
-        sleep(WARM_UP);
         let manifest = self.rig.manifest();
+        // Any copy may win a first election. A paired line then goes home, which belongs to no case.
+        for line in manifest.lines().into_iter().filter(|_| self.options.plant.paired) {
+            self.wait_until_redundant(line, clock::now())?;
+        }
+        sleep(WARM_UP);
         let mut faults = Vec::from_iter(self.options.network.conditions().map(Fault::Network));
         if self.options.dead_gateway {
             let last = manifest.lines().into_iter().filter_map(|l| manifest.gateways(l).last());
