@@ -27,4 +27,5 @@ A task stands in the token's queue for the backlog, and keeps its place for at m
 
 **Cost.** Up to 48 MiB. A client that sends over 16 MiB ahead of its share is refused, where it was slowed. A read may show a write that was sent after it.
 
-**What remains.** A connection reads nothing while its client is slow to take an answer, and no stop can pass the bytes that its client has sent before it. Both need a slow link or a client that does not read. No test shows either.
+**Still open.** A connection reads nothing while it sends an answer that does not fit in the socket's buffers. That is `an-opc-ua-stop-waits-behind-an-answer`, and `a_brief_write_is_made_while_its_client_is_slow_to_take_answers` is expected to fail.
+Answers would need a queue that holds their room and is sent in the background. That has not been tried. And no stop can pass the bytes that its client has sent before it.

@@ -21,6 +21,17 @@ fn a_brief_write_passes_the_reads_on_its_own_connection() {
 }
 
 #[test]
+fn a_brief_write_is_made_while_its_client_is_slow_to_take_answers() {
+    baton_known::still_fails(
+        "an-opc-ua-stop-waits-behind-an-answer",
+        "untaken_answers failed",
+        || {
+            play("untaken_answers");
+        },
+    );
+}
+
+#[test]
 fn a_viewer_who_takes_every_item_that_it_can_leaves_an_operator_its_own() {
     play("items");
 }

@@ -2,6 +2,7 @@
 
 import asyncio
 import struct
+import time
 from pathlib import Path
 
 from asyncua import ua
@@ -91,6 +92,22 @@ async def own_reads():
     assert not waiting[-1].done(), "the write has waited for the reads"
     following = next(it for it in waiting if not it.done())
     await asyncio.wait_for(following, plant.PATIENCE)
+
+
+async def untaken_answers():
+    """Its client is slow to take answers, which soon fill the buffers between the two."""
+    session = Bare(await sign_in("operator"))
+    read = repeating(session, request_of(ua.ReadRequest, NodesToRead=[value_of(BINARY_SCHEMA)]), value_of(BINARY_SCHEMA), 30)
+    session.protocol.transport.pause_reading()
+    writes = []
+    for value in range(1, 8):
+        send(session, read)
+        await asyncio.sleep(1)
+        writes.append(asyncio.create_task(point(session.client).write_value(float(value))))
+        until = time.monotonic() + 3
+        while plant.value("a") != value:
+            assert time.monotonic() < until, "the write waits behind an answer"
+            await asyncio.sleep(0.05)
 
 
 async def items():
