@@ -1,9 +1,12 @@
 //! A change that is repeated has one effect, one record and its first answer, whatever has been revised meanwhile.
 
 use std::fs;
+use std::time::Duration;
 
 use baton_api::client::Write;
 use baton_api::{RecordKind, RecordQuery};
+use baton_audit::LogEvent;
+use futures_util::future::select;
 
 use crate::harness::{Plant, Site, block_on, eventually, text};
 
@@ -100,6 +103,81 @@ fn of_a_batch_that_cannot_be_saved_only_the_stop_is_recorded() {
     plant.restart(&others[1..]);
     plant.site.wait_for_row("records", &["T-PUMP.CMD", "set to 0, without a majority"]);
     assert!(!text(plant.site.output("records").stdout).contains("T-OLD"));
+}
+
+/// A pump runs. Copy `c` and gateway `g2` are down, so a write that frees the other pump waits in vain.
+fn pumping_without_witnesses() -> Plant {
+    let site = Site::new();
+    let [a, b, c, g1, g2] = [1, 2, 3, 4, 5].map(|host| site.address(host));
+    let file = format!(
+        r#"name = "line-01"
+        copy = [{{ name = "a", address = "{a}" }}, {{ name = "b", address = "{b}" }}, {{ name = "c", address = "{c}" }}]
+        gateway = [{{ name = "g1", address = "{g1}", simulate = true }}, {{ name = "g2", address = "{g2}", simulate = true }}]
+        {LINE}
+        [[unit]]
+        name = "U"
+        gateways = ["g2"]
+        actuators = [{{ name = "PUMP", safe = 0 }}]
+        motors = [{{ actuator = "PUMP", interlocks = ["T-OLD > 5"] }}]"#
+    );
+    fs::write(site.path("line.toml"), file).unwrap();
+    site.ok("init plant --from line.toml");
+    let plant = Plant::run(site);
+    plant.site.wait_for_health("healthy");
+    eventually(|| {
+        plant.site.output("set T-PUMP.TRIP=0 T-PUMP.CMD=1");
+        (plant.site.value("T-PUMP") == 100.0).then_some(()).ok_or("the pump to run".into())
+    });
+    plant.kill(&["c", "g2"]);
+    plant
+}
+
+/// Its client hangs up as soon as the pump has stopped, unless it has an answer by then.
+fn stop_and_hang_up(plant: &Plant, values: &[(&str, f64)]) {
+    let (client, write) = (plant.client("a"), Write::new(values));
+    let has_stopped = || {
+        let mut log = plant.log("g1").into_iter().rev();
+        let last = log.find_map(|it| match it {
+            LogEvent::Cycle { values, .. } => Some(values),
+            _ => None,
+        });
+        last.is_some_and(|values| values.iter().all(|&it| it == 0.0))
+    };
+    block_on(async {
+        let writing = async {
+            loop {
+                assert!(client.submit(&write).await.is_err());
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let stopping = async {
+            while !has_stopped() {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        };
+        let either = select(Box::pin(writing), Box::pin(stopping));
+        tokio::time::timeout(Duration::from_secs(60), either).await.expect("the pump runs on");
+    });
+}
+
+#[test]
+fn a_stop_that_cannot_be_saved_is_recorded_though_its_client_does_not_wait_for_the_answer() {
+    let plant = pumping_without_witnesses();
+    stop_and_hang_up(&plant, &[("T-PUMP.CMD", 0.0), ("T-OLD", 1.0)]);
+    plant.site.wait_for_row("records", &["T-PUMP.CMD", "set to 0, without a majority"]);
+}
+
+#[test]
+fn a_stop_that_cannot_be_saved_is_recorded_though_its_write_has_another_whose_gateway_is_down() {
+    let plant = pumping_without_witnesses();
+    stop_and_hang_up(&plant, &[("T-PUMP.CMD", 0.0), ("U-PUMP.CMD", 0.0), ("T-OLD", 1.0)]);
+    plant.site.ok("set T-SP=41");
+    plant.site.wait_for_row("records", &["T-SP", "41"]);
+    let records = plant.site.ok("records");
+    baton_known::still_fails("half-a-stop-goes-unrecorded", "nobody is named", || {
+        assert!(records.contains("set to 0, without a majority"), "nobody is named");
+    });
 }
 
 #[test]

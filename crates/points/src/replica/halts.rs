@@ -1,10 +1,10 @@
 //! Clients' halts that are not saved in time. The driving side takes those straight to the holder.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use baton_log::Refusal;
-use baton_model::{LocalTime, PointId, Stamp, Transition, fingerprint_of_bytes};
+use baton_model::{KeyId, LocalTime, PointId, Stamp, Transition, fingerprint_of_bytes};
 
 use super::context::Context;
 use super::writes;
@@ -19,12 +19,17 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// Each is sent again and again on the leases' sockets, so only so many go at a time, the oldest first.
 const MOST_AT_ONCE: usize = 64;
 
+/// More than can be carried out while one waits for its answer.
+const MOST_DONE: usize = 64 * MOST_AT_ONCE;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Halts {
     open: BTreeMap<Ticket, Open>,
     last_id: Option<Stamp>,
     /// Those that the driving side has.
     told: Vec<Stamp>,
+    /// The keys of the last that were carried out.
+    done: VecDeque<KeyId>,
 }
 
 #[derive(Clone, Debug)]
@@ -56,6 +61,11 @@ impl super::Replica {
     /// The part of a write that goes straight to the holder, should the log fail it.
     pub fn halts_among(&self, values: &[(PointId, f64)]) -> Vec<(PointId, f64)> {
         among(&self.cx, &values.to_vec().into())
+    }
+
+    /// Whether the holder has just carried out the halts of the write that has this key. Its client may have gone since.
+    pub fn has_halted(&self, key: &Key) -> bool {
+        self.halts.done.contains(&key.id())
     }
 }
 
@@ -111,7 +121,11 @@ impl Halts {
     }
 
     pub fn note_done(&mut self, id: Stamp) {
-        self.open.values_mut().filter(|it| it.halt.id == id).for_each(|it| it.is_done = true);
+        for open in self.open.values_mut().filter(|it| it.halt.id == id && !it.is_done) {
+            open.is_done = true;
+            self.done.push_back(open.halt.key);
+        }
+        self.done.drain(..self.done.len().saturating_sub(MOST_DONE));
     }
 
     pub fn abandon(&mut self, cx: &mut Context, ticket: Ticket) {

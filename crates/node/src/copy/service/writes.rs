@@ -18,6 +18,15 @@ use crate::copy::records::{self, Gloss, Remark, ledger_of};
 /// What a condition is taken to name if its text is no version. No point ever has it.
 const NO_SUCH_VERSION: Version = Version(u64::MAX, u8::MAX, u64::MAX, u64::MAX);
 
+/// Does its work if it is dropped while it still has that, as it is when a request's client hangs up.
+struct OnHangUp<F: FnOnce()>(Option<F>);
+
+impl<F: FnOnce()> Drop for OnHangUp<F> {
+    fn drop(&mut self) {
+        self.0.take().filter(|_| !std::thread::panicking()).into_iter().for_each(|work| work());
+    }
+}
+
 fn answer_to(
     request: WriteRequest,
     points::Written { version, saved, is_repeat }: points::Written,
@@ -156,7 +165,19 @@ impl Service {
                 ..Write::default()
             };
 
+            let mut hang_up = OnHangUp(Some(|| {
+                if key.as_ref().is_some_and(|key| self.lock().replica.has_halted(key)) {
+                    self.latest().record_halts(
+                        caller,
+                        request,
+                        name.clone().zip(key.clone()),
+                        ledger,
+                    );
+                }
+            }));
             let result = self.save(&mut write, terms).await;
+            hang_up.0 = None;
+            drop(hang_up);
             if result != Err(Error::Revised)
                 || !self.await_revision(began + self.patience_for(&batch)).await
             {
