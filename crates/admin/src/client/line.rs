@@ -14,6 +14,9 @@ use crate::manifest::Manifest;
 /// A copy answers for its status from memory, so one that takes this long is frozen or cut off.
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
 
+/// A stop waits no longer than this to learn which copy is current.
+const CURRENT_WITHIN: Duration = Duration::from_millis(500);
+
 /// A client of one line. It stays with a copy for as long as that copy answers.
 #[derive(Debug)]
 pub struct LineClient {
@@ -88,10 +91,15 @@ impl LineClient {
         let mut answers: FuturesUnordered<_> = self.copies.iter().enumerate().map(ask).collect();
         let mut best = None;
         while let Some((at, answer)) = answers.next().await {
-            let Ok(Status { state, holder, waiting, .. }) = answer else { continue };
+            let Ok(Status { state, holder, log, waiting, .. }) = answer else { continue };
             self.has_met_survivor.fetch_or(state == State::Survivor, Ordering::Relaxed);
-            let signs = (state != State::CatchingUp, holder.is_some(), waiting.is_empty());
-            let is_well = signs == (true, true, true);
+            let signs = (
+                state != State::CatchingUp,
+                holder.is_some(),
+                log.leader.is_some(),
+                waiting.is_empty(),
+            );
+            let is_well = signs == (true, true, true, true);
             let merit = Some((is_well, state == State::Survivor, signs));
             if merit > best {
                 best = merit;
@@ -124,7 +132,14 @@ impl LineClient {
         })
     }
 
-    /// Whether one was among the copies from which we [chose](Self::choose_copy).
+    /// Moves to a [current](Self::current_copy) copy, if one is quick to say so and no survivor drives.
+    pub async fn prefer_current_copy(&self) {
+        if !self.has_met_survivor() {
+            drop(tokio::time::timeout(CURRENT_WITHIN, self.current_copy()).await);
+        }
+    }
+
+    /// Whether a survivor was among the copies from which we [chose](Self::choose_copy).
     pub(super) fn has_met_survivor(&self) -> bool {
         self.has_met_survivor.load(Ordering::Relaxed)
     }

@@ -223,3 +223,24 @@ fn a_batch_that_a_survivor_has_missed_is_listed_and_aborted_and_the_next_follows
     let first = block_on(plant.client("a").batch_record("K1", 1)).unwrap();
     assert_eq!((first.is_whole, first.batch.recipe.as_deref()), (false, Some("R")));
 }
+
+#[test]
+fn an_abort_ends_the_batch_though_the_quickest_copy_is_cut_off_and_has_missed_its_start() {
+    let plant = kettle();
+    let (a, socket) = (plant.client("a"), plant.socket("a").to_owned());
+    let [status, units] = ["/v1/status", "/v1/batches"]
+        .map(|path| block_on(a.get::<serde_json::Value>(path)).unwrap().to_string());
+    plant.site.ok("batch start R");
+    plant.relay(move |request| match request.is_for(&socket) {
+        true if request.is("GET /v1/status") => drop(request.answer(200, &status)),
+        true if request.is("GET /v1/batches") => drop(request.answer(200, &units)),
+        true => drop(request.answer(503, r#"{"title": "", "status": 503, "detail": "cut off"}"#)),
+        false if request.is("GET /v1/status") => {}
+        false => request.pass(),
+    });
+    eventually(|| {
+        let output = plant.site.output("batch abort --plant relayed");
+        output.status.success().then_some(()).ok_or(text(output.stderr))
+    });
+    shows(&plant, "batch list", "abort");
+}

@@ -90,6 +90,7 @@ pub fn number(text: &str) -> Result<f64, &'static str> {
 pub fn run(Args { unit, target, format, command }: Args) -> Result<ExitCode> {
     block_on(async {
         let line = target.connect().await?;
+        line.prefer_current_copy().await;
         let last = if let Command::List = command { u16::MAX } else { 1 };
         let ask = async |copy: &CopyClient| match command {
             Command::List | Command::Record { .. } => copy.batch_units_ever(last).await,

@@ -31,6 +31,11 @@ impl Relayed {
         self.head.starts_with(call)
     }
 
+    /// Whether it is for the copy at this socket.
+    pub fn is_for(&self, socket: &str) -> bool {
+        self.copy == socket
+    }
+
     /// Gives it to its copy, and the answer to its client.
     pub fn pass(mut self) {
         drop(self.deliver().and_then(|mut copy| io::copy(&mut copy, &mut self.client)));
