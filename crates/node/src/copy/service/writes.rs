@@ -18,13 +18,20 @@ use crate::copy::records::{self, Gloss, Remark, ledger_of};
 /// What a condition is taken to name if its text is no version. No point ever has it.
 const NO_SUCH_VERSION: Version = Version(u64::MAX, u8::MAX, u64::MAX, u64::MAX);
 
-/// Does its work if it is dropped while it still has that, as it is when a request's client hangs up.
 struct OnHangUp<F: FnOnce()>(Option<F>);
 
 impl<F: FnOnce()> Drop for OnHangUp<F> {
     fn drop(&mut self) {
         self.0.take().filter(|_| !std::thread::panicking()).into_iter().for_each(|work| work());
     }
+}
+
+/// Calls `otherwise` if the work is dropped unfinished, as it is when its client hangs up.
+async fn unless_hung_up<T>(work: impl Future<Output = T>, otherwise: impl FnOnce()) -> T {
+    let mut guard = OnHangUp(Some(otherwise));
+    let result = work.await;
+    guard.0 = None;
+    result
 }
 
 fn answer_to(
@@ -165,19 +172,9 @@ impl Service {
                 ..Write::default()
             };
 
-            let mut hang_up = OnHangUp(Some(|| {
-                if key.as_ref().is_some_and(|key| self.lock().replica.has_halted(key)) {
-                    self.latest().record_halts(
-                        caller,
-                        request,
-                        name.clone().zip(key.clone()),
-                        ledger,
-                    );
-                }
-            }));
-            let result = self.save(&mut write, terms).await;
-            hang_up.0 = None;
-            drop(hang_up);
+            let named = name.clone().zip(key.clone());
+            let record = || self.record_any_halts(caller, request, named, ledger);
+            let result = unless_hung_up(self.save(&mut write, terms), record).await;
             if result != Err(Error::Revised)
                 || !self.await_revision(began + self.patience_for(&batch)).await
             {
@@ -234,6 +231,19 @@ impl Service {
             records::add_gloss(&mut note, &gloss);
         }
         note
+    }
+
+    /// For a write that gets no answer, whose halts may have been carried out all the same.
+    fn record_any_halts(
+        &self,
+        caller: &Caller,
+        request: &WriteRequest,
+        key: Option<(String, points::Key)>,
+        ledger: Ledger,
+    ) {
+        if key.as_ref().is_some_and(|it| self.lock().replica.has_halted(&it.1)) {
+            self.latest().record_halts(caller, request, key, ledger);
+        }
     }
 
     /// Stops that went straight to control have no entry to carry their records. The rest of their write was not made.
