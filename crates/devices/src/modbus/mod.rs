@@ -531,6 +531,7 @@ impl Io for Modbus {
         let written = self.devices.iter().filter(|device| device.config.is_written());
         written
             .map(|it| it.mailbox.report().command_takes + it.config.timeout)
+            .chain(self.retirements.iter().filter_map(|it| it.write_time()))
             .max()
             .unwrap_or_default()
     }

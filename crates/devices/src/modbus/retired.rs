@@ -277,6 +277,11 @@ impl Retirement {
         is_failing.then(|| (self.debt.left.name.clone(), DeviceFault::RefusesWrites))
     }
 
+    /// How much of a permit its next write needs, if any is owed.
+    pub fn write_time(&self) -> Option<Duration> {
+        self.debt.outcome().is_none().then_some(self.debt.left.timeout)
+    }
+
     /// Returns once the debt has its outcome.
     pub async fn run(&self, mut connection: Connection) {
         let (mut began, mut owed) = (None, Vec::from_iter(&self.debt.left.outputs));

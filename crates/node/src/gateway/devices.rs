@@ -2,7 +2,7 @@
 //! and that it no longer has. What they hear from it depends on [the standing of its map](Standing).
 
 use std::collections::BTreeMap;
-use std::ops::{Deref, DerefMut};
+use std::ops::Deref;
 use std::path::Path;
 use std::sync::mpsc;
 use std::time::Duration;
@@ -15,7 +15,8 @@ use baton_files::layout::LineDir;
 use baton_files::load;
 use baton_line::Standing;
 use baton_model::{
-    Deadline, DeviceFault, Duty, GatewayId, Io, Line, LocalTime, RevisionId, Signed, Transition,
+    Deadline, DeviceFault, Duty, Epoch, GatewayId, Io, Line, LocalTime, RevisionId, Signed,
+    Transition,
 };
 use baton_os::clock::{moment, since};
 use baton_os::threads::Waker;
@@ -35,6 +36,9 @@ pub struct Devices {
     /// At least one is there. If both are, the real devices only have outputs to leave safe.
     modbus: Option<Modbus>,
     simulated: Option<Simulated>,
+    /// As they were last given, for real devices that come later.
+    duty: Duty,
+    turn: (Epoch, u32),
     drive_waker: Waker,
     notes: mpsc::Sender<Note>,
     numbered: usize,
@@ -102,6 +106,8 @@ pub fn start(
         me,
         modbus: None,
         simulated: is_simulated.then(|| Simulated::new(&node.line, me, drive_waker.clone())),
+        duty: Duty::Spare,
+        turn: (Epoch::NONE, 0),
         drive_waker: drive_waker.clone(),
         notes,
         numbered: 0,
@@ -209,10 +215,14 @@ impl Devices {
         if self.standing != Standing::Confirmed {
             (self.standing, self.shown) = (Standing::Unfounded, std::mem::take(&mut remap.shown));
         }
+        let is_simulated = node.line.behind(self.me).devices.is_empty();
+        if !is_simulated {
+            // So its first devices are added as any later ones are.
+            self.start_modbus(node, &transition.old)?;
+        }
         self.modbus.iter_mut().try_for_each(|it| it.revise(transition, self.me))?;
         self.simulated.iter_mut().for_each(|it| it.revise(transition, self.me));
         let simulate = || Simulated::new(&node.line, self.me, self.drive_waker.clone());
-        let is_simulated = node.line.behind(self.me).devices.is_empty();
         self.simulated = is_simulated.then(|| self.simulated.take().unwrap_or_else(simulate));
         if let Some(doubted) = &mut self.doubted {
             *doubted = remap;
@@ -230,7 +240,41 @@ impl Devices {
     /// Call it with every new duty.
     pub fn take_duty(&mut self, duty: Duty) {
         self.retirements.set_writes(duty == Duty::Writer);
-        self.set_duty(duty);
+        self.duty = duty;
+        self.order(|io| io.set_duty(duty));
+    }
+
+    /// The same for a turn.
+    pub fn take_turn(&mut self, epoch: Epoch, number: u32) {
+        self.turn = (epoch, number);
+        self.order(|io| io.set_turn(epoch, number));
+    }
+
+    /// Tells both kinds of device, since a pair's outputs are left safe only under its permits.
+    pub fn order(&mut self, mut order: impl FnMut(&mut dyn Io)) {
+        self.simulated.iter_mut().for_each(|it| order(it));
+        self.modbus.iter_mut().for_each(|it| order(it));
+    }
+
+    fn start_modbus(&mut self, node: &Node, line: &Line) -> Result<()> {
+        if self.modbus.is_none() {
+            let mut modbus = Modbus::silent(line, self.me, &self.drive_waker, node.priority)?;
+            modbus.set_turn(self.turn.0, self.turn.1);
+            modbus.set_duty(self.duty);
+            self.modbus = Some(modbus);
+            self.tell_the_standing();
+        }
+        Ok(())
+    }
+
+    /// See [`Io::is_settled`]. Only real devices take time, even if they have left the map.
+    pub fn is_settled(&self) -> bool {
+        self.modbus.as_ref().is_none_or(Io::is_settled)
+    }
+
+    /// The same for [`Io::write_time`].
+    pub fn write_time(&self) -> Duration {
+        self.modbus.as_ref().map_or(Duration::ZERO, Io::write_time)
     }
 
     fn tend(&mut self, line: &Line) {
@@ -302,10 +346,8 @@ impl Devices {
             }
             debts.extend(Some(debt).filter(|it| it.outcome().is_none()));
         }
-        if self.modbus.is_none() && (self.simulated.is_none() || !debts.is_empty()) {
-            self.modbus =
-                Some(Modbus::silent(&node.line, self.me, &self.drive_waker, node.priority)?);
-            self.tell_the_standing();
+        if self.simulated.is_none() || !debts.is_empty() {
+            self.start_modbus(node, line)?;
         }
         let Some(modbus) = &mut self.modbus else { return Ok(()) };
         debts.into_iter().try_for_each(|debt| modbus.retire(line, self.me, debt))
@@ -321,6 +363,7 @@ impl Devices {
     }
 }
 
+/// The devices that are in the map.
 impl Deref for Devices {
     type Target = dyn Io;
 
@@ -328,15 +371,6 @@ impl Deref for Devices {
         match &self.simulated {
             Some(simulated) => simulated,
             None => self.modbus.as_ref().expect("a gateway that does not simulate has devices"),
-        }
-    }
-}
-
-impl DerefMut for Devices {
-    fn deref_mut(&mut self) -> &mut Self::Target {
-        match &mut self.simulated {
-            Some(simulated) => simulated,
-            None => self.modbus.as_mut().expect("a gateway that does not simulate has devices"),
         }
     }
 }

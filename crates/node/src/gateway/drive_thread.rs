@@ -83,11 +83,11 @@ impl DriveThread {
                 );
             }
             self.meter.note_log(true);
-            self.io.permit(None);
+            self.io.order(|io| io.permit(None));
             // A partner may be driving them.
             let is_paired = self.node.line.partner(self.me).is_some();
             if !is_paired {
-                self.io.retreat(&self.node.line.safe_state(self.me));
+                self.io.order(|io| io.retreat(&self.node.line.safe_state(self.me)));
             }
             self.weigh_doubt_between_lives();
             self.leaving.allow();
@@ -143,7 +143,8 @@ impl DriveThread {
             }
             if rescans.wants_scan(life.gateway.scan_is_due(self.clock.now()), self.io.cut_short()) {
                 let changed = self.read_sensors(inputs);
-                let (findings, wall) = (self.io.take_findings(), time_of_day());
+                let (mut findings, wall) = (Vec::new(), time_of_day());
+                self.io.order(|io| findings.append(&mut io.take_findings()));
                 self.decide(life, |gateway, now| {
                     findings.into_iter().for_each(|finding| gateway.handle_finding(now, finding));
                     gateway.handle_scan(now, wall, inputs);
@@ -204,25 +205,28 @@ impl DriveThread {
                     }
                 }
                 GatewayEffect::Permit(until) => {
-                    self.io.permit(until.map(|until| self.clock.deadline(until)));
+                    let until = until.map(|until| self.clock.deadline(until));
+                    self.io.order(|io| io.permit(until));
                 }
                 GatewayEffect::Move(outputs, only) => {
                     self.take_standing(Standing::Confirmed);
                     self.io.is_retreating = false;
-                    match only {
-                        Some(only) => self.io.write_one(&outputs, only),
-                        None => self.io.write(&outputs),
-                    }
+                    self.io.order(|io| match only {
+                        Some(only) => io.write_one(&outputs, only),
+                        None => io.write(&outputs),
+                    });
                 }
-                GatewayEffect::Retreat(moves) => self.io.retreat(&moves),
+                GatewayEffect::Retreat(moves) => self.io.order(|io| io.retreat(&moves)),
                 GatewayEffect::Duty(duty) => self.take_duty(duty),
-                GatewayEffect::Turn(turn) => self.io.set_turn(turn.epoch, turn.number),
+                GatewayEffect::Turn(turn) => self.io.take_turn(turn.epoch, turn.number),
                 GatewayEffect::LimitRetreats(until) => {
-                    self.io.limit_retreats(self.clock.deadline(until))
+                    self.io.order(|io| io.limit_retreats(self.clock.deadline(until)))
                 }
-                GatewayEffect::ShareConnections(sharing) => self.io.share_connections(&sharing),
+                GatewayEffect::ShareConnections(sharing) => {
+                    self.io.order(|io| io.share_connections(&sharing))
+                }
                 GatewayEffect::KeepConnections(until) => {
-                    self.io.keep_connections(self.clock.deadline(until))
+                    self.io.order(|io| io.keep_connections(self.clock.deadline(until)))
                 }
                 GatewayEffect::Send(to, message) => self.transport.send(now.local, to, &message),
                 GatewayEffect::SaveFence(fence) => self.fence_saver.save(fence),
@@ -234,7 +238,7 @@ impl DriveThread {
 
     fn read_sensors(&mut self, inputs: &mut Inputs) -> Vec<(PointId, f32)> {
         let mut changed = Vec::new();
-        self.io.scan(&mut changed);
+        self.io.order(|io| io.scan(&mut changed));
         inputs.update(&changed);
         inputs.oldest = self.io.oldest_reading().map(|at| self.clock.time_of(at));
         changed

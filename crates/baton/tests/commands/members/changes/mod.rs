@@ -8,6 +8,7 @@ mod safe_removals;
 mod site_files;
 mod tokens;
 mod walk;
+mod whole_pairs;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
