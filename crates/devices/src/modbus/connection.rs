@@ -113,7 +113,8 @@ impl Connection {
         if are_own && self.server.is_like(&old.server) {
             (self.server, self.seat) = (old.server.clone(), old.seat);
         }
-        (self.unanswered, self.laps) = (old.unanswered, old.laps);
+        self.unanswered = old.unanswered;
+        self.laps.inherit(old.laps);
         self.markers.inherit(old.markers);
         self.overdue.inherit(old.overdue);
         Arc::ptr_eq(&self.server, &old.server)
@@ -195,13 +196,19 @@ impl Connection {
         Ok(answers.map(|(answer, block)| answer.map(|it| words(it, block.count))).collect())
     }
 
-    /// Reads why the device has refused the turn of a command that was `given_at` that time.
-    pub async fn learn_the_lap(&mut self, turn: (Epoch, u32), given_at: Deadline, timing: &Timing) {
-        let Some(first) = self.device.turn else { return };
+    /// Reads why the device has refused the turn of a command that was `given_at` that time. Returns whether a new lap is yet to mend that.
+    pub async fn learn_the_lap(
+        &mut self,
+        turn: (Epoch, u32),
+        given_at: Deadline,
+        timing: &Timing,
+    ) -> bool {
+        let Some(first) = self.device.turn else { return false };
         let block =
             Block::<()> { table: Table::Holding, first, count: TURN_REGISTERS, channels: &[] };
-        if let Ok([Ok(words)]) = self.read(&[block], || ()).await.as_deref() {
-            self.laps.note_refusal(turn, words, given_at, timing.lease * 2);
+        match self.read(&[block], || ()).await.as_deref() {
+            Ok([Ok(words)]) => self.laps.note_refusal(turn, words, given_at, timing.lease * 2),
+            _ => false,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, mpsc};
 
-use baton_model::{Duty, Epoch, Transition};
+use baton_model::{Duty, Epoch, Proof, Transition};
 
 use super::*;
 
@@ -87,8 +87,8 @@ fn a_second_partner_names_its_turn_to_a_removed_rack_at_its_own_address() {
     assert_eq!((first.first, &first.written[..]), (110, &[0, 0, 0, 8, 0, 3][..]));
 }
 
-#[test]
-fn a_rack_that_has_seen_a_later_turn_elsewhere_obeys_its_new_pair_in_order() {
+/// A rack that has seen a later turn elsewhere, and a pair's line without it and with it.
+fn moved_rack() -> (Rack, [Line; 2]) {
     let (rack, mut highest) = (Rack::at("127.0.0.1"), vec![0, 0, 0, 800, 0, 7]);
     rack.set(Holding, 110, &highest);
     rack.reply(move |it| match it.writes(110) {
@@ -105,7 +105,56 @@ fn a_rack_that_has_seen_a_later_turn_elsewhere_obeys_its_new_pair_in_order() {
         Line::parse("line.toml", &text.replace("unit_id = 1", unit)).unwrap()
     };
     let with_it = paired(&format!("heartbeat = 100\nturn = 110\ntimeout_ms = 400\n{SKID}"), "");
-    let mut first = Gateway::start(paired(WITHOUT_OUTPUTS, "unit_id = 2"));
+    let without_it = paired(WITHOUT_OUTPUTS, "unit_id = 2");
+    (rack, [without_it, with_it])
+}
+
+fn new_writer([without_it, with_it]: [Line; 2]) -> Gateway {
+    let mut writer = Gateway::start(without_it);
+    writer.revise(GatewayId(0), with_it);
+    writer.io.set_duty(Duty::Writer);
+    writer.io.set_turn(Epoch(8), 1);
+    writer
+}
+
+fn have_writes_failed(writer: &Gateway) -> bool {
+    writer.io.account().iter().any(|it| it.writes == Proof::Failed)
+}
+
+#[test]
+fn the_wait_for_a_lap_is_a_fault_but_no_reason_to_switch_unless_no_lap_will_help() {
+    let (rack, lines) = moved_rack();
+    let mut writer = new_writer(lines.clone());
+    writer.until_faulty(DeviceFault::RefusesWrites);
+    writer.until("its turn is taken", |it| {
+        assert!(!have_writes_failed(it));
+        rack.state().value(115) == 1
+    });
+
+    drop(writer);
+    rack.reply(|it| if it.written.is_empty() { Reply::Serve } else { Reply::Refuse(3) });
+    let mut writer = new_writer(lines);
+    writer.until_faulty(DeviceFault::RefusesWrites);
+    writer.until("the refusal counts", have_writes_failed);
+}
+
+#[test]
+fn no_lap_is_begun_while_the_line_can_go_back_to_a_release_that_knows_none() {
+    let (rack, lines) = moved_rack();
+    let mut writer = new_writer(lines.clone().map(|it| Line { protocol: 14, ..it }));
+    writer.until_faulty(DeviceFault::RefusesWrites);
+    let (began, long) = (Instant::now(), writer.line.timing.lease * 3);
+    writer.until("a lap would have begun", |_| began.elapsed() > long);
+    assert_eq!(rack.moves(Holding, 115), [0_u16; 0]);
+
+    writer.revise(GatewayId(0), lines[1].clone());
+    writer.until("its turn is taken", |_| rack.state().value(115) == 1);
+}
+
+#[test]
+fn a_rack_that_has_seen_a_later_turn_elsewhere_obeys_its_new_pair_in_order() {
+    let (rack, [without_it, with_it]) = moved_rack();
+    let mut first = Gateway::start(without_it);
     first.revise(GatewayId(0), with_it.clone());
     let mut second = Gateway::start_as(with_it, GatewayId(1));
     for (turn, writer) in [(1, &mut first), (2, &mut second)] {

@@ -44,7 +44,9 @@ impl Link {
     }
 
     fn proof_of_writes(&self, pairing: Pairing, lost: &BTreeSet<usize>) -> Proof {
-        let mut registers = self.device.heartbeat.into_iter().chain(self.device.turn);
+        // The partner would have to wait as long, and a switch cuts the doses of other devices.
+        let turn = self.device.turn.filter(|_| !self.pair.awaits_a_lap);
+        let mut registers = self.device.heartbeat.into_iter().chain(turn);
         if registers.any(|address| self.refusals.refuses_register(address)) {
             return Proof::Failed;
         }

@@ -38,6 +38,8 @@ pub(super) struct Memory {
     pub written_in: Option<u64>,
     /// Whether it has left the device's only connection to its partner.
     pub has_left: bool,
+    /// Whether the device last refused its turn only for want of a new lap, which it is about to begin.
+    pub awaits_a_lap: bool,
     stage: Stage,
     /// The outputs that it has found running since it was called.
     ran: BTreeSet<usize>,
@@ -208,7 +210,7 @@ impl Link {
             self.follow_the_lap(connection, &orders).await;
             return Ok(false);
         }
-        connection.laps.is_newcomer = false;
+        (connection.laps.is_newcomer, self.pair.awaits_a_lap) = (false, false);
         if !self.should_starve(&orders) {
             self.beat(connection, Purpose::Command(until)).await?;
         }
@@ -247,7 +249,8 @@ impl Link {
         };
         if self.device.turn.is_some_and(|it| self.refusals.refuses_register(it)) {
             let refused = connection.laps.words(turn);
-            connection.learn_the_lap(turn, command.given_at, &self.timing).await;
+            self.pair.awaits_a_lap =
+                connection.learn_the_lap(turn, command.given_at, &self.timing).await;
             if connection.laps.words(turn) != refused {
                 self.refusals.forget_writes();
             }
