@@ -257,7 +257,9 @@ impl<'a> NodeChange<'a> {
                 new.cloned().chain(giving_up.filter(|it| moved.contains(it))).collect()
             }
             Some(_) => BTreeSet::new(),
-            None => self.starting.clone(),
+            None => {
+                self.starting.iter().filter(|it| line.member_named(it).is_some()).cloned().collect()
+            }
         })
     }
 
