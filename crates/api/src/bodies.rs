@@ -585,10 +585,13 @@ pub struct SwitchRequest {
 
 /// What the arbiter must see before it signs a token.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(transparent)]
 pub struct TokenRequest {
     /// This life of the copy, and a stamp from each gateway that it hears.
+    #[serde(flatten)]
     pub petition: Petition,
+    /// The revision that the copy runs, if the line's nodes have ever changed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub applied: Option<crate::SignedRevision>,
 }
 
 /// The arbiter's answer.

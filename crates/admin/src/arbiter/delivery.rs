@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use baton_api::TokenRequest;
 use baton_lease::Token;
 use baton_model::Epoch;
 use tokio::time::{Instant, sleep};
@@ -48,10 +49,12 @@ pub async fn request(
             if !accepts_lost_disk {
                 check_disk(&status)?;
             }
-            let petition = copy.petition().await.map_err(|error| unreachable(copy, &error))?;
+            let TokenRequest { petition, applied } =
+                copy.get("/v1/arbiter/request").await.map_err(|error| unreachable(copy, &error))?;
             let gateways = status.gateways.into_iter().map(|it| it.name);
             return Ok(Request {
                 petition,
+                applied,
                 revision: Some(status.revision),
                 names: [status.copy].into_iter().chain(gateways).collect(),
             });

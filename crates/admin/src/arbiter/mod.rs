@@ -20,6 +20,9 @@ pub(crate) use signing::{records_of, succeed_a_line};
 pub struct Request {
     #[serde(flatten)]
     petition: Petition,
+    /// The survivor's signed revision, for an arbiter whose files lack a step of a change of nodes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    applied: Option<baton_api::SignedRevision>,
     /// That of the survivor, and then those of its gateways in the order of their seats. The API itself gives none.
     #[serde(default)]
     names: Vec<String>,

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
+use baton_api::SignedRevision;
 use baton_files::layout::PlantDir;
 use baton_files::{load, provision};
 use baton_lease::{Petition, Tally, Terms, Token};
@@ -83,17 +84,15 @@ impl Arbiter {
     /// Checks a petition. A token is safe because *every* gateway co-signs its leases, so a gateway
     /// may be missing only if the operator has named it as `isolated`.
     pub fn consider(&self, request: Request, isolated: &[String]) -> Result<Proposal> {
-        let Request { mut petition, names, revision } = request;
-        let line = self.line_of(&petition)?;
+        let Request { mut petition, applied, names, revision } = request;
+        let line = self.line_of(&petition, applied)?;
         let survivor = line.copies.get(petition.survivor.index());
         let survivor = survivor.context("the request is from no copy of this line")?.name.clone();
 
         ensure!(
-            petition.stamps.iter().all(|(heard, _)| heard.index() < line.gateways.len())
-                && petition.gateways.without(line.roster().gateways).is_empty()
-                && petition.voters <= line.roster().voters.number,
+            has_the_nodes_of(&line, &petition),
             "{survivor} has copies or a gateway that this arbiter does not know, and a token must cover them \
-             all: give the arbiter the line's present line.toml, and any `revision` beside it"
+             all: give the arbiter the line's present line.toml, and the public-keys.toml and any `revision` beside it"
         );
 
         ensure!(
@@ -190,10 +189,18 @@ impl Arbiter {
         Ok(Tally { number: counted, epoch: epoch.max(floor) })
     }
 
-    fn line_of(&self, petition: &Petition) -> Result<Line> {
-        let line = load::line_unverified(&self.plant.line(&petition.line))?;
+    /// A change of nodes that was cut short may have left its last step in no directory. The plant has signed what the
+    /// survivor has `applied`, so that is as good as a file.
+    fn line_of(&self, petition: &Petition, applied: Option<SignedRevision>) -> Result<Line> {
+        let dir = self.plant.line(&petition.line);
+        let line = load::line_unverified(&dir)?;
         ensure!(line.name == petition.line, "the request is for another plant's line");
-        Ok(line)
+        let ours = load::deed_in(&dir, dir.path()).map(|it| it.revision.number());
+        let needed = applied.filter(|_| !has_the_nodes_of(&line, petition));
+        let later = needed
+            .and_then(|it| load::verified_deed(&dir, &it.signed()?))
+            .filter(|it| Some(it.revision.number()) > ours);
+        Ok(later.map_or(Ok(line), |it| it.revision.line())?)
     }
 
     fn take_turn(&self) -> Result<File> {
@@ -201,6 +208,13 @@ impl Arbiter {
         turn.lock().context("cannot lock the arbiter's directory")?;
         Ok(turn)
     }
+}
+
+fn has_the_nodes_of(line: &Line, petition: &Petition) -> bool {
+    petition.survivor.index() < line.copies.len()
+        && petition.stamps.iter().all(|(heard, _)| heard.index() < line.gateways.len())
+        && petition.gateways.without(line.roster().gateways).is_empty()
+        && petition.voters <= line.roster().voters.number
 }
 
 /// Has a new line's epochs, and its tokens', begin above those of the line whose place it takes.
@@ -295,6 +309,7 @@ mod tests {
         Request {
             names: ["b".into()].into_iter().chain(gateways).collect(),
             petition,
+            applied: None,
             revision: None,
         }
     }
@@ -306,6 +321,7 @@ mod tests {
         let is_signed = |names: &str| {
             let request = Request {
                 petition: petition.clone(),
+                applied: None,
                 revision: None,
                 names: names.split(' ').map(String::from).collect(),
             };

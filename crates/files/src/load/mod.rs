@@ -58,12 +58,20 @@ pub fn with_identity(dir: &LineDir, line: Line) -> Result<Line> {
     let protocol = founded_on.unwrap_or_default().max(Release::THIS.oldest);
     ensure!(Release::THIS.speaks(protocol), Declined::Protocol(protocol));
     let line = Line { identity, predates_identities, protocol, ..line };
-    let is_signed = |it: &Signed| it.is_signed(|text, by| keys.verify_any_plant_key(text, by));
-    let deed = RevisionFile::new(dir.path()).load().filter(is_signed).and_then(|it| it.deed());
-    match deed.filter(|it| it.identity == identity) {
+    match RevisionFile::new(dir.path()).load().and_then(|it| verified(&keys, &it)) {
         Some(deed) => Ok(deed.line_at_a_start(&line)?),
         None => edits::check(dir, &line, &keys).map(|()| line),
     }
+}
+
+/// What a revision from elsewhere says, if the public keys in `dir` show it to be that line's.
+pub fn verified_deed(dir: &LineDir, signed: &Signed) -> Option<Deed> {
+    verified(&public_keys(dir).ok()?, signed)
+}
+
+fn verified(keys: &PublicKeys, signed: &Signed) -> Option<Deed> {
+    let is_signed = signed.is_signed(|text, by| keys.verify_any_plant_key(text, by));
+    is_signed.then(|| signed.deed())?.filter(|it| it.identity == Some(keys.line_identity()))
 }
 
 /// The line in `dir` with the nodes that it has now, for a program that is no node and needs no keys.

@@ -73,9 +73,11 @@ impl Service {
             return Err(Refusal::Conflict(format!("{words}; give it their line.toml first")));
         }
         let timer = &mut new_timer()?;
-        Ok(TokenRequest {
-            petition: self.order(timer, move |elector, now| elector.petition(now)).await?,
-        })
+        let petition = self.order(timer, move |elector, now| elector.petition(now)).await?;
+        let applied = self.look(|thread, _| {
+            thread.applied.clone().filter(|_| thread.line.membership.has_changed())
+        });
+        Ok(TokenRequest { petition, applied: applied.map(|it| (&*it).into()) })
     }
 
     /// Takes a token to the gateways, and waits until this copy drives under it.

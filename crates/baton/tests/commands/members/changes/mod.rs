@@ -7,6 +7,7 @@ mod restarts;
 mod safe_removals;
 mod site_files;
 mod tokens;
+mod unnoted_steps;
 mod walk;
 mod whole_pairs;
 
