@@ -50,7 +50,7 @@ pub async fn request(
                 check_disk(&status)?;
             }
             let TokenRequest { petition, applied } =
-                copy.get("/v1/arbiter/request").await.map_err(|error| unreachable(copy, &error))?;
+                copy.petition().await.map_err(|error| unreachable(copy, &error))?;
             let gateways = status.gateways.into_iter().map(|it| it.name);
             return Ok(Request {
                 petition,

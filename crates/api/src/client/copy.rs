@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use baton_lease::{Petition, Token};
+use baton_lease::Token;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::Serialize;
@@ -310,7 +310,7 @@ impl CopyClient {
     }
 
     /// What the arbiter must sign to let this copy drive alone.
-    pub async fn petition(&self) -> Result<Petition, Error> {
+    pub async fn petition(&self) -> Result<crate::TokenRequest, Error> {
         self.get("/v1/arbiter/request").await
     }
 
