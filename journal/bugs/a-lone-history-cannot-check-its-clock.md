@@ -12,3 +12,5 @@
 To keep the old time misdates the first, and to take the new misdates the second. Not to record loses both.
 
 **Not built.** Samples could be moved once the others answer again. That would change answers that have been given, and the past never changes.
+
+**Test.** `a_step_of_one_clock_misdates_nothing_though_no_other_history_answers`, which is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `a_backlog_says_when_it_drops_changes`.
 
 **Cost.** None.
+
+**Still open.** `a-long-outage-drops-changes-of-alarms`, whose test is `every_change_of_a_long_outage_is_entered`.

@@ -12,4 +12,4 @@ To charge more for a division was not tried: it would stop programs that 0.2.0 r
 
 **Cost.** On a line with under four gateways, a holder whose host is starved is replaced sooner.
 
-**What remains.** Such a line still loses a cycle or two. A holder is silent while it computes, so its death shows only after that time, and its successor computes for as long again.
+**What remains.** Such a line still loses a cycle or two. A holder is silent while it computes, so its death shows only after that time, and its successor computes for as long again. `a_takeover_loses_no_cycle_however_long_the_programs_run` is expected to fail: in the simulator, 40 ms of programs leave a gap of 304 ms.

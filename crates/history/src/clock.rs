@@ -141,4 +141,18 @@ mod tests {
             assert_eq!(clock.trouble().is_some(), is_corrected);
         }
     }
+
+    #[test]
+    fn a_step_of_one_clock_misdates_nothing_though_no_other_history_answers() {
+        let clock = Clock::default();
+        let mut state = lock(&clock.state);
+        state.machines_origin -= 3_600_000;
+        state.recorded_origin = Some(state.machines_origin);
+        drop(state);
+        assert!(clock.calls_for_comparing());
+        clock.hear(&[], 3);
+        baton_known::still_fails("a-lone-history-cannot-check-its-clock", "leaps", || {
+            assert!(clock.take_leap() < 1_800, "its time leaps with the wrong clock");
+        });
+    }
 }

@@ -82,6 +82,18 @@ fn a_late_change_is_entered_unless_a_successor_found_the_alarm_so_and_hides_no_l
 }
 
 #[test]
+fn every_change_of_a_long_outage_is_entered() {
+    let mut backlog = Backlog::default();
+    for first in (0..6_000).step_by(100) {
+        backlog.add(&[], 0, (first..first + 100).map(|it| change(7, (it % 2) as u8, it)).collect());
+    }
+    let entered = drain(&mut backlog, &mut Vec::new()).len();
+    baton_known::still_fails("a-long-outage-drops-changes-of-alarms", "are lost", || {
+        assert_eq!(entered, 6_000, "the oldest are lost");
+    });
+}
+
+#[test]
 fn a_clock_that_goes_back_costs_a_holder_no_change() {
     let (mut ring, mut backlog) = (Vec::new(), Backlog::default());
     backlog.add(&ring, 0, (0..700).map(|it| change(7, (it % 2) as u8, 1_000 - it)).collect());

@@ -6,10 +6,11 @@ use std::{fs, thread};
 
 use baton_admin::manifest::ProcessId;
 use baton_admin::supervisor::Supervisor;
+use baton_api::client::Write;
 use serde_json::Value;
 
 use crate::guide;
-use crate::harness::{Plant, Site, copy_tree, eventually, text};
+use crate::harness::{Plant, Site, block_on, copy_tree, eventually, text};
 
 pub const KEPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/peers/last-release");
 
@@ -128,4 +129,38 @@ fn a_text_that_was_mended_before_the_upgrade_blocks_no_revision_and_the_old_comm
     let refusal = old(site, apply).unwrap_err();
     assert!(refusal.contains("upgrade the `baton` command"), "{refusal}");
     site.ok(apply);
+}
+
+#[test]
+fn a_survivor_that_goes_back_to_the_last_release_makes_no_keyed_write_twice() {
+    if !Path::new(KEPT).exists() {
+        return eprintln!("This checks nothing until `scripts/build-last-release` has run.");
+    }
+    let plant = old_kettle();
+    let (site, client) = (&plant.site, plant.client("c"));
+    let survivor = ProcessId::new("kettle", "c");
+    let set_program = |to: &str| plant.supervisor.set_program(&survivor, Some(Path::new(to)));
+    let urea = [("K1-UF.Urea", 333.0)];
+    let write = Write::new(&urea).with_key("once");
+    let submit = || eventually(|| block_on(client.submit(&write)).map_err(|it| it.to_string()));
+    let saved = || {
+        let read = || block_on(client.read_confirmed(&[urea[0].0])).map_err(|it| it.to_string());
+        eventually(read).points[urea[0].0].value
+    };
+    plant.kill(&["c"]);
+    set_program(env!("CARGO_BIN_EXE_baton"));
+    plant.restart(&["c"]);
+    plant.kill(&["a", "b"]);
+    eventually(|| old(site, "arbiter grant plant --survivor c --yes"));
+    submit();
+    plant.kill(&["c"]);
+    set_program(&format!("{KEPT}/baton"));
+    plant.restart(&["a", "b", "c"]);
+    eventually(|| (saved() == Some(333.0)).then_some(()).ok_or("its merge".into()));
+    eventually(|| old(site, "set K1-UF.Urea=300"));
+    submit();
+    let value = saved();
+    baton_known::still_fails("a-survivor-that-goes-back-forgets-its-keys", "made again", || {
+        assert_eq!(value, Some(300.0), "it is made again");
+    });
 }

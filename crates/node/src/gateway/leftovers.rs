@@ -201,3 +201,61 @@ impl Retirements {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAIR: &str = "name = 'line'
+        copy = [{ name = 'a', address = '127.0.0.2' }, { name = 'b', address = '127.0.0.3' }, { name = 'c', address = '127.0.0.4' }]
+        gateway = [{ name = 'g1', address = '127.0.0.5' }, { name = 'g1b', address = '127.0.0.6', partner_of = 'g1' }]
+        [[unit]]
+        name = 'T'
+        gateways = ['g1']
+        actuators = [{ name = 'PUMP', safe = 0 }]
+        motors = [{ actuator = 'PUMP' }]
+        [[modbus]]
+        name = 'rack'
+        gateway = 'g1'
+        address = '127.0.0.1'
+        heartbeat = 100
+        outputs = [{ tag = 'T-PUMP', table = 'coil', address = 0 }]";
+
+    /// A spare sees a pump leave the map, and takes over long after from a writer that has not stopped it.
+    /// Whether it then gives the safe value, if so many copies answer.
+    fn new_writer_stops_the_pump(protocol: u8, copies: u8) -> bool {
+        let line = Line { protocol, ..Line::parse("line.toml", PAIR).unwrap() };
+        let (answer, answers) = mpsc::channel();
+        let mut spare = Retirements::new(false, answers);
+        let rack = baton_devices::driven_devices(&line, GatewayId(0)).remove(0);
+        let debt = spare.begin((&line, GatewayId(1)), (0, rack), true);
+        for writes in [false, true] {
+            spare.set_writes(writes);
+            spare.question.began = moment().earlier_by(line.timing.hold * 10);
+            for copy in (0..copies).map(CopyId) {
+                answer.send((copy, spare.question.number, Leftovers::default())).unwrap();
+            }
+            spare.tend(&line).for_each(drop);
+        }
+        debt.is_due()
+    }
+
+    #[test]
+    fn a_new_writer_stops_a_removed_pump_with_a_majority_or_without() {
+        assert!(new_writer_stops_the_pump(15, 2));
+        baton_known::still_fails("a-new-writer-puts-off-a-removed-output", "runs on", || {
+            assert!(new_writer_stops_the_pump(15, 1), "it runs on");
+        });
+    }
+
+    #[test]
+    fn a_new_writer_stops_a_removed_pump_before_an_upgrade_is_finished() {
+        baton_known::still_fails(
+            "an-unfinished-upgrade-forgets-a-removed-output",
+            "runs on",
+            || {
+                assert!(new_writer_stops_the_pump(14, 3), "it runs on");
+            },
+        );
+    }
+}

@@ -118,3 +118,33 @@ fn the_largest_program_that_is_allowed_is_taken_over_in_time_on_a_lossy_network(
         story.end();
     });
 }
+
+/// The gap at a holder's death, if each command takes so long to compute.
+fn gap_if_programs_take(millis: u64) -> Duration {
+    let mut story = Story::steady(Setup { gateways: 1, ..Setup::default() }, 0);
+    let compute = |story: &mut Story| {
+        let holder = story.until(Path::CommandReady);
+        let busy = story.inject(Fault::Stall(holder, Some(Plane::Lease)));
+        story.wait(millis);
+        story.heal(busy);
+        story.wait(1);
+    };
+    (0..100).for_each(|_| compute(&mut story));
+    story.forget();
+    (0..5).for_each(|_| compute(&mut story));
+    assert!(story.gap() < ms(120), "it is late with no fault");
+    story.kill(&[story.holder().unwrap()]);
+    (0..5).for_each(|_| compute(&mut story));
+    let gap = story.gap();
+    story.end();
+    gap
+}
+
+#[test]
+fn a_takeover_loses_no_cycle_however_long_the_programs_run() {
+    let [light, heavy] = [1, 40].map(gap_if_programs_take);
+    assert!(light < ms(200), "{light:?}");
+    baton_known::still_fails("heavy-programs-slow-a-takeover", "the gap is", || {
+        assert!(heavy < ms(200), "the gap is {heavy:?}");
+    });
+}

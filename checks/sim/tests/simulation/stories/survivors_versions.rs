@@ -119,3 +119,26 @@ fn a_survivors_write_replaces_one_that_it_has_lost_if_a_gateway_remembers_how_fa
 fn a_survivors_write_gives_way_to_one_that_it_showed_and_then_lost_with_its_disk() {
     assert!(!replaces_what_it_once_showed(|story| story.restart_with(C, Damage::Empty)));
 }
+
+#[test]
+fn a_valve_stays_where_a_survivor_has_put_it_while_that_copy_is_away() {
+    let (mut story, cut) = undone_halts::surviving_without(&[]);
+    let valve_after = |story: &mut Story, millis| {
+        story.wait(millis);
+        story.outputs(G1)[baton_sim::STATION]
+    };
+    let saved = valve_after(&mut story, 2_000);
+    let station = story.world.line().catalog.find("T1-HS").unwrap();
+    written(&mut story, A, &[station]);
+    let put = valve_after(&mut story, 500);
+    assert_ne!(put, saved);
+    let down = story.kill(&[A]);
+    story.heal(cut);
+    let [at_first, meanwhile] = [4_000, 6_000].map(|it| valve_after(&mut story, it));
+    story.heal(down);
+    assert_eq!([at_first, valve_after(&mut story, 8_000)], [put; 2]);
+    story.end();
+    baton_known::still_fails("a-dead-survivors-setpoints-go-back", "went back", || {
+        assert_eq!(meanwhile, put, "it went back");
+    });
+}

@@ -44,3 +44,18 @@ fn the_writes_of_a_fast_clock_hide_no_later_one() {
     plant.site.wait_for_row("records T-SP -n 1", &["→ 77"]);
     plant.site.wait_for_row("records T-SP", &["→ 61"]);
 }
+
+#[test]
+fn the_write_of_a_slow_clock_is_among_the_latest_records() {
+    let mut plant = Plant::of_units(LINE);
+    plant.kill(&["b"]);
+    set_clock(&mut plant, "b", -5);
+    plant.restart(&["b"]);
+    let client = plant.client("b");
+    eventually(|| block_on(client.write(&[("T-SP", 61.0)])).map_err(|it| it.to_string()));
+    plant.site.wait_for_row("records T-SP", &["→ 61"]);
+    let latest = plant.site.ok("records T-SP --since 1h");
+    baton_known::still_fails("a-slow-clock-misdates-records", "hours ago", || {
+        assert!(latest.contains("→ 61"), "it is dated hours ago");
+    });
+}

@@ -357,11 +357,31 @@ fn whatever_is_on_has_a_living_owner_and_each_complete_step_has_fed_what_it_says
     assert!(doses >= 10 * seeds.count(), "only {doses} doses were judged");
 }
 
+fn tell_of_a_chain(seed: u64) {
+    let mut story = Story::new(seed, true, true);
+    (0..80).for_each(|_| story.act());
+    story.remove_the_phases();
+}
+
 #[test]
 fn whatever_is_on_at_the_end_of_a_chain_has_a_living_owner() {
-    for seed in crate::rig::seeds(120) {
-        let mut story = Story::new(seed, true, true);
-        (0..80).for_each(|_| story.act());
-        story.remove_the_phases();
+    crate::rig::seeds(120).for_each(tell_of_a_chain);
+}
+
+#[test]
+fn a_far_valve_shuts_in_time_if_its_owner_goes_just_as_it_ceases_to_be_heard() {
+    for seed in [5498, 6083] {
+        baton_known::still_fails("a-far-valve-shuts-late", "FAR-FV is on while", || {
+            tell_of_a_chain(seed);
+        });
+    }
+}
+
+#[test]
+fn a_far_valve_shuts_though_its_phase_took_it_over_unheard() {
+    for seed in [6878, 7229] {
+        baton_known::still_fails("a-far-valve-misses-its-phase", "FAR-FV is on while", || {
+            tell_of_a_chain(seed);
+        });
     }
 }

@@ -48,6 +48,7 @@ enum Upset {
     Hold,
     CutOff,
     DeadGateway,
+    DeadGatewayAndRack,
     HungGateway,
     SilentRack,
     Blackout,
@@ -163,8 +164,8 @@ impl Story {
                 self.deliver(30);
                 self.rig.coast(5.0);
             }
-            Upset::DeadGateway => {
-                self.deliver(self.watchdog);
+            Upset::DeadGateway | Upset::DeadGatewayAndRack => {
+                self.deliver(if upset == Upset::DeadGateway { self.watchdog } else { 0 });
                 self.rig.power_off_gateways(10.0);
                 self.trip_the_watchdog();
             }
@@ -310,6 +311,13 @@ fn a_blackout_repeats_a_second_of_a_dose_at_most() {
 
 fn fed_by_a_valve() -> Story {
     (0..).map(|seed| Story::new(seed, &[])).find(|it| it.feed == 0 && !it.has_water).unwrap()
+}
+
+#[test]
+fn a_dose_counts_no_time_after_its_rack_has_lost_its_power_with_its_gateway() {
+    baton_known::still_fails("a-dead-rack-is-counted-as-feeding", "K-ACID ran for", || {
+        fed_by_a_valve().tell(&[Upset::DeadGatewayAndRack]);
+    });
 }
 
 /// The rack keeps its power, and its valve stays open.

@@ -99,19 +99,29 @@ fn writes_of_one_point_that_are_held_up_at_every_copy_do_not_wait_for_each_other
     assert!(answers.iter().any(Result::is_ok), "{answers:?}");
 }
 
+/// Whether a client's key is still known after more writes than its room holds, whose keys are marked by `mark`.
+fn outlasts_many_keys(mark: impl Fn(Key) -> Key) -> bool {
+    let mut trio = Trio::serving();
+    trio.write(A, super::merging::keyed(8.0)).unwrap();
+    for nth in 0..17_000 {
+        let key = Some(mark(Key { name: nth.to_string(), digest: 0 }));
+        trio.begin(A, Write { key, ..vec![(OTHER, 1.0)].into() }).unwrap();
+        trio.run(if nth % 50 == 0 { 20 } else { 0 });
+    }
+    trio.run(13_000);
+    trio.save(A, 1.0);
+    trio.write(A, super::merging::keyed(8.0)).unwrap().is_repeat
+}
+
 #[test]
 fn only_clients_keys_push_out_a_clients_key() {
-    for are_made_up in [false, true] {
-        let mut trio = Trio::serving();
-        trio.write(A, super::merging::keyed(8.0)).unwrap();
-        for nth in 0..17_000 {
-            let key = Key { name: nth.to_string(), digest: 0 };
-            let key = Some(if are_made_up { key.made_up(15) } else { key });
-            trio.begin(A, Write { key, ..vec![(OTHER, 1.0)].into() }).unwrap();
-            trio.run(if nth % 50 == 0 { 20 } else { 0 });
-        }
-        trio.run(13_000);
-        trio.save(A, 1.0);
-        assert_eq!(trio.write(A, super::merging::keyed(8.0)).unwrap().is_repeat, are_made_up);
-    }
+    assert!(!outlasts_many_keys(|it| it));
+    assert!(outlasts_many_keys(|it| it.made_up(15)));
+}
+
+#[test]
+fn no_stop_pushes_out_a_clients_key_before_an_upgrade_is_finished() {
+    baton_known::still_fails("an-unfinished-upgrade-lets-stops-push-out-keys", "again", || {
+        assert!(outlasts_many_keys(|it| it.made_up(14)), "the write is made again");
+    });
 }

@@ -1,0 +1,11 @@
+# A far valve misses its phase
+
+**Found by** the generated test of chains, on seeds 6878 and 7229 of 5000 to 8000.
+
+**It shows** as a follower's valve that stays open through a hold, for as long as its gateway has no word of the master's.
+
+**Cause.** The loop was the operator's, and its valve was open. A phase took the master over just as the silence began. The follower never heard that, so it holds its output, as it does under any master that no phase runs.
+
+**Not fixed.** No attempt was made. The follower could shut in every silence if a phase *can* move its master, as it does [after a blackout](a-blackout-forgets-a-far-masters-phase.md). That would also shut valves that operators run by hand between batches.
+
+**Test.** `a_far_valve_shuts_though_its_phase_took_it_over_unheard`, which is expected to fail.
