@@ -165,3 +165,34 @@ fn a_rack_that_has_seen_a_later_turn_elsewhere_obeys_its_new_pair_in_order() {
     first.until_faulty(DeviceFault::RefusesWrites);
     assert_eq!(rack.moves(Holding, 115), [1, 2]);
 }
+
+fn is_still_refused(rack: &Rack, mut writer: Gateway) {
+    writer.until_faulty(DeviceFault::RefusesWrites);
+    let (began, long) = (Instant::now(), writer.line.timing.lease * 3);
+    writer.until("a lap would have begun", |_| began.elapsed() > long);
+    baton_known::still_fails("a-moved-rack-stays-refused", "stays refused", || {
+        assert_eq!(rack.state().value(115), 1, "its turn stays refused");
+    });
+}
+
+/// A new line's gateway starts so, and one that restarts before it has written.
+#[test]
+fn a_moved_rack_obeys_a_gateway_that_has_it_from_its_start() {
+    let (rack, [_, with_it]) = moved_rack();
+    let mut writer = Gateway::start(with_it);
+    writer.io.set_duty(Duty::Writer);
+    writer.io.set_turn(Epoch(8), 1);
+    is_still_refused(&rack, writer);
+}
+
+#[test]
+fn a_moved_rack_obeys_its_new_pair_though_its_number_cannot_be_read() {
+    let (rack, lines) = moved_rack();
+    let highest = vec![0, 0, 0, 800, 0, 7];
+    rack.reply(move |it| match it.first {
+        110 if it.written.is_empty() => Reply::Refuse(2),
+        110 if it.written < highest => Reply::Refuse(3),
+        _ => Reply::Serve,
+    });
+    is_still_refused(&rack, new_writer(lines));
+}
