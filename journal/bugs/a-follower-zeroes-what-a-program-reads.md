@@ -6,9 +6,9 @@
 
 **Cause.** The point rests for its follower's sake, and the program read the point.
 
-**Fix.** Logic behind the same gateway reads the phase's variable, whenever the point is good. That needs no new word, so it holds in an unfinished upgrade too.
-Such a reader no longer keeps a complete step's valve open either. Logic that reads it through a calculation or from afar still sees [the rest](a-hold-resets-a-shared-target.md), and still [keeps that valve open](a-complete-steps-valve-stays-open.md).
+**Fix.** None. A point has one value for all who read it.
 
-**Test.** `a_program_sees_them_so_though_they_rest_for_a_valve_that_follows_them`, in `crates/control/tests/line/owners/chains.rs`.
+**The attempt, which was undone.** Logic behind the same gateway read the phase's variable, while followers and consoles saw the point at rest. An outside test showed that this [shut the water and left the steam on](a-hold-shuts-the-water-and-leaves-the-steam.md).
+`FEED := NOT Flag` needs the value as it was left, and `STEAM := Water` the one that the valve has. Nothing in the file tells them apart.
 
-**Cost.** A program can see another value than a console shows. A look-up for each point that logic reads.
+**Test.** `a_program_sees_them_so_though_they_rest_for_a_valve_that_follows_them`, in `crates/control/tests/line/owners/chains.rs`, is expected to fail.

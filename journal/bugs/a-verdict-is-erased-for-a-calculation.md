@@ -4,10 +4,11 @@
 
 **How it showed.** A valve followed `MIN(TEST.Acid, FIX.On)`. It never opened, since the verdict went back to false with its step. Release 0.2.0 kept every output.
 
-**Cause.** A switch rested with its step whenever that could open nothing.
+**Cause.** A switch rests with its step whenever that can open nothing.
 
-**Fix.** It stays if it moves a follower only together with a switch of a phase that a recipe runs later. The first try kept it for any other phase's switch. That kept `FIX.On` too, and the valve stayed open.
+**Fix.** None. The valve stays in its safe state.
 
-**Test.** `a_complete_steps_switch_stays_if_it_opens_a_valve_only_together_with_a_later_phases`, in `crates/control/tests/line/owners/chains.rs`.
+**Two attempts, which were undone.** The first kept a switch that is combined with any other phase's. That kept `FIX.On` too, and the valve stayed open.
+The second kept it if it moves a follower only together with a switch of a phase that a recipe runs later. An outside test showed that this [kept a feed open](a-later-stir-keeps-a-feed-open.md). A verdict and a request have the same form, `MIN(A.X, B.Y)`.
 
-**Cost.** If recipes run two such phases in both orders, both switches stay while the batch runs, so each phase must withdraw its own.
+**Test.** `a_complete_steps_switch_stays_if_it_opens_a_valve_only_together_with_a_later_phases`, in `crates/control/tests/line/owners/chains.rs`, is expected to fail.

@@ -67,11 +67,8 @@ fn point_for(line: &Line, backup: &Backup, name: &str, value: f64) -> Result<Poi
 fn end_batches(line: &Line, backup: &Backup, values: &mut BTreeMap<PointId, f64>) {
     for unit in line.batch_units.iter().filter(|it| !backup.idle_units.contains(&it.name)) {
         let assigned = unit.assigned_points();
-        let left = |it| values.get(&it).copied().unwrap_or(line.catalog.initial(it));
-        let halts = Vec::from_iter(
-            assigned.iter().filter_map(|&it| baton_control::halt_of(line, it, left(it))),
-        );
-        for (point, rest) in halts.into_iter().chain(line.orders_to_ignore(&assigned)) {
+        let halts = assigned.iter().filter_map(|&it| baton_control::halt_of(line, it));
+        for (point, rest) in halts.chain(line.orders_to_ignore(&assigned)) {
             if let Some(value) = values.get_mut(&point).filter(|it| **it != rest) {
                 *value = rest;
                 let (tag, unit) = (line.catalog.name(point), &unit.name);

@@ -1,8 +1,6 @@
 //! The computed points that expressions give.
 
-use std::collections::BTreeMap;
-
-use baton_model::{Calculation, Formula, Input, PointId};
+use baton_model::{Calculation, Input, PointId};
 
 use crate::dynamics::Dynamics;
 use crate::layout::Layout;
@@ -69,48 +67,24 @@ impl Origin {
     fn value(&self, scan: &Scan<'_>) -> Option<f64> {
         match self {
             Self::Value(formula) => formula.value(scan),
-            Self::Median(all) => median(all.iter().filter_map(|it| it.value(scan))),
-            Self::TwoOfThree(all) => vote(all.iter().filter_map(|it| it.holds(scan))),
+            Self::Median(all) => {
+                match Vec::from_iter(all.iter().filter_map(|it| it.value(scan)))[..] {
+                    [a, b, c] => Some(a.min(b).max(a.max(b).min(c))),
+                    [a, b] => Some(a.midpoint(b)),
+                    _ => None,
+                }
+            }
+            Self::TwoOfThree(all) => {
+                let votes =
+                    |verdict| all.iter().filter(|it| it.holds(scan) == Some(verdict)).count();
+                [true, false].into_iter().find(|&verdict| votes(verdict) >= 2).map(f64::from)
+            }
         }
     }
 }
 
-fn median(good: impl Iterator<Item = f64>) -> Option<f64> {
-    match Vec::from_iter(good)[..] {
-        [a, b, c] => Some(a.min(b).max(a.max(b).min(c))),
-        [a, b] => Some(a.midpoint(b)),
-        _ => None,
-    }
-}
-
-fn vote(good: impl Iterator<Item = bool> + Clone) -> Option<f64> {
-    let votes = |verdict| good.clone().filter(|&it| it == verdict).count();
-    [true, false].into_iter().find(|&verdict| votes(verdict) >= 2).map(f64::from)
-}
-
-/// For a trial: adds what these calculations give in turn, as if none had a memory.
-pub fn work_out(calculations: &[Calculation], values: &mut BTreeMap<PointId, f64>) {
-    for it in calculations {
-        let read = |point| values.get(&point).copied();
-        let evaluate = |it: &Formula| it.value(it.inputs.iter().copied().map(read));
-        let value = match &it.input {
-            Input::Value(formula) => evaluate(formula),
-            Input::Median(all) => median(all.iter().filter_map(evaluate)),
-            Input::TwoOfThree(all) => {
-                vote(all.iter().filter_map(|it| Some(it.holds(it.value(read)?))))
-            }
-        };
-        values.extend(value.map(|value| (it.point, along(&it.curve, value))));
-    }
-}
-
-/// Where an actuator stands that follows a point with this span.
-pub fn position(value: f64, (min, max): (f64, f64)) -> f32 {
-    (100.0 * (value - min) / (max - min)).clamp(0.0, 100.0) as f32
-}
-
 /// A curve is level beyond its ends, and an empty one changes nothing.
-fn along(curve: &[(f64, f64)], input: f64) -> f64 {
+pub fn along(curve: &[(f64, f64)], input: f64) -> f64 {
     let (before, after) = curve.split_at(curve.partition_point(|&(at, _)| at <= input));
     match (before.last(), after.first()) {
         (Some(&(x0, y0)), Some(&(x1, y1))) => y0 + (y1 - y0) * (input - x0) / (x1 - x0),

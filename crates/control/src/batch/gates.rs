@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_logic::Scalar;
-use baton_model::{Binding, Calculation, Line, Phase, PointId, PointKind};
+use baton_model::{Binding, Calculation, Input, Line, Phase, PointId, PointKind};
 
-use crate::calculation::{position, work_out};
+use crate::calculation::along;
 use crate::layout::Layout;
 use crate::owners::{followers_of, upstream_of};
 use crate::scan::Scan;
@@ -119,7 +119,7 @@ impl Gates {
             .zip(digits)
             .map(|(&(point, (min, max)), digit)| (point, min + (max - min) * digit / 2.0));
         let mut values = BTreeMap::from_iter(others.chain(demands.iter().copied()));
-        work_out(&self.calculations, &mut values);
+        calculate(&self.calculations, &mut values);
         values
     }
 }
@@ -132,9 +132,7 @@ impl Follower {
 
 /// Whether it is certain that this value of a point takes no follower away from its safe state. Behind a calculation
 /// that is known only of a few switches of phases, whose combinations can all be tried.
-///
-/// One that moves a follower only together with a later phase's switch is a verdict for that phase, and stays.
-pub fn may_rest_with_its_step(line: &Line, phase: &Phase, point: PointId, rest: f64) -> bool {
+pub fn rest_opens_nothing(line: &Line, point: PointId, rest: f64) -> bool {
     let is_switch = is_a_phases_switch(line, point);
     let calculations = calculations_from(line, vec![point]);
     let inputs = calculations.iter().flat_map(Calculation::input_points);
@@ -144,55 +142,23 @@ pub fn may_rest_with_its_step(line: &Line, phase: &Phase, point: PointId, rest: 
     let trials = 2_usize.saturating_pow(others.len() as u32);
     let can_try =
         is_switch && trials <= MOST_TRIALS && others.iter().all(|&it| is_a_phases_switch(line, it));
-    if !calculations.is_empty() && !can_try {
-        return false;
-    }
-    let switches = |trial: usize| {
-        others.iter().enumerate().map(move |(at, &it)| (it, (trial >> at & 1) as f64))
-    };
-    let later = points_of_later_phases(line, phase);
-    let is_alone = |trial| switches(trial).all(|(id, value)| value == 0.0 || !later.contains(&id));
-    let tried = Vec::from_iter((0..trials).map(|trial| {
-        [rest, 1.0 - rest].map(|value| {
-            let mut values = BTreeMap::from_iter(switches(trial).chain([(point, value)]));
-            work_out(&calculations, &mut values);
-            values
+    let followers = followers_of(line, [point]);
+    (calculations.is_empty() || can_try)
+        && (0..trials).all(|trial| {
+            let [rested, standing] = [rest, 1.0 - rest].map(|value| {
+                let others =
+                    others.iter().enumerate().map(|(at, &it)| (it, (trial >> at & 1) as f64));
+                let mut values = BTreeMap::from_iter(others.chain([(point, value)]));
+                calculate(&calculations, &mut values);
+                values
+            });
+            followers.iter().map(|id| &line.actuators[id.index()]).all(|it| {
+                let [rested, standing] = [&rested, &standing].map(|values| {
+                    Some(position(*values.get(&it.follows?)?, line.catalog.span(it.follows?)))
+                });
+                rested.is_some() && (rested == it.safe || is_switch && rested == standing)
+            })
         })
-    }));
-    followers_of(line, [point]).iter().map(|id| &line.actuators[id.index()]).all(|it| {
-        let at = |values: &BTreeMap<_, _>| {
-            Some(position(*values.get(&it.follows?)?, line.catalog.span(it.follows?)))
-        };
-        let positions = Vec::from_iter(tried.iter().map(|both| both.each_ref().map(at)));
-        let moving = || (0..trials).filter(|&trial| positions[trial][0] != positions[trial][1]);
-        let opens_nothing = positions.iter().all(|&[rested, standing]| {
-            rested.is_some() && (rested == it.safe || is_switch && rested == standing)
-        });
-        opens_nothing && (moving().next().is_none() || moving().any(is_alone))
-    })
-}
-
-/// Those of the other phases that some recipe runs only after this one.
-fn points_of_later_phases(line: &Line, phase: &Phase) -> BTreeSet<PointId> {
-    let mut points = BTreeSet::new();
-    for unit in &line.batch_units {
-        for steps in unit.recipes.iter().map(|it| &it.steps) {
-            let is_ours = |at: usize| unit.phases[steps[at].phase].state == phase.state;
-            let mut later = BTreeSet::new();
-            while let Some(at) = (0..steps.len()).find(|at| {
-                !later.contains(at)
-                    && steps[*at].after.iter().any(|it| is_ours(*it) || later.contains(it))
-            }) {
-                later.insert(at);
-            }
-            let phases = later
-                .into_iter()
-                .filter(|&at| !is_ours(at))
-                .map(|at| &unit.phases[steps[at].phase]);
-            points.extend(phases.flat_map(|it| &it.points).map(|it| it.1));
-        }
-    }
-    points
 }
 
 fn is_a_phases_switch(line: &Line, point: PointId) -> bool {
@@ -206,6 +172,19 @@ fn is_set_by_hand(line: &Line, point: PointId) -> bool {
     let phases = line.batch_units.iter().flat_map(|it| &it.phases).flat_map(Phase::targets);
     let mut targets = line.programs.iter().flat_map(|it| it.targets()).chain(phases);
     line.catalog.kind(point) == PointKind::Written && !targets.any(|it| it == Binding::Point(point))
+}
+
+fn position(value: f64, (min, max): (f64, f64)) -> f32 {
+    (100.0 * (value - min) / (max - min)).clamp(0.0, 100.0) as f32
+}
+
+fn calculate(calculations: &[Calculation], values: &mut BTreeMap<PointId, f64>) {
+    for it in calculations {
+        if let Input::Value(formula) = &it.input {
+            let value = formula.value(formula.inputs.iter().map(|it| values.get(it).copied()));
+            values.extend(value.map(|value| (it.point, along(&it.curve, value))));
+        }
+    }
 }
 
 /// Those that lead from these points to a follower, and answer at once.

@@ -1,18 +1,20 @@
 //! One phase's variables, and what passes between them and the batch.
 
 use baton_logic::Role;
-use baton_model::{BatchState, Binding, Phase, PointId, Prompt, fingerprint_of_bytes, value_of};
+use baton_model::{
+    BatchState, Binding, Line, Phase, PointId, Prompt, fingerprint_of_bytes, value_of,
+};
 
 use super::Values;
 use super::afterrun::Afterrun;
 use super::checkpoint::Contents;
 use super::clock::Clock;
 use super::equipment::Equipment;
-use super::gates::may_rest_with_its_step;
+use super::gates::rest_opens_nothing;
 use super::legacy::Legacy;
 use crate::carry::Scope;
 use crate::layout::Layout;
-use crate::owners::{Limit, Output, downstream_of, followers_of, upstream_of};
+use crate::owners::{Output, downstream_of, followers_of, upstream_of};
 use crate::program::{Routine, Variable};
 use crate::scan::Scan;
 use crate::state::Cell;
@@ -83,13 +85,12 @@ struct Recorded {
 }
 
 /// How a variable moves an actuator, by itself or through calculations.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 struct Followed {
     /// Among the variables.
     position: u32,
-    /// Whether its initial value opens nothing, and no later step or program would miss it. Any other outlasts a complete step.
+    /// Whether no other logic reads it, and its initial value opens nothing. Any other outlasts a complete step.
     ends_with_its_step: bool,
-    limit: Limit,
 }
 
 #[derive(Debug)]
@@ -133,7 +134,7 @@ impl PhaseBlock {
                 name: it.name.to_string(),
                 role: it.role,
                 point,
-                followed: Followed::of(layout, config, at, point),
+                followed: Followed::of(layout.line, config, at, point),
                 variable: memory.variable(it)?,
                 shown,
             })
@@ -349,11 +350,11 @@ impl PhaseBlock {
         let all = self.routine.memory.code.variables();
         self.variables
             .iter()
-            .filter_map(|it| Some((it.point, &all[it.followed.as_ref()?.position as usize])))
+            .filter_map(|it| Some((it.point, &all[it.followed?.position as usize])))
     }
 
     /// Its outputs are bad while it cannot run, unless that alone would keep it from ever running. One that an actuator
-    /// follows shows its initial value while nobody owns it, unless it is a [`Limit`]. A batch that `is_running` owns what outlasts its complete steps.
+    /// follows shows its initial value while nobody owns it. A batch that `is_running` owns what outlasts its complete steps.
     pub fn compute_points(&self, scan: &mut Scan<'_>, is_running: bool) {
         let state = scan.get(self.state);
         scan.set(self.shown, Some(state.value() as f32));
@@ -370,18 +371,13 @@ impl PhaseBlock {
             let is_owned = grip.is_kept
                 || is_running
                     && state == BatchState::Complete
-                    && it.followed.as_ref().is_some_and(|it| !it.ends_with_its_step);
-            let value = match &it.followed {
+                    && it.followed.is_some_and(|it| !it.ends_with_its_step);
+            let value = match it.followed {
                 _ if is_bad && it.role == Role::Output => f64::NAN,
-                Some(Followed { limit, .. }) if !is_owned => {
-                    limit.value_at_rest(it.variable.read(&scan.next.state))
-                }
+                Some(_) if !is_owned => it.variable.initial(),
                 _ => it.variable.read(&scan.next.state),
             };
             show(scan, it.shown, value);
-            if it.followed.is_some() {
-                scan.grip(Output::Followed(it.point)).is_shown = true;
-            }
         }
         for (variable, shown) in self.prompts.iter().filter_map(|it| Some((it.value?, it.shown))) {
             let value = variable.read(&scan.next.state);
@@ -391,35 +387,25 @@ impl PhaseBlock {
 }
 
 impl Followed {
-    fn of(layout: &Layout<'_>, phase: &Phase, position: u32, point: PointId) -> Option<Self> {
-        let line = layout.line;
+    fn of(line: &Line, phase: &Phase, position: u32, point: PointId) -> Option<Self> {
         followers_of(line, [point]).first()?;
         let variable = &phase.code.variables()[position as usize];
-        let rest = variable.number(&phase.code.initial())?;
-        let is_harmless = may_rest_with_its_step(line, phase, point, rest);
+        let is_harmless = variable
+            .number(&phase.code.initial())
+            .is_some_and(|it| rest_opens_nothing(line, point, it));
         Some(Self {
             position,
-            ends_with_its_step: is_harmless && !is_rest_seen_by_logic(layout, phase, point),
-            limit: Limit::new(line, point, rest),
+            ends_with_its_step: is_harmless && !is_read_by_others(line, phase, point),
         })
     }
 }
 
-/// Other logic sees that only through a calculation, or from behind another gateway.
-fn is_rest_seen_by_logic(layout: &Layout<'_>, phase: &Phase, point: PointId) -> bool {
-    let line = layout.line;
-    let phases = line.batch_units.iter().flat_map(|unit| {
-        unit.phases
-            .iter()
-            .filter(|it| it.state != phase.state)
-            .map(|it| (unit.gateway, &it.bindings))
-    });
-    let logic = phases.chain(line.programs.iter().map(|it| (it.gateway, &it.bindings)));
-    let read = logic.flat_map(|(gateway, bindings)| {
-        let points = bindings.iter().copied().filter_map(Binding::point);
-        points.filter(move |&it| it != point || gateway != layout.gateway)
-    });
-    upstream_of(line, read).contains(&point)
+fn is_read_by_others(line: &Line, phase: &Phase, point: PointId) -> bool {
+    let phases =
+        line.batch_units.iter().flat_map(|it| &it.phases).filter(|it| it.state != phase.state);
+    let read =
+        phases.flat_map(|it| &it.bindings).chain(line.programs.iter().flat_map(|it| &it.bindings));
+    upstream_of(line, read.copied().filter_map(Binding::point)).contains(&point)
 }
 
 impl PromptBlock {

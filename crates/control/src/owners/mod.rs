@@ -3,16 +3,12 @@
 //! Logic owns what it has set going only for as long as it says so in every step. So nobody has to remember to stop
 //! anything: a phase that is held, cannot run or has been revised away just falls silent.
 
-mod left;
-mod limit;
 mod outpost;
 mod reach;
 mod trust;
 
 use baton_model::{ActuatorId, BlockId, Command, Mode, PointId};
 
-use self::left::Left;
-pub use self::limit::Limit;
 pub use self::outpost::Echo;
 use self::outpost::Outpost;
 pub use self::reach::{Output, downstream_of, driven, followers_of, halt_of, upstream_of};
@@ -46,8 +42,6 @@ pub struct Grip {
     pub entrusts_followers: bool,
     /// Logic may have put it to rest, in a state that has just been lost.
     pub is_forgotten: bool,
-    /// Its phase has given this point its value for the step.
-    pub is_shown: bool,
 }
 
 /// All that logic could own in one section, under this revision or the last.
@@ -56,7 +50,6 @@ pub struct Owners {
     /// Each after so many blocks have run, the last of which assigns to it. They are in that order.
     outputs: Box<[(usize, Output, Rest)]>,
     outposts: Box<[Outpost]>,
-    pub left: Left,
 }
 
 /// How an output is put to rest. One whose safe state is to hold has no way.
@@ -74,7 +67,7 @@ enum Rest {
     },
     Followed {
         point: Slot,
-        limit: Box<Limit>,
+        value: f64,
         is_owned: Cell<bool>,
     },
     Loop {
@@ -100,7 +93,7 @@ impl Owners {
             Some((turn, output, Rest::of(layout, output, turn != 0)?))
         }));
         outputs.sort_by_key(|it| it.0);
-        Self { outputs: outputs.into(), outposts: Outpost::all(layout), left: Left::new(layout) }
+        Self { outputs: outputs.into(), outposts: Outpost::all(layout) }
     }
 
     /// Puts to rest what has lost its owner, of the outputs on which logic has had its say once so many blocks have run.
@@ -141,8 +134,8 @@ impl Rest {
                 Self::Motor { is_owned: word(point), command: layout.slot(point) }
             }
             Output::Followed(id) => {
-                let limit = reach::limit_of(line, id).into();
-                Self::Followed { is_owned: word(id), point: layout.slot(id), limit }
+                let value = reach::value_at_rest(line, id);
+                Self::Followed { is_owned: word(id), point: layout.slot(id), value }
             }
             Output::Loop(number) => {
                 let points = line.loops[number].points;
@@ -175,9 +168,9 @@ impl Rest {
                     scan.ask(command, Command::Stop.value());
                 }
             }
-            Self::Followed { point, ref limit, is_owned } => {
+            Self::Followed { point, value, is_owned } => {
                 if grip.has_lost_its_owner(scan, is_owned) {
-                    scan.reply(point, limit.value_at_rest(scan.setting(point)));
+                    scan.reply(point, value);
                 }
             }
             Self::Loop {

@@ -6,8 +6,6 @@ use baton_model::{
     ActuatorId, Binding, BlockId, GatewayId, Line, Loop, Phase, PointId, Remote, Target,
 };
 
-use super::Limit;
-
 /// Something that logic can set going.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Output {
@@ -120,22 +118,21 @@ pub fn driven(line: &Line) -> BTreeSet<ActuatorId> {
     all
 }
 
-/// The write that halts whatever an assignment to this point, which was `left` so, may have set going.
-pub fn halt_of(line: &Line, point: PointId, left: f64) -> Option<(PointId, f64)> {
+/// The write that halts whatever an assignment to this point may have set going.
+pub fn halt_of(line: &Line, point: PointId) -> Option<(PointId, f64)> {
     match Output::of(line, Binding::Point(point))? {
         Output::Valve(_) => None,
         Output::Motor(at) => Some((line.motors[at].command, baton_model::Command::Stop.value())),
         Output::Loop(at) => Some((line.loops[at].points.mode, baton_model::Mode::Manual.value())),
-        Output::Followed(point) => Some((point, limit_of(line, point).value_at_rest(left))),
+        Output::Followed(point) => Some((point, value_at_rest(line, point))),
     }
 }
 
-/// A written point rests at the value at which its follower is safe. A calculation cannot be undone, so behind one it is the initial value.
-pub(super) fn limit_of(line: &Line, point: PointId) -> Limit {
+/// The value of a written point at which its follower is safe. A calculation cannot be undone, so behind one it is the initial value.
+pub(super) fn value_at_rest(line: &Line, point: PointId) -> f64 {
     let (min, max) = line.catalog.span(point);
     let safe = line.actuators.iter().filter(|it| it.follows == Some(point)).find_map(|it| it.safe);
-    let rest = safe.map(|safe| min + (max - min) * f64::from(safe) / 100.0);
-    Limit::new(line, point, rest.unwrap_or(line.catalog.initial(point)))
+    safe.map_or(line.catalog.initial(point), |safe| min + (max - min) * f64::from(safe) / 100.0)
 }
 
 fn steers(config: &Loop, point: PointId) -> bool {

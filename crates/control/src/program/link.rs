@@ -1,7 +1,7 @@
 //! What joins one `VAR_EXTERNAL` to the line.
 
 use baton_logic::{External, Scalar};
-use baton_model::{ActuatorId, Binding, PointId, value_of};
+use baton_model::{ActuatorId, Binding, value_of};
 
 use super::Order;
 use crate::layout::{Layout, Signal, Slot};
@@ -11,7 +11,7 @@ use crate::state::Cell;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Link {
-    Read(PointId, Signal),
+    Read(Signal),
     /// A written point that moves nothing by itself, and its span.
     Setting(Slot, (f64, f64)),
     Order(Order),
@@ -22,9 +22,7 @@ impl Link {
     pub fn new(layout: &mut Layout<'_>, external: &External, binding: Binding) -> Self {
         match binding {
             Binding::Actuator(id) => Self::Actuator(id, layout.output(id)),
-            Binding::Point(point) if !external.is_assigned => {
-                Self::Read(point, layout.signal(point))
-            }
+            Binding::Point(point) if !external.is_assigned => Self::Read(layout.signal(point)),
             Binding::Point(point) => match Output::of(layout.line, binding) {
                 Some(output) => Self::Order(Order::new(layout, point, output)),
                 None => Self::Setting(layout.slot(point), layout.line.catalog.span(point)),
@@ -35,18 +33,9 @@ impl Link {
     /// Its value for a variable of this type, and whether that is good.
     pub fn read(self, scan: &Scan<'_>, scalar: Scalar) -> (f64, bool) {
         match self {
-            Self::Read(point, shown) => {
-                let left = scan
-                    .section
-                    .owners
-                    .left
-                    .find(scan, point)
-                    .filter(|_| scan.raw(shown).is_some());
-                let (signal, state) = left.unwrap_or((shown, &scan.next.state));
-                let value = match scalar {
-                    Scalar::Lreal => signal.read(state, &scan.inputs),
-                    _ => signal.raw(state, &scan.inputs),
-                };
+            Self::Read(signal) => {
+                let value =
+                    if scalar == Scalar::Lreal { scan.value(signal) } else { scan.raw(signal) };
                 (value.unwrap_or_default(), value.is_some())
             }
             Self::Setting(slot, _) | Self::Order(Order { slot, .. }) => (scan.setting(slot), true),
@@ -65,7 +54,7 @@ impl Link {
                 value_of(scalar, value).clamp(min, max)
             }
             Self::Actuator(..) if scalar == Scalar::Bool => value * 100.0,
-            Self::Actuator(..) | Self::Read(..) => value,
+            Self::Actuator(..) | Self::Read(_) => value,
         };
         (!value.is_nan()).then_some(value)
     }

@@ -258,17 +258,20 @@ fn a_program_sees_a_phases_outputs_as_it_left_them() {
 
 #[test]
 fn a_program_sees_them_so_though_they_rest_for_a_valve_that_follows_them() {
-    for order in HALTS.map(Some).into_iter().chain([None]) {
-        let phase = "IF State = Running THEN On := TRUE; END_IF;";
-        let mut rig = beside(phase, "FEED := NOT Wanted;", &[("P.Direct", "P.On")]);
-        assert_eq!(["K-YV", "K-FEED"].map(|it| rig.output(it)), [100.0, 0.0]);
-        end_the_work(&mut rig, order);
-        for has_blackout in [false, true] {
-            has_blackout.then(|| rig.restart());
-            rig.run(0.5);
-            assert_eq!(["K-YV", "K-FEED"].map(|it| rig.output(it)), [0.0; 2], "after {order:?}");
+    baton_known::still_fails("a-follower-zeroes-what-a-program-reads", "it feeds after", || {
+        for order in HALTS.map(Some).into_iter().chain([None]) {
+            let phase = "IF State = Running THEN On := TRUE; END_IF;";
+            let mut rig = beside(phase, "FEED := NOT Wanted;", &[("P.Direct", "P.On")]);
+            assert_eq!(["K-YV", "K-FEED"].map(|it| rig.output(it)), [100.0, 0.0]);
+            end_the_work(&mut rig, order);
+            for has_blackout in [false, true] {
+                has_blackout.then(|| rig.restart());
+                rig.run(0.5);
+                assert_eq!(rig.output("K-YV"), 0.0, "after {order:?}");
+                assert_eq!(rig.output("K-FEED"), 0.0, "it feeds after {order:?}");
+            }
         }
-    }
+    });
 }
 
 #[test]
@@ -283,29 +286,56 @@ fn a_complete_steps_valve_shuts_though_a_program_reads_its_output_from_afar() {
     });
 }
 
+/// Two seconds into a recipe with these steps. P is complete at once, Q is on for 3 s, and W never ends. YV follows `value`.
+fn switched(value: &str, steps: &str) -> Rig {
+    let gate = format!(
+        "calculations = [{{ name = 'GATE', value = '{value}', span = [0, 1] }}]\nphases = [{{ name = 'W', file = 'k.st' }}, "
+    );
+    let text = [UNIT, RECIPE]
+        .concat()
+        .replace("phases = [", &gate)
+        .replace("\"YV\",", "'YV', follows = 'GATE',")
+        .replace("{ name = \"P\" }", steps);
+    let source = "PROGRAM P VAR_OUTPUT On, Direct : BOOL; END_VAR On := TRUE; Direct := TRUE; Done := TRUE; END_PROGRAM
+        PROGRAM Q VAR_OUTPUT On : BOOL; END_VAR VAR T : TON; END_VAR On := State = Running; T(On, T#3s); Done := T.Q OR NOT On; END_PROGRAM
+        PROGRAM W Done := Done; END_PROGRAM";
+    let mut rig = Rig::of(parse(&text, source.into()));
+    give(&mut rig, "K-R.START", 1.0, 2.0);
+    rig
+}
+
 #[test]
 fn a_complete_steps_switch_stays_if_it_opens_a_valve_only_together_with_a_later_phases() {
-    for (value, output) in [("MIN(P.On, Q.On)", 100.0), ("MIN(P.On, P.Direct)", 0.0)] {
-        let gate = format!(
-            "calculations = [{{ name = 'GATE', value = '{value}', span = [0, 1] }}]\nphases"
-        );
-        let text = [UNIT, RECIPE]
-            .concat()
-            .replace("phases", &gate)
-            .replace("\"YV\",", "'YV', follows = 'GATE',");
-        let source = "PROGRAM P VAR_OUTPUT On, Direct : BOOL; END_VAR On := TRUE; Direct := TRUE; Done := TRUE; END_PROGRAM
-            PROGRAM Q VAR_OUTPUT On : BOOL; END_VAR VAR T : TON; END_VAR On := State = Running; T(On, T#3s); Done := T.Q OR NOT On; END_PROGRAM
-            PROGRAM W Done := Done; END_PROGRAM";
-        let mut rig = Rig::of(parse(
-            &text
-                .replace("{ name = \"P\" }", "{ name = 'P' }, { name = 'Q' }, { name = 'W' }")
-                .replace("phases = [", "phases = [{ name = 'W', file = 'k.st' }, "),
-            source.into(),
-        ));
-        give(&mut rig, "K-R.START", 1.0, 2.0);
-        assert_eq!(rig.output("K-YV"), output, "{value}");
+    let check = |value, output| {
+        let mut rig = switched(value, "{ name = 'P' }, { name = 'Q' }, { name = 'W' }");
+        assert_eq!(rig.output("K-YV"), output, "{value} in the next step");
         rig.run(4.0);
         assert_eq!((state(&rig), rig.output("K-YV")), (Running, 0.0), "{value}");
+    };
+    check("MIN(P.On, P.Direct)", 0.0);
+    baton_known::still_fails("a-verdict-is-erased-for-a-calculation", "in the next step", || {
+        check("MIN(P.On, Q.On)", 100.0)
+    });
+}
+
+#[test]
+fn a_feed_ends_with_its_step_though_the_stirring_beside_it_runs_again_later() {
+    let steps = "{ name = 'Q' }, { name = 'P', after = [] }, { name = 'BLEND', phase = 'Q', after = ['P', 'Q'] }";
+    let mut rig = switched("MIN(P.On, Q.On)", steps);
+    assert_eq!(rig.get("K-Q.On"), 1.0);
+    assert_eq!(seconds_on(&mut rig, "K-YV", 5), 0.0);
+}
+
+#[test]
+fn a_program_gives_no_steam_once_the_water_that_it_reads_is_shut() {
+    for order in HALTS.map(Some).into_iter().chain([None]) {
+        let phase = "IF State = Running THEN On := TRUE; END_IF;";
+        let mut rig = beside(phase, "FEED := Wanted;", &[("P.Direct", "P.On")]);
+        assert_eq!(["K-YV", "K-FEED"].map(|it| rig.output(it)), [100.0; 2]);
+        end_the_work(&mut rig, order);
+        let [water, steam] = ["K-YV", "K-FEED"].map(|it| rig.output(it));
+        assert_eq!(steam, water, "after {order:?}");
+        assert!(order.is_none() || water == 0.0, "after {order:?}");
     }
 }
 
@@ -360,27 +390,32 @@ fn a_hold_keeps_the_limit_by_which_a_calculation_opens_a_valve() {
         ("NOTE := 9.0;", "value = 'SEL(KG > NOTE * 10, 0, 1)'"),
     ] {
         for order in HALTS {
-            let mut rig = behind_a_gate(phase, keys, &[]);
-            rig.run(3.0);
-            rig.set(order, 1.0);
-            for nth in 0..30 {
-                (nth == 20).then(|| rig.restart());
-                rig.run(0.1);
-                assert!(rig.output("K-YV") < 0.01, "{order} opens {keys} in scan {nth}");
-            }
+            baton_known::still_fails("a-hold-resets-a-calculations-limit", " opens ", || {
+                let mut rig = behind_a_gate(phase, keys, &[]);
+                rig.run(3.0);
+                rig.set(order, 1.0);
+                for nth in 0..30 {
+                    (nth == 20).then(|| rig.restart());
+                    rig.run(0.1);
+                    assert!(rig.output("K-YV") < 0.01, "{order} opens {keys} in scan {nth}");
+                }
+            });
         }
     }
 }
 
 #[test]
 fn a_kept_limit_still_acts_and_may_be_behind_another_gateway() {
-    let far = (FAR, "name = 'FAR'\nactuators = [{ name = 'FV', safe = 0, follows = 'K-GATE' }]");
-    let mut rig = behind_a_gate("Out := 80.0;", "value = 'SEL(KG > P.Out, 0, 1)'", &[far]);
-    end_the_work(&mut rig, Some("K-BATCH.HOLD"));
-    assert_eq!(rig.output("FAR-FV"), 0.0);
-    rig.force("K-KG", 85.0);
-    rig.run(0.5);
-    assert_eq!(rig.output("FAR-FV"), 100.0);
+    baton_known::still_fails("a-hold-resets-a-calculations-limit", "it dumps", || {
+        let far =
+            (FAR, "name = 'FAR'\nactuators = [{ name = 'FV', safe = 0, follows = 'K-GATE' }]");
+        let mut rig = behind_a_gate("Out := 80.0;", "value = 'SEL(KG > P.Out, 0, 1)'", &[far]);
+        end_the_work(&mut rig, Some("K-BATCH.HOLD"));
+        assert_eq!(rig.output("FAR-FV"), 0.0, "it dumps");
+        rig.force("K-KG", 85.0);
+        rig.run(0.5);
+        assert_eq!(rig.output("FAR-FV"), 100.0);
+    });
 }
 
 #[test]
@@ -399,6 +434,51 @@ fn a_request_rests_whatever_limits_stand_beside_it() {
             assert_eq!(rig.output("K-YV"), 0.0, "{order} {value}");
         }
     }
+}
+
+#[test]
+fn a_request_rests_though_a_return_valve_takes_what_it_leaves() {
+    let back = [
+        (
+            "calculations = [",
+            "calculations = [{ name = 'BACK', value = '1 - P.Out', span = [0, 1] }, ",
+        ),
+        ("follows = \"OPEN\"", "follows = 'BACK'"),
+    ];
+    for order in HALTS {
+        let keys = "value = 'SEL(FT > 5 AND FT < 15, 0, P.Out)'";
+        let mut rig = behind_a_gate("Out := 0.5;", keys, &back);
+        assert_eq!(rig.output("K-YV"), 50.0);
+        end_the_work(&mut rig, Some(order));
+        assert_eq!(rig.output("K-YV"), 0.0, "{order}");
+    }
+}
+
+/// It compares the line with itself, and the best of five counts, so a slow or busy machine does not fail it.
+#[test]
+fn a_hold_is_no_more_work_than_a_hundred_scans_though_many_valves_share_a_limit() {
+    let zones =
+        |table: &str| String::from_iter((0..50).map(|n| table.replace('#', &n.to_string())));
+    let unit = format!(
+        "name = 'Z'\ngateways = ['g1']\nsensors = [{}]\ncalculations = [{}]\nactuators = [{}]\n[[unit]]\nname = 'D'",
+        zones("{ name = 'TE#', span = [-20, 200], simulate = { start = 50 } }, "),
+        zones("{ name = 'HOT#', value = 'SEL(TE# > \"K-P.Out\", 0, 1)', span = [0, 1] }, "),
+        zones("{ name = 'Q#', safe = 0, follows = 'HOT#' }, "),
+    );
+    let time = |rig: &mut Rig, seconds| {
+        let began = std::time::Instant::now();
+        rig.run(seconds);
+        began.elapsed()
+    };
+    assert!((0..5).any(|_| {
+        let mut rig =
+            started("IF State = Running THEN Out := 90.0; END_IF;", &[("name = \"D\"", &unit)]);
+        let usual = time(&mut rig, 10.0);
+        rig.set("K-BATCH.HOLD", 1.0);
+        let hold = time(&mut rig, 0.5);
+        assert_eq!(state(&rig), Held);
+        hold < usual
+    }));
 }
 
 #[test]
