@@ -140,7 +140,8 @@ function motorPlate(line, live, motor, alarms) {
       : guarded(line, `${motor.name} ${label}`, label, act, attributes, () => see(line, motor.command.point, live));
   };
   const onclick = () => give("Reset", motor.trip, 0)(see(line, motor.trip.point, live));
-  const { first_out, blocked_by, bypassed = [], quality } = motor.causes();
+  const { first_out, blocked_by, blocked_by_is_stale, bypassed = [], quality } = motor.causes();
+  const doubt = flag(blocked_by_is_stale ? "stale" : quality);
   const reset = first_out && h("button", { ...allowed, onclick }, "Reset");
   return panel(
     motor.name,
@@ -150,7 +151,7 @@ function motorPlate(line, live, motor, alarms) {
       h(".row.main", h("label", "State"), motorState(live, motor)),
       h(".row.modes", h("label", "Command"), h(".choice", COMMANDS.slice(0, motor.command.max + 1).map(button))),
       h(".row", h("label", "First out"), h("span", first_out ?? "–", " ", flag(quality)), reset),
-      h(".row.modes", h("label", "Blocked by"), h("span", blocked_by.join(", ") || "–", " ", flag(quality))),
+      h(".row.modes", h("label", "Blocked by"), h("span", blocked_by.join(", ") || "–", " ", doubt)),
       bypassed.length > 0 && h(".row.modes", h("label", "Bypassed"), h("span", bypassed.join(", "))),
       h("p.muted", "After a trip it needs a reset, and then a new command."),
     ),

@@ -5,6 +5,7 @@
 //! To act, write the points that a view names; `docs/control.md` lists what each write does.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::cmp::Reverse;
 
 use baton_model::{
@@ -109,8 +110,10 @@ pub struct MotorPlate<'a> {
     pub trip: Field<'a>,
     /// The first cause of its trip, in words.
     pub first_out: Option<&'a str>,
-    /// The interlocks that hold and the permissives that do not, or whose points are bad.
+    /// The interlocks that hold and the permissives that do not, or whose points are bad or stale.
     pub blocked_by: Vec<&'a str>,
+    /// Whether that list rests on a stale point. Control may know better than this copy.
+    pub blocked_by_is_stale: bool,
     /// Those that are bypassed, and so block nothing.
     pub bypassed: Vec<&'a str>,
 }
@@ -223,8 +226,15 @@ impl<'a, R: Source> Panel<'a, R> {
         let permissives = motor.permissives.iter().map(|condition| (condition, false));
         let (bypassed, heeded): (Vec<_>, Vec<_>) =
             interlocks.chain(permissives).partition(|it| self.read.is_bypassed(&motor.name, it.0));
+        let is_stale = Cell::new(false);
+        // Control goes on with the last written value, but not with the last reading.
+        let current = |id| {
+            let is_old = self.read.quality(id) == "stale";
+            is_stale.set(is_stale.get() || is_old);
+            self.value(id).filter(|_| !is_old || self.line.catalog.kind(id) == PointKind::Written)
+        };
         let obstacles = heeded.into_iter().filter(|(condition, adverse)| {
-            condition.value(|id| self.value(id)).is_none_or(|it| condition.holds(it) == *adverse)
+            condition.value(current).is_none_or(|it| condition.holds(it) == *adverse)
         });
         MotorPlate {
             name: &motor.name,
@@ -234,6 +244,7 @@ impl<'a, R: Source> Panel<'a, R> {
             trip: self.field(motor.trip),
             first_out: Trip::of(self.setting(motor.trip)).map(|trip| in_words(motor, trip)),
             blocked_by: obstacles.map(|(condition, _)| &*condition.text).collect(),
+            blocked_by_is_stale: is_stale.get(),
             bypassed: bypassed.into_iter().map(|(condition, _)| &*condition.text).collect(),
         }
     }

@@ -42,6 +42,16 @@ def old_alarm_value(plant, page):
     eventually(lambda: plant.call("/v1/alarms")["quality"] == "stale", "the answer to doubt itself")
 
 
+def unread_permissive(plant, page):
+    go(page, "line-01/loops/T-PUMP")
+    row = page.locator(".row", has_text="Blocked by")
+    expect(row).to_have_text("Blocked by–")
+    plant.kill("g2")
+    expect(row).to_have_text(re.compile(r"^Blocked byU-LT > 10\s*stale$"))
+    plant.start("g2")
+    expect(row).to_have_text("Blocked by–")
+
+
 def unknown_journal(plant, page):
     go(page, "line-01/loops/T-TIC")
     expect(page.locator(".detail .mode")).to_be_visible()

@@ -33,6 +33,31 @@ fn an_alarms_value_is_stale_in_both_lists_once_its_gateway_is_dead() {
 }
 
 #[test]
+fn a_faceplate_names_a_permissive_whose_sensor_is_behind_a_dead_gateway() {
+    in_a_browser_at("values.py", "unread_permissive", |site| {
+        let node =
+            |(name, host)| format!("{{ name = '{name}', address = '{}' }}", site.address(host));
+        let copies = [("a", 1), ("b", 2), ("c", 3)].map(node).join(", ");
+        let gateways =
+            [("g1", 4), ("g2", 5)].map(node).join(", ").replace(" }", ", simulate = true }");
+        let file = format!(
+            "name = 'line-01'\ncopy = [{copies}]\ngateway = [{gateways}]
+[[unit]]
+name = 'T'
+gateways = ['g1']
+actuators = [{{ name = 'PUMP', safe = 0 }}]
+motors = [{{ actuator = 'PUMP', permissives = ['U-LT > 10'] }}]
+[[unit]]
+name = 'U'
+gateways = ['g2']
+sensors = [{{ name = 'LT', span = [0, 100], simulate = {{ start = 50 }} }}]"
+        );
+        fs::write(site.path("line.toml"), file).unwrap();
+        "--from line.toml".into()
+    });
+}
+
+#[test]
 fn a_journal_that_no_copy_has_given_is_not_called_empty() {
     at_the_skid("values.py", "unknown_journal", "");
 }
