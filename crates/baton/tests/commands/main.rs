@@ -35,6 +35,7 @@ mod history;
 mod hosts;
 mod last_release;
 mod lasting_records;
+mod late_orders;
 mod late_writes;
 mod linearizability;
 mod linking;

@@ -32,12 +32,22 @@ pub(super) struct Handover {
     /// Whether a person ordered it.
     is_ordered: bool,
     ordered_at: LocalTime,
+    /// Nobody is invited from then on.
+    deadline: Option<LocalTime>,
     next_invite: LocalTime,
 }
 
 impl Handover {
     fn new(now: LocalTime, epoch: Epoch, to: Option<CopyId>) -> Self {
-        Self { epoch, to, is_offer: false, is_ordered: false, ordered_at: now, next_invite: now }
+        Self {
+            epoch,
+            to,
+            is_offer: false,
+            is_ordered: false,
+            ordered_at: now,
+            deadline: None,
+            next_invite: now,
+        }
     }
 
     /// Unless one is named, each copy that votes is given a few cycles, and then the next.
@@ -52,12 +62,23 @@ impl Handover {
 impl Elector {
     /// Moves the line to another copy, or to any but its holder. Any voter can order this.
     pub fn hand_over(&mut self, now: Now, to: Option<CopyId>) -> Result<(), HandoverError> {
+        self.hand_over_by(now, to, None)
+    }
+
+    /// The same, but the order lapses at its deadline.
+    pub fn hand_over_by(
+        &mut self,
+        now: Now,
+        to: Option<CopyId>,
+        deadline: Option<LocalTime>,
+    ) -> Result<(), HandoverError> {
         let epoch = self.held_epoch(now).filter(|epoch| !epoch.is_token());
         let member = self.role.member_mut().filter(|_| self.is_caught_up);
         let member = member.ok_or(HandoverError::Starting)?;
         let epoch = epoch.ok_or(HandoverError::NoHolder)?;
         let is_there_already = to == Some(epoch.owner());
-        let handover = Handover { is_ordered: true, ..Handover::new(now.local, epoch, to) };
+        let handover =
+            Handover { is_ordered: true, deadline, ..Handover::new(now.local, epoch, to) };
         member.handover = (!is_there_already).then_some(handover);
         self.out.wake_at(now.local);
         Ok(())
@@ -102,6 +123,7 @@ impl Elector {
         let stands = |handover: &Handover| {
             self.detector.newest_fence() <= handover.epoch
                 && now - handover.ordered_at < timing.lease
+                && handover.deadline.is_none_or(|it| now < it)
         };
         member.handover.take_if(|handover| !stands(handover));
         let Some(handover) = &mut member.handover else { return };

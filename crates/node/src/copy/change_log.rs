@@ -77,7 +77,7 @@ impl Change<'_> {
     /// Its record once it is done, if it has no entry in the log to carry that.
     pub fn remark(&self) -> Option<Remark> {
         let (subject, text) = match *self {
-            Self::Switch { to } => (to, "was made its pair's writer".into()),
+            Self::Switch { to } => (to, "was ordered to be its pair's writer".into()),
             Self::Handover { to } => (to, "was handed the line".into()),
             Self::ArbiterToken { epoch } => ("arbiter", format!("gave a token for epoch {epoch}")),
             _ => return None,

@@ -320,6 +320,11 @@ impl Replica {
         self.shown.is_level_since(time)
     }
 
+    /// Whether it knows the key of every change that was saved before this time. That waits for no disk.
+    pub fn has_keys_since(&self, time: LocalTime) -> bool {
+        self.freshness.is_level_since(time)
+    }
+
     /// Whether a majority that has caught up hears us, so that a survey can end.
     pub fn is_in_touch(&self, now: Now) -> bool {
         self.freshness.is_in_touch(&self.cx, now.local)

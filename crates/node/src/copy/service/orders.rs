@@ -1,6 +1,7 @@
 //! An operator's orders, which change who drives.
 
 mod drain;
+mod once;
 mod switch;
 
 use std::time::Duration;
@@ -9,9 +10,11 @@ use baton_api::{Link, State, Status, TokenDelivery, TokenRequest};
 use baton_lease::{Elector, HandoverError, TokenError};
 use baton_line::Driver;
 use baton_model::{CopyId, Epoch, NodeId, Now};
+use baton_os::clock;
 use baton_os::threads::Timer;
 use tokio::sync::oneshot;
 
+use self::once::{Move, Window, outliving_its_client};
 use super::keys::key_of;
 use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
@@ -30,26 +33,28 @@ impl Service {
         name: &str,
         terms: Terms,
     ) -> Result<Status, Refusal> {
+        self.copy_named(name)?;
+        self.order_once(caller, Move::Handover(name.into()), terms).await?;
+        Ok(self.status())
+    }
+
+    fn copy_named(&self, name: &str) -> Result<CopyId, Refusal> {
         let line = self.line();
         let Some(NodeId::Copy(to)) = line.node_named(name) else {
             let copies: Vec<_> = line.each_copy().map(|copy| &*copy.name).collect();
             let words = format!("there is no copy {name:.80}; choose from {}", copies.join(", "));
             return Err(Refusal::Invalid(words));
         };
-        let key = self.key_for(caller, &terms, ("handover", name));
-        if self.is_repeat(key.as_ref())? {
-            return Ok(self.status());
-        }
-        let (change, work) = (Change::Handover { to: name }, self.move_line(to, terms));
-        self.once_on_behalf_of((caller, key), Role::Engineer, change, work, |_| Outcome::Done).await
+        Ok(to)
     }
 
-    async fn move_line(&self, to: CopyId, terms: Terms) -> Result<Status, Refusal> {
-        let name = self.line().name_of(to);
+    async fn move_line(&self, name: &str, window: &Window) -> Result<(), Refusal> {
+        let (to, terms) = (self.copy_named(name)?, window.terms.clone());
         let timer = &mut new_timer()?;
         let ordered = self
             .order(timer, move |elector, now| {
-                terms.check_deadline().map(|()| elector.hand_over(now, Some(to)))
+                let deadline = terms.deadline.map(|it| now.local + clock::left_until(it));
+                terms.check_deadline().map(|()| elector.hand_over_by(now, Some(to), deadline))
             })
             .await??;
         ordered.map_err(|why| match why {
@@ -59,7 +64,7 @@ impl Service {
         let holds = |status: &Status| status.holder.as_deref() == Some(name);
         let drives = |status: &Status| holds(status) && all_heard_are_driven(status);
         self.until(timer, |thread, now| drives(&thread.status(now))).await;
-        Some(self.status()).filter(holds).ok_or_else(|| {
+        holds(&self.status()).then_some(()).ok_or_else(|| {
             Refusal::Conflict(format!("{name} did not take the line; see `baton status` for why"))
         })
     }
@@ -89,9 +94,16 @@ impl Service {
         let epoch = delivery.token.terms.epoch.0;
         // No client's key has a space.
         let key = key_of(caller, &format!("token {epoch}"), &());
-        let (change, work) = (Change::ArbiterToken { epoch }, self.survive(delivery));
-        self.once_on_behalf_of((caller, Some(key)), Role::Engineer, change, work, |_| Outcome::Done)
-            .await
+        let (service, caller) = (self.clone(), caller.clone());
+        outliving_its_client(async move {
+            let (change, work) = (Change::ArbiterToken { epoch }, service.survive(delivery));
+            service
+                .once_on_behalf_of((&caller, Some(key)), Role::Engineer, change, work, |_| {
+                    Outcome::Done
+                })
+                .await
+        })
+        .await
     }
 
     async fn survive(&self, delivery: TokenDelivery) -> Result<Status, Refusal> {

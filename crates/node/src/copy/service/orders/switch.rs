@@ -1,11 +1,12 @@
 //! An operator's order to switch a pair of gateways.
 
 use baton_api::Status;
-use baton_model::{GatewayId, NodeId};
+use baton_model::{GatewayId, NodeId, Now};
 
 use super::new_timer;
+use super::once::{Move, Window};
 use crate::access::{Caller, Role};
-use crate::copy::change_log::{Change, Outcome};
+use crate::copy::point_thread::PointThread;
 use crate::copy::service::{Refusal, Service, Terms};
 
 impl Service {
@@ -17,22 +18,34 @@ impl Service {
         terms: &Terms,
     ) -> Result<Status, Refusal> {
         self.require(caller, Role::Engineer)?;
-        let key = self.key_for(caller, terms, ("switch", name));
-        if self.is_repeat(key.as_ref())? {
+        let (from, _) = self.pair_of(name)?;
+        self.order_once(caller, Move::Switch(name.into()), terms.clone()).await?;
+        let waits = |thread: &PointThread, now| {
+            !thread.is_spare(from, now) && is_yielding(thread, from, now)
+        };
+        if !self.look(waits) {
             return Ok(self.status());
         }
-        terms.check_deadline()?;
-        let (change, work) =
-            (Change::Switch { to: name }, self.switch(self.partner_of(name)?, name));
-        self.once_on_behalf_of((caller, key), Role::Engineer, change, work, |_| Outcome::Done).await
+        let heard = self.look(|thread, now| thread.gateway(from, now)?.report.pair);
+        Err(match heard.is_some_and(|it| it.is_dosing) {
+            true => Refusal::Conflict(format!(
+                "a dose is running, and {name} takes over when it has ended; ask again to see"
+            )),
+            false => not_taken_over(name),
+        })
     }
 
-    async fn switch(&self, from: GatewayId, name: &str) -> Result<Status, Refusal> {
+    /// Succeeds if the pair has switched, or if the order stands at its writer when the wait is over.
+    pub(super) async fn ask_for_switch(&self, name: &str, window: &Window) -> Result<(), Refusal> {
+        let (from, to) = self.pair_of(name)?;
         let (line, timer) = (self.line(), &mut new_timer()?);
         let is_ours = |&(section, _): &_| section == line.section_of(from);
+        // An earlier order may stand against this one, and must then be carried out first.
+        let is_done =
+            |thread: &PointThread, now| thread.is_spare(from, now) && !is_yielding(thread, to, now);
         for _ in 0..(line.timing.lease * 2).div_duration_f32(line.timing.retry) as u32 {
-            if self.look(|thread, now| thread.is_spare(from, now)) {
-                return Ok(self.status());
+            if self.look(is_done) {
+                return Ok(());
             }
             if let Some((_, it)) =
                 self.look(|thread, now| thread.spares_in_trouble(now).find(is_ours))
@@ -43,24 +56,31 @@ impl Service {
                 let words = format!("{name} is drained; restart it, or run `baton drain --undo`");
                 return Err(Refusal::Conflict(words));
             }
-            self.order(timer, move |elector, _| elector.ask_to_yield(from)).await?;
+            if window.is_open() {
+                self.order(timer, move |elector, _| elector.ask_to_yield(from)).await?;
+            }
             timer.sleep(line.timing.retry).await;
         }
-        let heard = self.look(|thread, now| thread.gateway(from, now)?.report.pair);
-        Err(Refusal::Conflict(match heard.is_some_and(|it| it.is_yielding && it.is_dosing) {
-            true => format!(
-                "a dose is running, and {name} takes over when it has ended; ask again to see"
-            ),
-            false => format!("{name} has not taken over; see `baton status` for why"),
-        }))
+        // The writer drops the order at its next command if the spare cannot take over.
+        timer.sleep(line.timing.cycle * 2).await;
+        if self.look(|thread, now| is_done(thread, now) || is_yielding(thread, from, now)) {
+            return Ok(());
+        }
+        Err(match self.look(|thread, now| is_yielding(thread, to, now)) {
+            true => Refusal::Conflict(format!(
+                "an earlier order stands, by which {name} gives way after its dose; ask again then"
+            )),
+            false => not_taken_over(name),
+        })
     }
 
-    fn partner_of(&self, name: &str) -> Result<GatewayId, Refusal> {
+    /// The partner of the gateway of that name, and that gateway.
+    fn pair_of(&self, name: &str) -> Result<(GatewayId, GatewayId), Refusal> {
         let line = self.line();
         if let Some(NodeId::Gateway(gateway)) = line.node_named(name)
             && let Some(partner) = line.partner(gateway)
         {
-            return Ok(partner);
+            return Ok((partner, gateway));
         }
         let paired = Vec::from_iter(line.pairs().flatten().map(|it| line.name_of(it)));
         Err(Refusal::Invalid(match paired.is_empty() {
@@ -70,4 +90,12 @@ impl Service {
             }
         }))
     }
+}
+
+fn is_yielding(thread: &PointThread, gateway: GatewayId, now: Now) -> bool {
+    thread.gateway(gateway, now).and_then(|it| it.report.pair).is_some_and(|it| it.is_yielding)
+}
+
+fn not_taken_over(name: &str) -> Refusal {
+    Refusal::Conflict(format!("{name} has not taken over; see `baton status` for why"))
 }
