@@ -21,6 +21,7 @@ mod handshake;
 mod lateness;
 mod library;
 mod nodes;
+mod order;
 mod quotas;
 mod redundancy;
 mod sessions;
