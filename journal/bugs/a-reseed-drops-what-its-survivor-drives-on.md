@@ -8,7 +8,7 @@
 
 **Fix.** Under a token that allows a reseed, the survivor takes them as writes of its own. Each replaces only what its gateway's state had taken, so a later write that a running copy still has wins. The reseed first waits until control has run every section, for a lease at most: once the log is in its new view, no state looks ahead of it.
 
-Saving them after the reseed was rejected, since the line would be `healthy` on the old values meanwhile. A survivor whose log is empty [saves none of them](a-reseed-from-nothing-keeps-half-a-batch.md). Of a write of several points, [only the halts are saved](a-reseed-saves-half-a-batch.md).
+Saving them after the reseed was rejected, since the line would be `healthy` on the old values meanwhile. A survivor whose log is empty [saves none of them](a-reseed-from-nothing-keeps-half-a-batch.md). Of a write of several points, [a value that has only opened something is given up](a-reseed-saves-half-a-batch.md).
 
 **Test.** `a_reseed_saves_what_its_survivor_has_only_from_a_gateway_unless_a_copy_has_a_later_write`.
 

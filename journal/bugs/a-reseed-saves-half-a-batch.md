@@ -17,8 +17,8 @@ We first took this for a limit, since the rest of the write is on no running nod
 | Mark the writes that lie wholly in one section | After `{X, Y}` and then `{Y, P1}`, giving up `Y` leaves half of the first write. Writes of one point have no such chains |
 | One position for each section, of its last write that had other points | One missed recipe would take back every setting of the section, such as a program's switch that was written by itself |
 
-**What remains.** A halt is kept though the rest of its write is lost, as a stop acts though the rest of its write is refused. The histories `{VALVE: shut}` with `P1: 100`, and with `P1: 7`, leave the same bytes on every running node. So either the valve opens by itself, or the write is kept in part.
+**What remains.** Keeping only the halts [reopened shut valves](a-reseed-reopens-a-shut-valve.md), so a value is now given up only if that opens nothing. Any other is kept though the rest of its write is lost, as a stop acts though the rest of its write is refused. The histories `{VALVE: shut}` with `P1: 100`, and with `P1: 7`, leave the same bytes on every running node. So either the valve opens by itself, or the write is kept in part.
 
 **Tests.** `a_reseed_keeps_a_missed_batch_whole_or_not_at_all`, and the stories in `reseeded_batches.rs`.
 
-**Cost.** A setting that came in a missed write of several points goes back at the reseed, even if control uses all of those points.
+**Cost.** A valve that a missed write of several points has opened closes at the reseed, even if control uses all of those points.

@@ -253,7 +253,8 @@ impl Survivor {
         Ok(cx.log.write_alone_by_name(cx.now, token, write)?)
     }
 
-    /// A reseed gives up the entries that we lack, so their halts and their writes of one point become our own to save.
+    /// A reseed gives up the entries that we lack, so what we run on of them becomes our own to save.
+    /// A part of a batch goes with the rest, if that only closes something.
     /// But an empty log goes back to the configured values.
     pub fn restore_borrowed(&mut self, cx: &mut Context) {
         self.starts_afresh |= cx.log.status().tip.index == 0;
@@ -402,8 +403,10 @@ impl Survivor {
         inherited.retain(|point, it| self.get(*point) == Some(*it) && own.get(point) != Some(it));
         let logged = |point| uncommitted.get(&point).map_or(cx.cell(point).value, |it| it.value);
         inherited.retain(|point, it| it.value != logged(*point));
-        inherited
-            .retain(|&point, it| it.is_single || cx.halts.halts(point, logged(point), it.value));
+        // Machinery comes before a whole batch.
+        inherited.retain(|&point, it| {
+            it.is_single || !cx.halts.only_closes(point, it.value, logged(point))
+        });
         self.borrowed = inherited.into_keys().collect();
     }
 

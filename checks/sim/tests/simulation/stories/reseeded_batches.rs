@@ -82,7 +82,7 @@ fn a_reseed_gives_up_the_whole_of_a_missed_batch_and_keeps_a_write_of_one_point(
 fn a_reseed_that_gives_up_a_batch_keeps_its_halts() {
     for halt in [("T1-M.CMD", 0.0), ("T1-M.TRIP", 1.0), (INTERLOCK, 1.0)] {
         let (mut story, before, cut) = without_c();
-        save(&mut story, &[halt, ("T1-FIC.MODE", 0.0), (POINTS[1], 45.0)]);
+        save(&mut story, &[halt, ("T1-FIC.MODE", 0.0), (POINTS[0], before + 1.0)]);
         lose_the_other_disks(&mut story, cut);
         story.survive(C, true);
         for _ in 0..200 {
@@ -112,4 +112,57 @@ fn a_reseed_keeps_a_missed_batch_that_has_been_written_again_at_its_survivor() {
     reseed(&mut story);
     assert_eq!(values(&mut story, A), [again, SETPOINT, again].map(Some));
     story.end();
+}
+
+/// Opens the station's valve, which follows this point. Then C misses `writes`, and is reseeded.
+fn reseeded_after(follows: &'static [(&str, &str)], writes: &[&[(&str, f64)]]) -> Story {
+    let mut story = Story::steady(Setup { amendments: follows, ..Setup::default() }, 0);
+    save(&mut story, &[(WANT, 70.0), (POINTS[2], 1.0)]);
+    assert_eq!(story.outputs(G1)[STATION], 70.0);
+    let cut = story.part(&[C], &[A, B]);
+    story.wait(2_000);
+    writes.iter().for_each(|it| save(&mut story, it));
+    lose_the_other_disks(&mut story, cut);
+    reseed(&mut story);
+    story
+}
+
+const WANT: &str = "T1-WANT";
+const WITH_WANT: (&str, &str) = ("points = [", "points = [{ name = 'WANT', span = [0, 100] }, ");
+const CALCULATED: &[(&str, &str)] = &[
+    WITH_WANT,
+    (r#"follows = "HS""#, "follows = 'POS'"),
+    (
+        "actuators = [",
+        "calculations = [{ name = 'POS', value = 'MIN(WANT, 90)', span = [0, 100] }]\nactuators = [",
+    ),
+];
+
+#[test]
+fn a_reseed_opens_no_valve_that_a_missed_batch_has_shut() {
+    const DIRECT: &[(&str, &str)] = &[WITH_WANT, (r#"follows = "HS""#, "follows = 'WANT'")];
+    const SAFE_WHEN_OPEN: &[(&str, &str)] =
+        &[WITH_WANT, (r#"safe = "hold", follows = "HS""#, "safe = 100, follows = 'WANT'")];
+    let shut: &[_] = &[(WANT, 0.0), (POINTS[1], 0.0), (POINTS[2], 2.0)];
+    let repeated = [&shut[..1], shut];
+    for (follows, writes) in [
+        (CALCULATED, &repeated[1..]),
+        (CALCULATED, &repeated),
+        (DIRECT, &repeated[1..]),
+        (SAFE_WHEN_OPEN, &repeated[1..]),
+    ] {
+        let mut story = reseeded_after(follows, writes);
+        assert_eq!(story.outputs(G1)[STATION], 0.0, "it has opened again");
+        assert_eq!([WANT, POINTS[1]].map(|it| story.value_at(A, it)), [Some(0.0); 2]);
+        story.end();
+    }
+}
+
+#[test]
+fn a_reseed_keeps_a_missed_batch_that_feeds_a_calculation_whole_or_not_at_all() {
+    let mut story = reseeded_after(CALCULATED, &[&[(WANT, 80.0), (POINTS[2], 2.0)]]);
+    let left = [WANT, POINTS[2]].map(|it| story.value_at(A, it).unwrap());
+    baton_known::still_fails("a-reseed-saves-half-a-batch", "half a batch", || {
+        assert!([[70.0, 1.0], [80.0, 2.0]].contains(&left), "half a batch");
+    });
 }
