@@ -324,6 +324,42 @@ fn copies_with_lost_disks_start_from_the_survivor_only_with_reseed() {
     plant.assert_audit_is_clean();
 }
 
+#[test]
+fn a_reseed_gives_up_a_missed_batch_whole_if_that_only_closes_and_keeps_a_setpoint() {
+    const FOLLOWED: &str = "LINE-BURST";
+    const SETPOINT: &str = "R01-FIC101.SP";
+    let plant = Plant::start("");
+    plant.site.ok(&format!("set {FOLLOWED}=1.25 {RECIPE}=77"));
+    wait_for_value_at_every_copy(&plant, 77.0);
+    plant.kill(&["c"]);
+    for batch in [format!("{FOLLOWED}=1.5 {RECIPE}=78"), format!("{SETPOINT}=35 R01-RCP002=1")] {
+        eventually(|| {
+            let is_saved = plant.site.output(&format!("set {batch}")).status.success();
+            is_saved.then_some(()).ok_or("a saved write".into())
+        });
+    }
+    let cycles = || ["g1", "g2"].map(|it| plant.cycles(it).len());
+    let before = cycles();
+    eventually(|| {
+        let have_both = cycles().iter().zip(before).all(|(&now, before)| now > before + 10);
+        have_both.then_some(()).ok_or("the gateways to have both writes".into())
+    });
+    plant.kill(&["a", "b"]);
+    for copy in ["a", "b"] {
+        fs::remove_dir_all(&plant.process(copy).data).unwrap();
+    }
+    plant.restart(&["a", "b", "c"]);
+    eventually(|| {
+        let granted = plant.site.output(&format!("{GRANT} --yes --reseed"));
+        granted.status.success().then_some(()).ok_or(text(granted.stderr))
+    });
+    plant.site.wait_for_health("healthy");
+    wait_for_value_at_every_copy(&plant, 77.0);
+    let read = block_on(plant.client("a").read(&[FOLLOWED, SETPOINT])).unwrap();
+    assert_eq!([FOLLOWED, SETPOINT].map(|it| read.points[it].value), [1.25, 35.0].map(Some));
+    plant.assert_audit_is_clean();
+}
+
 /// `c` drives under a token and everything stops. `c` loses its data, and `g1` its data and its log.
 /// The copies and `g1` start again. Returns the token's epoch.
 fn forget_a_token(plant: &Plant) -> u64 {
