@@ -53,7 +53,7 @@ The other five were the simulator's.
 | 31064613 | A late write opened a pump, which is the limit `a-late-write-moves-machinery-again`. A dose was accepted while the device was busy, and the watchdog shut the pump. The dose then sent its first opening, and ran for its time. The judge took that for a second | A watchdog's trip ends a dose only once its gateway has sent an opening, or has found the pump open. A story shows both cases |
 | 31065337 | A sensor got a new unit, and the simulated sensors left it out of the next scan. A replaced writer then published its table without it | They tell of every sensor in that scan, as real I/O does. That moves the draws of every seed with revisions. Reading the code showed [a real race of that kind](a-replaced-writer-shows-a-table-with-a-hole.md) |
 | 31043294 | A holder whose log is behind its state keeps an earlier file's value, which the judge allows if the parent state had it. The alarm had been removed and put back. The judge carried that parent past those revisions, and the gateway by way of them. The new limit had never been in use | It takes the parent that the step began from. Only the seed shows this |
-| 31058216 | After a blackout the holder was elected twice in 5 ms, and made an approximate start each time. The spare had restarted 2.4 s before, and was still waiting for its floor | A spare that has yet to say that it is ready counts as unheard. Counting the half second after that too would have hidden 31017683 and 31045580 |
+| 31058216 | After a blackout the holder was elected twice in 5 ms, and made an approximate start each time. The spare had restarted 2.4 s before, and was still waiting for its floor | A spare that has yet to say that it is ready counts as unheard, until it has had a majority in reach for its silent start and 2 s more. Counting the half second after that too would have hidden 31017683 and 31045580 |
 | 31065487 | The spare's clock stood still, so it sent no beacon, and the claimant's ran ten times too fast | A gateway whose clock stands still counts as unheard |
 
 The last two have only their seeds as tests.

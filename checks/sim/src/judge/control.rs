@@ -431,10 +431,51 @@ mod tests {
     use std::sync::Arc;
 
     use baton_control::Step;
-    use baton_model::{LocalTime, Stamp};
+    use baton_model::{CopyId, LocalTime, Stamp};
 
     use super::*;
-    use crate::Setup;
+    use crate::{Setup, ms};
+
+    /// Tells the judge of a step of the first section.
+    fn step(judge: &mut Judge, now: Duration, id: StateId, parent: Option<StateId>, lost: &[u16]) {
+        let (line, gateway) = (Arc::clone(&judge.line), GatewayId(0));
+        let sample = Sample {
+            taken: Stamp::new(BootId(1), LocalTime::default() + now),
+            number: id.cycle,
+            inputs: vec![50.0; line.gateways[0].inputs.len()],
+            lost: lost.to_vec(),
+            upsets: 0,
+            readback: None,
+            is_new: true,
+        };
+        let step = Step {
+            sample,
+            sample_age: Duration::ZERO,
+            made_at: Default::default(),
+            downtime: Duration::ZERO,
+            remote: Vec::new(),
+            offers: Vec::new(),
+            through: Some(Default::default()),
+            books: Default::default(),
+            is_confirmed: true,
+            unsettled: Vec::new(),
+            placed: Vec::new(),
+            keys: Vec::new(),
+            forces: Default::default(),
+        };
+        judge.stepped(
+            now.into(),
+            Trace {
+                revision: baton_model::RevisionId::OF_A_FILE,
+                gateway,
+                id,
+                state: baton_control::Section::new(&line, gateway).blank().into(),
+                parent,
+                step,
+                is_refreshed: true,
+            },
+        );
+    }
 
     /// For four seconds no command reaches the valve, and its output rises as fast as the integral may.
     /// Then one does. The scans say all along that these actuators are `lost`.
@@ -445,44 +486,8 @@ mod tests {
         let mut judge = Judge::new(Arc::clone(&line), &[setup.tank(&line, gateway)], false);
         for cycle in 0..=40 {
             let now = Duration::from_millis(100 * cycle);
-            let sample = Sample {
-                taken: Stamp::new(BootId(1), LocalTime::default() + now),
-                number: cycle,
-                inputs: vec![50.0; line.gateways[0].inputs.len()],
-                lost: lost.to_vec(),
-                upsets: 0,
-                readback: None,
-                is_new: true,
-            };
-            let step = Step {
-                sample,
-                sample_age: Duration::ZERO,
-                made_at: Default::default(),
-                downtime: Duration::ZERO,
-                remote: Vec::new(),
-                offers: Vec::new(),
-                through: Some(Default::default()),
-                books: Default::default(),
-                is_confirmed: true,
-                unsettled: Vec::new(),
-                placed: Vec::new(),
-                keys: Vec::new(),
-                forces: Default::default(),
-            };
-            let id = StateId { epoch, cycle };
             let parent = cycle.checked_sub(1).map(|cycle| StateId { epoch, cycle });
-            judge.stepped(
-                now.into(),
-                Trace {
-                    revision: baton_model::RevisionId::OF_A_FILE,
-                    gateway,
-                    id,
-                    state: baton_control::Section::new(&line, gateway).blank().into(),
-                    parent,
-                    step,
-                    is_refreshed: true,
-                },
-            );
+            step(&mut judge, now, StateId { epoch, cycle }, parent, lost);
 
             let mut devices = Devices::new(&line, gateway);
             devices.set_lost([cycle < 40, false]);
@@ -506,5 +511,48 @@ mod tests {
     fn a_loop_may_integrate_while_its_commands_miss_its_valve_but_not_while_it_knows_so() {
         assert!(!is_taken_for_a_bump(&[]));
         assert!(is_taken_for_a_bump(&[VALVE as u16]));
+    }
+
+    /// A pair's spare restarts at 10 s, and never says that it is ready. So many copies are stalled until 20 s.
+    /// Another copy is elected at this time, and starts approximately, as one that had restarted might.
+    fn is_accused_beside_an_unready_spare(stalled: u8, elected_ms: u64) -> bool {
+        let (setup, writer) = (Setup { is_paired: true, ..Setup::default() }, GatewayId(0));
+        let line = Arc::new(setup.line());
+        let tanks = Vec::from_iter(line.sections().map(|it| setup.tank(&line, it)));
+        let mut judge = Judge::new(Arc::clone(&line), &tanks, false);
+        let (at, spare) = (|millis| Time::from(ms(millis)), line.partner(writer).unwrap().into());
+        judge.node_stopped(at(9_000), spare);
+        judge.node_started(at(10_000), spare, BootId(2));
+        for copy in 0..stalled {
+            let stall = FaultKind::Stalled(judge.name(CopyId(copy)));
+            judge.record_fault(at(9_000), at(20_000), stall);
+        }
+        let restarted = judge.name(CopyId(2));
+        judge.record_fault(at(elected_ms - 300), at(elected_ms - 200), FaultKind::Down(restarted));
+        for (millis, epoch, is_approximate) in
+            [(elected_ms - 100, Epoch(8), false), (elected_ms, Epoch(17), true)]
+        {
+            judge.elected(at(millis), epoch);
+            step(&mut judge, ms(millis), StateId { epoch, cycle: 0 }, None, &[]);
+            let devices = Devices::new(&line, writer);
+            let record = Record::Cycle {
+                epoch,
+                cycle: 0,
+                input_age: Duration::ZERO,
+                values: devices.known.clone(),
+                latches: Default::default(),
+                is_approximate,
+            };
+            judge.logged(at(millis), writer, record, &devices);
+        }
+        judge.violations.iter().any(|violation| violation.contains("and forgets Some"))
+    }
+
+    #[test]
+    fn a_starting_spare_excuses_an_approximate_start_only_until_it_should_have_been_ready() {
+        for (stalled, excused_ms, accused_ms) in [(0, 13_400, 13_600), (2, 23_400, 23_600)] {
+            assert!(!is_accused_beside_an_unready_spare(stalled, excused_ms), "{stalled}");
+            assert!(is_accused_beside_an_unready_spare(stalled, accused_ms), "{stalled}");
+        }
     }
 }

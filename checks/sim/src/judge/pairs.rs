@@ -3,11 +3,14 @@
 
 use std::time::Duration;
 
-use baton_audit::{Fault, FaultKind, State, Time};
+use baton_audit::{Fault, FaultKind, Name, State, Time};
 use baton_line::{Message, Scan, StateId};
 use baton_model::{CopyId, Epoch, GatewayId, NodeId};
 
 use super::Judge;
+
+/// What G4 allows a gateway after its silent start.
+const RESUMPTION: Duration = Duration::from_secs(2);
 
 /// A computed command that one gateway of a pair has obeyed.
 #[derive(Clone, Copy)]
@@ -78,8 +81,9 @@ impl Judge {
         let Some(taken_at) = self.takeover_between(last, next, lately) else {
             return has_lost_state && self.unheard_since(spare, last.t, next.t).is_some();
         };
-        let unheard_since =
-            |gateway| self.unheard_since(gateway, before(taken_at, timing.max_input_age), next.t);
+        let unheard_since = |gateway: GatewayId| {
+            self.unheard_since(gateway, before(taken_at, timing.max_input_age), next.t)
+        };
         let may_have_been_commanded = |since| {
             since >= lately
                 || !self.clocks_have_kept_the_margin(next.t, next.t - since)
@@ -105,15 +109,16 @@ impl Judge {
     }
 
     fn has_a_copy_restarted(&self, since: Time) -> bool {
-        // A start lasts until the copy serves.
-        let was_starting = |copy| {
-            let mut states = self.records.statuses.iter().filter(|it| it.0.copy == self.name(copy));
-            states.rfind(|it| it.0.ended <= since).is_some_and(|it| it.1 == State::CatchingUp)
-        };
         self.line
             .roster()
             .copy_ids()
-            .any(|copy| self.has_restarted(copy.into(), since) || was_starting(copy))
+            .any(|copy| self.has_restarted(copy.into(), since) || self.was_starting(copy, since))
+    }
+
+    /// A start lasts until the copy serves.
+    fn was_starting(&self, copy: CopyId, t: Time) -> bool {
+        let mut states = self.records.statuses.iter().filter(|it| it.0.copy == self.name(copy));
+        states.rfind(|it| it.0.ended <= t).is_some_and(|it| it.1 == State::CatchingUp)
     }
 
     fn has_restarted(&self, node: NodeId, since: Time) -> bool {
@@ -123,17 +128,39 @@ impl Judge {
             || self.records.faults.iter().any(|it| it.what == down && it.until >= since)
     }
 
-    /// When a gateway last went down, if at this time it had yet to say that it was ready again.
+    /// When a gateway last went down, if at this time it had yet to say that it was ready again,
+    /// and had not had long enough to become so.
     fn starting_since(&self, gateway: GatewayId, t: Time) -> Option<Time> {
         let down = FaultKind::Down(self.name(gateway));
         let last = self.records.faults.iter().rfind(|it| it.what == down && it.from <= t)?;
         let mut lives = self.readied.iter().filter(|it| it.0.0 == gateway);
-        (!lives.any(|it| (last.until..=t).contains(it.1))).then_some(last.from)
+        let is_ready = lives.any(|it| (last.until..=t).contains(it.1));
+        (!is_ready && !self.should_be_ready(gateway, t)).then_some(last.from)
     }
 
-    /// The start of the latest fault that may have kept a gateway from a copy, at some time in that span.
-    fn unheard_since(&self, gateway: GatewayId, from: Time, until: Time) -> Option<Time> {
-        let name = self.name(gateway);
+    /// Whether a gateway has had a majority in reach for as long as G4 gives one that starts.
+    fn should_be_ready(&self, gateway: GatewayId, t: Time) -> bool {
+        let span = self.line.timing.lease + RESUMPTION;
+        let from = before(t, span);
+        let is_heard = |node: NodeId| self.unheard_since(node, from, t).is_none();
+        let copies = self.line.roster().copy_ids();
+        let able = copies.filter(|&it| is_heard(it.into()) && !self.was_starting(it, from));
+        let able = Vec::from_iter(able.map(|it| self.name(it)));
+        let is_majority =
+            |all: &[Name]| 2 * all.iter().filter(|it| able.contains(it)).count() > all.len();
+        let mut voters = self.voters.iter().filter(|it| it.from <= t && it.until >= from);
+        is_heard(gateway.into())
+            && self.clocks_have_kept_the_margin(t, span)
+            && if self.voters.is_empty() {
+                able.len() >= self.line.roster().copies.majority()
+            } else {
+                voters.all(|it| is_majority(&it.copies))
+            }
+    }
+
+    /// The start of the latest fault that may have kept a node from a copy, at some time in that span.
+    fn unheard_since(&self, node: impl Into<NodeId>, from: Time, until: Time) -> Option<Time> {
+        let name = self.name(node);
         let hides = |fault: &&Fault| match &fault.what {
             FaultKind::Down(node) | FaultKind::Stalled(node) => *node == name,
             FaultKind::Cut { from, to } => from.contains(&name) || to.contains(&name),
