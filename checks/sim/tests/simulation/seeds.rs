@@ -193,9 +193,16 @@ fn a_holder_whose_threads_are_slow_to_pass_on_a_revision_is_replaced_in_time() {
 
 #[test]
 fn a_pair_starts_approximately_only_where_the_promises_allow_it() {
-    baton_known::still_fails("a-pair-forgets-needlessly", "comes from None, and forgets", || {
-        run_all([31_017_683, 31_031_860, 31_045_580, 31_048_094].into_iter(), &Hazard::usual());
-    });
+    run_all([31_031_860].into_iter(), &Hazard::usual());
+    for seed in [31_017_683, 31_045_580, 31_048_094] {
+        baton_known::still_fails(
+            "a-pair-forgets-needlessly",
+            "comes from None, and forgets",
+            || {
+                run_all([seed].into_iter(), &Hazard::usual());
+            },
+        );
+    }
 }
 
 #[test]

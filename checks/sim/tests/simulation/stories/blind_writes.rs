@@ -148,7 +148,7 @@ fn a_write_lifts_the_halt_of_a_survivor_that_has_restarted_and_forgotten_its_epo
 
 #[test]
 fn a_write_that_the_survivor_missed_lifts_no_later_halt_whoever_is_paused() {
-    for paused in [&[][..], &[B], &[B, C]] {
+    for paused in [&[][..], &[B], &[C], &[B, C]] {
         let (mut story, cut) = undone_halts::surviving_without(&[(POINT, LIFTED)]);
         let frozen = freeze(&mut story, paused);
         story.wait(2_000);
@@ -156,6 +156,20 @@ fn a_write_that_the_survivor_missed_lifts_no_later_halt_whoever_is_paused() {
         story.wait(3_000);
         story.heal(frozen);
         assert_eq!(once_healed(story, cut), HALTED, "{paused:?}");
+    }
+}
+
+#[test]
+fn a_write_that_the_survivor_missed_lifts_no_halt_after_a_gateways_pause_even_if_nobody_saw_that() {
+    for paused in [&[G1][..], &[A, G1, G2]] {
+        for (pause_ms, hidden_ms) in [(4_000, 30_000), (10_000, 1_000)] {
+            let (mut story, cut) = undone_halts::surviving_without(&[(POINT, LIFTED)]);
+            pause(&mut story, paused, pause_ms);
+            story.wait(3_000);
+            halt(&mut story);
+            story.wait(hidden_ms);
+            assert_eq!(once_healed(story, cut), HALTED, "{paused:?} for {pause_ms} ms");
+        }
     }
 }
 

@@ -360,12 +360,35 @@ fn a_complete_steps_output_stays_if_logic_reads_it_or_its_rest_could_open_a_valv
 }
 
 #[test]
-fn an_abort_shuts_the_valve_that_a_program_opened_for_its_phase() {
-    baton_known::still_fails("an-abort-leaves-a-programs-valve-open", "still feeds", || {
-        let mut rig = beside("IF State = Running THEN On := TRUE; END_IF;", "FEED := Wanted;", &[]);
-        end_the_work(&mut rig, Some("K-BATCH.ABORT"));
-        assert_eq!(rig.output("K-FEED"), 0.0, "it still feeds");
-    });
+fn what_a_phase_asks_of_a_program_by_an_output_or_a_point_ends_with_its_work() {
+    for (phase, program, actuator) in [
+        ("On := TRUE;", "FEED := Wanted;", "K-FEED"),
+        (
+            "On := TRUE;",
+            "T(Wanted, T#200ms); IF T.Q THEN Pump := TRUE; ELSE Pump := FALSE; END_IF;",
+            "D-PUMP",
+        ),
+        ("Out := 60.0;", "Man := Sum; Sum := Out;", "K-FV"),
+        ("NOTE := 2.0;", "FEED := NOTE > 1.0;", "K-FEED"),
+    ] {
+        for order in [Some("K-BATCH.HOLD"), Some("K-BATCH.ABORT"), None] {
+            let mut rig = beside(&format!("IF State = Running THEN {phase} END_IF;"), program, &[]);
+            assert!(rig.output(actuator) > 0.0, "{program}");
+            end_the_work(&mut rig, order);
+            let output = rig.output(actuator);
+            if order.is_none() && phase.contains("NOTE") {
+                assert!(output > 0.0, "a written point ended with its step");
+                continue;
+            }
+            baton_known::still_fails(
+                "an-abort-leaves-a-programs-valve-open",
+                "still feeds",
+                || {
+                    assert_eq!(output, 0.0, "{program} still feeds after {order:?}");
+                },
+            );
+        }
+    }
 }
 
 /// The valve YV follows the calculation GATE, which has these keys.
