@@ -121,6 +121,48 @@ fn a_survivors_write_gives_way_to_one_that_it_showed_and_then_lost_with_its_disk
 }
 
 #[test]
+fn a_survivors_write_replaces_one_that_it_has_seen_since_it_lost_its_disk_unheard() {
+    let mut story = Story::steady(Setup::default(), 0);
+    let point = story.recipe(0);
+    story.part(&[A, B, C], &[G1, G2]);
+    written(&mut story, C, &[point]);
+    story.restart_with(C, Damage::Empty);
+    story.wait(5_000);
+    let saved = written(&mut story, A, &[point]);
+    story.within(1_000, |story| story.shown_at(C) == saved.1);
+    story.kill(&[A, B]);
+    story.reconnect();
+    story.make_survivor(C);
+    let ours = written(&mut story, C, &[point]);
+    make_whole(&mut story);
+    assert_eq!([A, B, C].map(|at| shown(&mut story, at, point)), [ours; 3]);
+    story.end();
+}
+
+#[test]
+fn a_survivor_that_never_caught_up_replaces_what_it_has_seen_and_gives_way_to_what_it_lost_unheard()
+{
+    let mut story = Story::steady(Setup::default(), 0);
+    let [seen, lost] = [0, 1].map(|nth| story.recipe(nth));
+    let station = story.world.line().catalog.find("T1-HS").unwrap();
+    let in_use = written(&mut story, C, &[station]);
+    story.wait(1_000);
+    story.part(&[A, B, C], &[G1, G2]);
+    let unheard = written(&mut story, C, &[lost]);
+    story.kill(&[A, B]);
+    story.restart_with(C, Damage::Empty);
+    story.reconnect();
+    story.make_survivor(C);
+    story.wait(1_000);
+    assert_eq!(story.outputs(G1)[baton_sim::STATION], (in_use.1.unwrap() / 1_000.0) as f32);
+    written(&mut story, C, &[seen]);
+    let ours = written(&mut story, C, &[station, seen, lost]);
+    make_whole(&mut story);
+    assert_eq!([station, seen, lost].map(|it| shown(&mut story, A, it)), [ours, ours, unheard]);
+    story.end();
+}
+
+#[test]
 fn a_valve_stays_where_a_survivor_has_put_it_while_that_copy_is_away() {
     let (mut story, cut) = undone_halts::surviving_without(&[]);
     let valve_after = |story: &mut Story, millis| {
