@@ -8,7 +8,7 @@
 
 **Fix.** They do not count as ours beside an unrelated disk that a person vouches for, or that saw the last epoch in the gateways' fences, and so is not stale. The migration stops until a person says which are ours.
 
-**What remains a limit.** Nothing on such a disk comes from a key. If the plant's own disks have no write, or missed its last epoch, they look just like a copy that was away or an old image, which the runbook migrates unasked. A foreign unsaved write on a line that never had one looks like its own survivor's first.
+**What remains.** Nothing on such a disk comes from a key. If the plant's own disks have no write, or missed its last epoch, they look just like a copy that was away or an old image, which the runbook migrates unasked. A foreign unsaved write on a line that never had one looks like its own survivor's first.
 To ask whenever two disks share no write would refuse those. To compare with a backup would refuse a plant that has none, or that has saved a write since. And a disk's epoch above the gateway's fence proves nothing, since the gateway's disk may be the old one.
 
 **Tests.** `most_disks_do_not_outvote_one_that_saw_the_gateways_last_epoch_or_is_vouched_for`, and `two_foreign_disks_are_refused_beside_the_plants_own_even_if_that_is_vouched_for`.
@@ -23,4 +23,5 @@ To ask whenever two disks share no write would refuse those. To compare with a b
 | Two foreign disks, and ours with older writes, from before the last epoch | Two of ours, and a stale or foreign one that is left out |
 | A foreign unsaved write, and two of ours with no write | Our survivor's first write |
 
-So a refusal would stop those too, until a person added `--own`. That is a choice for the runbook to make.
+So a refusal would stop those too, until a person added `--own`. A review ruled that one flag is no worse than another plant's setpoints, so this is an open bug.
+`foreign_disks_do_not_pass_for_ours_though_ours_have_no_write_or_missed_the_last_epoch` has the three cases, each expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** None yet. A generation for each such token [was built and undone](../decisions/a-generation-is-noted-in-the-shares.md), since the next majority's epoch then fell after fewer faults. That entry has the design to try next.
 
-**Test.** `a_token_is_below_an_era_that_nobody_who_takes_part_remembers_and_the_next_majority_is_not` shows it, and so does the model `eras`.
+**Test.** `a_token_and_the_next_majority_are_above_an_era_that_nobody_who_takes_part_remembers` and `a_majority_is_above_a_forgotten_era_though_the_survivor_is_on_an_image_too` are expected to fail. The model `eras` shows it too. It was listed as a limit until a review ruled it a bug.
 
 **Cost.** None.

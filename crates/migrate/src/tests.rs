@@ -198,11 +198,18 @@ fn most_disks_do_not_outvote_one_that_saw_the_gateways_last_epoch_or_is_vouched_
     assert_eq!(judge(&files, (&[], Some(Epoch(17))), |_| false), outvoted);
 }
 
-// Limit: a-foreign-old-disk-passes-for-ours
 #[test]
-fn foreign_disks_pass_for_ours_if_ours_have_no_write() {
-    let theirs = holding(&[shown("y", foreign(1), 2.0)]);
-    assert_eq!(value("y", &[theirs.clone(), theirs, holding(&[])]), Some(2.0));
-    let unsaved = holding(&[Record::Pending(batch("y", foreign(1), 2.0))]);
-    assert_eq!(value("y", &[unsaved, holding(&[]), holding(&[])]), Some(2.0));
+fn foreign_disks_do_not_pass_for_ours_though_ours_have_no_write_or_missed_the_last_epoch() {
+    let theirs = holding(&[shown("x", foreign(2), 2.0)]);
+    let unsaved = holding(&[Record::Pending(batch("x", foreign(2), 2.0))]);
+    for files in [
+        [theirs.clone(), theirs.clone(), holding(&[])],
+        [theirs.clone(), theirs, file(&[])],
+        [unsaved, holding(&[]), holding(&[])],
+    ] {
+        baton_known::still_fails("a-foreign-old-disk-passes-for-ours", "another plant's", || {
+            let is_taken = verdicts(&files).is_ok() && value("x", &files) == Some(2.0);
+            assert!(!is_taken, "another plant's value was taken unasked");
+        });
+    }
 }
