@@ -419,7 +419,7 @@ fn for_undriven_gateway(
     points: &points::Status,
 ) -> Wait {
     match heard {
-        Some(_) if points.age > line.timing.max_settings_age => wait(
+        Some(_) if !points.surviving && points.age > line.timing.max_settings_age => wait(
             format!(
                 "it computes nothing for {gateway}: no majority has confirmed its settings for too long"
             ),
@@ -532,7 +532,7 @@ fn names(line: &Line, nodes: impl Iterator<Item = impl Into<NodeId>>) -> String 
 mod tests {
     use std::time::Duration;
 
-    use baton_model::{CopyId, Epoch};
+    use baton_model::{BootId, CopyId, Epoch, Stamp};
 
     use super::*;
 
@@ -558,6 +558,31 @@ mod tests {
         }
     }
 
+    fn serving_points() -> points::Status {
+        points::Status {
+            standing: Standing::Serving,
+            surviving: false,
+            waiting: None,
+            fetched: 0,
+            points: 0,
+            cut_off: false,
+            age: Duration::from_secs(5),
+            is_stale: false,
+            peers: Vec::new(),
+            unheard_by: Default::default(),
+            loss: None,
+            disk_error: None,
+            is_disk_stalled: false,
+            leader: Some(CopyId(1)),
+            out_of_sync: Default::default(),
+            view: Default::default(),
+            position: 0,
+            pending: 0,
+            unsaved: 0,
+            actions: 0,
+        }
+    }
+
     /// The waits of copy a, which hears the others and whose points once caught up.
     fn waits(state: State, readiness: Readiness) -> Vec<Wait> {
         waits_after(state, readiness, |_, _| {})
@@ -579,28 +604,7 @@ mod tests {
         let line = baton_model::example(3);
         let holder = (readiness == Readiness::Voting).then(|| "b".into());
         let mut status = Status { holder, ..status(state) };
-        let mut points = points::Status {
-            standing: Standing::Serving,
-            surviving: false,
-            waiting: None,
-            fetched: 0,
-            points: 0,
-            cut_off: false,
-            age: Duration::from_secs(5),
-            is_stale: false,
-            peers: Vec::new(),
-            unheard_by: Default::default(),
-            loss: None,
-            disk_error: None,
-            is_disk_stalled: false,
-            leader: Some(CopyId(1)),
-            out_of_sync: Default::default(),
-            view: Default::default(),
-            position: 0,
-            pending: 0,
-            unsaved: 0,
-            actions: 0,
-        };
+        let mut points = serving_points();
         let mut lease = lease::Status {
             accounts: lease::Accounts::default(),
             readiness,
@@ -639,6 +643,34 @@ mod tests {
         };
         assert_eq!(reason(true), "it runs another revision than b");
         assert_eq!(reason(false), "it started from another line.toml than b");
+    }
+
+    #[test]
+    fn a_survivor_does_not_blame_the_age_of_its_settings_for_a_gateway_that_takes_no_commands() {
+        let line = baton_model::example(3);
+        let stamp = Stamp::new(BootId(1), Default::default());
+        let report = lease::Report {
+            quote: lease::Quote { gateway: GatewayId(0), stamp, fence: Epoch::NONE },
+            ready: true,
+            floor: None,
+            start: lease::Start::Undriven { token: Epoch::NONE, witnessed_from: None },
+            knows_its_actions: true,
+            is_controlled: false,
+            idle: None,
+            reminded: None,
+            complaint: None,
+            response_timeout: Duration::ZERO,
+            pair: None,
+            voters: 0,
+        };
+        let view = GatewayView { report, age: Duration::ZERO };
+        let reason = |surviving| {
+            let age = line.timing.max_settings_age * 2;
+            let points = points::Status { surviving, age, ..serving_points() };
+            for_undriven_gateway(&line, "g1", Some(view), &points).reason
+        };
+        assert!(reason(false).contains("no majority has confirmed its settings"));
+        assert_eq!(reason(true), "gateway g1 takes no commands");
     }
 
     #[test]
