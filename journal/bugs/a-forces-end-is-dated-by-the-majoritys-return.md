@@ -12,4 +12,4 @@
 
 **Cost.** An end may bear the clock of the copy that took the force.
 
-**What remains.** A gateway that restarts before the majority is back has forgotten the token. The end is then dated as late as the force's time allows.
+**What remains.** A gateway that restarts before the majority is back has forgotten the token. The end is then [dated as late](a-restarted-gateway-misdates-a-forces-end.md) as the force's time allows.

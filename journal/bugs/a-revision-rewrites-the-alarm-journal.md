@@ -16,6 +16,6 @@ Not chosen: a book of each alarm's wordings, which needs a rule for when one may
 
 ## What remains
 
-- An entry with no line is still read by the present file: one from before `baton upgrade finish`, or one that long texts have pushed out of the ledger. Its record was made at the time, and stays.
-- If a revision removes a line's last alarm, there is no ring, and an absent survivor's changes are dropped.
-- The tester also saw a survivor's "cleared" dated 2 s late. The survivor was away when the majority took over, so the new holder entered the state that it found, at its own time. The survivor's entry of the same change then gave way, since a change has one record and that never changes.
+- An entry with no line is still read by the present file: one from [before `baton upgrade finish`](what-an-unfinished-upgrade-still-lacks.md), or one that [long texts](long-texts-reword-the-journal.md) have pushed out of the ledger. Its record was made at the time, and stays.
+- If a revision removes a line's last alarm, there is no ring, and an absent survivor's changes [are dropped](the-last-alarm-takes-a-survivors-changes.md).
+- An absent survivor's last change [is dated late](an-absent-survivors-alarm-is-dated-late.md).

@@ -13,5 +13,8 @@
 | `an-unfinished-upgrade-lets-stops-push-out-keys` | [A room for made-up keys](keyless-stops-push-out-keys.md) |
 | `an-unfinished-upgrade-repeats-a-holds-dose` | [A phase's checkpoint](a-blackout-repeats-a-holds-dose.md) |
 | `an-unfinished-upgrade-forgets-a-removed-output` | [A spare's question to the copies](../decisions/a-pair-owes-a-removed-output.md) |
+| `an-unfinished-upgrade-refuses-a-moved-rack` | [Laps](a-moved-rack-refuses-its-new-pair.md), after which a rack would refuse 0.2.0 |
+| `an-unfinished-upgrade-rewords-the-journal` | [An alarm's words, with each entry](a-revision-rewrites-the-alarm-journal.md). The entries from before stay without them |
+| `an-unfinished-upgrade-bars-the-arbiter` | [The survivor's revision, in its request](a-cut-short-change-bars-the-arbiter.md). This one ends as soon as that copy is upgraded, and its test takes the revision out of a new copy's request |
 
 **Fix.** None was built for protocol 14.

@@ -82,6 +82,19 @@ fn a_late_change_is_entered_unless_a_successor_found_the_alarm_so_and_hides_no_l
 }
 
 #[test]
+fn an_absent_survivors_last_change_is_entered_with_its_own_time() {
+    let (mut ring, [mut survivor, mut successor]) = (Vec::new(), <[Backlog; 2]>::default());
+    survivor.add(&ring, 0, vec![change(7, 0, 10)]);
+    let found = AlarmChange { found_over: Some(JournalEntry::NORMAL), ..change(7, 0, 9_000) };
+    successor.add(&ring, 0, vec![found]);
+    assert_eq!(drain(&mut successor, &mut ring).len(), 1);
+    drain(&mut survivor, &mut ring);
+    baton_known::still_fails("an-absent-survivors-alarm-is-dated-late", "was found", || {
+        assert!(ring.iter().any(|it| it.unix_ms == Some(10)), "it is dated when it was found");
+    });
+}
+
+#[test]
 fn every_change_of_a_long_outage_is_entered() {
     let mut backlog = Backlog::default();
     for first in (0..6_000).step_by(100) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_api::{RecordKind, RecordQuery};
 use serde_json::json;
 
-use crate::harness::{Plant, SMALL, Site, block_on, eventually};
+use crate::harness::{Plant, SMALL, Site, block_on, eventually, id};
 
 const HANDOVER: &str = "POST /v1/handover";
 const SWITCH: &str = "POST /v1/switch";
@@ -56,6 +56,13 @@ fn insist(plant: &Plant, copy: &str, order: (&str, &str), more: &str) {
     });
 }
 
+/// The header for a deadline that is so far ahead on a copy's clock.
+fn deadline(plant: &Plant, copy: &str, ahead_ms: u64) -> String {
+    let answer = ask(plant, copy, ("GET /v1/me", ""), "");
+    let clock = answer.lines().find_map(|it| it.strip_prefix("baton-clock-ms: "));
+    format!("baton-deadline-ms: {}\r\n", clock.unwrap().parse::<u64>().unwrap() + ahead_ms)
+}
+
 fn spare_of(writer: &str) -> &'static str {
     if writer == "g1" { "g1b" } else { "g1" }
 }
@@ -99,10 +106,7 @@ fn an_order_that_cannot_get_through_by_its_deadline_is_not_made_when_the_network
         for order in [(HANDOVER, "b"), (SWITCH, spare_of(first))] {
             plant.site.wait_for_health("healthy");
             cut_c(plant, "udp dport 7401");
-            let answer = ask(plant, "c", ("GET /v1/me", ""), "");
-            let clock = answer.lines().find_map(|it| it.strip_prefix("baton-clock-ms: "));
-            let deadline = clock.unwrap().parse::<u64>().unwrap() + 200;
-            let late = begin(plant, "c", order, &format!("baton-deadline-ms: {deadline}\r\n"));
+            let late = begin(plant, "c", order, &deadline(plant, "c", 200));
             thread::sleep(Duration::from_millis(400));
             nft("flush ruleset");
             let answer = read_to_string(late).unwrap();
@@ -158,4 +162,49 @@ fn a_switch_that_fails_for_want_of_a_spare_leaves_its_key_unused() {
     plant.restart(&[spare]);
     insist(plant, "a", (SWITCH, spare), key);
     assert_eq!(writer(plant), spare);
+}
+
+/// On a busy machine a fault can miss its moment, and the bug then does not show.
+const ATTEMPTS: usize = 5;
+
+#[test]
+fn a_handover_that_has_waited_in_a_paused_copys_socket_is_not_made_after_its_deadline() {
+    let plant = &Plant::start("");
+    baton_known::still_fails("a-paused-copy-obeys-a-late-handover", "after its deadline", || {
+        for _ in 0..ATTEMPTS {
+            plant.site.wait_for_health("healthy");
+            insist(plant, "a", (HANDOVER, "a"), "");
+            plant.freeze("b");
+            let answer = ask(plant, "a", (HANDOVER, "b"), &deadline(plant, "a", 500));
+            assert!(!answer.starts_with("HTTP/1.1 200"), "{answer}");
+            plant.supervisor.resume(&id("b")).unwrap();
+            thread::sleep(Duration::from_secs(2));
+            assert_ne!(plant.site.status()["holder"], "b", "it was made after its deadline");
+        }
+    });
+}
+
+#[test]
+fn a_switch_is_made_once_though_its_copy_dies_before_it_can_record_it() {
+    let plant = &Plant::start("--paired");
+    baton_known::still_fails("a-dead-copy-takes-its-orders-key", "undoes a later", || {
+        for nth in 0..ATTEMPTS {
+            plant.site.wait_for_health("healthy");
+            insist(plant, "a", (HANDOVER, "a"), "");
+            let (first, key) = (writer(plant), format!("idempotency-key: k{nth}\r\n"));
+            let order = (SWITCH, spare_of(first));
+            // The copy waits for the dose before it records the order.
+            plant.site.output("act R01-DP401 80 --duration-ms 4000");
+            let _waiting = begin(plant, "b", order, &key);
+            thread::sleep(Duration::from_secs(1));
+            plant.kill(&["b"]);
+            plant.restart(&["b"]);
+            thread::sleep(Duration::from_secs(5));
+            if writer(plant) != first {
+                insist(plant, "a", (SWITCH, first), "");
+                insist(plant, "a", order, &key);
+                assert_eq!(writer(plant), first, "its repeat undoes a later order");
+            }
+        }
+    });
 }

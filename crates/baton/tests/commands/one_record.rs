@@ -23,19 +23,25 @@ impl Plant {
     /// A line of three copies and one gateway, with these units.
     pub fn of_units(units: &str) -> Self {
         let site = Site::new();
-        let node = |name, host| format!(r#"name = "{name}", address = "{}""#, site.address(host));
-        let copies = [("a", 1), ("b", 2), ("c", 3)]
-            .map(|(name, host)| format!("{{ {} }}", node(name, host)))
-            .join(", ");
-        let nodes =
-            format!("copy = [{copies}]\ngateway = [{{ {}, simulate = true }}]", node("g1", 4));
-        fs::write(site.path("line.toml"), format!("name = \"line-01\"\n{nodes}{units}")).unwrap();
-        site.ok("init plant --from line.toml");
+        site.init_units(&["a", "b", "c"], units);
         Self::run(site)
     }
 }
 
 impl Site {
+    /// Makes a line of these copies and one gateway, with these units.
+    pub fn init_units(&self, copies: &[&str], units: &str) {
+        let node = |name, host| format!(r#"name = "{name}", address = "{}""#, self.address(host));
+        let copies = copies.iter().zip([1, 2, 3, 5, 6]);
+        let copies =
+            Vec::from_iter(copies.map(|(&name, host)| format!("{{ {} }}", node(name, host))))
+                .join(", ");
+        let nodes =
+            format!("copy = [{copies}]\ngateway = [{{ {}, simulate = true }}]", node("g1", 4));
+        fs::write(self.path("line.toml"), format!("name = \"line-01\"\n{nodes}{units}")).unwrap();
+        self.ok("init plant --from line.toml");
+    }
+
     /// Applies the line's file with these words replaced.
     pub fn apply_with(&self, replacements: &[(&str, &str)]) {
         let file = fs::read_to_string(self.path("plant/lines/line-01/line.toml")).unwrap();

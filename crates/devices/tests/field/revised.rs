@@ -196,3 +196,17 @@ fn a_moved_rack_obeys_its_new_pair_though_its_number_cannot_be_read() {
     });
     is_still_refused(&rack, new_writer(lines));
 }
+
+#[test]
+fn a_moved_rack_is_no_reason_to_switch_before_an_upgrade_is_finished() {
+    let (_rack, lines) = moved_rack();
+    let mut writer = new_writer(lines.map(|it| Line { protocol: 14, ..it }));
+    writer.until_faulty(DeviceFault::RefusesWrites);
+    baton_known::still_fails("an-unfinished-upgrade-refuses-a-moved-rack", "pair switch", || {
+        let (began, long) = (Instant::now(), writer.line.timing.lease * 3);
+        writer.until("a lap would have begun", |it| {
+            assert!(!have_writes_failed(it), "its refusal makes the pair switch");
+            began.elapsed() > long
+        });
+    });
+}

@@ -8,7 +8,7 @@ use baton_api::{Record, RecordKind, RecordQuery};
 use serde_json::Value;
 
 use super::{APPLY, Skid};
-use crate::harness::{Plant, block_on, eventually, id, text};
+use crate::harness::{Plant, Site, block_on, eventually, id, text};
 use crate::one_record::LINE;
 
 const ALARM: &str = r#"alarms = [{ name = "HI", when = "SP > 50", text = "Too much", on_delay_s = 0, off_delay_s = 0 }]"#;
@@ -51,11 +51,63 @@ fn an_alarms_entries_keep_their_words_at_a_copy_that_was_away_and_in_the_journal
     }
 }
 
+/// Whether the journal's `count` entries are as they were, after a revision of these words.
+fn keeps_its_words(plant: &Plant, count: usize) -> bool {
+    let before = journal(plant, "a", count);
+    plant.site.apply_with(&[("Too much", "It boils")]);
+    journal(plant, "a", count) == before
+}
+
 #[test]
-fn a_survivors_alarms_are_recorded_as_they_were_though_the_majority_has_renamed_them() {
-    let plant = Plant::of_units(&format!("{LINE}{}", ALARM.replace("50", "70")));
-    ["a", "b"].into_iter().for_each(|it| plant.freeze(it));
+fn an_alarms_entry_keeps_its_words_before_an_upgrade_is_finished() {
+    let site = Site::new();
+    site.init_units(&["a", "b", "c"], &format!("{LINE}{ALARM}"));
+    let keys = site.path("plant/lines/line-01/public-keys.toml");
+    fs::write(&keys, fs::read_to_string(&keys).unwrap().replace("protocol = ", "# ")).unwrap();
+    let plant = Plant::run(site);
+    journal(&plant, "a", 1);
+    plant.site.ok("set T-SP=0");
+    let is_kept = keeps_its_words(&plant, 2);
+    baton_known::still_fails("an-unfinished-upgrade-rewords-the-journal", "new words", || {
+        assert!(is_kept, "it has the new words");
+    });
+}
+
+#[test]
+fn the_oldest_entries_of_alarms_with_long_texts_keep_their_words() {
+    let long = format!("Too much{}", "!".repeat(900));
+    let alarm = |it| {
+        format!(r#"{{ name = "HI{it}", when = "SP > 50", text = "{long}", off_delay_s = 0 }}"#)
+    };
+    let alarms = Vec::from_iter((0..60).map(alarm)).join(", ");
+    let plant = Plant::of_units(&format!("{LINE}alarms = [{alarms}]"));
+    journal(&plant, "a", 60);
+    plant.site.ok("set T-SP=0");
+    let is_kept = keeps_its_words(&plant, 120);
+    baton_known::still_fails("long-texts-reword-the-journal", "new words", || {
+        assert!(is_kept, "they have the new words");
+    });
+}
+
+/// Leaves copy c to drive without the `others`.
+fn lose_the_majority(plant: &Plant, others: &[&str]) {
+    others.iter().for_each(|it| plant.freeze(it));
     plant.site.ok("arbiter grant plant --line line-01 --survivor c --yes");
+}
+
+/// The `others` return only once the survivor has died.
+fn lose_the_survivor(plant: &Plant, others: &[&str]) {
+    plant.kill(&["c"]);
+    others.iter().for_each(|it| plant.supervisor.resume(&id(it)).unwrap());
+    eventually(|| {
+        block_on(plant.client("a").write(&[("T-R001", 1.0)])).map_err(|it| it.to_string())
+    });
+}
+
+/// A survivor has seen an alarm come and go, and is away.
+fn with_an_absent_survivors_alarm() -> Plant {
+    let plant = Plant::of_units(&format!("{LINE}{}", ALARM.replace("50", "70")));
+    lose_the_majority(&plant, &["a", "b"]);
     for (count, value) in [(1, 80.0), (2, 0.0)] {
         eventually(|| {
             block_on(plant.client("c").write(&[("T-SP", value)])).map_err(|it| it.to_string())
@@ -65,16 +117,76 @@ fn a_survivors_alarms_are_recorded_as_they_were_though_the_majority_has_renamed_
     // Its disk has them by the time that it has a later write.
     sleep(Duration::from_secs(1));
     block_on(plant.client("c").write(&[("T-OLD", 1.0)])).unwrap();
-    plant.kill(&["c"]);
-    ["a", "b"].into_iter().for_each(|it| plant.supervisor.resume(&id(it)).unwrap());
-    eventually(|| {
-        block_on(plant.client("a").write(&[("T-R001", 1.0)])).map_err(|it| it.to_string())
+    lose_the_survivor(&plant, &["a", "b"]);
+    plant
+}
+
+#[test]
+fn a_survivors_alarms_are_recorded_though_the_majority_has_removed_the_last_alarm() {
+    let plant = with_an_absent_survivors_alarm();
+    plant.site.apply_with(&[("alarms = ", "# ")]);
+    plant.restart(&["c"]);
+    plant.site.wait_for_row("records", &["T-OLD"]);
+    // They would follow its writes at once.
+    sleep(Duration::from_secs(2));
+    let all = plant.site.ok("records");
+    baton_known::still_fails("the-last-alarm-takes-a-survivors-changes", "are dropped", || {
+        assert!(all.contains("raised: Too much"), "its changes are dropped");
     });
+}
+
+#[test]
+fn a_survivors_alarms_are_recorded_as_they_were_though_the_majority_has_renamed_them() {
+    let plant = with_an_absent_survivors_alarm();
     plant.site.apply_with(&REWORDED);
     plant.restart(&["c"]);
     let found = records(&plant, "a", RecordKind::Alarm, 2);
     let told = Vec::from_iter(found.iter().map(|it| format!("{} {}", it.subject, it.text)));
     assert_eq!(told, ["T-HI cleared: Too much", "T-HI raised: Too much"]);
+}
+
+/// A copy that has been away makes its record under a later revision.
+#[test]
+fn the_record_of_a_write_that_gave_way_to_an_initial_value_is_the_same_under_any_file() {
+    let (site, others) = (Site::new(), ["a", "b", "d", "e"]);
+    let path = site.path("mix.st");
+    let write_program = |members: &str, initial: &str| {
+        let program = format!(
+            "TYPE Stuff : ({members}); END_TYPE
+            PROGRAM Mix VAR_INPUT Feed : Stuff := {initial}; END_VAR
+            VAR_OUTPUT Sour : BOOL; END_VAR Sour := Feed = Acid; END_PROGRAM"
+        );
+        fs::write(&path, program).unwrap();
+    };
+    write_program("Nothing, Acid", "Nothing");
+    let programs = r#"programs = [{ name = "MIX", file = "mix.st" }]"#;
+    site.init_units(&["a", "b", "c", "d", "e"], &format!("{LINE}{programs}"));
+    let plant = Plant::run(site);
+    let revise = |initial| {
+        write_program("Nothing, Salt, Acid", initial);
+        plant.site.ok(APPLY);
+    };
+    lose_the_majority(&plant, &others);
+    eventually(|| {
+        block_on(plant.client("c").write(&[("T-MIX.Feed", 1.0)])).map_err(|it| it.to_string())
+    });
+    lose_the_survivor(&plant, &others);
+    revise("Nothing");
+    plant.kill(&["e"]);
+    plant.restart(&["c"]);
+    plant.site.wait_for_row("records", &["gave way"]);
+    let words = |copy| {
+        let query = RecordQuery { prefix: "T-MIX".into(), ..RecordQuery::default() };
+        eventually(|| {
+            let answer =
+                block_on(plant.client(copy).records(&query)).map_err(|it| it.to_string())?;
+            answer.records.first().map(|it| it.points.clone()).ok_or("its record".into())
+        })
+    };
+    let before = words("a");
+    revise("Acid");
+    plant.restart(&["e"]);
+    assert_eq!(words("e"), before);
 }
 
 #[test]
@@ -100,9 +212,28 @@ fn a_batchs_record_is_listed_and_unchanged_when_its_unit_has_gone() {
     assert_eq!(skid.site().json("batch status").as_array().unwrap().len(), 1);
 }
 
+fn now_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+#[test]
+fn a_force_ends_on_record_when_it_did_though_its_gateway_has_restarted_since() {
+    let plant = Plant::of_units(LINE);
+    plant.site.ok("force set T-PUMP 100 --for 10m");
+    plant.kill(&["a", "b"]);
+    plant.site.ok("arbiter grant plant --line line-01 --survivor c --yes");
+    // The survivor remembers its token too, but enters the end only if it comes to lead the log.
+    plant.kill(&["c", "g1"]);
+    let returned_ms = now_ms();
+    plant.restart(&["a", "b", "c", "g1"]);
+    let end = &records(&plant, "a", RecordKind::Force, 2)[0];
+    baton_known::still_fails("a-restarted-gateway-misdates-a-forces-end", "is dated late", || {
+        assert!(end.unix_ms < returned_ms, "it is dated late");
+    });
+}
+
 #[test]
 fn a_force_ends_on_record_when_it_did_and_not_when_a_majority_is_back() {
-    let now_ms = || UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     let plant = Plant::of_units(LINE);
     plant.site.ok("force set T-PUMP 100 --for 10m");
     plant.kill(&["a", "b"]);

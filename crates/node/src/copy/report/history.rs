@@ -117,3 +117,36 @@ impl History {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The fifth copy that joins a line of three gets the seat of the first that left.
+    #[test]
+    fn a_past_holder_keeps_its_name_when_its_seat_is_given_to_another() {
+        let (mut line, now, mut history) =
+            (baton_model::example(3), LocalTime::default(), History::default());
+        let (epoch, ago) = (Epoch(8), Duration::from_secs(60));
+        let heard = HolderHistory {
+            tenures: vec![baton_line::Tenure {
+                epoch,
+                cause: None,
+                gap: None,
+                first: ago,
+                last: ago,
+            }],
+            late: None,
+            approximate: None,
+            faulted: Default::default(),
+            revision: line.revision,
+        };
+        history.hear(now, GatewayId(0), heard);
+        let before = history.tenures(&line, now, None).remove(0).holder;
+        line.copies[epoch.owner().index()].name = "newcomer".into();
+        let after = history.tenures(&line, now, None).pop().map(|it| it.holder);
+        baton_known::still_fails("a-past-holder-gets-a-newcomers-name", "never drove", || {
+            assert!(after.is_none_or(|it| it == before), "it names a copy that never drove");
+        });
+    }
+}
