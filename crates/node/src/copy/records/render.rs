@@ -46,17 +46,16 @@ pub fn record(line: &Line, replica: &Replica, ledger: Ledger, entry: &BookLine) 
     }
     for (register, winner) in winners(entry).into_iter().flatten().filter(|it| !gloss.is_mark(it.0))
     {
-        let initial = || replica.point_in(register).map(|it| line.catalog.initial(it));
-        let Some((tag, value)) = replica.name_in(register).zip(winner.or_else(initial)) else {
-            continue;
-        };
+        let Some(tag) = replica.name_in(register) else { continue };
+        // The line does not hold an initial value, and the present file may have another.
+        let winner = winner.map_or("its initial value".into(), |it| format!("the saved {it}"));
         match record.points.get_mut(&tag) {
             Some(own) => {
                 let words =
                     own.words.take().unwrap_or_else(|| format!("{} → {}", own.was, own.value));
-                own.words = Some(format!("{words}, until that gave way to the saved {value}"));
+                own.words = Some(format!("{words}, until that gave way to {winner}"));
             }
-            None => record.text += &format!("; {tag} gave way to the saved {value}"),
+            None => record.text += &format!("; {tag} gave way to {winner}"),
         }
     }
     (record.more, record.version) = (Some(more).filter(|&it| it > 0), Some(version.to_string()));
