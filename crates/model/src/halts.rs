@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fixedbitset::FixedBitSet;
 
-use crate::{
-    BlockId, Command, Formula, GatewayId, Line, Mode, PointId, PointKind, Purpose, Reading, Test,
-};
+use crate::{BlockId, Command, GatewayId, Line, Mode, PointId, PointKind, Purpose, Reading, Test};
 
 /// What a write of each of a line's points means to the blocks that use it.
 #[derive(Clone, Debug)]
@@ -46,13 +44,12 @@ enum Role {
 }
 
 /// What another block makes of a written point.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 enum Use {
-    /// It is compared, as it is or by way of an expression that has no other point.
-    Condition(Test, Option<Formula>),
+    Condition(Test),
     /// An actuator follows it, and is in its safe state at this value.
     SafeAt(f32),
-    /// Any other expression, or a program, may make anything of it.
+    /// An expression or a program may make anything of it.
     Opaque,
 }
 
@@ -128,7 +125,7 @@ impl Halts {
             return false;
         }
         let stops = |it: &Use| {
-            matches!(it, Use::Condition(test, _) if test.purpose != Purpose::Permissive)
+            matches!(it, Use::Condition(test) if test.purpose != Purpose::Permissive)
                 && it.bars(value)[0]
         };
         match self.roles.get(&point) {
@@ -190,11 +187,11 @@ impl Halts {
             return self.stops(point, to);
         };
         let is_interlock =
-            |it: &&Use| matches!(it, Use::Condition(it, _) if it.purpose == Purpose::Interlock);
+            |it: &&Use| matches!(it, Use::Condition(it) if it.purpose == Purpose::Interlock);
         let mut interlocks = uses.iter().filter(is_interlock).peekable();
         let sets_all = interlocks.peek().is_some() && interlocks.all(|it| it.bars(to)[0]);
         let lifts = |it: &Use| match it {
-            Use::Condition(..) => it.bars(from)[1] && !it.bars(to)[1],
+            Use::Condition(_) => it.bars(from)[1] && !it.bars(to)[1],
             Use::SafeAt(_) | Use::Opaque => !it.bars(to)[0],
         };
         sets_all || uses.iter().any(|it| it.bars(to)[0]) && !uses.iter().any(lifts)
@@ -213,8 +210,8 @@ impl Halts {
     /// Whether this gateway's blocks read the point, and this value is known to stand in the way of none of them.
     pub fn spares(&self, gateway: GatewayId, point: PointId, value: f64) -> bool {
         let spares = |it: &Use| match it {
-            Use::Condition(test, _) if test.is_movable() => false,
-            Use::Condition(..) | Use::SafeAt(_) => !it.bars(value)[0],
+            Use::Condition(test) if test.is_movable() => false,
+            Use::Condition(_) | Use::SafeAt(_) => !it.bars(value)[0],
             Use::Opaque => false,
         };
         !self.roles.contains_key(&point)
@@ -247,14 +244,9 @@ impl Use {
     /// Whether a value stands in the block's way: as it is, and eased by the deadband.
     fn bars(&self, value: f64) -> [bool; 2] {
         match *self {
-            Self::Condition(test, ref formula) => {
-                let compared =
-                    formula.as_ref().map_or(Some(value), |it| it.value([Some(value)].into_iter()));
-                // Control takes a bad value for the worst.
-                let Some(compared) = compared else { return [true; 2] };
-                let verdict = test.verdict(compared, |_| None);
-                verdict.map(|holds| holds != (test.purpose == Purpose::Permissive))
-            }
+            Self::Condition(test) => test
+                .verdict(value, |_| None)
+                .map(|holds| holds != (test.purpose == Purpose::Permissive)),
             Self::SafeAt(safe) => [value as f32 == safe; 2],
             Self::Opaque => [false; 2],
         }
@@ -266,11 +258,7 @@ fn note_uses(line: &Line, Halts { uses, uses_at, readers, not_only_followed, .. 
     for block in line.schedule().blocks {
         block.points.iter().for_each(|it| not_only_followed.grow_and_insert(it.index()));
         let is_written = |it: &&Reading| line.catalog.kind(it.point) == PointKind::Written;
-        for &Reading { point, test, ref expression } in block.readings.iter().filter(is_written) {
-            // The state of an earlier protocol has no pin for such a point.
-            let expression = expression.as_deref().filter(|_| line.protocol >= 15);
-            let (formula, test) =
-                expression.cloned().map_or((None, test), |it| (Some(it.0), Some(it.1)));
+        for &Reading { point, test } in block.readings.iter().filter(is_written) {
             let station = if let BlockId::Station(id) = block.id { Some(id) } else { None };
             let follower =
                 station.map(|id| &line.actuators[id.index()]).filter(|it| it.follows.is_some());
@@ -281,11 +269,11 @@ fn note_uses(line: &Line, Halts { uses, uses_at, readers, not_only_followed, .. 
             let value_at = |percent: f32| min + (max - min) * f64::from(percent) / 100.0;
             let used = match (test, follower.and_then(|it| it.safe)) {
                 (Some(Test { purpose: Purpose::Feedback, .. }), _) => continue,
-                (Some(test), _) => Use::Condition(test, formula),
+                (Some(test), _) => Use::Condition(test),
                 (None, Some(safe)) => Use::SafeAt(value_at(safe) as f32),
                 (None, None) => Use::Opaque,
             };
-            uses.entry(point).or_default().push(used.clone());
+            uses.entry(point).or_default().push(used);
             uses_at.entry((point, block.gateway)).or_default().push(used);
             readers.insert((point, block.gateway));
         }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_logic::Role;
 
 use crate::{
-    ActuatorId, Binding, Comparison, Condition, Formula, GatewayId, Line, Loop, PointId, PointKind,
-    Program, Remote, Target, Tunable,
+    ActuatorId, Binding, Comparison, Condition, GatewayId, Line, Loop, PointId, PointKind, Program,
+    Remote, Target, Tunable,
 };
 
 /// A block, by its position in the line's list of its kind. In a circle, blocks run in this order.
@@ -31,21 +31,12 @@ pub enum BlockId {
 }
 
 /// A point that a block reads.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct Reading {
     /// The point.
     pub point: PointId,
     /// All that the block makes of it, unless it goes into arithmetic.
     pub test: Option<Test>,
-    /// If it is the only point of a condition's expression: that, and all that the block makes of its value.
-    pub(crate) expression: Option<Box<(Formula, Test)>>,
-}
-
-impl Reading {
-    /// One that the block may make anything of.
-    pub(super) fn of(point: PointId) -> Self {
-        Self { point, test: None, expression: None }
-    }
 }
 
 /// A comparison of one point with a number.
@@ -236,10 +227,8 @@ impl Line {
     fn alarm(&self, at: usize) -> Described {
         let it = &self.alarms[at];
         let mut readings = Vec::from_iter(tests([&it.when], Purpose::Warning));
-        for Reading { test, expression, .. } in &mut readings {
-            if let Some(test) = test.as_mut().or(expression.as_mut().map(|it| &mut it.1)) {
-                (test.movable_limit, test.deadband) = (it.limit, it.deadband);
-            }
+        for test in readings.iter_mut().flat_map(|it| &mut it.test) {
+            (test.movable_limit, test.deadband) = (it.limit, it.deadband);
         }
         readings.extend(tests(&it.unless, Purpose::Permissive).chain(values(it.tuning())));
         Described {
@@ -252,7 +241,7 @@ impl Line {
 }
 
 fn values(points: impl IntoIterator<Item = PointId>) -> Vec<Reading> {
-    points.into_iter().map(Reading::of).collect()
+    points.into_iter().map(|point| Reading { point, test: None }).collect()
 }
 
 fn tests<'a>(
@@ -263,10 +252,7 @@ fn tests<'a>(
         let &Condition { comparison, limit, .. } = it;
         let test =
             Test { purpose, comparison, limit, movable_limit: None, deadband: Tunable::default() };
-        it.points().iter().map(move |&point| {
-            let formula = it.formula.as_deref().filter(|it| it.inputs.len() == 1);
-            let expression = formula.map(|it| (it.clone(), test).into());
-            Reading { point, test: it.formula.is_none().then_some(test), expression }
-        })
+        let test = it.formula.is_none().then_some(test);
+        it.points().iter().map(move |&point| Reading { point, test })
     })
 }

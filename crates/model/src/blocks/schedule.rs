@@ -22,7 +22,7 @@ pub struct Schedule {
 }
 
 /// What one block reads of another, or is told by a program.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct Link {
     /// The other's position in the [`Schedule`].
     pub source: usize,
@@ -125,12 +125,12 @@ impl Line {
                 _ => continue,
             };
             for point in assigned {
-                link(*owners.entry(point).or_insert(at), at, Reading::of(point));
+                link(*owners.entry(point).or_insert(at), at, Reading { point, test: None });
             }
         }
         for (block, at) in numbered() {
-            for reading in block.readings.iter().filter(|it| kept.contains(&it.point)) {
-                link(at, owners[&reading.point], reading.clone());
+            for &reading in block.readings.iter().filter(|it| kept.contains(&it.point)) {
+                link(at, owners[&reading.point], reading);
             }
         }
         links

@@ -84,14 +84,16 @@ fn a_value_that_a_long_burst_has_pushed_out_is_not_taken_for_the_one_before_it()
 
 /// The point that trips the motor above 0.5 also trips one at the other gateway, above 50.
 fn running_beside_a_higher_limit() -> Story {
-    let amendments = &[
-        (r#"interlocks = ["T1-TE > 98"]"#, PLAIN),
-        (
-            "[[copy]]",
-            "[[unit]]\nname = 'U'\ngateways = ['g2']\nactuators = [{ name = 'M', safe = 0 }]
-             motors = [{ actuator = 'M', interlocks = ['T1-RCP0001 > 50'] }]\n[[copy]]",
-        ),
-    ];
+    running_beside("T1-RCP0001 > 50")
+}
+
+fn running_beside(interlock: &str) -> Story {
+    let unit = format!(
+        "[[unit]]\nname = 'U'\ngateways = ['g2']\nactuators = [{{ name = 'M', safe = 0 }}]
+         motors = [{{ actuator = 'M', interlocks = ['{interlock}'] }}]\n[[copy]]"
+    );
+    let amendments =
+        vec![(r#"interlocks = ["T1-TE > 98"]"#, PLAIN), ("[[copy]]", &*unit.leak())].leak();
     let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
     story.order(A, &[START]);
     story.within(1_000, runs);
@@ -107,6 +109,31 @@ fn a_halt_that_frees_another_motor_is_saved_while_only_a_copy_or_only_that_ones_
         assert!(answer_to(&mut story, B, &PULSE[..1]).saved().is_some());
         story.within(300, |it| !runs(it));
     }
+}
+
+/// Sets the motor's interlock and another point, while a copy and the gateway of this other interlock are away.
+fn set_in_a_batch_beside(interlock: &str) -> (Story, Answer) {
+    let mut story = running_beside(interlock);
+    story.kill(&[C, G2]);
+    story.wait(5_000);
+    let answer = answer_to(&mut story, B, &[(PULSE[0].0, 10.0), ("T1-RCP0002", 10.0)]);
+    story.wait(300);
+    (story, answer)
+}
+
+#[test]
+fn a_batch_that_sets_an_interlock_is_saved_though_an_absent_gateway_has_an_expression_of_it() {
+    let (mut story, answer) = set_in_a_batch_beside(r#""T1-RCP0001" * 2 > 100"#);
+    assert!(answer.saved().is_some() && !runs(&mut story));
+}
+
+#[test]
+fn a_batch_that_sets_an_interlock_stops_its_motor_though_an_absent_gateway_has_a_higher_limit() {
+    let (mut story, _) = set_in_a_batch_beside("T1-RCP0001 > 50");
+    let runs = runs(&mut story);
+    baton_known::still_fails("a-far-limit-refuses-an-interlock", "the motor runs on", || {
+        assert!(!runs, "the motor runs on");
+    });
 }
 
 #[test]

@@ -76,28 +76,29 @@ fn with_full_disks(amendments: &'static [(&str, &str)], value: (&str, f64)) -> (
 }
 
 #[test]
-fn a_value_that_sets_an_interlocks_expression_is_a_halt_and_one_that_does_not_is_none() {
-    let amendments = &[("T1-TE > 98", "SQRT(RCP0001) * 2 > 5")];
-    let (mut story, answer) = with_full_disks(amendments, ("T1-RCP0001", 9.0));
-    assert_eq!((answer, runs(&mut story)), (Answer::Failed(Error::HaltedUnsaved), false));
-    story.wait(5_000);
-    assert_eq!(story.value_at(B, "T1-RCP0001"), Some(9.0));
-    let lift = [("T1-RCP0001", 4.0), ("T1-M.TRIP", 0.0), START];
-    assert!(answer_to(&mut story, B, &lift).saved().is_some());
-    story.within(500, runs);
-    story.end();
-
-    let (mut story, answer) = with_full_disks(amendments, ("T1-RCP0001", 4.0));
-    assert!(answer != Answer::Failed(Error::HaltedUnsaved) && runs(&mut story));
+fn a_value_that_sets_an_interlocks_expression_is_a_halt() {
+    baton_known::still_fails("an-expressions-interlock-waits-for-a-majority", "runs on", || {
+        let lines: [&[_]; 2] =
+            [&[("T1-TE > 98", "RCP0001 * 2 > 5")], &[("T1-TE > 98", "RCP0001 > TE")]];
+        for amendments in lines {
+            let (mut story, _) = with_full_disks(amendments, ("T1-RCP0001", 90.0));
+            assert!(!runs(&mut story), "the motor runs on");
+        }
+    });
 }
 
 #[test]
-fn a_value_that_sets_an_interlock_on_several_points_is_a_halt() {
-    let (mut story, _) = with_full_disks(&[("T1-TE > 98", "RCP0001 > TE")], ("T1-RCP0001", 90.0));
-    let runs = runs(&mut story);
-    baton_known::still_fails("an-interlock-on-several-points-waits", "the motor runs on", || {
-        assert!(!runs, "the motor runs on");
-    });
+fn a_value_that_sets_a_plain_interlock_is_a_halt_though_it_clears_another_motors_expression() {
+    let amendments = &[
+        ("T1-TE > 98", "RCP0001 > 50"),
+        (
+            "[[copy]]",
+            "[[unit]]\nname = 'U'\ngateways = ['g1']\nactuators = [{ name = 'M', safe = 0 }]
+             motors = [{ actuator = 'M', interlocks = ['\"T1-RCP0001\" * 2 < 20'] }]\n[[copy]]",
+        ),
+    ];
+    let (mut story, answer) = with_full_disks(amendments, ("T1-RCP0001", 90.0));
+    assert_eq!((answer, runs(&mut story)), (Answer::Failed(Error::HaltedUnsaved), false));
 }
 
 #[test]

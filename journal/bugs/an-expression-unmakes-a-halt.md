@@ -1,0 +1,16 @@
+# An expression unmakes a halt
+
+**Found by** an outside test of [the attempt to count an expression's value as a halt](an-expressions-interlock-waits-for-a-majority.md).
+
+**How it showed.** A write set a pump's plain interlock, and the pump ran on, in two stories that had been sound:
+
+- No write could be saved, and the value cleared another motor's expression.
+- A majority served. A copy was down, and so was the gateway of another motor, whose expression the value did not set. The write got 503.
+
+**Cause.** The expression had become a condition that a value can lift. Such a value is no halt, and its write needs witnesses.
+
+**Fix.** The attempt is undone, since a stop that used to work matters more than one that never did.
+
+**Test.** `a_value_that_sets_a_plain_interlock_is_a_halt_though_it_clears_another_motors_expression`, in `unsaved_halts.rs`, and `a_batch_that_sets_an_interlock_is_saved_though_an_absent_gateway_has_an_expression_of_it`, in `pulsed_halts.rs`.
+
+**Cost.** The first bug is open again.
