@@ -25,7 +25,7 @@ use crate::layout::{Author, Held, Layout, Mirror, Signal, Slot, Source};
 use crate::motor::MotorBlock;
 use crate::owners::Owners;
 use crate::pins::Pins;
-use crate::scan::{Millis, Scan, Upset, Written};
+use crate::scan::{Millis, Scan, Turn, Upset, Written};
 use crate::state::Cell;
 use crate::{AlarmState, Offer, Placed, Route, Stance, State, Step, Stepped};
 
@@ -553,6 +553,15 @@ impl Section {
             false => date?.age_at(scan.step.sample.taken)?,
         };
         (age < self.timing.action_deadline).then(|| scan.ago(age))
+    }
+
+    /// Whether the write that has this turn is known to be later than the last loss of memory, however late it has come.
+    pub(crate) fn follows_loss(&self, scan: &Scan<'_>, slot: Slot, turn: Turn) -> bool {
+        let offers = scan.step.offers.iter().filter(|it| it.index == slot.index);
+        let mut writes = offers.flat_map(|it| it.hidden.iter().chain([&it.setting]));
+        let date = writes.find(|it| (it.position, it.serial) == turn).and_then(|it| it.issued());
+        let age = date.and_then(|it| self.relief.age_of(scan, it));
+        age.is_some_and(|it| !scan.is_start && scan.ago(it) >= scan.get(self.header.lost_at))
     }
 
     /// Whether a write is known to be later than the point's last halt that went round the log.

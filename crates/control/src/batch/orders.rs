@@ -83,13 +83,14 @@ impl BatchBlock {
             && order.1.is_some_and(|turn| {
                 turn.1 != Serial::default()
                     && scan.writes(slot).any(|it| it.turn == turn && !it.is_timely)
+                    && !scan.section.follows_loss(scan, slot, turn)
             });
         if !may_be_done {
             self.obey(scan, order, state);
         } else if scan.get(self.ending) != state {
             self.obey(scan, order, state);
             let why = format!(
-                "control lost its memory of an unknown time under a token, in which this {0} may have been carried out. Check the vessel, and {0} again to run that logic",
+                "control has lost its memory, and cannot tell whether it had already carried out this {0}, which a survivor took. Check the vessel, and {0} again to run that logic",
                 order.0
             );
             self.hold(scan, HoldCause::MemoryLost, &why);

@@ -235,10 +235,20 @@ impl Rig {
 
     /// The log takes in a write that a survivor had taken, so long ago that it has no date.
     pub fn merge(&mut self, name: &str, value: f64) {
+        self.merge_dated(name, value, None);
+    }
+
+    /// The date of an order that is given now.
+    pub fn date(&self) -> Issued {
+        Issued::after(self.stamp(GatewayId(0), self.cycles))
+    }
+
+    /// Control is told of a survivor's write of this date.
+    pub fn merge_dated(&mut self, name: &str, value: f64, date: Option<Issued>) {
         self.counter += 1;
         let serial = baton_model::Serial { token: 1, count: 1 };
         let setting =
-            Setting { serial, ..Setting::new(value, self.position(), Writer::Client(None)) };
+            Setting { serial, ..Setting::new(value, self.position(), Writer::Client(date)) };
         self.saved.insert(self.id(name), setting);
         self.tell(&Writes::new(self.position(), vec![(self.id(name), setting)]));
     }

@@ -317,18 +317,19 @@ fn register_of(cx: &Context, point: PointId) -> Result<Register, Error> {
 }
 
 /// When each of a batch's orders was given. One gets no date if its gateway has not been `heard`, and is then too late
-/// from the start.
+/// from the start. A survivor's stop keeps even an old date, which shows that no state from before that has had it.
 fn dates(
     cx: &Context,
     values: &BTreeMap<PointId, f64>,
     heard: &Stamps,
 ) -> BTreeMap<PointId, Issued> {
     let deadline = cx.line.timing.on_another_clock(cx.line.timing.action_deadline);
-    let date = |&point: &PointId| {
+    let date = |(&point, &value): (&PointId, &f64)| {
         let (stamp, age) = (*heard.get(cx.registers.dated_by(point)?.index())?)?;
-        (age < deadline).then(|| (point, Issued::after(stamp)))
+        let is_dated = age < deadline || cx.is_surviving() && cx.halts.stops(point, value);
+        is_dated.then(|| (point, Issued::after(stamp)))
     };
-    values.keys().filter_map(date).collect()
+    values.iter().filter_map(date).collect()
 }
 
 /// The last stamp of the gateway where a write of this point could lift a halt, and how long ago it came.

@@ -324,6 +324,22 @@ fn a_survivors_stop_or_abort_doses_after_a_blackout_only_once_it_is_given_again(
 }
 
 #[test]
+fn a_survivors_late_stop_or_abort_runs_if_it_was_given_after_the_blackout() {
+    for (ending, order) in [(Aborting, "K-BATCH.ABORT"), (Stopping, "K-BATCH.STOP")] {
+        for (is_after, wanted_s) in [(true, 4.0), (false, 0.0)] {
+            let mut rig = flushing_in(ending);
+            let before = rig.date();
+            rig.restart();
+            rig.run(2.0);
+            let date = if is_after { rig.date() } else { before };
+            rig.run(7.0);
+            rig.merge_dated(order, 1.0, Some(date));
+            assert_near(seconds_on(&mut rig, "K-FEED", 9), wanted_s, 0.35);
+        }
+    }
+}
+
+#[test]
 fn a_blackout_repeats_nothing_that_was_dosed_while_nothing_could_be_saved() {
     baton_known::still_fails("a-blackout-repeats-what-a-survivor-dosed", "s of 60", || {
         let body = format!("IF State = Running THEN {BY_A_TIMER} FEED := NOT Done; END_IF;");
