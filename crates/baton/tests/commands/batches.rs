@@ -45,6 +45,10 @@ fn the_console_makes_a_batch_through_a_takeover_and_exports_its_record() {
 
 /// A kettle whose recipe `R` charges 700 kg of formalin at a dribble, while a question that looks like a formula stands.
 fn kettle() -> Plant {
+    kettle_whose_recipe_is("R")
+}
+
+fn kettle_whose_recipe_is(name: &str) -> Plant {
     let site = Site::new();
     put_kettle(&site);
     let steps = "steps = [{ name = 'METER', with = { Amount = 700 } }, { name = 'CONDENSE', with = { Wanted = 9 }, after = [] }]";
@@ -52,7 +56,7 @@ fn kettle() -> Plant {
         &site,
         KETTLE,
         "[[unit.recipes]]",
-        &format!("[[unit.recipes]]\nname = 'R'\n{steps}\n[[unit.recipes]]"),
+        &format!("[[unit.recipes]]\nname = '{name}'\n{steps}\n[[unit.recipes]]"),
     );
     edit(&site, PHASES, "Take a sample.", "=1+1, \"so\";");
     edit(&site, PHASES, "Opening(Amount - Charged, 200.0)", "SEL(Charged < 690.0, 5.0, 20.0)");
@@ -166,6 +170,29 @@ fn a_batch_whose_start_is_saved_can_be_aborted_before_control_has_taken_that() {
     eventually(|| order(&BatchOrder::Abort {}));
     assert_eq!(block_on(plant.client("a").batch_units(1)).unwrap()[0].starting, Some(1));
     plant.site.fails("batch abort", "the order is saved, but the record does not show it taken");
+}
+
+#[test]
+fn an_abort_at_a_survivor_that_cannot_reach_its_gateway_is_not_said_to_be_saved() {
+    let plant = kettle();
+    plant.site.ok("batch start R");
+    plant.kill(&["b", "c"]);
+    let grant = "arbiter grant plant --survivor a --yes";
+    eventually(|| plant.site.output(grant).status.success().then_some(()).ok_or("a token".into()));
+    ["g1", "g1b"].into_iter().for_each(|it| plant.freeze(it));
+    plant.site.fails("batch abort", "a survivor has the order, which is NOT SAVED");
+}
+
+#[test]
+fn a_record_has_the_writes_to_a_motor_that_has_its_recipes_name() {
+    let plant = kettle_whose_recipe_is("AGITATOR");
+    plant.site.ok("batch start AGITATOR");
+    plant.site.ok("set K1-AGITATOR.CMD=0 K1-UF.Urea=301");
+    plant.site.ok("batch abort");
+    plant.site.wait_for_row("batch record 1", &["write K1-UF.Urea 301"]);
+    let record = plant.site.ok("batch record 1");
+    assert!(record.contains("write K1-AGITATOR.CMD 0"), "{record}");
+    assert!(!record.contains("K1-BATCH.ABORT") && !record.contains(".START"), "{record}");
 }
 
 #[test]

@@ -84,7 +84,7 @@ async fn batch_record(
 /// Starts, holds, restarts, stops or aborts a batch, or answers its question. Safe to repeat, at any copy.
 #[utoipa::path(
     post, path = "/v1/batches/{unit}/{number}", params(Which, KeyHeader, DeadlineHeader), request_body = BatchOrder,
-    responses((status = OK, body = BatchReceipt, description = "The order is saved.")),
+    responses((status = OK, body = BatchReceipt, description = "The order is saved, unless this copy is a survivor.")),
 )]
 async fn order_batch(
     State(service): State<Service>,

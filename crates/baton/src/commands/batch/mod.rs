@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use baton_admin::client::LineClient;
 use baton_api::client::{CopyClient, Error};
-use baton_api::{Batch, BatchOrder, BatchRecord, BatchUnit};
+use baton_api::{Batch, BatchOrder, BatchRecord, BatchUnit, State};
 
 use super::set;
 use crate::block_on;
@@ -222,9 +222,13 @@ impl Session<'_> {
                 return Ok(self.format.report(&batch, text::heading(unit, &batch))?);
             }
         }
-        bail!(
-            "the order is saved, but the record does not show it taken: see `baton batch status` and `baton status`"
-        )
+        let outcome = match self.line.any(async |copy| copy.status().await).await?.state {
+            State::Survivor => {
+                "a survivor has the order, which is NOT SAVED, and control does not show it taken"
+            }
+            _ => "the order is saved, but the record does not show it taken",
+        };
+        bail!("{outcome}: see `baton batch status` and `baton status`")
     }
 
     /// It outlasts any outage, as the batch does.

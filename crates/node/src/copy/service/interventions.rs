@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use baton_api::{BatchRecord, Record, RecordKind, RecordLine, RecordQuery};
+use baton_api::{Batch, BatchRecord, Record, RecordKind, RecordLine, RecordQuery};
 use baton_model::Force;
 
 use super::{Refusal, Service};
 use crate::access::Caller;
+
+/// The points of `UNIT-BATCH` that clients write.
+const ORDERS: [&str; 6] = ["HOLD", "STOP", "ABORT", "RESTART", "PROMPT", "ANSWER"];
 
 impl Service {
     /// Adds them to the record of a batch that has ended.
@@ -35,11 +38,16 @@ impl Service {
         let standing = lasts.into_values().filter(|it| it.who.is_some() && it.text != "released");
         let mut rows = Vec::from_iter(standing.chain(during.records.iter().rev()).flat_map(rows));
         // The batch's own lines tell of its orders and parameters. Their tags say which they are, under any revision.
-        let own = ["BATCH"].into_iter().chain(record.batch.recipe.as_deref());
-        let own = Vec::from_iter(own.map(|it| format!("{prefix}{it}.")));
-        let is_told = |tag: &str| own.iter().any(|it| tag.starts_with(it));
+        // A loop or a motor may have the recipe's name.
+        let Batch { recipe, parameters, .. } = &record.batch;
+        let is_told = |(block, point): (&str, &str)| {
+            block == "BATCH" && ORDERS.contains(&point)
+                || recipe.as_deref() == Some(block)
+                    && (point == "START" || parameters.contains_key(point))
+        };
         rows.retain(|it| {
-            it.name.as_ref().is_some_and(|tag| tag.starts_with(&prefix) && !is_told(tag))
+            let tag = it.name.as_ref().and_then(|tag| tag.strip_prefix(&prefix));
+            tag.is_some_and(|tag| !tag.split_once('.').is_some_and(is_told))
         });
         if [before, during].iter().any(|it| it.incomplete || it.records.len() == RecordQuery::MOST)
         {
