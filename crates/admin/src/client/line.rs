@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::StreamExt;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use futures_util::stream::FuturesUnordered;
+use tokio::time::timeout;
 
 use super::{Catalog, CopyClient, Error, State, Status};
 use crate::manifest::Manifest;
@@ -133,9 +134,16 @@ impl LineClient {
     }
 
     /// Moves to a [current](Self::current_copy) copy, if one is quick to say so and no survivor drives.
+    /// The [chosen](Self::choose_copy) one goes first, since a quicker one may have other trouble.
     pub async fn prefer_current_copy(&self) {
-        if !self.has_met_survivor() {
-            drop(tokio::time::timeout(CURRENT_WITHIN, self.current_copy()).await);
+        if self.has_met_survivor() {
+            return;
+        }
+        let chosen = self.current.load(Ordering::Relaxed);
+        let own = timeout(CURRENT_WITHIN, self.copies[chosen].read_confirmed(&[]));
+        let (own, _) = join(own, timeout(CURRENT_WITHIN, self.current_copy())).await;
+        if matches!(own, Ok(Ok(it)) if it.state == State::Serving) {
+            self.move_to(chosen);
         }
     }
 
