@@ -18,6 +18,6 @@ An entry in the log ahead of each order would have been simpler, but a handover 
 
 **Tests.** `late_orders.rs`.
 
-**Cost.** A round trip before each order. While no majority has caught up, a keyed order gets 503: that is the console's handover, and `baton switch`. `baton handover` and drains have no key, and go on.
+**Cost.** A round trip before each order. While no majority has caught up, a keyed order gets 503. The console, `baton handover` and drains send no key, and go on. [So does `baton switch`](a-switch-needs-a-majority-that-has-caught-up.md), after a refusal.
 
 **What remains.** An invitation or a request to yield bears no time, so one that waits in a paused node's socket [is obeyed when that wakes](a-paused-copy-obeys-a-late-handover.md). A copy that dies between the order and its record [leaves no key](a-dead-copy-takes-its-orders-key.md).

@@ -264,7 +264,7 @@ impl CopyClient {
 
     /// Makes the gateway `to` the writer of its pair.
     pub async fn switch(&self, to: &str) -> Result<Status, Error> {
-        self.call(Method::POST, "/v1/switch", &json!({ "to": to })).await
+        self.change(Method::POST, "/v1/switch", &json!({ "to": to }), None).await
     }
 
     /// The same, unless this key has been used.

@@ -11,6 +11,7 @@ mod bare_majority;
 mod batches;
 mod certificates;
 mod change_records;
+mod choosing_a_copy;
 mod conditional_writes;
 mod console;
 mod console_operating;

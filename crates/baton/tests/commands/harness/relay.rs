@@ -36,6 +36,10 @@ impl Relayed {
         self.copy == socket
     }
 
+    pub fn has_key(&self) -> bool {
+        self.head.contains(baton_api::KEY_HEADER)
+    }
+
     /// Gives it to its copy, and the answer to its client.
     pub fn pass(mut self) {
         drop(self.deliver().and_then(|mut copy| io::copy(&mut copy, &mut self.client)));

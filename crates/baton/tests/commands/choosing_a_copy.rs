@@ -1,0 +1,75 @@
+//! A command's order gets through while one of the copies could carry it out.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use crate::batches::{KETTLE, put_kettle};
+use crate::harness::{Plant, Site, block_on, eventually, text};
+
+const SWITCH: &str = "POST /v1/switch";
+
+fn insist(plant: &Plant, command: &str) {
+    eventually(|| {
+        let output = plant.site.output(command);
+        output.status.success().then_some(()).ok_or(text(output.stderr))
+    });
+}
+
+#[test]
+fn a_batch_is_started_at_the_copy_that_is_well_though_the_others_confirm_sooner() {
+    let site = Site::new();
+    put_kettle(&site);
+    site.ok(&format!("init plant --from {KETTLE}"));
+    let plant = Plant::run(site);
+    let well = plant.socket("a").to_owned();
+    plant.relay(move |request| match request.is_for(&well) {
+        true => {
+            thread::sleep(Duration::from_millis(200));
+            request.pass();
+        }
+        false if request.is("GET /v1/status") => {}
+        false if request.is("POST /v1/batches") => drop(request.answer(409, "")),
+        false => request.pass(),
+    });
+    insist(&plant, "batch start UF --plant relayed");
+}
+
+#[test]
+fn a_pair_is_switched_while_one_copy_is_down_and_another_cannot_catch_up() {
+    let plant = Plant::start("--paired");
+    insist(&plant, "handover --to a");
+    insist(&plant, "switch --to g1");
+    plant.kill(&["b", "c"]);
+    plant.restart(&["b"]);
+    eventually(|| {
+        let status = block_on(plant.client("b").status()).map_err(|it| it.to_string())?;
+        status.holder.ok_or("a holder".into())
+    });
+    insist(&plant, "switch --to g1b");
+}
+
+#[test]
+fn a_switch_that_may_have_been_made_is_never_repeated_without_a_key_to_know_it_by() {
+    let plant = Plant::start("--paired");
+    let refusal = r#"{"title": "", "status": 503, "detail": "nothing has changed"}"#;
+    // The answer is lost either to the first order, which has a key, or to the second, which has none.
+    for (lost, keyless) in [(0, 0), (1, 1)] {
+        let counts = Arc::new([0, 0].map(AtomicUsize::new));
+        let seen = counts.clone();
+        plant.relay(move |request| {
+            if !request.is(SWITCH) {
+                return request.pass();
+            }
+            seen[1].fetch_add(usize::from(!request.has_key()), Ordering::Relaxed);
+            if seen[0].fetch_add(1, Ordering::Relaxed) != lost {
+                drop(request.answer(503, refusal));
+            }
+        });
+        plant.site.fails("switch --to g1b --plant relayed", "no answer");
+        let [all, without] = counts.each_ref().map(|it| it.load(Ordering::Relaxed));
+        assert_eq!(without, keyless);
+        assert!(keyless == 0 || all == 2, "{all} orders");
+    }
+}
