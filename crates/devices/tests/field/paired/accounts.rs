@@ -1,7 +1,7 @@
 //! A paired gateway knows what it can do with each device, and has a device's only connection only while it is wanted.
 
 use Proof::{Failed, FailedInPart, Proven, Untried};
-use baton_model::Sharing;
+use baton_model::{Sharing, Transition};
 
 use super::*;
 
@@ -151,4 +151,26 @@ fn a_spare_tries_the_only_connection_while_it_is_told_to_and_proves_it_by_every_
     writer.call();
     writer.idle_until(|it| it.access().reads == Proven);
     assert!(writes(&rack).is_empty());
+}
+
+/// A holder that hears these two accounts switches at once, which cuts the doses on every other device.
+#[test]
+fn a_device_that_a_revision_adds_does_not_count_against_a_writer_that_awaits_its_first_answer() {
+    let (rack, [first, _]) = pair("");
+    let with_it = first.line.clone();
+    drop(first);
+    let writers = IpAddr::from([127, 0, 0, 5]);
+    rack.reply(move |it| if it.origin.from == writers { Reply::Ignore } else { Reply::Serve });
+    let elsewhere = Rack::at("127.0.0.1");
+    let mut both = partners(&elsewhere, METER);
+    for (id, gateway) in (0..).zip(&mut both) {
+        let old = std::mem::replace(&mut gateway.line, with_it.clone());
+        gateway.io.revise(&Transition::between(old, with_it.clone()), GatewayId(id)).unwrap();
+    }
+    let [writer, spare] = &mut both;
+    writer.io.set_duty(Duty::Writer);
+    spare.idle_until(|it| it.access().reads == Proven);
+    baton_known::still_fails("adding-a-rack-cuts-its-neighbours-dose", "the spare leads", || {
+        assert!(!spare.io.account().is_better_than(&writer.io.account()), "the spare leads");
+    });
 }
