@@ -8,6 +8,6 @@
 
 **Fix.** That rule was undone.
 
-**Test.** `a_hold_is_no_more_work_than_a_hundred_scans_though_many_valves_share_a_limit`, in `crates/control/tests/line/owners/chains.rs`.
+**Test.** None. One compared the wall time of a hold with that of a hundred scans. It was deleted, since no test may assert a speed, and the trials are gone.
 
 **Cost.** [The bug that it had fixed](a-hold-resets-a-calculations-limit.md) is open again.

@@ -477,33 +477,6 @@ fn a_request_rests_though_a_return_valve_takes_what_it_leaves() {
     }
 }
 
-/// It compares the line with itself, and the best of five counts, so a slow or busy machine does not fail it.
-#[test]
-fn a_hold_is_no_more_work_than_a_hundred_scans_though_many_valves_share_a_limit() {
-    let zones =
-        |table: &str| String::from_iter((0..50).map(|n| table.replace('#', &n.to_string())));
-    let unit = format!(
-        "name = 'Z'\ngateways = ['g1']\nsensors = [{}]\ncalculations = [{}]\nactuators = [{}]\n[[unit]]\nname = 'D'",
-        zones("{ name = 'TE#', span = [-20, 200], simulate = { start = 50 } }, "),
-        zones("{ name = 'HOT#', value = 'SEL(TE# > \"K-P.Out\", 0, 1)', span = [0, 1] }, "),
-        zones("{ name = 'Q#', safe = 0, follows = 'HOT#' }, "),
-    );
-    let time = |rig: &mut Rig, seconds| {
-        let began = std::time::Instant::now();
-        rig.run(seconds);
-        began.elapsed()
-    };
-    assert!((0..5).any(|_| {
-        let mut rig =
-            started("IF State = Running THEN Out := 90.0; END_IF;", &[("name = \"D\"", &unit)]);
-        let usual = time(&mut rig, 10.0);
-        rig.set("K-BATCH.HOLD", 1.0);
-        let hold = time(&mut rig, 0.5);
-        assert_eq!(state(&rig), Held);
-        hold < usual
-    }));
-}
-
 #[test]
 fn a_hold_opens_no_dump_by_a_target_that_a_feed_follows_too() {
     baton_known::still_fails("a-hold-resets-a-shared-target", "it dumps", || {
