@@ -420,29 +420,40 @@ fn the_record_says_when_a_hold_keeps_only_one_of_the_outputs_that_a_timer_ends()
     }
 }
 
+/// Where a dose of 4 s ends up, if it makes this demand and its valve follows `value`.
+fn end_of_a_gated_dose(value: &str, demand: &str) -> BatchState {
+    let gate =
+        format!("calculations = [{{ name = 'GATE', value = '{value}', span = [0, 1] }}]\nphases");
+    let body = format!("IF State = Running THEN T(TRUE, T#4s); Done := T.Q; {demand} END_IF;");
+    let mut rig = started(
+        &body,
+        &[
+            ("\"YV\",", "'YV', follows = 'GATE',"),
+            ("phases", &gate),
+            ("points = [", "points = [{ name = 'PERMIT', span = [0, 1] }, "),
+        ],
+    );
+    rig.run(4.0);
+    state(&rig)
+}
+
+#[test]
+fn a_dose_holds_behind_a_cut_off_that_its_phase_cannot_see() {
+    let end = end_of_a_gated_dose("SEL(FT > 50, 0, P.On)", "On := TRUE;");
+    baton_known::still_fails("a-dose-counts-behind-a-cut-off", "Complete unfed", || {
+        assert_eq!(end, Held, "it is {end:?} unfed");
+    });
+}
+
 #[test]
 fn a_shut_follower_holds_a_batch_only_if_its_phase_asked_for_it_and_cannot_see_why() {
     for (value, demand, end) in [
         ("SEL(PERMIT > 0, 0, P.On)", "On := TRUE;", Held),
-        ("SEL(FT > 50, 0, P.On)", "On := TRUE;", Complete),
         ("SEL(FT < NOTE, 0, 1)", "NOTE := 5.0;", Complete),
         ("SEL(PERMIT > 0 AND P.Out = 2, 0, 1)", "Out := 2.0;", Held),
         ("SEL(PERMIT > 0 AND P.Out = 2, 0, 1)", "Out := 1.0;", Complete),
         ("SEL(KG > 90, 0, P.On)", "On := TRUE;", Complete),
     ] {
-        let gate = format!(
-            "calculations = [{{ name = 'GATE', value = '{value}', span = [0, 1] }}]\nphases"
-        );
-        let body = format!("IF State = Running THEN T(TRUE, T#4s); Done := T.Q; {demand} END_IF;");
-        let mut rig = started(
-            &body,
-            &[
-                ("\"YV\",", "'YV', follows = 'GATE',"),
-                ("phases", &gate),
-                ("points = [", "points = [{ name = 'PERMIT', span = [0, 1] }, "),
-            ],
-        );
-        rig.run(4.0);
-        assert_eq!(state(&rig), end, "{value} {demand}");
+        assert_eq!(end_of_a_gated_dose(value, demand), end, "{value} {demand}");
     }
 }
