@@ -8,7 +8,7 @@ The first went to single runs of 72b087d8. In the second, 667eb619, which has th
 
 ## The turns
 
-Two were finished, with under half a core withheld and all 16 audits clean: [the runs](../../results/runs.csv) and [the peaks](../../results/peaks.csv).
+Two were finished, with under half a core withheld and all 16 audits clean: [the runs](../../results/release-0-2.csv) and [the peaks](../../results/peaks.csv).
 
 | | 0.1.0 | 667eb619 | Aim | Verdict |
 |---|---|---|---|---|
