@@ -21,7 +21,6 @@ mod handshake;
 mod lateness;
 mod library;
 mod nodes;
-mod order;
 mod quotas;
 mod redundancy;
 mod sessions;

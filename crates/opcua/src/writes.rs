@@ -5,8 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use baton_adapter::Adapter;
 use baton_api::client::{CopyClient, Error, Write};
@@ -16,7 +15,6 @@ use opcua::types::{ResponseHeader, StatusCode, WriteRequest, WriteResponse, Writ
 use tokio::time::timeout_at;
 
 use crate::lateness::Sent;
-use crate::order::{Order, Place, Turn};
 use crate::transport::Result;
 use crate::transport::messages::operations;
 use crate::tree::{Node, Tree};
@@ -27,43 +25,40 @@ use crate::values;
 const CLIENTS_PATIENCE: Duration = Duration::from_secs(1);
 /// A request's age is known only to a tick, so a client that says less than this could never write.
 const LEAST_PATIENCE: Duration = Duration::from_millis(200);
-/// A write waits for those before it for this part of the time in which it can be begun.
-const PART_FOR_WAITING: u32 = 4;
 
 /// Who asks for a write.
-pub struct Writer {
-    pub user: Arc<User>,
+pub struct Writer<'a> {
+    pub user: &'a User,
     pub from: IpAddr,
     /// When it began to wait, unless that is longer ago than our clock can say.
     pub since: Option<Sent>,
 }
 
 /// Each node has its own result, as the standard has it. Those that are in order make one batch.
-/// The write has its place in `order` before this returns.
-pub fn write(
-    tree: Arc<Tree>,
-    writer: Writer,
-    order: &Order,
+pub async fn write(
+    tree: &Tree,
+    writer: Writer<'_>,
     request: WriteRequest,
-) -> Result<impl Future<Output = WriteResponse> + use<>> {
+) -> Result<WriteResponse> {
     let writes = operations(request.nodes_to_write, MAX_BATCH)?;
     let names = Vec::from_iter(writes.iter().map(|it| match tree.find(&it.node_id) {
-        Some(Node::Point(point)) => tree.catalog.point(point).name.clone(),
-        _ => String::new(),
+        Some(Node::Point(point)) => &*tree.catalog.point(point).name,
+        _ => "",
     }));
-    let mut wanted: Vec<_> = writes.into_iter().map(|write| to_write(&tree, write)).collect();
+    let mut wanted: Vec<_> = writes.into_iter().map(|write| to_write(tree, write)).collect();
     refuse_contradictions(&mut wanted);
     refuse_partial_starts(&names, &mut wanted);
-    let (place, header) = (order.join(wanted.iter().flatten()), request.request_header);
-    Ok(async move {
-        let patience = patience(header.timeout_hint);
-        let saved = save(&tree, writer, patience, &place, &names, &mut wanted).await;
-        let status = saved.unwrap_or(StatusCode::BadOutOfService);
-        WriteResponse {
-            response_header: ResponseHeader::new_good(&header),
-            results: Some(wanted.into_iter().map(|write| write.err().unwrap_or(status)).collect()),
-            diagnostic_infos: None,
-        }
+    let batch: Vec<_> = wanted.iter().flatten().cloned().collect();
+    let patience = patience(request.request_header.timeout_hint);
+    let saved = match batch.is_empty() {
+        true => None,
+        false => save(tree, writer, patience, &batch).await,
+    };
+    let status = saved.unwrap_or(StatusCode::BadOutOfService);
+    Ok(WriteResponse {
+        response_header: ResponseHeader::new_good(&request.request_header),
+        results: Some(wanted.into_iter().map(|write| write.err().unwrap_or(status)).collect()),
+        diagnostic_infos: None,
     })
 }
 
@@ -93,7 +88,7 @@ fn refuse_contradictions(wanted: &mut [Result<(String, f64)>]) {
 }
 
 /// A batch must not start on a parameter's old value because its new one was refused.
-fn refuse_partial_starts(names: &[String], wanted: &mut [Result<(String, f64)>]) {
+fn refuse_partial_starts(names: &[&str], wanted: &mut [Result<(String, f64)>]) {
     let refused = names.iter().zip(&*wanted).filter(|it| it.1.is_err());
     let recipes: HashSet<_> = refused.filter_map(|it| Some(it.0.split_once('.')?.0)).collect();
     for (name, write) in names.iter().zip(wanted).filter(|it| it.1.is_ok()) {
@@ -125,32 +120,20 @@ fn to_write(tree: &Tree, write: WriteValue) -> Result<(String, f64)> {
 /// Gives nothing if the copy was not asked.
 async fn save(
     Tree { adapter, catalog, .. }: &Tree,
-    Writer { user, from, since }: Writer,
+    Writer { user, from, since }: Writer<'_>,
     patience: Duration,
-    place: &Place,
-    names: &[String],
-    wanted: &mut [Result<(String, f64)>],
+    batch: &[(String, f64)],
 ) -> Option<StatusCode> {
-    let Sent { earliest, likeliest, .. } = since.filter(|_| wanted.iter().any(Result::is_ok))?;
-    let (now, deadline) = (Instant::now(), earliest + patience);
-    place.wait(now + deadline.saturating_duration_since(now) / PART_FOR_WAITING).await;
-    let Turn { sent, replaced } = place.begin(likeliest);
-    for (_, write) in names.iter().zip(&mut *wanted).filter(|it| replaced.contains(it.0)) {
-        *write = Err(StatusCode::BadOutOfService);
-    }
-    refuse_partial_starts(names, wanted);
-    let batch = Vec::from_iter(wanted.iter().flatten().cloned());
-    if batch.is_empty() {
-        return None;
-    }
+    let Sent { earliest, likeliest, .. } = since?;
+    let deadline = earliest + patience;
     let _turn = timeout_at(deadline.into(), user.writes.acquire()).await.ok()?;
-    let [sent, deadline] = [sent, deadline].map(|moment| adapter.on_copys_clock(moment));
+    let [sent, deadline] = [likeliest, deadline].map(|moment| adapter.on_copys_clock(moment));
     let timing = ClientTiming { sent: sent?, deadline: deadline? };
     let copy = adapter.relay(user.copy.clone(), from).with_timing(timing);
     // A copy that names no revision is of a release that takes no meanings.
     let described =
         |name: &str| Some(catalog.point(catalog.find(name)?)).filter(|_| catalog.revision > 0);
-    let write = Write::new(&batch).meant_as(described);
+    let write = Write::new(batch).meant_as(described);
     Some(values::status_of_write(&submit(adapter, &copy, &write).await))
 }
 
@@ -179,7 +162,7 @@ mod tests {
         let names = ["K-A.Kg", "K-A.START", "K-A.Time", "L-A.START"];
         let mut wanted = names.map(|it| Ok((it.into(), 1.0)));
         wanted[0] = Err(StatusCode::BadOutOfRange);
-        refuse_partial_starts(&names.map(String::from), &mut wanted);
+        refuse_partial_starts(&names, &mut wanted);
         assert_eq!(wanted.map(|it| it.is_ok()), [false, false, true, true]);
     }
 }

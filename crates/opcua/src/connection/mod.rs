@@ -29,7 +29,6 @@ use crate::handshake::Handshake;
 use crate::lateness::{ClientClock, Upload};
 use crate::library::Library;
 use crate::nodes::Nodes;
-use crate::order::Order;
 use crate::socket::Socket;
 use crate::subscriptions::Subscriptions;
 use crate::transport::chunk::{self, Hello, MAX_CHUNK, Message};
@@ -65,8 +64,7 @@ struct Connection<'a> {
     /// By the id that the library knows them by.
     relayed: HashMap<u32, Relayed>,
     /// They end with the connection, and the copy sees that.
-    writes: JoinSet<(Caller, WriteResponse, OwnedSemaphorePermit)>,
-    order: Order,
+    writes: JoinSet<(Caller, Result<WriteResponse>, OwnedSemaphorePermit)>,
     publishes: PublishQueue,
 }
 
@@ -108,7 +106,6 @@ async fn converse(client: &mut Socket, place: &Place, services: &Services) -> Re
         backlog: Backlog::default(),
         relayed: HashMap::new(),
         writes: JoinSet::new(),
-        order: Order::default(),
         publishes: PublishQueue::default(),
     };
     loop {
@@ -138,7 +135,7 @@ impl Connection<'_> {
             request = self.backlog.next(self.place.share()) => self.handle_request(request).await,
             response = response => self.handle_response(response?).await,
             Some(Ok((caller, answer, _room))) = self.writes.join_next() => {
-                self.reply(caller, Ok(answer.into())).await
+                self.reply(caller, answer.map(Into::into)).await
             }
             _ = self.ticks.tick() => {
                 self.client.look();

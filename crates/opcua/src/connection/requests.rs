@@ -140,9 +140,11 @@ impl Connection<'_> {
                     self.client.await_hang_up().await;
                 }
                 require(!self.client.has_hung_up(), CLOSED)?;
-                let writer = Writer { user, from: self.place.from, since: raw.sent };
-                let write = writes::write(services.nodes.tree(), writer, &self.order, *request)?;
-                self.writes.spawn(async move { (caller, write.await, room) });
+                let (nodes, from, since) = (services.nodes.clone(), self.place.from, raw.sent);
+                self.writes.spawn(async move {
+                    let writer = Writer { user: &user, from, since };
+                    (caller, writes::write(&nodes.tree(), writer, *request).await, room)
+                });
                 Ok(())
             }
             RequestMessage::CreateMonitoredItems(request) => {
