@@ -18,6 +18,17 @@ impl Site {
         });
     }
 
+    /// A slow first start raises `SYS-STOPPED`, and a stop before that is cleared counts as the same. Returns how
+    /// often it has been raised.
+    pub fn wait_for_stops_to_be_cleared(&self) -> usize {
+        self.wait_for_row("records", &["takeover"]);
+        eventually(|| {
+            let stops = self.ok("records SYS-STOPPED");
+            let [raised, cleared] = ["raised", "cleared"].map(|it| stops.matches(it).count());
+            (raised == cleared).then_some(raised).ok_or(format!("its end, in\n{stops}"))
+        })
+    }
+
     fn records(&self, flags: &str) -> Vec<Value> {
         self.json(&format!("records {flags}"))["records"].as_array().unwrap().clone()
     }

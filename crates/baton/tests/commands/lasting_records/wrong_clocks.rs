@@ -31,6 +31,26 @@ fn an_outage_under_fast_clocks_hides_no_later_one() {
 }
 
 #[test]
+fn an_acknowledged_stop_whose_end_is_not_on_record_hides_no_later_one() {
+    let plant = Plant::of_units(LINE);
+    let stops = plant.site.wait_for_stops_to_be_cleared();
+    plant.kill(&["g1"]);
+    eventually(|| {
+        let now = plant.site.ok("records SYS-STOPPED");
+        (now.matches("raised").count() > stops).then_some(()).ok_or(now)
+    });
+    plant.site.ok("acknowledge SYS-STOPPED");
+    sleep(Duration::from_secs(3));
+    let before = plant.cycles("g1").len();
+    plant.restart(&["g1"]);
+    eventually(|| (plant.cycles("g1").len() > before).then_some(()).ok_or("output".into()));
+    plant.kill(&COPIES);
+    sleep(Duration::from_secs(3));
+    plant.restart(&COPIES);
+    plant.site.wait_for_row("alarms", &["returned", "SYS-STOPPED"]);
+}
+
+#[test]
 fn the_writes_of_a_fast_clock_hide_no_later_one() {
     let mut plant = Plant::of_units(LINE);
     plant.kill(&["b"]);

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_api::{RecordKind, SystemAlarm};
+use baton_api::{CLOCKS_AGREE_MS, RecordKind, SystemAlarm};
 use baton_control::AlarmState;
 use baton_model::{Append, BookLine, Priority};
 use baton_points::{Book, Error, Ledger, Replica};
@@ -202,7 +202,12 @@ impl Remembered {
         ages: &Ages,
     ) -> Option<[(u64, Remark); 2]> {
         let within = ago + ENDED_SOONER.min(gap / 2);
-        let is_new = |it: &Episode| it.cleared_ms.is_some_and(|cleared| ages.of(cleared) > within);
+        // The end of an earlier stop may have missed the record. Its acknowledgement must not cover this one.
+        let before = ago.saturating_add(gap).saturating_add(Duration::from_millis(CLOCKS_AGREE_MS));
+        let is_new = |it: &Episode| {
+            it.cleared_ms.is_some_and(|cleared| ages.of(cleared) > within)
+                || (it.is_acknowledged && is_measured && ages.of(it.raised_ms) > before)
+        };
         let text = if is_measured {
             format!("Output stopped for {:.1} s", gap.as_secs_f64())
         } else {
@@ -249,6 +254,28 @@ fn cleared(name: &str, text: &str) -> Remark {
 mod tests {
     use super::*;
     use crate::copy::records::numbered;
+
+    /// Whether an outage that has just ended is news, after a stop that was acknowledged and is not cleared.
+    fn is_news(raised_s_ago: u64, gap_s: u64, is_measured: bool) -> bool {
+        let (mut alarms, at) = (Remembered::default(), unix_ms() - raised_s_ago * 1_000);
+        alarms.take_remark(at, raised(STOPPED, "Output has stopped", Priority::High));
+        alarms.take_remark(at, Remark::new(RecordKind::Acknowledgement, STOPPED, ""));
+        let outage = Outage { ago: Duration::ZERO, gap: Duration::from_secs(gap_s), is_measured };
+        alarms.outage(outage, &Ages::default()).is_some()
+    }
+
+    #[test]
+    fn an_acknowledgement_covers_only_the_outage_in_which_its_alarm_was_raised() {
+        assert!(is_news(600, 300, true));
+        assert!(!is_news(200, 300, true));
+    }
+
+    #[test]
+    fn an_acknowledged_stop_hides_no_blackout_of_unknown_length() {
+        baton_known::still_fails("an-acknowledged-stop-hides-a-blackout", "the same", || {
+            assert!(is_news(600, 2, false), "it counts as the same stop");
+        });
+    }
 
     #[test]
     fn a_summary_keeps_a_returned_alarm_an_acknowledgement_and_a_shelf_without_their_lines() {
