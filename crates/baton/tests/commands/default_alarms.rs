@@ -67,6 +67,7 @@ fn a_bad_sensor_a_tripped_motor_and_a_lost_device_raise_alarms_on_a_line_whose_f
 fn a_time_without_output_is_recorded_once_and_awaits_an_operator_though_no_copy_lived_through_it() {
     let plant = Plant::start("");
     let site = &plant.site;
+    let before = site.wait_for_stops_to_be_cleared();
     plant.kill(&["a", "b", "c"]);
     thread::sleep(Duration::from_secs(3));
     plant.restart(&["a", "b", "c"]);
@@ -75,7 +76,7 @@ fn a_time_without_output_is_recorded_once_and_awaits_an_operator_though_no_copy_
     site.ok("handover");
     site.wait_for_row("records", &["takeover", "handover"]);
     assert!(!site.ok("alarms").contains("SYS-STOPPED"));
-    assert_eq!(site.ok("records SYS-STOPPED").matches("raised").count(), 1);
+    assert_eq!(site.ok("records SYS-STOPPED").matches("raised").count(), before + 1);
 }
 
 #[test]

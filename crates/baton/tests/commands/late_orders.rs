@@ -165,7 +165,7 @@ fn a_switch_that_fails_for_want_of_a_spare_leaves_its_key_unused() {
 }
 
 /// On a busy machine a fault can miss its moment, and the bug then does not show.
-const ATTEMPTS: usize = 5;
+const ATTEMPTS: usize = 20;
 
 #[test]
 fn a_handover_that_has_waited_in_a_paused_copys_socket_is_not_made_after_its_deadline() {

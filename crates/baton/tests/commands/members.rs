@@ -208,7 +208,15 @@ fn a_change_of_copies_is_finished_by_running_it_again_after_a_blackout_at_each_s
         ["admit d", "count a majority of", "count only the new voters"].iter().enumerate()
     {
         plant.site.ok(&format!("set {RECIPE}={value}"));
-        plant.site.spawn(APPLY).wait_for(&format!("line-01: {step}"));
+        let apply = plant.site.spawn(APPLY);
+        eventually(|| {
+            let printed = apply.printed();
+            let has_taken = |step: &str| printed.contains(&format!("line-01: {step}"));
+            // The copies may take the last of these themselves. The command then tells of the next.
+            let is_taken = has_taken(step) || (value == 2 && has_taken("stop a"));
+            is_taken.then_some(()).ok_or(format!("`{step}` in:\n{printed}"))
+        });
+        drop(apply);
         newcomers.black_out();
         eventually(|| {
             Some(())

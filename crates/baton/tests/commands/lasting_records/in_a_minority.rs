@@ -57,6 +57,8 @@ fn a_survivors_alarm_outlasts_its_restart() {
 fn an_outage_that_a_token_ends_is_recorded_once_however_long_the_majority_stays_away() {
     for restarts in [true, false] {
         let plant = Plant::start("");
+        plant.site.wait_for_stops_to_be_cleared();
+        sleep(Duration::from_secs(2));
         let from_ms = Some(now_ms() - 1_000);
         plant.kill(&["a", "b"]);
         sleep(Duration::from_secs(4));
