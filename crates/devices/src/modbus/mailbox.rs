@@ -134,6 +134,7 @@ impl Orders {
 }
 
 /// What the link knows of its device's outputs.
+#[derive(Clone)]
 pub struct Report {
     /// How often they have been read back.
     pub read_backs: u64,

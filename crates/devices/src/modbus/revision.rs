@@ -63,11 +63,12 @@ impl Modbus {
             self.warrant = Warrant::None;
         }
         let links = self.map(line, gateway, configs, &transition.old.behind(gateway).devices)?;
-        for ((link, mut connection), device) in links.into_iter().zip(&mut self.devices) {
+        for ((mut link, mut connection), device) in links.into_iter().zip(&mut self.devices) {
             connection.laps.may_begin = line.protocol >= laps::SINCE_PROTOCOL;
             let Some(before) = take_predecessor(&mut old, &device.config) else {
                 device.ask_for_readings(self.timing.cycle);
                 connection.laps.is_newcomer = true;
+                link.note_that_it_is_new();
                 self.runtime.spawn(link.run(connection));
                 continue;
             };

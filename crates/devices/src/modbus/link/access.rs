@@ -6,9 +6,16 @@ use baton_model::{Access, Duty, Proof};
 use baton_os::clock::left_until;
 
 use super::{Link, Reach};
-use crate::modbus::mailbox::{Pairing, for_every_request};
+use crate::modbus::mailbox::{Pairing, Report, for_every_request};
 
 impl Link {
+    /// Both partners begin on a revision's new device at once, and the quicker must not seem the better.
+    pub fn note_that_it_is_new(&mut self) {
+        self.pair.is_new = true;
+        let access = for_every_request(&self.device, &self.mailbox.inputs, Proof::Untried);
+        self.mailbox.file(Report { access, ..Report::clone(&self.mailbox.report()) });
+    }
+
     /// `lost` are the outputs that commands do not reach.
     pub(super) fn access(
         &self,
@@ -18,7 +25,8 @@ impl Link {
     ) -> Access {
         let (inputs, may_lag) = (&self.mailbox.inputs, self.knowledge.may_lag);
         if self.pair.has_left || !is_reached {
-            let is_untried = self.pair.has_left || self.may_be_kept_out(pairing);
+            let is_untried =
+                self.pair.has_left || self.pair.is_new || self.may_be_kept_out(pairing);
             let proof = if is_untried { Proof::Untried } else { Proof::Failed };
             return Access { may_lag, ..for_every_request(&self.device, inputs, proof) };
         }

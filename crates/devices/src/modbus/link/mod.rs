@@ -375,7 +375,7 @@ impl Link {
         if self.reach != Reach::Retrying {
             self.pair.call = self.polled_for.call;
         }
-        self.pair.has_just_failed = false;
+        (self.pair.has_just_failed, self.pair.is_new) = (false, false);
         self.report();
     }
 

@@ -153,12 +153,11 @@ fn a_spare_tries_the_only_connection_while_it_is_told_to_and_proves_it_by_every_
     assert!(writes(&rack).is_empty());
 }
 
-/// A holder that hears these two accounts switches at once, which cuts the doses on every other device.
+/// A holder would switch at once to a spare that led, which cuts the doses on every other device.
 #[test]
 fn a_device_that_a_revision_adds_does_not_count_against_a_writer_that_awaits_its_first_answer() {
-    let (rack, [first, _]) = pair("");
-    let with_it = first.line.clone();
-    drop(first);
+    let rack = Rack::at("127.0.0.1");
+    let with_it = partners(&rack, METER)[0].line.clone();
     let writers = IpAddr::from([127, 0, 0, 5]);
     rack.reply(move |it| if it.origin.from == writers { Reply::Ignore } else { Reply::Serve });
     let elsewhere = Rack::at("127.0.0.1");
@@ -169,8 +168,9 @@ fn a_device_that_a_revision_adds_does_not_count_against_a_writer_that_awaits_its
     }
     let [writer, spare] = &mut both;
     writer.io.set_duty(Duty::Writer);
-    spare.idle_until(|it| it.access().reads == Proven);
-    baton_known::still_fails("adding-a-rack-cuts-its-neighbours-dose", "the spare leads", || {
-        assert!(!spare.io.account().is_better_than(&writer.io.account()), "the spare leads");
-    });
+    spare.idle_until(|it| it.access().displays == Proven);
+    assert!(!spare.io.account().is_better_than(&writer.io.account()), "the spare leads");
+    rack.reply(|_| Reply::HangUp);
+    spare.io.set_duty(Duty::Writer);
+    spare.idle_until(|it| it.access().displays == Failed);
 }
