@@ -38,6 +38,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [Tests read half of a package](a-test-reads-half-a-package.md)
 - [A lone history cannot check its clock](a-lone-history-cannot-check-its-clock.md)
 - [A search with every hazard](a-search-with-every-hazard.md)
+- [The benchmark gave a guest another line's address](a-guest-had-another-lines-address.md)
+- [History forgot what a state was called](history-forgets-what-a-state-was-called.md)
+- [The audit assumed the usual age of settings](the-audit-assumes-the-usual-age-of-settings.md)
+- [The benchmark counted a line's way home as a needless takeover](the-benchmark-counted-a-way-home.md)
 
 ## Saved data is lost
 
@@ -140,6 +144,16 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [Changes of alarms are dropped unsaid](alarms-are-dropped-unsaid.md)
 - [The records of 0.2.0 have no checksum](older-records-have-no-checksum.md)
 - [What an unfinished upgrade still lacks](what-an-unfinished-upgrade-still-lacks.md)
+- [A dead survivor's setpoints go back](a-dead-survivors-setpoints-go-back.md)
+- [A recipe's name hides interventions](a-recipes-name-hides-interventions.md)
+- [A renamed unit hid its batches' records](a-renamed-unit-hides-its-batch-records.md)
+- [A revision rewrote the alarm journal](a-revision-rewrites-the-alarm-journal.md)
+- [A revision rewrote what a write had given way to](a-revision-rewrites-what-a-write-gave-way-to.md)
+- [What control decided under a token is lost with the survivor](a-saved-start-falls-with-a-dead-survivors.md)
+- [A survivor that goes back forgets its keys](a-survivor-that-goes-back-forgets-its-keys.md)
+- [An unsaved stop went unrecorded if its client did not wait](an-unsaved-stop-goes-unrecorded.md)
+- [Long texts let a revision reword the journal](long-texts-reword-the-journal.md)
+- [The last alarm takes a survivor's changes with it](the-last-alarm-takes-a-survivors-changes.md)
 
 ## Machinery moves when it should not
 
@@ -391,6 +405,36 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [An overheated batch cannot be stopped](an-overheated-batch-cannot-be-stopped.md)
 - [An unconfirmed start is written again](an-unconfirmed-start-is-written-again.md)
 - [Removing a dead unit stops its neighbour's pump](removing-a-dead-unit-stops-its-neighbours-pump.md)
+- [A blackout forgets a far master's phase](a-blackout-forgets-a-far-masters-phase.md)
+- [A blackout opens an orphaned cascade](a-blackout-opens-an-orphaned-cascade.md)
+- [A blackout repeats what a survivor dosed](a-blackout-repeats-what-a-survivor-dosed.md)
+- [A complete step's valve stays open](a-complete-steps-valve-stays-open.md)
+- [A copy that was cut off failed a batch's abort](a-cut-off-copy-fails-a-batchs-abort.md)
+- [A dead rack is counted as feeding](a-dead-rack-is-counted-as-feeding.md)
+- [A dose counts behind a cut-off](a-dose-counts-behind-a-cut-off.md)
+- [A far dose is out by seconds](a-far-dose-is-out-by-seconds.md)
+- [A far limit refuses an interlock](a-far-limit-refuses-an-interlock.md)
+- [A far valve misses its phase](a-far-valve-misses-its-phase.md)
+- [A far valve shuts late](a-far-valve-shuts-late.md)
+- [A follower zeroes what a program reads](a-follower-zeroes-what-a-program-reads.md)
+- [A hold resets a shared target](a-hold-resets-a-shared-target.md)
+- [A hold shuts the water and leaves the steam](a-hold-shuts-the-water-and-leaves-the-steam.md)
+- [A later stir keeps a feed open](a-later-stir-keeps-a-feed-open.md)
+- [A moved rack cuts its neighbour's dose](a-moved-rack-cuts-its-neighbours-dose.md)
+- [A new writer puts off a removed output](a-new-writer-puts-off-a-removed-output.md)
+- [A pair's restart starts a reset pump again](a-pairs-restart-starts-a-reset-pump-again.md)
+- [A removed pair leaves its pump on](a-removed-pair-leaves-its-pump-on.md)
+- [A repeated start passes its abort](a-repeated-start-passes-its-abort.md)
+- [A reseed reopened a shut valve](a-reseed-reopens-a-shut-valve.md)
+- [A shared timer prolongs a dose](a-shared-timer-prolongs-a-dose.md)
+- [A spare's old report costs a switch its state](a-spares-old-report-costs-a-switch-its-state.md)
+- [A takeover brings back a revision](a-takeover-brings-back-a-revision.md)
+- [A verdict is erased for a calculation](a-verdict-is-erased-for-a-calculation.md)
+- [An abort keeps a request as a limit](an-abort-keeps-a-request-as-a-limit.md)
+- [An expression unmakes a halt](an-expression-unmakes-a-halt.md)
+- [An expression's interlock waits for a majority](an-expressions-interlock-waits-for-a-majority.md)
+- [An old blackout holds a new abort](an-old-blackout-holds-a-new-abort.md)
+- [An OPC UA stop passed its start](an-opc-ua-stop-passes-its-start.md)
 
 ## An epoch falls, or output is late
 
@@ -494,6 +538,16 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [Heavy programs slowed a takeover](heavy-programs-slow-a-takeover.md)
 - [Two hang-ups slow a device for good](two-hang-ups-slow-a-device-for-good.md)
 - [Writes collapsed under overload](writes-collapse-under-overload.md)
+- [A batch was started at a copy that heard no gateway](a-batch-picks-a-copy-that-hears-no-gateway.md)
+- [A pair's blank gateway took no survivor's commands](a-blank-gateway-takes-no-survivors-commands.md)
+- [A change that is cut short bars the arbiter](a-cut-short-change-bars-the-arbiter.md)
+- [A deaf spare makes a takeover late](a-deaf-spare-makes-a-takeover-late.md)
+- [A hold stalls on a shared limit](a-hold-stalls-on-a-shared-limit.md)
+- [A lap bars the way back](a-lap-bars-the-way-back.md)
+- [A moved rack stays refused](a-moved-rack-stays-refused.md)
+- [A new pair's first rack is never driven](a-new-pairs-first-rack-is-never-driven.md)
+- [`baton switch` needed a majority that had caught up](a-switch-needs-a-majority-that-has-caught-up.md)
+- [An abandoned change waits for its newcomer](an-abandoned-change-waits-for-its-newcomer.md)
 
 ## An answer is wrong
 
@@ -793,6 +847,22 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [The horn stops unsilenced](the-horn-stops-unsilenced.md)
 - [A clock that is put right repeats an outage](a-clock-put-right-repeats-an-outage.md)
 - [A survivor leaves no stop on record](a-survivor-leaves-no-stop-on-record.md)
+- [A copy that dies takes its order's key with it](a-dead-copy-takes-its-orders-key.md)
+- [A faceplate said that nothing blocked a blocked motor](a-faceplate-says-nothing-blocks-a-blocked-motor.md)
+- [A force's end was dated by the majority's return](a-forces-end-is-dated-by-the-majoritys-return.md)
+- [A past holder gets a newcomer's name](a-past-holder-gets-a-newcomers-name.md)
+- [A paused copy obeys a handover after its deadline](a-paused-copy-obeys-a-late-handover.md)
+- [A replaced writer shows a table with a hole](a-replaced-writer-shows-a-table-with-a-hole.md)
+- [A gateway's restart misdates a force's end](a-restarted-gateway-misdates-a-forces-end.md)
+- [A revision that was being taken up passed for another file](a-revision-passes-for-another-file.md)
+- [A rollback froze a watch](a-rollback-freezes-a-watch.md)
+- [A slow clock misdates records](a-slow-clock-misdates-records.md)
+- [A survivor blamed the age of its settings](a-survivor-blames-its-settings.md)
+- [A survivor's order is called saved](a-survivors-order-is-called-saved.md)
+- [An absent survivor's last change of an alarm is dated late](an-absent-survivors-alarm-is-dated-late.md)
+- [A handover or a switch undid a later one](an-order-undoes-a-later-one.md)
+- [An unknown journal was called empty](an-unknown-journal-is-called-empty.md)
+- [Removing a point failed Sparkplug](removing-a-point-fails-sparkplug.md)
 
 ## Security, crashes and hangs
 
