@@ -435,6 +435,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [An expression's interlock waits for a majority](an-expressions-interlock-waits-for-a-majority.md)
 - [An old blackout holds a new abort](an-old-blackout-holds-a-new-abort.md)
 - [An OPC UA stop passed its start](an-opc-ua-stop-passes-its-start.md)
+- [Adding a rack to a pair cut a dose on its neighbour](adding-a-rack-cuts-its-neighbours-dose.md)
+- [An acknowledged stop hides the next](an-acknowledged-stop-hides-the-next.md)
 
 ## An epoch falls, or output is late
 
