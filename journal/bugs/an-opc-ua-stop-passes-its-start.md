@@ -1,12 +1,23 @@
-# An OPC UA stop passed its start
+# An OPC UA stop passes its start
+
+**Open.** A client that needs an order must wait for each answer.
 
 **Found by** an outside test.
 
 **How it showed.** On one connection, a write of 401 values opened a valve, and one sent just behind it shut it. Both were `Good`, and the valve stayed open in 5 of 40 rounds.
 
-**Cause.** The adapter began writes in order, but each was its own request to the copy, and the small one arrived first. The copy orders two writes by their dates only if those are over 50 ms apart.
+**Cause.** The adapter begins writes in order, but each is its own request to the copy, and the small one may arrive first. The copy orders two writes by their dates only if those are over 50 ms apart.
 
-**Fix.** A write waits for the answers to those before it on its connection (`opcua/src/order.rs`), for at most a quarter of the time in which it can be begun. If it then goes out of turn, it is dated 60 ms after any other value of its points that has gone to the copy, and the copy keeps that order. It leaves out, with `BadOutOfService`, the points for which a later value is waiting.
+**The attempt that failed.** A write waited for the answers to those before it on its connection, for at most a quarter of the time in which it could be begun. If it then went out of turn, it was dated 60 ms after any other value of its points that had gone to the copy. It left out, with `BadOutOfService`, the points for which a later value was waiting.
+
+That mended this story, but within twenty minutes an outside test found four regressions:
+
+- [A button's press was dropped](an-opc-ua-button-is-dropped.md).
+- [A stop before a hang-up was dropped](a-stop-before-a-hang-up-is-dropped.md).
+- [A row of writes cost its stop](a-row-of-opc-ua-writes-costs-its-stop.md).
+- [A batch was saved in part](an-opc-ua-batch-is-saved-in-part.md).
+
+Three of them lose a stop, and there was no time to mend and retest them, so the attempt was undone. Its wrong guesses were that only a point's last value matters, and that a short wait in the adapter costs a stop only time. The last design below makes neither, and is the one to try next.
 
 | Other design | Why it was not built |
 |---|---|
@@ -15,8 +26,4 @@
 | Hang up on the earlier write | That may hold another machine's stop, and a client that repeats a stop would cancel it each time |
 | Number the writes, and have the copy take them in that order | It would also order different points at all times, but it changes the API and the copy's path for writes |
 
-**Tests.** `a_small_write_does_not_pass_a_large_one`, `writes_that_a_frozen_copy_finds_together_end_with_the_last`, and those in `order.rs`.
-
-**Cost.** A write behind an unanswered one takes up to 250 ms longer, even if it is a stop. One that goes out of turn may count as 60 ms younger than it is.
-
-**What remains.** Writes of different points that have waited that long go to the copy side by side, so one may pass another.
+**Test.** `a_stop_is_not_overwritten_by_the_start_that_was_sent_before_it` is expected to fail. A relay between the adapter and its copy holds the start until the stop has its answer, so the order is forced.

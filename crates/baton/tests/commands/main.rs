@@ -50,6 +50,7 @@ mod old_plants;
 mod one_record;
 mod opc_ua;
 mod opc_ua_abandoned;
+mod opc_ua_order;
 mod opc_ua_shares;
 mod opc_ua_subscriptions;
 mod operate;
