@@ -437,6 +437,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [An OPC UA stop passed its start](an-opc-ua-stop-passes-its-start.md)
 - [Adding a rack to a pair cut a dose on its neighbour](adding-a-rack-cuts-its-neighbours-dose.md)
 - [An acknowledged stop hides the next](an-acknowledged-stop-hides-the-next.md)
+- [A row of OPC UA writes cost its stop](a-row-of-opc-ua-writes-costs-its-stop.md)
+- [An OPC UA stop before a hang-up was dropped](a-stop-before-a-hang-up-is-dropped.md)
+- [An OPC UA batch was saved in part](an-opc-ua-batch-is-saved-in-part.md)
+- [An OPC UA button's press was dropped](an-opc-ua-button-is-dropped.md)
 
 ## An epoch falls, or output is late
 
