@@ -17,7 +17,7 @@ The fear was that a dead new rack would now cause a switch, since one partner's 
 | Answers only the spare, so that a switch is right | 6 of 6 | 6 of 6 |
 | Answers in 15 ms, one request at a time | 11 of 16 | 5 of 8 |
 
-With the last, the pair goes on switching long after the revision, so that has another cause. It was not traced.
+With the last, the pair goes on switching long after the revision, so that has [another cause](a-slow-rack-keeps-a-pair-switching.md).
 
 **Test.** `a_device_that_a_revision_adds_does_not_count_against_a_writer_that_awaits_its_first_answer`.
 

@@ -326,6 +326,16 @@ fn a_called_spare_does_not_wait_for_a_device_that_is_only_displayed() {
     assert_eq!(spare.io.account().unreached(), Unreached { shown: 1, ..Unreached::default() });
 }
 
+/// With no `poll_ms`, its next poll would be a whole timeout away.
+#[test]
+fn an_uncalled_spare_notices_at_its_next_poll_that_a_slow_display_hangs_up() {
+    let rack = Rack::at("127.0.0.1");
+    let [_, mut spare] = partners(&rack, &format!("poll_ms = 600\n{METER}"));
+    spare.idle_until(|it| it.access().displays == Proof::Proven);
+    rack.reply(|_| Reply::HangUp);
+    spare.idle_until(|it| it.access().displays == Proof::Failed);
+}
+
 #[test]
 fn a_device_that_is_never_written_misses_no_commands_though_its_timeout_outlasts_their_permits() {
     let rack = Rack::at("127.0.0.1");

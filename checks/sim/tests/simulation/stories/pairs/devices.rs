@@ -144,6 +144,30 @@ fn a_rack_that_refuses_both_gateways_is_seldom_tried_again_and_never_during_a_do
     assert_eq!(story.turns_ended(), 3);
 }
 
+/// A rack does so if it is too slow to answer both within its timeout.
+#[test]
+fn a_rack_that_keeps_missing_each_gateway_in_turn_soon_ceases_to_cut_doses_on_another() {
+    let mut story = doses::one_pair(0);
+    let both = [story.writer(G1), story.spare(G1)];
+    let flap = |story: &mut Story, seconds| {
+        for at in both.repeat(seconds) {
+            let lost = story.inject(Fault::DeviceLost(gateway(at), Device::Valves));
+            story.wait(300);
+            story.heal(lost);
+            story.wait(200);
+        }
+    };
+    flap(&mut story, 30);
+    let before = story.turns_ended();
+    story.wait(4_000);
+    story.begin_paired_dose(1, 3_000);
+    flap(&mut story, 3);
+    let verdict = story.paired_verdict(A, 1, 3_000);
+    baton_known::still_fails("a-slow-rack-keeps-a-pair-switching", "the dose is cut", || {
+        assert_eq!(verdict, Outcome::Done, "the dose is cut, after {before} switches");
+    });
+}
+
 #[test]
 fn a_rack_that_refuses_both_gateways_puts_off_no_switch_for_another() {
     let (mut story, [writer, _]) = pair_with_a_refusing_rack();
