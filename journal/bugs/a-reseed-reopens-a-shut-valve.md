@@ -10,7 +10,7 @@
 
 Working calculations out was rejected. Their other inputs change, and it does nothing for programs and loops.
 
-**Tests.** `a_reseed_opens_no_valve_that_a_missed_batch_has_shut`, and on real processes `a_reseed_gives_up_a_missed_batch_whole_if_that_only_closes_and_keeps_a_setpoint`. `a_reseed_that_gives_up_a_batch_keeps_its_halts` expected a setpoint to go back, and now asks that of a valve that the batch had opened.
+**Tests.** `a_reseed_opens_no_valve_that_a_missed_batch_has_shut`, and on real processes `a_reseed_gives_up_a_missed_batch_whole_if_that_only_closes_and_keeps_a_setpoint`. `a_reseed_that_gives_up_a_batch_keeps_its_halts` expected a setpoint to go back. It now asks that of a valve that the batch had opened, and the setpoint is an expected failure.
 
 **Cost.** `a-reseed-saves-half-a-batch` is open again for the values that are kept. `a_reseed_keeps_a_missed_batch_that_feeds_a_calculation_whole_or_not_at_all` is expected to fail.
 

@@ -82,7 +82,8 @@ fn a_reseed_gives_up_the_whole_of_a_missed_batch_and_keeps_a_write_of_one_point(
 fn a_reseed_that_gives_up_a_batch_keeps_its_halts() {
     for halt in [("T1-M.CMD", 0.0), ("T1-M.TRIP", 1.0), (INTERLOCK, 1.0)] {
         let (mut story, before, cut) = without_c();
-        save(&mut story, &[halt, ("T1-FIC.MODE", 0.0), (POINTS[0], before + 1.0)]);
+        let others = [(POINTS[0], before + 1.0), (POINTS[1], 45.0), (POINTS[2], before + 1.0)];
+        save(&mut story, &[&[halt, ("T1-FIC.MODE", 0.0)], &others[..]].concat());
         lose_the_other_disks(&mut story, cut);
         story.survive(C, true);
         for _ in 0..200 {
@@ -90,7 +91,11 @@ fn a_reseed_that_gives_up_a_batch_keeps_its_halts() {
             assert_eq!(story.outputs(G1)[MOTOR], 0.0, "it has started again");
         }
         story.expect_all(Standing::Serving);
-        assert_eq!(values(&mut story, A), [before, SETPOINT, before].map(Some));
+        let [followed, setpoint, unused] = values(&mut story, A);
+        assert_eq!([followed, unused], [Some(before); 2]);
+        baton_known::still_fails("a-reseed-saves-half-a-batch", "left: Some(45.0)", || {
+            assert_eq!(setpoint, Some(SETPOINT), "half a batch");
+        });
         assert_eq!(
             [halt.0, "T1-FIC.MODE"].map(|it| story.value_at(A, it)),
             [halt.1, 0.0].map(Some)

@@ -77,14 +77,27 @@ fn with_full_disks(amendments: &'static [(&str, &str)], value: (&str, f64)) -> (
 
 #[test]
 fn a_value_that_sets_an_interlocks_expression_is_a_halt() {
-    baton_known::still_fails("an-expressions-interlock-waits-for-a-majority", "runs on", || {
-        let lines: [&[_]; 2] =
-            [&[("T1-TE > 98", "RCP0001 * 2 > 5")], &[("T1-TE > 98", "RCP0001 > TE")]];
-        for amendments in lines {
-            let (mut story, _) = with_full_disks(amendments, ("T1-RCP0001", 90.0));
-            assert!(!runs(&mut story), "the motor runs on");
-        }
-    });
+    let lines: [&[_]; 2] =
+        [&[("T1-TE > 98", "RCP0001 * 2 > 5")], &[("T1-TE > 98", "RCP0001 > TE")]];
+    for amendments in lines {
+        let (mut story, answer) = with_full_disks(amendments, ("T1-RCP0001", 90.0));
+        let runs = runs(&mut story);
+        baton_known::still_fails(
+            "an-expressions-interlock-waits-for-a-majority",
+            "runs on",
+            || {
+                assert!(!runs, "the motor runs on");
+                assert_eq!(answer, Answer::Failed(Error::HaltedUnsaved));
+            },
+        );
+    }
+}
+
+#[test]
+fn a_value_that_leaves_an_interlocks_expression_clear_is_no_halt() {
+    let amendments = &[("T1-TE > 98", "SQRT(RCP0001) * 2 > 5")];
+    let (mut story, answer) = with_full_disks(amendments, ("T1-RCP0001", 4.0));
+    assert!(answer != Answer::Failed(Error::HaltedUnsaved) && runs(&mut story));
 }
 
 #[test]

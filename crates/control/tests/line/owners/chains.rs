@@ -258,20 +258,36 @@ fn a_program_sees_a_phases_outputs_as_it_left_them() {
 
 #[test]
 fn a_program_sees_them_so_though_they_rest_for_a_valve_that_follows_them() {
-    baton_known::still_fails("a-follower-zeroes-what-a-program-reads", "it feeds after", || {
-        for order in HALTS.map(Some).into_iter().chain([None]) {
-            let phase = "IF State = Running THEN On := TRUE; END_IF;";
-            let mut rig = beside(phase, "FEED := NOT Wanted;", &[("P.Direct", "P.On")]);
-            assert_eq!(["K-YV", "K-FEED"].map(|it| rig.output(it)), [100.0, 0.0]);
-            end_the_work(&mut rig, order);
-            for has_blackout in [false, true] {
-                has_blackout.then(|| rig.restart());
-                rig.run(0.5);
-                assert_eq!(rig.output("K-YV"), 0.0, "after {order:?}");
-                assert_eq!(rig.output("K-FEED"), 0.0, "it feeds after {order:?}");
+    for order in HALTS.map(Some).into_iter().chain([None]) {
+        let phase = "IF State = Running THEN On := TRUE; END_IF;";
+        let mut rig = beside(phase, "FEED := NOT Wanted;", &[("P.Direct", "P.On")]);
+        assert_eq!(["K-YV", "K-FEED"].map(|it| rig.output(it)), [100.0, 0.0]);
+        end_the_work(&mut rig, order);
+        for has_blackout in [false, true] {
+            has_blackout.then(|| rig.restart());
+            rig.run(0.5);
+            let [valve, feed] = ["K-YV", "K-FEED"].map(|it| rig.output(it));
+            let valve_is_shut = || assert_eq!(valve, 0.0, "it stays open after {order:?}");
+            let feed_is_off = || assert_eq!(feed, 0.0, "it feeds after {order:?}");
+            // A blackout holds the batch.
+            if order.is_some() || has_blackout {
+                assert_ne!(state(&rig), Running);
+                valve_is_shut();
+                baton_known::still_fails(
+                    "a-follower-zeroes-what-a-program-reads",
+                    "it feeds",
+                    feed_is_off,
+                );
+            } else {
+                feed_is_off();
+                baton_known::still_fails(
+                    "a-complete-steps-valve-stays-open",
+                    "stays open",
+                    valve_is_shut,
+                );
             }
         }
-    });
+    }
 }
 
 #[test]
