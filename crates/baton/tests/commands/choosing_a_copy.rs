@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::Duration;
 
+use serde_json::json;
+
 use crate::batches::{KETTLE, put_kettle};
 use crate::harness::{Plant, Site, block_on, eventually, text};
 
@@ -34,6 +36,40 @@ fn a_batch_is_started_at_the_copy_that_is_well_though_the_others_confirm_sooner(
         false => request.pass(),
     });
     insist(&plant, "batch start UF --plant relayed");
+}
+
+#[test]
+fn a_batch_is_started_at_a_copy_that_hears_its_gateway_though_none_is_well() {
+    let site = Site::new();
+    put_kettle(&site);
+    site.ok(&format!("init plant --from {KETTLE}"));
+    let plant = Plant::run(site);
+    let status = eventually(|| {
+        let status = block_on(plant.client("a").status()).map_err(|it| it.to_string())?;
+        status.waiting.is_empty().then(|| json!(status)).ok_or("a copy that is well".into())
+    });
+    let unheard = move |gateways: &[&str]| {
+        let wait = |it| json!({ "reason": format!("gateway {it} is not heard"), "remedy": "" });
+        let mut status = status.clone();
+        status["waiting"] = gateways.iter().map(wait).collect();
+        status.to_string()
+    };
+    let hearing = plant.socket("c").to_owned();
+    plant.relay(move |request| match (request.is("GET /v1/status"), request.is_for(&hearing)) {
+        (true, true) => {
+            thread::sleep(Duration::from_millis(500));
+            drop(request.answer(200, &unheard(&["g2"])));
+        }
+        (true, false) => drop(request.answer(200, &unheard(&["g1", "g2"]))),
+        (false, false) if request.is("POST /v1/batches") => {
+            drop(request.answer(409, r#"{"title": "", "status": 409, "detail": "it is deaf"}"#));
+        }
+        (false, _) => request.pass(),
+    });
+    let output = plant.site.output("batch start UF --plant relayed");
+    baton_known::still_fails("a-batch-still-picks-a-deaf-copy", "it is deaf", || {
+        assert!(output.status.success(), "{}", text(output.stderr));
+    });
 }
 
 #[test]

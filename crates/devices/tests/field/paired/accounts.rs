@@ -174,3 +174,41 @@ fn a_device_that_a_revision_adds_does_not_count_against_a_writer_that_awaits_its
     spare.io.set_duty(Duty::Writer);
     spare.idle_until(|it| it.access().displays == Failed);
 }
+
+/// A writer and a spare that a revision has just given this device.
+fn pair_that_gains(rack: &Rack, device: &str) -> [Gateway; 2] {
+    let with_it = partners(rack, device)[0].line.clone();
+    let mut both = partners(&Rack::at("127.0.0.1"), device);
+    both[0].io.set_duty(Duty::Writer);
+    for (id, gateway) in (0..).zip(&mut both) {
+        let old = std::mem::replace(&mut gateway.line, with_it.clone());
+        gateway.io.revise(&Transition::between(old, with_it.clone()), GatewayId(id)).unwrap();
+    }
+    both
+}
+
+/// A holder keeps back the writer's scans while a spare that leads may save some outputs.
+#[test]
+fn a_spare_that_awaits_a_new_devices_first_answer_does_not_lead_a_writer_that_has_failed_there() {
+    let writers = IpAddr::from([127, 0, 0, 5]);
+    let rack = Rack::at("127.0.0.1")
+        .with(move |it| if it.origin.from == writers { Reply::HangUp } else { Reply::Ignore });
+    let [mut writer, spare] = pair_that_gains(&rack, METER);
+    writer.idle_until(|it| it.access().displays == Failed);
+    baton_known::still_fails("a-dead-new-rack-stalls-its-neighbour", "the spare leads", || {
+        assert!(!spare.io.account().is_better_than(&writer.io.account()), "the spare leads");
+    });
+}
+
+#[test]
+fn a_spare_does_not_lead_at_a_new_device_with_one_connection_that_has_never_answered() {
+    let rack = Rack::at("127.0.0.1").with(|_| Reply::HangUp);
+    let device = format!("one_connection = true\nheartbeat = 100\ntimeout_ms = 400\n{SKID}");
+    let [mut writer, mut spare] = pair_that_gains(&rack, &device);
+    writer.io.keep_connections(deadline_in(PATIENCE * 3));
+    writer.idle_until(|it| it.access().reads == Failed);
+    spare.idle_for(2);
+    baton_known::still_fails("a-dead-one-connection-rack-cuts-a-dose", "the spare leads", || {
+        assert!(!spare.io.account().is_better_than(&writer.io.account()), "the spare leads");
+    });
+}

@@ -1,0 +1,13 @@
+# A dead new rack stalled its neighbour
+
+**Open.**
+
+**Found by** an outside test of [an earlier fix](adding-a-rack-cuts-its-neighbours-dose.md), which caused it.
+
+**How it showed.** A pair gained a rack that refused the writer at once, while the spare's connection was lost on the way.
+With `timeout_ms = 400`, its other rack got no command for 0.3 to 0.4 s, in 11 revisions of 11. With the usual timeout, the pair switched and cut a dose there in 3 of 46.
+Neither happened before that fix.
+
+**Cause.** The writer had failed at the new rack while the spare still counted it as untried, which is better. The holder keeps back the writer's scans while a spare may save some outputs.
+
+**Test.** `a_spare_that_awaits_a_new_devices_first_answer_does_not_lead_a_writer_that_has_failed_there`, which is expected to fail. It compares the two accounts that the holder goes by.
