@@ -1,7 +1,5 @@
 # A dead new rack stalled its neighbour
 
-**Open.**
-
 **Found by** an outside test of [an earlier fix](adding-a-rack-cuts-its-neighbours-dose.md), which caused it.
 
 **How it showed.** A pair gained a rack that refused the writer at once, while the spare's connection was lost on the way.
@@ -10,4 +8,9 @@ Neither happened before that fix.
 
 **Cause.** The writer had failed at the new rack while the spare still counted it as untried, which is better. The holder keeps back the writer's scans while a spare may save some outputs.
 
-**Test.** `a_spare_that_awaits_a_new_devices_first_answer_does_not_lead_a_writer_that_has_failed_there`, which is expected to fail. It compares the two accounts that the holder goes by.
+**Fix.** Only the writer counts a new device as untried. A spare counts it as failed until it has an answer, as it did before, so it leads only with proof.
+On real processes no cycle or dose was then lost in 38 such revisions, in 30 that added a sound rack, or in 18 whose rack was off, mute or out of reach.
+
+**Test.** `a_spare_that_awaits_a_new_devices_first_answer_does_not_lead_a_writer_that_has_failed_there`. It compares the two accounts that the holder goes by.
+
+**Cost.** None was seen.

@@ -9,6 +9,7 @@
 **Fix.** A device that a revision adds is untried until its first round ends. A gateway that has just started still counts its devices as failed, so that it does not pass for an able spare.
 
 The fear was that a dead new rack would now cause a switch, since one partner's first attempt fails before the other's. It does not: the holder waits for the spare's scan, and that waits for the same attempt.
+But [the wait itself did harm](a-dead-new-rack-stalls-its-neighbour.md), so now only the writer counts the device as untried.
 
 | The new rack | Doses cut before | After |
 |---|---|---|

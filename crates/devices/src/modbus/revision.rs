@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use baton_model::modbus::Device;
-use baton_model::{DeviceFault, GatewayId, Transition};
+use baton_model::{DeviceFault, Duty, GatewayId, Transition};
 
 use super::connection::Connection;
 use super::link::Link;
@@ -63,12 +63,15 @@ impl Modbus {
             self.warrant = Warrant::None;
         }
         let links = self.map(line, gateway, configs, &transition.old.behind(gateway).devices)?;
+        let is_writer = self.duty() == Some(Duty::Writer);
         for ((mut link, mut connection), device) in links.into_iter().zip(&mut self.devices) {
             connection.laps.may_begin = line.protocol >= laps::SINCE_PROTOCOL;
             let Some(before) = take_predecessor(&mut old, &device.config) else {
                 device.ask_for_readings(self.timing.cycle);
                 connection.laps.is_newcomer = true;
-                link.note_that_it_is_new();
+                if is_writer {
+                    link.note_that_it_is_new();
+                }
                 self.runtime.spawn(link.run(connection));
                 continue;
             };

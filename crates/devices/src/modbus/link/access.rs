@@ -9,7 +9,8 @@ use super::{Link, Reach};
 use crate::modbus::mailbox::{Pairing, Report, for_every_request};
 
 impl Link {
-    /// Both partners begin on a revision's new device at once, and the quicker must not seem the better.
+    /// Both partners begin on a revision's new device at once, and a quicker spare must not seem the better.
+    /// Only for the writer: a spare that had yet to try would seem better than a writer that has failed.
     pub fn note_that_it_is_new(&mut self) {
         self.pair.is_new = true;
         let access = for_every_request(&self.device, &self.mailbox.inputs, Proof::Untried);

@@ -157,17 +157,9 @@ fn a_spare_tries_the_only_connection_while_it_is_told_to_and_proves_it_by_every_
 #[test]
 fn a_device_that_a_revision_adds_does_not_count_against_a_writer_that_awaits_its_first_answer() {
     let rack = Rack::at("127.0.0.1");
-    let with_it = partners(&rack, METER)[0].line.clone();
     let writers = IpAddr::from([127, 0, 0, 5]);
     rack.reply(move |it| if it.origin.from == writers { Reply::Ignore } else { Reply::Serve });
-    let elsewhere = Rack::at("127.0.0.1");
-    let mut both = partners(&elsewhere, METER);
-    for (id, gateway) in (0..).zip(&mut both) {
-        let old = std::mem::replace(&mut gateway.line, with_it.clone());
-        gateway.io.revise(&Transition::between(old, with_it.clone()), GatewayId(id)).unwrap();
-    }
-    let [writer, spare] = &mut both;
-    writer.io.set_duty(Duty::Writer);
+    let [writer, mut spare] = pair_that_gains(&rack, METER);
     spare.idle_until(|it| it.access().displays == Proven);
     assert!(!spare.io.account().is_better_than(&writer.io.account()), "the spare leads");
     rack.reply(|_| Reply::HangUp);
@@ -195,9 +187,7 @@ fn a_spare_that_awaits_a_new_devices_first_answer_does_not_lead_a_writer_that_ha
         .with(move |it| if it.origin.from == writers { Reply::HangUp } else { Reply::Ignore });
     let [mut writer, spare] = pair_that_gains(&rack, METER);
     writer.idle_until(|it| it.access().displays == Failed);
-    baton_known::still_fails("a-dead-new-rack-stalls-its-neighbour", "the spare leads", || {
-        assert!(!spare.io.account().is_better_than(&writer.io.account()), "the spare leads");
-    });
+    assert!(!spare.io.account().is_better_than(&writer.io.account()), "the spare leads");
 }
 
 #[test]
