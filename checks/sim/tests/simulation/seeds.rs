@@ -238,3 +238,17 @@ fn a_pair_forgets_no_step_though_a_claimants_clock_is_ten_times_too_fast() {
 fn the_storm_in_which_a_blank_gateway_was_not_driven_passes() {
     run_without_edits([31_008_227].into_iter());
 }
+
+#[test]
+fn a_new_holder_waits_for_the_writer_that_takes_its_fence_just_after_the_spare() {
+    baton_known::still_fails("a-pair-forgets-needlessly", "comes from None, and forgets", || {
+        run_all([32_010_052].into_iter(), &Hazard::usual());
+    });
+}
+
+#[test]
+fn a_survivor_shows_no_write_of_its_own_that_control_has_given_up() {
+    baton_known::still_fails("a-survivor-shows-a-beaten-write", "= 99, after 93", || {
+        run_all([32_015_017].into_iter(), &Hazard::usual());
+    });
+}

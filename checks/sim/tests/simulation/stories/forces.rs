@@ -114,3 +114,21 @@ fn a_holder_that_has_just_started_gives_no_other_section_a_force_that_expired_be
         story.end();
     });
 }
+
+#[test]
+fn a_force_goes_on_under_a_new_holder_whose_log_has_yet_to_show_it() {
+    baton_known::still_fails("a-lagging-holder-drops-a-force", "the force was dropped", || {
+        let amendments = &[(r#"interlocks = ["T1-TE > 98"]"#, "interlocks = []")];
+        let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
+        story.plane = Some(Plane::Points);
+        story.part(&[B], &[A, C]);
+        story.world.force(copy(A), "T1-M", 100.0, HOUR);
+        story.within(2_000, |it| {
+            it.world.force_phase(copy(A), "T1-M") == Some(ForcePhase::Standing)
+        });
+        story.world.hand_over(copy(A), Some(copy(B)));
+        story.within(2_000, |story| story.holder_at(G1) == Some(B));
+        story.wait(300);
+        assert_eq!(story.outputs(G1)[MOTOR], 100.0, "the force was dropped");
+    });
+}

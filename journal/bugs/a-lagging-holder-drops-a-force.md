@@ -1,0 +1,18 @@
+# A lagging holder drops a force
+
+**Open. Found by** the simulator: seed 32014675. It has not been tried on real processes. Release 0.2.0 has the same rule.
+
+**How it showed.** A motor was forced on, and ran. Control was then handed to a copy whose queues between threads took up to 2.4 s, and the motor stopped. The next handover, 0.3 s later, started it again.
+
+A story needs less. One copy is cut off from the log, a force is made and stands, and that copy takes over, by a handover or because the holder dies. The motor stops at once.
+The other copies list the force as standing until the new holder's log has caught up, and then as forgotten.
+
+**Cause.** A force has a seat in the section's state, so that a successor goes on with it before it has heard from the log. But `Forces::take_table` frees every seat that the holder's table lacks.
+It runs whenever a step has a position in the log, even one before the state's own. So a table from before the force counts as its release.
+A later holder takes the force anew if its table still has it as asked and the order's deadline has not passed. Otherwise it stays ended.
+
+**Not tried.** By the code, a forced sensor and a bypass are dropped in the same way, and a block then acts on the true value. An old table might also bring back a force that was released within its order's deadline.
+
+**Fix.** None was attempted, since it was found after the release was frozen. The likely one is to take the table only when the step's position is at least the state's.
+
+**Test.** `a_force_goes_on_under_a_new_holder_whose_log_has_yet_to_show_it` is expected to fail.
