@@ -252,3 +252,17 @@ fn a_survivor_shows_no_write_of_its_own_that_control_has_given_up() {
         run_all([32_015_017].into_iter(), &Hazard::usual());
     });
 }
+
+#[test]
+fn a_gateway_that_has_missed_two_revisions_is_driven_in_time() {
+    baton_known::still_fails("rare-storms-are-late", "no computed command", || {
+        run_all([32_023_560].into_iter(), &Hazard::usual());
+    });
+}
+
+#[test]
+fn restarted_copies_drive_in_time_while_another_is_down_in_a_change_of_copies() {
+    baton_known::still_fails("rare-storms-are-late", "no computed command", || {
+        run_all([32_027_654].into_iter(), &Hazard::usual());
+    });
+}
