@@ -60,7 +60,7 @@ The last two have only their seeds as tests.
 
 ## After the freeze
 
-Of 35,000 fresh seeds from 32000000 at 6b5bdc79, 16 failed. Nothing was changed for them, in the product or the judge.
+Of 50,000 fresh seeds from 32000000 at 6b5bdc79, 19 failed. Nothing was changed for them, in the product or the judge.
 Each was also run at 689c3dcc, from before the day's fixes. Where that run parts from this one long before the failure, it shows nothing, and the last column says "other draws".
 
 | Seeds | What happens | What it is | At 689c3dcc |
@@ -70,10 +70,11 @@ Each was also run at 689c3dcc, from before the day's fixes. Where that run parts
 | 32010052, 32022616, 32026428 | After an outage of the majority, a new holder does not wait for a pair's second answer. The third was not traced, but its two runs part just as the shorter wait ends | `a-pair-forgets-needlessly`. **A regression** of [the fix for a deaf spare](a-deaf-spare-makes-a-takeover-late.md) | Pass |
 | 32001596 | A token is given and never drives, and the spare is starting, as in 31031860 | `a-pair-forgets-needlessly` | Fails |
 | 32009640 | The holder's clock stands still for 12 s. It switches to the spare, which rejects every command and restarts twice. It then begins afresh at the first writer | The same | Fails |
-| 32017069 | A claimant's clock runs ten times too fast, and both gateways of a pair write, as in 31011736 | `a-paused-writer-obeys-an-old-command` | Fails |
-| 32027654, 32029594, 32032380 | A change of copies has asked for its joint step. Copies restart, and nobody drives for 6 to 9 s, until another that is down has come back. That looks like the limit `a-restart-waits-for-a-copy-that-is-in-sync`. Whether the copies or the judge are wrong was not traced | `rare-storms-are-late` | Fail |
+| 32017069, 32037548 | A claimant's clock runs ten times too fast, and both gateways of a pair write, as in 31011736 | `a-paused-writer-obeys-an-old-command` | Fail |
+| 32027654, 32029594, 32032380, 32047762 | A change of copies has asked for its joint step. Copies restart, and nobody drives for 6 to 9 s, until another that is down has come back. That looks like the limit `a-restart-waits-for-a-copy-that-is-in-sync`. Whether the copies or the judge are wrong was not traced | `rare-storms-are-late` | Fail |
 | 32023560 | On a lossy network a gateway misses two revisions, and the holder is then cut off from the log. That gateway has no command for 2.4 s, and takes the revisions only as the cut heals. Why it had them from no other copy was not traced | The same | Other draws |
-| 32031964 | On a lossy network, a copy restarts while another is down. Output stops for 2.15 s. Not traced | The same | Fails |
+| 32031964 | On a lossy network, a copy restarts while another is down. Output stops for 2.3 s. Not traced | The same | Fails |
 | 32031705 | After a reseed from an empty disk, a copy gives a point's initial value both as `value` and as `unsaved`, though nobody wrote it. The value is right. Why it was marked was not traced | Not decided, and has no test | Fails |
 | 32003265 | A watchdog has shut a valve, and the first write after that is held up. The second brings two steps on a noisy meter: 1.2%, where the judge allows 1.13 | The judge's error | Other draws |
 | 32016813 | A pair switches twice with no command obeyed, and goes on from the steps of the first of those turns. The judge counts their scans as old, since it excuses only the last turn's. The command's own scan was 347 ms old | The judge's error, by a reading of the trace | Other draws |
+| 32038353 | With no commands, a gateway restarts five times. The last life feeds the watchdog, and loses its power before its safe values arrive. The watchdog trips 40 ms later than the judge allows, since that gives all lives one hold. [The guide](../../docs/modbus.md) lets each restart put it off | The judge's error, by a reading of the trace | Fails |
