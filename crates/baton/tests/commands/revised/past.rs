@@ -164,7 +164,13 @@ fn the_record_of_a_write_that_gave_way_to_an_initial_value_is_the_same_under_any
     let plant = Plant::run(site);
     let revise = |initial| {
         write_program("Nothing, Salt, Acid", initial);
-        plant.site.ok(APPLY);
+        // It is rightly refused while control still has the lost survivor's value.
+        eventually(|| {
+            let output = plant.site.output(APPLY);
+            let error = String::from_utf8_lossy(&output.stderr).into_owned();
+            assert!(output.status.success() || error.contains("can hold Acid"), "{error}");
+            output.status.success().then_some(()).ok_or(error)
+        });
     };
     lose_the_majority(&plant, &others);
     eventually(|| {
