@@ -441,6 +441,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [An OPC UA stop before a hang-up was dropped](a-stop-before-a-hang-up-is-dropped.md)
 - [An OPC UA batch was saved in part](an-opc-ua-batch-is-saved-in-part.md)
 - [An OPC UA button's press was dropped](an-opc-ua-button-is-dropped.md)
+- [A slow rack keeps a pair switching](a-slow-rack-keeps-a-pair-switching.md)
 
 ## An epoch falls, or output is late
 
