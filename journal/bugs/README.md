@@ -442,6 +442,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [An OPC UA batch was saved in part](an-opc-ua-batch-is-saved-in-part.md)
 - [An OPC UA button's press was dropped](an-opc-ua-button-is-dropped.md)
 - [A slow rack keeps a pair switching](a-slow-rack-keeps-a-pair-switching.md)
+- [A batch can still be started at a copy that does not hear its gateway](a-batch-still-picks-a-deaf-copy.md)
+- [A dead new rack with one connection cuts a dose on its neighbour](a-dead-one-connection-rack-cuts-a-dose.md)
 
 ## An epoch falls, or output is late
 
@@ -555,6 +557,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A new pair's first rack is never driven](a-new-pairs-first-rack-is-never-driven.md)
 - [`baton switch` needed a majority that had caught up](a-switch-needs-a-majority-that-has-caught-up.md)
 - [An abandoned change waits for its newcomer](an-abandoned-change-waits-for-its-newcomer.md)
+- [A dead new rack stalled its neighbour](a-dead-new-rack-stalls-its-neighbour.md)
 
 ## An answer is wrong
 
