@@ -42,6 +42,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [History forgot what a state was called](history-forgets-what-a-state-was-called.md)
 - [The audit assumed the usual age of settings](the-audit-assumes-the-usual-age-of-settings.md)
 - [The benchmark counted a line's way home as a needless takeover](the-benchmark-counted-a-way-home.md)
+- [A test revises under a lost survivor's value](a-test-revises-under-a-lost-survivors-value.md)
 
 ## Saved data is lost
 
@@ -444,6 +445,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A slow rack keeps a pair switching](a-slow-rack-keeps-a-pair-switching.md)
 - [A batch can still be started at a copy that does not hear its gateway](a-batch-still-picks-a-deaf-copy.md)
 - [A dead new rack with one connection cuts a dose on its neighbour](a-dead-one-connection-rack-cuts-a-dose.md)
+- [A lagging holder drops a force](a-lagging-holder-drops-a-force.md)
+- [A survivor shows a beaten write](a-survivor-shows-a-beaten-write.md)
 
 ## An epoch falls, or output is late
 
