@@ -13,4 +13,5 @@ On real processes no cycle or dose was then lost in 38 such revisions, in 30 tha
 
 **Test.** `a_spare_that_awaits_a_new_devices_first_answer_does_not_lead_a_writer_that_has_failed_there`. It compares the two accounts that the holder goes by.
 
-**Cost.** None was seen.
+**Cost.** If only the spare reaches the new rack, the switch to it comes about 0.4 s later than before, with `timeout_ms = 400`.
+And [a stop just after a dead rack is added loses cycles](a-stop-after-a-dead-new-rack-loses-cycles.md).

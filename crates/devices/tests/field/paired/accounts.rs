@@ -202,3 +202,30 @@ fn a_spare_does_not_lead_at_a_new_device_with_one_connection_that_has_never_answ
         assert!(!spare.io.account().is_better_than(&writer.io.account()), "the spare leads");
     });
 }
+
+/// A writer that is told to stop hands over only to a spare that does as well.
+#[test]
+fn a_spare_does_as_well_as_its_writer_at_a_new_device_that_has_answered_neither() {
+    let rack = Rack::at("127.0.0.1").with(|_| Reply::Ignore);
+    let alarm = "[[unit.alarms]]\nname = 'HI'\nwhen = 'S01 > 90'\ntext = 'high'";
+    let timing = "[timing]\nmax_input_age_ms = 300000";
+    let both = pair_that_gains(&rack, &format!("{METER}\n{alarm}\n{timing}"));
+    let [writers, spares] = both.each_ref().map(|it| it.io.account());
+    baton_known::still_fails("a-stop-after-a-dead-new-rack-loses-cycles", "is unable", || {
+        assert!(spares.does_as_well_as(&writers), "the spare is unable");
+    });
+}
+
+/// A planned switch is refused if the spare reaches fewer devices.
+#[test]
+fn a_device_that_a_revision_adds_does_not_count_against_a_spare_that_awaits_its_first_answer() {
+    let spares = IpAddr::from([127, 0, 0, 6]);
+    let rack = Rack::at("127.0.0.1")
+        .with(move |it| if it.origin.from == spares { Reply::Ignore } else { Reply::Serve });
+    let [mut writer, spare] = pair_that_gains(&rack, METER);
+    writer.idle_until(|it| it.access().displays == Proven);
+    let fewer = spare.io.account().worse_than(&writer.io.account(), |it| it.displays).count();
+    baton_known::still_fails("a-sound-new-rack-spoils-a-planned-switch", "fewer devices", || {
+        assert_eq!(fewer, 0, "the spare reaches fewer devices");
+    });
+}
