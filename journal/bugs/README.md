@@ -447,6 +447,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A dead new rack with one connection cuts a dose on its neighbour](a-dead-one-connection-rack-cuts-a-dose.md)
 - [A lagging holder drops a force](a-lagging-holder-drops-a-force.md)
 - [A survivor shows a beaten write](a-survivor-shows-a-beaten-write.md)
+- [A sound new rack spoils a planned switch](a-sound-new-rack-spoils-a-planned-switch.md)
+- [A stop just after a dead rack is added loses cycles](a-stop-after-a-dead-new-rack-loses-cycles.md)
+- [An early start trips on a rack with one connection](an-early-start-trips-on-a-one-connection-rack.md)
 
 ## An epoch falls, or output is late
 
