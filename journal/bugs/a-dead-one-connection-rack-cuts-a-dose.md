@@ -1,6 +1,6 @@
 # A dead new rack with one connection cuts a dose on its neighbour
 
-**Open.** It is older than [the fix for other new racks](adding-a-rack-cuts-its-neighbours-dose.md).
+It is older than [the fix for other new racks](adding-a-rack-cuts-its-neighbours-dose.md).
 
 **Found by** an outside test.
 
@@ -10,7 +10,6 @@ Without the key it did not. From the third such rack on, the other rack also got
 **Cause.** A spare counts such a device as untried, since its partner may have the only connection. That is better than the writer's failure.
 By reading, the holder takes the failure for a loss, which is worth cutting a dose, though the writer never had the device.
 
-**Fix.** None was tried, since it was found as the release's code was frozen. The holder could count as lost only what a writer has had. Meanwhile, switch the rack on before adding it.
+**Fix.** A device [counts as lost only if a writer has had it](../decisions/a-pair-switches-on-proof.md). The spare still gets its try, once no dose runs.
 
-**Test.** `a_spare_does_not_lead_at_a_new_device_with_one_connection_that_has_never_answered`, which is expected to fail.
-It compares the two accounts that the holder goes by, so a fix in the holder would need a test of its own.
+**Test.** `a_device_that_no_writer_has_had_cuts_no_dose`, and `a_new_device_with_one_connection_that_has_never_answered_is_at_no_time_proven`.

@@ -1,6 +1,6 @@
 # A slow rack keeps a pair switching
 
-**Open.** Release 0.2.0 has it too.
+Release 0.2.0 has it too.
 
 **Found by** a developer, who was testing [another fix](adding-a-rack-cuts-its-neighbours-dose.md) on real processes.
 
@@ -25,8 +25,6 @@ One rack at 15 ms with no stall caused no switch in 5 s, in either release. The 
 
 The second part is the bug, since [a device that fails both](../../docs/pairs.md#devices-that-fail) is to change nothing for the others.
 
-**Fix.** None was tried, since the cause was found after the release's code was frozen. A failure could be forgiven only once the device has served the writer for some time.
-That would delay a switch that is needed just after a real repair. Meanwhile, set `timeout_ms` to several times what the rack takes for a request, though a switch may then cost a cycle.
+**Fix.** [A switch takes proof](../decisions/a-pair-switches-on-proof.md): a lead without a break, for 0.5 s if the spare has lately failed there too, and 0.5 s more during a dose elsewhere.
 
-**Test.** `a_rack_that_keeps_missing_each_gateway_in_turn_soon_ceases_to_cut_doses_on_another`, which is expected to fail. It simulates the second part:
-each gateway loses a rack for 0.3 s of each second. The pair switches 36 times in 30 s, and still cuts a dose afterwards.
+**Test.** `a_rack_that_keeps_missing_each_gateway_in_turn_soon_ceases_to_cut_doses_on_another`, in which each gateway loses a rack for 0.3 s of each second. Without the fix the pair switches 36 times in 30 s.

@@ -1,7 +1,5 @@
 # A stop just after a dead rack is added loses cycles
 
-**Open.**
-
 **Found by** an outside test of [an earlier fix](a-dead-new-rack-stalls-its-neighbour.md), which caused it. Before that fix it took a race.
 
 **How it showed.** A pair gained a device that answered neither gateway, and the writer got SIGTERM as `baton apply` returned. It left in 10 ms without handing over.
@@ -10,8 +8,6 @@ With the default timeout the gap was 0.17 to 0.24 s for a meter or a bus of six 
 
 **Cause.** By reading: until its first attempt ends, the writer counts the device as untried, while the spare counts it as failed. So the holder calls the spare unable, and the writer sees nothing to wait for.
 
-**Fix.** None was tried, since the release's code was frozen. The earlier fix was kept: the bug that it cured takes only a revision, and this one takes a stop at that moment too.
-Meanwhile, wait a few seconds between the revision and the stop.
+**Fix.** A device that either gateway has yet to try [counts for nothing](../decisions/a-pair-switches-on-proof.md).
 
-**Test.** `a_spare_does_as_well_as_its_writer_at_a_new_device_that_has_answered_neither`, which is expected to fail.
-It compares the two accounts that the holder goes by, so a fix in the holder would need a test of its own.
+**Test.** `a_spare_does_as_well_as_its_writer_at_a_new_device_that_has_answered_neither`.

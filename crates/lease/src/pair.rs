@@ -47,6 +47,8 @@ pub struct PairReport {
     pub too_late: u8,
     /// Whether it has a dose, or may yet write to close one.
     pub is_dosing: bool,
+    /// Whether a dose runs on a device that it still has, and that a switch would therefore cut.
+    pub has_sound_dose: bool,
     /// Whether it is the writer, and asks to be replaced.
     pub is_yielding: bool,
     /// Whether it has been told that it will be, has no dose, and will begin none.

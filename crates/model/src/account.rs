@@ -50,12 +50,46 @@ pub struct Access {
     pub displays: Proof,
     /// Whether it may be slow to show a write. It is not if it has shown the last move at once.
     pub may_lag: bool,
+    /// Whether a revision has just brought it or changed its map, and the first round of requests has yet to end.
+    /// Either partner's may end first, so until both have the device counts for nothing.
+    pub is_new: bool,
+    /// The gateway adds this to what its I/O has found.
+    pub past: Past,
+}
+
+/// How a device has served one gateway under this revision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Past {
+    /// The best that has come of its writes while it was the writer.
+    pub best_writes: Proof,
+    /// The same for control's reads.
+    pub best_reads: Proof,
+    /// Whether either has failed in the last few seconds.
+    pub has_failed_lately: bool,
+    /// Whether its last turn ended in a failure that only another turn could show to be over.
+    pub needs_another_try: bool,
+}
+
+impl Default for Past {
+    fn default() -> Self {
+        Self {
+            best_writes: Proof::Failed,
+            best_reads: Proof::Failed,
+            has_failed_lately: false,
+            needs_another_try: false,
+        }
+    }
 }
 
 impl Access {
     /// Whether any request has failed.
     pub fn has_failed(self) -> bool {
         self.proofs().iter().any(|it| it.has_failed())
+    }
+
+    /// Whether control would have less of the device than with the `other` gateway.
+    pub fn is_worse_for_control_than(self, other: Self) -> bool {
+        self.writes.is_worse_than(other.writes) || self.reads.is_worse_than(other.reads)
     }
 
     fn proofs(self) -> [Proof; 3] {
@@ -86,16 +120,23 @@ impl Account {
         self.0.iter().flat_map(|&(count, access)| std::iter::repeat_n(access, count.into()))
     }
 
+    /// The devices that both gateways have tried, by their places, with our access and the `other`'s.
+    pub fn beside(&self, other: &Self) -> impl Iterator<Item = (usize, Access, Access)> {
+        let both = self.iter().zip(other.iter()).enumerate();
+        both.map(|(place, (ours, theirs))| (place, ours, theirs))
+            .filter(|(_, ours, theirs)| !ours.is_new && !theirs.is_new)
+    }
+
     /// The devices at which these requests do worse than in the `other` account, by their places.
     pub fn worse_than(&self, other: &Self, of: fn(Access) -> Proof) -> impl Iterator<Item = usize> {
-        let both = self.iter().zip(other.iter()).enumerate();
-        both.filter(move |&(_, (ours, theirs))| of(ours).is_worse_than(of(theirs))).map(|it| it.0)
+        self.beside(other)
+            .filter(move |&(_, ours, theirs)| of(ours).is_worse_than(of(theirs)))
+            .map(|(place, ..)| place)
     }
 
     /// Whether control would lose nothing that it has with the `other` account.
     pub fn does_as_well_as(&self, other: &Self) -> bool {
-        let writes = self.worse_than(other, |it| it.writes);
-        writes.chain(self.worse_than(other, |it| it.reads)).next().is_none()
+        !self.beside(other).any(|(_, ours, theirs)| ours.is_worse_for_control_than(theirs))
     }
 
     /// The same, with nothing left untried.
@@ -114,21 +155,18 @@ impl Account {
     /// So one rack that runs is not given up for another.
     pub fn is_better_than(&self, other: &Self) -> bool {
         let kinds: [fn(Access) -> Proof; 3] = [|it| it.writes, |it| it.reads, |it| it.displays];
-        let differ =
-            |&of: &_| self.worse_than(other, of).chain(other.worse_than(self, of)).count() > 0;
-        kinds.iter().position(differ).is_some_and(|kind| self.lack()[kind] < other.lack()[kind])
-    }
-
-    /// How much has failed. Less is better, and writes outweigh any number of reads, as those do displays.
-    pub fn lack(&self) -> [(u32, u32); 3] {
-        let mut lack = [(0, 0); 3];
-        for access in self.iter() {
-            for ((whole, part), proof) in lack.iter_mut().zip(access.proofs()) {
-                *whole += u32::from(proof == Proof::Failed);
-                *part += u32::from(proof == Proof::FailedInPart);
+        for of in kinds {
+            if self.worse_than(other, of).chain(other.worse_than(self, of)).next().is_some() {
+                return self.failures(other, of) < other.failures(self, of);
             }
         }
-        lack
+        false
+    }
+
+    /// At how many devices these requests fail wholly, and at how many in part, of those that the `other` has tried too.
+    fn failures(&self, other: &Self, of: fn(Access) -> Proof) -> (usize, usize) {
+        let count = |proof| self.beside(other).filter(|&(_, ours, _)| of(ours) == proof).count();
+        (count(Proof::Failed), count(Proof::FailedInPart))
     }
 
     /// Its sum, which every report carries.
@@ -163,23 +201,6 @@ pub struct Unreached {
     pub shown: u16,
 }
 
-impl Unreached {
-    /// The likeliest accounts of two gateways of which only the sums are known: as far as may be, they lack the same.
-    pub fn guess(both: [Self; 2]) -> [Account; 2] {
-        use Proof::{Failed, Proven};
-        let kinds = [(Failed, Failed), (Proven, Failed), (Proven, Proven)];
-        let counts = both.map(|it| [it.written, it.used, it.shown]);
-        counts.map(|ours| {
-            let each = kinds.iter().enumerate().flat_map(|(kind, &(writes, reads))| {
-                let failed = Access { writes, reads, displays: Failed, may_lag: false };
-                (0..counts[0][kind].max(counts[1][kind]))
-                    .map(move |nth| if nth < ours[kind] { failed } else { Access::default() })
-            });
-            each.collect()
-        })
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::Proof::{Failed, Proven, Untried};
@@ -205,11 +226,11 @@ mod tests {
     }
 
     #[test]
-    fn accounts_that_are_guessed_have_the_sums_that_were_told() {
-        let sums = [
-            Unreached { written: 2, used: 0, shown: 1 },
-            Unreached { written: 1, used: 3, shown: 0 },
-        ];
-        assert_eq!(Unreached::guess(sums).map(|it| it.unreached()), sums);
+    fn a_device_that_either_gateway_has_yet_to_try_counts_for_nothing() {
+        let new =
+            Account::from_iter([Access { writes: Untried, is_new: true, ..Access::default() }]);
+        let failed = of_writes(&[Failed]);
+        assert!(failed.does_as_well_as(&new) && !new.is_better_than(&failed));
+        assert!(of_writes(&[Untried]).is_better_than(&failed));
     }
 }

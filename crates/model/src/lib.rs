@@ -47,7 +47,7 @@ mod timing;
 mod witnesses;
 pub mod words;
 
-pub use account::{Access, Account, Proof, Sharing, Unreached};
+pub use account::{Access, Account, Past, Proof, Sharing, Unreached};
 pub use action::{Action, ActionId, Cut, Outcome};
 pub use adapters::{Broker, ClientCertificates, Mqtt, OpcUa, Retention};
 pub use blocks::{

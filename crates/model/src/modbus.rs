@@ -185,6 +185,17 @@ impl Line {
 }
 
 impl Device {
+    /// Whether it is read and written at the same addresses as the `other`, in the same forms.
+    pub fn has_the_map_of(&self, other: &Self) -> bool {
+        let [inputs, other_inputs] =
+            [self, other].map(|it| it.inputs.iter().map(|(_, channel)| channel));
+        let [outputs, other_outputs] =
+            [self, other].map(|it| it.outputs.iter().map(|(_, channel)| channel));
+        (self.heartbeat, self.turn) == (other.heartbeat, other.turn)
+            && inputs.eq(other_inputs)
+            && outputs.eq(other_outputs)
+    }
+
     /// Unit 1 of a server that keeps to the standard, with no channels yet.
     pub fn new(name: &str, address: impl Into<Place>, timeout: Duration) -> Self {
         Self {

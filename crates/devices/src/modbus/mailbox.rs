@@ -227,7 +227,7 @@ pub fn for_every_request(device: &Device, inputs: &[Inputs], proof: Proof) -> Ac
         writes: if_any(device.is_written()),
         reads: if_any(device.is_written() || inputs.iter().any(|it| it.is_used)),
         displays: if_any(inputs.iter().any(|it| !it.is_used)),
-        may_lag: false,
+        ..Access::default()
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use baton_model::modbus::Device;
-use baton_model::{DeviceFault, Duty, GatewayId, Transition};
+use baton_model::{DeviceFault, GatewayId, Transition};
 
 use super::connection::Connection;
 use super::link::Link;
@@ -63,20 +63,20 @@ impl Modbus {
             self.warrant = Warrant::None;
         }
         let links = self.map(line, gateway, configs, &transition.old.behind(gateway).devices)?;
-        let is_writer = self.duty() == Some(Duty::Writer);
         for ((mut link, mut connection), device) in links.into_iter().zip(&mut self.devices) {
             connection.laps.may_begin = line.protocol >= laps::SINCE_PROTOCOL;
             let Some(before) = take_predecessor(&mut old, &device.config) else {
                 device.ask_for_readings(self.timing.cycle);
                 connection.laps.is_newcomer = true;
-                if is_writer {
-                    link.note_that_it_is_new();
-                }
+                link.note_that_it_is_new();
                 self.runtime.spawn(link.run(connection));
                 continue;
             };
             let places = Places::on(&device.config, &positions);
             device.inherit(&before, &places, &transition.back);
+            if !device.config.has_the_map_of(&before.config) {
+                link.note_that_it_is_new();
+            }
             before.relieve(Some(Heir { link, connection, places }));
         }
         old.into_iter().for_each(|gone| gone.relieve(None));

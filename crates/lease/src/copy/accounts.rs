@@ -3,24 +3,39 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use baton_model::{Account, Duty, GatewayId, Unreached};
+use baton_model::{Account, Duty, GatewayId};
 
 use crate::{Report, Statement};
 
-/// The newest statement of each paired gateway.
+/// The statements of each paired gateway.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Accounts(BTreeMap<GatewayId, Arc<Statement>>);
+pub struct Accounts(BTreeMap<GatewayId, Told>);
+
+#[derive(Clone, Debug, PartialEq)]
+struct Told {
+    newest: Arc<Statement>,
+    /// Its last under the revision before, which the partner may still be running.
+    former: Option<Arc<Statement>>,
+}
 
 impl Accounts {
     pub(super) fn hear(&mut self, from: GatewayId, statement: Statement) {
-        if self.0.get(&from).is_none_or(|last| !statement.is_behind(last)) {
-            self.0.insert(from, statement.into());
+        let Some(told) = self.0.get_mut(&from) else {
+            self.0.insert(from, Told { newest: statement.into(), former: None });
+            return;
+        };
+        if statement.is_behind(&told.newest) {
+            return;
+        }
+        let replaced = std::mem::replace(&mut told.newest, statement.into());
+        if replaced.revision != told.newest.revision {
+            told.former = Some(replaced);
         }
     }
 
     /// The statement that goes with a report or follows it, unless that has been lost, or the line's protocol has none.
     pub fn behind(&self, report: &Report) -> Option<&Statement> {
-        let (pair, statement) = (report.pair?, self.0.get(&report.quote.gateway)?);
+        let (pair, statement) = (report.pair?, &self.0.get(&report.quote.gateway)?.newest);
         let fits = statement.is_writer == (pair.duty == Duty::Writer)
             && statement.account.unreached() == pair.unreached;
         let stamp = report.quote.stamp;
@@ -34,9 +49,41 @@ impl Accounts {
         (one.revision == other.revision).then_some([&one.account, &other.account])
     }
 
-    /// The same, or else what their reports suggest.
-    pub fn of(&self, both: [&Report; 2]) -> [Account; 2] {
-        let sums = both.map(|report| report.pair.map(|it| it.unreached).unwrap_or_default());
-        self.stated(both).map_or_else(|| Unreached::guess(sums), |both| both.map(Account::clone))
+    /// The last statements of these lives of two partners that list the same devices. A later one may have been lost.
+    pub fn last_stated(&self, [one, other]: [&Report; 2]) -> Option<[&Statement; 2]> {
+        for ours in self.of_the_life_of(one) {
+            for theirs in self.of_the_life_of(other) {
+                if ours.revision == theirs.revision {
+                    return Some([ours, theirs]);
+                }
+            }
+        }
+        None
+    }
+
+    /// Whether control would lose nothing if the gateway of the `spare` report replaced the `writer`.
+    pub fn does_as_well(&self, spare: &Report, writer: &Report) -> bool {
+        match self.last_stated([spare, writer]) {
+            Some([spares, writers]) => spares.account.does_as_well_as(&writers.account),
+            None => {
+                spare.pair.is_some_and(|it| it.unreached.written == 0 && it.unreached.used == 0)
+            }
+        }
+    }
+
+    /// Whether the `writer` fails at outputs that the `spare` may be able to write.
+    pub fn has_lost_outputs(&self, writer: &Report, spare: &Report) -> bool {
+        if let Some([writers, spares]) = self.stated([writer, spare]) {
+            return writers.worse_than(spares, |it| it.writes).next().is_some();
+        }
+        let unwritten = |report: &Report| report.pair.map(|it| it.unreached.written);
+        unwritten(writer) > unwritten(spare)
+    }
+
+    /// The newest first.
+    fn of_the_life_of(&self, report: &Report) -> impl Iterator<Item = &Statement> {
+        let told = self.0.get(&report.quote.gateway).into_iter();
+        let statements = told.flat_map(|it| std::iter::once(&it.newest).chain(&it.former));
+        statements.map(Arc::as_ref).filter(|it| it.stamp.boot() == report.quote.stamp.boot())
     }
 }

@@ -262,8 +262,8 @@ impl Detector {
             && partner.lateness_after(Duration::ZERO) < heard.lateness_after(Duration::ZERO) / 4;
         let writes_or_soon_will =
             theirs.duty == Duty::Writer || heard.lateness_after(self.timing.lease).is_zero();
-        let [ours, its] = self.accounts.of([&heard.report, &partner.report]);
-        hears_the_holder && its.does_as_well_as(&ours) && writes_or_soon_will
+        let does_as_well = self.accounts.does_as_well(&partner.report, &heard.report);
+        hears_the_holder && does_as_well && writes_or_soon_will
     }
 
     /// What it is worth to drive these gateways: how many sections they command, and only then how many they are.

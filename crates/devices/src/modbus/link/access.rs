@@ -9,12 +9,16 @@ use super::{Link, Reach};
 use crate::modbus::mailbox::{Pairing, Report, for_every_request};
 
 impl Link {
-    /// Both partners begin on a revision's new device at once, and a quicker spare must not seem the better.
-    /// Only for the writer: a spare that had yet to try would seem better than a writer that has failed.
+    /// Both partners begin on a revision's new device or new map at once, and the quicker must not seem the better.
     pub fn note_that_it_is_new(&mut self) {
         self.pair.is_new = true;
-        let access = for_every_request(&self.device, &self.mailbox.inputs, Proof::Untried);
-        self.mailbox.file(Report { access, ..Report::clone(&self.mailbox.report()) });
+        self.mailbox
+            .file(Report { access: self.untried(), ..Report::clone(&self.mailbox.report()) });
+    }
+
+    fn untried(&self) -> Access {
+        let untried = for_every_request(&self.device, &self.mailbox.inputs, Proof::Untried);
+        Access { may_lag: self.knowledge.may_lag, is_new: self.pair.is_new, ..untried }
     }
 
     /// `lost` are the outputs that commands do not reach.
@@ -25,11 +29,11 @@ impl Link {
         lost: &BTreeSet<usize>,
     ) -> Access {
         let (inputs, may_lag) = (&self.mailbox.inputs, self.knowledge.may_lag);
-        if self.pair.has_left || !is_reached {
-            let is_untried =
-                self.pair.has_left || self.pair.is_new || self.may_be_kept_out(pairing);
-            let proof = if is_untried { Proof::Untried } else { Proof::Failed };
-            return Access { may_lag, ..for_every_request(&self.device, inputs, proof) };
+        if self.pair.is_new || self.pair.has_left || !is_reached && self.may_be_kept_out(pairing) {
+            return self.untried();
+        }
+        if !is_reached {
+            return Access { may_lag, ..for_every_request(&self.device, inputs, Proof::Failed) };
         }
         let refused = |is_used| {
             let blocks = inputs.iter().filter(move |it| it.is_used == is_used);
@@ -41,6 +45,7 @@ impl Link {
             reads: Proof::of(refused(true).chain(read_back)),
             displays: Proof::of(refused(false)),
             may_lag,
+            ..Access::default()
         }
     }
 

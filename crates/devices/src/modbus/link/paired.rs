@@ -36,7 +36,7 @@ pub(super) struct Memory {
     pub turn: Option<((Epoch, u32), u64)>,
     /// How often it had been dismissed when it last carried out a whole command.
     pub written_in: Option<u64>,
-    /// Whether a revision has added the device while it was the writer, and its first round has yet to end.
+    /// Whether a revision has added the device or changed its map, and its first round has yet to end.
     pub is_new: bool,
     /// Whether it has left the device's only connection to its partner.
     pub has_left: bool,

@@ -15,13 +15,13 @@ impl Link {
             knowledge.doubt();
         }
         // An address that was refused may be the very thing that has been put right.
-        let has_the_same_map = (self.device.heartbeat, self.device.turn)
-            == (device.heartbeat, device.turn)
-            && self.device.inputs.iter().map(|it| it.1).eq(device.inputs.iter().map(|it| it.1))
-            && self.device.outputs.iter().map(|it| &it.1).eq(device.outputs.iter().map(|it| &it.1));
+        let has_the_same_map = device.has_the_map_of(&self.device);
         // Nothing that was ordered by a map which was never confirmed outlasts it.
         let is_confirmed = self.mailbox.orders().warrant.was_confirmed();
-        let pair = self.pair.renumbered(&places);
+        let mut pair = self.pair.renumbered(&places);
+        if !has_the_same_map {
+            (pair.is_new, pair.written_in) = (true, None);
+        }
         let link = Self {
             refusals: if has_the_same_map { self.refusals } else { refusals },
             owed: places.keys(self.owed.into_iter().filter(|_| is_confirmed)),

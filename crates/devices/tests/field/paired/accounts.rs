@@ -190,17 +190,19 @@ fn a_spare_that_awaits_a_new_devices_first_answer_does_not_lead_a_writer_that_ha
     assert!(!spare.io.account().is_better_than(&writer.io.account()), "the spare leads");
 }
 
+/// The holder counts a device as lost only if it has been proven, so that this one cuts no dose.
 #[test]
-fn a_spare_does_not_lead_at_a_new_device_with_one_connection_that_has_never_answered() {
+fn a_new_device_with_one_connection_that_has_never_answered_is_at_no_time_proven() {
     let rack = Rack::at("127.0.0.1").with(|_| Reply::HangUp);
     let device = format!("one_connection = true\nheartbeat = 100\ntimeout_ms = 400\n{SKID}");
     let [mut writer, mut spare] = pair_that_gains(&rack, &device);
     writer.io.keep_connections(deadline_in(PATIENCE * 3));
-    writer.idle_until(|it| it.access().reads == Failed);
-    spare.idle_for(2);
-    baton_known::still_fails("a-dead-one-connection-rack-cuts-a-dose", "the spare leads", || {
-        assert!(!spare.io.account().is_better_than(&writer.io.account()), "the spare leads");
+    writer.idle_until(|it| {
+        assert!(it.access().reads != Proven && it.access().writes != Proven);
+        it.access().reads == Failed
     });
+    spare.idle_until(|it| !it.access().is_new);
+    assert_eq!((spare.access().reads, spare.access().writes), (Untried, Untried));
 }
 
 /// A writer that is told to stop hands over only to a spare that does as well.
@@ -211,9 +213,7 @@ fn a_spare_does_as_well_as_its_writer_at_a_new_device_that_has_answered_neither(
     let timing = "[timing]\nmax_input_age_ms = 300000";
     let both = pair_that_gains(&rack, &format!("{METER}\n{alarm}\n{timing}"));
     let [writers, spares] = both.each_ref().map(|it| it.io.account());
-    baton_known::still_fails("a-stop-after-a-dead-new-rack-loses-cycles", "is unable", || {
-        assert!(spares.does_as_well_as(&writers), "the spare is unable");
-    });
+    assert!(spares.does_as_well_as(&writers), "the spare is unable");
 }
 
 /// A planned switch is refused if the spare reaches fewer devices.
@@ -225,7 +225,5 @@ fn a_device_that_a_revision_adds_does_not_count_against_a_spare_that_awaits_its_
     let [mut writer, spare] = pair_that_gains(&rack, METER);
     writer.idle_until(|it| it.access().displays == Proven);
     let fewer = spare.io.account().worse_than(&writer.io.account(), |it| it.displays).count();
-    baton_known::still_fails("a-sound-new-rack-spoils-a-planned-switch", "fewer devices", || {
-        assert_eq!(fewer, 0, "the spare reaches fewer devices");
-    });
+    assert_eq!(fewer, 0, "the spare reaches fewer devices");
 }

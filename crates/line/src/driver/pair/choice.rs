@@ -1,8 +1,11 @@
 //! When the holder calls a pair's spare to scan, and when it makes that the writer.
 
+use std::time::Duration;
+
 use baton_model::{Duty, LocalTime};
 use baton_wire::{HEARTBEAT, Health, MOST_PATIENCE};
 
+use super::reach::Dosing;
 use super::{Context, Heard, Pair, Stage};
 use crate::Spare;
 use crate::driver::task::Task;
@@ -28,6 +31,17 @@ impl Reason {
     }
 }
 
+fn dosing(writer: &Heard) -> Dosing {
+    if writer.pair.has_sound_dose {
+        Dosing::OnASoundDevice
+    } else if writer.pair.is_dosing {
+        // A try that works is quick, and a whole timeout more would leave the switch too little of its cycle.
+        Dosing::OnLostDevices(Duration::from_millis(writer.pair.write_ms.into()) / 2)
+    } else {
+        Dosing::None
+    }
+}
+
 impl Pair {
     pub(super) fn consider_a_switch(&mut self, cx: &Context<'_>, writer: usize, task: &Task) {
         self.spare = Spare::Unable;
@@ -38,9 +52,20 @@ impl Pair {
         let Some((ours, spare)) = ours.zip(self.able_spare(cx, writer)) else {
             return self.reach.lose_the_lead();
         };
-        self.reach.compare(now, cx.elector.accounts(), [&ours, &spare]);
-        let has_proven = self.reach.proven_at.is_some_and(|at| now >= at);
-        let does_as_well = self.reach.spare_does_as_well() && !spare.pair.is_leaving;
+        let (accounts, reports) = (cx.elector.accounts(), [&ours.report, &spare.report]);
+        match accounts.last_stated(reports) {
+            Some([writers, spares]) => {
+                let both = [&writers.account, &spares.account];
+                self.reach.compare(now, writers.revision, both, dosing(&ours));
+            }
+            None => self.reach.lose_the_lead(),
+        }
+        // If a statement has been lost, the lead may be over.
+        let is_stated = accounts.stated(reports).is_some();
+        let has_proven = is_stated && self.reach.is_worth_a_planned_switch(now);
+        let is_forced = is_stated && self.reach.is_worth_a_forced_switch(now);
+        let does_as_well =
+            accounts.does_as_well(&spare.report, &ours.report) && !spare.pair.is_leaving;
         let is_willing = !spare.pair.is_drained || ours.pair.is_leaving;
         let is_planned = does_as_well && is_willing && (ours.pair.is_yielding || has_proven);
         let has_scanned = self.has_scanned(cx, 1 - writer, &spare);
@@ -53,11 +78,10 @@ impl Pair {
         }
         // A writer that lives must first hand us its state.
         let has_state = task.has_state(cx.epoch);
-        let is_urgent = self.reach.is_urgent();
         let reason = [
             self.has_failed(now, writer),
             Reason::of(self.is_stuck(cx, writer, &ours, has_state), true),
-            Reason::of(self.reach.proven_at.is_some(), has_state && has_proven && is_urgent),
+            Reason::of(self.reach.spare_leads(), has_state && is_forced),
             Reason::of(is_planned, is_waiting && has_state && ours.pair.has_given_way),
         ];
         let reason = reason.into_iter().fold(Reason::None, Ord::max);

@@ -442,7 +442,8 @@ impl Pair {
             self.stage != Stage::Writing || self.writer.is_none() || now < self.called_until;
         let repeats = self.partners.iter().filter(|_| is_busy);
         let repeats = repeats.map(|it| it.watch.repeats_at(is_lossy));
-        let times = looks.chain(repeats).chain(idle).chain(permit_ends).chain(self.reach.proven_at);
+        let times =
+            looks.chain(repeats).chain(idle).chain(permit_ends).chain(self.reach.deadlines());
         self.deadline = times.filter(|&time| time > now).min();
     }
 }
@@ -484,10 +485,13 @@ impl Driver {
         let obeyed = report.pair.and_then(|it| it.obeyed).map(|it| it.state);
         // A writer that has lost outputs which the spare has not, has not written all that it obeyed.
         let spare = self.line.partner(from).and_then(|it| self.elector.gateway_view(now, it));
-        let [ours, its] =
-            self.elector.accounts().of([&report, &spare.map_or(report, |it| it.report)]);
-        let written = obeyed.filter(|_| ours.worse_than(&its, |it| it.writes).next().is_none());
-        written.into_iter().for_each(|state| pair.outputs.note_receipt(now.local, sent, state));
+        let accounts = self.elector.accounts();
+        let has_lost = spare.is_some_and(|it| accounts.has_lost_outputs(&report, &it.report));
+        if let Some(state) = obeyed
+            && !has_lost
+        {
+            pair.outputs.note_receipt(now.local, sent, state);
+        }
         if from == self.tasks[section].writer {
             let was_late = report.pair.is_some_and(|it| pair.permits.was_late(it.too_late));
             self.tasks[section].repeat_if_lost(now.local - took, obeyed, was_late);

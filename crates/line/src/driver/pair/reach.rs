@@ -1,64 +1,124 @@
 //! Whether the spare could do more with the devices than the writer, and how soon that is worth a switch.
+//!
+//! A switch cuts every dose, so it takes proof. `journal/decisions/a-pair-switches-on-proof.md` has the reasons.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_lease::Accounts;
 use baton_model::modbus::Device;
-use baton_model::{Account, LocalTime, Proof, Timing};
+use baton_model::{Access, Account, LocalTime, Proof, RevisionId, Timing};
 
-use super::Heard;
-
-/// Each gateway learns of a device in its own time. So unless control has just lost something, the spare must lead for so long.
+/// Each gateway learns of a device in its own time, and a slow device fails each in turn. A lead that has lasted so long is neither.
 const CATCHING_UP: Duration = Duration::from_millis(500);
+
+/// What a switch would interrupt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Dosing {
+    None,
+    /// Only doses on devices that the writer has lost. One lost request need not end those, so the writer
+    /// gets the second try that a single gateway has, which takes so long if it works.
+    OnLostDevices(Duration),
+    OnASoundDevice,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Reach {
+    /// The last accounts that were stated, and the revision whose devices they list.
     writers: Account,
     spares: Account,
-    /// If not, only their sums are true.
-    are_stated: bool,
-    /// Since when the spare has led without a break, and when the writer's first loss in that time showed.
-    lead: Option<(LocalTime, Option<LocalTime>)>,
-    /// When the writer last lost something.
-    lost_at: Option<LocalTime>,
+    revision: Option<RevisionId>,
+    /// Since when the spare has led without a break: in sum, and by place, at each device that control would gain.
+    leads_since: Option<LocalTime>,
+    gains_since: BTreeMap<usize, LocalTime>,
+    /// When that will be worth a switch that waits for no dose.
+    forced_at: Option<LocalTime>,
+    /// Whether such a switch is so near that control need not hear of the outputs that the writer has lost.
+    may_save_outputs: bool,
     /// The devices whose only connections the last writer has yet to pass on, and until when that is waited for.
     awaited: (Vec<usize>, LocalTime),
-    /// When the lead will have lasted long enough.
-    pub proven_at: Option<LocalTime>,
+}
+
+/// For how long the spare must lead at one device to force a switch. With `None`, only a planned one may try it.
+fn proof_needed(writers: Access, spares: Access, dosing: Dosing) -> Option<Duration> {
+    let best_writes = writers.past.best_writes.min(spares.past.best_writes);
+    let best_reads = writers.past.best_reads.min(spares.past.best_reads);
+    let is_lost =
+        writers.writes.is_worse_than(best_writes) || writers.reads.is_worse_than(best_reads);
+    if !is_lost || spares.past.needs_another_try {
+        // Control has never had more of it, or the spare has failed there too. Neither is worth a dose.
+        let spare_reads_it = writers.reads.has_failed() && spares.reads == Proof::Proven;
+        return (spare_reads_it && dosing != Dosing::OnASoundDevice).then_some(CATCHING_UP);
+    }
+    let for_doses = match dosing {
+        Dosing::None => Duration::ZERO,
+        Dosing::OnLostDevices(second_try) => second_try,
+        Dosing::OnASoundDevice => CATCHING_UP,
+    };
+    let for_the_spare = if spares.past.has_failed_lately { CATCHING_UP } else { Duration::ZERO };
+    Some(for_doses + for_the_spare)
 }
 
 impl Reach {
-    /// Takes the reports of the writer and the spare.
-    pub fn compare(&mut self, now: LocalTime, accounts: &Accounts, both: [&Heard; 2]) {
-        let (writer, reports) = (both[0].pair, both.map(|it| &it.report));
-        let ([writers, spares], is_stated) =
-            (accounts.of(reports), accounts.stated(reports).is_some());
-        let sum = |it: &Account| (it.unreached().written, it.unreached().used);
-        let has_lost = match std::mem::replace(&mut self.are_stated, is_stated) && is_stated {
-            true => writers.lack()[..2] > self.writers.lack()[..2],
-            false => sum(&writers) > sum(&self.writers),
-        };
-        (self.writers, self.spares) = (writers, spares);
-        self.lost_at = has_lost.then_some(now).or(self.lost_at);
-        if !self.spares.is_better_than(&self.writers) {
+    /// Takes the accounts of the writer and the spare.
+    pub fn compare(
+        &mut self,
+        now: LocalTime,
+        revision: RevisionId,
+        [writers, spares]: [&Account; 2],
+        dosing: Dosing,
+    ) {
+        self.writers.clone_from(writers);
+        self.spares.clone_from(spares);
+        if self.revision.replace(revision) != Some(revision) {
+            self.lose_the_lead();
+        }
+        if !spares.is_better_than(writers) {
             return self.lose_the_lead();
         }
-        // A spare tries a device's only connection once it has heard of the writer's loss, so its lead comes after that.
-        let mut lacking = self.writers.worse_than(&self.spares, |it| it.reads);
-        let follows_the_loss =
-            has_lost || lacking.any(|at| self.spares.unread().any(|it| it == at));
-        let (since, lost_at) = self.lead.get_or_insert((now, None));
-        *lost_at =
-            lost_at.or(self.lost_at.filter(|&at| follows_the_loss && now - at < CATCHING_UP));
-        // A switch would cut the dose, so the writer gets the second try that a single gateway has.
-        // One that works is quick, and a whole timeout more would leave the switch too little of its cycle.
-        let second_try = Duration::from_millis(writer.write_ms.into()) / 2;
-        let after_a_loss = lost_at.map(|at| at + second_try * writer.is_dosing.into());
-        self.proven_at = after_a_loss.or(Some(*since + CATCHING_UP));
+        self.leads_since.get_or_insert(now);
+        let earlier_gains = std::mem::take(&mut self.gains_since);
+        (self.forced_at, self.may_save_outputs) = (None, false);
+        for (place, ours, its) in writers.beside(spares) {
+            if !ours.is_worse_for_control_than(its) {
+                continue;
+            }
+            let since = earlier_gains.get(&place).copied().unwrap_or(now);
+            self.gains_since.insert(place, since);
+            let Some(wait) = proof_needed(ours, its, dosing) else { continue };
+            if self.forced_at.is_none_or(|at| since + wait < at) {
+                self.forced_at = Some(since + wait);
+            }
+            self.may_save_outputs |= wait < CATCHING_UP && ours.writes.is_worse_than(its.writes);
+        }
     }
 
     pub fn lose_the_lead(&mut self) {
-        (self.lead, self.proven_at) = (None, None);
+        (self.leads_since, self.forced_at, self.may_save_outputs) = (None, None, false);
+        self.gains_since.clear();
+    }
+
+    pub fn spare_leads(&self) -> bool {
+        self.leads_since.is_some()
+    }
+
+    /// Whether the lead is worth a switch that waits until no dose runs.
+    pub fn is_worth_a_planned_switch(&self, now: LocalTime) -> bool {
+        self.leads_since.is_some_and(|since| now >= since + CATCHING_UP)
+    }
+
+    /// Whether it is worth one now.
+    pub fn is_worth_a_forced_switch(&self, now: LocalTime) -> bool {
+        self.forced_at.is_some_and(|at| now >= at)
+    }
+
+    /// When either may come to be so.
+    pub fn deadlines(&self) -> impl Iterator<Item = LocalTime> {
+        self.leads_since.map(|since| since + CATCHING_UP).into_iter().chain(self.forced_at)
+    }
+
+    /// Whether the writer has just lost outputs that the spare is about to take over.
+    pub fn may_save_outputs(&self) -> bool {
+        self.may_save_outputs
     }
 
     /// Whether a new writer with this account is about to get a device. Control would otherwise take that
@@ -74,7 +134,8 @@ impl Reach {
     }
 
     pub fn note_switch(&mut self, now: LocalTime, devices: &[Device], timing: &Timing) {
-        let had = Vec::from_iter(self.writers.iter().map(|it| !it.reads.has_failed()));
+        let is_had = |it: Access| !it.reads.has_failed() && it.past.best_reads != Proof::Failed;
+        let had = Vec::from_iter(self.writers.iter().map(is_had));
         // A failure in the spare's last turn may hide that it has had no chance since.
         let is_passed_on = |&at: &usize| devices[at].has_one_connection && devices[at].is_written();
         let passed_on = self.spares.unread().chain((0..devices.len()).filter(is_passed_on));
@@ -83,51 +144,7 @@ impl Reach {
         std::mem::swap(&mut self.writers, &mut self.spares);
         self.lose_the_lead();
     }
-
-    pub fn spare_does_as_well(&self) -> bool {
-        self.spares.does_as_well_as(&self.writers)
-    }
-
-    /// Whether the lead is worth cutting a dose. Displays are not, nor is one more try at what has failed both gateways.
-    pub fn is_urgent(&self) -> bool {
-        let mut both = self.writers.iter().zip(self.spares.iter());
-        let reads_more =
-            both.any(|(ours, its)| ours.reads.has_failed() && its.reads == Proof::Proven);
-        self.lead.is_some_and(|(_, lost_at)| lost_at.is_some() || reads_more)
-            && !self.writers.does_as_well_as(&self.spares)
-    }
-
-    /// Whether the writer has just lost outputs that the spare has not.
-    pub fn may_save_outputs(&self) -> bool {
-        self.lead.is_some_and(|(_, lost_at)| lost_at.is_some())
-            && self.writers.worse_than(&self.spares, |it| it.writes).next().is_some()
-    }
 }
 
 #[cfg(test)]
-mod tests {
-    use baton_model::Access;
-
-    use super::*;
-
-    #[test]
-    fn an_only_connection_is_awaited_though_the_new_writer_failed_there_in_its_last_turn() {
-        let account =
-            |it| Account::from_iter([Access { writes: it, reads: it, ..Access::default() }]);
-        let [sound, failed] = [Proof::Proven, Proof::Failed].map(account);
-        let rack = Device::new(
-            "rack",
-            std::net::SocketAddr::from(([127, 0, 0, 1], 502)),
-            Duration::from_millis(40),
-        );
-        let mut reach =
-            Reach { writers: sound.clone(), spares: failed.clone(), ..Reach::default() };
-        let (now, timing) = (LocalTime::default(), baton_model::example(3).timing);
-        reach.note_switch(
-            now,
-            &[Device { has_one_connection: true, heartbeat: Some(100), ..rack }],
-            &timing,
-        );
-        assert_eq!([failed, sound].map(|it| reach.awaits_a_connection(now, &it)), [true, false]);
-    }
-}
+mod tests;

@@ -43,6 +43,11 @@ impl Actuators {
         !self.doses.is_empty()
     }
 
+    /// The positions of the doses that are open, as far as the last scan knew.
+    pub fn running_doses(&self) -> impl Iterator<Item = usize> {
+        self.held_doses().filter(|dose| !dose.is_lost).map(|dose| dose.position)
+    }
+
     /// The partner has closed none of our doses, and will not before this time.
     pub fn cover_doses(&mut self, until: LocalTime) {
         let covered = self.doses.iter_mut().filter(|dose| dose.given_up.is_none());

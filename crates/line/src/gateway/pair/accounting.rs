@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use baton_lease::{self as lease, Statement};
-use baton_model::{Access, Account, GatewayId, LocalTime, NodeId, Proof, Sharing};
+use baton_model::{Access, Account, GatewayId, LocalTime, NodeId, Past, Proof, Sharing};
 
 use crate::gateway::{Gateway, GatewayEffect};
 use crate::{Message, Spare};
@@ -19,6 +19,8 @@ const COUNTS_FOR_S: [u64; 7] = [0, 1, 4, 15, 60, 240, 960];
 const UNTRIED_FROM: usize = 3;
 /// A device that has served a writer for so long has not failed for being written.
 const SOUND_AFTER: Duration = Duration::from_secs(2);
+/// For so long after a failure, a device's good answers may be only the better half of a slow one's.
+const LATELY: Duration = Duration::from_secs(15);
 /// An account is told when it changes, again with so many scans, and then with every so manyth.
 const REPEATS: u32 = 3;
 const TOLD_EVERY_SCANS: u32 = 10;
@@ -47,6 +49,10 @@ struct Device {
     /// How many have begun after it had answered again.
     false_hopes: usize,
     failure: Option<Failure>,
+    past: Past,
+    /// Whether it has ever answered control's reads, and when it has last failed since.
+    has_answered: bool,
+    failed_at: Option<LocalTime>,
 }
 
 /// How the last turn ended, and when.
@@ -68,7 +74,7 @@ struct Course {
 impl Course {
     /// Returns whether a writer has thereby seen the device itself change: it is mended, or has failed after it was sound.
     fn follow(&mut self, now: LocalTime, access: Access, is_writer: bool) -> bool {
-        let access = Access { may_lag: false, ..access };
+        let access = Access { may_lag: false, past: Past::default(), ..access };
         let is_undecided = access.writes.max(access.reads) == Proof::Untried;
         if is_writer == self.is_writer && (access == self.access || is_undecided) {
             return false;
@@ -106,6 +112,25 @@ impl Device {
         self.failure = (!is_writer).then_some(failure);
     }
 
+    /// Adds what has just been found to the device's past.
+    fn remember(&mut self, now: LocalTime, is_writer: bool) {
+        let Access { writes, reads, .. } = self.found;
+        if is_writer && writes != Proof::Untried {
+            self.past.best_writes = self.past.best_writes.min(writes);
+        }
+        if is_writer && reads != Proof::Untried {
+            self.past.best_reads = self.past.best_reads.min(reads);
+        }
+        // A gateway that has just started calls every device failed, until its first answer.
+        self.has_answered |= reads == Proof::Proven;
+        if self.has_answered && (writes.has_failed() || reads.has_failed()) {
+            self.failed_at = Some(now);
+        }
+        self.past.has_failed_lately = self.failed_at.is_some_and(|at| now - at < LATELY);
+        self.past.needs_another_try =
+            self.failure.is_some_and(|it| !it.has_answered_since || self.false_hopes > 0);
+    }
+
     /// Whether it was silent in our last turn, and we have since left its only connection.
     fn awaits_an_answer(&self) -> bool {
         let was_silent =
@@ -118,7 +143,7 @@ impl Device {
     }
 
     fn access(&self, now: LocalTime) -> Access {
-        let found = self.found;
+        let found = Access { past: self.past, ..self.found };
         let Some(Failure { access: failed, at, has_answered_since }) = self.failure else {
             return found;
         };
@@ -151,6 +176,7 @@ impl Accounting {
                 device.forgive();
             }
             device.find(access, is_writer);
+            device.remember(now, is_writer);
         }
         let account = self.devices.iter().map(|it| it.access(now)).collect();
         let is_news = self.account != account;

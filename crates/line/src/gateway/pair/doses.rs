@@ -7,7 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_model::{
-    ActionId, CopyId, Cut, LocalTime, Move, Now, Outcome, PatientTime, Stamp, Timing,
+    Account, ActionId, CopyId, Cut, LocalTime, Move, Now, Outcome, PatientTime, Proof, Stamp,
+    Timing,
 };
 
 use crate::gateway::{Gateway, GatewayEffect, Question};
@@ -114,6 +115,19 @@ impl Gateway {
         if let Some(doses) = self.pair.as_mut().map(|pair| &mut pair.doses) {
             doses.has_given_way |= doses.awaited_since.is_some() && !self.actuators.has_doses();
         }
+    }
+
+    /// Whether a dose runs on a device that still takes our writes. The `account` knows that sooner than a scan does.
+    pub(super) fn has_sound_dose(&self, account: &Account) -> bool {
+        let devices = &self.line.behind(self.me).devices;
+        self.actuators.running_doses().any(|position| {
+            // Simulated I/O has no map, and any of its devices may have the dose.
+            let may_have_it = |place: usize| {
+                devices.get(place).is_none_or(|it| it.outputs.iter().any(|&(at, _)| at == position))
+            };
+            let mut each = account.iter().enumerate();
+            each.any(|(place, access)| access.writes != Proof::Failed && may_have_it(place))
+        })
     }
 
     pub(in crate::gateway) fn note_opened(&mut self, position: usize) {

@@ -169,6 +169,7 @@ impl Gateway {
             write_ms: write_time.as_micros().div_ceil(1_000).try_into().unwrap_or(u16::MAX),
             too_late: pair.too_late,
             is_dosing: self.actuators.has_doses() || pair.doses.may_close(),
+            has_sound_dose: self.has_sound_dose(&pair.accounting.account),
             is_yielding: pair.is_writer() && (pair.is_yielding || pair.leaving_since.is_some()),
             has_given_way: pair.doses.has_given_way,
             is_leaving: pair.leaving_since.is_some(),

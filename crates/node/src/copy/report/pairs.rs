@@ -70,9 +70,10 @@ fn trouble(
             "if this lasts, check its link to the holder, both ways",
         ))
     } else {
-        let [ours, its] = accounts.of([&writer.report, &report]);
+        let [writers, spares] = accounts.last_stated([&writer.report, &report])?;
+        let (ours, its) = (&writers.account, &spares.account);
         let mut unread =
-            its.worse_than(&ours, |it| it.reads).chain(its.worse_than(&ours, |it| it.displays));
+            its.worse_than(ours, |it| it.reads).chain(its.worse_than(ours, |it| it.displays));
         let (device, trouble, remedy) = match unread.next() {
             Some(device) => (
                 device,
@@ -80,13 +81,12 @@ fn trouble(
                 "check its link to the devices, and that each takes two connections",
             ),
             None => (
-                its.worse_than(&ours, |it| it.writes).next()?,
+                its.worse_than(ours, |it| it.writes).next()?,
                 "its last writes failed",
                 "see that each device lets it write, and then restart it",
             ),
         };
-        let is_named = accounts.stated([&writer.report, &report]).is_some()
-            && accounts.behind(&report).is_some_and(|it| it.revision == line.revision);
+        let is_named = spares.revision == line.revision;
         let device = line.behind(report.quote.gateway).devices.get(device).filter(|_| is_named);
         Some((device.map_or(trouble.into(), |it| format!("{trouble} (see {})", it.name)), remedy))
     }

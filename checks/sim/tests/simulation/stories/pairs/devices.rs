@@ -163,9 +163,41 @@ fn a_rack_that_keeps_missing_each_gateway_in_turn_soon_ceases_to_cut_doses_on_an
     story.begin_paired_dose(1, 3_000);
     flap(&mut story, 3);
     let verdict = story.paired_verdict(A, 1, 3_000);
-    baton_known::still_fails("a-slow-rack-keeps-a-pair-switching", "the dose is cut", || {
-        assert_eq!(verdict, Outcome::Done, "the dose is cut, after {before} switches");
+    assert_eq!(verdict, Outcome::Done, "the dose is cut, after {before} switches");
+    assert!(before <= 2, "{before} switches");
+}
+
+#[test]
+fn short_outages_of_one_rack_at_either_gateway_cut_no_dose_on_another_and_seldom_bring_a_switch() {
+    over_seeds(24, |seed| {
+        let (mut story, mut dice) = (doses::one_pair(seed), fastrand::Rng::with_seed(seed));
+        let both = [story.writer(G1), story.spare(G1)];
+        let began = story.world.now();
+        for number in 1..=4 {
+            story.begin_paired_dose(number, 2_500);
+            for _ in 0..8 {
+                let at = gateway(both[dice.usize(..2)]);
+                let lost = story.inject(Fault::DeviceLost(at, Device::Valves));
+                story.wait(dice.u64(20..350));
+                story.heal(lost);
+                story.wait(dice.u64(150..400));
+            }
+            assert_eq!(story.paired_verdict(A, number, 2_500), Outcome::Done, "{seed}");
+        }
+        let most = 1 + (story.world.now() - began).as_secs() as usize / 15;
+        assert!(story.turns_ended() <= most, "{seed}: {} switches", story.turns_ended());
+        story.end();
     });
+}
+
+#[test]
+fn a_rack_that_only_the_writer_loses_during_a_dose_on_another_is_soon_commanded_again() {
+    let mut story = doses::one_pair(0);
+    story.begin_paired_dose(1, 10_000);
+    story.serve(story.writer(G1), Device::Valves, Service::Silent);
+    let [valves, pump] = story.gaps_at_racks(3_000);
+    assert!(valves <= 800 && pump <= 200, "{valves} and {pump} ms");
+    story.end();
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! An operator's order to switch a pair of gateways.
 
 use baton_api::Status;
-use baton_model::{GatewayId, NodeId, Now};
+use baton_model::{Duty, GatewayId, NodeId, Now};
 
 use super::new_timer;
 use super::once::{Move, Window};
@@ -43,28 +43,52 @@ impl Service {
         // An earlier order may stand against this one, and must then be carried out first.
         let is_done =
             |thread: &PointThread, now| thread.is_spare(from, now) && !is_yielding(thread, to, now);
-        for _ in 0..(line.timing.lease * 2).div_duration_f32(line.timing.retry) as u32 {
-            if self.look(is_done) {
-                return Ok(());
-            }
+        let obstacle = || {
             if let Some((_, it)) =
                 self.look(|thread, now| thread.spares_in_trouble(now).find(is_ours))
             {
-                return Err(Refusal::Conflict(format!("{}; {}", it.reason, it.remedy)));
+                return Some(format!("{}; {}", it.reason, it.remedy));
             }
-            if self.status().machines.iter().flat_map(|it| &it.drained).any(|it| it == name) {
-                let words = format!("{name} is drained; restart it, or run `baton drain --undo`");
-                return Err(Refusal::Conflict(words));
+            let machines = self.status().machines;
+            let is_drained = machines.iter().flat_map(|it| &it.drained).any(|it| it == name);
+            is_drained
+                .then(|| format!("{name} is drained; restart it, or run `baton drain --undo`"))
+        };
+        // The writer drops an order at its next command if the spare cannot take over.
+        let settling = (line.timing.cycle * 2).div_duration_f32(line.timing.retry).ceil() as u32;
+        let (mut has_asked, mut stopped_by) = (false, None);
+        let mut looks = (line.timing.lease * 2).div_duration_f32(line.timing.retry) as u32;
+        while looks > 0 && stopped_by.is_none() {
+            if self.look(is_done) {
+                return Ok(());
             }
-            if window.is_open() {
-                self.order(timer, move |elector, _| elector.ask_to_yield(from)).await?;
+            stopped_by = obstacle();
+            if stopped_by.is_none() {
+                if window.is_open() {
+                    self.order(timer, move |elector, _| elector.ask_to_yield(from)).await?;
+                    has_asked = true;
+                }
+                timer.sleep(line.timing.retry).await;
+                looks -= 1;
+            }
+        }
+        // An order that has left may still be obeyed, so nothing is refused until the writer has gone on without it.
+        let mut without_it = 0;
+        for _ in 0..looks + settling {
+            if !has_asked || without_it >= settling || self.look(is_done) {
+                break;
             }
             timer.sleep(line.timing.retry).await;
+            let goes_on = self.look(|thread, now| writes_on(thread, from, now));
+            without_it = if goes_on { without_it + 1 } else { 0 };
         }
-        // The writer drops the order at its next command if the spare cannot take over.
-        timer.sleep(line.timing.cycle * 2).await;
-        if self.look(|thread, now| is_done(thread, now) || is_yielding(thread, from, now)) {
+        let stands = has_asked || stopped_by.is_none();
+        if self.look(|thread, now| is_done(thread, now) || stands && is_yielding(thread, from, now))
+        {
             return Ok(());
+        }
+        if let Some(words) = stopped_by {
+            return Err(Refusal::Conflict(words));
         }
         Err(match self.look(|thread, now| is_yielding(thread, to, now)) {
             true => Refusal::Conflict(format!(
@@ -94,6 +118,12 @@ impl Service {
 
 fn is_yielding(thread: &PointThread, gateway: GatewayId, now: Now) -> bool {
     thread.gateway(gateway, now).and_then(|it| it.report.pair).is_some_and(|it| it.is_yielding)
+}
+
+/// Whether it is the writer, and has no order to give way.
+fn writes_on(thread: &PointThread, gateway: GatewayId, now: Now) -> bool {
+    let report = thread.gateway(gateway, now).and_then(|it| it.report.pair);
+    report.is_some_and(|it| it.duty == Duty::Writer && !it.is_yielding)
 }
 
 fn not_taken_over(name: &str) -> Refusal {
