@@ -72,7 +72,7 @@ fn systemd_finds_no_fault_in_the_units_and_little_exposure() {
         command.args(arguments.split(' ')).arg("--root").arg(root.path());
         command
     };
-    let drop_ins = root.path().join("etc/systemd/system/baton-.service.d");
+    let drop_ins = root.path().join("etc/systemd/system/baton-copy@.service.d");
     fs::create_dir_all(&drop_ins).unwrap();
     let verify = |unit| analyze(&format!("verify --recursive-errors=no {unit}"));
     let adapters = [
@@ -107,9 +107,28 @@ fn the_drop_in_for_real_time_lets_the_nodes_have_it_and_not_the_adapters() {
     let units = ["copy", "gateway", "adapter-opcua", "adapter-sparkplug"];
     assert_eq!(units.map(is_restricted), [true; 4]);
 
-    let drop_ins = root.path().join("etc/systemd/system/baton-.service.d");
-    fs::create_dir_all(&drop_ins).unwrap();
-    let name = "realtime.conf";
-    fs::copy(root.path().join("usr/share/baton").join(name), drop_ins.join(name)).unwrap();
+    for node in ["copy", "gateway"] {
+        let drop_ins = root.path().join(format!("etc/systemd/system/baton-{node}@.service.d"));
+        fs::create_dir_all(&drop_ins).unwrap();
+        let name = "realtime.conf";
+        fs::copy(root.path().join("usr/share/baton").join(name), drop_ins.join(name)).unwrap();
+    }
     assert_eq!(units.map(is_restricted), [false, false, true, true]);
+}
+
+#[test]
+fn a_sites_own_unit_gets_none_of_the_packages_settings_whatever_its_name() {
+    let root = unpacked();
+    let report_on = |name: &str| {
+        let unit = format!("{name}.service");
+        let text = "[Service]\nType=oneshot\nUser=root\nExecStart=/usr/bin/baton backup\n";
+        fs::write(root.path().join("lib/systemd/system").join(&unit), text).unwrap();
+        let mut command = peer("systemd-analyze");
+        command.args(["security", "--offline=yes", "--json=short", "--root"]).arg(root.path());
+        succeed(command.arg(unit))
+    };
+    let untouched = report_on("nightly-backup");
+    for name in ["baton-backup", "baton-adapter-backup", "baton-copy-off-site"] {
+        assert_eq!(report_on(name), untouched, "{name}");
+    }
 }

@@ -47,11 +47,11 @@ impl Service {
 /// The values of one key of a unit, such as `baton-copy@line-01.a`, as installed under `root`.
 pub fn setting(root: &Path, unit: &str, key: &str) -> Vec<String> {
     let (template, instance) = unit.split_once('@').unwrap();
-    let shared = if unit.starts_with("baton-adapter-") { "baton-adapter-" } else { "baton-" };
+    let shared = if unit.starts_with("baton-adapter-") { "adapter" } else { "node" };
     let files = [
         format!("{template}@.service"),
-        format!("{shared}.service.d/node.conf"),
-        "baton-.service.d/10-sandbox.conf".into(),
+        format!("{template}@.service.d/{shared}.conf"),
+        format!("{template}@.service.d/10-sandbox.conf"),
     ];
     let texts = files.map(|file| fs::read_to_string(root.join("lib/systemd/system").join(file)));
     let text = texts.map(Result::unwrap).concat().replace("%i", instance);
