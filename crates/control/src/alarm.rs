@@ -259,8 +259,13 @@ impl AlarmBlock {
         let suppressed = suppressed.unwrap_or(before == SUPPRESSED);
         // A reading in doubt neither starts the delay nor starts it again.
         let is_timing = self.changing.since(&scan.next.state).is_some();
-        let disagrees = !suppressed && holds.map_or(is_timing, |holds| holds != was_active);
-        let changes = self.changing.has_lasted(scan, disagrees, delay_s) && holds.is_some();
+        let disagrees = holds.map(|holds| holds != was_active);
+        // Nor does a dip into the deadband, or a pulsing value far beyond its limit would never raise it.
+        let is_near = self.when.test.holds_within(scan, self.deadband.get(scan)) == Some(true);
+        let goes_on = is_timing && (disagrees.is_none() || !was_active && is_near);
+        let is_counted = !suppressed && (disagrees == Some(true) || goes_on);
+        let changes =
+            self.changing.has_lasted(scan, is_counted, delay_s) && disagrees == Some(true);
         if changes {
             self.changing.run(scan, false);
         }

@@ -140,7 +140,8 @@ impl Test {
         self.holds_within(scan, 0.0)
     }
 
-    fn holds_within(&self, scan: &Scan<'_>, deadband: f64) -> Option<bool> {
+    /// Whether it holds, or is within `deadband` of that.
+    pub fn holds_within(&self, scan: &Scan<'_>, deadband: f64) -> Option<bool> {
         let limit = self.movable_limit.map_or(self.limit, |slot| scan.setting(slot));
         Some(self.comparison.holds(self.value(scan)?, limit, deadband))
     }

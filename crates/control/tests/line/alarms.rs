@@ -35,12 +35,25 @@ fn history(rig: &Rig) -> Vec<AlarmState> {
 fn delays_and_the_deadband_keep_it_from_chattering() {
     let mut rig = Rig::new();
     for _ in 0..10 {
-        assert_eq!((after(&mut rig, 0.8, 510.0), after(&mut rig, 0.1, 499.0)), (Normal, Normal));
+        assert_eq!((after(&mut rig, 0.8, 510.0), after(&mut rig, 0.1, 480.0)), (Normal, Normal));
     }
     assert_eq!(after(&mut rig, 1.2, 510.0), Unacknowledged);
     assert_eq!(after(&mut rig, 60.0, 490.0), Unacknowledged);
     assert_eq!(after(&mut rig, 4.8, 480.0), Unacknowledged);
     assert_eq!(after(&mut rig, 0.4, 480.0), Returned);
+}
+
+#[test]
+fn a_dip_into_the_deadband_does_not_start_the_delay_again() {
+    let mut rig = Rig::new();
+    assert_eq!((after(&mut rig, 0.8, 510.0), after(&mut rig, 0.1, 499.0)), (Normal, Normal));
+    assert_eq!(after(&mut rig, 0.4, 510.0), Unacknowledged);
+}
+
+#[test]
+fn a_value_that_stays_in_the_deadband_after_a_spike_raises_nothing() {
+    let mut rig = Rig::new();
+    assert_eq!((after(&mut rig, 0.3, 510.0), after(&mut rig, 30.0, 499.0)), (Normal, Normal));
 }
 
 #[test]
