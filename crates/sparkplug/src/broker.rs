@@ -2,7 +2,7 @@
 //!
 //! It has no queue. A broker that does not take a packet in time is given up.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsRawFd, RawFd};
 use std::path::Path;
 use std::sync::Arc;
@@ -20,7 +20,8 @@ use rumqttc::{
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
-use tokio::time::timeout;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::echo::Echo;
@@ -30,6 +31,8 @@ use crate::inbox::{Inbox, Incoming};
 /// The broker declares us dead after one and a half times this without a packet.
 const KEEP_ALIVE: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(10);
+/// What each of the broker's addresses gets before the next is tried too, as in RFC 8305.
+const HEAD_START: Duration = Duration::from_millis(250);
 /// For the broker to confirm our death.
 const PARTING: Duration = Duration::from_secs(1);
 const READ_AT_ONCE: usize = 16 << 10;
@@ -221,8 +224,27 @@ async fn connect(from: IpAddr, broker: &Broker) -> Result<TcpStream> {
             socket.bind((from, 0).into())?;
             Ok(socket.connect(to).await?)
         }
-        None => Ok(TcpStream::connect(&addresses[..]).await?),
+        None => connect_to_any(addresses).await,
     }
+}
+
+/// Tries each address a moment after the one before, so that a silent one hides no other.
+async fn connect_to_any(addresses: Vec<SocketAddr>) -> Result<TcpStream> {
+    let mut tries = JoinSet::new();
+    for (place, address) in (0..).zip(addresses) {
+        tries.spawn(async move {
+            sleep(HEAD_START * place).await;
+            TcpStream::connect(address).await
+        });
+    }
+    let mut failure = anyhow!("its name has no address");
+    while let Some(outcome) = tries.join_next().await {
+        match outcome? {
+            Ok(stream) => return Ok(stream),
+            Err(error) => failure = error.into(),
+        }
+    }
+    Err(failure)
 }
 
 fn read_if_there(path: &Path) -> Result<Option<String>> {
@@ -233,5 +255,26 @@ fn parse_login(text: &str) -> Result<Login> {
     match text.trim_end_matches(['\r', '\n']).lines().collect::<Vec<_>>()[..] {
         [user, password] => Ok(Login::new(user, password)),
         _ => bail!("{LOGIN_FILE} must have two lines: a user name, and then a password"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_address_that_never_answers_does_not_hide_the_next() {
+        // A listener whose queue is full drops further connections without a word.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let silent = socket.listen(0).unwrap();
+        let _queued = TcpStream::connect(silent.local_addr().unwrap()).await.unwrap();
+        let sound = TcpListener::bind("127.0.0.1:0").await.unwrap();
+
+        let addresses = vec![silent.local_addr().unwrap(), sound.local_addr().unwrap()];
+        let stream = timeout(PATIENCE, connect_to_any(addresses)).await.unwrap().unwrap();
+        assert_eq!(stream.peer_addr().unwrap(), sound.local_addr().unwrap());
     }
 }
