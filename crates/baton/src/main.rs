@@ -2,6 +2,7 @@
 
 mod backup;
 mod commands;
+mod durations;
 mod founding;
 mod last_known;
 mod plant_flags;

@@ -237,7 +237,7 @@ fn client(dir: &Path, line: Option<&str>) -> Result<LineClient> {
 
 fn parse_duration(text: &str) -> Result<Duration, &'static str> {
     let seconds = text.parse().map(Duration::from_secs);
-    let duration = seconds.or_else(|_| humantime::parse_duration(text)).ok();
+    let duration = seconds.or_else(|_| crate::durations::parse(text)).ok();
     let sensible = Duration::from_secs(1)..=Duration::from_secs(30 * 24 * 3600);
     duration.filter(|d| sensible.contains(d)).ok_or("give a span from 1s to 30d, such as 45m")
 }

@@ -14,7 +14,7 @@ use crate::target::{Target, find_line, plant_dir};
 #[derive(clap::Args)]
 pub struct Args {
     /// How long the link may wait to be opened
-    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = crate::durations::parse)]
     expires_in: Duration,
     #[command(flatten)]
     target: Target,

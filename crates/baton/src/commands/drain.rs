@@ -20,7 +20,7 @@ pub struct Args {
     #[arg(long)]
     undo: bool,
     /// How long to wait for doses to end and for the work to move
-    #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = crate::durations::parse)]
     wait: Duration,
     #[command(flatten)]
     target: Target,

@@ -36,7 +36,7 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
     /// How long a random drill goes on starting new faults: 90s, 30m
-    #[arg(long, default_value = "1m", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "1m", value_parser = crate::durations::parse)]
     duration: Duration,
     /// The network throughout [default: the scenario's; a random drill's varies]
     #[arg(long, value_enum)]

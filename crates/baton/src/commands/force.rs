@@ -55,7 +55,7 @@ enum Step {
 #[derive(clap::Args)]
 struct Terms {
     /// For how long, from 1s to 24h
-    #[arg(long = "for", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long = "for", value_name = "TIME", value_parser = crate::durations::parse)]
     span: Duration,
     #[command(flatten)]
     target: Target,

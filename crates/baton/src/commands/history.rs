@@ -139,7 +139,7 @@ fn moment(text: &str) -> Result<u64> {
             OffsetDateTime::parse(&text, &Rfc3339).ok().map(|time| since_1970(time.into()))
         }
         false => {
-            let age = humantime::parse_duration(text).ok();
+            let age = crate::durations::parse(text).ok();
             age.map(|age| since_1970(SystemTime::now()).saturating_sub(age))
         }
     };

@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(short, long, value_name = "LINE,...", value_delimiter = ',')]
     lines: Vec<String>,
     /// For how long
-    #[arg(long, default_value = "1m", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "1m", value_parser = crate::durations::parse)]
     duration: Duration,
     /// Also send one-shot actions and writes of several points
     #[arg(long)]

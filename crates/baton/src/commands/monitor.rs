@@ -23,8 +23,8 @@ pub struct Args {
     #[arg(long, default_value = "prometheus")]
     name: String,
     /// How often Prometheus is to ask
-    #[arg(long, value_name = "TIME", default_value = "5s")]
-    every: humantime::Duration,
+    #[arg(long, value_name = "TIME", default_value = "5s", value_parser = crate::durations::parse)]
+    every: std::time::Duration,
     #[command(flatten)]
     target: CredentialsTarget,
     #[command(flatten)]

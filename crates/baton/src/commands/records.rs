@@ -26,10 +26,10 @@ pub struct Args {
     #[arg(value_parser = PossibleValuesParser::new(RecordKind::VARIANTS).try_map(|it| it.parse::<RecordKind>()))]
     kind: Vec<RecordKind>,
     /// Only those since this long ago, such as 8h
-    #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "AGE", value_parser = crate::durations::parse)]
     since: Option<Duration>,
     /// Only those until this long ago
-    #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "AGE", value_parser = crate::durations::parse)]
     until: Option<Duration>,
     /// With the last few hundred writes of programs
     #[arg(long)]

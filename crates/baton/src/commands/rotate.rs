@@ -14,7 +14,7 @@ use crate::target::CredentialsTarget;
 #[derive(clap::Args)]
 pub struct Args {
     /// How long to wait for every node to take each step
-    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = crate::durations::parse)]
     patience: Duration,
     /// Also replace every token, since a stolen host may have seen any, and print the new ones this once
     #[arg(long)]

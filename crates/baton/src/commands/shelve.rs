@@ -16,7 +16,7 @@ pub struct Args {
     /// Its tag, as `baton alarms` shows it
     alarm: String,
     /// How long, such as 15m or 8h. 0 brings it back
-    #[arg(long = "for", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long = "for", value_name = "TIME", value_parser = crate::durations::parse)]
     span: Duration,
     #[command(flatten)]
     target: Target,

@@ -28,7 +28,7 @@ pub struct Args {
     /// The same as --plant
     dir: Option<PathBuf>,
     /// Wait up to this long for every line to be healthy, and fail if one is not. Files that differ are no failure, so that nodes can be restarted in turn
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = crate::durations::parse)]
     wait: Option<Duration>,
     #[command(flatten)]
     target: Target,

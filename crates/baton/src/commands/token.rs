@@ -113,7 +113,7 @@ fn list(credentials: &Credentials, lines: &[&str], format: Format) -> Result<Exi
 }
 
 fn from_now(span: &str) -> Result<SystemTime> {
-    let span = humantime::parse_duration(span)?;
+    let span = crate::durations::parse(span)?;
     ensure!(span <= CENTURY, "leave it out for a token that never expires");
     Ok(SystemTime::now() + span)
 }

@@ -147,7 +147,7 @@ impl Reader<'_> {
     fn timed<'t>(&self, text: &'t str) -> Result<(Option<Duration>, &'t str)> {
         let split = text
             .split_once(':')
-            .and_then(|(time, rest)| Some((humantime::parse_duration(time).ok()?, rest)));
+            .and_then(|(time, rest)| Some((crate::durations::parse(time).ok()?, rest)));
         let Some((time, rest)) = split else { return Ok((None, text)) };
         ensure!(time <= self.length, "`{text}` would come after the end: make --for longer");
         Ok((Some(time), rest))
