@@ -24,12 +24,9 @@ pub fn client(pem: &str) -> ClientConfig {
         .with_no_client_auth()
 }
 
-/// [`client`], which takes a certificate for revoked if its [`start`] is before `since`.
+/// [`client`] for the plant's own copies. It takes a certificate for revoked if its [`start`] is before `since`.
 pub fn client_since(pem: &str, since: Option<u64>) -> ClientConfig {
-    match since {
-        Some(since) => client_with(pem, Rule::Since(since)),
-        None => client(pem),
-    }
+    client_with(pem, Rule::Since(since))
 }
 
 /// [`client`], which also takes a server's certificate that is itself in `pem`, as a self-signed one is.
@@ -123,7 +120,7 @@ struct Verifier {
 #[derive(Debug)]
 enum Rule {
     /// A certificate that starts before this is revoked.
-    Since(u64),
+    Since(Option<u64>),
     /// These need only be in date. The handshake still proves that the server has the key.
     Pinned(Vec<CertificateDer<'static>>),
 }
@@ -138,8 +135,15 @@ impl ServerCertVerifier for Verifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         match &self.rule {
-            Rule::Since(since) if start(certificate) < Some(*since) => {
+            Rule::Since(since) if start(certificate) < *since => {
                 Err(CertificateError::Revoked.into())
+            }
+            Rule::Since(_) => {
+                // The plant's authority dates nothing ahead, so a later start shows only that our clock is slow.
+                let starts = chain.iter().chain([certificate]).filter_map(start);
+                let now = starts.fold(now.as_secs(), u64::max);
+                let now = UnixTime::since_unix_epoch(Duration::from_secs(now));
+                self.usual.verify_server_cert(certificate, chain, name, ocsp, now)
             }
             Rule::Pinned(pinned) if pinned.iter().any(|it| it == certificate) => {
                 let now = SystemTime::UNIX_EPOCH + Duration::from_secs(now.as_secs());

@@ -53,7 +53,7 @@ pub fn record(t: Duration, entry: impl Serialize) -> io::Result<Vec<u8>> {
 ///
 /// Its number is what orders it, since the wall clock can step back. The time is there for people.
 pub fn create_next(dir: &Path) -> io::Result<(File, PathBuf)> {
-    fs::create_dir_all(dir)?;
+    baton_os::directories::make_private(dir)?;
     // A full disk leaves an empty file at every try. These must neither pile up, nor leave a gap in
     // the numbers, which the audit would take for a lost file.
     let number = match list(dir)?.pop() {

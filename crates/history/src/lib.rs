@@ -27,7 +27,7 @@ mod store;
 mod tests;
 mod thawing;
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
@@ -120,7 +120,7 @@ pub async fn serve(adapter: Arc<Adapter>) -> Result<()> {
 
 /// Two histories in one directory would remove each other's files.
 fn claim(dir: &Path) -> Result<File> {
-    let file = fs::create_dir_all(dir).and_then(|()| File::open(dir));
+    let file = baton_os::directories::make_private(dir).and_then(|()| File::open(dir));
     let file = file.with_context(|| format!("cannot use {}", dir.display()))?;
     let in_use = || format!("another history runs in {}: stop that one first", dir.display());
     file.try_lock().with_context(in_use).map(|()| file)

@@ -2,6 +2,7 @@
 
 pub mod clock;
 pub mod datagrams;
+pub mod directories;
 pub mod memory;
 pub mod output;
 pub mod ports;

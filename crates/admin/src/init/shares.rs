@@ -116,31 +116,56 @@ pub fn install_first_disks(share: &Manifest, source: &Path) -> Result<()> {
     let otherwise = "after its first start, and on a replaced host, start without --first-start";
     // A line may have been added to a share whose others have run.
     // `rsync --remove-source-files` leaves their folders behind, and those travel again.
-    let has_disk =
-        |it| fs::read_dir(first_disk(source, it)).is_ok_and(|mut files| files.next().is_some());
+    let has_disk = |it| has_files(&first_disk(source, it));
     let is_new = |line: &str| share.nodes().any(|it| it.line == line && has_disk(it));
     let has_new = share.lines().into_iter().any(is_new);
     let nodes = Vec::from_iter(share.nodes().filter(|it| !has_new || is_new(&it.line)));
     for process in &nodes {
         let id = process.process_id();
-        ensure!(!process.data.exists(), "{id} has a disk already: {otherwise}");
+        ensure!(!has_files(&process.data), "{id} has a disk already: {otherwise}");
         ensure!(has_disk(process), "{} holds no new disk for {id}: {otherwise}", source.display());
     }
     for process in &nodes {
-        rename(&first_disk(source, process), &process.data)
-            .context("put the new disks on the same file system as the share")?;
+        move_disk(&first_disk(source, process), &process.data)
+            .with_context(|| format!("cannot give {} its first disk", process.process_id()))?;
     }
-    // A copy that lives only in the page cache would come back from a power cut as a corrupt disk.
-    for process in &nodes {
-        for file in fs::read_dir(&process.data)? {
-            fs::File::open(file?.path())?.sync_all()?;
-        }
-        fs::File::open(&process.data)?.sync_all()?;
+    for process in share.nodes() {
+        drop(fs::remove_dir(first_disk(source, process)));
     }
-    share.nodes().for_each(|it| drop(fs::remove_dir(first_disk(source, it))));
     // It is empty unless its owner has put something else there.
     drop(fs::remove_dir(source));
     Ok(())
+}
+
+/// A volume that has just been formatted holds only `lost+found`, and is empty.
+fn has_files(dir: &Path) -> bool {
+    let mut entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    entries.any(|entry| entry.file_name() != "lost+found")
+}
+
+fn move_disk(from: &Path, to: &Path) -> Result<()> {
+    match rename(from, to) {
+        Ok(()) => {}
+        // A volume cannot be replaced, so its files go one by one.
+        Err(_) if to.is_dir() => {
+            for file in fs::read_dir(from)? {
+                let file = file?;
+                fs::copy(file.path(), to.join(file.file_name()))?;
+                fs::remove_file(file.path())?;
+            }
+        }
+        Err(error) => {
+            return Err(error.context("put the new disks on the same file system as the share"));
+        }
+    }
+    // A copy that lives only in the page cache would come back from a power cut as a corrupt disk.
+    for file in fs::read_dir(to)? {
+        let file = file?;
+        if file.file_type()?.is_file() {
+            fs::File::open(file.path())?.sync_all()?;
+        }
+    }
+    Ok(fs::File::open(to)?.sync_all()?)
 }
 
 fn first_disk(source: &Path, process: &Process) -> PathBuf {

@@ -26,6 +26,7 @@ mod every_route;
 mod first_line;
 mod floods;
 mod forces;
+mod found_hosts;
 mod founding;
 mod graphics;
 mod guide;

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use baton_model::{CopyId, Epoch, GatewayId, Line, NodeId, Owner};
+use baton_os::directories::make_private;
 use baton_os::retry::once_released;
 use baton_points::{FileDisk, Store};
 
@@ -26,6 +27,7 @@ impl DataDir {
     pub fn mark_as_member(path: &Path, line: &Line, node: NodeId) -> Result<()> {
         let mark = || -> io::Result<()> {
             fs::create_dir(path)?;
+            make_private(path)?;
             match node {
                 NodeId::Copy(copy) => Store::init(FileDisk::new(path), line, copy)?,
                 NodeId::Gateway(_) => EpochFile::new(path, line, node).save(Epoch::NONE)?,
@@ -100,8 +102,9 @@ fn cannot_use(path: &Path) -> String {
 }
 
 fn lock(path: &Path) -> io::Result<File> {
-    if !path.exists() {
-        fs::create_dir_all(path)?;
+    let is_new = !path.exists();
+    make_private(path)?;
+    if is_new {
         sync_entry(path)?;
     }
     let directory = File::open(path)?;

@@ -47,7 +47,7 @@ pub fn start(mut node: Node, options: &NodeOptions) -> Result<(PointThread, Leav
     devices::check_are_ours(&node, me, &data.path)?;
     let log_dir = options.log.clone().unwrap_or_else(|| node.dir.log());
     check_log_owner(&log_dir, &node.line, me)?;
-    std::fs::create_dir_all(&log_dir)
+    baton_os::directories::make_private(&log_dir)
         .with_context(|| format!("cannot create the log directory {}", log_dir.display()))?;
 
     let traffic = TrafficMetrics::default();
