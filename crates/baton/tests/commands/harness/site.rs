@@ -20,9 +20,9 @@ const IS_APART: &str = "BATON_TEST_IS_APART";
 
 static PLANTS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
-/// The tests mostly wait, so even a small machine runs six. A larger one leaves each over two cores.
+/// The tests mostly wait, so even a small machine runs six. A larger one leaves each two cores.
 fn plants_at_once() -> usize {
-    (thread::available_parallelism().unwrap().get() * 3 / 8).clamp(6, 12)
+    (thread::available_parallelism().unwrap().get() / 2).clamp(6, 16)
 }
 
 /// One test's corner of the machine. Commands run in its directory, so its plant is `./plant`.
