@@ -52,10 +52,6 @@ fn the_newest_formats_are_as_recorded() {
 #[test]
 fn the_formats_of_the_last_release_are_still_spoken() {
     let before = Release::THIS.newest - 1;
-    assert!(
-        recorded(before).is_none() || Release::THIS.oldest <= before,
-        "the formats of protocol {before} are dropped"
-    );
     for protocol in Release::THIS.oldest..=before {
         let lines = recorded(protocol).expect("they have been recorded").lines;
         assert_eq!(

@@ -109,8 +109,6 @@ pub struct Setup {
     pub amendments: &'static [(&'static str, &'static str)],
     /// A deadline in place of the file's, which a new file may be refused and a saved revision still has.
     pub saved_action_deadline: Option<std::time::Duration>,
-    /// An earlier protocol than the newest, as during an upgrade.
-    pub protocol: Option<u8>,
     /// Whether its nodes can take revisions.
     pub is_revised: bool,
     /// The seed of their edits, if those are random and of every kind.
@@ -148,7 +146,6 @@ impl Default for Setup {
             has_kettle: false,
             amendments: &[],
             saved_action_deadline: None,
-            protocol: None,
             is_revised: false,
             edits: None,
             first_copies: None,
@@ -289,7 +286,6 @@ impl Setup {
         if let Some(deadline) = self.saved_action_deadline {
             line.timing.action_deadline = deadline;
         }
-        line.protocol = self.protocol.unwrap_or(line.protocol);
         let Self { takeover, catch_up_rate, display_rate, .. } = *self;
         Line { takeover, catch_up_rate, display_rate, ..line }
     }

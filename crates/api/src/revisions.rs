@@ -38,8 +38,6 @@ pub struct Leftovers {
 }
 
 impl Leftovers {
-    /// The gateways of a line that uses an earlier protocol tell of none.
-    pub const SINCE_PROTOCOL: u8 = 15;
     /// So many devices of each kind fit in a datagram.
     pub const MOST_NAMED: usize = 4;
 }

@@ -19,8 +19,6 @@ use crate::print::{Format, count};
 /// How often a larger line is read again, before we give up hope of finding it at rest.
 const REREADS: usize = 5;
 
-const FIRST_PROTOCOL_WITH_MEANINGS: u8 = 15;
-
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Backup {
@@ -44,7 +42,7 @@ impl Backup {
         line: &LineClient,
         catalog: &Catalog,
         mut points: BTreeMap<String, f64>,
-        mut idle_units: BTreeSet<String>,
+        idle_units: BTreeSet<String>,
     ) -> Result<Self> {
         let taken = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
         // A trip is named after its interlock's text, and no restore writes one of those.
@@ -59,12 +57,7 @@ impl Backup {
         let meanings = meant.into_iter().filter_map(|it| {
             Some((it.name.clone(), meaning(it, *points.get(&it.name)?).to_owned()))
         });
-        // Until its upgrade is finished, a line can go back to a release that refuses them.
-        let protocol = line.any(async |copy| copy.revisions().await).await?.protocol;
-        let meanings = meanings
-            .filter(|it| protocol >= FIRST_PROTOCOL_WITH_MEANINGS && !it.1.is_empty())
-            .collect();
-        idle_units.retain(|_| protocol >= FIRST_PROTOCOL_WITH_MEANINGS);
+        let meanings = meanings.filter(|it| !it.1.is_empty()).collect();
         Ok(Self {
             line: line.name().into(),
             taken,

@@ -195,14 +195,9 @@ impl AlarmBlock {
     }
 
     /// Keeps its time and changes no point, for an alarm that must wait for its turn.
-    /// Where a change `is_not_kept`, its delay stays over, so that every step finds it again.
-    pub fn watch(&self, scan: &mut Scan<'_>, wait: Wait, is_not_kept: bool) -> Wait {
-        let since = self.changing.since(&scan.next.state);
+    pub fn watch(&self, scan: &mut Scan<'_>, wait: Wait) -> Wait {
         let (now, is_due) = self.activity(scan, wait);
         let has_changed = (now == ACTIVE) != (scan.setting(self.active) == ACTIVE);
-        if has_changed && is_not_kept {
-            self.changing.put_back(scan, since);
-        }
         Wait { has_changed, is_due }
     }
 

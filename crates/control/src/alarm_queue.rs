@@ -21,8 +21,6 @@ pub struct AlarmQueue {
     backlogs: Box<[Backlog]>,
     /// The first that had to wait in the last step.
     first: Cell<u64>,
-    /// The states of protocol 14 have no [`Backlog::changed`].
-    keeps_no_changes: bool,
 }
 
 /// What has happened to a group of alarms while they waited, with a bit for each.
@@ -31,28 +29,19 @@ struct Backlog {
     /// See [`Wait`].
     changed: Cell<u64>,
     due: Cell<u64>,
-    /// Under protocol 14, a holder of the last release times the whole group in these. It must find no stale time there.
-    shared_timer: [Cell<u64>; 2],
 }
 
 impl AlarmQueue {
     pub fn new(blocks: Vec<AlarmBlock>, layout: &mut Layout<'_>) -> Self {
         let backlog = |group| {
             let _named = layout.name(Scope::Backlog(group));
-            let shared_timer = [layout.cell(), layout.cell()];
-            Backlog { shared_timer, due: layout.cell(), changed: layout.added_cell() }
+            Backlog { due: layout.cell(), changed: layout.cell() }
         };
         let backlogs = blocks.chunks(GROUP).map(backlog).collect();
-        Self {
-            blocks: blocks.into(),
-            backlogs,
-            first: layout.cell(),
-            keeps_no_changes: layout.line.protocol < 15,
-        }
+        Self { blocks: blocks.into(), backlogs, first: layout.cell() }
     }
 
     pub fn run(&self, scan: &mut Scan<'_>) {
-        self.backlogs.iter().flat_map(|it| it.shared_timer).for_each(|cell| scan.set(cell, 0));
         let (room, count) = (scan.room(), self.blocks.len());
         let first = (scan.get(self.first) as usize).min(count);
         let mut first_to_wait = None;
@@ -65,7 +54,7 @@ impl AlarmQueue {
                 Wait::default()
             } else {
                 first_to_wait.get_or_insert(at as u64);
-                block.watch(scan, wait, self.keeps_no_changes)
+                block.watch(scan, wait)
             };
             backlog.keep(&mut scan.next.state, bit, wait);
         }

@@ -73,7 +73,7 @@ impl Dynamics {
                 per_s: total.per_s,
                 sum,
                 is_spoiled,
-                unbegun: Timer::added(layout),
+                unbegun: Timer::new(layout),
                 reset: Test::new(layout, &total.reset),
             }
         });

@@ -19,8 +19,8 @@ pub struct Journal {
     wordings: Vec<Arc<Wording>>,
     /// By position, the alarms that watch a program, and say why that has stopped.
     explained: BTreeMap<usize, (Alarm, Program)>,
-    /// What a force of each alarm's point is known by, if the line's protocol lets entries say that.
-    watched: Vec<Option<ForceKey>>,
+    /// What a force of each alarm's point is known by.
+    watched: Vec<ForceKey>,
     /// Each alarm's state as saved when this epoch began, and as last noted in it.
     saved: Vec<AlarmState>,
     noted: Vec<Option<AlarmState>>,
@@ -37,11 +37,7 @@ impl Journal {
         Self {
             wordings: line.alarms.iter().map(|it| Wording::of(it, &it.text).into()).collect(),
             explained: explained.collect(),
-            watched: line
-                .alarms
-                .iter()
-                .map(|it| (line.protocol >= 15).then(|| watched(it)))
-                .collect(),
+            watched: line.alarms.iter().map(watched).collect(),
             keys: line.alarms.iter().map(Alarm::key).collect(),
             saved: vec![AlarmState::Normal; line.alarms.len()],
             noted: vec![None; line.alarms.len()],
@@ -74,7 +70,7 @@ impl Journal {
                     key: Some(self.keys[at]),
                     state: state as u8,
                     value: value.unwrap_or(f32::NAN),
-                    is_forced: self.watched[at].is_some_and(|it| section.is_forced(committed, it)),
+                    is_forced: section.is_forced(committed, self.watched[at]),
                 };
                 let found_over = last.is_none().then_some(self.saved[at] as u8);
                 let wording = self.wording(at, value);

@@ -259,10 +259,10 @@ impl<'a> Layout<'a> {
         Cell(self.words - 1, PhantomData)
     }
 
-    /// The same for a word that protocol 15 has added. Until a line uses that, holders of both releases share its states.
+    /// Another name for [`Self::cell`].
     #[track_caller]
     pub fn added_cell<T>(&mut self) -> Cell<T> {
-        if self.line.protocol >= 15 { self.cell() } else { Cell::ABSENT }
+        self.cell()
     }
 
     /// A word for when control last made this point's earlier orders void.
@@ -371,7 +371,7 @@ impl<'a> Layout<'a> {
     /// What this section tells others beside a point.
     pub fn stance(&mut self, point: PointId) -> Cell<Stance> {
         let _named = self.name(Scope::Point(point));
-        let cell = self.stances.get(&point).copied().unwrap_or_else(|| self.added_cell());
+        let cell = self.stances.get(&point).copied().unwrap_or_else(|| self.cell());
         self.stances.insert(point, cell);
         cell
     }

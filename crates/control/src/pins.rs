@@ -40,7 +40,7 @@ struct Pin {
     key: Cell<u64>,
     /// [When](SpentKeys::now) that key came.
     keyed_at: [Cell<u64>; 2],
-    /// The two halves of the [`DriveTime`] of the step that set `at`. Protocol 14 has the first word, and no use for it.
+    /// The two halves of the [`DriveTime`] of the step that set `at`.
     made_at: [Cell<u64>; 2],
     /// Stands for its point's name, which no revision changes. It is never zero.
     tag: u64,
@@ -65,7 +65,7 @@ impl Pins {
                 at: layout.cell(),
                 is_survivors: layout.cell(),
                 key: layout.cell(),
-                made_at: [layout.cell(), layout.added_cell()],
+                made_at: [layout.cell(), layout.cell()],
                 keyed_at: [layout.cell(), layout.cell()],
                 tag: fingerprint_of_bytes(layout.line.catalog.point(point).name.as_bytes()) | 1,
             });
@@ -158,10 +158,10 @@ impl Pins {
         for pin in self.halted_by(point, to) {
             scan.set(pin.at, scan.now);
             let ([micros, epoch], made_at) = (pin.made_at, scan.step.made_at);
-            if epoch.exists() {
-                scan.set(micros, made_at.micros);
-                scan.set(epoch, made_at.epoch.0);
-            }
+
+            scan.set(micros, made_at.micros);
+            scan.set(epoch, made_at.epoch.0);
+
             scan.set(pin.is_survivors, route == Route::Survivor);
         }
     }

@@ -31,7 +31,7 @@ impl<T> Clone for Cell<T> {
 impl<T> Copy for Cell<T> {}
 
 impl<T> Cell<T> {
-    /// A word that the states of the line's protocol lack. It reads as zero, and keeps nothing.
+    /// Stands for a word that a block has no use for. It reads as zero, and keeps nothing.
     pub const ABSENT: Self = Self(u32::MAX, PhantomData);
 
     pub fn exists(self) -> bool {

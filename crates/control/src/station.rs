@@ -32,7 +32,7 @@ impl Station {
                 let is_far = |(point, keeper)| point == id && keeper != actuator.gateway;
                 let fallback = actuator.safe.and_then(|safe| match line.catalog.kind(id) {
                     PointKind::Computed => Some((safe, Timer::new(layout))),
-                    _ => line.keepers().any(is_far).then(|| (safe, Timer::added(layout))),
+                    _ => line.keepers().any(is_far).then(|| (safe, Timer::new(layout))),
                 });
                 Duty::Follow { point: layout.signal(id), span: line.catalog.span(id), fallback }
             }

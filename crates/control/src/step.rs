@@ -38,7 +38,7 @@ pub struct Readback {
 }
 
 impl Readback {
-    /// Says that its gateway stood still, and so gave the safe state this late. That came with protocol 15.
+    /// Says that its gateway stood still, and so gave the safe state this late.
     pub fn note_lateness(&mut self, lateness: Duration) {
         self.outputs.push(lateness.as_secs_f32());
     }

@@ -44,11 +44,6 @@ impl Timer {
         self.run(scan, is_so).is_some_and(|lasted| lasted >= seconds)
     }
 
-    /// Takes what [`Self::since`] has given.
-    pub fn put_back(self, scan: &mut Scan<'_>, since: Option<Millis>) {
-        scan.set(self.0, since.unwrap_or(0));
-    }
-
     /// Has it run for this long already.
     pub fn preset(self, scan: &mut Scan<'_>, seconds: f64) {
         scan.set(self.0, scan.now.saturating_sub((seconds * 1000.0).ceil() as Millis).max(1));

@@ -77,9 +77,6 @@ pub struct Statement {
 }
 
 impl Statement {
-    /// The protocol that brought it.
-    pub const PROTOCOL: u8 = 15;
-
     /// Whether `other` has overtaken it.
     pub fn is_behind(&self, other: &Self) -> bool {
         self.stamp.boot() == other.stamp.boot() && self.edition < other.edition

@@ -61,4 +61,4 @@ pub use state::{
 };
 pub use store::{Loss, OpenError, Recovered, Save, Store, convert_format_7, is_format_7};
 pub use versions::Versions;
-pub use writes::{ADOPTION_PROTOCOL, LONGEST_KEY, LONGEST_WAIT, LoneWrite};
+pub use writes::{LONGEST_KEY, LONGEST_WAIT, LoneWrite};

@@ -41,7 +41,7 @@ impl BookLine {
     /// which keeps only the highest. So it is saved together with the lines before it, and uses up no room.
     pub const FIRST_BOOKMARK: u64 = 1 << 61;
 
-    /// Whether it is one. Those came with protocol 15.
+    /// Whether it is one.
     pub fn is_bookmark(&self) -> bool {
         self.number >= Self::FIRST_BOOKMARK
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub struct Release {
     /// Major, minor and patch.
     pub version: [u16; 3],
-    /// The first protocol that it can speak, which is that of its predecessor.
+    /// The first protocol that it can speak. A line that uses an earlier one is stopped, and its data converted.
     pub oldest: u8,
     /// Its own.
     pub newest: u8,
@@ -27,8 +27,8 @@ impl Release {
             number(env!("CARGO_PKG_VERSION_MINOR")),
             number(env!("CARGO_PKG_VERSION_PATCH")),
         ],
-        oldest: 14,
-        newest: 15,
+        oldest: 16,
+        newest: 16,
     };
 
     /// Whether it can be on a line that uses this protocol.

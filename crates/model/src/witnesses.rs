@@ -42,9 +42,6 @@ impl DriveTime {
 }
 
 impl Witnesses {
-    /// The first protocol that has them.
-    pub const PROTOCOL: u8 = 15;
-
     /// Whether the write came after the step of this time.
     pub fn follow(&self, step: DriveTime) -> bool {
         let own = self.times.iter().find(|it| it.0 == step.epoch.owner());

@@ -14,35 +14,12 @@ use crate::Refill;
 
 /// How far a copy's points can be trusted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(from = "sent::Standing", into = "sent::Standing")]
 pub enum Standing {
     /// It may lack saved writes, so it does not answer, drive or acknowledge.
     #[default]
     CatchingUp,
     /// It holds every saved write.
     Serving,
-}
-
-mod sent {
-    /// As protocol 14 numbers them.
-    #[derive(serde::Serialize, serde::Deserialize)]
-    pub enum Standing {
-        CatchingUp,
-        Provisional,
-        Serving,
-    }
-}
-
-impl From<sent::Standing> for Standing {
-    fn from(sent: sent::Standing) -> Self {
-        if matches!(sent, sent::Standing::Serving) { Self::Serving } else { Self::CatchingUp }
-    }
-}
-
-impl From<Standing> for sent::Standing {
-    fn from(standing: Standing) -> Self {
-        if standing == Standing::Serving { Self::Serving } else { Self::CatchingUp }
-    }
 }
 
 /// A client's write that can only stop something, and that has not been saved in time.

@@ -35,9 +35,9 @@ pub use answer::{
 };
 pub use baton_log::disk::{Disk, Extent, FileDisk, MemoryDisk, Provenance, lies_at};
 pub use baton_log::{
-    ADOPTION_PROTOCOL, Book, KEY_HONOURED, Key, LONGEST_WAIT, Ledger, Loss,
-    MOST_ACTIONS as MAX_IDS, Note, OpenError, Position, RETENTION as ACTION_RETENTION, Recovered,
-    Register, Replacement, Save, Version, View, Winners,
+    Book, KEY_HONOURED, Key, LONGEST_WAIT, Ledger, Loss, MOST_ACTIONS as MAX_IDS, Note, OpenError,
+    Position, RETENTION as ACTION_RETENTION, Recovered, Register, Replacement, Save, Version, View,
+    Winners,
 };
 pub use effect::{Basis, Effect, Event, Recorded};
 pub use exchange::{Halt, Notice, Request, SavedKeys, Standing, Testimony};

@@ -1,8 +1,5 @@
 //! What travels on the point plane.
 
-use std::time::Duration;
-
-use baton_log::Register;
 use baton_model::{BootId, RevisionId, Stamp};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
@@ -82,23 +79,10 @@ pub(crate) enum Part {
     Remembered { positions: Vec<Position>, vouches: bool, landmarks: Landmarks },
     /// From a gateway, with every scan: I have not heard you for a while.
     Unheard,
-    /// Only release 0.2.0 asks this. It gets no answer.
-    WantAge { asked: Stamp, register: Register },
-    /// Only that release answers so.
-    Age { register: Register, age: WriteAge },
     /// From a copy that has yet to get a write's witnesses by the lease plane.
     WantWitnesses(Stamp),
     /// The answer.
     Testimony(Box<Testimony>),
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct WriteAge {
-    asked: Stamp,
-    position: Position,
-    #[serde(deserialize_with = "baton_model::bounded::span")]
-    age: Duration,
-    is_whole: bool,
 }
 
 impl Part {
@@ -117,7 +101,6 @@ pub(crate) struct Condition {
     /// Whether it has joined an open view.
     pub has_joined: bool,
     pub has_lost_data: bool,
-    /// Whether it holds writes of a survivor that have yet to be saved. Protocol 14 gave this place another meaning.
-    #[serde(rename = "would_guess")]
+    /// Whether it holds writes of a survivor that have yet to be saved.
     pub is_merging: bool,
 }

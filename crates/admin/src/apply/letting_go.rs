@@ -50,12 +50,6 @@ impl Words {
         self.0.iter().filter_map(|it| *it.nodes.get(node)?).max()
     }
 
-    /// Until a line's upgrade is finished, its gateways do not say that they stop. What they owe is inferred from their
-    /// faults, and copies of release 0.2.0 tell only which revision they run.
-    pub fn tell_of_leftovers(&self) -> bool {
-        self.0.iter().all(|it| it.protocol >= Leftovers::SINCE_PROTOCOL)
-    }
-
     fn hindrance(
         &self,
         GivenUp { line, last, sections, .. }: &GivenUp,
@@ -67,7 +61,7 @@ impl Words {
             (self.last_of(line.name_of(section)), &sections[line.name_of(section)]);
         // A gateway's own list may have left one of ours out, if it is full.
         let has_any = |names: &BTreeSet<String>| {
-            self.tell_of_leftovers() && names.len() >= Leftovers::MOST_NAMED
+            names.len() >= Leftovers::MOST_NAMED
                 || given_up.iter().any(|it| names.contains(&it.name))
         };
         match (word.filter(|it| it.revision > *last), runs) {
@@ -77,9 +71,6 @@ impl Words {
             (Some(it), _) if !has_any(&it.owed) => None,
             (_, None) => Some(Hindrance::Unheard),
             (Some(it), _) => Some(Hindrance::Owes(it.owed.clone())),
-            (None, Some(runs)) if runs > *last && word.is_none() && !self.tell_of_leftovers() => {
-                None
-            }
             (None, _) => Some(Hindrance::Behind),
         }
     }

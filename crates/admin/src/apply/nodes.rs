@@ -156,9 +156,6 @@ impl<'a> NodeChange<'a> {
         let unsettled = self.make_way(&running, step.as_ref()).await?;
         let Some(step) = step else { return Ok(Progress::Awaits(Vec::new())) };
         let (line, words) = (running.revision.line()?, Words::of(&self.line).await);
-        if matches!(step, Step::Dismiss(_)) && !words.tell_of_leftovers() {
-            sleep(RETREATING).await;
-        }
         let mut dismissed = line.membership.dismissed.iter().map(|&it| line.name_of(it));
         if let Some(name) = dismissed.find(|&it| running.heard.contains(it)) {
             bail!("{name} has been told to stop, and runs on");

@@ -139,7 +139,7 @@ fn not_known_to_stop(line: &Line, words: &Words) -> BTreeSet<String> {
             word.dismissed && Some(word.revision) > line.membership.joined(NodeId::Gateway(it))
         })
     };
-    let unconfirmed = dismissed.filter(|it| words.tell_of_leftovers() && !has_heard(it));
+    let unconfirmed = dismissed.filter(|it| !has_heard(it));
     unconfirmed.map(|it| line.name_of(it).to_owned()).collect()
 }
 

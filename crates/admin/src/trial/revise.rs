@@ -128,7 +128,7 @@ mod tests {
 
     use super::*;
     use crate::init::LineFile;
-    use crate::plan::{Move, Plan, Present};
+    use crate::plan::{Plan, Present};
 
     const LINE: &str = "name = 'l'
         copy = [{ name = 'a', address = '10.0.0.1' }, { name = 'b', address = '10.0.0.2' }, { name = 'c', address = '10.0.0.3' }]
@@ -163,22 +163,11 @@ mod tests {
     }
 
     #[test]
-    fn a_new_unit_ends_a_survivors_unsaved_write_only_during_an_upgrade_and_the_plan_says_so() {
-        let moves = |protocol| {
-            let [old, new] = [("", ""), ("pct", "percent")].map(file);
-            let [was, now] = [old.line, new.line].map(|it| Line { protocol, ..it });
-            let present = on_unsaved(&was, "U-HAND", 40.0);
-            Plan::between((&old.text, &was), (&new.text, &now), &present).moves
-        };
-        assert_eq!(moves(15), []);
-        assert_eq!(moves(14), [Move { actuator: "U-VALVE".into(), from: Some(40.0), to: 0.0 }]);
-        baton_known::still_fails(
-            "an-unfinished-upgrade-drops-a-survivors-write",
-            "dropped",
-            || {
-                assert_eq!(moves(14), [], "it is dropped");
-            },
-        );
+    fn a_new_unit_keeps_a_survivors_unsaved_write() {
+        let [old, new] = [("", ""), ("pct", "percent")].map(file);
+        let present = on_unsaved(&old.line, "U-HAND", 40.0);
+        let plan = Plan::between((&old.text, &old.line), (&new.text, &new.line), &present);
+        assert_eq!(plan.moves, []);
     }
 
     #[test]

@@ -38,8 +38,6 @@ pub struct Carry {
     settings: Moves<Slot>,
     /// The settings that only the new revision has.
     added: Vec<Slot>,
-    /// Under an earlier protocol, some nodes would carry other bits.
-    marks_outdated: bool,
     memories: Moves<Memory>,
     queues: (AlarmQueue, AlarmQueue),
     queued: Moves<usize>,
@@ -93,7 +91,6 @@ impl Carry {
             words,
             added: added.filter(|it| !carried.contains(&it.index)).collect(),
             settings,
-            marks_outdated: new.layout.line.protocol >= 15,
             memories: programs(&old, &new)
                 .map(|(_, from, to)| (from.clone(), to.clone()))
                 .collect(),
@@ -126,13 +123,13 @@ impl Carry {
             to.set(&mut new, held);
             let is_a_files =
                 from.is_outdated(old) || (held.author, held.value) == (Author::Log, from.initial());
-            if self.marks_outdated
-                && (is_a_files && held.value != to.initial() || from.is_unread(old))
-            {
+            if is_a_files && held.value != to.initial() || from.is_unread(old) {
                 to.mark_outdated(&mut new);
             }
         }
-        self.added.iter().filter(|_| self.marks_outdated).for_each(|it| it.mark_outdated(&mut new));
+        for slot in &self.added {
+            slot.mark_outdated(&mut new);
+        }
         for (from, to) in &self.memories {
             to.store(&mut new, &to.code.carried(&from.code, &from.load(old)));
         }

@@ -19,11 +19,11 @@ pub struct Above {
 }
 
 impl Above {
-    /// From the nearest to the last that can track. The states of protocol 14 have no words for them.
+    /// From the nearest to the last that can track.
     pub fn all(layout: &mut Layout<'_>, number: usize) -> Box<[Self]> {
         let loops = &layout.line.loops;
         let is_override = |it: &Loop| matches!(it.target, Target::Selector(_));
-        if layout.line.protocol < 15 || is_override(&loops[number]) {
+        if is_override(&loops[number]) {
             return Box::default();
         }
         let feeder = |at: &usize| {

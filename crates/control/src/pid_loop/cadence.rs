@@ -24,10 +24,10 @@ impl Cadence {
         Self {
             trigger: layout.signal(trigger),
             is_the_measurement: trigger == measurement,
-            seen: layout.added_cell(),
-            seen_at: layout.added_cell(),
-            period: layout.added_cell(),
-            was_timely: layout.added_cell(),
+            seen: layout.cell(),
+            seen_at: layout.cell(),
+            period: layout.cell(),
+            was_timely: layout.cell(),
         }
     }
 

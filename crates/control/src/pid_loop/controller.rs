@@ -77,9 +77,7 @@ struct Feedforward {
 #[derive(Debug)]
 struct Sampler {
     trigger: Signal,
-    seen: Cell<Option<f32>>,
-    /// The same with all its digits, which a long count needs.
-    seen_exactly: Cell<f64>,
+    seen: Cell<f64>,
     seen_at: Cell<Millis>,
     measurement: Cell<f32>,
 }
@@ -108,7 +106,6 @@ impl Controller {
             sampler: config.sample.map(|point| Sampler {
                 trigger: layout.signal(point),
                 seen: layout.cell(),
-                seen_exactly: layout.added_cell(),
                 seen_at: layout.cell(),
                 measurement: layout.cell(),
             }),
@@ -234,19 +231,12 @@ impl Controller {
         let Some(sampler) = &self.sampler else { return (measurement, scan.elapsed_s) };
         let (trigger, goes_on) =
             (scan.raw(sampler.trigger).unwrap_or_default(), self.is_in_step(scan));
-        let (seen, exactly) = (scan.get(sampler.seen), scan.get(sampler.seen_exactly));
-        // A state of protocol 14 has only the rounded one.
-        let is_seen = if seen == Some(exactly as f32) {
-            trigger == exactly
-        } else {
-            seen == Some(trigger as f32)
-        };
+        let is_seen = scan.get(sampler.seen_at) != 0 && trigger == scan.get(sampler.seen);
         if goes_on && is_seen {
             return (scan.get(sampler.measurement).into(), 0.0);
         }
         let waited_s = if goes_on { scan.seconds_since(scan.get(sampler.seen_at)) } else { 0.0 };
-        scan.set(sampler.seen, Some(trigger as f32));
-        scan.set(sampler.seen_exactly, trigger);
+        scan.set(sampler.seen, trigger);
         scan.set(sampler.seen_at, scan.now);
         scan.set(sampler.measurement, measurement as f32);
         // However late a sample is, it repeats the proportional action only once.

@@ -146,10 +146,10 @@ impl LoopBlock {
             is_suspended: layout.cell(),
             is_sound: layout.soundness(config.points.output),
             is_faulted: layout.cell(),
-            is_resting: layout.added_cell(),
-            may_rest: if has_legs { Cell::ABSENT } else { layout.added_cell() },
+            is_resting: layout.cell(),
+            may_rest: if has_legs { Cell::ABSENT } else { layout.cell() },
             is_astir: if has_legs && config.remote.is_some() {
-                layout.added_cell()
+                layout.cell()
             } else {
                 Cell::ABSENT
             },
@@ -163,7 +163,7 @@ impl LoopBlock {
             to_master: Return::of_follower(layout, config),
             kept_move: KeptMove::of_feeder(layout, config),
             cadence: config.sample.map(|it| Cadence::new(layout, it, config.pv)),
-            unlimited: if config.rivals.is_empty() { Cell::ABSENT } else { layout.added_cell() },
+            unlimited: if config.rivals.is_empty() { Cell::ABSENT } else { layout.cell() },
             stance: match is_fed
                 || matches!(config.remote, Some(Remote::Outer))
                 || matches!(config.target, Target::Followers(_))

@@ -193,11 +193,8 @@ impl Listener {
         scan.raw(self.mode).map(Mode::of)
     }
 
-    /// One that is out of hearing has only paused. The states of protocol 14 keep no stance, so there any may have left.
+    /// One that is out of hearing has only paused.
     fn stance(&self, scan: &Scan<'_>) -> Stance {
-        if !self.stance.exists() {
-            return Stance { is_overruled: true, has_left: true, ..Stance::default() };
-        }
         self.mode(scan).map(|_| scan.get(self.stance)).unwrap_or_default()
     }
 }

@@ -95,11 +95,10 @@ pub struct Master {
 }
 
 impl Master {
-    /// The states of protocol 14 have no words for it.
     pub fn of(layout: &mut Layout<'_>, follower: &Loop) -> Option<Self> {
         let Some(Remote::Master { output, .. }) = follower.remote else { return None };
         let points = layout.line.loops.iter().find(|it| it.points.output == output)?.points;
-        (layout.line.protocol >= 15).then(|| Self {
+        Some(Self {
             target: layout.signal(points.mode),
             mode: layout.signal(points.actual_mode),
             stance: layout.stance_of_loop(points.actual_mode),
@@ -130,7 +129,7 @@ pub struct Return {
 
 impl Return {
     pub fn of_follower(layout: &mut Layout<'_>, config: &Loop) -> Option<Self> {
-        Some(Self { master: Master::of(layout, config)?, wait: Timer::added(layout) })
+        Some(Self { master: Master::of(layout, config)?, wait: Timer::new(layout) })
     }
 }
 
@@ -146,8 +145,8 @@ impl KeptMove {
     pub fn of_feeder(layout: &mut Layout<'_>, config: &Loop) -> Option<Self> {
         match config.target {
             Target::Followers(_) => {
-                let output = layout.added_cell();
-                Some(Self { output, renewed_at: layout.added_cell() })
+                let output = layout.cell();
+                Some(Self { output, renewed_at: layout.cell() })
             }
             Target::Inner(at) => Self::of_feeder(layout, &layout.line.loops[at]),
             Target::Legs(_) | Target::Selector(_) => None,

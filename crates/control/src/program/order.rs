@@ -60,8 +60,8 @@ impl Order {
             (Kind::Manual, Output::Loop(at)) => safe_output(line, &line.loops[at].target),
             _ => None,
         };
-        let last = if kind.is_given_once() { layout.cell() } else { layout.added_cell() };
-        let (standing, planned) = (layout.added_cell(), layout.added_cell());
+        let last = layout.cell();
+        let (standing, planned) = (layout.cell(), layout.cell());
         Self {
             kind,
             output,
@@ -70,7 +70,7 @@ impl Order {
             last,
             standing,
             planned,
-            is_stopped_by_hand: layout.added_cell(),
+            is_stopped_by_hand: layout.cell(),
             controls,
             halt,
         }
@@ -108,10 +108,9 @@ impl Order {
         self.sets_going(scan.get(self.standing))
     }
 
-    /// Tells the sweep that the logic still watches over it. Under protocol 14 only its last scan shows what it owns.
+    /// Tells the sweep that the logic still watches over it.
     pub fn keep(self, scan: &mut Scan<'_>) {
-        let order = if self.standing.exists() { self.standing } else { self.last };
-        scan.grip(self.output).is_kept |= self.sets_going(scan.get(order));
+        scan.grip(self.output).is_kept |= self.sets_going(scan.get(self.standing));
     }
 
     /// The output goes to rest, unless a scan of this step assigns to it. To go on assigning the same starts nothing.
@@ -158,8 +157,4 @@ fn safe_output(line: &Line, target: &Target) -> Option<f64> {
     outputs.find(|&output| safe().all(|(leg, at)| leg.position(output) == at))
 }
 
-impl Kind {
-    fn is_given_once(self) -> bool {
-        matches!(self, Self::Command | Self::Mode | Self::Manual)
-    }
-}
+impl Kind {}

@@ -76,18 +76,14 @@ fn the_timers_of_alarms_with_scattered_limits_fit_a_few_datagrams() {
 }
 
 #[test]
-fn a_flood_clears_after_one_delay_under_either_protocol() {
+fn a_flood_clears_after_one_delay() {
     let flood = "[[unit]]\nname = 'U{0001..1000}'\ngateways = ['g1']
                  alarms = [{ name = 'XA', when = 'T-S1 < 10', off_delay_s = 60, text = 'No air' }]";
-    for protocol in [14, 15] {
-        let mut line = baton_model::Line::clone(&Rig::unit(flood).line);
-        line.protocol = protocol;
-        let mut rig = Rig::of(line);
-        for (air, expected) in [(0.0, Unacknowledged), (50.0, Returned)] {
-            rig.force("T-S1", air);
-            rig.run(100.0);
-            let others = rig.line.alarms.iter().filter(|it| rig.panel().state(it) != expected);
-            assert_eq!(others.count(), 0, "under {protocol}, with air at {air}");
-        }
+    let mut rig = Rig::unit(flood);
+    for (air, expected) in [(0.0, Unacknowledged), (50.0, Returned)] {
+        rig.force("T-S1", air);
+        rig.run(100.0);
+        let others = rig.line.alarms.iter().filter(|it| rig.panel().state(it) != expected);
+        assert_eq!(others.count(), 0, "with air at {air}");
     }
 }

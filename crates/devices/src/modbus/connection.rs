@@ -114,7 +114,7 @@ impl Connection {
             (self.server, self.seat) = (old.server.clone(), old.seat);
         }
         self.unanswered = old.unanswered;
-        self.laps.inherit(old.laps);
+        self.laps = old.laps;
         self.markers.inherit(old.markers);
         self.overdue.inherit(old.overdue);
         Arc::ptr_eq(&self.server, &old.server)

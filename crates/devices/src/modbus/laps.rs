@@ -12,25 +12,16 @@ use baton_os::clock::{moment, since};
 const EPOCH_BITS: u32 = Epoch::of_generation(Epoch::LAST_GENERATION).0.ilog2() + 1;
 const LAP_SHIFT: u32 = EPOCH_BITS + u32::BITS;
 
-/// An earlier release knows no laps, so a device that had begun one would refuse it.
-pub const SINCE_PROTOCOL: u8 = 15;
-
 #[derive(Default)]
 pub struct Laps {
     lap: u128,
     /// Whether a revision has added the device, and it has taken no turn of ours since.
     pub is_newcomer: bool,
-    /// Whether the line has reached [`SINCE_PROTOCOL`].
-    pub may_begin: bool,
     /// The number that it showed when it last refused one, and since when it has.
     shown: Option<(u128, Deadline)>,
 }
 
 impl Laps {
-    pub fn inherit(&mut self, old: Self) {
-        *self = Self { may_begin: self.may_begin, ..old };
-    }
-
     pub fn words(&self, turn: (Epoch, u32)) -> [u16; TURN_REGISTERS as usize] {
         [80, 64, 48, 32, 16, 0].map(|shift| (self.number(turn) >> shift) as u16)
     }
@@ -52,7 +43,7 @@ impl Laps {
         self.lap = self.lap.max(highest >> LAP_SHIFT);
         self.shown.take_if(|it| it.0 != highest);
         let (_, shown_at) = *self.shown.get_or_insert((highest, moment()));
-        let needs_a_lap = self.may_begin && self.is_newcomer && highest > self.number(turn);
+        let needs_a_lap = self.is_newcomer && highest > self.number(turn);
         if needs_a_lap && since(shown_at) > since(given_at) + long {
             (self.lap, self.is_newcomer) = (self.lap + 1, false);
         }
@@ -69,7 +60,7 @@ mod tests {
         let (ours, long) = ((Epoch(8), 1), Duration::from_secs(5));
         let theirs = Laps { lap: 1, ..Laps::default() }.words((Epoch(8), 2));
         let is_above = |(is_newcomer, later)| {
-            let mut laps = Laps { is_newcomer, may_begin: true, ..Laps::default() };
+            let mut laps = Laps { is_newcomer, ..Laps::default() };
             laps.note_refusal(ours, &theirs, moment(), long);
             laps.shown.iter_mut().for_each(|it| it.1 = it.1.earlier_by(later));
             laps.note_refusal(ours, &theirs, moment(), long);

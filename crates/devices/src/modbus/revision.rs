@@ -13,7 +13,7 @@ use super::connection::Connection;
 use super::link::Link;
 use super::mailbox::Warrant;
 use super::remote::Remote;
-use super::{Modbus, laps, reserve_files, routes};
+use super::{Modbus, reserve_files, routes};
 
 /// What follows a link.
 pub struct Heir {
@@ -64,7 +64,6 @@ impl Modbus {
         }
         let links = self.map(line, gateway, configs, &transition.old.behind(gateway).devices)?;
         for ((mut link, mut connection), device) in links.into_iter().zip(&mut self.devices) {
-            connection.laps.may_begin = line.protocol >= laps::SINCE_PROTOCOL;
             let Some(before) = take_predecessor(&mut old, &device.config) else {
                 device.ask_for_readings(self.timing.cycle);
                 connection.laps.is_newcomer = true;

@@ -139,19 +139,6 @@ fn the_wait_for_a_lap_is_a_fault_but_no_reason_to_switch_unless_no_lap_will_help
 }
 
 #[test]
-fn no_lap_is_begun_while_the_line_can_go_back_to_a_release_that_knows_none() {
-    let (rack, lines) = moved_rack();
-    let mut writer = new_writer(lines.clone().map(|it| Line { protocol: 14, ..it }));
-    writer.until_faulty(DeviceFault::RefusesWrites);
-    let (began, long) = (Instant::now(), writer.line.timing.lease * 3);
-    writer.until("a lap would have begun", |_| began.elapsed() > long);
-    assert_eq!(rack.moves(Holding, 115), [0_u16; 0]);
-
-    writer.revise(GatewayId(0), lines[1].clone());
-    writer.until("its turn is taken", |_| rack.state().value(115) == 1);
-}
-
-#[test]
 fn a_rack_that_has_seen_a_later_turn_elsewhere_obeys_its_new_pair_in_order() {
     let (rack, [without_it, with_it]) = moved_rack();
     let mut first = Gateway::start(without_it);
@@ -195,18 +182,4 @@ fn a_moved_rack_obeys_its_new_pair_though_its_number_cannot_be_read() {
         _ => Reply::Serve,
     });
     is_still_refused(&rack, new_writer(lines));
-}
-
-#[test]
-fn a_moved_rack_is_no_reason_to_switch_before_an_upgrade_is_finished() {
-    let (_rack, lines) = moved_rack();
-    let mut writer = new_writer(lines.map(|it| Line { protocol: 14, ..it }));
-    writer.until_faulty(DeviceFault::RefusesWrites);
-    baton_known::still_fails("an-unfinished-upgrade-refuses-a-moved-rack", "pair switch", || {
-        let (began, long) = (Instant::now(), writer.line.timing.lease * 3);
-        writer.until("a lap would have begun", |it| {
-            assert!(!have_writes_failed(it), "its refusal makes the pair switch");
-            began.elapsed() > long
-        });
-    });
 }

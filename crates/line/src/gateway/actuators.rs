@@ -114,7 +114,7 @@ impl Actuators {
             sweeps: Sweeps::default(),
             hold_until: Some(now + line.timing.hold),
             lateness: None,
-            tells_lateness: line.protocol >= 15 && line.partner(gateway).is_none(),
+            tells_lateness: line.partner(gateway).is_none(),
             wait_noted_at: None,
             upsets: 1,
             latches: None,

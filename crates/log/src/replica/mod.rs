@@ -512,11 +512,6 @@ impl Replica {
         self.unsaved.slips()
     }
 
-    /// Keeps to the formats of this protocol. Until told, it uses the newest.
-    pub fn set_protocol(&mut self, protocol: u8) {
-        self.unsaved.set_protocol(protocol);
-    }
-
     /// Keeps on our disk the values that a survivor runs on and did not write. Their token is zero, and they are never merged.
     pub fn set_inherited(&mut self, now: Now, inherited: Vec<Merge>) {
         self.handle_timeout(now);

@@ -53,10 +53,10 @@ pub(super) fn expire_as_keys<K: Clone + Ord, V>(recent: &mut Recent<K, V>, time:
 }
 
 impl Key {
-    /// Marks it as one that no client has chosen, so that it pushes out none of theirs. Protocol 14 has one room for all.
+    /// Marks it as one that no client has chosen, so that it pushes out none of theirs.
     #[must_use]
-    pub fn made_up(self, protocol: u8) -> Self {
-        if protocol >= 15 { Self { name: format!("~{}", self.name), ..self } } else { self }
+    pub fn made_up(self) -> Self {
+        Self { name: format!("~{}", self.name), ..self }
     }
 
     /// Whether it has that mark.

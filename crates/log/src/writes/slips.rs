@@ -28,15 +28,6 @@ impl Slips {
         self.all.iter().map(|it| &it.1)
     }
 
-    /// Those of the writes after this one.
-    pub fn after(
-        &self,
-        serial: (u32, u64),
-    ) -> impl DoubleEndedIterator<Item = &Slip> + ExactSizeIterator {
-        let from = self.all.partition_point(|it| it.1.version.serial() <= serial);
-        self.all.range(from..).map(|it| &it.1)
-    }
-
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Slip> {
         self.all.iter_mut().map(|it| &mut it.1)
     }

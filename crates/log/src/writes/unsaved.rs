@@ -9,12 +9,7 @@ use super::slips::{SavedSlips, Slips};
 use super::{LARGEST_REQUEST, LONGEST_WAIT, Requests, adoption, old_keys};
 use crate::entry::size_of;
 use crate::node::Node;
-use crate::{
-    Effect, Error, Event, MOST_KEYS, Mark, Merge, Operation, Request, Slip, Ticket, Version,
-};
-
-/// The first protocol that has [`Operation::Adopt`] and [`Operation::ConfirmAll`], and stores a [`Slip`].
-pub const ADOPTION_PROTOCOL: u8 = 15;
+use crate::{Effect, Error, Event, Mark, Merge, Operation, Request, Slip, Ticket, Version};
 
 /// A survivor refuses a write once it holds so many values. Those that it has since replaced do not count.
 const MOST_VALUES: usize = 100_000;
@@ -51,10 +46,6 @@ pub(crate) struct Unsaved {
     replies: BTreeSet<(u32, u64)>,
     slips: Slips,
     memo: Vec<f64>,
-    /// Whether the line speaks [`ADOPTION_PROTOCOL`].
-    adopts: bool,
-    /// Until it does: the last write whose key the log has.
-    keys_entered: (u32, u64),
     changes: u64,
     /// The serial of our last write.
     last: (u32, u64),
@@ -113,15 +104,12 @@ impl Unsaved {
         let memo = memo.map(|it| it.1).collect();
         let mut slips = Slips::default();
         let old = old_keys::take_from(&mut merges);
-        let adopts = old.is_empty();
         found.into_iter().chain(old).for_each(|it| slips.push(0, it));
         Self {
             merges,
             replies: BTreeSet::new(),
             slips,
             memo,
-            adopts,
-            keys_entered: (0, 0),
             changes: 0,
             last: (0, 0),
             syncing: Vec::new(),
@@ -129,13 +117,6 @@ impl Unsaved {
             beaten_at: None,
             series: None,
             in_flight: None,
-        }
-    }
-
-    pub fn set_protocol(&mut self, protocol: u8) {
-        let adopted = std::mem::replace(&mut self.adopts, protocol >= ADOPTION_PROTOCOL);
-        if self.adopts && !adopted && self.slips().len() > 0 {
-            self.rewrite_slips();
         }
     }
 
@@ -157,9 +138,7 @@ impl Unsaved {
             (!self.memo.is_empty()).then(|| Merge { serial: MEMO, values: values.collect() });
         let (inherited, written) = self.split();
         let tried = written.iter().filter(|it| !untried.contains(&it.serial));
-        let keys = self.slips.after(self.keys_entered).rev().take(MOST_KEYS).rev();
-        let keys = (!self.adopts).then(|| old_keys::to_merge(keys)).flatten();
-        inherited.iter().chain(&keys).chain(&memo).chain(tried).cloned().collect()
+        inherited.iter().chain(&memo).chain(tried).cloned().collect()
     }
 
     pub fn memo(&self) -> &[f64] {
@@ -172,7 +151,7 @@ impl Unsaved {
 
     /// For a file that has so many changes, or is new.
     pub fn slips_to_save(&self, synced: Option<u64>) -> Option<SavedSlips> {
-        self.adopts.then(|| self.slips.lacked_after(synced))?
+        self.slips.lacked_after(synced)
     }
 
     pub fn slips(&self) -> impl ExactSizeIterator<Item = &Slip> {
@@ -196,7 +175,7 @@ impl Unsaved {
         if size_of(&Request::from(Operation::Merge(merge.clone()))) > LARGEST_REQUEST {
             return Err(Error::TooLarge);
         }
-        if self.is_full() && self.adopts {
+        if self.is_full() {
             self.prune();
         }
         if self.is_full() {
@@ -392,7 +371,6 @@ impl Unsaved {
         if self.looked_at.replace(now) != Some(now) {
             self.take(|merge| !is_inherited(merge) && node.history.state().has_judged(merge));
             self.slips.drop_while(|it| node.history.state().has_entered(it));
-            self.pass_entered_keys(node);
             let is_any_beaten = self.split().1.iter().any(|it| is_beaten(node, it));
             self.beaten_at = is_any_beaten.then(|| self.beaten_at.unwrap_or(node.now()));
         }
@@ -408,30 +386,10 @@ impl Unsaved {
         if self.in_flight.is_none()
             && node.is_serving()
             && !holds_back
-            && let Some(request) =
-                self.next_operation(node).map(Request::from).or_else(|| self.next_key(node))
+            && let Some(request) = self.next_operation(node).map(Request::from)
         {
             self.in_flight = requests.begin(node, request, node.now() + super::LONGEST_MERGE).ok();
         }
-    }
-
-    /// The first slip whose key has yet to be entered [by itself](old_keys).
-    fn unentered(&self) -> Option<&Slip> {
-        self.slips.after(self.keys_entered).next().filter(|_| !self.adopts)
-    }
-
-    fn pass_entered_keys(&mut self, node: &Node) {
-        while let Some(slip) = self.unentered()
-            && slip.key.as_ref().is_none_or(|it| node.history.state().verdict_under(it).is_some())
-        {
-            self.keys_entered = slip.version.serial();
-            self.changes += u64::from(self.unentered().is_none());
-        }
-    }
-
-    fn next_key(&self, node: &Node) -> Option<Request> {
-        let slip = self.unentered().filter(|it| self.is_firm(it.version.serial()))?;
-        Some(old_keys::request(node.history.state(), slip))
     }
 
     fn next_operation(&mut self, node: &Node) -> Option<Operation> {
@@ -442,8 +400,7 @@ impl Unsaved {
         let end = begun.as_ref().and_then(|it| it.last()).map(|it| it.serial);
         let is_covered = |serial| self.is_firm(serial) && end.is_none_or(|end| serial <= end);
         let slips = self.slips().take_while(|it| is_covered(it.version.serial()));
-        let pack = || adoption::pack(state, (merges, &self.replies), slips, follows);
-        let Some(adoption) = self.adopts.then(pack).flatten() else {
+        let Some(adoption) = adoption::pack(state, (merges, &self.replies), slips, follows) else {
             return merges.first().cloned().map(Operation::Merge);
         };
         if let Some(last) = adoption.writes.last().filter(|_| adoption.has_more) {

@@ -1,13 +1,13 @@
 //! What a revision keeps of what is in use: saved values, batches and forces.
 //!
 //! A tag that stays keeps its number. Where that would come to mean something else, the revision is refused, or the
-//! point is [renewed](Renewal) so that no client can miss the change.
+//! point is [renewed](super::Renewal) so that no client can miss the change.
 
 use std::collections::BTreeMap;
 
 use baton_logic::{Kind, Role, Variable};
 
-use super::{Refusal, Renewal, Settlement};
+use super::{Refusal, Settlement};
 use crate::{BatchState, BatchUnit, Force, ForceKind, Given, Line, PointId, PointKind, Recipe};
 
 type Members<'a> = &'a [(String, i32)];
@@ -56,22 +56,17 @@ impl Keeping<'_> {
     /// `saved` has, by old id, what the log holds for each point that has been written.
     ///
     /// One that only reads as fitting, since a stopped line was narrowed, would come back under a wider span.
-    /// And until a line's upgrade is finished, only a write can give a new version to one with another meaning.
     pub fn rewritten(self, saved: impl Fn(PointId) -> Option<f64>) -> Vec<Settlement> {
         let (old, new) = (&self.0.catalog, &self.1.catalog);
-        let [before, after] = [self.0, self.1].map(choices);
-        let is_renewed_by_writing = self.1.protocol < Renewal::SINCE_PROTOCOL;
         let rewritten = |was| {
             let point = old.point(was).name;
             let id = new.find(point).filter(|&it| new.kind(it) == PointKind::Written)?;
-            let from = old.as_used(was, saved(was).unwrap_or(old.initial(was)));
-            let needs_version = is_renewed_by_writing
-                && (old.unit(was), before.get(&was)) != (new.unit(id), after.get(&id));
-            let is_due = match saved(was) {
-                Some(held) => needs_version || new.as_used(id, held) != from,
-                None => needs_version && !after.contains_key(&id) && new.initial(id) == from,
-            };
-            let to = new.domain(id).admit(from).ok().filter(|_| is_due)?;
+            let held = saved(was)?;
+            let from = old.as_used(was, held);
+            if new.as_used(id, held) == from {
+                return None;
+            }
+            let to = new.domain(id).admit(from).ok()?;
             Some(Settlement { point: point.into(), from, to })
         };
         old.range_of(PointKind::Written).map(PointId).filter_map(rewritten).collect()

@@ -47,11 +47,6 @@ struct Meaning {
     members: Vec<(String, i32)>,
 }
 
-impl Renewal {
-    /// Under an earlier protocol, the revision [writes the value again](super::Keeping::rewritten).
-    pub const SINCE_PROTOCOL: u8 = 15;
-}
-
 impl Meanings {
     /// The same after one more edit.
     #[must_use]

@@ -85,8 +85,8 @@ impl PointThread {
                 Payload::Points(message) | Payload::Heard(message) => {
                     self.replica.handle_message(now, from, message)
                 }
-                Payload::Telemetry(mut telemetry) => {
-                    self.files.hear_telemetry(&self.line, (from, now.local), &mut telemetry);
+                Payload::Telemetry(telemetry) => {
+                    self.files.hear(from, telemetry.file_digest);
                     self.metrics.gateways.hear(from, *telemetry);
                 }
                 Payload::Presence(digest, is_drained) => {
@@ -169,11 +169,10 @@ impl PointThread {
     fn send_presence(&mut self, now: LocalTime) {
         let Some(digest) = self.files.poll(now) else { return };
         let is_drained = self.drained.get(&self.me.into()) == Some(&true);
-        let ailments =
-            (self.line.protocol >= 15).then(|| Payload::Ailments(self.own_ailments(now)));
+        let ailments = Payload::Ailments(self.own_ailments(now));
         for copy in self.line.roster().copy_ids().filter(|&copy| copy != self.me) {
             self.transport.post(now, copy.into(), &Payload::Presence(digest, is_drained));
-            ailments.iter().for_each(|it| self.transport.post(now, copy.into(), it));
+            self.transport.post(now, copy.into(), &ailments);
         }
     }
 

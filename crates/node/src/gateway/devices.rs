@@ -15,8 +15,7 @@ use baton_files::layout::LineDir;
 use baton_files::load;
 use baton_line::Standing;
 use baton_model::{
-    Deadline, DeviceFault, Duty, Epoch, GatewayId, Io, Line, LocalTime, RevisionId, Signed,
-    Transition,
+    Deadline, DeviceFault, Duty, Epoch, GatewayId, Io, Line, LocalTime, Signed, Transition,
 };
 use baton_os::clock::{moment, since};
 use baton_os::threads::Waker;
@@ -138,7 +137,7 @@ impl Mapper {
         signed: Option<&Signed>,
         known: Option<u64>,
     ) -> Vec<DrivenDevice> {
-        let can_ask = line.partner(self.me).is_some() && line.protocol >= Leftovers::SINCE_PROTOCOL;
+        let can_ask = line.partner(self.me).is_some();
         let deed = signed.filter(|_| can_ask).and_then(Signed::deed);
         let deed = deed.filter(|it| known < Some(it.replaces.number()));
         let Some(earlier) = deed.and_then(|it| it.replaced_line().ok()) else { return Vec::new() };
@@ -282,8 +281,8 @@ impl Devices {
     }
 
     /// The number with which the copies are to be asked what its partner has left.
-    pub fn question(&mut self, line: &Line, now: LocalTime) -> Option<u64> {
-        self.retirements.question(line, now)
+    pub fn question(&mut self, now: LocalTime) -> Option<u64> {
+        self.retirements.question(now)
     }
 
     /// What the copies are to be told of the outputs that have left the map. Of a pair, only the writer knows.
@@ -294,12 +293,8 @@ impl Devices {
     }
 
     /// For the copies.
-    pub fn all_faults(&self, line: &Line) -> Vec<(String, DeviceFault)> {
-        let mut faults = BTreeMap::from_iter(self.faults());
-        if line.protocol < Leftovers::SINCE_PROTOCOL && line.revision != RevisionId::OF_A_FILE {
-            faults.extend(self.retirements.as_faults());
-        }
-        faults.into_iter().collect()
+    pub fn all_faults(&self) -> Vec<(String, DeviceFault)> {
+        BTreeMap::from_iter(self.faults()).into_iter().collect()
     }
 
     /// Has the disk say whether the devices have taken the safe state, since there may be no copy left to tell.
@@ -335,15 +330,10 @@ impl Devices {
     /// `ran` is the revision that this life has just had, if any.
     fn open(&mut self, node: &Node, left: Left, ran: Option<u64>) -> Result<()> {
         let (line, mut debts) = (&*node.line, Vec::new());
-        let is_uninformed =
-            line.partner(self.me).is_some() && line.protocol < Leftovers::SINCE_PROTOCOL;
         for it in left {
             let has_just_left =
                 Some(it.1.revision) == ran && it.1.revision + 1 == line.revision.number;
             let debt = self.retirements.begin((line, self.me), it, has_just_left);
-            if is_uninformed && ran.is_none() {
-                debt.end(false);
-            }
             debts.extend(Some(debt).filter(|it| it.outcome().is_none()));
         }
         if self.simulated.is_none() || !debts.is_empty() {

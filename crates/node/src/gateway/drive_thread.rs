@@ -252,7 +252,7 @@ impl DriveThread {
             let is_simulated = self.node.line.behind(self.me).devices.is_empty();
             self.telemetry.post(Box::new(Telemetry {
                 is_simulated,
-                faulty_devices: self.io.all_faults(&self.node.line),
+                faulty_devices: self.io.all_faults(),
                 silences: self.transport.silences(now),
                 ..telemetry
             }));
@@ -261,7 +261,7 @@ impl DriveThread {
         if let Some(leftovers) = self.io.leftovers(&self.node.line, now) {
             self.scans.send(News::Leftovers(leftovers));
         }
-        if let Some(number) = self.io.question(&self.node.line, now) {
+        if let Some(number) = self.io.question(now) {
             self.scans.send(News::AskLeftovers(number));
         }
         let outputs = self.io.outputs().iter().zip(are_lost);

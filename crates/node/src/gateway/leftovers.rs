@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_api::Leftovers;
 use baton_devices::{Debt, DrivenDevice};
-use baton_model::{Copies, CopyId, Deadline, DeviceFault, GatewayId, Line, LocalTime};
+use baton_model::{Copies, CopyId, Deadline, GatewayId, Line, LocalTime};
 use baton_os::clock::{moment, since};
 use baton_os::random;
 
@@ -40,7 +40,6 @@ struct Entry {
     number: Option<usize>,
     /// The first revision that this gateway has seen without those outputs.
     gone_by: u64,
-    was_ever_due: bool,
 }
 
 /// "What has our partner done?" Only answers count that were given since it could last write.
@@ -98,7 +97,7 @@ impl Retirements {
         let is_ours = line.partner(me).is_none() || self.writes && has_just_left;
         let (debt, gone_by) = (Debt::new(left, is_ours), line.revision.number);
         let number = Some(number);
-        self.all.push(Entry { debt: debt.clone(), number, gone_by, was_ever_due: is_ours });
+        self.all.push(Entry { debt: debt.clone(), number, gone_by });
         self.question = Question::new();
         debt
     }
@@ -120,14 +119,9 @@ impl Retirements {
                 waiting.for_each(|it| it.hear(&word, self.writes));
             }
         }
-        // Until the line's upgrade is finished nobody can be asked, so a spare relies on its partner after a while.
-        let can_ask = line.protocol >= Leftovers::SINCE_PROTOCOL;
-        for entry in self.all.iter_mut().filter(|it| it.awaits_a_word()) {
-            if self.writes && (!can_ask || self.question.is_answered(line)) {
-                entry.was_ever_due = true;
+        if self.writes && self.question.is_answered(line) {
+            for entry in self.all.iter().filter(|it| it.awaits_a_word()) {
                 entry.debt.set_ours(true);
-            } else if !can_ask && since(self.question.began) > line.timing.hold {
-                entry.debt.end(!entry.was_ever_due);
             }
         }
         self.all.iter_mut().filter_map(|it| {
@@ -137,9 +131,8 @@ impl Retirements {
     }
 
     /// The number of the question that the copies are to be asked now.
-    pub fn question(&mut self, line: &Line, now: LocalTime) -> Option<u64> {
+    pub fn question(&mut self, now: LocalTime) -> Option<u64> {
         let is_due = (self.writes || now >= self.question.ask_at)
-            && line.protocol >= Leftovers::SINCE_PROTOCOL
             && self.all.iter().any(Entry::awaits_a_word);
         is_due.then(|| {
             self.question.ask_at = now + TELL_EVERY;
@@ -156,17 +149,6 @@ impl Retirements {
     /// The next revision is made only once a person has seen to those that were given up.
     pub fn forget_the_ended(&mut self) {
         self.all.retain(|it| it.number.is_some());
-    }
-
-    /// Those that are owed or given up, as faults of devices, which is all that the copies understand until the line's upgrade is finished.
-    pub fn as_faults(&self) -> impl Iterator<Item = (String, DeviceFault)> {
-        self.all.iter().filter_map(|it| match it.debt.outcome() {
-            None if it.was_ever_due => {
-                Some((it.debt.left.name().into(), DeviceFault::RefusesWrites))
-            }
-            Some(false) => Some((it.debt.left.name().into(), DeviceFault::Silent)),
-            _ => None,
-        })
     }
 
     /// What the copies are to be told, if it is news or due again. Those that are `waiting` have yet to begin.
@@ -195,7 +177,7 @@ impl Retirements {
         };
         // Last words cannot be repeated later.
         let is_due = leftovers != self.told || now >= self.tell_at || leftovers.dismissed;
-        (is_due && line.protocol >= Leftovers::SINCE_PROTOCOL).then(|| {
+        is_due.then(|| {
             (self.told, self.tell_at) = (leftovers.clone(), now + TELL_EVERY);
             leftovers
         })
@@ -223,8 +205,8 @@ mod tests {
 
     /// A spare sees a pump leave the map, and takes over long after from a writer that has not stopped it.
     /// Whether it then gives the safe value, if so many copies answer.
-    fn new_writer_stops_the_pump(protocol: u8, copies: u8) -> bool {
-        let line = Line { protocol, ..Line::parse("line.toml", PAIR).unwrap() };
+    fn new_writer_stops_the_pump(copies: u8) -> bool {
+        let line = Line::parse("line.toml", PAIR).unwrap();
         let (answer, answers) = mpsc::channel();
         let mut spare = Retirements::new(false, answers);
         let rack = baton_devices::driven_devices(&line, GatewayId(0)).remove(0);
@@ -242,20 +224,9 @@ mod tests {
 
     #[test]
     fn a_new_writer_stops_a_removed_pump_with_a_majority_or_without() {
-        assert!(new_writer_stops_the_pump(15, 2));
+        assert!(new_writer_stops_the_pump(2));
         baton_known::still_fails("a-new-writer-puts-off-a-removed-output", "runs on", || {
-            assert!(new_writer_stops_the_pump(15, 1), "it runs on");
+            assert!(new_writer_stops_the_pump(1), "it runs on");
         });
-    }
-
-    #[test]
-    fn a_new_writer_stops_a_removed_pump_before_an_upgrade_is_finished() {
-        baton_known::still_fails(
-            "an-unfinished-upgrade-forgets-a-removed-output",
-            "runs on",
-            || {
-                assert!(new_writer_stops_the_pump(14, 3), "it runs on");
-            },
-        );
     }
 }

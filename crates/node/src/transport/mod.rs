@@ -206,7 +206,7 @@ impl Transport {
 
     /// A line may need datagrams of full length only in a takeover, which is too late to find that a network loses them.
     fn post_fillers(&mut self, now: LocalTime) {
-        if now < self.fillers_due || self.line.protocol < 15 {
+        if now < self.fillers_due {
             return;
         }
         self.fillers_due = now + baton_wire::FULL_DATAGRAM_EVERY;

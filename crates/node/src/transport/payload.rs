@@ -26,15 +26,15 @@ pub enum Payload {
     Outputs(super::outputs::Answer),
     /// As `Points`, from a node that has [lately heard](super::proofs) us at the same port.
     Heard(baton_points::Message),
-    /// From a gateway that writes, since protocol 15.
+    /// From a gateway that writes.
     Leftovers(baton_api::Leftovers),
-    /// From a copy to the others, since protocol 15.
+    /// From a copy to the others.
     Ailments(Vec<baton_api::Ailment>),
     /// Between copies: of the records that one lacks.
     Records(super::records::RecordParcel),
-    /// Fills a datagram, to show that both networks carry those. Since protocol 15.
+    /// Fills a datagram, to show that both networks carry those.
     Filler(Vec<u8>),
-    /// From a paired gateway, since protocol 15: what is the last word of its section?
+    /// From a paired gateway: what is the last word of its section?
     AskLeftovers(u64),
     /// The answer, with the question's number. It is of revision 0 if the copy has none.
     LastLeftovers(u64, baton_api::Leftovers),

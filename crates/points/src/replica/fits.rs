@@ -4,7 +4,7 @@
 //! has missed one. A line's first file is left alone, since each copy has its own, and one may be wrong.
 
 use baton_log::Operation;
-use baton_model::{PointId, Renewal};
+use baton_model::PointId;
 
 use super::context::Context;
 use crate::MAX_BATCH;
@@ -14,7 +14,7 @@ use crate::registers::Purpose;
 pub(super) fn ask(cx: &mut Context) {
     let ours = cx.line.revision;
     let mut owed = None;
-    if has_them(cx) && ours.is_applied() && ours.number >= cx.log.state().last_revision() {
+    if ours.is_applied() && ours.number >= cx.log.state().last_revision() {
         let misfit = |point| {
             let cell = Some(cx.cell(point)).filter(|it| it.version.is_written())?;
             let value = fitted(cx, point, cell.value)?;
@@ -34,9 +34,5 @@ pub(super) fn fitted(cx: &Context, point: PointId, value: f64) -> Option<f64> {
 
 /// Whether the log has yet to hear of our revision. Until it has, a copy with an earlier one could narrow what we save.
 pub(super) fn is_untold(cx: &Context) -> bool {
-    cx.line.is_unlogged && has_them(cx) && cx.line.revision.number > cx.log.state().last_revision()
-}
-
-fn has_them(cx: &Context) -> bool {
-    cx.line.protocol >= Renewal::SINCE_PROTOCOL
+    cx.line.is_unlogged && cx.line.revision.number > cx.log.state().last_revision()
 }

@@ -78,7 +78,7 @@ impl Halts {
         self.last_id = Some(id);
         let key = write.key.get_or_insert_with(|| {
             let name = fingerprint_of_bytes(format!("{:?}", (cx.me, id)).as_bytes());
-            Key { name: format!("{name:x}"), digest: 0 }.made_up(cx.line.protocol)
+            Key { name: format!("{name:x}"), digest: 0 }.made_up()
         });
         Some(Halt { id, key: key.id(), revision: cx.line.revision, values })
     }

@@ -153,7 +153,7 @@ impl Replica {
     /// one, its number comes first, above any era.
     fn across_revisions(&self, version @ Version(era, _, tick, _): Version) -> Version {
         let line = &self.cx.line;
-        match line.protocol >= 15 && line.revision.is_applied() {
+        match line.revision.is_applied() {
             true => Version(ABOVE_ERAS.saturating_add(line.revision.number), 0, era, tick),
             false => version,
         }

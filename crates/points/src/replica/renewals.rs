@@ -22,6 +22,5 @@ pub(super) fn ask(cx: &mut Context) {
 pub(super) fn owed(cx: &Context, point: PointId) -> Option<(Register, &Renewal)> {
     let (renewal, register) =
         (cx.line.renewals.get(&point)?, cx.registers.of(Purpose::Point(point))?);
-    (cx.line.protocol >= Renewal::SINCE_PROTOCOL && !cx.log.state().has_renewed(register, renewal))
-        .then_some((register, renewal))
+    (!cx.log.state().has_renewed(register, renewal)).then_some((register, renewal))
 }

@@ -71,7 +71,7 @@ impl Replica {
         self.opening.check_answering(&self.cx)?;
         let revise = entry_for(&self.cx, signed, line, settled)?.into();
         let ours = &*self.cx.line;
-        let operation = match ours.protocol >= 15 && Keeping(ours, line).rests_on_forces() {
+        let operation = match Keeping(ours, line).rests_on_forces() {
             true => Operation::ReviseUnlessForced(revise, self.control.forces.next_number() - 1),
             false => Operation::Revise(revise),
         };

@@ -2,7 +2,7 @@
 
 use std::{iter, mem};
 
-use baton_log::{ADOPTION_PROTOCOL, Cell, Change, Operation};
+use baton_log::{Cell, Change, Operation};
 use baton_model::{BootId, CopyId, GatewayId};
 
 use super::reseeds::Reseed;
@@ -86,7 +86,6 @@ impl Replica {
             Part::Newest { stream, mark } => self.take_newest(stream, mark),
             Part::WantWitnesses(asked) => cx.effects.notify(Notice::Summons(from, asked)),
             Part::Testimony(it) => self.writes.hearings.hear(cx, from, &it),
-            Part::WantAge { .. } | Part::Age { .. } => {}
             Part::Report { .. } | Part::Remembered { .. } | Part::Unheard => {
                 cx.effects.report(Event::Misfit(from.into()))
             }
@@ -233,7 +232,6 @@ impl Replica {
             if cx.log.is_relaxed() {
                 cx.log.set_present(self.start.present(cx));
             }
-            cx.log.set_protocol(cx.line.protocol);
             cx.log.set_holder(self.control.is_refreshing().then_some(cx.me).or(self.eras.holder()));
             cx.link.prefer(cx.log.fetching_holder());
             let effects = Vec::from_iter(iter::from_fn(|| cx.log.poll_effect()));
@@ -445,8 +443,7 @@ impl Replica {
             has_joined,
             has_lost_data: log.loss.is_some(),
             // One that is heard and hears too few can save nothing, and control must not wait for it.
-            is_merging: cx.line.protocol >= ADOPTION_PROTOCOL
-                && !cx.log.unsaved().is_empty()
+            is_merging: !cx.log.unsaved().is_empty()
                 && (cx.log.status().leader.is_some()
                     || !cx.peers.is_cut_off(cx.now.local, cx.roster(), cx.me)),
         };

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_log::{ADOPTION_PROTOCOL, Key, LONGEST_WAIT, LoneWrite, Merge, Note, Slip};
+use baton_log::{Key, LONGEST_WAIT, LoneWrite, Merge, Note, Slip};
 use baton_model::{
     Issued, KeyId, LocalTime, LogPosition, PointId, Renumbering, Serial, Setting, Writer, Writes,
 };
@@ -191,7 +191,7 @@ impl Survivor {
         key: Option<Key>,
         note: Option<Box<Note>>,
     ) -> Option<Slip> {
-        let Some(note) = note.filter(|_| cx.line.protocol >= ADOPTION_PROTOCOL) else {
+        let Some(note) = note else {
             return key.map(|key| Slip { key: Some(key), ..Slip::default() });
         };
         let syncing = self.still_syncing(cx);

@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_log::{
-    ADOPTION_PROTOCOL, Halting, Key, LONGEST_WAIT, Operation, Refusal, Register, Request, Terms,
-    Verdict,
+    Halting, Key, LONGEST_WAIT, Operation, Refusal, Register, Request, Terms, Verdict,
 };
-use baton_model::{Issued, Line, LocalTime, PointId, PointKind, Stamp, Witnesses};
+use baton_model::{Issued, Line, LocalTime, PointId, PointKind, Stamp};
 
 use super::context::Context;
 use super::dated::Dated;
@@ -154,7 +153,7 @@ impl Writes {
     }
 
     pub fn confirm(&mut self, cx: &mut Context, points: &[PointId]) -> Result<Ticket, Error> {
-        if points.len() > MAX_BATCH && cx.line.protocol >= ADOPTION_PROTOCOL {
+        if points.len() > MAX_BATCH {
             return self.submit(cx, Operation::ConfirmAll.into(), None);
         }
         let registers =
@@ -232,13 +231,8 @@ impl Writes {
 }
 
 pub(super) fn written(cx: &Context, key: Option<&Key>, verdict: Verdict) -> Written {
-    // Under protocol 14, only a survivor itself knows the version that it gave.
-    let ours = |key| {
-        let mut slips = cx.log.slips().take_while(|_| cx.line.protocol < ADOPTION_PROTOCOL);
-        slips.find(|it| it.key.as_ref() == Some(key)).map(|it| it.version)
-    };
     let version = match key.filter(|_| verdict.is_repeat) {
-        Some(key) => ours(key).unwrap_or_else(|| cx.log.state().first_version(key, verdict)),
+        Some(key) => cx.log.state().first_version(key, verdict),
         None => Version::of(verdict.position),
     };
     Written { version, saved: true, is_repeat: verdict.is_repeat }
@@ -338,15 +332,6 @@ fn last_date(cx: &Context, point: PointId, heard: &Stamps) -> Option<(Issued, Du
     Some((Issued::after(stamp), age))
 }
 
-/// Protocol 14 has no witnesses, so a write that could lift a halt is dated as an order is. Without a date it is refused,
-/// unless no copy can be driving unseen.
-fn date_of_a_lift(cx: &Context, point: PointId, heard: &Stamps) -> Result<Option<Issued>, Error> {
-    let last = last_date(cx, point, heard);
-    let is_heard = last.is_some_and(|it| it.1 < cx.line.timing.lease);
-    let are_all_in_reach = cx.peers.in_reach(cx.now.local).count() >= cx.others().count();
-    (is_heard || are_all_in_reach).then(|| last.map(|it| it.0)).ok_or(Error::Unwitnessed)
-}
-
 fn are_plain(cx: &Context, batch: &BTreeMap<PointId, f64>) -> bool {
     batch.keys().all(|&point| cx.halts.is_plain(point))
 }
@@ -366,12 +351,8 @@ fn operation(
     let register = |point| cx.registers.of(Purpose::Point(point));
     let lifting = batch.iter().filter(|it| cx.halts.may_lift(*it.0, *it.1));
     let fleeting = batch.iter().filter(|it| cx.halts.is_fleeting(*it.0, *it.1));
-    let (mut dates, mut halting) = (dates(cx, batch, heard), None);
-    if cx.line.protocol < Witnesses::PROTOCOL {
-        for (&point, _) in lifting {
-            dates.extend(date_of_a_lift(cx, point, heard)?.map(|it| (point, it)));
-        }
-    } else if lifting.clone().chain(fleeting.clone()).next().is_some() {
+    let (dates, mut halting) = (dates(cx, batch, heard), None);
+    if lifting.clone().chain(fleeting.clone()).next().is_some() {
         halting = Some(Halting {
             fleeting: fleeting.filter_map(|it| register(*it.0)).collect(),
             lifting: lifting.filter_map(|it| register(*it.0)).collect(),

@@ -263,22 +263,3 @@ fn settings_that_have_lapsed_with_no_majority_at_all_stop_output_until_the_log_h
     story.wait(5_000);
     story.end();
 }
-
-#[test]
-fn a_write_lifts_an_earlier_halt_before_an_upgrade_is_finished() {
-    let setup = Setup { protocol: Some(14), ..Setup::default() };
-    let mut story = unsaved_halts::running_on(setup);
-    story.plane = Some(Plane::Points);
-    let cut = story.part(&[A], &[B, C]);
-    story.plane = None;
-    let halt = story.order(A, &[(POINT, HALTED)]);
-    story.wait(950);
-    let unheard = story.part(&[G1, G2], &[B]);
-    assert_eq!(story.await_answer(halt), Answer::Failed(Error::HaltedUnsaved));
-    lift_at(&mut story, B);
-    story.heal([cut, unheard].concat());
-    baton_known::still_fails("an-unfinished-upgrade-lets-a-halt-undo-a-write", "back", move || {
-        story.wait(10_000);
-        assert_eq!(story.value_at(A, POINT), Some(LIFTED), "it was taken back");
-    });
-}

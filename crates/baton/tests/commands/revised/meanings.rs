@@ -164,29 +164,3 @@ fn a_second_stopped_revision_revives_no_value() {
     skid.site().ok("set T-FIC.SP=90");
     assert_eq!(skid.site().value("T-FIC.SP"), 90.0);
 }
-
-#[test]
-fn a_condition_fails_after_a_stopped_change_of_unit_before_an_upgrade_is_finished() {
-    let skid = Skid::start();
-    let restart = |meanwhile: &dyn Fn()| {
-        skid.plant.supervisor.stop_all(Duration::ZERO);
-        meanwhile();
-        skid.plant.supervisor.start_all().unwrap();
-        skid.site().wait_for_health("healthy");
-    };
-    let keys = skid.site().path("plant/lines/line-01/public-keys.toml");
-    let text = std::fs::read_to_string(&keys).unwrap().replace("protocol = ", "# ");
-    restart(&|| std::fs::write(&keys, &text).unwrap());
-    skid.revise("°F", "°C");
-    let meant = skid.conditional("T-COOK");
-    restart(&|| {
-        skid.edit("°C", "K");
-        skid.site().ok(&format!("{APPLY} --stopped"));
-    });
-    let status = eventually(|| {
-        Some(skid.write(meant.clone())).filter(|&it| it != 503).ok_or("an answer".into())
-    });
-    baton_known::still_fails("an-unfinished-upgrade-misses-a-new-unit", "old unit", || {
-        assert_eq!(status, 412, "it was meant in the old unit");
-    });
-}

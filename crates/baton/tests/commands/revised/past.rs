@@ -59,21 +59,6 @@ fn keeps_its_words(plant: &Plant, count: usize) -> bool {
 }
 
 #[test]
-fn an_alarms_entry_keeps_its_words_before_an_upgrade_is_finished() {
-    let site = Site::new();
-    site.init_units(&["a", "b", "c"], &format!("{LINE}{ALARM}"));
-    let keys = site.path("plant/lines/line-01/public-keys.toml");
-    fs::write(&keys, fs::read_to_string(&keys).unwrap().replace("protocol = ", "# ")).unwrap();
-    let plant = Plant::run(site);
-    journal(&plant, "a", 1);
-    plant.site.ok("set T-SP=0");
-    let is_kept = keeps_its_words(&plant, 2);
-    baton_known::still_fails("an-unfinished-upgrade-rewords-the-journal", "new words", || {
-        assert!(is_kept, "it has the new words");
-    });
-}
-
-#[test]
 fn the_oldest_entries_of_alarms_with_long_texts_keep_their_words() {
     let long = format!("Too much{}", "!".repeat(900));
     let alarm = |it| {

@@ -277,20 +277,14 @@ fn a_later_stages_timer_is_not_recalled_to_run_out_while_an_earlier_stage_is_rep
 }
 
 #[test]
-fn a_blackout_repeats_no_holds_dose_before_an_upgrade_is_finished() {
-    let dosed_again_s = |protocol| {
-        let body = "IF State = Holding THEN T(TRUE, T#3s); Done := T.Q; FEED := NOT Done; END_IF;";
-        let mut rig = Rig::of(Line { protocol, ..line(body, &[]) });
-        give(&mut rig, "K-R.START", 1.0, 1.0);
-        rig.set("K-BATCH.HOLD", 1.0);
-        assert_near(seconds_on(&mut rig, "K-FEED", 9), 3.0, 0.35);
-        rig.restart();
-        seconds_on(&mut rig, "K-FEED", 9)
-    };
-    assert_eq!(dosed_again_s(15), 0.0);
-    baton_known::still_fails("an-unfinished-upgrade-repeats-a-holds-dose", "dosed again", || {
-        assert_eq!(dosed_again_s(14), 0.0, "it is dosed again");
-    });
+fn a_blackout_repeats_no_holds_dose() {
+    let body = "IF State = Holding THEN T(TRUE, T#3s); Done := T.Q; FEED := NOT Done; END_IF;";
+    let mut rig = Rig::of(line(body, &[]));
+    give(&mut rig, "K-R.START", 1.0, 1.0);
+    rig.set("K-BATCH.HOLD", 1.0);
+    assert_near(seconds_on(&mut rig, "K-FEED", 9), 3.0, 0.35);
+    rig.restart();
+    assert_eq!(seconds_on(&mut rig, "K-FEED", 9), 0.0);
 }
 
 #[test]

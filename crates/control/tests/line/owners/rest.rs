@@ -239,14 +239,14 @@ fn a_running_pump_whose_coil_becomes_a_spare_stops() {
 }
 
 #[test]
-fn a_batch_goes_on_into_protocol_15_and_its_pump_stops_at_a_hold_under_either() {
+fn a_batch_goes_on_through_a_revision_and_its_pump_stops_at_a_hold() {
     let body =
         "IF State = Running THEN T(TRUE, T#1h); Out := TIME_TO_REAL(T.ET); Pump := TRUE; END_IF;";
-    for is_finished in [false, true] {
-        let mut rig = Rig::of(Line { protocol: 14, ..line(body, &[]) });
+    for is_revised in [false, true] {
+        let mut rig = Rig::of(line(body, &[]));
         give(&mut rig, "K-R.START", 1.0, 1.0);
         let before = rig.get("K-P.Out");
-        if is_finished {
+        if is_revised {
             rig.revise(line(body, &[]));
         }
         rig.run(1.0);

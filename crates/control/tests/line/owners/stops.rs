@@ -125,14 +125,3 @@ fn a_stop_is_carried_out_though_its_phase_has_failed() {
     rig.run(1.0);
     assert_eq!(state(&rig), Stopped);
 }
-
-#[test]
-fn a_stop_that_lacks_an_input_does_not_fill_its_record_in_an_unfinished_upgrade() {
-    let mut rig = Rig::of(Line { protocol: 14, ..line("", &[]) });
-    give(&mut rig, "K-R.START", 1.0, 1.0);
-    rig.force("K-KG", f32::NAN);
-    give(&mut rig, "K-BATCH.STOP", 1.0, 4.0);
-    let lines = record(&rig).len();
-    rig.run(2.0);
-    assert_eq!(record(&rig).len(), lines);
-}

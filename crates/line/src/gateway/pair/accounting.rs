@@ -292,8 +292,7 @@ impl Gateway {
     }
 
     fn tell_the_account(&mut self, now: LocalTime) {
-        let Some(pair) = self.pair.as_ref().filter(|_| self.line.protocol >= Statement::PROTOCOL)
-        else {
+        let Some(pair) = &self.pair else {
             return;
         };
         let statement = Statement {

@@ -8,7 +8,7 @@ use baton_model::{LocalTime, NodeId, Now};
 use baton_points::Recorded;
 
 use super::marks::Marks;
-use super::{Archivist, PROTOCOL, render};
+use super::{Archivist, render};
 use crate::copy::point_thread::PointThread;
 use crate::copy::report::waits;
 use crate::transport::Payload;
@@ -42,7 +42,7 @@ impl PointThread {
             _ => None,
         });
         let Feed { archivist, is_in_doubt, .. } = &self.records;
-        archivist.set_heard(heard.filter(|_| self.line.protocol >= PROTOCOL).collect());
+        archivist.set_heard(heard.collect());
         if *is_in_doubt
             && archivist.is_level()
             && !archivist.is_failing()
@@ -89,8 +89,7 @@ impl PointThread {
         let progress = archivist.progress();
         let whole = progress.level.within(progress.known);
         let copies = line.roster().copy_ids().filter(|&it| whole.contains(it));
-        (line.protocol >= PROTOCOL && !archivist.is_failing())
-            .then(|| copies.map(|it| line.name_of(it).to_owned()).collect())
+        (!archivist.is_failing()).then(|| copies.map(|it| line.name_of(it).to_owned()).collect())
     }
 
     /// If the records, or the file of requests, cannot be kept.

@@ -8,7 +8,7 @@ use baton_model::{Append, BookLine, LocalTime, Now};
 use baton_points::{LONGEST_WAIT, Ledger};
 
 use super::archive::Archive;
-use super::{PROTOCOL, render};
+use super::render;
 use crate::copy::point_thread::PointThread;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -28,8 +28,7 @@ impl Default for Marks {
 impl PointThread {
     /// From then on, lines wait for an archive.
     pub(super) fn begin_marks(&mut self, now: Now) {
-        if self.line.protocol >= PROTOCOL
-            && self.records.marks.ask_at <= now.local
+        if self.records.marks.ask_at <= now.local
             && self.replica.book(Ledger::Changes.mark()).is_ok_and(|it| it.last() == 0)
             && self.replica.status(now).leader == Some(self.me)
         {

@@ -38,10 +38,6 @@ pub use self::outbox::Outbox;
 pub use self::render::{record, render};
 use crate::access::Caller;
 
-/// From this one on, a dose's entry carries its record, a write's its [`Gloss`], alarms are summed up, and copies
-/// exchange records.
-pub const PROTOCOL: u8 = 15;
-
 /// Begins a line that has a [`Gloss`] before its [`Remark`]. No [`RecordKind`] has this number.
 const GLOSSED: u8 = 127;
 

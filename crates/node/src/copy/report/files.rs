@@ -8,16 +8,13 @@ use std::time::Duration;
 
 use baton_api::{Leftovers, Wait};
 use baton_files::disk::checked;
-use baton_model::{DeviceFault, GatewayId, Line, LocalTime, NodeId, RevisionId};
+use baton_model::{Line, LocalTime, NodeId, RevisionId};
 use baton_os::threads;
 
-use crate::transport::{Running, Telemetry};
+use crate::transport::Running;
 
 /// A copy is silent for longer than this after a start, so it has told the others before it can drive.
 const TELL_EVERY: Duration = Duration::from_millis(500);
-
-/// A gateway reports once a second.
-const PARTNER_COUNTS_FOR: Duration = Duration::from_secs(3);
 
 pub struct Files {
     /// As a copy, and as a gateway.
@@ -25,8 +22,6 @@ pub struct Files {
     theirs: BTreeMap<NodeId, Running>,
     /// By the name of the section.
     pub leftovers: BTreeMap<String, Leftovers>,
-    /// What each gateway's faults have last shown of them, and when.
-    inferred: BTreeMap<GatewayId, (LocalTime, Leftovers)>,
     /// To the disk, since a gateway that has let go may be dead when the next life is asked.
     keeper: mpsc::Sender<BTreeMap<String, Leftovers>>,
     tell_at: LocalTime,
@@ -50,7 +45,6 @@ impl Files {
             ours: Running::of(line),
             theirs,
             leftovers: kept.unwrap_or_default(),
-            inferred: BTreeMap::new(),
             keeper,
             tell_at,
         })
@@ -66,47 +60,6 @@ impl Files {
 
     pub fn hear(&mut self, from: NodeId, digest: Running) {
         self.theirs.insert(from, digest);
-    }
-
-    /// Until a line's upgrade is finished, a gateway tells of its leftovers only among its faults. Those that are no
-    /// more than that are taken out.
-    pub fn hear_telemetry(
-        &mut self,
-        line: &Line,
-        (from, now): (NodeId, LocalTime),
-        telemetry: &mut Telemetry,
-    ) {
-        let before = self.theirs.insert(from, telemetry.file_digest);
-        let NodeId::Gateway(gateway) = from else { return };
-        if line.protocol >= Leftovers::SINCE_PROTOCOL || !line.roster().has(gateway) {
-            return;
-        }
-        // Release 0.2.0 names a device only once a write has failed, which its first report of a revision may not show.
-        let revision = before.map_or(0, |it| it.revision).min(telemetry.file_digest.revision);
-        let is_abandoned = |(name, fault): &mut (String, DeviceFault)| {
-            *fault == DeviceFault::Silent
-                && !self.differs(from)
-                && line.behind(gateway).devices.iter().all(|it| it.name != *name)
-        };
-        let faults = &mut telemetry.faulty_devices;
-        let abandoned = faults.extract_if(.., is_abandoned).map(|it| it.0).collect();
-        let owed = faults
-            .iter()
-            .filter(|it| matches!(it.1, DeviceFault::Silent | DeviceFault::RefusesWrites));
-        let mut word = Leftovers {
-            revision,
-            owed: owed.map(|it| it.0.clone()).collect(),
-            abandoned,
-            dismissed: false,
-        };
-        self.inferred.insert(gateway, (now, word.clone()));
-        let partners = line.partner(gateway).and_then(|it| self.inferred.get(&it));
-        if let Some((_, theirs)) = partners.filter(|it| now - it.0 < PARTNER_COUNTS_FOR) {
-            word.revision = revision.min(theirs.revision);
-            (word.owed, word.abandoned) =
-                (&word.owed | &theirs.owed, &word.abandoned | &theirs.abandoned);
-        }
-        self.hear_leftovers(line, from, word);
     }
 
     pub fn hear_leftovers(&mut self, line: &Line, from: NodeId, leftovers: Leftovers) {

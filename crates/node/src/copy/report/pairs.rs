@@ -1,7 +1,7 @@
 //! What would keep a pair's spare from taking over, in plain words.
 
 use baton_api::Wait;
-use baton_lease::{Accounts, GatewayView, Statement};
+use baton_lease::{Accounts, GatewayView};
 use baton_model::{Duty, GatewayId, Line, Now};
 
 use crate::copy::point_thread::PointThread;
@@ -21,7 +21,6 @@ impl PointThread {
         let is_needed = |(ours, writer): (GatewayView, GatewayView)| {
             let accounts = self.view.lease.accounts.stated([&ours.report, &writer.report]);
             ours.report.pair.is_some_and(|it| it.is_drained)
-                && self.line.protocol >= Statement::PROTOCOL
                 && !accounts.is_some_and(|[ours, its]| its.has_replaced(ours))
         };
         self.is_spare(gateway, now) && !both.is_some_and(is_needed)

@@ -6,7 +6,6 @@ use serde::Serialize;
 
 use super::{Refusal, Service, Terms};
 use crate::access::Caller;
-use crate::copy::records::PROTOCOL;
 
 impl Service {
     /// The key of a change that is no write. `request` must tell it from those of other routes.
@@ -16,7 +15,7 @@ impl Service {
         terms: &Terms,
         request: impl Serialize,
     ) -> Option<Key> {
-        let name = terms.key.as_ref().filter(|_| self.latest().line().protocol >= PROTOCOL)?;
+        let name = terms.key.as_ref()?;
         Some(key_of(caller, name, &request))
     }
 

@@ -6,14 +6,14 @@ use baton_api::{
     ActionAnswer, ActionRequest, ActionState, ReadRequest, Reading, Readings, RecordKind, State,
 };
 use baton_model::{ActionId, ActuatorId, Now, Outcome, PointId};
-use baton_points::{self as points, Acted, Command, Error, Heard, Ledger, MAX_ACTION_ID, Ticket};
+use baton_points::{self as points, Acted, Command, Error, Heard, MAX_ACTION_ID, Ticket};
 use tokio::sync::oneshot;
 
 use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{self, Change};
 use crate::copy::point_thread::{PointThread, Waiters};
-use crate::copy::records::{self, Remark, ledger_of};
+use crate::copy::records::{Remark, ledger_of};
 
 /// After this long a reader is given the older value, which by then reads as stale.
 const LONGEST_WAIT_FOR_DISK: Duration = Duration::from_secs(1);
@@ -164,8 +164,6 @@ impl Service {
             Remark::new(RecordKind::Action, &request.actuator, text).by(caller),
             ledger_of(caller),
         );
-        // Under an earlier protocol, some copy might enter the note of a repeat too.
-        let is_noted = line.protocol >= records::PROTOCOL;
         let answer = self.change(|thread, now| {
             open_state(thread, now)?;
             // Taken before the id is looked up. An old stamp would only make the action expire.
@@ -177,16 +175,13 @@ impl Service {
             });
             let deadline = terms.deadline.map(|deadline| thread.clock.time_of(deadline));
             let command = Command { actuator, value, duration };
-            let note = is_noted.then(|| remark.note(ledger).into());
+            let note = Some(remark.note(ledger).into());
             let ticket = thread.replica.handle_action(now, id, command, heard, deadline, note)?;
             Ok(enlist(ticket, &mut thread.actions))
         });
         let acted = wait_for(answer).await.map_err(|error| self.refusal(error))?;
         if !acted.is_repeat {
             caller.count_change();
-            if !is_noted && ledger == Ledger::Changes {
-                self.record(&remark);
-            }
         }
         action_answer(acted)
     }

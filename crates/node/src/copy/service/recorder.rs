@@ -15,7 +15,7 @@ use baton_points::{Key, LONGEST_WAIT, Ledger, Note};
 
 use super::{Service, Terms};
 use crate::copy::records::alarms::{self, Remembered};
-use crate::copy::records::{Ages, Belated, Outbox, PROTOCOL, Remark, numbered, unix_ms};
+use crate::copy::records::{Ages, Belated, Outbox, Remark, numbered, unix_ms};
 use crate::copy::report::failures::BadSensors;
 use crate::copy::report::forces::{ending, name_of};
 use crate::copy::report::history::Outage;
@@ -98,12 +98,7 @@ impl Service {
         }
     }
 
-    /// Records something that has been done without an entry of its own.
-    pub(super) fn record(&self, remark: &Remark) {
-        self.record_once(None, remark);
-    }
-
-    /// The same for something that a client may repeat, here or at another copy.
+    /// Records something that has been done without an entry of its own, and that a client may repeat at any copy.
     pub(super) fn record_once(&self, key: Option<Key>, remark: &Remark) {
         self.post(key, remark.note(Ledger::Changes));
     }
@@ -219,10 +214,9 @@ impl Service {
     fn sum_up_alarms(&self) {
         let Ok([book, summaries]) = alarms::books(&self.lock().replica) else { return };
         let summary = self.recorder().alarms.sum_up(&book, &summaries, unix_ms());
-        summary
-            .into_iter()
-            .filter(|_| self.line().protocol >= PROTOCOL)
-            .for_each(|it| self.append(it));
+        if let Some(note) = summary {
+            self.append(note);
+        }
     }
 
     /// The times without output at any gateway that have ended in the last minute.

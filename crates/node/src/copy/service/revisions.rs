@@ -194,10 +194,7 @@ impl Service {
             let last = last.and_then(|it| it.deed());
             let is_next =
                 last.as_ref().is_none_or(|it| it.revision.number() < deed.revision.number());
-            if is_next
-                && ours.protocol >= baton_model::Renewal::SINCE_PROTOCOL
-                && deed.is_forgetful(last, &ours, &line)
-            {
+            if is_next && deed.is_forgetful(last, &ours, &line) {
                 return Err(refuse(
                     &"an earlier release has made it, so upgrade the `baton` command",
                 ));
@@ -279,7 +276,7 @@ fn have_voters_changed(thread: &PointThread) -> bool {
 
 /// The revision that leaves the line to its new voters, once that may be saved.
 fn final_step(thread: &PointThread) -> Option<Signed> {
-    let is_joint = thread.line.protocol >= 15 && thread.line.roster().voters.are_joint();
+    let is_joint = thread.line.roster().voters.are_joint();
     thread.applied.as_ref().filter(|_| is_joint && have_voters_changed(thread))?.finished()
 }
 

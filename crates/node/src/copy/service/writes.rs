@@ -153,7 +153,7 @@ impl Service {
         let name = terms.key.clone().or_else(unnamed);
         let key = name.as_ref().map(|name| match key_of(caller, name, request) {
             key if terms.key.is_some() => key,
-            key => key.made_up(self.line().protocol),
+            key => key.made_up(),
         });
         let result = loop {
             self.check_meanings(request)?;
@@ -192,14 +192,7 @@ impl Service {
         };
         self.lock().metrics.count_write(&result, began.elapsed());
         match result {
-            Ok(points::Written { is_repeat: false, saved, .. }) => {
-                caller.count_change();
-                // Under protocol 14, a survivor's write has no entry to carry its record.
-                let drops_notes = self.line().protocol < points::ADOPTION_PROTOCOL;
-                if !saved && drops_notes && ledger == Ledger::Changes {
-                    self.record(&survivors_remark(caller, request));
-                }
-            }
+            Ok(points::Written { is_repeat: false, .. }) => caller.count_change(),
             Err(Error::HaltedUnsaved) => {
                 self.latest().record_halts(caller, request, name.zip(key), ledger)
             }
@@ -224,7 +217,7 @@ impl Service {
         };
         let mut note = remark.note(ledger);
         note.signatures = self.signatures(caller, values);
-        if self.line().protocol >= records::PROTOCOL && self.is_latest() {
+        if self.is_latest() {
             let gloss = self.change(|thread, now| {
                 Gloss::of_write(self.line(), &thread.replica, now, values, ledger.most_values())
             });
@@ -259,9 +252,7 @@ impl Service {
             request.points.iter().filter_map(|(name, value)| Some((catalog.find(name)?, value)));
         let halts = self.lock().replica.halts_among(&Vec::from_iter(batch));
         // Then the write's own record would say no more, and last as long.
-        let are_all = halts.len() == request.points.iter().len()
-            && ledger == Ledger::Changes
-            && self.line().protocol >= records::PROTOCOL;
+        let are_all = halts.len() == request.points.iter().len() && ledger == Ledger::Changes;
         for (nth, (point, value)) in halts.into_iter().enumerate() {
             let (tag, text) = (catalog.name(point), format!("set to {value}, without a majority"));
             let key = key.as_ref().map(|(name, key)| match are_all {

@@ -156,43 +156,6 @@ fn a_survivors_write_comes_back_if_the_disk_hangs_in_its_own_sync() {
     assert_eq!(trio.read(A, POINT).value, Some(8.0));
 }
 
-/// A line on protocol 14, whose survivor has taken a keyed write.
-fn unfinished_upgrade() -> (Trio, Written) {
-    let line = Line { protocol: 14, ..baton_model::example(3) };
-    let mut trio = Trio::on(line, |disk, line, copy| Store::init(disk, line, copy).unwrap());
-    trio.survive(C);
-    let first = trio.write(C, keyed(8.0)).unwrap();
-    (trio, first)
-}
-
-#[test]
-fn a_survivors_keyed_write_is_made_once_before_an_upgrade_is_finished() {
-    for restarts in [false, true] {
-        let (mut trio, first) = unfinished_upgrade();
-        trio.copies[C].is_cut_off = false;
-        if restarts {
-            trio.restart(C);
-        }
-        trio.run(6_000);
-        trio.save(A, 1.0);
-        let repeat = trio.write(A, keyed(8.0)).unwrap();
-        assert_eq!((repeat.is_repeat, trio.read(A, POINT).value), (true, Some(1.0)));
-        baton_known::still_fails("an-unfinished-upgrade-misdates-a-repeat", "later", || {
-            assert_eq!(repeat.version, first.version, "it has a later version");
-        });
-    }
-}
-
-#[test]
-fn a_survivors_write_that_gave_way_before_an_upgrade_was_finished_is_refused_when_repeated() {
-    let (mut trio, _) = unfinished_upgrade();
-    trio.run(3_000);
-    trio.save(A, 1.0);
-    trio.copies[C].is_cut_off = false;
-    trio.run(6_000);
-    assert_eq!(trio.write(A, keyed(8.0)), Err(Error::Condition(POINT)));
-}
-
 #[test]
 fn a_survivors_saved_write_has_not_given_way_to_one_that_comes_before_its_key_is_entered() {
     let mut trio = Trio::serving();

@@ -111,23 +111,6 @@ fn what_a_survivors_control_wrote_does_not_reach_its_successor_as_a_clients_writ
     assert_eq!((setting.value, setting.writer), (7.0, baton_model::Writer::Control));
 }
 
-#[test]
-fn under_protocol_14_a_survivors_writes_are_merged_and_it_remembers_their_keys_itself() {
-    let line = Line { protocol: 14, ..baton_model::example(3) };
-    let mut trio = Trio::on(line, |disk, line, copy| Store::init(disk, line, copy).unwrap());
-    trio.survive(C);
-    let first = trio.write(C, keyed(8.0)).unwrap();
-    trio.write(C, vec![(POINT, 1.0)]).unwrap();
-    let file = baton_log::disk::Disk::read(trio.copies[C].store.disk_mut()).unwrap();
-    assert!(!file.windows(5).any(|it| it == b"\x04open"), "the last release could not read a slip");
-    trio.copies[C].is_cut_off = false;
-    trio.request(C, Request::StopSurviving);
-    trio.run(3_000);
-    assert_eq!(trio.write(C, keyed(8.0)), Ok(Written { saved: true, is_repeat: true, ..first }));
-    assert_eq!(trio.read(A, POINT).value, Some(1.0));
-    assert!(trio.copies[A].replica.knows_key_of(&keyed(8.0)));
-}
-
 /// Lets so much time pass, and only then ends the save that the survivor's hung disk has.
 pub(super) fn sync_after(trio: &mut Trio, ms: usize) {
     trio.run(ms);

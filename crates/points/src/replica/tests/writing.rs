@@ -116,12 +116,5 @@ fn outlasts_many_keys(mark: impl Fn(Key) -> Key) -> bool {
 #[test]
 fn only_clients_keys_push_out_a_clients_key() {
     assert!(!outlasts_many_keys(|it| it));
-    assert!(outlasts_many_keys(|it| it.made_up(15)));
-}
-
-#[test]
-fn no_stop_pushes_out_a_clients_key_before_an_upgrade_is_finished() {
-    baton_known::still_fails("an-unfinished-upgrade-lets-stops-push-out-keys", "again", || {
-        assert!(outlasts_many_keys(|it| it.made_up(14)), "the write is made again");
-    });
+    assert!(outlasts_many_keys(Key::made_up));
 }

@@ -391,17 +391,6 @@ fn after_a_pulsed_abort_and_snapshots(mut kettle: Kettle) -> Kettle {
 }
 
 #[test]
-fn an_abort_that_is_cleared_at_once_counts_before_an_upgrade_is_finished() {
-    let setup = Setup { protocol: Some(14), ..Setup::default() };
-    let mut kettle = after_a_pulsed_abort_and_snapshots(Kettle::on(setup, 0));
-    kettle.run(20_000);
-    let state = kettle.state();
-    baton_known::still_fails("an-unfinished-upgrade-misses-a-pulsed-abort", "missed", || {
-        assert!(matches!(state, BatchState::Aborting | BatchState::Aborted), "it was missed");
-    });
-}
-
-#[test]
 fn an_abort_that_is_cleared_at_once_counts_at_a_holder_that_has_only_a_snapshot() {
     let mut kettle = after_a_pulsed_abort_and_snapshots(Kettle::new(false, 0));
     kettle.run_until(20_000, |it| matches!(it.state(), BatchState::Aborting | BatchState::Aborted));

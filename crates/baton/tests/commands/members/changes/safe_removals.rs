@@ -188,19 +188,9 @@ fn a_paired_line_is_removed_only_once_its_watchdog_has_tripped() {
     assert_eq!(works.valve(0), 0);
 }
 
-fn half_upgraded(north: Layout) -> Works {
-    let mut works = Works::made(&[north]);
-    let keys = works.site.path("plant/lines/north/public-keys.toml");
-    let text = fs::read_to_string(&keys).unwrap();
-    fs::write(keys, text.replace("protocol = ", "# ")).unwrap();
-    works.restart();
-    assert!(works.site.ok("upgrade status").contains("14"));
-    works
-}
-
 #[test]
-fn before_an_upgrade_is_finished_dead_meters_block_no_removal_of_a_sound_rack() {
-    let mut works = half_upgraded(north().with(0, "g1"));
+fn dead_meters_block_no_removal_of_a_sound_rack() {
+    let mut works = Works::start(&[north().with(0, "g1")]);
     let meter = |host| {
         format!(
             "[[unit]]\nname = 'M{host}'\ngateways = ['g1']\nsensors = [{{ name = 'FT', span = [0, 9] }}]
@@ -230,8 +220,8 @@ fn a_drain_beside_a_half_removed_line_says_to_finish_the_removal() {
 }
 
 #[test]
-fn before_an_upgrade_is_finished_a_removal_also_counts_on_the_gateways_word() {
-    let mut works = half_upgraded(north().with(0, "g1").with(1, "g2"));
+fn a_removal_counts_on_the_gateways_word() {
+    let mut works = Works::start(&[north().with(0, "g1").with(1, "g2")]);
     works.wait_until_open(0);
     works.apply("plant", &north().with(0, "g1")).unwrap();
     assert_eq!(works.valve(1), 0);

@@ -28,14 +28,6 @@ fn the_arbiter_learns_of_new_nodes_from_a_restarted_survivor_but_only_by_the_pla
     request["applied"]["signed"] = ("0".repeat(128) + &signed[128..]).into();
     fs::write(&path, request.to_string()).unwrap();
     works.site.fails("arbiter sign other request.json --yes", "does not know");
-
-    // Such is the request of a survivor that still runs 0.2.0.
-    request.as_object_mut().unwrap().remove("applied");
-    fs::write(path, request.to_string()).unwrap();
-    let signing = works.site.output("arbiter sign other request.json --yes");
-    baton_known::still_fails("an-unfinished-upgrade-bars-the-arbiter", "does not know", || {
-        assert!(signing.status.success(), "{}", text(signing.stderr));
-    });
 }
 
 #[test]
