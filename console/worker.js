@@ -2,6 +2,10 @@
 // has died. It never touches a call of the API: old values must not pass for new ones.
 
 const PATIENCE_MS = 1500;
+/** Modules load one after another, so a frozen copy is waited for once, and not for each. */
+const GIVEN_UP_MS = 5000;
+
+let failedAt = -Infinity;
 
 self.addEventListener("install", () => self.skipWaiting());
 self.addEventListener("activate", (event) => event.waitUntil(self.clients.claim()));
@@ -18,5 +22,11 @@ self.addEventListener("fetch", (event) => {
 async function freshOrKept(request) {
   const kept = await caches.match(request);
   if (!kept) return fetch(request);
-  return fetch(request.url, { signal: AbortSignal.timeout(PATIENCE_MS) }).catch(() => kept);
+  if (performance.now() - failedAt < GIVEN_UP_MS) return kept;
+  try {
+    return await fetch(request.url, { signal: AbortSignal.timeout(PATIENCE_MS) });
+  } catch {
+    failedAt = performance.now();
+    return kept;
+  }
 }

@@ -97,7 +97,8 @@ export class Recollection {
   warnings(fields) {
     const others = fields.flatMap(({ point, unit }) => this.#answer?.units?.[point]?.filter(([, it]) => it && it !== unit) ?? []);
     const earlier = others.length > 0 && `the past in ${others[0][1]} is only in the CSV`;
-    return [this.hasFailed && "no history answers", this.#answer?.incomplete && "history is missing", earlier].flatMap((it) => it || []);
+    const keepsNone = this.#line.isLive && !keepsHistory(this.#line) && "no history is kept";
+    return [keepsNone, this.hasFailed && "no history answers", this.#answer?.incomplete && "history is missing", earlier].flatMap((it) => it || []);
   }
 
   /**

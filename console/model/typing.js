@@ -11,6 +11,9 @@ const GROUPED = /^[+-]?[1-9]\d{0,2}([.,])\d{3}$/;
 /** What was typed is no value for its point. The message says why. */
 export class Mistake extends Error {}
 
+/** What was typed had another meaning then. It must be thrown away, or a second try would send it in the new one. */
+export class Outdated extends Mistake {}
+
 /** @type {(typed: string, field: Field) => number} */
 export function readValue(typed, field) {
   const text = typed.trim().replace("−", "-");
@@ -33,9 +36,9 @@ export function readValue(typed, field) {
  * @type {(typed: string, was: Field, field: Field) => number}
  */
 export function readAsMeant(typed, was, field) {
-  const value = readValue(typed, was);
+  const value = unit(was) === unit(field) ? readValue(typed, was) : NaN;
   const [meant, means] = [was, field].map((it) => unit(it) || nameOf(value, it) || "no unit");
-  if (meant !== means) throw new Mistake(`a revision has changed it from ${meant} to ${means} since you began to type`);
+  if (meant !== means) throw new Outdated(`a revision has changed it from ${meant} to ${means} since you began to type`);
   return readValue(typed, field);
 }
 

@@ -7,6 +7,7 @@ import { orderBatch, refuse } from "../model/orders.js";
 import { Poll } from "../model/polls.js";
 import { onlyFor } from "../model/roles.js";
 import { meantIn } from "../model/sight.js";
+import { announce } from "../model/tasks.js";
 import { Mistake, valuesOf } from "../model/typing.js";
 import { noSuchTag, notice, waiting } from "./frame.js";
 import { recordPanel } from "./batch-record.js";
@@ -15,6 +16,7 @@ import { choice, disarm, flag, guarded, link, noteTyping, panel, symbol, table, 
 /**
  * @typedef {import("../model/line.js").Line} Line
  * @typedef {Record<string, number>} Values
+ * @typedef {Record<string, string>} Texts
  * @typedef {{ name: string, unit: string, min: number, max: number, initial?: number }} Quantity
  * @typedef {{ name: string, phase: string, state: string, began_ms: number | null, inputs: Values, outputs: Values }} Step
  * @typedef {{ line: number, step: string, text: string, min: number, max: number }} Question
@@ -22,7 +24,7 @@ import { choice, disarm, flag, guarded, link, noteTyping, panel, symbol, table, 
  *   is_stranded: boolean, steps: Step[], questions: Question[] }} Batch
  * @typedef {{ unit: string, recipes: { name: string, parameters: Quantity[] }[], batches: Batch[],
  *   live_state: string | null, quality: string }} Unit
- * @typedef {{ first?: string, unit?: string, recipe?: string, number?: number }} Chosen
+ * @typedef {{ first?: string, unit?: string, recipe?: string, number?: number, typed?: Texts, lost?: Texts }} Chosen
  */
 
 const ENDED = ["stopped", "aborted", "complete", "ended"];
@@ -54,16 +56,18 @@ export function batchesPage(line, signal, chosen) {
     tag ||= chosen.first ??= units[0].unit;
     const unit = units.find(({ unit }) => unit === tag);
     if (!unit) return noSuchTag(line, tag);
-    if (chosen.unit !== tag) Object.assign(chosen, { unit: tag, recipe: undefined, number: undefined });
+    if (chosen.unit !== tag) Object.assign(chosen, { unit: tag, recipe: undefined, number: undefined, typed: {}, lost: {} });
     const tabs = units.map(({ unit: name, batches: [its] }) => {
       const attributes = { href: link(line.name, "batches", name), "aria-current": name === unit.unit && "true" };
       return h("a", attributes, (its?.why || its?.questions.length > 0) && symbol("medium", undefined), name);
     });
     const [batch] = unit.batches;
     const its = record.answer?.unit === unit.unit ? record.answer : undefined;
+    const isIdle = !batch || ENDED.includes(batch.state);
+    if (!isIdle) Object.assign(chosen, { typed: {}, lost: {} });
     return [
       h("nav.units", h("h2", "Unit"), tabs),
-      (!batch || ENDED.includes(batch.state)) && starter(line, unit, chosen),
+      isIdle && starter(line, unit, chosen),
       batch && h(".batches", progress(line, live, unit), recordPanel(its, batch.number, chosen)),
     ];
   };
@@ -71,28 +75,59 @@ export function batchesPage(line, signal, chosen) {
 
 /** @param {Line} line @param {Unit} unit @param {Chosen} chosen */
 function starter(line, { unit, recipes, batches }, chosen) {
-  const recipe = recipes.find(({ name }) => name === chosen.recipe) ?? recipes[0];
-  if (!recipe) return notice(`${unit} has no recipes.`);
-  chosen.recipe = recipe.name;
+  if (!recipes.length) return notice(`${unit} has no recipes.`);
+  chosen.recipe ??= recipes[0].name;
   const number = (batches[0]?.number ?? 0) + 1;
+  const choose = (/** @type {string} */ name) => name !== chosen.recipe && Object.assign(chosen, { recipe: name, typed: {}, lost: {} });
+  const [title, tools] = [`Start batch ${number}`, choice(recipes.map(({ name }) => [name, name]), chosen.recipe, choose)];
+  const typed = (chosen.typed ??= {});
+  const recipe = recipes.find(({ name }) => name === chosen.recipe);
+  if (!recipe) {
+    chosen.lost = { ...typed };
+    return panel(title, tools, loss(`the recipe ${chosen.recipe}`, Object.entries(typed), "Choose a recipe."));
+  }
+
+  // A box that has gone comes back with its default, so a loss stands until the operator has seen it.
+  const lost = (chosen.lost ??= {});
+  for (const name of Object.keys(typed)) {
+    if (!recipe.parameters.some((it) => it.name === name)) lost[name] = typed[name];
+  }
+  const hasLost = Object.keys(lost).length > 0;
+  const accept = () => {
+    for (const name of Object.keys(lost)) delete typed[name];
+    chosen.lost = {};
+    announce();
+  };
   const start = () => {
     const parameters = typedIn(line, unit, document.querySelector("form.recipe"), recipe.parameters);
     chosen.number = undefined;
     const as = meantIn(line, Object.fromEntries(recipe.parameters.map((it) => [it.name, it.unit])));
     if (parameters) orderBatch(line, unit, number, "Start", { order: "start", recipe: recipe.name, parameters, as });
   };
-  const key = `${unit} ${recipe.name} ${number}`;
   const onsubmit = (/** @type {Event} */ event) => event.preventDefault();
+  const oninput = (/** @type {{ target: HTMLInputElement }} */ { target }) => {
+    typed[target.name] = target.value;
+    disarm();
+  };
+  const allowed = { type: "button", disabled: hasLost, ...onlyFor("operator") };
+  const boxes = recipe.parameters.map((it) => h("label", { key: it.name }, `${it.name} `, box(it), " ", unitOf(it)));
   return panel(
-    `Start batch ${number}`,
-    choice(recipes.map(({ name }) => [name, name]), recipe.name, (/** @type {string} */ name) => (chosen.recipe = name)),
+    title,
+    tools,
+    hasLost && loss("a parameter", Object.entries(lost), h("button", { onclick: accept }, "I have checked the amounts")),
     h(
       "form.recipe",
-      { key, onsubmit, oninput: disarm },
-      recipe.parameters.map((it) => h("label", { key: it.name }, `${it.name} `, box(it), " ", unitOf(it))),
-      guarded(line, key, "Start", start, { type: "button", ...onlyFor("operator") }, undefined),
+      { key: `${unit} ${recipe.name}`, onsubmit, oninput },
+      boxes,
+      guarded(line, `${unit} ${recipe.name} ${number}`, "Start", start, allowed, undefined),
     ),
   );
+}
+
+/** @param {string} what @param {[string, string][]} typed @param {unknown} remedy */
+function loss(what, typed, remedy) {
+  const amounts = typed.length > 0 && ` What you typed is gone: ${typed.map(([name, text]) => `${name} ${text}`).join(", ")}.`;
+  return h(".waiting", { role: "alert" }, symbol("medium", undefined), h("span", `A revision renamed or removed ${what}.`, amounts), remedy);
 }
 
 /** @param {Line} line @param {Live} live @param {Unit} unit */
@@ -161,7 +196,7 @@ function question(line, unit, number, { line: asked, step, text, min, max }) {
 function box({ name, initial, ...span }) {
   const takes = valuesOf({ point: name, ...span });
   const oninput = (/** @type {Event} */ { target }) => noteTyping(target, span);
-  const attributes = { type: "text", inputmode: "decimal", autocomplete: "off", value: initial, "aria-label": name };
+  const attributes = { type: "text", inputmode: "decimal", autocomplete: "off", value: initial, name, "aria-label": name };
   return h("input", { ...attributes, placeholder: takes, title: takes, oninput, ...onlyFor("operator") });
 }
 

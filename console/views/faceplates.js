@@ -96,7 +96,7 @@ function loopPlate(line, live, loop, alarms) {
         row(target === AUTOMATIC ? "SP" : "Auto SP", written(loop.setpoint), entry(line, live, loop.setpoint)),
         row("Working SP", loop.working_setpoint),
         row("OUT", loop.output, entry(line, live, loop.manual, { disabled: actual !== MANUAL })),
-        meter(live.reading(loop.output.point).value / 100),
+        meter(live.reading(loop.output.point).value / 100, { class: live.reading(loop.output.point).quality }),
         h(".row.modes", h("label", "Mode"), choice(modes, target, setMode, onlyFor("operator"))),
         h(".tuning", loop.tuning.map(tuning)),
       ),

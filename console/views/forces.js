@@ -6,14 +6,14 @@ import { ask, refuse } from "../model/orders.js";
 import { onlyFor } from "../model/roles.js";
 import { announce, persist, repeat } from "../model/tasks.js";
 import { meantIn } from "../model/sight.js";
-import { Mistake, readAsMeant, valuesOf } from "../model/typing.js";
+import { Mistake, Outdated, readAsMeant, valuesOf } from "../model/typing.js";
 import { disarm, flag, guarded, panel, table } from "./widgets.js";
 
 /**
  * @typedef {import("../model/line.js").Line} Line
  * @typedef {{ subject: string, text: string, who: string, until_unix_ms: number, taken: boolean }} Force
  * @typedef {import("../model/typing.js").Field & { kind?: string }} Field
- * @typedef {{ subject: string, value: string, minutes: string, meant?: Field }} Draft
+ * @typedef {{ subject: string, value: string, minutes: string, boxes: number, begunWith?: Map<string, Field> }} Draft
  */
 
 const ASK_EVERY_MS = 400;
@@ -28,7 +28,7 @@ export function forcesPage(line, signal, chosen) {
   let forces = /** @type {Force[] | undefined} */ (undefined);
   let interlocks = /** @type {Record<string, string>} */ ({});
   let fields = /** @type {Map<string, Field> | undefined} */ (undefined);
-  const draft = (chosen.draft ??= { subject: "", value: "", minutes: "10" });
+  const draft = (chosen.draft ??= { subject: "", value: "", minutes: "10", boxes: 0 });
   repeat(signal, ASK_EVERY_MS, async () => {
     forces = await line.get("/v1/forces");
     announce();
@@ -83,13 +83,13 @@ function form(line, draft, interlocks, fields) {
     placeholder: label,
     autocomplete: "off",
     oninput: (/** @type {{ target: HTMLInputElement }} */ { target }) => {
-      if (name === "subject" || !draft.value || !target.value) draft.meant = undefined;
       draft[name] = target.value;
-      draft.meant ??= fields?.get(draft.subject.trim());
+      draft.begunWith = draft.value ? (draft.begunWith ?? fields) : undefined;
       disarm();
       announce();
     },
   });
+  if (draft.value) draft.begunWith ??= fields;
   const offered = Object.entries(interlocks).filter(([name]) => name.includes(subject)).slice(0, MOST_OFFERED);
   const lengths = Object.entries(LENGTHS).map(([value, text]) => h("option", { value, selected: value === "10" }, `for ${text}`));
   const button = { disabled: !subject || !fields, ...allowed };
@@ -97,7 +97,7 @@ function form(line, draft, interlocks, fields) {
     ".entry.force",
     h("input", { ...field("subject", "Sensor, actuator or interlock"), list: "interlocks" }),
     h("datalist", { id: "interlocks" }, offered.map(([value, condition]) => h("option", { value }, condition))),
-    h("input", { ...field("value", "Value"), inputmode: "decimal", hidden: isBypass }),
+    h("input", { ...field("value", "Value"), key: draft.boxes, inputmode: "decimal", hidden: isBypass }),
     h("span.muted", isBypass ? interlocks[subject] : forced && `${valuesOf(forced)} ${unit(forced)}`),
     h("select", field("minutes", "For how long"), lengths),
     guarded(line, "force", isBypass ? "Bypass" : "Force", () => impose(line, draft, isBypass, forced), button),
@@ -106,8 +106,7 @@ function form(line, draft, interlocks, fields) {
 
 /** @type {(draft: Draft, field?: Field) => number} */
 function valueOf(draft, field) {
-  const { value: typed, meant = field } = draft;
-  draft.meant = undefined;
+  const [typed, meant] = [draft.value, draft.begunWith?.get(draft.subject.trim()) ?? field];
   if (!field || !meant) throw new Mistake("that is no sensor, actuator or interlock of this line");
   const word = typed.trim().toLowerCase();
   return readAsMeant(field.kind !== "measured" && Object.hasOwn(SWITCHED, word) ? SWITCHED[word] : typed, meant, field);
@@ -118,11 +117,12 @@ function impose(line, draft, isBypass, field) {
   const [subject, { value: typed, minutes }] = [draft.subject.trim(), draft];
   try {
     const value = isBypass ? undefined : valueOf(draft, field);
-    const what = isBypass ? `Bypass ${subject}` : `Force ${subject} to ${value}`;
+    const what = isBypass ? `Bypass ${subject}` : `Force ${subject} to ${value} ${field ? unit(field) : ""}`.trim();
     const as = isBypass ? undefined : meantIn(line, field?.unit);
     ask(line, subject, what, "/v1/forces", { subject, value, as, duration_ms: Number(minutes) * 60_000 });
   } catch (error) {
     if (!(error instanceof Mistake)) throw error;
+    if (error instanceof Outdated) Object.assign(draft, { value: "", begunWith: undefined, boxes: draft.boxes + 1 });
     refuse(line, subject, `“${typed}” for ${subject}`, error.message);
   }
 }

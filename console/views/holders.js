@@ -23,7 +23,7 @@ export function holders(line) {
     "Holders",
     h("span.muted", "gaps as measured at the gateways; one cycle means none was lost"),
     line.holders.length > 0 && lanes(line),
-    table(headings, line.holders.map((tenure) => row(tenure, line.now)), "No gateway has reported a holder yet."),
+    table(headings, line.holders.map((tenure) => row(tenure, line)), "No gateway has reported a holder yet."),
   );
 }
 
@@ -44,7 +44,8 @@ function lanes(line) {
   return h(".lanes", line.members.map(lane), h("b"), h(".ticks", ticks));
 }
 
-function row(tenure, now) {
+function row(tenure, { now, overview }) {
+  const isUnknown = tenure.ended === null && !overview;
   const longest = longestGap(tenure);
   const each = Object.entries(tenure.gaps_ms).map(([gateway, ms]) => `${gateway}: ${gap(ms)}`);
   const isOver = longest > PROMISED_MS;
@@ -52,10 +53,10 @@ function row(tenure, now) {
     "tr",
     { key: tenure.epoch },
     h("td", timeOfDay(tenure.began)),
-    h("td", h("span.chip", { class: tenure.ended === null && "holder" }, tenure.holder)),
+    h("td", h("span.chip", { class: tenure.ended === null && !isUnknown && "holder" }, tenure.holder)),
     h("td.number", tenure.epoch),
     h("td", CAUSES[tenure.cause] ?? tenure.cause),
-    h("td.number", span((tenure.ended ?? now) - tenure.began)),
+    h("td.number", isUnknown ? "Not known" : span((tenure.ended ?? now) - tenure.began)),
     h("td.number", { title: each.join("\n") }, h("b", longest === null ? "–" : gap(longest))),
     h(
       "td",

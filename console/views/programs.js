@@ -20,6 +20,7 @@ import { flag, guarded, link, panel, symbol, value } from "./widgets.js";
 
 /** Comments and strings, in which a word is no variable. */
 const PROSE = /\(\*[^]*?\*\)|\/\*[^]*?\*\/|\/\/.*|'(?:\$.|[^'\n])*'/g;
+const PROGRAM = /\bPROGRAM\s+(\w+)(?:(?!\bPROGRAM\b)[^])*?(?:\bEND_PROGRAM\b|$)/gi;
 /** Not a parameter's name, as `IN` is in `Delay(IN := Go)`. */
 const NAME = /(?<![\w#"]|[(,]\s*(?=\w+\s*(?::=|=>)))[A-Za-z_][\w.]*/g;
 
@@ -33,7 +34,7 @@ export function programsPage(line, signal, first) {
   const fetchListing = async (/** @type {string} */ name) => {
     listings.set(name, undefined);
     const listing = await persist(signal, () => line.get(`/v1/programs/${encodeURIComponent(name)}`));
-    listings.set(name, listing && { ...listing, rows: rowsOf(listing) });
+    listings.set(name, listing && { ...listing, rows: rowsOf(listing, name) });
     announce();
   };
 
@@ -62,16 +63,29 @@ export function programsPage(line, signal, first) {
 
 /**
  * Each line's text, and the variables that it names. A structure or a block stands for its parts.
- * @param {Listing} listing
+ * @param {Listing} listing @param {string} tag
  */
-function rowsOf({ source, variables }) {
-  const code = source.replace(PROSE, (prose) => prose.replace(/[^\n]/g, " ")).split("\n");
+function rowsOf({ source, variables }, tag) {
+  const code = ownCode(source.replace(PROSE, blanked), tag).split("\n");
   /** @param {string} word */
   const named = (word) => variables.filter(({ name }) => `${name}.`.toUpperCase().startsWith(`${word}.`.toUpperCase()));
   return source
     .trimEnd()
     .split("\n")
     .map((text, at) => ({ text, variables: [...new Set((code[at].match(NAME) ?? []).flatMap(named))] }));
+}
+
+/** @param {string} text */
+const blanked = (text) => text.replace(/[^\n]/g, " ");
+
+/**
+ * Blanks all but the program of this tag. A name in another program, or in a function block, is another variable.
+ * @param {string} code @param {string} tag
+ */
+function ownCode(code, tag) {
+  const programs = [...code.matchAll(PROGRAM)];
+  const own = programs.length === 1 ? programs[0] : programs.find(([, name]) => tag.toUpperCase().endsWith(`-${name.toUpperCase()}`));
+  return own ? blanked(code.slice(0, own.index)) + own[0] + blanked(code.slice(own.index + own[0].length)) : blanked(code);
 }
 
 /** @param {Line} line @param {Live} live @param {Row} row @param {number} number @param {Program} program */

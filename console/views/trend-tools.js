@@ -24,8 +24,8 @@ const [SHORTEST_MS, LONGEST_MS] = [10_000, 31 * 24 * HOUR];
 /** A shorter drag, in percent of the width, is a click. */
 const LEAST_DRAG = 1;
 
-/** The length is kept from page to page. The end is not, so that no page opens on the past. */
-let lengthMs = MINUTE;
+/** The length is kept from page to page, and through a reload. The end is not, so that no page opens on the past. */
+let lengthMs = Number(sessionStorage.getItem("trend-length-ms")) || MINUTE;
 
 /** One page's view. */
 export class View {
@@ -55,6 +55,7 @@ export class View {
    */
   show(length, end) {
     lengthMs = Math.round(clamp(length, SHORTEST_MS, LONGEST_MS));
+    sessionStorage.setItem("trend-length-ms", String(lengthMs));
     this.end = end === null || end >= this.#line.now ? null : Math.round(end);
     announce();
   }

@@ -9,7 +9,7 @@ import { onlyFor } from "../model/roles.js";
 import { shown } from "../model/shown.js";
 import { isStop, see } from "../model/sight.js";
 import { announce } from "../model/tasks.js";
-import { Mistake, readAsMeant, valuesOf } from "../model/typing.js";
+import { Mistake, Outdated, readAsMeant, valuesOf } from "../model/typing.js";
 
 const SHAPES = { high: "M1 1h16v16H1z", medium: "M9 0.5 17.5 17H0.5z", low: "M9 0 18 9 9 18 0 9z" };
 /** A second click must come within this, but a double click is too soon to count. */
@@ -61,14 +61,18 @@ export function noteTyping(box, field) {
 
 /** The value in a box. It throws a `Mistake` if there is none, or if a revision has given it another meaning. */
 export function valueIn(box, field) {
-  const { meant = field } = box;
   try {
-    return readAsMeant(box.value, meant, field);
-  } finally {
-    // A second Enter must not send the same digits in the new unit.
-    if (unit(meant) !== unit(field)) box.value = "";
-    box.meant = undefined;
+    return readAsMeant(box.value, box.meant ?? field, field);
+  } catch (error) {
+    if (error instanceof Outdated) empty(box);
+    throw error;
   }
+}
+
+/** Digits keep the meaning that they were typed with for as long as they stay in their box. */
+function empty(box) {
+  box.value = "";
+  box.meant = undefined;
 }
 
 /** A box for a new value. It never shows the present one, and keeps what was typed until a copy has taken that. */
@@ -87,7 +91,7 @@ export function entry(line, live, field, { disabled = false } = {}) {
       const sight = isStop(point, value) ? undefined : (box.sight ?? look());
       // Whatever comes of it, the receipt shows the operator how the point stands now.
       box.sight = undefined;
-      if ((await write(line, what, { [point]: value }, sight)) && box.value === typed) box.value = "";
+      if ((await write(line, what, { [point]: value }, sight)) && box.value === typed) empty(box);
     } catch (error) {
       if (!(error instanceof Mistake)) throw error;
       if (!box.value) box.sight = undefined;

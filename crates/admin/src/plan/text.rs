@@ -10,7 +10,8 @@ use super::{Change, Doubt, Fate, Leaving, Move, Plan, Value, Verb};
 /// Any more like tags than this are counted. The JSON has them all.
 const MOST_TAGS: usize = 6;
 const MOST_FAMILIES: usize = 8;
-const LONGEST_SUMMARY: usize = 160;
+/// Every revision carries the last hundred summaries, so they need a bound. Only dozens of unlike changes reach it.
+const LONGEST_SUMMARY: usize = 2_000;
 
 impl fmt::Display for Plan {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -1,6 +1,7 @@
 //! The console in Chromium, whose stories are in `tests/console`, and the stream behind it.
 
 mod truth;
+mod typing;
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};

@@ -127,6 +127,13 @@ def browser(address, width=1600, height=940):
             assert not errors, "\n".join(errors[:3])
 
 
+def trust(database, authority):
+    """Makes a browser's store of certificates, with the plant's authority in it."""
+    database.mkdir(parents=True)
+    for words in (["-N", "--empty-password"], ["-A", "-n", "plant", "-t", "C,,", "-i", authority]):
+        subprocess.run(["certutil", "-d", f"sql:{database}", *words], check=True)
+
+
 def picture(page, name):
     if folder := os.environ.get("PICTURES"):
         page.screenshot(path=Path(folder) / f"{name}.png", animations="disabled")

@@ -9,19 +9,13 @@ from pathlib import Path
 from marionette_driver import By, Keys
 from marionette_driver.marionette import Marionette
 from playwright.sync_api import expect
-from rig import PATIENCE_S, Plant, browser, enter, eventually, go
+from rig import PATIENCE_S, Plant, browser, enter, eventually, go, trust
 
 RECEIPT = "✓ Saved R01-FIC305.SP = 32.5"
 
 
-def trust(database):
-    database.mkdir(parents=True)
-    for words in (["-N", "--empty-password"], ["-A", "-n", "plant", "-t", "C,,", "-i", authority]):
-        subprocess.run(["certutil", "-d", f"sql:{database}", *words], check=True)
-
-
 def chromium(plant):
-    trust(home / ".pki/nssdb")
+    trust(home / ".pki/nssdb", authority)
     with browser(plant.manifest["console"]) as page:
         expect(page.get_by_text("Live from copy")).to_be_visible()
         go(page, "line-01/loops/R01-FIC305")
@@ -33,7 +27,7 @@ def chromium(plant):
 
 def firefox(plant):
     profile, port = home / "profile", home / "profile/MarionetteActivePort"
-    trust(profile)
+    trust(profile, authority)
     # It chooses a free port, and looks up no host of its makers.
     settings = {"marionette.port": 0, "network.proxy.type": 0, "network.dns.disabled": "true"}
     (profile / "user.js").write_text("".join(f'user_pref("{key}", {value});\n' for key, value in settings.items()))

@@ -112,7 +112,7 @@ def typed_forces(plant, page):
     for subject, typed, verdict in [
         ("T-TEMP", "on", "from 0 to 150"),
         ("T-STIRRER", "", "from 0 to 100."),
-        ("T-STIRRER", "on", "Saved Force T-STIRRER to 100"),
+        ("T-STIRRER", "on", "Saved Force T-STIRRER to 100 %"),
     ]:
         page.get_by_label("Sensor, actuator or interlock").fill(subject)
         page.get_by_label("Value").fill(typed)

@@ -13,7 +13,7 @@ use crate::harness::{SMALL, Site, copy_tree};
 
 const SKID: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/console/skid");
 
-fn at_the_skid(script: &str, story: &str, flags: &str) {
+pub fn at_the_skid(script: &str, story: &str, flags: &str) {
     in_a_browser_at(script, story, |site| {
         copy_tree(Path::new(SKID), &site.path("skid"));
         let file = site.path("skid/skid.toml");
