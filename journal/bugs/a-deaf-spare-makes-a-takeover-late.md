@@ -15,5 +15,4 @@
 **Cost.** In such a slow takeover, a spare that stalls for 50 to 500 ms just then can now cost an approximate start. In 800 paired storms there were 1,495 of those starts before, and 1,490 after.
 
 **It cost more than that.** In seed 32010052 nothing stalled. After an outage both gateways took the fence in the same round, 112 ms after the lease. The spare's answer came 0.15 ms before the writer's.
-The one `retry_ms` was over by then, so the holder began approximately with the spare. Before this fix the same seed went on exactly, and so did 32022616 and 32026428. That is open, as a case of `a-pair-forgets-needlessly`.
-Counting the wait from the first gateway's answer might mend it, and was not tried.
+The one `retry_ms` was over by then, so the holder began approximately with the spare. Before this fix the same seed went on exactly, and so did 32022616 and 32026428. [Counting the wait from the first gateway's answer](a-pair-forgets-needlessly.md) mended that.

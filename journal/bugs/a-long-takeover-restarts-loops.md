@@ -6,8 +6,10 @@
 
 **Cause.** The writer lets go of the connection by its own timer, and goes on scanning. The new holder's first step has those sensors as `bad`.
 
-**Fix.** None is built. Keeping the connection would shut out the partner of a writer that is cut off. The holder should put off its first step until the device is read, as it does after a switch, and must then also call the writer back to the device with no command.
+**Fix.** Such a writer's scans say that they are of no use (`line/src/gateway/pair/recall.rs`). The holder answers one with a word that calls the writer back to the device, and steps once that has been read, or two cycles later.
+Keeping the connection would shut out the partner of a writer that is cut off. Sending no scans would leave a holder that has given the writer up with nothing to answer.
+The link also called the device proven after its read-back, before it had the sensors.
 
-**Test.** `the_first_scan_after_a_long_takeover_has_the_sensors_of_a_device_with_one_connection` is expected to fail.
+**Tests.** `the_first_step_after_a_long_takeover_has_the_rack_with_one_connection`, and `a_writer_that_is_called_back_to_the_only_connection_proves_it_only_once_it_has_the_sensors`.
 
-**Cost.** None.
+**Cost.** Such a takeover is longer by a connection and a poll, or by two cycles if the device has failed meanwhile.

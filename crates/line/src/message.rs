@@ -103,6 +103,9 @@ pub struct Scan {
     pub input_lag: Duration,
     /// Whether the command for it is still owed.
     pub awaits_command: bool,
+    /// Whether it is a pair's writer that has left a device's only connection for want of the holder's word.
+    /// Such a scan lacks that device's readings, and asks only for the word.
+    pub awaits_connections: bool,
     /// The state of the last command that this life of the gateway has obeyed.
     pub state: Option<StateId>,
     /// The revision that its ids, and that state, are of.

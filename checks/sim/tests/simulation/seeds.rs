@@ -186,23 +186,12 @@ fn the_storms_that_a_search_with_edits_found_pass() {
 
 #[test]
 fn a_holder_whose_threads_are_slow_to_pass_on_a_revision_is_replaced_in_time() {
-    baton_known::still_fails("rare-storms-are-late", "no computed command", || {
-        run_all([31_004_980].into_iter(), &Hazard::usual());
-    });
+    run_all([31_004_980].into_iter(), &Hazard::usual());
 }
 
 #[test]
 fn a_pair_starts_approximately_only_where_the_promises_allow_it() {
-    run_all([31_031_860].into_iter(), &Hazard::usual());
-    for seed in [31_017_683, 31_045_580, 31_048_094] {
-        baton_known::still_fails(
-            "a-pair-forgets-needlessly",
-            "comes from None, and forgets",
-            || {
-                run_all([seed].into_iter(), &Hazard::usual());
-            },
-        );
-    }
+    run_all([31_017_683, 31_045_580, 31_048_094].into_iter(), &Hazard::usual());
 }
 
 #[test]
@@ -241,9 +230,7 @@ fn the_storm_in_which_a_blank_gateway_was_not_driven_passes() {
 
 #[test]
 fn a_new_holder_waits_for_the_writer_that_takes_its_fence_just_after_the_spare() {
-    baton_known::still_fails("a-pair-forgets-needlessly", "comes from None, and forgets", || {
-        run_all([32_010_052].into_iter(), &Hazard::usual());
-    });
+    run_all([32_010_052, 32_022_616, 32_026_428].into_iter(), &Hazard::usual());
 }
 
 #[test]
@@ -255,9 +242,7 @@ fn a_survivor_shows_no_write_of_its_own_that_control_has_given_up() {
 
 #[test]
 fn a_gateway_that_has_missed_two_revisions_is_driven_in_time() {
-    baton_known::still_fails("rare-storms-are-late", "no computed command", || {
-        run_all([32_023_560].into_iter(), &Hazard::usual());
-    });
+    run_all([32_023_560].into_iter(), &Hazard::usual());
 }
 
 #[test]

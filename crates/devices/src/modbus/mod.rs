@@ -509,10 +509,17 @@ impl Io for Modbus {
     }
 
     fn keep_connections(&mut self, until: Deadline) {
-        self.pairing.iter_mut().for_each(|pairing| pairing.connects_until = until);
+        let Some(pairing) = &mut self.pairing else { return };
+        let before = std::mem::replace(&mut pairing.connects_until, until);
+        // The holder waits for the readings of a writer that had left, so those do not wait for its next scan.
+        let is_recalled = pairing.duty == Duty::Writer && left_until(before).is_zero();
         for device in self.devices.iter_mut().filter(|it| it.config.has_one_connection) {
             device.orders.pairing = self.pairing;
             device.mailbox.order(&device.orders);
+            if is_recalled {
+                device.ask_for_readings(self.timing.cycle);
+                self.waker.wake();
+            }
         }
     }
 

@@ -6,6 +6,8 @@ use std::io::Write;
 use std::net::{IpAddr, TcpStream};
 use std::thread::sleep;
 
+use std::sync::{Mutex, mpsc};
+
 use baton_model::{Access, Duty, Epoch, Proof, Unreached};
 use baton_rack::Request;
 
@@ -501,17 +503,26 @@ fn a_motor_that_was_reset_just_after_its_dying_writers_start_stays_stopped() {
     });
 }
 
+/// The holder is given no scan while the account says that the device is untried.
 #[test]
-fn the_first_scan_after_a_long_takeover_has_the_sensors_of_a_device_with_one_connection() {
-    let (_rack, [mut writer, _]) = pair("one_connection = true");
+fn a_writer_that_is_called_back_to_the_only_connection_proves_it_only_once_it_has_the_sensors() {
+    let (rack, [mut writer, _]) = pair("one_connection = true");
     writer.call();
     writer.command(RUNNING);
     writer.io.keep_connections(deadline_in(Duration::ZERO));
     writer.idle_until(|it| it.readings["T-S01"].is_nan() && it.access().reads == Proof::Untried);
-    writer.scan();
-    writer.io.scan(&mut Vec::new());
-    let is_put_off = writer.io.take_findings().contains(&Finding::Unread);
-    baton_known::still_fails("a-long-takeover-restarts-loops", "a bad reading", || {
-        assert!(is_put_off, "the new holder is given a bad reading");
+    let ((tell_asked, asked), (release, released)) = (mpsc::channel(), mpsc::channel::<()>());
+    let released = Mutex::new(released);
+    rack.reply(move |request| {
+        if request.table == Input {
+            _ = tell_asked.send(());
+            _ = released.lock().unwrap().recv();
+        }
+        Reply::Serve
     });
+    writer.io.keep_connections(deadline_in(PATIENCE));
+    asked.recv_timeout(PATIENCE).expect("it returns without waiting for a scan");
+    assert_ne!(writer.access().reads, Proof::Proven, "the new holder is given a bad reading");
+    drop(release);
+    writer.idle_until(|it| it.access().reads == Proof::Proven && !it.readings["T-S01"].is_nan());
 }

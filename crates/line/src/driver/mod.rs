@@ -448,12 +448,13 @@ impl Driver {
     }
 
     fn handle_scan(&mut self, now: Now, gateway: GatewayId, scan: Scan) {
-        self.handle_report(now, gateway, scan.report);
+        let report = scan.report;
+        self.handle_report(now, gateway, report);
         if !self.elector.knows_life(gateway, scan.sample.taken.boot()) {
             return;
         }
         match self.line.partner(gateway) {
-            Some(_) => self.hear_partner(now.local, gateway, scan.report.quote.stamp, Some(scan)),
+            Some(_) => self.hear_partner(now.local, gateway, &report, Some(scan)),
             None => {
                 let task = &mut self.tasks[gateway.index()];
                 task.keep_up_with(&scan);
@@ -474,7 +475,7 @@ impl Driver {
         if report.pair.is_none_or(|it| it.duty == Duty::Writer) {
             self.task_of(gateway).note_in_flight_for(now.local, in_flight_for);
         }
-        self.hear_partner(now.local, gateway, report.quote.stamp, None);
+        self.hear_partner(now.local, gateway, &report, None);
         let is_driven = report.idle.is_some();
         if !std::mem::replace(&mut self.is_asked[gateway.index()], true) && is_driven {
             self.effects.push_back(DriverEffect::Send(gateway.into(), Message::WantHistory));

@@ -264,7 +264,9 @@ impl Gateway {
         if self.pair.is_none() || now.local >= self.scan_timer.due {
             self.scan_timer.tick(now.local, wall, !self.gate.is_silent(now));
         }
-        self.pair.iter_mut().for_each(Pair::note_scan);
+        if let Some(pair) = &mut self.pair {
+            pair.note_scan(now.local);
+        }
         self.claim_the_sensors(now.local);
         self.repeat_the_account(now.local);
         self.round_trip.is_measured_narrow = self.gate.network_is_narrow();
@@ -447,6 +449,9 @@ impl Gateway {
         let is_fence = matches!(message, lease::Message::Fence(..));
         let fence = self.fence(now.local);
         self.gate.handle_message(now, from, message);
+        if self.fence(now.local) > fence {
+            self.tell_of_unread_devices(now.local);
+        }
         self.drain_gate(now.local);
         // The successor need not ask: its state is there before the scan that names it.
         let is_wanted = self.fence(now.local) > fence && self.is_writer();
@@ -778,6 +783,7 @@ impl Gateway {
             },
             input_lag: self.input_lag,
             awaits_command: self.gate.awaits_command(),
+            awaits_connections: self.pair.as_ref().is_some_and(Pair::awaits_connections),
             state: self.states.current(),
             revision: self.line.revision,
             carried: self.states.carried,

@@ -89,7 +89,7 @@ impl Story {
         assert_eq!(fall, None, "a gateway went back to an older epoch");
     }
 
-    fn log(&self) -> impl DoubleEndedIterator<Item = &(Time, GatewayId, Record)> {
+    pub(super) fn log(&self) -> impl DoubleEndedIterator<Item = &(Time, GatewayId, Record)> {
         self.world.history().log.iter().filter(|(t, ..)| *t >= self.since)
     }
 

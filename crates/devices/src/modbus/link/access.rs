@@ -29,7 +29,8 @@ impl Link {
         lost: &BTreeSet<usize>,
     ) -> Access {
         let (inputs, may_lag) = (&self.mailbox.inputs, self.knowledge.may_lag);
-        if self.pair.is_new || self.pair.has_left || !is_reached && self.may_be_kept_out(pairing) {
+        let is_away = self.pair.has_left || self.pair.is_returning;
+        if self.pair.is_new || is_away || !is_reached && self.may_be_kept_out(pairing) {
             return self.untried();
         }
         if !is_reached {

@@ -184,6 +184,7 @@ impl Link {
 
     async fn make_round(&mut self, connection: &mut Connection) -> Result<()> {
         self.take_retreats();
+        self.pair.is_returning |= self.pair.has_left;
         self.pair.has_left = self.leaves_the_device_alone();
         if self.is_out_of_turn() || self.pair.has_left {
             return self.make_round_out_of_turn(connection).await;
@@ -375,7 +376,8 @@ impl Link {
         if self.reach != Reach::Retrying {
             self.pair.call = self.polled_for.call;
         }
-        (self.pair.has_just_failed, self.pair.is_new) = (false, false);
+        (self.pair.has_just_failed, self.pair.is_new, self.pair.is_returning) =
+            (false, false, false);
         self.report();
     }
 

@@ -40,6 +40,8 @@ pub(super) struct Memory {
     pub is_new: bool,
     /// Whether it has left the device's only connection to its partner.
     pub has_left: bool,
+    /// Whether it has taken that again, and has yet to end a round.
+    pub is_returning: bool,
     /// Whether the device last refused its turn only for want of a new lap, which it is about to begin.
     pub awaits_a_lap: bool,
     stage: Stage,

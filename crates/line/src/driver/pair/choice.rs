@@ -86,7 +86,8 @@ impl Pair {
         ];
         let reason = reason.into_iter().fold(Reason::None, Ord::max);
         let is_free = cx.lease_for(self.partners[1 - writer].id) > self.kept_lease;
-        if reason == Reason::ToSwitch && has_scanned && is_free && !self.lets_another_copy_try(cx) {
+        let must_wait = self.awaits_the_state(cx, task) || self.lets_another_copy_try(cx);
+        if reason == Reason::ToSwitch && has_scanned && is_free && !must_wait {
             let devices = &cx.line.behind(self.partners[writer].id).devices;
             self.reach.note_switch(now, devices, cx.timing);
             self.switch(now, writer);

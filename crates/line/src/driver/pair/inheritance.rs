@@ -23,6 +23,7 @@ const TAKEOVER_LEASES: u32 = 2;
 
 impl Pair {
     /// Chooses the epoch's first writer, unless a word that is on its way may yet make its start exact.
+    /// Until an approximate start has been sent, each call decides again.
     pub(super) fn inherit(&mut self, cx: &Context<'_>, task: &mut Task) {
         let fenced =
             [1, 0].into_iter().filter_map(|at| Some((at, cx.fenced(self.partners[at].id)?)));
@@ -34,25 +35,26 @@ impl Pair {
             heard.pair.obeyed.zip(least_age).map(|(it, age)| self.clear_for(cx, other, it, age));
         let is_exact = clear_for == Some(Duration::MAX) || age.is_some() && age < clear_for;
 
-        // One whose floor is above our epoch takes no fence of it.
-        let may_obey = |it: &Heard| {
-            it.report.ready && (cx.epoch.is_token() || it.report.floor <= Some(cx.epoch))
-        };
-        // It may be heard and yet hear nothing. A takeover that has already taken a lease has little time left,
-        // and on a quiet network our fence has gone several times within one retry.
-        let is_overdue = least_age >= Some(cx.timing.lease)
-            && now - self.leased_at >= cx.timing.retry
-            && cx.elector.network_is_quiet(now);
+        if self.writer == Some(writer) && !is_exact {
+            return;
+        }
+        let deadline = last_moment(cx, self.partners[writer].served_at);
+        let has_time = now < *self.inherits_until.get_or_insert(deadline);
+        // One whose floor is above our epoch may take no fence of it. The writer's heartbeats bring
+        // our next election at once, so a writer is chosen all the same.
+        let needs_an_election = cx.heard(other).is_some_and(|it| {
+            it.report.ready && !cx.epoch.is_token() && it.report.floor > Some(cx.epoch)
+        });
         let is_coming = cx.fenced(other).is_none()
-            && !is_overdue
-            && cx.heard(other).is_some_and(|it| may_obey(&it) && it.age < cx.timing.max_input_age);
+            && !needs_an_election
+            && cx.heard(other).is_some_and(|it| it.age < cx.timing.max_input_age);
         let may_be_dated = least_age.is_some_and(|it| Some(it + heard.age) < clear_for)
             && !self.partners[writer].watch.has_answered_since(self.leased_at - cx.timing.retry);
-        let has_time = now - self.leased_at < cx.timing.max_input_age;
         if !is_exact && has_time && (is_coming || may_be_dated) {
             return;
         }
-        let goes_on = is_exact && heard.pair.duty == Duty::Writer;
+        // If we have chosen before, a heartbeat is on its way that ends its turn.
+        let goes_on = is_exact && heard.pair.duty == Duty::Writer && self.writer.is_none();
         self.stage = if goes_on { Stage::Writing } else { Stage::Relieving };
         self.outdated = (!is_exact).then_some(StateId { epoch: cx.epoch, cycle: 0 });
         let lived = now - LocalTime::default();
@@ -61,17 +63,41 @@ impl Pair {
         let was_never_leased = quoted_since(cx, other, None) == Some(QuotedSince::Never);
         self.is_new =
             heard.pair.is_new && cx.fenced(other).map_or(was_never_leased, |it| it.pair.is_new);
-        // The writer's heartbeats bring our next election at once, and this is then decided again.
         let may_vouch = |it: Heard| {
-            let was_there = least_age.is_some_and(|age| it.lifetime() > age);
-            it.report.ready && !may_obey(&it) && (it.pair.first_epoch.is_some() || was_there)
+            it.pair.first_epoch.is_some() || least_age.is_some_and(|age| it.lifetime() > age)
         };
-        if !is_exact && cx.heard(other).is_some_and(may_vouch) {
-            self.put_off_until = self.leased_at + cx.timing.max_input_age;
+        let is_put_off = !is_exact && needs_an_election && cx.heard(other).is_some_and(may_vouch);
+        self.put_off_until =
+            if is_put_off { self.leased_at + cx.timing.max_input_age } else { now };
+        if !goes_on {
+            // A new line has no gap to keep short, and an order must not find its rack unread.
+            let wait = if self.is_new { cx.timing.connection_kept_for() } else { cx.timing.cycle };
+            let statement = cx.elector.accounts().behind(&heard.report);
+            let unread = statement.into_iter().flat_map(|it| it.account.unread());
+            self.reach.await_connections(unread.collect(), now + wait + cx.timing.cycle * 2);
         }
         self.writer = Some(writer);
         let obeyed_at = least_age.filter(|_| is_exact).map(|it| now - it.min(lived));
         task.begin_with(self.partners[writer].id, obeyed_at);
+    }
+
+    /// Whether the epoch is to begin with an approximate start, for which no permit has been given yet.
+    pub(super) fn may_inherit_again(&self) -> bool {
+        self.begins_approximately() && !self.permits.has_given_any()
+    }
+
+    pub(super) fn begins_approximately(&self) -> bool {
+        self.stage == Stage::Relieving
+            && self.turn.number == 1
+            && self.outdated == Some(StateId { epoch: self.turn.epoch, cycle: 0 })
+    }
+
+    /// Whether the epoch's first writer has a state that we lack, and there is still time to get it.
+    pub(super) fn awaits_the_state(&self, cx: &Context<'_>, task: &Task) -> bool {
+        self.turn.number == 1
+            && self.outdated.is_none()
+            && !task.has_state(cx.epoch)
+            && self.inherits_until.is_some_and(|until| cx.now.local < until)
     }
 
     /// The longest ago that a command can have been obeyed. A report that shows our fence is from after our claim.
@@ -119,6 +145,17 @@ impl Pair {
             Some(QuotedSince::Forgotten | QuotedSince::In(..)) | None => lived,
         }
     }
+}
+
+/// Until when an exact start is worth waiting for, from now that a gateway has taken our fence.
+///
+/// Control must resume within 2 s of when that was last `served`, which leaves a lease and a cycle even on a slow clock.
+/// The partner gets one try however late it is. On a quiet network our fence goes several times in that.
+fn last_moment(cx: &Context<'_>, served: Option<LocalTime>) -> LocalTime {
+    let (now, timing) = (cx.now.local, cx.timing);
+    let least = if cx.elector.network_is_quiet(now) { timing.retry } else { timing.max_input_age };
+    let left = served.map_or(Duration::ZERO, |at| (at + timing.lease + timing.cycle) - now);
+    now + left.min(timing.max_input_age).max(least)
 }
 
 /// Whether a survivor may have driven this gateway alone, unknown to all who answer, while its partner stood `idle`.

@@ -48,6 +48,8 @@ pub(super) struct Pair {
     stage: Stage,
     /// Unless the writer goes on from its own state: any that it holds up to this one is from an earlier turn.
     outdated: Option<StateId>,
+    /// Until when we wait for whatever would make the epoch's start exact.
+    inherits_until: Option<LocalTime>,
     /// An approximate start waits so long for an epoch that the partner can obey, which may make it exact.
     put_off_until: LocalTime,
     /// Whether neither partner has ever been driven.
@@ -92,6 +94,10 @@ struct Partner {
     asked: Option<Stamp>,
     /// Since when it has said that it is called.
     called_since: Option<LocalTime>,
+    /// When it last had a command or a heartbeat from any holder, as far as we have heard.
+    served_at: Option<LocalTime>,
+    /// Whether it has left its devices' only connections for want of our word, and is owed that.
+    awaits_recall: bool,
 }
 
 /// What a pair needs from the rest of the copy.
@@ -185,6 +191,8 @@ impl Pair {
             awaits_heartbeat: false,
             asked: None,
             called_since: None,
+            served_at: None,
+            awaits_recall: false,
         };
         Self {
             partners: both.map(partner),
@@ -193,6 +201,7 @@ impl Pair {
             writer: None,
             stage: Stage::Writing,
             outdated: None,
+            inherits_until: None,
             put_off_until: LocalTime::default(),
             is_new: false,
             kept_lease: None,
@@ -225,7 +234,7 @@ impl Pair {
         if cx.epoch > self.turn.epoch {
             self.begin_epoch(cx);
         }
-        if self.writer.is_none() {
+        if self.writer.is_none() || self.may_inherit_again() {
             self.inherit(cx, task);
         }
         if let Some(writer) = self.writer {
@@ -247,10 +256,10 @@ impl Pair {
         let has_new_token = std::mem::replace(&mut self.token, token).max(self.turn.epoch) < token;
         self.writer.take_if(|_| has_new_token || cx.elector.last_rival_driver() > self.turn.epoch);
         // An approximate start that has not been made may no longer be needed, now that the other can obey us.
-        let is_unmade = self.stage == Stage::Relieving
-            && self.outdated == Some(StateId { epoch: self.turn.epoch, cycle: 0 });
-        self.writer.take_if(|_| is_unmade && self.turn.number == 1);
-        self.put_off_until = cx.now.local;
+        if self.begins_approximately() {
+            self.writer = None;
+        }
+        (self.inherits_until, self.put_off_until) = (None, cx.now.local);
         self.permits.begin_epoch(self.turn.epoch);
         (self.turn, self.leased_at) = (Turn { epoch: cx.epoch, number: 1 }, cx.now.local);
         (self.unanswered_since, self.unobeyed_since, self.scanned_at) = (None, None, cx.now.local);
@@ -288,6 +297,10 @@ impl Pair {
     fn pass_on_scan(&mut self, cx: &Context<'_>, writer: usize, task: &mut Task) {
         let Some((mut scan, came)) = self.partners[writer].scan.take() else { return };
         self.scanned_at = self.scanned_at.max(came);
+        if scan.awaits_connections {
+            self.partners[writer].awaits_recall = true;
+            return;
+        }
         let is_called = scan.report.pair.is_some_and(|it| it.duty == Duty::Called);
         let statement = cx.elector.accounts().behind(&scan.report).filter(|_| is_called);
         if statement.is_some_and(|it| self.reach.awaits_a_connection(cx.now.local, &it.account)) {
@@ -356,9 +369,15 @@ impl Pair {
         }
         let is_clear = spare.is_some_and(|it| it.pair.turn == self.turn && !it.pair.is_dosing);
         let (turn, sent) = (self.turn.number, cx.stamp());
-        // Our next lease would leave the spare out, but a successor's claim may come first.
-        if cx.heard(self.partners[1 - writer].id).is_none_or(|it| it.age >= cx.timing.max_input_age)
-        {
+        // Our next lease would leave out a spare that is silent, or a life that has ended, but a successor's claim may come first.
+        let spare_id = self.partners[1 - writer].id;
+        let lease = cx.elector.permit(now, task.writer).map(|it| &it.body);
+        let quoted_life = lease.and_then(|it| it.quote_of(spare_id)).map(|it| it.stamp.boot());
+        let may_be_wanted = cx.heard(spare_id).is_some_and(|it| {
+            it.age < cx.timing.max_input_age
+                && quoted_life.is_none_or(|life| life == it.report.quote.stamp.boot())
+        });
+        if !may_be_wanted {
             self.kept_lease = self.kept_lease.max(cx.lease_for(task.writer));
         }
         let keeps_the_lease =
@@ -380,11 +399,18 @@ impl Pair {
         let (now, is_writer) = (cx.now.local, Some(place) == self.writer);
         let is_lossy = cx.elector.network_is_lossy(now);
         let other_late_since = self.partners[1 - place].watch.late_since();
-        let Partner { id, watch, scan, awaits_heartbeat, asked, .. } = &mut self.partners[place];
+        let Partner { id, watch, scan, awaits_heartbeat, awaits_recall, asked, .. } =
+            &mut self.partners[place];
+        let awaits_recall = std::mem::take(awaits_recall);
         let (certificate, heard) = (cx.elector.permit(now, *id)?, cx.heard(*id)?);
-        if self.writer.is_none() || is_writer && self.stage == Stage::Writing {
+        // A new writer answers no more heartbeats, and a slow device may keep it from showing its turn for a while.
+        let has_begun = self.stage == Stage::Relieving
+            && heard
+                .last_state()
+                .is_some_and(|it| it.epoch == cx.epoch && Some(it) > self.outdated);
+        if self.writer.is_none() || is_writer && (self.stage == Stage::Writing || has_begun) {
             let is_wanted = self.writer.is_none() || watch.is_idle(now, cx.timing);
-            let is_due = watch.is_due(now, is_wanted, is_lossy);
+            let is_due = awaits_recall || watch.is_due(now, is_wanted, is_lossy);
             return is_due.then(|| Message::Check(cx.stamp())).inspect(|_| watch.ask(now));
         }
         // A holder that has fallen silent at the writer, so that another copy may try, does so at the spare too.
@@ -442,6 +468,7 @@ impl Pair {
             self.stage != Stage::Writing || self.writer.is_none() || now < self.called_until;
         let repeats = self.partners.iter().filter(|_| is_busy);
         let repeats = repeats.map(|it| it.watch.repeats_at(is_lossy));
+        let looks = looks.chain(self.inherits_until);
         let times =
             looks.chain(repeats).chain(idle).chain(permit_ends).chain(self.reach.deadlines());
         self.deadline = times.filter(|&time| time > now).min();
@@ -455,11 +482,14 @@ impl Driver {
         &mut self,
         now: LocalTime,
         gateway: GatewayId,
-        stamp: Stamp,
+        report: &Report,
         scan: Option<Scan>,
     ) {
         let Some(pair) = &mut self.pairs[self.line.section_of(gateway).index()] else { return };
-        let partner = pair.partner(gateway);
+        let (partner, stamp) = (pair.partner(gateway), report.quote.stamp);
+        if let Some(idle) = report.idle {
+            partner.served_at = Some(now - idle);
+        }
         partner.awaits_heartbeat = true;
         partner.asked = partner.asked.filter(|&it| stamp.precedes(it)).or(Some(stamp));
         let is_news = |scan: &Scan| !partner.scan.as_ref().is_some_and(|it| scan.is_behind(&it.0));

@@ -47,6 +47,10 @@ impl Permits {
         self.standing.map(|it| it.until - now).unwrap_or_default()
     }
 
+    pub fn has_given_any(&self) -> bool {
+        self.last.is_some()
+    }
+
     pub fn is_repeat(&self, command: StateId) -> bool {
         self.last.is_some_and(|last| last.command == command)
     }

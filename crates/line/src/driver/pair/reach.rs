@@ -34,7 +34,7 @@ pub(super) struct Reach {
     forced_at: Option<LocalTime>,
     /// Whether such a switch is so near that control need not hear of the outputs that the writer has lost.
     may_save_outputs: bool,
-    /// The devices whose only connections the last writer has yet to pass on, and until when that is waited for.
+    /// The devices whose only connections a new writer has yet to get, and until when that is waited for.
     awaited: (Vec<usize>, LocalTime),
 }
 
@@ -131,6 +131,10 @@ impl Reach {
                 .is_some_and(|it| matches!(it.reads, Proof::Untried | Proof::Failed))
         };
         now < self.awaited.1 && self.awaited.0.iter().copied().any(lacks)
+    }
+
+    pub fn await_connections(&mut self, places: Vec<usize>, until: LocalTime) {
+        self.awaited = (places, until);
     }
 
     pub fn note_switch(&mut self, now: LocalTime, devices: &[Device], timing: &Timing) {

@@ -291,6 +291,13 @@ impl Gateway {
         }
     }
 
+    /// A new holder waits for those before its first step, and a gateway that has just started has stated nothing yet.
+    pub(in crate::gateway) fn tell_of_unread_devices(&mut self, now: LocalTime) {
+        if self.pair.as_ref().is_some_and(|it| it.accounting.account.unread().next().is_some()) {
+            self.tell_the_account(now);
+        }
+    }
+
     fn tell_the_account(&mut self, now: LocalTime) {
         let Some(pair) = &self.pair else {
             return;

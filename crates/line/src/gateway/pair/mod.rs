@@ -3,6 +3,7 @@
 
 mod accounting;
 mod doses;
+mod recall;
 mod showing;
 
 use std::time::Duration;
@@ -12,6 +13,7 @@ use baton_model::{Account, CopyId, Cut, Duty, Epoch, GatewayId, LocalTime, Now, 
 
 use self::accounting::Accounting;
 use self::doses::Doses;
+use self::recall::Recall;
 use self::showing::Showing;
 use super::history::HistoryKeeper;
 use super::{Gateway, GatewayEffect, Record};
@@ -55,6 +57,7 @@ pub(super) struct Pair {
     pub accounting: Accounting,
     /// Whether our last scan is from before the devices answered a call.
     lacks_readings: bool,
+    recall: Recall,
     is_yielding: bool,
     is_drained: bool,
     leaving_since: Option<LocalTime>,
@@ -81,6 +84,7 @@ impl Pair {
             reach: Reach::default(),
             accounting: Accounting::default(),
             lacks_readings: true,
+            recall: Recall::default(),
             is_yielding: false,
             is_drained: false,
             leaving_since: None,
@@ -100,6 +104,11 @@ impl Pair {
     /// A gateway that is called does not wait for its next cycle.
     pub fn wants_scan(&self) -> bool {
         self.lacks_readings && self.duty != Duty::Spare && self.reach.is_fresh
+            || self.is_writer() && self.recall.wants_scan(&self.accounting.account)
+    }
+
+    pub fn awaits_connections(&self) -> bool {
+        self.is_writer() && self.recall.spoils_the_scan()
     }
 
     /// The holder would go on from where a scan has the outputs, so it gets none until they have been read.
@@ -107,8 +116,9 @@ impl Pair {
         (self.lacks_readings, self.reach.is_fresh) = (true, false);
     }
 
-    pub fn note_scan(&mut self) {
-        self.lacks_readings &= !self.wants_scan();
+    pub fn note_scan(&mut self, now: LocalTime) {
+        self.lacks_readings &= self.duty == Duty::Spare || !self.reach.is_fresh;
+        self.recall.note_scan(now, self.is_writer(), &self.accounting.account);
     }
 
     pub fn permit_ends(&self) -> LocalTime {
@@ -187,8 +197,8 @@ impl Gateway {
 
     /// The holder has shown that it wants us at the devices. Without that, their only connections are left to the partner.
     pub(super) fn keep_connections(&mut self, now: LocalTime) {
-        if self.pair.is_some() {
-            let until = now + self.line.timing.connection_kept_for();
+        if let Some(pair) = &mut self.pair {
+            let until = pair.recall.hear_the_holder(now, &self.line.timing);
             self.effects.push_back(GatewayEffect::KeepConnections(until));
         }
     }

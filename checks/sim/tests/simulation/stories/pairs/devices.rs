@@ -1,6 +1,6 @@
 //! A device that fails costs only itself: switching ends, at the better gateway.
 
-use baton_model::Outcome;
+use baton_model::{Outcome, Takeover};
 use baton_sim::Device;
 
 use super::*;
@@ -292,6 +292,58 @@ fn a_rack_with_one_connection_is_commanded_soon_after_a_stall_though_the_spare_c
         let gaps = story.gaps_at_racks(5_000);
         assert!(gaps[0] < 1_700 && gaps[1] <= 300, "{stall}, {are_apart}: {gaps:?}");
     }
+}
+
+#[test]
+fn the_first_step_after_a_long_takeover_has_the_rack_with_one_connection() {
+    over_seeds(8, |seed| {
+        let setup = Setup { gateways: 1, takeover: Takeover::Wait, ..paired() };
+        let mut story = Story::of_pairs(setup, Conditions::HEALTHY, seed);
+        story.world.allow_one_connection(gateway(story.writer(G1)), RACKS[0]);
+        story.wait(1_000);
+        story.forget();
+        story.wait(300);
+        story.kill(&[A]);
+        story.wait(3_000);
+        assert!(story.gap_at_devices() > ms(1_000), "the takeover is a short one");
+        // The valve's loop is still winding up, so it stands still only in a cycle that lacks its sensor.
+        let valves = story.log().filter_map(|(_, _, record)| match record {
+            Record::Cycle { values, .. } => Some(values[VALVE]),
+            _ => None,
+        });
+        let valves = Vec::from_iter(valves);
+        assert!(valves.windows(2).all(|it| it[0] != it[1]), "{seed}: it is held: {valves:?}");
+        story.end();
+    });
+}
+
+#[test]
+fn a_new_lines_first_step_has_the_rack_with_one_connection() {
+    over_seeds(8, |seed| {
+        let mut story = Story::seeded(Setup { gateways: 1, ..paired() }, seed);
+        story.world.allow_one_connection(gateway(G1), RACKS[0]);
+        story.wait(6_000);
+        let [valves, pump] = RACKS.map(|it| story.world.commands_taken(gateway(G1), it));
+        assert!(valves > 10 && valves == pump, "{seed}: {valves} commands of {pump}");
+    });
+}
+
+/// Its first command waits for the rack's timeout, and it shows its turn only then.
+#[test]
+fn a_new_writer_that_meets_a_rack_which_refuses_it_is_not_taken_for_dead() {
+    over_seeds(12, |seed| {
+        let mut story = doses::one_pair(seed);
+        let (writer, spare) = (story.writer(G1), story.spare(G1));
+        story.serve(writer, Device::Valves, Service::RefusesWrites);
+        story.serve(spare, Device::Valves, Service::RefusesWrites);
+        story.within(1_000, |story| story.turns_ended() == 1);
+        for _ in 0..100 {
+            story.wait(2);
+            let view = story.world.lease_status(copy(A)).unwrap().gateways[gateway(writer).index()];
+            let duty = view.unwrap().report.pair.unwrap().duty;
+            assert_ne!(duty, baton_model::Duty::Called, "{seed}: the old writer is called back");
+        }
+    });
 }
 
 #[test]

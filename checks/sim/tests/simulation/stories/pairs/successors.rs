@@ -192,3 +192,25 @@ fn a_persons_handover_away_from_home_stands_until_home_restarts() {
     story.within(10_000, |story| story.holder() == Some(A));
     story.end_undisturbed(());
 }
+
+/// The token might have driven the spare alone, and only the spare could say that it has not.
+#[test]
+fn a_token_that_never_drove_costs_no_state_though_the_spare_is_starting() {
+    baton_known::still_fails("a-pair-forgets-needlessly", "comes from None, and forgets", || {
+        let mut story = Story::of_pairs(Setup { gateways: 1, ..paired() }, QUIET, 0);
+        let spare = story.spare(G1);
+        story.part(&[B, C], &story.gateways());
+        let cut = story.part(&[A], &[B, C]);
+        story.wait(2_000);
+        let terms = story.world.petition(copy(A), ms(60_000), false).unwrap();
+        let token = story.world.grant(terms);
+        // The spare signs for the token, and the writer never hears of it.
+        let deaf = story.cut(&[A], &[story.writer(G1)]);
+        story.world.present(copy(A), token);
+        story.wait(400);
+        story.restart(&[spare]);
+        story.heal([cut, deaf].concat());
+        story.wait(4_000);
+        story.end();
+    });
+}

@@ -1,0 +1,20 @@
+# A pair forgets needlessly
+
+**Open in part,** as `a-pair-forgets-needlessly`. **Found by** [the simulator](a-search-with-every-hazard.md), in about 1 storm of 7,000.
+
+**How it showed.** A pair started approximately, with its alarm, after faults that should have left its state exact.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 32010052 | The wait for the second gateway was counted from the lease, and was over before the first had answered | There is one deadline, counted from the first answer. It is the last that leaves control its 2 s, but at least one try and at most 0.5 s |
+| 31017683 | With 10% loss, the holder switched before it had the writer's state | A switch waits for that state, until the same deadline |
+| 31048094 | The holder chose once, and the spare's word came just after | It decides again until it has sent the first command |
+| 31045580 | The last lease quoted a life of the spare that had ended, and so seemed to have let it write | The writer is told that no switch will come under such a lease, as it is for a silent spare |
+
+The old wait judged the takeover's length by the last command that the answering gateway had obeyed. For a spare that was an old one, so a quick takeover passed for a slow one.
+It now goes by that gateway's last command or heartbeat, from any holder.
+
+**What remains.** A token is presented and never drives, and the spare restarts. A token may drive one gateway alone, and only the spare could say that this one did not. It is silent for longer than control may wait.
+
+**Tests.** `a_pair_starts_approximately_only_where_the_promises_allow_it` and `a_new_holder_waits_for_the_writer_that_takes_its_fence_just_after_the_spare`.
+`a_token_that_never_drove_costs_no_state_though_the_spare_is_starting` is expected to fail.
