@@ -61,4 +61,6 @@ Only the last was built.
 
 ## What is left
 
+The list missed the queues below the socket, and the kill now comes at 150 ms whatever the permit: see [a host holds no write](a-host-holds-no-write.md).
+
 A writer that is replaced while it gives a removed output its safe value went on trying, with no permit. [That could meet a successor's command, and now takes a permit too](../bugs/a-second-reading-of-halts-pairs-and-limits.md).

@@ -73,7 +73,10 @@ impl Program {
         let matches =
             command.mut_arg("memory", |arg| self.with_usual_memory(arg)).try_get_matches();
         let outcome = match matches.and_then(|matches| Options::from_arg_matches(&matches)) {
-            Ok(options) => self.keep_open(&options, serve),
+            Ok(options) => match baton_os::first_process::step_aside() {
+                Ok(()) => self.keep_open(&options, serve),
+                Err(error) => Err(error.into()),
+            },
             Err(misuse) if misuse.use_stderr() => misuse.exit(),
             // The parser would exit with 0 whether or not it could print this.
             Err(help) => match help.print() {

@@ -41,6 +41,7 @@ fn main() -> ExitCode {
 }
 
 fn run() -> anyhow::Result<ExitCode> {
+    baton_os::first_process::step_aside()?;
     match Cli::try_parse() {
         Ok(cli) => cli.command.run(),
         Err(misuse) if misuse.use_stderr() => misuse.exit(),

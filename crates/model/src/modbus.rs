@@ -24,6 +24,9 @@ pub const GOOD_FOR: f32 = 0.8;
 pub const FEED_WITHIN_CYCLES: u32 = 2;
 /// On a shared wire, a unit that is written may make so many requests before it waits again: any one, and its heartbeat.
 pub const REQUESTS_IN_A_ROW: u32 = 2;
+/// Behind a pair, only a device with `turn` may have longer for a write. A gateway must give that up, and a frozen
+/// one must be killed, before TCP's first repeat at 200 ms.
+pub const LONGEST_PAIRED_TIMEOUT: Duration = Duration::from_millis(100);
 /// An epoch takes four registers and a turn two, each with its high word first.
 pub const TURN_REGISTERS: u16 = 6;
 

@@ -61,9 +61,23 @@ fn a_pair_that_cannot_be_safe_is_refused_by_the_name_of_its_setting() {
 }
 
 #[test]
+fn a_pair_whose_host_could_hold_a_write_is_refused_unless_the_device_refuses_a_replaced_writer() {
+    for (edit, remedy) in [
+        (("heartbeat", "timeout_ms = 101\nheartbeat"), "set timeout_ms to 100 at most"),
+        (("'10.0.1.9'", "'fd00::9'"), "give it an IPv4 `address`"),
+        (("'10.0.1.9'", "['10.0.1.9', 'fd00::9']"), "give it an IPv4 `address`"),
+    ] {
+        let error = edited(&[edit]).unwrap_err().to_string();
+        assert!(error.contains(remedy) && error.contains("`turn`"), "{error}");
+        edited(&[edit, ("heartbeat", "turn = 110\nheartbeat")]).unwrap();
+    }
+    edited(&[("heartbeat", "timeout_ms = 101\nheartbeat"), UNPAIRED]).unwrap();
+}
+
+#[test]
 fn a_layout_or_a_device_that_would_cost_a_pair_a_cycle_gets_one_warning() {
     for (edit, words) in [
-        (("heartbeat", "timeout_ms = 200\nheartbeat"), "timeout_ms of 200"),
+        (("heartbeat", "timeout_ms = 100\nheartbeat"), "timeout_ms of 100"),
         (("heartbeat", "watchdog_ms = 1000\nheartbeat"), "watchdog_ms of 1000"),
         (("heartbeat", "one_connection = true\nheartbeat"), "`one_connection`"),
         (("'10.0.1.4'", "['10.0.1.4', '10.0.2.4']"), "rack has one `address`"),

@@ -3,7 +3,10 @@
 pub mod clock;
 pub mod datagrams;
 pub mod directories;
+pub mod first_process;
 pub mod memory;
+pub mod next_hop;
+pub mod outbox;
 pub mod output;
 pub mod ports;
 pub mod random;

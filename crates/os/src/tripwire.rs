@@ -4,11 +4,13 @@
 //! kernel, which first delivers any signal that is due. So the first timer signals that thread, and
 //! the handler resets the connection if the write has yet to leave. But TCP itself sends a lost write again after
 //! 200 ms, whatever its timeouts say, and a frozen process cannot stop it. So the second timer kills the process
-//! before it could do that outside the permit.
+//! before then, however long the permit is: a repeat could wait in this host until after any permit.
+//!
+//! No such timer kills process 1 of a container, so see [`crate::first_process`].
 
 #![allow(unsafe_code, reason = "no library has a timer that is aimed at a thread and can be moved")]
 
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicI32, AtomicU32};
 use std::sync::{Mutex, Once};
@@ -16,17 +18,20 @@ use std::time::Duration;
 use std::{io, mem, ptr};
 
 use baton_model::Deadline;
+use baton_model::modbus::LONGEST_PAIRED_TIMEOUT;
 use libc::{c_int, c_void};
 use nix::errno::Errno;
 use nix::sys::time::TimeSpec;
 
 use crate::clock::left_until;
-use crate::tcp::segments_sent;
+use crate::tcp::{reset, segments_sent, time_to_a_repeat};
 
-/// A sender has at least this long, after a write's timeout, to give it up by itself.
+/// Where a timeout allows for TCP's repeats, a sender has this long after it to give a write up by itself.
 pub const KILL_AFTER: Duration = Duration::from_millis(90);
 /// A process that is killed this long after a write has gone before TCP's first repeat.
 const BEFORE_A_REPEAT: Duration = Duration::from_millis(150);
+/// Linux's own least wait is 200 ms, in whole ticks of its clock. A route's `rto_min` can lower that.
+const SOONEST_REPEAT: Duration = Duration::from_millis(190);
 /// A thread that took longer than this to set the timers has set them too late.
 const AT_ONCE: Duration = Duration::from_millis(1);
 
@@ -70,17 +75,34 @@ impl Tripwire {
         loop {
             let left = left_until(until);
             self.reset.set(left.saturating_sub(timeout));
-            self.kill.set(left.max(BEFORE_A_REPEAT).max(timeout + KILL_AFTER));
+            if timeout <= LONGEST_PAIRED_TIMEOUT {
+                self.kill.set(BEFORE_A_REPEAT);
+            } else {
+                // Such a device refuses a replaced writer by itself.
+                self.kill.set(left.max(timeout + KILL_AFTER));
+            }
             if left.saturating_sub(left_until(until)) <= AT_ONCE {
                 return;
             }
         }
     }
 
+    /// Whether this host has been set to repeat a lost write so soon that no timer could come first.
+    pub fn is_outrun_by_repeats(&self, timeout: Duration) -> bool {
+        timeout <= LONGEST_PAIRED_TIMEOUT
+            && time_to_a_repeat(self.socket.as_raw_fd()).is_some_and(|time| time < SOONEST_REPEAT)
+    }
+
     /// The write has been answered, or has not left.
     pub fn disarm(&self) {
         self.kill.set(Duration::ZERO);
         self.reset.set(Duration::ZERO);
+    }
+}
+
+impl AsFd for Tripwire {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 }
 
@@ -165,11 +187,4 @@ fn install_handler() {
     // SAFETY: the handler makes only system calls that POSIX allows in a handler.
     let result = unsafe { libc::sigaction(libc::SIGRTMIN(), &action, ptr::null_mut()) };
     assert_eq!(result, 0, "any real-time signal can be handled");
-}
-
-/// Connecting to no address makes TCP forget all that it has yet to send, and leaves the file open.
-fn reset(socket: RawFd) {
-    let nowhere = libc::sockaddr { sa_family: libc::AF_UNSPEC as _, sa_data: [0; 14] };
-    // SAFETY: the kernel reads that many bytes of `nowhere`, which has them.
-    unsafe { libc::connect(socket, &nowhere, size_of_val(&nowhere) as _) };
 }

@@ -8,6 +8,7 @@ use std::process::{Command, ExitStatus};
 use std::time::Duration;
 use std::{env, thread};
 
+use baton_model::modbus::LONGEST_PAIRED_TIMEOUT;
 use baton_os::clock::deadline_in;
 use baton_os::tripwire::{DeadMansSwitch, KILL_AFTER, Tripwire};
 
@@ -56,7 +57,8 @@ fn a_sender_that_stays_frozen_with_a_write_unanswered_is_killed() {
 
 #[test]
 fn a_process_that_freezes_with_a_devices_only_connection_is_killed_unless_it_has_hung_up() {
-    let (status, got) = after_arming((PERMIT * 100, TIMEOUT), |_, mut stream| {
+    let (status, got) = after_arming((PERMIT * 100, TIMEOUT), |tripwire, mut stream| {
+        tripwire.disarm();
         let switch = DeadMansSwitch::new().unwrap();
         switch.hold(Some(PERMIT * 5));
         switch.hold(None);
@@ -98,8 +100,8 @@ fn a_write_that_has_left_in_time_keeps_its_connection_while_it_waits_for_its_ans
 }
 
 #[test]
-fn a_frozen_sender_is_killed_before_tcp_could_repeat_its_write_after_a_long_permit() {
-    let (status, _) = after_arming((FIRST_REPEAT - TIMEOUT, TIMEOUT), |_, mut stream| {
+fn a_frozen_sender_is_killed_before_tcp_could_repeat_its_write_however_long_its_permit() {
+    let (status, _) = after_arming((PERMIT * 20, LONGEST_PAIRED_TIMEOUT), |_, mut stream| {
         _ = stream.write(b"open");
         thread::sleep(FIRST_REPEAT);
     });

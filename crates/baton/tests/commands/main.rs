@@ -9,6 +9,7 @@ mod backups;
 mod bad_input;
 mod bare_majority;
 mod batches;
+mod cables;
 mod certificates;
 mod change_records;
 mod choosing_a_copy;

@@ -230,14 +230,14 @@ fn a_device_that_refuses_writes_degrades_its_line_until_it_takes_them() {
     assert!(writes(&device, "pump").iter().all(|is_on| is_on == true), "its neighbour was upset");
 }
 
-/// The same tank behind a pair. The device is in Python, on a busy machine, so it keeps the longer timeout.
+/// The same tank behind a pair. The device is in Python, on a busy machine, so it has the longest timeout that a pair may.
 fn paired_tank() -> (Plant, Running) {
     let site = Site::new();
     let device = start_device(&site);
     let partner = format!("{{ name = 'g1b', address = '{}', partner_of = 'g1' }}", site.address(6));
     let file = guide::line_file(GUIDE, &site)
         .replacen(" }]\n", &format!(" }}, {partner}]\n"), 1)
-        .replace("heartbeat =", "timeout_ms = 200\nheartbeat =");
+        .replace("heartbeat =", "timeout_ms = 100\nheartbeat =");
     fs::write(site.path("tank.toml"), file).unwrap();
     site.ok("init plant --from tank.toml");
     (Plant::run(site), device)

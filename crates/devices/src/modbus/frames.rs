@@ -7,13 +7,16 @@ use std::io;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio_modbus::bytes::Bytes;
-use tokio_modbus::{ExceptionCode, Request, Response};
+use tokio_modbus::{ExceptionCode, FunctionCode, Request, Response};
 
 use super::server::Answer;
 use super::stream::Shared;
 
 /// A transaction id, a protocol id, a length and a unit id.
 const HEADER: usize = 7;
+/// Where a request has its function, and after the first address its count or value.
+pub const FUNCTION_AT: usize = HEADER;
+pub const COUNT_AT: usize = FUNCTION_AT + 3;
 const LONGEST_FRAME: usize = 260;
 const EXCEPTION: u8 = 0x80;
 const COIL_ON: u16 = 0xFF00;
@@ -69,6 +72,16 @@ fn frame(id: u16, unit: u8, request: &Request<'_>) -> Vec<u8> {
     body.extend([first, number].into_iter().flat_map(u16::to_be_bytes));
     body.extend((!data.is_empty()).then_some(data.len() as u8).into_iter().chain(data));
     [id, 0, body.len() as u16].into_iter().flat_map(u16::to_be_bytes).chain(body).collect()
+}
+
+/// The function that reads what this frame writes, if it is a write.
+pub fn read_in_place_of(frame: &[u8]) -> Option<u8> {
+    use FunctionCode::*;
+    match FunctionCode::new(*frame.get(FUNCTION_AT)?) {
+        WriteSingleCoil | WriteMultipleCoils => Some(ReadCoils.value()),
+        WriteSingleRegister | WriteMultipleRegisters => Some(ReadHoldingRegisters.value()),
+        _ => None,
+    }
 }
 
 fn unasked() -> io::Error {

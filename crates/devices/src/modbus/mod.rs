@@ -8,6 +8,7 @@ mod channels;
 mod connection;
 mod evidence;
 mod frames;
+mod held_writes;
 mod inspection;
 mod knowledge;
 mod laps;
@@ -53,8 +54,10 @@ use self::retired::Retirement;
 pub use self::retired::{Debt, DrivenDevice, Seen, driven_devices};
 use self::server::{Caller, Servers};
 
-/// A device takes a timer, and a socket unless it shares one. A pair's socket is open twice.
+/// A device takes a timer, and a socket unless it shares one.
 const FILES_FOR_A_DEVICE: usize = 2;
+/// A pair's socket is open twice, and has an outbox.
+const MORE_FILES_BEHIND_A_PAIR: usize = 2;
 /// A gateway's own sockets, logs and wakers take about half of these.
 const OTHER_FILES: usize = 128;
 /// How often an uncalled spare tries a device that answers.
@@ -322,7 +325,8 @@ fn routes_to(devices: &[Device], line: &Line, gateway: GatewayId) -> (Vec<Arc<De
 
 /// With too few, the first to fail might be the log's next file, long after the start.
 fn reserve_files(devices: usize, caller: Caller) -> Result<()> {
-    let for_devices = devices * (FILES_FOR_A_DEVICE + usize::from(caller.is_paired));
+    let more = if caller.is_paired { MORE_FILES_BEHIND_A_PAIR } else { 0 };
+    let for_devices = devices * (FILES_FOR_A_DEVICE + more);
     let (needed, allowed) = (for_devices + OTHER_FILES, baton_os::raise_file_limit()?);
     ensure!(
         needed as u64 <= allowed,

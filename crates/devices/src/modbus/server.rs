@@ -8,7 +8,6 @@ mod turns;
 use std::hash::{BuildHasher, RandomState};
 use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,13 +16,13 @@ use baton_model::Deadline;
 use baton_model::modbus::{Bus, Device, Place};
 use baton_os::clock::{deadline_in, left_until, moment};
 use baton_os::threads::Timer;
-use baton_os::tripwire::Tripwire;
 use tokio::sync::Mutex;
 use tokio_modbus::client::{Client, rtu};
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
 use self::turns::Turns;
 use super::frames;
+use super::held_writes::{Guard, Recallable};
 use super::serial::Port;
 use super::stream::{Shared, Stream, connect};
 
@@ -100,7 +99,8 @@ impl Sources {
 struct Open {
     stream: Shared,
     /// A paired gateway's partner may write as soon as its permit has ended.
-    tripwire: Option<Tripwire>,
+    /// It is dropped after the stream, so that its timers run until a write has been called back.
+    guard: Option<Guard>,
 }
 
 /// A gateway's servers, by the devices that they serve.
@@ -187,15 +187,19 @@ impl Wire {
         match (&self.address, self.bus) {
             (Place::Serial(path), Some(bus)) => {
                 let stream = self.port.cleared(path, bus)?;
-                self.open = Some(Open { stream, tripwire: None });
+                self.open = Some(Open { stream, guard: None });
             }
             (&Place::Tcp(socket), _) if self.open.is_none() => {
                 let stream =
                     connect(self.caller.address, self.sources.next(), socket, timeout, timer)
                         .await?;
                 self.sources.latest = Some(stream.local_addr()?);
-                let tripwire = self.caller.is_paired.then(|| Tripwire::new(stream.as_fd()));
-                self.attach(stream, tripwire.transpose()?);
+                if self.caller.is_paired {
+                    let guard = Guard::new(&stream)?;
+                    self.attach(Recallable::new(stream)?, Some(guard));
+                } else {
+                    self.attach(stream, None);
+                }
                 wait_until(deadline_in(self.connect_pause), timer).await;
             }
             _ => {}
@@ -203,8 +207,8 @@ impl Wire {
         Ok(())
     }
 
-    pub fn attach(&mut self, stream: impl Stream, tripwire: Option<Tripwire>) {
-        self.open = Some(Open { stream: Shared::new(stream), tripwire });
+    pub fn attach(&mut self, stream: impl Stream, guard: Option<Guard>) {
+        self.open = Some(Open { stream: Shared::new(stream), guard });
         self.answers = 0;
     }
 
@@ -220,20 +224,16 @@ impl Wire {
     }
 
     /// Asks whether a request may leave. If so, and it has a `permit`, that binds it until its answer.
+    /// It is an error, which resets the connection, if this host could keep such a request for later.
     pub fn clear(
-        &self,
+        &mut self,
         permit: Option<Deadline>,
         timeout: Duration,
         may_leave: impl FnOnce() -> bool,
-    ) -> bool {
-        let tripwire = self.open.as_ref().and_then(|open| open.tripwire.as_ref());
-        let Some((tripwire, until)) = tripwire.zip(permit) else { return may_leave() };
-        tripwire.arm(until, timeout);
-        let may_leave = may_leave();
-        if !may_leave {
-            tripwire.disarm();
-        }
-        may_leave
+    ) -> Result<bool> {
+        let guard = self.open.as_mut().and_then(|open| open.guard.as_mut());
+        let Some((guard, until)) = guard.zip(permit) else { return Ok(may_leave()) };
+        guard.clear(until, timeout, may_leave).inspect_err(|_| self.hang_up())
     }
 
     /// Makes one request, or several reads, within one timeout.
@@ -328,7 +328,11 @@ impl Open {
             }
             None => frames::exchange(stream, (unit, first_id), requests).await?,
         };
-        self.tripwire.iter().filter(|_| is_write(&requests[0])).for_each(Tripwire::disarm);
+        if let Some(guard) = &self.guard
+            && is_write(&requests[0])
+        {
+            guard.note_answer();
+        }
         Ok(answers)
     }
 }

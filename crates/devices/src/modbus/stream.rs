@@ -46,7 +46,7 @@ pub async fn connect(
 
 /// To a device on this machine, all its gateways would seem to come from one address. For any other the
 /// route must choose, since the device may be on a network that only this host's other port reaches.
-fn is_local(device: SocketAddr) -> bool {
+pub fn is_local(device: SocketAddr) -> bool {
     let any = if device.is_ipv4() { IpAddr::from([0; 4]) } else { IpAddr::from([0; 16]) };
     let routed = UdpSocket::bind((any, 0)).and_then(|it| it.connect(device).and(it.local_addr()));
     device.ip().is_loopback() || routed.is_ok_and(|source| source.ip() == device.ip())

@@ -37,7 +37,7 @@ fn partners(rack: &Rack, device: &str) -> [Gateway; 2] {
     let partner = "'127.0.0.5' }, { name = 'g1b', address = '127.0.0.6', partner_of = 'g1' }";
     let text = text_of_line(rack, device.matches("T-S").count(), &[device])
         .replace("'127.0.0.5' }", partner);
-    let line = Line::parse("line.toml", &text).unwrap();
+    let line = patient_pair(&text);
     [0, 1].map(|id| Gateway::start_as(line.clone(), GatewayId(id)))
 }
 

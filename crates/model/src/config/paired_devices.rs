@@ -2,7 +2,7 @@
 
 use super::error::{Checked, require};
 use super::file;
-use crate::modbus::{Device, TURN_REGISTERS};
+use crate::modbus::{Device, LONGEST_PAIRED_TIMEOUT, TURN_REGISTERS};
 use crate::{GatewayId, Line};
 
 pub fn check(
@@ -26,6 +26,9 @@ pub fn check(
         "{name} has `turn`, which takes one write of {TURN_REGISTERS} registers",
         "remove `turn`, or else `single_writes` and any lower `most_registers`"
     );
+    if is_paired && device.is_written() && device.turn.is_none() {
+        check_that_no_write_is_held(name, device)?;
+    }
     let only_for_pairs = [
         ("a second `address`", device.second_address.is_some()),
         ("`turn`", device.turn.is_some()),
@@ -36,6 +39,26 @@ pub fn check(
             name,
             "{name} has {key}, which only a pair of gateways uses",
             "remove it, or give {behind} a partner"
+        );
+    }
+    Ok(())
+}
+
+/// A device that cannot refuse a replaced writer relies on that writer's host to keep no write for later.
+fn check_that_no_write_is_held(name: &file::Name, device: &Device) -> Checked<()> {
+    let (ms, most) = (device.timeout.as_millis(), LONGEST_PAIRED_TIMEOUT.as_millis());
+    require!(
+        device.timeout <= LONGEST_PAIRED_TIMEOUT,
+        name,
+        "{name} is behind a pair, and with a timeout_ms of {ms} TCP could repeat one gateway's write after the other's",
+        "set timeout_ms to {most} at most, or give it `turn` and have it refuse a replaced writer"
+    );
+    for socket in device.sockets().iter().flat_map(|sockets| sockets.all()) {
+        require!(
+            socket.is_ipv4() || socket.ip().is_loopback(),
+            name,
+            "{name} is behind a pair, and over IPv6 a gateway cannot ask whether its host would hold a write",
+            "give it an IPv4 `address`, or give it `turn` and have it refuse a replaced writer"
         );
     }
     Ok(())

@@ -53,7 +53,7 @@ impl Site {
         let _place = Self::new();
         let ended = Command::new("unshare")
             .args(["--map-root-user", "--net", "sh", "-ec"])
-            .arg("ip link set lo up; ip address add 10.0.0.1/8 dev lo; exec \"$0\" --exact $1")
+            .arg("ip link set lo up; ip address add 10.0.0.1/8 dev lo; exec \"$0\" --exact $1 --nocapture")
             .arg(std::env::current_exe().unwrap())
             .arg(thread::current().name().unwrap())
             .env(IS_APART, "1")
@@ -61,6 +61,7 @@ impl Site {
             .unwrap();
         let said = text(ended.stdout) + &text(ended.stderr);
         assert!(said.contains("ok. 1 passed"), "{said}");
+        print!("{said}");
     }
 
     fn taking(places: usize) -> Self {

@@ -23,7 +23,7 @@ impl Works {
     fn paired_apply(&self, layout: &Layout) -> String {
         let path = self.site.path(&self.file(layout));
         let text = fs::read_to_string(&path).unwrap();
-        let text = text.replace("\nport =", "\nheartbeat = 9\ntimeout_ms = 200\nport =");
+        let text = text.replace("\nport =", "\nheartbeat = 9\ntimeout_ms = 100\nport =");
         let partner = "[[gateway]]\nname = 'g1b'\npartner_of = 'g1'";
         fs::write(path, format!("{text}\n{partner}\naddress = '{}'", self.site.address(20)))
             .unwrap();

@@ -12,7 +12,7 @@ impl Works {
     fn add_the_pair(&mut self, keys: &str) {
         let path = self.site.path(&self.file(&north().with(0, "g1")));
         let text = fs::read_to_string(&path).unwrap();
-        let keys = format!("\nheartbeat = 9\ntimeout_ms = 200\n{keys}\nport =");
+        let keys = format!("\nheartbeat = 9\ntimeout_ms = 100\n{keys}\nport =");
         let (text, address) = (text.replace("\nport =", &keys), self.site.address(20));
         let partner =
             format!("[[gateway]]\nname = 'g1b'\npartner_of = 'g1'\naddress = '{address}'");

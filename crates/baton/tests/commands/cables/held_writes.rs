@@ -1,0 +1,160 @@
+//! One gateway's I/O is given a command just after its link has failed, so that its next request is a write.
+
+use std::net::{TcpStream, UdpSocket};
+use std::thread::sleep;
+use std::time::Duration;
+
+use baton_devices::Modbus;
+use baton_model::modbus::Table;
+use baton_model::{Duty, GatewayId, Io, Line};
+use baton_os::clock::deadline_in;
+use baton_os::threads::Waker;
+use baton_rack::Request;
+use baton_rack::scripted::Rack;
+
+use super::wiring::{RACK, Way, Wiring, run};
+use super::{HEARTBEAT, paired_line};
+use crate::harness::{PATIENCE, Site, eventually};
+
+struct Writer {
+    io: Modbus,
+    rack: Rack,
+    wiring: Wiring,
+    _site: Site,
+}
+
+impl Writer {
+    /// It has put the valve at 40%, and makes no request until its next command.
+    fn start(way: Way, keys: &str) -> Self {
+        let site = Site::new();
+        let wiring = Wiring::lay(&site, way);
+        let rack = wiring.rack.make(|| Rack::at(RACK[0]));
+        let keys = format!("address = '{}'\nport = {}\n{keys}", RACK[0], rack.socket.port());
+        let mut line = Line::parse("line.toml", &paired_line(&site, &keys)).unwrap();
+        // With a shorter one, a busy machine could have the kernel's timer kill the test.
+        line.gateways[0].devices[0].timeout = Duration::from_millis(400);
+        let mut io = Modbus::start(&line, GatewayId(0), &Waker::new().unwrap(), None).unwrap();
+        io.set_duty(Duty::Called);
+        io.set_duty(Duty::Writer);
+        let mut writer = Self { io, rack, wiring, _site: site };
+        eventually(|| {
+            writer.io.scan(&mut Vec::new());
+            writer.command(40.0);
+            (writer.rack.state().value(0) == 4000).then_some(()).ok_or("the valve to open".into())
+        });
+        // The last scan's round may be yet to come.
+        sleep(Duration::from_millis(500));
+        writer.rack.state().requests.clear();
+        writer
+    }
+
+    fn command(&mut self, valve: f32) {
+        self.io.permit(Some(deadline_in(PATIENCE)));
+        self.io.write(&[valve]);
+        eventually(|| self.io.is_settled().then_some(()).ok_or("the command to settle".into()));
+    }
+
+    /// What the rack has been asked since the start, once all that the host held has arrived.
+    fn requests(&self) -> Vec<Request> {
+        eventually(|| TcpStream::connect(self.rack.socket).map_err(|error| error.to_string()));
+        sleep(Duration::from_millis(300));
+        self.rack.state().requests.clone()
+    }
+
+    /// Makes the interface's queue keep the next write for two seconds.
+    fn clog_the_interface(&self) {
+        run("tc qdisc add dev nic0 root tbf rate 320bit burst 200 limit 10000");
+        let socket = UdpSocket::bind("0.0.0.0:0").unwrap();
+        socket.send_to(&[0; 155], self.rack.socket).unwrap();
+    }
+}
+
+fn wait_until_the_host_has_no_neighbour() {
+    eventually(|| {
+        let neighbours = run("ip -4 neighbour show dev nic0");
+        if neighbours.contains("lladdr") { Err(neighbours) } else { Ok(()) }
+    });
+}
+
+/// With single writes, even one that had been called back would show, as a read.
+fn assert_that_nothing_is_sent(way: Way, set_link: impl Fn(&Wiring, bool)) {
+    let mut writer = Writer::start(way, "single_writes = true");
+    set_link(&writer.wiring, false);
+    wait_until_the_host_has_no_neighbour();
+    writer.command(80.0);
+    set_link(&writer.wiring, true);
+    let requests = writer.requests();
+    assert!(requests.is_empty(), "{requests:?}");
+}
+
+fn set_carrier(wiring: &Wiring, is_on: bool) {
+    wiring.set_carrier(0, is_on);
+}
+
+fn set_arp(wiring: &Wiring, is_answered: bool) {
+    let ignored = if is_answered { 0 } else { 8 };
+    wiring.next_hop().run(&format!("echo {ignored} > /proc/sys/net/ipv4/conf/port0/arp_ignore"));
+    if !is_answered {
+        run("ip neighbour flush dev nic0");
+    }
+}
+
+#[test]
+fn no_write_is_sent_once_a_cable_has_lost_its_carrier() {
+    Site::apart(|| assert_that_nothing_is_sent(Way::Direct, set_carrier));
+}
+
+#[test]
+fn no_write_is_sent_once_the_cable_to_a_router_has_lost_its_carrier() {
+    Site::apart(|| assert_that_nothing_is_sent(Way::ThroughARouter, set_carrier));
+}
+
+#[test]
+fn no_write_is_sent_while_arp_goes_unanswered() {
+    Site::apart(|| assert_that_nothing_is_sent(Way::Direct, set_arp));
+}
+
+#[test]
+fn no_write_is_sent_while_a_router_leaves_arp_unanswered() {
+    Site::apart(|| assert_that_nothing_is_sent(Way::ThroughARouter, set_arp));
+}
+
+#[test]
+fn a_write_that_waits_in_the_interfaces_queue_arrives_as_a_read() {
+    Site::apart(|| {
+        let mut writer = Writer::start(Way::Direct, "single_writes = true");
+        writer.clog_the_interface();
+        writer.command(80.0);
+        let [request] = &writer.requests()[..] else { panic!("{:?}", writer.requests()) };
+        assert!(request.reads(Table::Holding, HEARTBEAT), "{request:?}");
+    });
+}
+
+#[test]
+fn a_write_of_several_registers_is_called_back_too() {
+    Site::apart(|| {
+        let mut writer = Writer::start(Way::Direct, "turn = 110");
+        writer.clog_the_interface();
+        writer.command(80.0);
+        let requests = writer.requests();
+        assert!(requests.iter().all(|request| request.written.is_empty()), "{requests:?}");
+    });
+}
+
+#[test]
+fn a_link_that_has_no_arp_takes_writes() {
+    Site::apart(|| {
+        let mut writer = Writer::start(Way::Direct, "");
+        // Such an interface sends to its own hardware address.
+        let address = run("ip -brief link show nic0");
+        let address = address.split_whitespace().nth(2).unwrap();
+        writer.wiring.rack.run(&format!("ip link set port0 address {address}"));
+        writer.wiring.rack.run("ip link set port0 arp off");
+        run("ip link set nic0 arp off");
+        eventually(|| {
+            writer.io.scan(&mut Vec::new());
+            writer.command(80.0);
+            (writer.rack.state().value(0) == 8000).then_some(()).ok_or("the valve to move".into())
+        });
+    });
+}

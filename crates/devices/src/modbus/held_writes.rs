@@ -1,0 +1,162 @@
+//! Keeps a paired gateway's own host from delivering a write after its partner's.
+//!
+//! | Where a write could wait | What stops it |
+//! |---|---|
+//! | In the gateway, or in TCP until its repeat | A reset at the timeout, or the [`Tripwire`] if the gateway is frozen |
+//! | For an answer to ARP | The [`Guard`] sends none that would |
+//! | In any queue of the host, once it has been sent | [`Recallable`] turns it into a read at the timeout |
+//!
+//! journal/decisions/a-host-holds-no-write.md has the reasons, and what is left.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, AsRawFd};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use baton_model::Deadline;
+use baton_os::next_hop::NextHop;
+use baton_os::outbox::Outbox;
+use baton_os::tcp;
+use baton_os::tripwire::Tripwire;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+use super::frames::{self, COUNT_AT, FUNCTION_AT};
+use super::stream::is_local;
+
+/// Decides whether each write of one connection may leave.
+pub struct Guard {
+    tripwire: Tripwire,
+    /// A device on this machine has none.
+    next_hop: Option<NextHop>,
+    /// Whether that has been seen resolved. Over a link without ARP, such as a tunnel, it never is.
+    uses_arp: bool,
+}
+
+impl Guard {
+    /// The stream has just been connected, by the thread that will write to it.
+    pub fn new(stream: &TcpStream) -> Result<Self> {
+        let next_hop = match stream.peer_addr()? {
+            device @ SocketAddr::V4(socket) if !is_local(device) => {
+                NextHop::towards(*socket.ip()).context("cannot read this host's routes in /proc")?
+            }
+            _ => None,
+        };
+        let uses_arp = next_hop.as_ref().is_some_and(|hop| hop.is_resolved(stream.as_fd()));
+        Ok(Self { tripwire: Tripwire::new(stream.as_fd())?, next_hop, uses_arp })
+    }
+
+    /// Says whether a write may leave whose permit ends at `until`. If so, the timers run until its answer.
+    pub fn clear(
+        &mut self,
+        until: Deadline,
+        timeout: Duration,
+        may_leave: impl FnOnce() -> bool,
+    ) -> Result<bool> {
+        // This comes before the timers, since older kernels make it wait while any link is being configured.
+        if let Some(next_hop) = &self.next_hop {
+            let is_resolved = next_hop.is_resolved(self.tripwire.as_fd());
+            ensure!(
+                is_resolved || !self.uses_arp,
+                "this host has lost {next_hop} and would hold a write, so none was sent; check that cable"
+            );
+            self.uses_arp = is_resolved;
+        }
+        ensure!(
+            !self.tripwire.is_outrun_by_repeats(timeout),
+            "this host's TCP could repeat a frozen gateway's write, so none was sent; \
+             put the route's `rto_min` and net.ipv4.tcp_rto_min_us back to 200 ms"
+        );
+        self.tripwire.arm(until, timeout);
+        let may_leave = may_leave();
+        if !may_leave {
+            self.tripwire.disarm();
+        }
+        Ok(may_leave)
+    }
+
+    /// The write has been answered.
+    pub fn note_answer(&self) {
+        self.tripwire.disarm();
+    }
+}
+
+/// A connection whose last write, if it is still in this host when the connection is dropped, leaves as a read.
+#[derive(Debug)]
+pub struct Recallable {
+    stream: TcpStream,
+    device: SocketAddr,
+    outbox: Outbox,
+    /// The last request, if that was a write.
+    last_write: Option<SentWrite>,
+}
+
+#[derive(Debug)]
+struct SentWrite {
+    length: usize,
+    /// The function that reads the same table.
+    read: u8,
+}
+
+impl Recallable {
+    pub fn new(stream: TcpStream) -> io::Result<Self> {
+        Ok(Self { device: stream.peer_addr()?, stream, outbox: Outbox::new()?, last_write: None })
+    }
+}
+
+impl Drop for Recallable {
+    fn drop(&mut self) {
+        let Some(SentWrite { length, read }) = self.last_write else { return };
+        tcp::reset(self.stream.as_raw_fd());
+        if !tcp::is_any_packet_held(self.stream.as_raw_fd()) {
+            return;
+        }
+        // This one byte makes it harmless, so it goes first and alone.
+        self.outbox.overwrite(FUNCTION_AT, &[read]);
+        // A device that ignores a frame's stated length would take the values for its next request.
+        let mut count_of_one = vec![0; length - COUNT_AT];
+        count_of_one[1] = 1;
+        self.outbox.overwrite(COUNT_AT, &count_of_one);
+        tracing::warn!(
+            "this host still held packets for {}; any write among them leaves as a read",
+            self.device
+        );
+    }
+}
+
+impl AsyncWrite for Recallable {
+    /// A write comes whole and alone, once every earlier request has been answered. So the socket has room for it.
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        frame: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let length = frame.len();
+        self.last_write = frames::read_in_place_of(frame).map(|read| SentWrite { length, read });
+        if self.last_write.is_none() {
+            return Pin::new(&mut self.stream).poll_write(context, frame);
+        }
+        Poll::Ready(self.outbox.send(self.stream.as_fd(), frame).map(|()| length))
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+impl AsyncRead for Recallable {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
