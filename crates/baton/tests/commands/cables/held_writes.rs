@@ -1,5 +1,6 @@
 //! One gateway's I/O is given a command just after its link has failed, so that its next request is a write.
 
+use std::io::Write;
 use std::net::{TcpStream, UdpSocket};
 use std::thread::sleep;
 use std::time::Duration;
@@ -138,6 +139,29 @@ fn a_write_of_several_registers_is_called_back_too() {
         writer.command(80.0);
         let requests = writer.requests();
         assert!(requests.iter().all(|request| request.written.is_empty()), "{requests:?}");
+    });
+}
+
+/// The write has missed the gateway's question, and the kernel closes the connection of a gateway that has died.
+#[test]
+fn the_units_settings_drop_the_held_write_of_a_gateway_that_has_died() {
+    Site::apart(|| {
+        let writer = Writer::start(Way::Direct, "");
+        let unit = include_str!("../../../../../packaging/systemd/baton-gateway@.service");
+        let command = unit.lines().find_map(|line| line.strip_prefix("ExecStartPre=-+")).unwrap();
+        let packaging = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/systemd");
+        run(&command.replace("/usr/share/baton", packaging));
+
+        let mut stream = TcpStream::connect(writer.rack.socket).unwrap();
+        socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO)).unwrap();
+        set_arp(&writer.wiring, false);
+        stream.write_all(&[0, 1, 0, 0, 0, 6, 1, 6, 0, 0, 0x1f, 0x40]).unwrap();
+        drop(stream);
+        // Any other packet would take the write's place too, so this waits for ARP to ask again by itself.
+        set_arp(&writer.wiring, true);
+        sleep(Duration::from_millis(1500));
+        let requests = writer.requests();
+        assert!(requests.is_empty(), "{requests:?}");
     });
 }
 
