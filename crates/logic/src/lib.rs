@@ -1,7 +1,7 @@
 //! Structured Text (IEC 61131-3): a compiler, and a machine that counts instructions.
-//! `docs/programs.md` states the subset.
+//! `docs/programs.md` states the subset, and `journal/decisions/as-it-runs-elsewhere.md` says what is refused, and why.
 //!
-//! There are no pointers, no recursion and no heap, so every variable has one address, which is known
+//! A program has no pointers, no recursion and no heap, so every variable has one address, which is known
 //! when it is compiled. A [`Program`] never changes. Each [`Run`] starts from a fresh copy of its memory,
 //! into which the caller puts what the program remembers, so a scan that faults leaves nothing behind.
 //!
@@ -26,12 +26,14 @@ mod machine;
 mod program;
 mod scalar;
 mod source;
+mod standard;
 mod syntax;
 mod variable;
 
 pub use expression::Expression;
 pub use machine::{Cause, Fault, Moment};
-pub use program::{External, Program, Run};
+pub use program::{External, Origin, OwnVariable, Program, Run};
 pub use scalar::Scalar;
 pub use source::{Mistake, Source};
+pub use syntax::milliseconds_of;
 pub use variable::{Enumeration, Kind, Role, Variable};

@@ -16,7 +16,7 @@ pub struct Program {
     pub(crate) kept: Vec<Range<usize>>,
     pub(crate) variables: Vec<Variable>,
     pub(crate) externals: Vec<External>,
-    pub(crate) assigned_globals: Vec<Box<str>>,
+    pub(crate) own_variables: Vec<OwnVariable>,
     /// By the offset of each output: the word that says whether the scan has assigned it.
     pub(crate) marks: HashMap<u32, Address>,
     pub(crate) keeps_time: bool,
@@ -24,7 +24,7 @@ pub struct Program {
     pub(crate) files: Vec<(String, u32)>,
 }
 
-/// A `VAR_EXTERNAL` that no `VAR_GLOBAL` answers. The caller gives it a value before each scan.
+/// A `VAR_EXTERNAL` that no `VAR_GLOBAL` answers, or a variable with an address. The caller gives it a value before each scan.
 #[derive(Clone, Debug)]
 pub struct External {
     /// Its name in the program.
@@ -39,9 +39,40 @@ pub struct External {
     pub is_assigned: bool,
     /// or asks whether it is `GOOD`.
     pub is_guarded: bool,
+    /// Whether it is declared at an address, such as `%IW0`, and so was written for a device's raw values.
+    pub has_address: bool,
     /// Where it is declared. The message is empty.
     pub place: Mistake,
     pub(crate) address: Address,
+}
+
+/// A variable that nothing outside the program sees by its name, whatever its author may think.
+#[derive(Clone, Debug)]
+pub struct OwnVariable {
+    /// Its name in the program.
+    pub name: String,
+    /// How it is declared.
+    pub origin: Origin,
+    /// Whether the program, or anything that it calls, uses its value,
+    pub is_read: bool,
+    /// or assigns to it.
+    pub is_assigned: bool,
+    /// Where it is declared. The message is empty.
+    pub place: Mistake,
+}
+
+/// How an [`OwnVariable`] is declared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// In the program's `VAR_INPUT`.
+    Input,
+    /// In its `VAR`, `VAR_OUTPUT` or `VAR_TEMP`.
+    Local,
+    /// In a `VAR_GLOBAL`.
+    Global {
+        /// Whether a `VAR_EXTERNAL` names it.
+        is_external: bool,
+    },
 }
 
 /// One scan's memory.
@@ -55,7 +86,12 @@ impl Program {
     /// Compiles the program of this name in the first source, or the only one there. The other sources
     /// are libraries, of which only what is used has to be within the subset.
     pub fn compile(name: &str, sources: &[Source<'_>]) -> Result<Self, Vec<Mistake>> {
-        crate::compiler::compile(name, sources)
+        crate::compiler::compile(name, sources, false)
+    }
+
+    /// The same for a phase, whose `PROGRAM` no other system has run.
+    pub fn compile_phase(name: &str, sources: &[Source<'_>]) -> Result<Self, Vec<Mistake>> {
+        crate::compiler::compile(name, sources, true)
     }
 
     /// What it remembers, in the order of their offsets.
@@ -73,9 +109,18 @@ impl Program {
         &self.externals
     }
 
-    /// Whether any statement in its sources assigns to this `VAR_GLOBAL`.
+    /// Its plain variables, and its globals.
+    pub fn own_variables(&self) -> &[OwnVariable] {
+        &self.own_variables
+    }
+
+    /// Whether it, or anything that it calls, assigns to this `VAR_GLOBAL`.
     pub fn assigns(&self, global: &str) -> bool {
-        self.assigned_globals.iter().any(|it| it.eq_ignore_ascii_case(global))
+        self.own_variables.iter().any(|it| {
+            matches!(it.origin, Origin::Global { .. })
+                && it.is_assigned
+                && it.name.eq_ignore_ascii_case(global)
+        })
     }
 
     /// Whether it reads its clock, by itself or through a timer.

@@ -25,7 +25,7 @@ pub enum Scalar {
     Lword,
     Real,
     Lreal,
-    /// Milliseconds, signed. It wraps, so the difference of two readings of the clock is right for 24 days.
+    /// Milliseconds, signed. Its 48 bits hold 4,000 years, and an `f64` holds each of its values.
     Time,
     /// Seconds since 1970.
     Date,
@@ -39,6 +39,8 @@ pub enum Scalar {
 
 use Scalar::*;
 
+use crate::Cause;
+
 const DAY_S: u64 = 86_400;
 
 impl Scalar {
@@ -49,7 +51,8 @@ impl Scalar {
             Bool => 1,
             Sint | Usint | Byte => 8,
             Int | Uint | Word => 16,
-            Dint | Udint | Dword | Real | Time | Date | Tod | Dt => 32,
+            Dint | Udint | Dword | Real | Date | Tod | Dt => 32,
+            Time => 48,
             Lint | Ulint | Lword | Lreal => 64,
         }
     }
@@ -129,8 +132,27 @@ impl Scalar {
         }
     }
 
-    pub(crate) fn would_hide_no_number(self, word: u64, to: Self) -> bool {
-        self.is_real() && !to.is_real() && self.number(word).is_nan()
+    /// Whether it is `TIME`, or one of the types of dates.
+    fn is_temporal(self) -> bool {
+        matches!(self, Time | Date | Tod | Dt)
+    }
+
+    /// Whole numbers wrap, as they do on every system. A time never does.
+    pub(crate) fn try_convert(self, word: u64, to: Self) -> Result<u64, Cause> {
+        if self.is_real() && !to.is_real() && self.number(word).is_nan() {
+            return Err(Cause::NotANumber);
+        }
+        if to.is_temporal() || self == Time && to.is_integer() {
+            let whole = if self.is_real() {
+                libm::rint(self.number(word)) as i128
+            } else {
+                self.whole(word)
+            };
+            if !to.holds(whole) {
+                return Err(Cause::OutOfRange);
+            }
+        }
+        Ok(self.convert(word, to))
     }
 
     pub(crate) fn convert(self, word: u64, to: Self) -> u64 {

@@ -31,7 +31,6 @@ VAR_OUTPUT Q1 : BOOL; END_VAR
     Q1 := NOT R1 AND (S OR Q1);
 END_FUNCTION_BLOCK
 
-(* A timer stops looking at the clock once it has run out, so the clock's wrapping cannot undo that. *)
 FUNCTION_BLOCK TON
 VAR_INPUT IN : BOOL; PT : TIME; END_VAR
 VAR_OUTPUT Q : BOOL; ET : TIME; END_VAR
@@ -76,43 +75,6 @@ VAR M : BOOL; Start : TIME; END_VAR
     END_IF;
     IF NOT Q AND NOT IN THEN ET := T#0s; END_IF;
     M := IN;
-END_FUNCTION_BLOCK
-
-FUNCTION_BLOCK CTU
-VAR_INPUT CU, R : BOOL; PV : INT; END_VAR
-VAR_OUTPUT Q : BOOL; CV : INT; END_VAR
-VAR Up : R_TRIG; END_VAR
-    Up(CU);
-    IF R THEN CV := 0;
-    ELSIF Up.Q AND CV < 32767 THEN CV := CV + 1;
-    END_IF;
-    Q := CV >= PV;
-END_FUNCTION_BLOCK
-
-FUNCTION_BLOCK CTD
-VAR_INPUT CD, LD : BOOL; PV : INT; END_VAR
-VAR_OUTPUT Q : BOOL; CV : INT; END_VAR
-VAR Down : R_TRIG; END_VAR
-    Down(CD);
-    IF LD THEN CV := PV;
-    ELSIF Down.Q AND CV > -32768 THEN CV := CV - 1;
-    END_IF;
-    Q := CV <= 0;
-END_FUNCTION_BLOCK
-
-FUNCTION_BLOCK CTUD
-VAR_INPUT CU, CD, R, LD : BOOL; PV : INT; END_VAR
-VAR_OUTPUT QU, QD : BOOL; CV : INT; END_VAR
-VAR Up, Down : R_TRIG; END_VAR
-    Up(CU);
-    Down(CD);
-    IF R THEN CV := 0;
-    ELSIF LD THEN CV := PV;
-    ELSIF Up.Q AND NOT Down.Q AND CV < 32767 THEN CV := CV + 1;
-    ELSIF Down.Q AND NOT Up.Q AND CV > -32768 THEN CV := CV - 1;
-    END_IF;
-    QU := CV >= PV;
-    QD := CV <= 0;
 END_FUNCTION_BLOCK
 
 (* Sunday is 0. *)

@@ -16,6 +16,8 @@ pub struct Variable {
     pub offset: u32,
     /// What it is to the outside.
     pub role: Role,
+    /// Whether it is to outlast a loss of memory: `RETAIN` or `PERSISTENT`.
+    pub is_retained: bool,
 }
 
 /// The type of a [`Variable`].

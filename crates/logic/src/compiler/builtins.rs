@@ -1,6 +1,6 @@
 //! The standard functions, and Baton's own three.
 
-use super::declarations::USUAL_CAPACITY;
+use super::conversions::Conversion;
 use super::emit::{Jump, Nature, Value};
 use super::operators::{promoted, scalar_of};
 use super::places::Access;
@@ -22,7 +22,9 @@ enum Builtin {
     Limit,
     Choice(Scalar),
     Operator(Operator),
-    Convert(Option<Scalar>, Option<Scalar>),
+    Convert(Conversion),
+    TruncToInt,
+    SizeOf,
     Text(TextFunction),
 }
 
@@ -39,6 +41,8 @@ impl Builtin {
             "CYCLE_TIME" => (Self::Word(machine::CYCLE, Time), &[]),
             "MEMORY_LOST" => (Self::Word(machine::MEMORY_LOST, Bool), &[]),
             "GOOD" => (Self::Good, one),
+            "SIZEOF" => (Self::SizeOf, one),
+            "TRUNC_INT" => (Self::TruncToInt, one),
             "MOVE" => (Self::Move, one),
             "ATAN2" => (Self::Atan2, &["Y", "X"]),
             "SHL" => (Self::Shift(Binary::ShiftLeft), &["IN", "N"]),
@@ -52,8 +56,15 @@ impl Builtin {
             "MUX" => (Self::Choice(Lint), &["K", "IN0", "IN1", MORE]),
             "ADD" => (Self::Operator(O::Add), many),
             "MUL" => (Self::Operator(O::Multiply), many),
-            "SUB" => (Self::Operator(O::Subtract), two),
-            "DIV" => (Self::Operator(O::Divide), two),
+            "AND" => (Self::Operator(O::And), many),
+            "OR" => (Self::Operator(O::Or), many),
+            "XOR" => (Self::Operator(O::Xor), many),
+            "ADD_TIME" | "ADD_TOD_TIME" | "ADD_DT_TIME" => (Self::Operator(O::Add), two),
+            "SUB" | "SUB_TIME" | "SUB_TOD_TIME" | "SUB_DT_TIME" | "SUB_TOD_TOD" | "SUB_DT_DT"
+            | "SUB_DATE_DATE" => (Self::Operator(O::Subtract), two),
+            "MULTIME" | "MUL_TIME" => (Self::Operator(O::Multiply), two),
+            "DIV" | "DIVTIME" | "DIV_TIME" => (Self::Operator(O::Divide), two),
+            "MOD" => (Self::Operator(O::Modulo), two),
             "EXPT" => (Self::Operator(O::Power), two),
             "EQ" => (Self::Operator(O::Equal), two),
             "NE" => (Self::Operator(O::Unequal), two),
@@ -70,18 +81,9 @@ impl Builtin {
             "DELETE" => (Self::Text(T::Delete), &["IN", "L", "P"]),
             "INSERT" => (Self::Text(T::Insert), &["IN1", "IN2", "P"]),
             "REPLACE" => (Self::Text(T::Replace), &["IN1", "IN2", "L", "P"]),
-            _ => (key.parse().map(Self::Math).ok().or_else(|| Self::conversion(key))?, one),
+            _ if let Ok(op) = key.parse() => (Self::Math(op), one),
+            _ => (Self::Convert(Conversion::named(key)?), one),
         })
-    }
-
-    /// `INT_TO_REAL` or `TO_REAL`. A string is `None`.
-    fn conversion(key: &str) -> Option<Self> {
-        let side =
-            |name: &str| if name == "STRING" { Some(None) } else { name.parse().ok().map(Some) };
-        match key.split_once("_TO_") {
-            Some((from, into)) => Some(Self::Convert(side(from)?, side(into)?)),
-            None => Some(Self::Convert(None, side(key.strip_prefix("TO_")?)?)),
-        }
     }
 }
 
@@ -95,6 +97,7 @@ impl<'a> Compiler<'a> {
         let given = self.in_order(name, parameters, arguments)?;
         match builtin {
             Builtin::Good => return self.good(given[0]),
+            Builtin::SizeOf => return self.size_of(given[0]),
             Builtin::Choice(selector) => return self.choice(name, selector, &given),
             _ => {}
         }
@@ -106,7 +109,9 @@ impl<'a> Compiler<'a> {
                     .iter()
                     .try_fold(values[0].clone(), |a, b| self.operate(name.at, operator, &a, b));
             }
-            Builtin::Convert(from, into) => self.conversion(given[0].at, &values[0], from, into)?,
+            Builtin::Convert(conversion) => {
+                self.conversion(name, conversion, given[0], &values[0])?
+            }
             Builtin::Text(function) => self.text_function(function, parameters, &values)?,
             Builtin::Limit if self.limits_nothing(&values) => {
                 let order = "LIMIT takes the lowest, the value and the highest, in that order";
@@ -178,7 +183,9 @@ impl<'a> Compiler<'a> {
         let first = values.first().and_then(|it| scalar_of(&self.settled(it)));
         match (builtin, values) {
             (Builtin::Word(at, scalar), _) => {
-                self.timekeepers.extend((scalar == Time).then_some(self.body.number));
+                let is_standard = self.body.at.file == self.sources.len();
+                self.body.uses.keeps_time |= scalar == Time;
+                self.body.uses.reads_the_clock |= at == machine::CLOCK && !is_standard;
                 Some(Value { ty: Type::Scalar(scalar), at, nature: Nature::Variable })
             }
             (Builtin::Move, [value]) => Some(value.clone()),
@@ -198,6 +205,11 @@ impl<'a> Compiler<'a> {
                 } else {
                     result
                 })
+            }
+            (Builtin::TruncToInt, [_]) => {
+                let whole = self.numeric(Builtin::Math(Unary::Trunc), values)?;
+                let real = self.cast(&whole, scalar_of(&whole.ty)?, Lreal);
+                Some(self.cast(&real, Lreal, Int))
             }
             (Builtin::Atan2, [y, x]) => self.arithmetic(Binary::Atan2, y, x),
             (Builtin::Shift(op), [value, count]) if scalar_of(&count.ty)?.is_integer() => {
@@ -231,7 +243,7 @@ impl<'a> Compiler<'a> {
             let position = self.constant(selector, position);
             let is_chosen = self.binary(Binary::Equal, selector, &key, &position);
             let other = self.jump_if(&is_chosen, false);
-            values.push(self.expression(choice)?);
+            values.push(self.skippably(true, |it| it.expression(choice))?);
             jumps.push(self.jump());
             self.land([other]);
         }
@@ -263,28 +275,6 @@ impl<'a> Compiler<'a> {
         let widest = values[1..].iter().try_fold(values[0].clone(), widen)?;
         let is_small = |it| matches!(self.settled(it), Type::Scalar(Dint));
         Some(if values.iter().all(is_small) { Type::Scalar(Dint) } else { widest.ty })
-    }
-
-    fn conversion(
-        &mut self,
-        at: At,
-        value: &Value,
-        from: Option<Scalar>,
-        into: Option<Scalar>,
-    ) -> Checked<Option<Value>> {
-        let value =
-            from.map_or(Ok(value.clone()), |from| self.convert(at, value, &Type::Scalar(from)))?;
-        let (function, gives) = match (scalar_of(&value.ty), into) {
-            (Some(from), Some(into)) => return Ok(Some(self.cast(&value, from, into))),
-            (Some(from), None) => (TextFunction::Print(from), Type::Text(USUAL_CAPACITY)),
-            (None, Some(into)) if matches!(value.ty, Type::Text(_)) => {
-                (TextFunction::Parse(into), Type::Scalar(into))
-            }
-            (None, _) => return Ok(None),
-        };
-        let result = self.scratch_for(gives)?;
-        self.text_op(function, &result, &[&value]);
-        Ok(Some(result))
     }
 
     /// A parameter whose name has one letter is a number, and the others are strings.

@@ -3,17 +3,28 @@
 use super::emit::{Nature, Value};
 use super::places::Access;
 use super::types::Field;
+use super::uses::SkippableCall;
 use super::*;
 use crate::machine::Op;
 use crate::source::Noted;
-use crate::syntax::{Argument, Call, Class, Form};
+use crate::syntax::{Argument, Call, Class, Expression, Form};
 
-/// One parameter of a call: what goes in, and where its value goes afterwards.
+/// One parameter of a call.
 struct Passing {
     at: At,
     parameter: Place,
-    value: Option<Value>,
-    target: Option<Place>,
+    way: Way,
+}
+
+enum Way {
+    In(Value),
+    Out(Place),
+    /// A bit has no address, so a `stand_in` is passed for it.
+    InOut {
+        target: Place,
+        address: Value,
+        stand_in: Option<Value>,
+    },
 }
 
 impl<'a> Compiler<'a> {
@@ -57,33 +68,30 @@ impl<'a> Compiler<'a> {
         {
             self.omitted(unit, field, call.callee.at)?;
         }
-        for Passing { parameter, value, .. } in passings.iter().rev() {
-            value.iter().try_for_each(|value| self.store(parameter, value))?;
-            if let Some(&mark) = self.marks.get(&parameter.at) {
-                let no = self.constant(Scalar::Bool, 0);
-                self.copy(mark, no.at, 1);
-            }
+        for passing in passings.iter().rev() {
+            self.pass_in(passing)?;
         }
         self.emit(Op::Call(unit.entry()));
         if let Some(calls) = self.calls.get_mut(self.body.number) {
             calls.push((unit.number, call.callee.at));
         }
+        if self.body.is_skippable {
+            let has_outputs = passings.iter().any(|it| matches!(it.way, Way::Out(_)));
+            let call = SkippableCall { callee: unit.number, at: call.callee.at, has_outputs };
+            self.body.uses.skippable_calls.push(call);
+        }
         if let Some(instance) = instance {
+            self.body.uses.called.insert(instance.root);
             self.store(
                 &instance,
                 &Value { ty: instance.ty.clone(), at: unit.frame, nature: Nature::Variable },
             )?;
         }
-        for Passing { at, parameter, target, .. } in &passings {
-            let Some(target) = target else { continue };
-            // To hand back what was passed is no assignment, and must not keep a valve open.
-            let ty = Type::Scalar(Scalar::Bool);
-            let mark = self.marks.get(&parameter.at);
-            let mark = mark.map(|&at| Value { ty, at, nature: Nature::Variable });
-            let unassigned = mark.map(|mark| self.jump_if(&mark, false));
-            let value = self.load(parameter).and_then(|it| self.convert(*at, &it, &target.ty))?;
-            self.store(target, &value)?;
-            self.land(unassigned);
+        // What the body has assigned came first, and the outputs are assigned after it.
+        let (outputs, others): (Vec<_>, _) =
+            passings.iter().partition(|it| matches!(it.way, Way::Out(_)));
+        for passing in others.into_iter().chain(outputs) {
+            self.pass_back(passing)?;
         }
         unit.fields
             .iter()
@@ -138,8 +146,7 @@ impl<'a> Compiler<'a> {
             let fits = |field: &&Field| {
                 if argument.is_output { field.class == Class::Output } else { goes_in(field) }
             };
-            match unit.fields.iter().filter(fits).find(|it| it.name.eq_ignore_ascii_case(name.text))
-            {
+            match unit.fields.iter().filter(fits).find(|it| it.is_called(name)) {
                 Some(field) if given.iter().all(|(other, _)| other.name != field.name) => {
                     given.push((field, argument))
                 }
@@ -167,24 +174,76 @@ impl<'a> Compiler<'a> {
         argument: &'a Argument<'a>,
     ) -> Checked<Passing> {
         let (at, ty) = (argument.value.at, field.ty.clone().ok_or(Noted)?);
-        let target =
-            (field.class != Class::Input).then(|| self.target(&argument.value)).transpose()?;
-        let value = match (field.class, &target) {
-            (Class::InOut, Some(target)) if !target.ty.is_same(&ty) => {
-                return self.mistakes.note(
-                    at,
-                    format!("this is {}, but `{}` must be exactly {ty}", target.ty, field.name),
-                );
+        let way = match field.class {
+            Class::Input => Way::In(self.value_of(&argument.value, &ty)?),
+            Class::InOut => self.by_address(field, &ty, &argument.value)?,
+            _ => {
+                let target = self.target(&argument.value)?;
+                self.body.uses.called.insert(target.root);
+                Way::Out(target)
             }
-            (Class::InOut, Some(target)) => Some(self.load(target)?),
-            (_, Some(_)) => None,
-            (_, None) => Some(self.value_of(&argument.value, &ty)?),
         };
-        Ok(Passing {
-            at,
-            parameter: Place::new(ty, unit.frame + field.offset, Access::Free),
-            value,
-            target,
-        })
+        Ok(Passing { at, parameter: Place::new(ty, unit.frame + field.offset, Access::Free), way })
+    }
+
+    fn by_address(
+        &mut self,
+        field: &Field,
+        ty: &Type,
+        argument: &'a Expression<'a>,
+    ) -> Checked<Way> {
+        let target = self.target(argument)?;
+        if !target.ty.is_same(ty) {
+            let problem =
+                format!("this is {}, but `{}` must be exactly {ty}", target.ty, field.name);
+            return self.mistakes.note(argument.at, problem);
+        }
+        self.note_read(&target);
+        self.body.uses.called.insert(target.root);
+        if !target.is_a_bit() {
+            return Ok(Way::InOut { address: self.address_of(&target), target, stand_in: None });
+        }
+        let (bit, stand_in) = (self.load(&target)?, self.scratch(Scalar::Bool));
+        self.put(stand_in.at, &bit);
+        let address = self.constant(Scalar::Lint, stand_in.at.into());
+        Ok(Way::InOut { target, address, stand_in: Some(stand_in) })
+    }
+
+    fn pass_in(&mut self, Passing { parameter, way, .. }: &Passing) -> Checked {
+        match way {
+            Way::In(value) => self.store(parameter, value)?,
+            Way::Out(_) => {}
+            Way::InOut { address, .. } => {
+                self.copy(parameter.at, address.at, 1);
+                if let Some(&mark) = self.marks.get(&parameter.at) {
+                    let no = self.constant(Scalar::Bool, 0);
+                    self.copy(mark, no.at, 1);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn pass_back(&mut self, Passing { at, parameter, way }: &Passing) -> Checked {
+        match way {
+            Way::In(_) => {}
+            Way::Out(target) => {
+                let value =
+                    self.load(parameter).and_then(|it| self.convert(*at, &it, &target.ty))?;
+                self.store(target, &value)?;
+            }
+            // Merely to pass a valve is no assignment, and must not keep it open.
+            Way::InOut { target, stand_in, .. } => {
+                let Some(&at) = self.marks.get(&parameter.at) else { return Ok(()) };
+                let mark = Value { ty: Type::Scalar(Scalar::Bool), at, nature: Nature::Variable };
+                let unassigned = self.jump_if(&mark, false);
+                match stand_in {
+                    Some(stand_in) => self.store(target, stand_in)?,
+                    None => self.mark_assigned(target),
+                }
+                self.land([unassigned]);
+            }
+        }
+        Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! Types, globals and externals, each resolved when it is first used.
+//! Types and globals, each resolved when it is first used.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -7,7 +7,6 @@ use super::emit::MOST_WORDS;
 use super::places::Access;
 use super::types::{Array, Field};
 use super::*;
-use crate::source::Noted;
 use crate::syntax::{Class, Expression, Span};
 use crate::{Enumeration, Scalar};
 
@@ -53,6 +52,16 @@ impl<'a> Compiler<'a> {
         }
         if let Some(initial) = &declaration.initial {
             _ = self.initialise(&declared.ty, &mut declared.initial, initial);
+        } else if let (TypeName::Enumeration(..), Type::Enumeration(members)) =
+            (written, &declared.ty)
+        {
+            self.refuse_two_starts(at, members);
+        }
+        if declaration.edge.is_some()
+            && (declaration.class != Class::Input
+                || !matches!(declared.ty, Type::Scalar(Scalar::Bool)))
+        {
+            return self.mistakes.note(at, "only a BOOL in VAR_INPUT can have an edge; use R_TRIG");
         }
         Ok(declared)
     }
@@ -80,7 +89,7 @@ impl<'a> Compiler<'a> {
                 spans.iter().try_rfold(element, |element, span| self.array(span, element))
             }
             TypeName::Structure(members) => self.structure(members),
-            TypeName::Enumeration(members) => self.enumeration(members),
+            TypeName::Enumeration(members, base) => self.enumeration(members, *base),
             TypeName::Pointer(at) => {
                 self.mistakes.note(*at, "there are no pointers; use VAR_IN_OUT")
             }
@@ -103,6 +112,7 @@ impl<'a> Compiler<'a> {
                     ty: Type::Block(unit),
                 })
             }
+            None if name.key() == "BIT" => Ok(blank(Type::Scalar(Scalar::Bool))),
             _ => self.mistakes.note(name.at, format!("there is no type or function block {name}")),
         }
     }
@@ -127,9 +137,10 @@ impl<'a> Compiler<'a> {
         let (mut fields, mut initial, mut depth) = (Vec::<Field>::new(), Vec::new(), 0);
         for declaration in members {
             let declared = self.declared(declaration).ok();
+            self.refuse_an_address(declaration);
             for &name in &declaration.names {
                 self.refuse_twins(name, fields.iter().map(|it| &*it.name));
-                fields.push(Field::of(name, Class::Local, declared.as_ref(), &mut initial));
+                fields.push(Field::of(name.text, Class::Local, declared.as_ref(), &mut initial));
                 self.refuse_if_large(name.at, initial.len())?;
             }
             depth = depth.max(declared.map_or(0, |it| it.depth));
@@ -142,18 +153,60 @@ impl<'a> Compiler<'a> {
     fn enumeration(
         &mut self,
         written: &'a [(Name<'a>, Option<Expression<'a>>)],
+        base: Option<Name<'a>>,
     ) -> Checked<Declared> {
-        let mut members = Vec::<(String, i32)>::new();
-        for (name, value) in written {
+        let (least, greatest) = match base.map(|name| (name, name.text.parse::<Scalar>())) {
+            None => Scalar::Int.range(),
+            Some((_, Ok(scalar))) if scalar.is_integer() => scalar.range(),
+            Some((name, _)) => {
+                return self.mistakes.note(name.at, "an enumeration's values are whole numbers");
+            }
+        };
+        // It is kept as a `DINT`.
+        let (least, greatest) = (least.max(i32::MIN.into()), greatest.min(i32::MAX.into()));
+        let (mut members, mut counted) = (Vec::<(String, i32)>::new(), HashSet::new());
+        let mut taken = HashSet::new();
+        for (name, given) in written {
             self.refuse_twins(*name, members.iter().map(|(name, _)| &**name));
-            let value = match value {
-                Some(value) => self.whole_within(value, i16::MIN.into(), i16::MAX.into())? as i32,
-                None => members.last().map_or(0, |(_, last)| last + 1),
+            let value = match given {
+                Some(value) => self.whole_within(value, least, greatest)?,
+                None => members.last().map_or(0, |&(_, last)| i128::from(last) + 1),
             };
-            members.push((name.text.into(), value));
+            if value > greatest {
+                return self.mistakes.note(name.at, format!("{name} would be above {greatest}"));
+            }
+            // Two members that are both given one value are meant to be equal.
+            if given.is_none() {
+                counted.insert(value);
+            }
+            if !taken.insert(value) && counted.contains(&value) {
+                let problem = format!("{name} is {value}, as an earlier member is");
+                self.mistakes.add(name.at, format!("{problem}; give every member its value"));
+            }
+            members.push((name.text.into(), value as i32));
         }
         let initial = vec![members[0].1 as u64];
         Ok(Declared { ty: Type::Enumeration(Arc::new(Enumeration(members))), initial, depth: 0 })
+    }
+
+    /// The standard starts a variable at the first member, and CODESYS at the one that is 0.
+    fn refuse_two_starts(&mut self, at: At, Enumeration(members): &Enumeration) {
+        let (first, first_value) = &members[0];
+        if let Some((zero, _)) = members.iter().find(|&&(_, value)| value == 0)
+            && *first_value != 0
+        {
+            let problem = format!("some systems start this at {first}, and others at {zero}");
+            self.mistakes.add(at, format!("{problem}; say which, as in `(...) := {zero};`"));
+        }
+    }
+
+    /// Each instance would need a point of its own.
+    pub fn refuse_an_address(&mut self, declaration: &Declaration<'_>) {
+        if declaration.location.is_some() {
+            let problem = "only a program's variable or a global can have an address";
+            let remedy = "make it an input or an output, and connect it in the program";
+            self.mistakes.add(declaration.names[0].at, format!("{problem}; {remedy}"));
+        }
     }
 
     fn refuse_twins<'n>(&mut self, name: Name<'_>, mut others: impl Iterator<Item = &'n str>) {
@@ -167,93 +220,44 @@ impl<'a> Compiler<'a> {
         let &(name, declaration) = self.names.globals.get(&used.key())?;
         let resolve = |it: &mut Self| {
             let declared = it.declared(declaration)?;
-            let place = it.place_for(name, declaration.class, declared)?;
-            if declaration.class == Class::Global {
-                it.kept_globals.push((name.text, place.clone()));
+            match declaration.location {
+                Some(location) => it.located(name, location, &declared),
+                None => it.place_for(name, "VAR_GLOBAL", declaration, declared),
             }
-            Ok(place)
         };
         Some(self.once(name, |it| &mut it.globals, resolve))
     }
 
-    /// Memory of its own for a global or a constant.
+    /// Memory of its own for a global, a static or a constant. The table lists it under its `owner`.
     pub fn place_for(
         &mut self,
         name: Name<'_>,
-        class: Class,
+        owner: &str,
+        declaration: &Declaration<'_>,
         declared: Declared,
     ) -> Checked<Place> {
-        let access = if class == Class::Constant { Access::Constant } else { Access::Free };
-        Ok(Place::new(declared.ty, self.allocate(name.at, &declared.initial)?, access))
-    }
-
-    /// Units that name the same external share it.
-    pub fn external(&mut self, name: Name<'a>, tag: Option<&str>, ty: Type) -> Checked<Place> {
-        let key = self.key_of(name.text);
-        let known = self.externals.iter().position(|it| self.key_of(&it.name) == key);
-        let place = match (self.global(&name), known, &ty) {
-            (Some(global), ..) => global?,
-            (None, Some(known), _) if tag.is_some_and(|it| it != self.externals[known].tag()) => {
-                let problem = format!("{name} stands for another tag elsewhere; rename one");
-                return self.mistakes.note(name.at, problem);
-            }
-            (None, Some(known), _) => self.place_of_external(known),
-            (None, None, &Type::Scalar(scalar)) => self.new_external(name, tag, scalar)?,
-            (None, None, _) => {
-                let problem =
-                    format!("{name} stands for a point or an actuator, so it cannot be {ty}");
-                return self
-                    .mistakes
-                    .note(name.at, problem + "; make it a number, a BOOL or a TIME");
-            }
-        };
-        if !place.ty.is_same(&ty) {
-            self.mistakes.add(name.at, format!("{name} is {} elsewhere; use one type", place.ty));
-            return Err(Noted);
+        let at = self.allocate(name.at, &declared.initial)?;
+        if declaration.class == Class::Constant {
+            return Ok(Place::new(declared.ty, at, Access::Constant));
         }
-        Ok(place)
-    }
-
-    fn new_external(
-        &mut self,
-        name: Name<'_>,
-        tag: Option<&str>,
-        scalar: Scalar,
-    ) -> Checked<Place> {
-        let At { file, line, column } = name.at;
-        let file = self.sources.get(file).map_or("", |it| it.name).into();
-        let address = self.allocate(name.at, &[0; External::ASSIGNED as usize + 1])?;
-        self.marks.insert(address, address + External::ASSIGNED);
-        self.externals.push(External {
-            name: name.text.into(),
-            tag: tag.map(String::from),
-            scalar,
-            is_read: false,
-            is_assigned: false,
-            is_guarded: false,
-            place: Mistake { file, line, column, message: String::new() },
-            address,
+        let place = Place::new(declared.ty, at, Access::Free);
+        self.own_instances.insert(at);
+        self.kept_globals.push(KeptGlobal {
+            name: format!("{owner}.{}", name.text),
+            place: place.clone(),
+            is_retained: declaration.is_retained == Some(true),
         });
-        Ok(self.place_of_external(self.externals.len() - 1))
-    }
-
-    fn place_of_external(&self, number: usize) -> Place {
-        let External { scalar, address, .. } = self.externals[number];
-        Place::new(Type::Scalar(scalar), address, Access::External(number))
+        Ok(place)
     }
 }
 
 impl Field {
     /// One that follows the `words` so far, to which it adds its own.
-    pub fn of(
-        name: Name<'_>,
-        class: Class,
-        declared: Option<&Declared>,
-        words: &mut Vec<u64>,
-    ) -> Self {
+    pub fn of(name: &str, class: Class, declared: Option<&Declared>, words: &mut Vec<u64>) -> Self {
         let (offset, ty) = (words.len() as u32, declared.map(|it| it.ty.clone()));
         words.extend(declared.iter().flat_map(|it| &it.initial));
-        Self { name: name.text.into(), class, ty, offset, words: words.len() as u32 - offset }
+        let words = words.len() as u32 - offset;
+        Self { name: name.into(), other_name: None, class, is_retained: None, ty, offset, words }
     }
 }
 

@@ -25,7 +25,7 @@ pub enum Nature {
 
 /// The unit whose instructions are being written.
 #[derive(Default)]
-pub struct Body {
+pub struct Body<'a> {
     pub number: usize,
     /// Where a fault in the next instruction is said to be.
     pub at: At,
@@ -35,13 +35,18 @@ pub struct Body {
     /// The last place that a jump leads to.
     last_label: Label,
     pub loops: Vec<statements::Loop>,
+    /// The ends and the steps of the `FOR` loops that are open.
+    pub bounds: Vec<&'a syntax::Expression<'a>>,
+    /// Whether this part of an expression is worked out on one system, and skipped on another.
+    pub is_skippable: bool,
+    pub uses: uses::Uses,
 }
 
 /// A jump whose destination is not known yet.
 #[must_use]
 pub struct Jump(usize);
 
-impl Body {
+impl Body<'_> {
     pub fn of(number: usize, at: At) -> Self {
         Self { number, at, ..Self::default() }
     }
@@ -149,8 +154,8 @@ impl Compiler<'_> {
     }
 
     pub fn unary(&mut self, op: Unary, on: Scalar, a: &Value) -> Value {
-        if let Some(word) = self.known(a) {
-            return self.constant(on, op.apply(on, word));
+        if let Some(Ok(word)) = self.known(a).map(|word| op.apply(on, word)) {
+            return self.constant(on, word);
         }
         let result = self.scratch(on);
         self.emit(Op::Unary { op, on, to: result.at, a: a.at });
@@ -164,8 +169,20 @@ impl Compiler<'_> {
         if let Some(word) = words.and_then(|(a, b)| op.apply(on, a, b, &mut 0).ok()) {
             return self.constant(gives, word);
         }
+        if (op, on) == (Binary::Subtract, Scalar::Time) {
+            self.body.uses.differences_of_times.push(self.code.ops.len());
+        }
         let result = self.scratch(gives);
         self.emit(Op::Binary { op, on, to: result.at, a: a.at, b: b.at });
+        result
+    }
+
+    /// Compiles a part of an expression that some system skips.
+    pub fn skippably<T>(&mut self, is_skippable: bool, work: impl FnOnce(&mut Self) -> T) -> T {
+        let was = self.body.is_skippable;
+        self.body.is_skippable |= is_skippable;
+        let result = work(self);
+        self.body.is_skippable = was;
         result
     }
 
@@ -173,8 +190,8 @@ impl Compiler<'_> {
     pub fn cast(&mut self, value: &Value, from: Scalar, into: Scalar) -> Value {
         let (least, greatest) = from.range();
         let is_whole = !from.is_real() && !into.is_real() && from != Scalar::Dt;
-        if let Some(word) = self.known(value).filter(|&it| !from.would_hide_no_number(it, into)) {
-            self.constant(into, from.convert(word, into))
+        if let Some(Ok(word)) = self.known(value).map(|word| from.try_convert(word, into)) {
+            self.constant(into, word)
         } else if from == into || is_whole && into.holds(least) && into.holds(greatest) {
             Value { ty: Type::Scalar(into), ..*value }
         } else {

@@ -1,11 +1,12 @@
 //! Expressions, and the conversions that need not be written.
 
 use super::emit::{Jump, Nature, Value};
+use super::operators::Logical;
 use super::*;
 use crate::Scalar;
 use crate::machine::Text;
 use crate::source::Noted;
-use crate::syntax::{Expression, Form, Literal, Operator};
+use crate::syntax::{Expression, Form, Literal};
 
 impl<'a> Compiler<'a> {
     pub fn expression(&mut self, expression: &'a Expression<'a>) -> Checked<Value> {
@@ -50,11 +51,11 @@ impl<'a> Compiler<'a> {
     pub fn branch(&mut self, condition: &'a Expression<'a>, is: bool) -> Vec<Jump> {
         match &condition.form {
             Form::Not(inner) => self.branch(inner, !is),
-            Form::Binary(operator @ (Operator::And | Operator::Or), operands) => {
-                let decides = *operator == Operator::Or;
-                let early = self.branch(&operands[0], decides);
-                let mut jumps = self.branch(&operands[1], is);
-                if decides == is {
+            Form::Binary(operator, operands) if let Some(logical) = Logical::of(*operator) => {
+                let early = self.branch(&operands[0], logical.decided_by);
+                let mut jumps =
+                    self.skippably(!logical.is_explicit, |it| it.branch(&operands[1], is));
+                if logical.decided_by == is {
                     jumps.extend(early)
                 } else {
                     self.land(early)

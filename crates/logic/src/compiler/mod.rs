@@ -1,15 +1,17 @@
 //! From the tree to instructions, checking types on the way.
 //!
 //! Nothing recurses, so each unit has one *frame* at a fixed address. A call copies an instance into the
-//! frame and back, and the same goes for `VAR_IN_OUT`. So the machine needs no pointers either.
+//! frame and back. A `VAR_IN_OUT` is a word of the frame that has its variable's address, which only a call can put there.
 //!
 //! Declarations are resolved when they are first used, and bodies wait in a queue.
 
 mod builtins;
 mod calls;
+mod conversions;
 mod declarations;
 mod emit;
 mod expressions;
+mod externals;
 mod initial;
 mod operators;
 mod places;
@@ -17,19 +19,18 @@ mod statements;
 mod table;
 mod types;
 mod units;
+mod uses;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::rc::Rc;
 
 use crate::machine::{self, Address, Code};
 use crate::source::{At, Checked, Mistakes};
 use crate::syntax::{self, Declaration, Name, Tree, TypeName, UnitKind};
-use crate::{External, Mistake, Program, Scalar, Source};
+use crate::{External, Mistake, Program, Scalar, Source, standard};
 use declarations::Cache;
 use places::Place;
 use types::{Declared, Type, Unit};
-
-const STANDARD: &str = include_str!("../standard.st");
 
 type Scope = HashMap<String, Checked<Place>>;
 
@@ -42,22 +43,27 @@ struct Compiler<'a> {
     is_lone: bool,
     mistakes: Mistakes,
     names: Names<'a>,
+    doubtful_conversions: BTreeSet<At>,
 
     types: Cache<Declared>,
     units: Cache<Rc<Unit>>,
     globals: Cache<Place>,
+    /// The keys of the globals that a `VAR_EXTERNAL` names.
+    globals_named_external: HashSet<String>,
     externals: Vec<External>,
+    /// The variables that have addresses.
+    locations: Vec<(Name<'a>, &'a str)>,
     /// The units that have been resolved, by number, and the calls that each makes.
     queue: Vec<(Rc<Unit>, &'a syntax::Unit<'a>)>,
     calls: Vec<Vec<(usize, At)>>,
+    /// What each does, once its body has been read.
+    uses: Vec<uses::Uses>,
     /// What lasts from scan to scan, apart from the program's own frame.
-    kept_globals: Vec<(&'a str, Place)>,
-    /// What any statement assigns to, apart from externals.
-    targets: HashSet<Address>,
+    kept_globals: Vec<KeptGlobal>,
+    /// The roots of the locals and the globals: if they hold instances, no other variable stands for those.
+    own_instances: HashSet<Address>,
     /// For each external, output of the program and plain `VAR_IN_OUT`: the word that an assignment to it sets.
     marks: HashMap<Address, Address>,
-    /// The units that read the clock, by number.
-    timekeepers: HashSet<usize>,
 
     image: Vec<u64>,
     constants: HashMap<u64, Address>,
@@ -67,7 +73,15 @@ struct Compiler<'a> {
     words_described: usize,
 
     scope: Scope,
-    body: emit::Body,
+    body: emit::Body<'a>,
+}
+
+/// A `VAR_GLOBAL`, or a `VAR_STAT`.
+struct KeptGlobal {
+    /// As the table lists it.
+    name: String,
+    place: Place,
+    is_retained: bool,
 }
 
 /// What the sources declare at their top level.
@@ -80,12 +94,24 @@ struct Names<'a> {
     members: HashMap<String, Vec<Name<'a>>>,
 }
 
-pub fn compile(name: &str, sources: &[Source<'_>]) -> Result<Program, Vec<Mistake>> {
+/// The program itself of a phase was written for Baton, whatever its functions were written for.
+pub fn compile(
+    name: &str,
+    sources: &[Source<'_>],
+    is_a_phase: bool,
+) -> Result<Program, Vec<Mistake>> {
     let (mut tree, mut mistakes) = (Tree::default(), Mistakes::default());
     for (file, source) in sources.iter().enumerate() {
         syntax::parse(file, source.text, &mut tree, &mut mistakes);
     }
-    syntax::parse(sources.len(), STANDARD, &mut tree, &mut mistakes);
+    syntax::parse(sources.len(), &standard::TEXT, &mut tree, &mut mistakes);
+    for (position, unit) in tree.units.iter().enumerate() {
+        if is_a_phase && unit.kind == UnitKind::Program {
+            // The standard library follows every program.
+            let within = unit.name.at..tree.units[position + 1].name.at;
+            tree.doubtful_conversions.retain(|at| !within.contains(at));
+        }
+    }
     compile_tree(name, sources, &tree, mistakes)
 }
 
@@ -114,17 +140,25 @@ fn compile_tree(
         is_lone: tree.is_lone,
         first_lines: (0..=files.len()).map(lines_before).collect(),
         names: Names::of(tree, sources.len(), &mut mistakes),
+        doubtful_conversions: tree.doubtful_conversions.clone(),
         mistakes,
         image: vec![0; machine::RESERVED],
         ..Compiler::default()
     };
     let main = compiler.everything(name, tree);
     let keeps_time = main.as_ref().is_ok_and(|it| compiler.keeps_time(it));
+    let own_variables = main.as_ref().map_or(Vec::new(), |it| compiler.own_variables(it));
+    if let Ok(main) = &main {
+        compiler.let_readings_of_the_clock_wrap(main);
+    }
+    compiler.refuse_skippable_effects();
+    // A call that has a mistake in it was not noted.
+    if compiler.mistakes.is_empty() {
+        compiler.refuse_uncalled_instances();
+    }
     compiler.refuse_recursion();
     let table = main.and_then(|main| compiler.table(&main));
-    let Compiler { mistakes, code, image, externals, kept_globals, targets, .. } = compiler;
-    let assigned = kept_globals.iter().filter(|(_, place)| targets.contains(&place.at));
-    let assigned_globals = assigned.map(|&(name, _)| name.into()).collect();
+    let Compiler { mistakes, code, image, externals, .. } = compiler;
     match table {
         Ok(table::Table { kept, variables, marks }) if mistakes.is_empty() => Ok(Program {
             code,
@@ -132,7 +166,7 @@ fn compile_tree(
             kept,
             variables,
             externals,
-            assigned_globals,
+            own_variables,
             marks,
             keeps_time,
             files,
@@ -182,6 +216,12 @@ impl<'a> Compiler<'a> {
         }
     }
 
+    /// A place in the sources, as a mistake that has no message yet.
+    fn place_of(&self, At { file, line, column }: At) -> Mistake {
+        let file = self.sources.get(file).map_or("", |it| it.name).into();
+        Mistake { file, line, column, message: String::new() }
+    }
+
     /// Every part of the compiler that recurses goes through here.
     fn nested<T>(&mut self, at: At, work: impl FnOnce(&mut Self) -> Checked<T>) -> Checked<T> {
         if self.depth > 2 * syntax::DEEPEST {
@@ -211,7 +251,7 @@ impl<'a> Names<'a> {
             if is_free(name, names.types.contains_key(&name.key())) {
                 names.types.insert(name.key(), declaration);
             }
-            if let Ok(TypeName::Enumeration(members)) = &declaration.ty {
+            if let Ok(TypeName::Enumeration(members, _)) = &declaration.ty {
                 members
                     .iter()
                     .for_each(|(it, _)| names.members.entry(it.key()).or_default().push(name));

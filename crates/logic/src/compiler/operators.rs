@@ -8,6 +8,28 @@ use crate::syntax::{Expression, Form, Literal, Operator};
 
 const DAY_MS: u64 = 86_400_000;
 
+/// An operator that need not work out its second operand.
+pub struct Logical {
+    /// The value of the first that decides it.
+    pub decided_by: bool,
+    /// Whether every system skips the second then.
+    pub is_explicit: bool,
+}
+
+impl Logical {
+    pub fn of(operator: Operator) -> Option<Self> {
+        let decided_by = match operator {
+            Operator::And | Operator::AndThen => false,
+            Operator::Or | Operator::OrElse => true,
+            _ => return None,
+        };
+        Some(Self {
+            decided_by,
+            is_explicit: matches!(operator, Operator::AndThen | Operator::OrElse),
+        })
+    }
+}
+
 impl<'a> Compiler<'a> {
     pub fn operation(
         &mut self,
@@ -16,12 +38,14 @@ impl<'a> Compiler<'a> {
         [left, right]: &'a [Expression<'a>; 2],
     ) -> Checked<Value> {
         let a = self.expression(left).inspect_err(|_| _ = self.expression(right))?;
-        let is_logical = matches!(operator, Operator::And | Operator::Or);
-        if is_logical && a.nature == Nature::Variable && matches!(a.ty, Type::Scalar(Bool)) {
+        if let Some(Logical { decided_by, is_explicit }) = Logical::of(operator)
+            && (a.nature == Nature::Variable || is_explicit)
+            && matches!(a.ty, Type::Scalar(Bool))
+        {
             let result = self.scratch(Bool);
             self.put(result.at, &a);
-            let decided = self.jump_if(&result, operator == Operator::Or);
-            let b = self.value_of(right, &a.ty)?;
+            let decided = self.jump_if(&result, decided_by);
+            let b = self.skippably(!is_explicit, |it| it.value_of(right, &a.ty))?;
             self.put(result.at, &b);
             self.land([decided]);
             return Ok(result);
@@ -60,9 +84,9 @@ impl<'a> Compiler<'a> {
             return self.mistakes.note(at, format!("{problem}; {remedy}"));
         }
         let result = match operator {
-            Operator::Or => self.bitwise(Binary::Or, a, b),
+            Operator::Or | Operator::OrElse => self.bitwise(Binary::Or, a, b),
             Operator::Xor => self.bitwise(Binary::Xor, a, b),
-            Operator::And => self.bitwise(Binary::And, a, b),
+            Operator::And | Operator::AndThen => self.bitwise(Binary::And, a, b),
             Operator::Equal => self.compare(Binary::Equal, a, b),
             Operator::Unequal => self.compare(Binary::Unequal, a, b),
             Operator::Less => self.compare(Binary::Less, a, b),
@@ -228,14 +252,15 @@ impl<'a> Compiler<'a> {
                 return self.combine(op, Time, a, b);
             }
             (Add | Subtract, Tod, Time) => {
-                // No `TIME` is as long as a month, so the sum is never negative.
-                let [day, month] = [DAY_MS, DAY_MS * 30].map(|it| self.constant(Lint, it));
-                let later = self.binary(Add, Lint, a, &month);
-                let sum = self.binary(op, Lint, &later, b);
+                // With a day more, and no whole days in the time, the sum is never negative.
+                let day = self.constant(Lint, DAY_MS);
+                let (later, part) =
+                    (self.binary(Add, Lint, a, &day), self.binary(Modulo, Lint, b, &day));
+                let sum = self.binary(op, Lint, &later, &part);
                 (self.binary(Modulo, Lint, &sum, &day), Tod)
             }
             (Multiply | Divide, Time, factor) | (Multiply, factor, Time) if factor.is_number() => {
-                (self.combine(op, if factor.is_real() { Lreal } else { Lint }, a, b)?, Time)
+                (self.combine(op, if factor.is_real() { Lreal } else { Time }, a, b)?, Time)
             }
             (Add | Subtract, Dt, Time) => {
                 let seconds = self.binary(Divide, Lint, b, &thousand);
@@ -281,7 +306,7 @@ pub fn promoted(scalar: Scalar) -> Scalar {
 }
 
 /// Whether both are written alike, and call nothing. They then have one value, by which `X <> X` is known.
-fn is_same(a: &Expression<'_>, b: &Expression<'_>) -> bool {
+pub fn is_same(a: &Expression<'_>, b: &Expression<'_>) -> bool {
     match (&a.form, &b.form) {
         (Form::Literal(a), Form::Literal(b)) => a == b,
         (Form::Name(a), Form::Name(b)) => a.key() == b.key(),

@@ -11,7 +11,9 @@ use crate::syntax::{Class, Expression, Form};
 pub struct Place {
     pub ty: Type,
     pub at: Address,
-    /// The word that says how much further on it is, if that depends on an index.
+    /// The address of the declared variable that it is part of.
+    pub root: Address,
+    /// The word that says how much further on it is, if that depends on an index or on what a call has passed.
     offset: Option<Address>,
     /// For a bit: the type of the whole, and the mask.
     bit: Option<(Scalar, u64)>,
@@ -27,11 +29,22 @@ pub enum Access {
     /// A program's input. Every scan takes it from its point again, so an assignment would not last.
     Given,
     External(usize),
+    /// A `VAR_IN_OUT`, or a part of one.
+    Passed,
 }
 
 impl Place {
     pub fn new(ty: Type, at: Address, access: Access) -> Self {
-        Self { ty, at, offset: None, bit: None, access }
+        Self { ty, at, root: at, offset: None, bit: None, access }
+    }
+
+    /// The variable whose address is in this word.
+    pub fn passed(ty: Type, word: Address) -> Self {
+        Self { ty, at: 0, root: word, offset: Some(word), bit: None, access: Access::Passed }
+    }
+
+    pub fn is_a_bit(&self) -> bool {
+        self.bit.is_some()
     }
 }
 
@@ -52,7 +65,11 @@ impl<'a> Compiler<'a> {
             Form::Member(whole, name) => {
                 let whole = it.place(whole)?;
                 let (ty, offset, is_private) = it.field(&whole.ty, *name)?;
-                let is_private = is_private && whole.access == Access::Free;
+                let is_private =
+                    is_private && matches!(whole.access, Access::Free | Access::Passed);
+                if matches!(&whole.ty, Type::Block(unit) if unit.has_statements) {
+                    it.body.uses.named_instances.entry(whole.root).or_insert(at);
+                }
                 let access = if is_private { Access::Private } else { whole.access };
                 Ok(Place { ty, at: whole.at + offset, access, ..whole })
             }
@@ -92,14 +109,16 @@ impl<'a> Compiler<'a> {
                 self.mistakes.note(expression.at, format!("{problem}; {remedy}"))?;
             }
             Access::External(number) => self.externals[number].is_assigned = true,
-            Access::Free => _ = self.targets.insert(place.at),
+            Access::Passed => self.body.uses.changes_an_argument = true,
+            Access::Free => {}
         }
+        self.body.uses.assigned.insert(place.root);
         Ok(place)
     }
 
     /// A member's type and offset, and whether it is for its function block alone to write.
     pub fn field(&mut self, whole: &Type, name: Name<'_>) -> Checked<(Type, u32, bool)> {
-        let Some(field) = whole.fields().find(|it| it.name.eq_ignore_ascii_case(name.text)) else {
+        let Some(field) = whole.fields().find(|it| it.is_called(name)) else {
             return self.mistakes.note(name.at, format!("{whole} has no member {name}"));
         };
         let is_private = matches!(whole, Type::Block(_)) && field.class != Class::Input;
@@ -146,9 +165,7 @@ impl<'a> Compiler<'a> {
             let masked = self.binary(Binary::And, scalar, &whole, &mask);
             return Ok(self.binary(Binary::Equal, scalar, &masked, &mask));
         }
-        if let Access::External(number) = place.access {
-            self.externals[number].is_read = true;
-        }
+        self.note_read(place);
         if place.offset.is_some() {
             let value = self.scratch_for(place.ty.clone())?;
             self.load_into(value.at, place);
@@ -157,6 +174,21 @@ impl<'a> Compiler<'a> {
         let nature =
             if place.access == Access::Constant { Nature::Constant } else { Nature::Variable };
         Ok(Value { ty: place.ty.clone(), at: place.at, nature })
+    }
+
+    pub fn note_read(&mut self, place: &Place) {
+        if let Access::External(number) = place.access {
+            self.externals[number].is_read = true;
+        }
+        self.body.uses.read.insert(place.root);
+    }
+
+    /// Not for a bit.
+    pub fn address_of(&mut self, place: &Place) -> Value {
+        let first = self.constant(Scalar::Lint, place.at.into());
+        let Some(at) = place.offset else { return first };
+        let offset = Value { ty: Type::Scalar(Scalar::Lint), at, nature: Nature::Variable };
+        self.binary(Binary::Add, Scalar::Lint, &first, &offset)
     }
 
     /// Not for a bit.
@@ -193,10 +225,14 @@ impl<'a> Compiler<'a> {
             }),
             None => self.put(place.at, value),
         }
-        if let Some(&mark) = self.marks.get(&place.at) {
+        self.mark_assigned(place);
+        Ok(())
+    }
+
+    pub fn mark_assigned(&mut self, place: &Place) {
+        if let Some(&mark) = self.marks.get(&place.root) {
             let statement = self.constant(Scalar::Lint, self.code.ops.len() as u64 + 1);
             self.copy(mark, statement.at, 1);
         }
-        Ok(())
     }
 }

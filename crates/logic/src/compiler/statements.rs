@@ -1,11 +1,11 @@
 //! Statements. Each goes on after a mistake in one of its parts, so that all are found at once.
 
 use super::emit::{Jump, Value};
-use super::operators::scalar_of;
+use super::operators::{is_same, scalar_of};
 use super::*;
 use crate::Scalar::{self, Lint};
 use crate::machine::{Binary, Op};
-use crate::syntax::{Action, Counter, Expression, Form, Span, Statement};
+use crate::syntax::{Action, Counter, Expression, Form, Literal, Span, Statement};
 
 type Statements<'a> = [Statement<'a>];
 
@@ -21,7 +21,6 @@ struct Count {
     variable: Place,
     scalar: Scalar,
     next: Value,
-    last: Value,
     step: Value,
 }
 
@@ -39,7 +38,17 @@ impl<'a> Compiler<'a> {
         match action {
             Action::Assign(target, value) => {
                 let place = self.target(target).inspect_err(|_| _ = self.expression(value))?;
+                if self.body.bounds.iter().any(|bound| depends_on(bound, target)) {
+                    let problem = "this changes the end or the step of its own FOR";
+                    return self
+                        .mistakes
+                        .note(at, format!("{problem}; use WHILE, or loop over a copy"));
+                }
                 let value = self.value_of(value, &place.ty)?;
+                // An instance that is given another's outputs need not be called.
+                if operators::scalar_of(&place.ty).is_none() {
+                    self.body.uses.called.insert(place.root);
+                }
                 self.store(&place, &value)?;
             }
             Action::Call(call) => _ = self.call(call)?,
@@ -48,11 +57,7 @@ impl<'a> Compiler<'a> {
                 self.choose(branches, otherwise, test);
             }
             Action::Case(selector, cases, otherwise) => self.case(selector, cases, otherwise),
-            Action::For(counter, body) => {
-                let count = counter.as_ref().map_err(|&it| it).and_then(|it| self.count(it));
-                let test = |it: &mut Self| count.iter().map(|count| it.test_count(count)).collect();
-                self.repeat(at, test, body, |it| count.iter().for_each(|count| it.advance(count)));
-            }
+            Action::For(counter, body) => self.for_loop(at, counter.as_deref().ok(), body),
             Action::While(condition, body) => {
                 self.repeat(at, |it| it.branch(condition, false), body, |_| ())
             }
@@ -172,23 +177,41 @@ impl<'a> Compiler<'a> {
         self.land(exits);
     }
 
-    /// The end and the step are worked out once.
+    /// The end is worked out before each pass, as on other systems.
+    fn for_loop(&mut self, at: At, counter: Option<&'a Counter<'a>>, body: &'a Statements<'a>) {
+        let Some(counter) = counter else { return self.repeat(at, |_| Vec::new(), body, |_| ()) };
+        let (count, open) = (self.count(counter), self.body.bounds.len());
+        self.body.bounds.push(&counter.to);
+        self.body.bounds.extend(&counter.by);
+        let test = |it: &mut Self| match (&count, it.whole(&counter.to)) {
+            (Ok(count), Ok(last)) => vec![it.test_count(count, &last)],
+            _ => Vec::new(),
+        };
+        let advance = |it: &mut Self| {
+            if let Ok(count) = &count {
+                it.advance(count);
+            }
+        };
+        self.repeat(at, test, body, advance);
+        self.body.bounds.truncate(open);
+    }
+
     fn count(&mut self, counter: &'a Counter<'a>) -> Checked<Count> {
         let variable = self.target(&counter.variable);
-        let (first, last) = (self.held(&counter.from), self.held(&counter.to));
+        let first = self.held(&counter.from);
         let step = counter.by.as_ref().map_or(Ok(self.constant(Lint, 1)), |by| self.held(by));
-        let (variable, first, last, step) = (variable?, first?, last?, step?);
+        let (variable, first, step) = (variable?, first?, step?);
         let scalar = match variable.ty {
             Type::Scalar(scalar) if scalar.is_integer() => scalar,
             _ => return self.mistakes.note(counter.variable.at, "FOR counts with a whole number"),
         };
-        let is_written_out = [&counter.from, &counter.to]
-            .iter()
-            .all(|it| matches!(it.form, Form::Literal(_) | Form::Negate(_)));
-        let known = [&first, &last, &step].map(|it| self.known(it).map(|word| word as i64));
-        if let [Some(first), Some(last), Some(step)] = known
-            && is_written_out
-            && (if step < 0 { first < last } else { first > last })
+        if depends_on(&counter.to, &counter.variable) {
+            let problem = "this end would move with the loop's own variable";
+            return self.mistakes.note(counter.to.at, format!("{problem}; work it out before"));
+        }
+        if let (Some(first), Some(last)) = (written_out(&counter.from), written_out(&counter.to))
+            && let Some(step) = self.known(&step)
+            && (if (step as i64) < 0 { first < last } else { first > last })
         {
             return self.mistakes.note(
                 counter.from.at,
@@ -197,7 +220,7 @@ impl<'a> Compiler<'a> {
         }
         let next = self.scratch(Lint);
         self.copy(next.at, first.at, 1);
-        Ok(Count { variable, scalar, next, last, step })
+        Ok(Count { variable, scalar, next, step })
     }
 
     fn held(&mut self, expression: &'a Expression<'a>) -> Checked<Value> {
@@ -210,7 +233,7 @@ impl<'a> Compiler<'a> {
         Ok(held)
     }
 
-    fn test_count(&mut self, Count { variable, scalar, next, last, step }: &Count) -> Jump {
+    fn test_count(&mut self, Count { variable, scalar, next, step }: &Count, last: &Value) -> Jump {
         let narrowed = self.cast(next, Lint, *scalar);
         _ = self.store(variable, &narrowed);
         let is_past = match self.known(step).map(|step| step as i64) {
@@ -230,5 +253,24 @@ impl<'a> Compiler<'a> {
         if let Ok(now) = self.load(variable) {
             self.emit(Op::Binary { op: Binary::Add, on: Lint, to: next.at, a: now.at, b: step.at });
         }
+    }
+}
+
+/// The value of a plain number.
+fn written_out(expression: &Expression<'_>) -> Option<i128> {
+    match &expression.form {
+        &Form::Literal(Literal::Whole(whole)) => Some(whole.into()),
+        Form::Negate(operand) => Some(-written_out(operand)?),
+        _ => None,
+    }
+}
+
+fn depends_on(expression: &Expression<'_>, variable: &Expression<'_>) -> bool {
+    match &expression.form {
+        _ if is_same(expression, variable) => true,
+        Form::Negate(operand) => depends_on(operand, variable),
+        Form::Binary(_, operands) => operands.iter().any(|it| depends_on(it, variable)),
+        Form::Call(call) => call.arguments.iter().any(|it| depends_on(&it.value, variable)),
+        _ => false,
     }
 }

@@ -33,13 +33,15 @@ impl Compiler<'_> {
                 let problem = format!("`{}` is a point, so it cannot be {ty}", field.name);
                 self.mistakes.add(at, problem + "; move it to VAR");
             }
-            table.list(&field.name, ty, field.offset, role);
+            // An input is a written point, which is saved anyway.
+            let is_retained = field.is_retained == Some(true) && role != Role::Input;
+            table.list(&field.name, ty, field.offset, role, is_retained);
             let mark = self.marks.get(&(main.frame + field.offset));
             table.marks.extend(mark.map(|&mark| (field.offset, mark)));
         }
-        for (name, place) in &self.kept_globals {
+        for KeptGlobal { name, place, is_retained } in &self.kept_globals {
             let offset = table.keep(place.at, &place.ty);
-            table.list(&format!("VAR_GLOBAL.{name}"), &place.ty, offset, Role::Inner);
+            table.list(name, &place.ty, offset, Role::Inner, *is_retained);
         }
         Ok(table)
     }
@@ -53,7 +55,7 @@ impl Table {
         offset as u32
     }
 
-    fn list(&mut self, name: &str, ty: &Type, offset: u32, role: Role) {
+    fn list(&mut self, name: &str, ty: &Type, offset: u32, role: Role, is_retained: bool) {
         let kind = match ty {
             Type::Scalar(scalar) => Kind::Scalar(*scalar),
             Type::Enumeration(members) => Kind::Enumeration(members.clone()),
@@ -62,7 +64,7 @@ impl Table {
                 for position in 0..u32::from(array.count) {
                     let name = format!("{name}[{}]", i64::from(array.low) + i64::from(position));
                     let offset = offset + position * u32::from(array.stride);
-                    self.list(&name, &array.element, offset, Role::Inner);
+                    self.list(&name, &array.element, offset, Role::Inner, is_retained);
                 }
                 return;
             }
@@ -75,11 +77,12 @@ impl Table {
                         inner,
                         offset + field.offset,
                         role,
+                        field.is_retained.unwrap_or(is_retained),
                     );
                 }
                 return;
             }
         };
-        self.variables.push(Variable { name: name.into(), kind, offset, role });
+        self.variables.push(Variable { name: name.into(), kind, offset, role, is_retained });
     }
 }

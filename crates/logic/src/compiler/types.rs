@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::Scope;
 use crate::machine::{Address, Text};
-use crate::syntax::{Class, UnitKind};
+use crate::syntax::{Class, Edge, Name, UnitKind};
 use crate::{Enumeration, Scalar};
 
 #[derive(Clone)]
@@ -37,7 +37,11 @@ pub struct Array {
 
 pub struct Field {
     pub name: String,
+    /// What other systems call it, if it is an input of a standard block.
+    pub other_name: Option<&'static str>,
     pub class: Class,
+    /// Unless its own declaration says, it is as the variable that it is part of.
+    pub is_retained: Option<bool>,
     /// There is none if its declaration has a mistake.
     pub ty: Option<Type>,
     pub offset: u32,
@@ -59,7 +63,26 @@ pub struct Unit {
     pub defaults: Address,
     /// The part of the frame that each call starts afresh.
     pub fresh: std::ops::Range<u32>,
+    pub edges: Vec<EdgeInput>,
     pub scope: Scope,
+    /// A function block that has none is only a structure.
+    pub has_statements: bool,
+}
+
+/// An input with `R_EDGE` or `F_EDGE`, by three addresses in the frame.
+pub struct EdgeInput {
+    pub edge: Edge,
+    /// As it is given now, as it was in the last call, and as the body sees it.
+    pub given: Address,
+    pub last: Address,
+    pub seen: Address,
+}
+
+impl Field {
+    pub fn is_called(&self, name: Name<'_>) -> bool {
+        self.name.eq_ignore_ascii_case(name.text)
+            || self.other_name.is_some_and(|it| it.eq_ignore_ascii_case(name.text))
+    }
 }
 
 impl Unit {

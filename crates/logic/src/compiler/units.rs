@@ -1,11 +1,11 @@
 //! Frames and bodies of programs, functions and function blocks.
 
 use super::places::Access;
-use super::types::Field;
+use super::types::{EdgeInput, Field};
 use super::*;
-use crate::machine::Op;
+use crate::machine::{Binary, Op};
 use crate::source::Noted;
-use crate::syntax::Class;
+use crate::syntax::{Class, Edge};
 
 /// The three parts of a frame, in order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,8 +17,20 @@ enum Part {
 
 struct Variable<'a> {
     name: Name<'a>,
-    class: Class,
+    declaration: &'a Declaration<'a>,
     declared: Option<Declared>,
+}
+
+impl Variable<'_> {
+    /// It follows the `words` so far, to which it adds its own. A `VAR_IN_OUT` has one, for an address.
+    fn field(&self, words: &mut Vec<u64>) -> Field {
+        let (class, is_retained) = (self.declaration.class, self.declaration.is_retained);
+        let mut declared = self.declared.clone();
+        if let (Class::InOut, Some(declared)) = (class, &mut declared) {
+            declared.initial = vec![0];
+        }
+        Field { is_retained, ..Field::of(self.name.text, class, declared.as_ref(), words) }
+    }
 }
 
 impl<'a> Compiler<'a> {
@@ -39,27 +51,19 @@ impl<'a> Compiler<'a> {
             written.variables.iter().partition(|it| it.class == Class::Constant);
         let mut variables = Vec::new();
         for declaration in constants.into_iter().chain(others) {
-            let (declared, class) = (self.declared(declaration), declaration.class);
+            let declared = self.declared(declaration);
             for &name in &declaration.names {
-                let place = match (class, declared.clone()) {
-                    (Class::Constant, Ok(declared)) => self.place_for(name, class, declared),
-                    (Class::External, _) if declaration.initial.is_some() => {
-                        let problem = "a VAR_EXTERNAL has no initial value of its own";
-                        self.mistakes
-                            .note(name.at, format!("{problem}; give it where it is declared"))
-                    }
-                    (Class::External, Ok(declared)) => {
-                        self.external(name, declaration.tag, declared.ty)
-                    }
-                    (Class::InOut, _) if written.kind == UnitKind::Program => {
-                        self.mistakes.note(name.at, "a program has no VAR_IN_OUT; use VAR_EXTERNAL")
-                    }
-                    (_, declared) => {
-                        variables.push(Variable { name, class, declared: declared.ok() });
-                        Err(Noted)
-                    }
-                };
-                if self.scope.insert(self.key_of(name.text), place).is_some() {
+                let outside = declared.clone().ok();
+                let outside =
+                    outside.and_then(|it| self.outside_the_frame(written, name, declaration, it));
+                if outside.is_none() {
+                    variables.push(Variable { name, declaration, declared: declared.clone().ok() });
+                }
+                if self
+                    .scope
+                    .insert(self.key_of(name.text), outside.unwrap_or(Err(Noted)))
+                    .is_some()
+                {
                     self.mistakes.add(name.at, format!("{name} is declared twice; rename one"));
                 }
             }
@@ -67,13 +71,59 @@ impl<'a> Compiler<'a> {
         variables
     }
 
+    /// The place of a variable, unless it belongs in the frame.
+    fn outside_the_frame(
+        &mut self,
+        unit: &syntax::Unit<'_>,
+        name: Name<'a>,
+        declaration: &'a Declaration<'a>,
+        declared: Declared,
+    ) -> Option<Checked<Place>> {
+        let is_a_program = unit.kind == UnitKind::Program;
+        match declaration.location {
+            Some(location) if is_a_program => return Some(self.located(name, location, &declared)),
+            _ => self.refuse_an_address(declaration),
+        }
+        let problem = match declaration.class {
+            Class::Constant | Class::Static => {
+                let owner = format!("VAR_STAT.{}", unit.name.text);
+                return Some(self.place_for(name, &owner, declaration, declared));
+            }
+            Class::External if declaration.initial.is_some() => {
+                "a VAR_EXTERNAL has no initial value of its own; give it where it is declared"
+            }
+            Class::External => return Some(self.external(name, declaration.tag, declared.ty)),
+            Class::InOut if is_a_program => "a program has no VAR_IN_OUT; use VAR_EXTERNAL",
+            _ if declaration.edge.is_some() && unit.kind != UnitKind::FunctionBlock => {
+                "only a function block's input can have an edge; use R_TRIG"
+            }
+            _ => return None,
+        };
+        Some(self.mistakes.note(name.at, problem))
+    }
+
     fn lay_out(&mut self, written: &syntax::Unit<'_>, variables: &[Variable<'_>]) -> Checked<Unit> {
+        let is_standard = written.name.at.file == self.sources.len();
         let (mut words, mut fields, mut ends) = (Vec::new(), Vec::new(), Vec::new());
+        let mut memories = Vec::new();
         for part in [Part::Instance, Part::Passed, Part::Fresh] {
-            for it in variables.iter().filter(|it| Part::of(written.kind, it.class) == part) {
-                let field = Field::of(it.name, it.class, it.declared.as_ref(), &mut words);
-                self.refuse_if_large(it.name.at, words.len())?;
-                fields.push((it.name.at, field));
+            for variable in variables {
+                let Variable { name, declaration, declared } = variable;
+                if Part::of(written.kind, declaration.class) != part {
+                    continue;
+                }
+                let mut field = variable.field(&mut words);
+                if is_standard {
+                    field.other_name = standard::other_name(name.text);
+                }
+                self.refuse_if_large(name.at, words.len())?;
+                if let Some(edge) = declaration.edge {
+                    let last = format!("{}.M", name.text);
+                    let last = Field::of(&last, Class::Local, declared.as_ref(), &mut words);
+                    memories.push((*name, edge, field.offset, last.offset));
+                    fields.push((name.at, last));
+                }
+                fields.push((name.at, field));
             }
             // No type is empty, so the size of an array bounds its count.
             words.resize(words.len().max(1), 0);
@@ -81,18 +131,16 @@ impl<'a> Compiler<'a> {
         }
         fields.sort_by_key(|&(at, _)| at);
         let frame = self.allocate(written.name.at, &words)?;
-        for (_, Field { name, class, ty, offset, .. }) in &fields {
-            let is_given = written.kind == UnitKind::Program && *class == Class::Input;
-            let access = if is_given { Access::Given } else { Access::Free };
-            let is_a_point = written.kind == UnitKind::Program && *class == Class::Output;
-            if (*class == Class::InOut || is_a_point && !self.is_lone)
-                && ty.as_ref().and_then(operators::scalar_of).is_some()
-            {
-                let mark = self.allocate(written.name.at, &[0])?;
-                self.marks.insert(frame + offset, mark);
-            }
-            let place = ty.clone().map(|ty| Place::new(ty, frame + offset, access));
-            self.scope.insert(name.to_ascii_uppercase(), place.ok_or(Noted));
+        for (_, field) in &fields {
+            let place = self.place_in_frame(written, frame, field);
+            self.scope.insert(field.name.to_ascii_uppercase(), place);
+        }
+        let mut edges = Vec::new();
+        for (name, edge, given, last) in memories {
+            let seen = self.allocate(name.at, &[0])?;
+            self.scope
+                .insert(name.key(), Ok(Place::new(Type::Scalar(Scalar::Bool), seen, Access::Free)));
+            edges.push(EdgeInput { edge, given: frame + given, last: frame + last, seen });
         }
         let depths = variables.iter().filter_map(|it| Some(it.declared.as_ref()?.depth));
         Ok(Unit {
@@ -105,7 +153,32 @@ impl<'a> Compiler<'a> {
             defaults: self.allocate(written.name.at, &words[ends[0]..])?,
             instance: words[..ends[0]].to_vec(),
             fresh: ends[1] as u32..ends[2] as u32,
+            edges,
             scope: std::mem::take(&mut self.scope),
+            has_statements: !written.body.is_empty(),
+        })
+    }
+
+    fn place_in_frame(
+        &mut self,
+        unit: &syntax::Unit<'_>,
+        frame: Address,
+        field: &Field,
+    ) -> Checked<Place> {
+        let (ty, at) = (field.ty.clone().ok_or(Noted)?, frame + field.offset);
+        let is_a_program = unit.kind == UnitKind::Program;
+        let is_a_point = is_a_program && field.class == Class::Output && !self.is_lone;
+        if (field.class == Class::InOut || is_a_point) && operators::scalar_of(&ty).is_some() {
+            let mark = self.allocate(unit.name.at, &[0])?;
+            self.marks.insert(at, mark);
+        }
+        if field.class == Class::Local {
+            self.own_instances.insert(at);
+        }
+        Ok(match field.class {
+            Class::InOut => Place::passed(ty, at),
+            Class::Input if is_a_program => Place::new(ty, at, Access::Given),
+            _ => Place::new(ty, at, Access::Free),
         })
     }
 
@@ -114,19 +187,25 @@ impl<'a> Compiler<'a> {
         self.body = emit::Body::of(unit.number, written.name.at);
         let fresh = &unit.fresh;
         self.copy(unit.frame + fresh.start, unit.default_of(fresh.start), fresh.len() as u32);
+        for input in &unit.edges {
+            self.detect_edge(input);
+        }
         self.statements(&written.body);
         self.emit(Op::Return);
+        self.uses.push(std::mem::take(&mut self.body.uses));
     }
 
-    /// Whether it, or anything that it calls, reads the clock.
-    pub fn keeps_time(&self, unit: &Unit) -> bool {
-        let (mut reached, mut left) = (HashSet::new(), vec![unit.number]);
-        while let Some(caller) = left.pop() {
-            if reached.insert(caller) {
-                left.extend(self.calls[caller].iter().map(|it| it.0));
+    /// As `R_TRIG` and `F_TRIG` do.
+    fn detect_edge(&mut self, &EdgeInput { edge, given, last, seen }: &EdgeInput) {
+        let less = |a, b| Op::Binary { op: Binary::Less, on: Scalar::Bool, to: seen, a, b };
+        match edge {
+            Edge::Rising => {
+                self.emit(less(last, given));
+                self.emit(less(machine::MEMORY_LOST, seen));
             }
+            Edge::Falling => self.emit(less(given, last)),
         }
-        !reached.is_disjoint(&self.timekeepers)
+        self.copy(last, given, 1);
     }
 
     /// A search in depth, on a stack of its own, since a chain of calls may be long.

@@ -20,6 +20,11 @@ pub enum Unary {
     Negate,
     #[strum(disabled)]
     IsNoNumber,
+    /// These two are applied on the type that they give.
+    #[strum(disabled)]
+    FromBcd,
+    #[strum(disabled)]
+    ToBcd,
     Not,
     Abs,
     Trunc,
@@ -39,6 +44,8 @@ pub enum Unary {
 pub enum Binary {
     Add,
     Subtract,
+    /// Of two times that may be readings of a clock of 32 bits.
+    SubtractReadings,
     Multiply,
     Divide,
     Modulo,
@@ -70,12 +77,16 @@ impl Unary {
     }
 
     #[inline]
-    pub fn apply(self, on: Scalar, a: u64) -> u64 {
+    pub fn apply(self, on: Scalar, a: u64) -> Result<u64, Cause> {
         let function = match self {
-            Self::Not => return on.wrap(!a),
-            Self::IsNoNumber => return on.number(a).is_nan().into(),
-            Self::Negate if !on.is_real() => return on.wrap(a.wrapping_neg()),
-            Self::Abs if !on.is_real() => return on.wrap(on.whole(a).unsigned_abs() as u64),
+            Self::Not => return Ok(on.wrap(!a)),
+            Self::IsNoNumber => return Ok(on.number(a).is_nan().into()),
+            Self::FromBcd => return exactly(on, with_same_digits(a, 16, 10)?),
+            Self::ToBcd => return exactly(on, with_same_digits(a, 10, 16)?),
+            Self::Negate if on == Scalar::Time => return exactly(on, -on.whole(a)),
+            Self::Abs if on == Scalar::Time => return exactly(on, on.whole(a).abs()),
+            Self::Negate if !on.is_real() => return Ok(on.wrap(a.wrapping_neg())),
+            Self::Abs if !on.is_real() => return Ok(on.wrap(on.whole(a).unsigned_abs() as u64)),
             Self::Negate => |a: f64| -a,
             Self::Abs => libm::fabs,
             Self::Trunc => libm::trunc,
@@ -90,7 +101,7 @@ impl Unary {
             Self::Acos => libm::acos,
             Self::Atan => libm::atan,
         };
-        on.word(function(on.number(a)))
+        Ok(on.word(function(on.number(a))))
     }
 }
 
@@ -106,6 +117,7 @@ impl Binary {
         match on {
             Scalar::Real => self.on_reals(Scalar::Real, a, b, left),
             Scalar::Lreal => self.on_reals(Scalar::Lreal, a, b, left),
+            Scalar::Time => self.on_times(a, b),
             _ => self.on_wholes(on, a, b),
         }
     }
@@ -127,13 +139,29 @@ impl Binary {
         }))
     }
 
+    fn on_times(self, a: u64, b: u64) -> Result<u64, Cause> {
+        const TURN: i128 = 1 << 32;
+        let (x, y) = (Scalar::Time.whole(a), Scalar::Time.whole(b));
+        let has_wrapped = x - y < -TURN / 2 && x >= -TURN / 2 && y < TURN;
+        let result = match self {
+            Self::Add => x + y,
+            Self::SubtractReadings if has_wrapped => x - y + TURN,
+            Self::Subtract | Self::SubtractReadings => x - y,
+            Self::Multiply => x * y,
+            _ => return self.on_wholes(Scalar::Time, a, b),
+        };
+        exactly(Scalar::Time, result)
+    }
+
     #[inline(always)]
     fn on_wholes(self, on: Scalar, a: u64, b: u64) -> Result<u64, Cause> {
         Ok(on.wrap(match self {
             Self::Add => a.wrapping_add(b),
             Self::Subtract => a.wrapping_sub(b),
             Self::Multiply => a.wrapping_mul(b),
-            Self::Divide | Self::Modulo if b == 0 => return Err(Cause::DivisionByZero),
+            Self::Divide if b == 0 => return Err(Cause::DivisionByZero),
+            // The standard says so.
+            Self::Modulo if b == 0 => 0,
             Self::Divide if on.is_signed() => (a as i64).wrapping_div(b as i64) as u64,
             Self::Modulo if on.is_signed() => (a as i64).wrapping_rem(b as i64) as u64,
             Self::Divide => a / b,
@@ -162,6 +190,25 @@ impl Binary {
             _ => a,
         }
     }
+}
+
+/// The word for a number that must not wrap.
+pub fn exactly(on: Scalar, whole: i128) -> Result<u64, Cause> {
+    if on.holds(whole) { Ok(whole as u64) } else { Err(Cause::OutOfRange) }
+}
+
+/// The number that has the same digits in another radix. They must be decimal digits.
+fn with_same_digits(mut word: u64, from: u64, into: i128) -> Result<i128, Cause> {
+    let (mut result, mut weight) = (0, 1);
+    while word != 0 {
+        let digit = word % from;
+        if digit > 9 {
+            return Err(Cause::OutOfRange);
+        }
+        result += i128::from(digit) * weight;
+        (word, weight) = (word / from, weight * into);
+    }
+    Ok(result)
 }
 
 fn rotate_left(on: Scalar, word: u64, count: u64) -> u64 {

@@ -4,6 +4,7 @@
 //! reach nothing but its own memory. An instruction costs one of its budget, and a copy more.
 
 mod arithmetic;
+mod numerals;
 mod text;
 
 pub use arithmetic::{Binary, Unary};
@@ -35,7 +36,7 @@ pub enum Op {
         from: Address,
         words: u32,
     },
-    /// These add the word at `offset` to `from`, or to `to`.
+    /// These add the word at `offset` to `from`, or to `to`. For a `VAR_IN_OUT` that word has the variable's address.
     Load {
         to: Address,
         from: Address,
@@ -131,7 +132,7 @@ pub enum Cause {
     /// It has used up its budget. The line is that of the last loop that went round.
     #[strum(to_string = "too many instructions in one scan")]
     OutOfInstructions = 1,
-    /// With `/` or `MOD`, on any type.
+    /// With `/`, on any type.
     #[strum(to_string = "division by zero")]
     DivisionByZero,
     /// Of an array, or of `MUX`.
@@ -140,6 +141,9 @@ pub enum Cause {
     /// A real that is not a number was compared, or converted to a type that cannot say so.
     #[strum(to_string = "a value that is not a number")]
     NotANumber,
+    /// Of a time, or of a conversion on whose result systems differ.
+    #[strum(to_string = "a value that does not fit its type")]
+    OutOfRange,
 }
 
 impl Code {
@@ -174,15 +178,16 @@ impl Code {
                     }
                     memory[to as usize] = position * u64::from(stride);
                 }
-                Op::Convert { from, into, to, a } => {
-                    if from.would_hide_no_number(word(a), into) {
-                        break Cause::NotANumber;
-                    }
-                    memory[to as usize] = from.convert(word(a), into)
-                }
+                Op::Convert { from, into, to, a } => match from.try_convert(word(a), into) {
+                    Ok(result) => memory[to as usize] = result,
+                    Err(cause) => break cause,
+                },
                 Op::Unary { op, on, to, a } => {
                     left -= op.extra_cost(on, word(a));
-                    memory[to as usize] = op.apply(on, word(a));
+                    match op.apply(on, word(a)) {
+                        Ok(result) => memory[to as usize] = result,
+                        Err(cause) => break cause,
+                    }
                 }
                 Op::Binary { op, on, to, a, b } => {
                     match op.apply(on, word(a), word(b), &mut left) {
@@ -190,7 +195,10 @@ impl Code {
                         Err(cause) => break cause,
                     }
                 }
-                Op::Text(op) => left -= self.texts[op as usize].apply(memory),
+                Op::Text(op) => match self.texts[op as usize].apply(memory) {
+                    Ok(cost) => left -= cost,
+                    Err(cause) => break cause,
+                },
                 Op::Jump { to } => next = to as usize,
                 Op::JumpIf { a, is, to } if (word(a) != 0) == is => next = to as usize,
                 Op::JumpIf { .. } => {}

@@ -1,8 +1,8 @@
 //! Strings. One is a word for its length, and then eight bytes to a word, with zeros after the last.
 
-use super::Address;
+use super::numerals::{parse, print};
+use super::{Address, Cause};
 use crate::Scalar;
-use crate::syntax::{Literal, literal_of};
 
 /// What a string function costs before it has touched a byte, in instructions.
 const BASE_COST: usize = 40;
@@ -66,7 +66,7 @@ impl Text {
 
 impl TextOp {
     /// Gives its cost. A length or a position that reaches outside a string is brought within it.
-    pub fn apply(&self, memory: &mut [u64]) -> i64 {
+    pub fn apply(&self, memory: &mut [u64]) -> Result<i64, Cause> {
         use TextFunction::*;
         let [a, b] = self.texts.map(|text| text.map(|it| it.read(memory)).unwrap_or_default());
         let words = self.numbers.map(|at| memory[at as usize]);
@@ -98,35 +98,9 @@ impl TextOp {
                 let digits = a.iter().filter(|it| it.is_ascii_digit()).count();
                 cost +=
                     if scalar.is_real() && digits > DIGITS_IN_A_WORD { LONG_REAL_COST } else { 0 };
-                memory[self.to.at as usize] = parse(scalar, &a).unwrap_or(0);
+                memory[self.to.at as usize] = parse(scalar, &a)?;
             }
         }
-        cost as i64
-    }
-}
-
-fn print(scalar: Scalar, word: u64) -> String {
-    match scalar {
-        Scalar::Bool => if word == 0 { "FALSE" } else { "TRUE" }.into(),
-        Scalar::Real => format!("{:?}", scalar.number(word) as f32),
-        Scalar::Lreal => format!("{:?}", scalar.number(word)),
-        Scalar::Time => format!("T#{}ms", scalar.whole(word)),
-        _ => scalar.whole(word).to_string(),
-    }
-}
-
-fn parse(scalar: Scalar, bytes: &[u8]) -> Option<u64> {
-    let text = std::str::from_utf8(bytes).ok()?.trim();
-    match scalar {
-        Scalar::Bool => Some((text == "1" || text.eq_ignore_ascii_case("TRUE")).into()),
-        _ if scalar.is_real() => text.parse().ok().map(|number| scalar.word(number)),
-        _ => {
-            let whole = text.parse().ok().or_else(|| match literal_of(text)? {
-                Literal::Whole(whole) => Some(whole.into()),
-                Literal::Of(own, word) => (own == scalar).then(|| scalar.whole(word)),
-                _ => None,
-            });
-            whole.filter(|&whole| scalar.holds(whole)).map(|whole| whole as u64)
-        }
+        Ok(cost as i64)
     }
 }

@@ -2,31 +2,40 @@
 
 use super::lexer::Token;
 use super::*;
+use crate::Scalar;
 
 pub const STARTS: [&str; 5] = ["PROGRAM", "FUNCTION", "FUNCTION_BLOCK", "TYPE", "VAR_GLOBAL"];
 
-pub const BLOCKS: [(&str, Class); 7] = [
+pub const BLOCKS: [(&str, Class); 8] = [
     ("VAR", Class::Local),
     ("VAR_INPUT", Class::Input),
     ("VAR_OUTPUT", Class::Output),
     ("VAR_IN_OUT", Class::InOut),
     ("VAR_TEMP", Class::Temporary),
+    ("VAR_STAT", Class::Static),
     ("VAR_EXTERNAL", Class::External),
     ("VAR_GLOBAL", Class::Global),
 ];
 
-const UNITS: [(&str, UnitKind); 3] = [
-    ("PROGRAM", UnitKind::Program),
-    ("FUNCTION", UnitKind::Function),
-    ("FUNCTION_BLOCK", UnitKind::FunctionBlock),
+/// Those between which a unit stands.
+pub struct Keywords {
+    kind: UnitKind,
+    pub start: &'static str,
+    pub end: &'static str,
+}
+
+pub const UNITS: [Keywords; 3] = [
+    Keywords { kind: UnitKind::Program, start: "PROGRAM", end: "END_PROGRAM" },
+    Keywords { kind: UnitKind::Function, start: "FUNCTION", end: "END_FUNCTION" },
+    Keywords { kind: UnitKind::FunctionBlock, start: "FUNCTION_BLOCK", end: "END_FUNCTION_BLOCK" },
 ];
 
 impl<'a> Parser<'a, '_> {
     pub fn file(&mut self, tree: &mut Tree<'a>) {
         while !self.is_done() {
-            if let Some(&(keyword, kind)) = UNITS.iter().find(|(keyword, _)| self.sees(keyword)) {
+            if let Some(&Keywords { kind, end, .. }) = UNITS.iter().find(|it| self.sees(it.start)) {
                 self.advance();
-                match self.unit(kind, &format!("END_{keyword}")) {
+                match self.unit(kind, end) {
                     Ok(unit) => tree.units.push(unit),
                     Err(Noted) => self.skip_to_a_start(),
                 }
@@ -36,6 +45,11 @@ impl<'a> Parser<'a, '_> {
                 tree.globals.extend(self.block(Class::Global));
             } else if !self.eats(";") {
                 _ = self.unexpected::<()>("PROGRAM, FUNCTION, FUNCTION_BLOCK, TYPE or VAR_GLOBAL");
+                if self.sees("CONFIGURATION") {
+                    while !self.is_done() && !self.eats("END_CONFIGURATION") {
+                        self.advance();
+                    }
+                }
                 self.skip_to_a_start();
             }
         }
@@ -48,16 +62,16 @@ impl<'a> Parser<'a, '_> {
     }
 
     fn unit(&mut self, kind: UnitKind, end: &str) -> Checked<Unit<'a>> {
+        // These say who may use it, and change nothing that it does.
+        while self.sees_any(&["PUBLIC", "INTERNAL", "FINAL"])
+            && self.name_ahead(1).is_some()
+            && self.tokens[self.next + 1].1.line == self.at().line
+        {
+            self.advance();
+        }
         let (name, mut variables) = (self.name()?, Vec::new());
         if kind == UnitKind::Function && self.eats(":") {
-            let (names, ty) = (vec![name], self.type_name());
-            variables.push(Declaration {
-                names,
-                class: Class::Result,
-                tag: None,
-                ty,
-                initial: None,
-            });
+            variables.push(Declaration::new(vec![name], Class::Result, self.type_name()));
         }
         while let Some(class) = self.block_start().filter(|&class| class != Class::Global) {
             self.advance();
@@ -79,15 +93,23 @@ impl<'a> Parser<'a, '_> {
         BLOCKS.iter().find(|(keyword, _)| self.sees(keyword)).map(|&(_, class)| class)
     }
 
-    /// Every variable is retained, so the words that ask for that change nothing.
     fn block(&mut self, mut class: Class) -> Vec<Declaration<'a>> {
-        while self.sees_any(&["CONSTANT", "RETAIN", "NON_RETAIN", "PERSISTENT"]) {
-            if self.sees("CONSTANT") && matches!(class, Class::Local | Class::Global) {
-                class = Class::Constant;
+        let mut is_retained = None;
+        loop {
+            if self.eats("CONSTANT") {
+                if matches!(class, Class::Local | Class::Static | Class::Global) {
+                    class = Class::Constant;
+                }
+            } else if self.eats("RETAIN") || self.eats("PERSISTENT") {
+                is_retained = Some(true);
+            } else if self.eats("NON_RETAIN") {
+                is_retained = Some(false);
+            } else {
+                break;
             }
-            self.advance();
         }
-        self.declarations(class, "END_VAR")
+        let declarations = self.declarations(class, "END_VAR");
+        declarations.into_iter().map(|it| Declaration { is_retained, ..it }).collect()
     }
 
     fn declarations(&mut self, class: Class, end: &str) -> Vec<Declaration<'a>> {
@@ -97,7 +119,7 @@ impl<'a> Parser<'a, '_> {
                 self.skip_declaration();
                 continue;
             };
-            let mut it = Declaration { names, class, tag: None, ty: Err(Noted), initial: None };
+            let mut it = Declaration::new(names, class, Err(Noted));
             match self.complete(&mut it) {
                 Ok(()) if matches!(it.ty, Ok(TypeName::Structure(_))) => _ = self.eats(";"),
                 Ok(()) => self.assume(";"),
@@ -116,14 +138,20 @@ impl<'a> Parser<'a, '_> {
 
     fn complete(&mut self, declaration: &mut Declaration<'a>) -> Checked {
         if self.eats("AT") {
-            let &Token::Tag(tag) = self.ahead(0) else {
-                return self.unexpected("a tag in double quotes, as in AT \"FIC101.SP\"");
-            };
-            declaration.tag = Some(tag);
+            match *self.ahead(0) {
+                Token::Tag(tag) => declaration.tag = Some(tag),
+                Token::Location(location) => declaration.location = Some(location),
+                _ => return self.unexpected("a tag in double quotes, as in AT \"FIC101.SP\""),
+            }
             self.advance();
         }
         self.expect(":")?;
         declaration.ty = Ok(self.type_name()?);
+        if self.eats("R_EDGE") {
+            declaration.edge = Some(Edge::Rising);
+        } else if self.eats("F_EDGE") {
+            declaration.edge = Some(Edge::Falling);
+        }
         if self.eats(":=") {
             declaration.initial = Some(self.initial()?);
         }
@@ -141,21 +169,37 @@ impl<'a> Parser<'a, '_> {
             } else if it.eats("STRUCT") {
                 Ok(TypeName::Structure(it.declarations(Class::Local, "END_STRUCT")))
             } else if it.eats("(") {
-                let value = |it: &mut Self| it.eats(":=").then(|| it.expression()).transpose();
-                let members = it.list(|it| Ok((it.name()?, value(it)?)))?;
-                it.expect(")").map(|()| TypeName::Enumeration(members))
+                it.enumeration(None)
             } else if it.eats("STRING") {
                 it.capacity().map(TypeName::Text)
             } else if it.eats("REF_TO")
-                || it.ahead(1).is("TO") && it.eats("POINTER") && it.eats("TO")
+                || it.ahead(1).is("TO")
+                    && (it.eats("POINTER") || it.eats("REFERENCE"))
+                    && it.eats("TO")
             {
                 it.type_name().map(|_| TypeName::Pointer(at))
+            } else if it.ahead(1).is("(") && [":=", ",", ")"].iter().any(|end| it.ahead(3).is(end))
+            {
+                let base = it.name()?;
+                it.advance();
+                it.enumeration(Some(base))
             } else if it.ahead(1).is("(") {
                 it.mistakes.note(at, "subranges are not supported; use the whole type, and LIMIT")
             } else {
                 it.name().map(TypeName::Named)
             }
         })
+    }
+
+    /// The standard puts the type of the values before the members, and CODESYS after them.
+    fn enumeration(&mut self, mut base: Option<Name<'a>>) -> Checked<TypeName<'a>> {
+        let value = |it: &mut Self| it.eats(":=").then(|| it.expression()).transpose();
+        let members = self.list(|it| Ok((it.name()?, value(it)?)))?;
+        self.expect(")")?;
+        if base.is_none() && self.name_ahead(0).is_some_and(|it| it.parse::<Scalar>().is_ok()) {
+            base = Some(self.name()?);
+        }
+        Ok(TypeName::Enumeration(members, base))
     }
 
     fn capacity(&mut self) -> Checked<Option<Expression<'a>>> {

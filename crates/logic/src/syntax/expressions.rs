@@ -6,11 +6,13 @@ use super::*;
 use crate::Scalar;
 
 /// With how tightly each binds. All group from the left.
-const OPERATORS: [(&str, Operator, u8); 16] = [
+const OPERATORS: [(&str, Operator, u8); 18] = [
     ("OR", Or, 1),
+    ("OR_ELSE", OrElse, 1),
     ("XOR", Xor, 2),
     ("AND", And, 3),
     ("&", And, 3),
+    ("AND_THEN", AndThen, 3),
     ("=", Equal, 4),
     ("<>", Unequal, 4),
     ("<", Less, 5),
@@ -29,6 +31,8 @@ const EQUALITY: u8 = 4;
 const ORDER: u8 = 5;
 /// These take any number of arguments, so a decimal comma in one would pass for a further argument.
 const EXTENSIBLE: [&str; 5] = ["MIN", "MAX", "ADD", "MUL", "MUX"];
+/// These operators can be called too, as in `AND(A, B, C)`.
+const ALSO_FUNCTIONS: [&str; 4] = ["AND", "OR", "XOR", "MOD"];
 /// Only `**` binds more tightly than a sign or `NOT`.
 const UNARY: u8 = 7;
 
@@ -72,14 +76,21 @@ impl<'a> Parser<'a, '_> {
                 let at = it.at();
                 it.advance();
                 it.deepen()?;
+                let first = it.next;
                 let operands = Box::new([left, it.tighter_than(level)?]);
+                if matches!(operator, Or | OrElse) && it.is_bare(&operands[1], Xor, first) {
+                    let problem = "systems differ on whether OR or XOR comes first";
+                    return it.mistakes.note(at, format!("{problem}; add brackets"));
+                }
                 if level == ORDER && last_level == ORDER {
                     let problem = "this would compare the answer of the comparison before it";
                     return it
                         .mistakes
                         .note(at, format!("{problem}; join two comparisons with AND"));
                 }
-                if matches!(operator, And | Or) && is_half_a_comparison(&operands) {
+                if matches!(operator, And | AndThen | Or | OrElse)
+                    && is_half_a_comparison(&operands)
+                {
                     let problem = format!("{operator} is followed by a plain number");
                     return it.mistakes.note(at, format!("{problem}; repeat the comparison"));
                 }
@@ -90,10 +101,27 @@ impl<'a> Parser<'a, '_> {
         })
     }
 
+    /// Whether the expression that was just read from this token on is such an operation, in no brackets.
+    fn is_bare(&self, expression: &Expression<'_>, wanted: Operator, first: usize) -> bool {
+        if self.is_lone || !matches!(expression.form, Form::Binary(it, _) if it == wanted) {
+            return false;
+        }
+        let mut depth = 0;
+        for (token, _) in self.tokens[first..].iter().take_while(|(_, at)| *at < expression.at) {
+            depth += i32::from(token.is("(")) - i32::from(token.is(")"));
+        }
+        depth == 0
+    }
+
     fn unary(&mut self) -> Checked<Expression<'a>> {
         let at = self.at();
         let form = if self.eats("-") {
-            Form::Negate(self.tighter_than(UNARY)?.into())
+            let (first, operand) = (self.next, self.tighter_than(UNARY)?);
+            if self.is_bare(&operand, Power, first) {
+                let problem = "systems differ on whether the sign or `**` comes first";
+                return self.mistakes.note(at, format!("{problem}; add brackets, as in -(X ** 2)"));
+            }
+            Form::Negate(operand.into())
         } else if self.eats("NOT") {
             Form::Not(self.tighter_than(UNARY)?.into())
         } else if self.eats("+") {
@@ -175,9 +203,13 @@ impl<'a> Parser<'a, '_> {
             let is_output = it.ahead(1).is("=>");
             let is_named = is_output || it.ahead(1).is(":=");
             let name = is_named.then(|| it.name().inspect(|_| it.advance())).transpose()?;
-            Ok(Argument { name, is_output, value: it.expression()? })
+            // The editors of CODESYS and TwinCAT list every parameter, and those that are not needed stay empty.
+            if is_named && it.sees_any(&[",", ")"]) {
+                return Ok(None);
+            }
+            Ok(Some(Argument { name, is_output, value: it.expression()? }))
         })?;
-        self.expect(")").map(|()| arguments)
+        self.expect(")").map(|()| arguments.into_iter().flatten().collect())
     }
 
     fn primary(&mut self) -> Checked<Expression<'a>> {
@@ -190,6 +222,9 @@ impl<'a> Parser<'a, '_> {
             }
             _ if self.eats("(") => {
                 return self.expression().and_then(|it| self.expect(")").map(|()| it));
+            }
+            Token::Word(text) if self.sees_any(&ALSO_FUNCTIONS) && self.ahead(1).is("(") => {
+                Form::Name(Name { text, at })
             }
             _ if self.name_ahead(0).is_some() => return self.named(),
             _ => return self.unexpected("a value"),

@@ -1,10 +1,13 @@
 //! From text to tokens.
 
-use winnow::combinator::{alt, delimited, separated};
+use winnow::ascii::Caseless;
+use winnow::combinator::{alt, delimited, opt, repeat, separated};
 use winnow::prelude::*;
-use winnow::token::{any, one_of, take_till, take_until, take_while};
+use winnow::token::{any, none_of, one_of, take_till, take_until, take_while};
 
+use super::declarations::UNITS;
 use super::literals;
+use super::pragmas::Pragmas;
 use crate::Scalar;
 use crate::source::{At, Mistakes};
 
@@ -28,6 +31,8 @@ pub enum Token<'a> {
     Literal(Literal),
     /// In double quotes.
     Tag(&'a str),
+    /// An address, such as `%IX0.0`.
+    Location(&'a str),
     /// It has been noted.
     Mistake,
     End,
@@ -54,26 +59,59 @@ impl Token<'_> {
     }
 }
 
+/// One file, without what its pragmas leave out.
+pub struct Lexing<'a> {
+    /// The last is [`Token::End`].
+    pub tokens: Vec<(Token<'a>, At)>,
+    /// Whether it has any `{attribute ...}`.
+    pub has_attributes: bool,
+}
+
+#[derive(Clone)]
+enum Piece<'a> {
+    /// Blanks, or a comment.
+    Nothing,
+    Token(Token<'a>),
+    /// What stands between braces.
+    Pragma(&'a str),
+    Mistake(&'static str),
+}
+
 pub fn tokens<'a>(
     file: usize,
     mut text: &'a str,
     names: Names,
     mistakes: &mut Mistakes,
-) -> Vec<(Token<'a>, At)> {
+) -> Lexing<'a> {
     let (mut tokens, mut at) = (Vec::new(), At { file, line: 1, column: 1 });
+    let mut pragmas = Pragmas::default();
     while !text.is_empty() {
-        let (lexed, taken) = (|text: &mut &'a str| next(text, names))
+        let (piece, taken) = (|text: &mut &'a str| next(text, names))
             .with_taken()
             .parse_next(&mut text)
             .expect("any character will do");
-        match lexed {
+        match piece {
+            Piece::Pragma(inside) => {
+                if let Err(message) = pragmas.obey(inside, at) {
+                    mistakes.add(at, message);
+                }
+            }
+            Piece::Nothing => {}
+            _ if pragmas.is_skipping() => {}
             // Reading on as if ours were there keeps it to one mistake.
             _ if let Some(&(theirs, ours)) = FOREIGN.iter().find(|it| it.0 == taken) => {
                 mistakes.add(at, format!("Structured Text has no `{theirs}`; write `{ours}`"));
                 tokens.push((Token::Symbol(ours), at));
             }
-            Ok(token) => tokens.extend(token.map(|token| (token, at))),
-            Err(message) => {
+            Piece::Token(token) => {
+                if UNITS.iter().any(|unit| token.is(unit.start)) {
+                    pragmas.begin_unit();
+                } else if UNITS.iter().any(|unit| token.is(unit.end)) {
+                    pragmas.end_unit();
+                }
+                tokens.push((token, at));
+            }
+            Piece::Mistake(message) => {
                 mistakes.add(at, message);
                 tokens.push((Token::Mistake, at));
             }
@@ -85,17 +123,12 @@ pub fn tokens<'a>(
             }
         }
     }
+    pragmas.end_file(mistakes);
     tokens.push((Token::End, at));
-    tokens
+    Lexing { tokens, has_attributes: pragmas.has_attributes }
 }
 
-/// The literal that is the whole of this text.
-pub fn literal_of(text: &str) -> Option<Literal> {
-    literals::literal.parse(text).ok()?.ok()
-}
-
-/// A token, or nothing that matters, or what is wrong.
-fn next<'a>(text: &mut &'a str, names: Names) -> Lexed<Result<Option<Token<'a>>, &'static str>> {
+fn next<'a>(text: &mut &'a str, names: Names) -> Lexed<Piece<'a>> {
     let is_blank = |it: char| it.is_whitespace() || it == '\u{feff}';
     let parts = if names == Names::Dotted { usize::MAX } else { 1 };
     let token = alt((
@@ -103,26 +136,42 @@ fn next<'a>(text: &mut &'a str, names: Names) -> Lexed<Result<Option<Token<'a>>,
         separated::<_, _, (), _, _, _, _>(1..=parts, word, '.').take().map(Token::Word),
         symbol.map(Token::Symbol),
     ));
-    let pragma = delimited('{', take_until(0.., '}'), '}').map(|inside: &str| {
-        let slip = "what stands in braces is never run; remove them, or make it a (* comment *)";
-        if inside.trim_end().ends_with(';') { Err(slip) } else { Ok(None) }
-    });
+    let line_comment = ("//", take_till(0.., '\n')).value(Piece::Nothing);
+    let location = location.map(|it| Piece::Token(Token::Location(it)));
     alt((
-        take_while(1.., is_blank).value(Ok(None)),
+        take_while(1.., is_blank).value(Piece::Nothing),
         alt((comment("(*", "*)"), comment("/*", "*/"))),
         // In an expression on its own, `FT // 2` and `PT{1..3}` are slips, and no remarks.
-        alt((("//", take_till(0.., '\n')).value(Ok(None)), pragma))
-            .verify(|_| names == Names::Plain),
-        literals::literal.map(|literal| literal.map(|it| Some(Token::Literal(it)))),
-        token.map(|token| Ok(Some(token))),
-        any.value(Err("this character has no meaning here; remove it")),
+        alt((line_comment, pragma.map(Piece::Pragma), location)).verify(|_| names == Names::Plain),
+        literals::literal.map(|literal| match literal {
+            Ok(literal) => Piece::Token(Token::Literal(literal)),
+            Err(message) => Piece::Mistake(message),
+        }),
+        token.map(Piece::Token),
+        any.value(Piece::Mistake("this character has no meaning here; remove it")),
     ))
     .parse_next(text)
 }
 
+/// An attribute's value may have braces of its own, between quotes.
+fn pragma<'a>(text: &mut &'a str) -> Lexed<&'a str> {
+    let quoted = ('\'', take_till(0.., '\''), '\'').void();
+    let rest = repeat::<_, _, (), _, _>(0.., alt((quoted, none_of('}').void())));
+    let attribute = (Caseless("attribute"), rest).take();
+    delimited('{', alt((attribute, take_until(0.., '}'))), '}').parse_next(text)
+}
+
+fn location<'a>(text: &mut &'a str) -> Lexed<&'a str> {
+    let area = one_of(|it: char| "IQM".contains(it.to_ascii_uppercase()));
+    let size = one_of(|it: char| "XBWDL".contains(it.to_ascii_uppercase()));
+    let position = alt(("*", take_while(1.., ('0'..='9', '.'))));
+    ('%', area, opt(size), position).take().parse_next(text)
+}
+
+/// A name may have the letters of any alphabet.
 pub fn word<'a>(text: &mut &'a str) -> Lexed<&'a str> {
-    let rest = take_while(0.., ('a'..='z', 'A'..='Z', '0'..='9', '_'));
-    (one_of(('a'..='z', 'A'..='Z', '_')), rest).take().parse_next(text)
+    let rest = take_while(0.., |it: char| it.is_alphabetic() || it.is_ascii_digit() || it == '_');
+    (one_of(|it: char| it.is_alphabetic() || it == '_'), rest).take().parse_next(text)
 }
 
 fn symbol<'a>(text: &mut &'a str) -> Lexed<&'a str> {
@@ -133,7 +182,7 @@ fn symbol<'a>(text: &mut &'a str) -> Lexed<&'a str> {
 fn comment<'a>(
     mut open: &'static str,
     mut close: &'static str,
-) -> impl FnMut(&mut &'a str) -> Lexed<Result<Option<Token<'a>>, &'static str>> {
+) -> impl FnMut(&mut &'a str) -> Lexed<Piece<'a>> {
     move |text| {
         open.parse_next(text)?;
         let mut depth = 1;
@@ -142,6 +191,10 @@ fn comment<'a>(
             let step: Lexed<i32> = alt((open, close, any.value(0))).parse_next(text);
             depth += step?;
         }
-        Ok(if depth == 0 { Ok(None) } else { Err("this comment never ends; close it") })
+        Ok(if depth == 0 {
+            Piece::Nothing
+        } else {
+            Piece::Mistake("this comment never ends; close it")
+        })
     }
 }

@@ -11,8 +11,26 @@ use crate::Scalar;
 type Read = Result<Literal, &'static str>;
 
 const DAY_MS: f64 = 86_400_000.0;
-const UNITS_MS: [(&str, f64); 5] =
-    [("d", DAY_MS), ("h", 3_600_000.0), ("m", 60_000.0), ("s", 1_000.0), ("ms", 1.0)];
+pub const UNITS_MS: [(&str, u64); 5] =
+    [("d", 86_400_000), ("h", 3_600_000), ("m", 60_000), ("s", 1_000), ("ms", 1)];
+
+/// The literal that this text begins with.
+pub fn leading_literal(mut text: &str) -> Option<Read> {
+    literal(&mut text).ok()
+}
+
+/// The milliseconds of a literal such as `T#1h30m`, if that is the whole of this text.
+pub fn milliseconds_of(text: &str) -> Option<f64> {
+    match literal.parse(text) {
+        Ok(Ok(Literal::Of(Scalar::Time, word))) => Some(Scalar::Time.number(word)),
+        _ => None,
+    }
+}
+
+pub fn days_of_months(year: u16) -> [u32; 12] {
+    let is_leap = year.is_multiple_of(4) && year != 2100;
+    [31, 28 + u32::from(is_leap), 31, 30, 31, 30, 31, 31, 30, 31, 30, 31]
+}
 
 pub fn literal(text: &mut &str) -> Lexed<Read> {
     alt((number, string, time_or_date)).parse_next(text)
@@ -70,9 +88,11 @@ fn string(text: &mut &str) -> Lexed<Read> {
 fn time_or_date(text: &mut &str) -> Lexed<Read> {
     let prefix = terminated(word, '#').parse_next(text)?.to_ascii_uppercase();
     let (scalar, value, remedy) = match prefix.as_str() {
-        "T" | "TIME" => {
-            (Scalar::Time, duration(text), "write a TIME as in T#1h30m or T#250ms, within 24 days")
-        }
+        "T" | "TIME" => (
+            Scalar::Time,
+            duration(text),
+            "write a TIME as in T#1h30m or T#250ms, in whole milliseconds",
+        ),
         "D" | "DATE" => {
             (Scalar::Date, date(text), "write a DATE as in D#2030-12-31, from 1970 to 2105")
         }
@@ -93,8 +113,10 @@ fn time_or_date(text: &mut &str) -> Lexed<Read> {
 fn duration(text: &mut &str) -> Lexed<f64> {
     let unit = take_while(1.., ('a'..='z', 'A'..='Z'))
         .verify_map(|unit: &str| UNITS_MS.iter().find(|(name, _)| name.eq_ignore_ascii_case(unit)));
-    let part = (decimal, unit, opt('_')).map(|(count, (_, ms), _)| count * ms);
+    let part = (decimal, unit, opt('_')).map(|(count, (_, ms), _)| count * *ms as f64);
     let sum = repeat(1.., part).fold(|| 0.0, |sum, part| sum + part);
+    // A time that is rounded may be none at all.
+    let sum = sum.verify(|&ms: &f64| (ms - libm::rint(ms)).abs() < 1e-3);
     (opt('-'), sum).map(|(sign, ms): (_, f64)| sign.map_or(ms, |_| -ms)).parse_next(text)
 }
 
@@ -102,11 +124,10 @@ fn duration(text: &mut &str) -> Lexed<f64> {
 fn date(text: &mut &str) -> Lexed<f64> {
     let part = || digits.parse_to::<u16>();
     let days = |(year, _, month, _, day): (u16, _, u16, _, u16)| {
-        let is_leap = |year: u16| year.is_multiple_of(4) && year != 2100;
-        let months = [31, 28 + u32::from(is_leap(year)), 31, 30, 31, 30, 31, 31, 30, 31, 30, 31];
+        let months = days_of_months(year);
         let (past, rest) = months.split_at_checked(usize::from(month).checked_sub(1)?)?;
         let day = u32::from(day).checked_sub(1).filter(|day| Some(day) < rest.first())?;
-        let years: u32 = (1970..year).map(|year| 365 + u32::from(is_leap(year))).sum();
+        let years: u32 = (1970..year).flat_map(days_of_months).sum();
         (year >= 1970).then(|| years + past.iter().sum::<u32>() + day)
     };
     let days = (part(), '-', part(), '-', part()).verify_map(days).parse_next(text)?;

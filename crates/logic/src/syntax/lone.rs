@@ -8,8 +8,8 @@ use crate::Scalar;
 const NEED_A_SCAN: [&str; 3] = ["TIME", "CYCLE_TIME", "MEMORY_LOST"];
 
 pub fn program_of<'a>(text: &'a str, result: Scalar, mistakes: &mut Mistakes) -> Checked<Unit<'a>> {
-    let tokens = lexer::tokens(0, text, Names::Dotted, mistakes);
-    let mut parser = Parser { tokens, next: 0, depth: 0, mistakes };
+    let tokens = lexer::tokens(0, text, Names::Dotted, mistakes).tokens;
+    let mut parser = Parser { tokens, next: 0, depth: 0, is_lone: true, mistakes };
     let (at, inputs) = (parser.at(), parser.inputs());
     let value = parser.expression()?;
     if !parser.is_done() {
@@ -17,7 +17,7 @@ pub fn program_of<'a>(text: &'a str, result: Scalar, mistakes: &mut Mistakes) ->
     }
     let declare = |names, class, scalar: Scalar| {
         let ty = Ok(TypeName::Named(Name { text: scalar.into(), at }));
-        Declaration { names, class, tag: None, ty, initial: None }
+        Declaration::new(names, class, ty)
     };
     // No input can have this name.
     let name = Name { text: "\"", at };

@@ -5,21 +5,25 @@ mod expressions;
 mod lexer;
 mod literals;
 mod lone;
+mod milliseconds;
+mod pragmas;
 mod statements;
 mod tree;
 
-pub use lexer::{Literal, literal_of};
+pub use lexer::Literal;
+pub use literals::{UNITS_MS, days_of_months, leading_literal, milliseconds_of};
 pub use lone::program_of;
 pub use tree::*;
 
 use crate::source::{At, Checked, Mistakes, Noted};
-use lexer::Token;
+use lexer::{Lexing, Token};
 
 /// The parser and the compiler recurse, on a stack of fixed size.
 pub const DEEPEST: u32 = 100;
 
-const KEYWORDS: [&str; 35] = [
+const KEYWORDS: [&str; 37] = [
     "AND",
+    "AND_THEN",
     "ARRAY",
     "AT",
     "BY",
@@ -40,6 +44,7 @@ const KEYWORDS: [&str; 35] = [
     "NOT",
     "OF",
     "OR",
+    "OR_ELSE",
     "PERSISTENT",
     "PROGRAM",
     "REPEAT",
@@ -69,10 +74,25 @@ const ENDS: [&str; 11] = [
     "END_WHILE",
 ];
 
+/// What other systems have and Baton has not, each with what to do instead.
+const LACKING: [(&[&str], &str); 3] = [
+    (&["CONFIGURATION", "RESOURCE", "TASK"], "remove it, since every program runs in each cycle"),
+    (
+        &["METHOD", "PROPERTY", "ACTION", "INTERFACE", "EXTENDS", "IMPLEMENTS", "CLASS"],
+        "use plain function blocks, functions and structures",
+    ),
+    (&["UNION", "NAMESPACE", "VAR_CONFIG", "VAR_ACCESS", "VAR_INST"], "write it out without"),
+];
+
 /// Adds what one file declares.
 pub fn parse<'a>(file: usize, text: &'a str, into: &mut Tree<'a>, mistakes: &mut Mistakes) {
-    let tokens = lexer::tokens(file, text, lexer::Names::Plain, mistakes);
-    Parser { tokens, next: 0, depth: 0, mistakes }.file(into);
+    let Lexing { tokens, has_attributes } =
+        lexer::tokens(file, text, lexer::Names::Plain, mistakes);
+    // OpenPLC has no attributes.
+    if !has_attributes {
+        into.doubtful_conversions.extend(milliseconds::doubtful_conversions(&tokens));
+    }
+    Parser { tokens, next: 0, depth: 0, is_lone: false, mistakes }.file(into);
 }
 
 struct Parser<'a, 'm> {
@@ -80,6 +100,8 @@ struct Parser<'a, 'm> {
     tokens: Vec<(Token<'a>, At)>,
     next: usize,
     depth: u32,
+    /// Whether it reads an expression on its own, which no other system has run.
+    is_lone: bool,
     mistakes: &'m mut Mistakes,
 }
 
@@ -142,7 +164,19 @@ impl<'a> Parser<'a, '_> {
     }
 
     fn unexpected<T>(&mut self, expected: &str) -> Checked<T> {
+        // Any of these passes for a name, so it is the token after it that is unexpected.
+        for (token, at) in &self.tokens[self.next.saturating_sub(1)..=self.next] {
+            for (words, remedy) in LACKING {
+                if let Some(word) = words.iter().find(|&&word| *token == Token::Word(word)) {
+                    return self.mistakes.note(*at, format!("Baton has no {word}; {remedy}"));
+                }
+            }
+        }
         let found = match self.ahead(0) {
+            Token::Location(location) => {
+                let remedy = format!("declare a variable, as in `Start AT {location} : BOOL;`");
+                return self.mistakes.note(self.at(), format!("an address needs a name; {remedy}"));
+            }
             Token::Word(text) | Token::Symbol(text) => format!("`{text}`"),
             Token::Literal(_) | Token::Tag(_) => "a literal".into(),
             Token::End => "the end of the file".into(),

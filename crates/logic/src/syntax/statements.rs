@@ -2,6 +2,7 @@
 
 use super::lexer::Token;
 use super::*;
+use crate::Scalar;
 
 const COMPOUND: [&str; 5] = ["IF", "CASE", "FOR", "WHILE", "REPEAT"];
 /// These end a list of statements inside a compound one.
@@ -57,10 +58,21 @@ impl<'a> Parser<'a, '_> {
         }
         match self.postfix()? {
             Expression { form: Form::Call(call), .. } => Ok(Action::Call(*call)),
+            target if self.sees_any(&["S", "R"]) && self.ahead(1).is("=") => self.latch(target),
             target => {
                 Ok(Action::Assign(target, self.expect(":=").and_then(|()| self.expression())?))
             }
         }
+    }
+
+    /// `Alarm S= High` sets it if that holds, and `Alarm R= Reset` resets it.
+    fn latch(&mut self, target: Expression<'a>) -> Checked<Action<'a>> {
+        let at = self.at();
+        let form = Form::Literal(Literal::Of(Scalar::Bool, self.sees("S").into()));
+        self.advance();
+        self.advance();
+        let action = Action::Assign(target, Expression { at, form });
+        Ok(Action::If(vec![(self.expression()?, vec![Statement { at, action }])], Vec::new()))
     }
 
     /// What comes before `keyword`. Even after a mistake there, the body is checked.

@@ -1,5 +1,7 @@
 //! The sources as they are written. What has a mistake in it is `Err`.
 
+use std::collections::BTreeSet;
+
 use super::Literal;
 use crate::source::{At, Checked};
 
@@ -10,6 +12,8 @@ pub struct Tree<'a> {
     pub units: Vec<Unit<'a>>,
     pub types: Vec<Declaration<'a>>,
     pub globals: Vec<Declaration<'a>>,
+    /// The conversions between times and numbers that may have been written for seconds.
+    pub doubtful_conversions: BTreeSet<At>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +59,8 @@ pub enum Class {
     InOut,
     Local,
     Temporary,
+    /// `VAR_STAT`: all calls and all instances share it.
+    Static,
     External,
     Global,
     Constant,
@@ -65,10 +71,36 @@ pub enum Class {
 pub struct Declaration<'a> {
     pub names: Vec<Name<'a>>,
     pub class: Class,
-    /// What follows `AT`.
+    /// `RETAIN` or `PERSISTENT`, or else `NON_RETAIN`, if its block has one of those.
+    pub is_retained: Option<bool>,
+    /// What follows `AT`: a tag, or an address.
     pub tag: Option<&'a str>,
+    pub location: Option<&'a str>,
     pub ty: Checked<TypeName<'a>>,
+    pub edge: Option<Edge>,
     pub initial: Option<Initial<'a>>,
+}
+
+impl<'a> Declaration<'a> {
+    pub fn new(names: Vec<Name<'a>>, class: Class, ty: Checked<TypeName<'a>>) -> Self {
+        Self {
+            names,
+            class,
+            is_retained: None,
+            tag: None,
+            location: None,
+            ty,
+            edge: None,
+            initial: None,
+        }
+    }
+}
+
+/// `R_EDGE` or `F_EDGE`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Edge {
+    Rising,
+    Falling,
 }
 
 pub enum TypeName<'a> {
@@ -76,7 +108,8 @@ pub enum TypeName<'a> {
     Text(Option<Expression<'a>>),
     Array(At, Vec<Span<'a>>, Box<Self>),
     Structure(Vec<Declaration<'a>>),
-    Enumeration(Vec<(Name<'a>, Option<Expression<'a>>)>),
+    /// With the type of its values, if that is given.
+    Enumeration(Vec<(Name<'a>, Option<Expression<'a>>)>, Option<Name<'a>>),
     /// It is refused only if it is used, so a library may have such units.
     Pointer(At),
 }
@@ -144,8 +177,10 @@ pub enum Form<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operator {
     Or,
+    OrElse,
     Xor,
     And,
+    AndThen,
     Equal,
     Unequal,
     Less,

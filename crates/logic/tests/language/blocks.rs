@@ -35,15 +35,6 @@ fn the_standard_blocks_follow_their_timing_diagrams() {
 }
 
 #[test]
-fn a_timer_runs_through_the_wrap_of_the_clock_and_stays_out() {
-    let mut plc = block("TON", "In.0, T#300ms");
-    plc.moment.clock_ms = (1 << 31) - 250;
-    assert_eq!(trace(&mut plc, "11111", "B.Q"), "00011");
-    plc.moment.elapsed_ms = 1 << 30;
-    assert_eq!(trace(&mut plc, "11111", "B.Q"), "11111");
-}
-
-#[test]
 fn after_a_loss_of_memory_an_input_that_is_already_on_is_no_edge() {
     for (ty, arguments, output) in
         [("R_TRIG", "In.0", "B.Q"), ("TP", "In.0, T#1s", "B.Q"), ("CTU", "In.0", "B.CV")]

@@ -9,7 +9,7 @@ fn a_fault_names_its_cause_and_its_line() {
         ("\n\nREPEAT UNTIL I = 1 END_REPEAT;", Cause::OutOfInstructions, 3),
         ("\nFOR I := 1 TO 2 BY I DO\nEND_FOR;", Cause::OutOfInstructions, 2),
         ("I := 1 +\n5 / I;", Cause::DivisionByZero, 2),
-        ("\nI := 5 MOD 0;", Cause::DivisionByZero, 2),
+        ("\nI := 5 / 0;", Cause::DivisionByZero, 2),
         ("\nX := 1.0 / X;", Cause::DivisionByZero, 2),
         ("\n\nA[I] := 1;", Cause::BadIndex, 3),
         ("I := A[I + 4];", Cause::BadIndex, 1),
@@ -49,8 +49,9 @@ fn calls_that_multiply_are_stopped_though_nothing_loops() {
 fn no_memory_makes_a_scan_panic() {
     let variables =
         "I, J : LINT; U : ULINT; X : REAL; D : DT; T : TON; S : ARRAY[0..3] OF STRING[9];";
-    let body = "T(I.0, T.ET * X); J := ABS(I) / J - SHL(I, U) + ROL(I, J); X := X ** U; D := D + T.ET;
-        S[U MOD 4] := REPLACE(S[1], TO_STRING(X), I, J); I := FIND(S[2], S[3]) + STRING_TO_INT(S[0]);";
+    let body = "T(I.0, T.ET); J := ABS(I) / J - SHL(I, U) + ROL(I, J); X := X ** U; 
+        S[U MOD 4] := REPLACE(S[1], TO_STRING(X), I, J); I := FIND(S[2], S[3]) + STRING_TO_LINT(S[0]);
+        S[0] := TO_STRING(D); S[1] := TO_STRING(T.PT); IF I.1 AND J.1 THEN D := D + T.ET * X; END_IF;";
     let (mut plc, mut random) = (Plc::with(variables, body), fastrand::Rng::with_seed(1));
     let mut finished = 0;
     for _ in 0..20_000 {

@@ -2,7 +2,9 @@
 
 mod assignments;
 mod blocks;
+mod elsewhere;
 mod faults;
+mod generated;
 mod memory;
 mod mistakes;
 mod no_numbers;

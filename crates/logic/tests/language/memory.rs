@@ -59,8 +59,7 @@ fn the_compiler_says_what_is_done_with_each_external() {
     }
 }
 
-/// During an upgrade, nodes of two releases compile the same revision and share its states. If this changes,
-/// the change must wait for a new number of `baton_model::Formats`.
+/// Nodes of two releases that speak one protocol share their states. If this changes, so must that number.
 #[test]
 fn a_programs_words_and_its_count_of_instructions_are_the_same_in_every_release() {
     let mut plc = Plc::of(

@@ -1,6 +1,6 @@
 use baton_logic::{Program, Source};
 
-fn mistakes(text: &str) -> Vec<String> {
+pub fn mistakes(text: &str) -> Vec<String> {
     let refused = Program::compile("P", &[Source { name: "p.st", text }]).err();
     refused.iter().flatten().map(ToString::to_string).collect()
 }

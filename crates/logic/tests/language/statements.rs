@@ -16,7 +16,6 @@ fn loops_count_and_leave_as_written() {
         ("FOR I := 10 TO 1 BY Down DO R := R + I; END_FOR;", 22.0),
         ("FOR I := 2 TO Down DO R := 1; END_FOR;", 0.0),
         ("FOR B := 0 TO 255 DO R := R + 1; END_FOR;", 256.0),
-        ("J := 3; FOR I := 1 TO J DO J := 9; R := R + 1; END_FOR;", 3.0),
         (
             "FOR I := 1 TO 3 DO FOR J := 1 TO 9 DO IF J > I THEN EXIT; END_IF R := R + 1; END_FOR END_FOR",
             6.0,

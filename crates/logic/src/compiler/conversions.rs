@@ -1,0 +1,230 @@
+//! The functions that convert between types, and `SIZEOF`.
+
+use super::declarations::USUAL_CAPACITY;
+use super::emit::{Nature, Value};
+use super::operators::scalar_of;
+use super::*;
+use crate::Scalar::*;
+use crate::machine::{Binary, Cause, Op, TextFunction, Unary};
+use crate::syntax::{Expression, Form, Operator};
+
+/// What a function's name asks for, as `INT_TO_REAL`, `TO_REAL` or `WORD_BCD_TO_UINT` does.
+#[derive(Clone, Copy)]
+pub struct Conversion {
+    /// It is `None` if the name gives none, and for a string.
+    from: Option<Scalar>,
+    into: Target,
+    /// What is done on the way, if one side is a decimal digit to each four bits.
+    bcd: Option<Unary>,
+}
+
+#[derive(Clone, Copy)]
+enum Target {
+    Scalar(Scalar),
+    Text,
+}
+
+impl Conversion {
+    pub fn named(key: &str) -> Option<Self> {
+        let (from, into) = match key.split_once("_TO_") {
+            Some((from, into)) => (Some(from), into),
+            None => (None, key.strip_prefix("TO_")?),
+        };
+        let mut bcd = None;
+        let from = match from {
+            None | Some("STRING") => None,
+            Some("BCD") => {
+                bcd = Some(Unary::FromBcd);
+                None
+            }
+            Some(name) if let Some(name) = name.strip_suffix("_BCD") => {
+                bcd = Some(Unary::FromBcd);
+                Some(name.parse().ok()?)
+            }
+            Some(name) => Some(name.parse().ok()?),
+        };
+        let into = match into {
+            "STRING" => Target::Text,
+            "BCD" => {
+                bcd = Some(Unary::ToBcd);
+                Target::Scalar(bits_as_wide_as(from?))
+            }
+            name if let Some(name) = name.strip_prefix("BCD_") => {
+                bcd = Some(Unary::ToBcd);
+                Target::Scalar(name.parse().ok()?)
+            }
+            name => Target::Scalar(name.parse().ok()?),
+        };
+        Some(Self { from, into, bcd })
+    }
+}
+
+impl<'a> Compiler<'a> {
+    /// Gives `None` if it does not apply to such a value.
+    pub fn conversion(
+        &mut self,
+        function: Name<'_>,
+        conversion: Conversion,
+        written: &Expression<'_>,
+        value: &Value,
+    ) -> Checked<Option<Value>> {
+        self.refuse_if_seconds_may_be_meant(function)?;
+        self.body.at = function.at;
+        let value = match conversion.from {
+            Some(from) => self.argument_as(from, conversion, written, value)?,
+            None => value.clone(),
+        };
+        if let Some(op) = conversion.bcd {
+            return Ok(self.bcd(op, &value, conversion.into));
+        }
+        let (function, gives) = match (&value.ty, conversion.into) {
+            (Type::Text(_), Target::Scalar(into)) => {
+                (TextFunction::Parse(into), Type::Scalar(into))
+            }
+            (Type::Enumeration(_), Target::Text) => {
+                let problem = "some systems give a member's name here, and others its number";
+                return self.mistakes.note(function.at, format!("{problem}; write DINT_TO_STRING"));
+            }
+            (&Type::Scalar(from), Target::Text) => {
+                (TextFunction::Print(from), Type::Text(USUAL_CAPACITY))
+            }
+            (ty, Target::Scalar(into)) if let Some(from) = scalar_of(ty) => {
+                return Ok(Some(self.between_scalars(&value, from, into)));
+            }
+            _ => return Ok(None),
+        };
+        let result = self.scratch_for(gives)?;
+        self.text_op(function, &result, &[&value]);
+        Ok(Some(result))
+    }
+
+    fn refuse_if_seconds_may_be_meant(&mut self, function: Name<'_>) -> Checked {
+        if !self.doubtful_conversions.contains(&function.at) {
+            return Ok(());
+        }
+        let key = function.key();
+        let plain = key.split_once("_TO_").map_or(&*key, |(_, into)| into);
+        self.mistakes.note(
+            function.at,
+            format!(
+                "{function} counts in milliseconds here and in CODESYS, but in seconds in OpenPLC; \
+                 write TO_{plain}, and scale by 1000 if seconds are meant, \
+                 or begin the file with {{attribute 'milliseconds'}}"
+            ),
+        )
+    }
+
+    /// `Raw * 100` was worked out in 32 bits, and `INT_TO_REAL` must not first cut that to 16.
+    fn argument_as(
+        &mut self,
+        named: Scalar,
+        conversion: Conversion,
+        written: &Expression<'_>,
+        value: &Value,
+    ) -> Checked<Value> {
+        let is_cut_anyway = conversion.bcd.is_none()
+            && matches!(conversion.into, Target::Scalar(it) if it.is_integer() && it.bits() <= named.bits());
+        let own = match value.ty {
+            Type::Scalar(own) if own.is_integer() && named.is_integer() => own,
+            _ => return self.convert(written.at, value, &Type::Scalar(named)),
+        };
+        if own.bits() <= named.bits() || value.nature == Nature::Literal || is_cut_anyway {
+            return self.convert(written.at, value, &Type::Scalar(named));
+        }
+        // A difference that does not fit may be a counter's, which is meant to wrap. Some systems wrap it, and some do not.
+        if matches!(written.form, Form::Binary(Operator::Subtract, _)) {
+            let narrowed = self.cast(value, own, named);
+            let fits = self.binary(Binary::Equal, Lint, &narrowed, value);
+            self.fault_unless(&fits, Cause::OutOfRange);
+        } else if !named.is_signed() && own.is_signed() {
+            let zero = self.constant(own, 0);
+            let fits = self.binary(Binary::AtMost, own, &zero, value);
+            self.fault_unless(&fits, Cause::OutOfRange);
+        }
+        Ok(value.clone())
+    }
+
+    fn fault_unless(&mut self, condition: &Value, cause: Cause) {
+        let holds = self.jump_if(condition, true);
+        self.emit(Op::Stop(cause));
+        self.land([holds]);
+    }
+
+    fn between_scalars(&mut self, value: &Value, from: Scalar, into: Scalar) -> Value {
+        let is_32_bits = |scalar: Scalar| scalar.is_integer() && scalar.bits() == 32;
+        let result = self.cast(value, from, into);
+        if result.nature == Nature::Variable {
+            if from == Time && is_32_bits(into) {
+                self.body.uses.narrowed_times.push(self.code.ops.len() - 1);
+            }
+            self.body.uses.widens_a_time |= is_32_bits(from) && into == Time;
+        }
+        result
+    }
+
+    fn bcd(&mut self, op: Unary, value: &Value, into: Target) -> Option<Value> {
+        match (scalar_of(&value.ty)?, into) {
+            (from, Target::Scalar(into)) if from.is_integer() && into.is_integer() => {
+                let bits = match op {
+                    Unary::FromBcd => self.cast(value, from, bits_as_wide_as(from)),
+                    _ => value.clone(),
+                };
+                Some(self.unary(op, into, &bits))
+            }
+            _ => None,
+        }
+    }
+
+    /// In bytes, as CODESYS 3 and TwinCAT 3 lay a variable out.
+    pub fn size_of(&mut self, argument: &'a Expression<'a>) -> Checked<Value> {
+        let ty = match argument.form {
+            Form::Name(name) if self.variable(&name).is_none() => self.named_type(name)?.ty,
+            _ => self.place(argument)?.ty,
+        };
+        let Some(size) = Size::of(&ty) else {
+            let problem = "each system gives a function block or an enumeration a size of its own";
+            return self.mistakes.note(argument.at, format!("{problem}; use a constant"));
+        };
+        Ok(Value { nature: Nature::Literal, ..self.constant(Lint, size.bytes) })
+    }
+}
+
+struct Size {
+    bytes: u64,
+    alignment: u64,
+}
+
+impl Size {
+    fn of(ty: &Type) -> Option<Self> {
+        match ty {
+            Type::Scalar(scalar) => {
+                let bytes = if *scalar == Time { 4 } else { scalar.bits().div_ceil(8).into() };
+                Some(Self { bytes, alignment: bytes })
+            }
+            Type::Text(capacity) => Some(Self { bytes: u64::from(*capacity) + 1, alignment: 1 }),
+            Type::Array(array) => {
+                let element = Self::of(&array.element)?;
+                Some(Self { bytes: element.bytes * u64::from(array.count), ..element })
+            }
+            Type::Structure(fields) => {
+                let (mut bytes, mut alignment) = (0_u64, 1);
+                for field in fields.iter() {
+                    let member = Self::of(field.ty.as_ref()?)?;
+                    bytes = bytes.next_multiple_of(member.alignment) + member.bytes;
+                    alignment = alignment.max(member.alignment);
+                }
+                Some(Self { bytes: bytes.next_multiple_of(alignment), alignment })
+            }
+            Type::Enumeration(_) | Type::Block(_) => None,
+        }
+    }
+}
+
+fn bits_as_wide_as(scalar: Scalar) -> Scalar {
+    match scalar.bits() {
+        ..=8 => Byte,
+        16 => Word,
+        32 => Dword,
+        _ => Lword,
+    }
+}

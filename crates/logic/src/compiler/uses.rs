@@ -1,0 +1,158 @@
+//! What each unit does with the variables, and what follows for the program once every body has been read.
+
+use std::collections::BTreeMap;
+
+use super::*;
+use crate::machine::{Binary, Op};
+use crate::syntax::Class;
+use crate::{Origin, OwnVariable};
+
+/// What one unit's body does. A variable goes by its [root](Place::root).
+#[derive(Default)]
+pub struct Uses {
+    pub read: HashSet<Address>,
+    pub assigned: HashSet<Address>,
+    /// The instances that it calls, or passes on to be called.
+    pub called: HashSet<Address>,
+    /// The instances whose inputs or outputs it names, each with the first place.
+    pub named_instances: BTreeMap<Address, At>,
+    /// Whether it assigns to a `VAR_IN_OUT`.
+    pub changes_an_argument: bool,
+    /// Its calls that one system would make, and another skip.
+    pub skippable_calls: Vec<SkippableCall>,
+
+    /// Whether it calls `TIME()` or `CYCLE_TIME()`,
+    pub keeps_time: bool,
+    /// and whether that is the former, outside the standard timers.
+    pub reads_the_clock: bool,
+    /// The instructions that make 32 bits of a `TIME`, and those that subtract one `TIME` from another.
+    pub narrowed_times: Vec<usize>,
+    pub differences_of_times: Vec<usize>,
+    /// Whether it makes a `TIME` of 32 bits.
+    pub widens_a_time: bool,
+}
+
+pub struct SkippableCall {
+    pub callee: usize,
+    pub at: At,
+    pub has_outputs: bool,
+}
+
+impl Compiler<'_> {
+    /// The unit of this number, and all that it calls.
+    fn reached_from(&self, number: usize) -> BTreeSet<usize> {
+        let (mut reached, mut left) = (BTreeSet::new(), vec![number]);
+        while let Some(caller) = left.pop() {
+            if reached.insert(caller) {
+                left.extend(self.calls[caller].iter().map(|&(callee, _)| callee));
+            }
+        }
+        reached
+    }
+
+    fn uses_from(&self, number: usize) -> Vec<&Uses> {
+        self.reached_from(number).into_iter().map(|it| &self.uses[it]).collect()
+    }
+
+    pub fn keeps_time(&self, main: &Unit) -> bool {
+        self.uses_from(main.number).iter().any(|it| it.keeps_time)
+    }
+
+    /// Other systems have a clock of 32 bits. So a library takes `TIME()` as a `DWORD`, perhaps makes a `TIME` of
+    /// that again, and counts on the difference of two such readings being right across the wrap.
+    pub fn let_readings_of_the_clock_wrap(&mut self, main: &Unit) {
+        if !self.uses_from(main.number).iter().any(|it| it.reads_the_clock) {
+            return;
+        }
+        for uses in &self.uses {
+            for &position in &uses.narrowed_times {
+                if let Op::Convert { from, .. } = &mut self.code.ops[position] {
+                    *from = Scalar::Lint;
+                }
+            }
+            if !uses.widens_a_time {
+                continue;
+            }
+            for &position in &uses.differences_of_times {
+                if let Op::Binary { op, .. } = &mut self.code.ops[position] {
+                    *op = Binary::SubtractReadings;
+                }
+            }
+        }
+    }
+
+    /// CODESYS works out both sides of `AND`, and OpenPLC every choice of `SEL`. Each skips what the other does not.
+    pub fn refuse_skippable_effects(&mut self) {
+        let mut outside = HashSet::<Address>::from_iter(self.externals.iter().map(|it| it.address));
+        outside.extend(self.kept_globals.iter().map(|it| it.place.root));
+        let mut has_effects = HashMap::new();
+        for call in self.uses.iter().flat_map(|it| &it.skippable_calls) {
+            let has_effects = *has_effects.entry(call.callee).or_insert_with(|| {
+                self.uses[call.callee].changes_an_argument
+                    || self
+                        .uses_from(call.callee)
+                        .iter()
+                        .any(|it| !it.assigned.is_disjoint(&outside))
+            });
+            if has_effects || call.has_outputs {
+                let problem =
+                    "this call changes a variable, and systems differ on when they skip it";
+                let remedy = "call it in a statement of its own, or write AND_THEN or OR_ELSE";
+                self.mistakes.add(call.at, format!("{problem}; {remedy}"));
+            }
+        }
+    }
+
+    /// A timer that is only given its inputs never runs.
+    pub fn refuse_uncalled_instances(&mut self) {
+        let called = HashSet::<&Address>::from_iter(self.uses.iter().flat_map(|it| &it.called));
+        for (root, &at) in self.uses.iter().flat_map(|it| &it.named_instances) {
+            if at.file == 0 && self.own_instances.contains(root) && !called.contains(root) {
+                let problem = "this function block is never called, so its outputs never change";
+                self.mistakes
+                    .add(at, format!("{problem}; call it in every scan, as in `Delay();`"));
+            }
+        }
+    }
+
+    /// The program's own variables, and the globals that it has any use for.
+    pub fn own_variables(&self, main: &Unit) -> Vec<OwnVariable> {
+        let uses = self.uses_from(main.number);
+        let mut all = Vec::new();
+        let mut add = |name: Name<'_>, origin, root: Address| {
+            all.push(OwnVariable {
+                name: name.text.into(),
+                origin,
+                is_read: uses.iter().any(|it| it.read.contains(&root)),
+                is_assigned: uses.iter().any(|it| it.assigned.contains(&root)),
+                place: self.place_of(name.at),
+            });
+        };
+        let (_, written) = self.queue[main.number];
+        for declaration in &written.variables {
+            let origin = match declaration.class {
+                Class::Input => Origin::Input,
+                Class::Local | Class::Output | Class::Temporary => Origin::Local,
+                _ => continue,
+            };
+            for &name in &declaration.names {
+                if let Some(Ok(place)) = main.scope.get(&name.key())
+                    && declaration.location.is_none()
+                    && operators::scalar_of(&place.ty).is_some()
+                {
+                    add(name, origin, place.root);
+                }
+            }
+        }
+        for (key, resolved) in BTreeMap::from_iter(&self.globals) {
+            let (name, declaration) = self.names.globals[key];
+            if let Some(Ok(place)) = resolved
+                && declaration.location.is_none()
+            {
+                let is_external = self.globals_named_external.contains(key);
+                add(name, Origin::Global { is_external }, place.root);
+            }
+        }
+        all
+    }
+}

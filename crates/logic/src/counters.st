@@ -1,0 +1,38 @@
+(* The standard counters. There is a copy of these for each type that they count in. *)
+
+FUNCTION_BLOCK CTU$SUFFIX
+VAR_INPUT CU, R : BOOL; PV : $TYPE; END_VAR
+VAR_OUTPUT Q : BOOL; CV : $TYPE; END_VAR
+VAR Up : R_TRIG; END_VAR
+    Up(CU);
+    IF R THEN CV := 0;
+    ELSIF Up.Q AND (CV < $MOST OR CV < PV) THEN CV := CV + 1;
+    END_IF;
+    Q := CV >= PV;
+END_FUNCTION_BLOCK
+
+FUNCTION_BLOCK CTD$SUFFIX
+VAR_INPUT CD, LD : BOOL; PV : $TYPE; END_VAR
+VAR_OUTPUT Q : BOOL; CV : $TYPE; END_VAR
+VAR Down : R_TRIG; END_VAR
+    Down(CD);
+    IF LD THEN CV := PV;
+    ELSIF Down.Q AND CV > 0 THEN CV := CV - 1;
+    END_IF;
+    Q := CV <= 0;
+END_FUNCTION_BLOCK
+
+FUNCTION_BLOCK CTUD$SUFFIX
+VAR_INPUT CU, CD, R, LD : BOOL; PV : $TYPE; END_VAR
+VAR_OUTPUT QU, QD : BOOL; CV : $TYPE; END_VAR
+VAR Up, Down : R_TRIG; END_VAR
+    Up(CU);
+    Down(CD);
+    IF R THEN CV := 0;
+    ELSIF LD THEN CV := PV;
+    ELSIF Up.Q AND NOT Down.Q AND (CV < $MOST OR CV < PV) THEN CV := CV + 1;
+    ELSIF Down.Q AND NOT Up.Q AND CV > 0 THEN CV := CV - 1;
+    END_IF;
+    QU := CV >= PV;
+    QD := CV <= 0;
+END_FUNCTION_BLOCK

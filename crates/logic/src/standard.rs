@@ -1,0 +1,40 @@
+//! The library that every program has.
+
+use std::sync::LazyLock;
+
+use crate::Scalar::{self, *};
+
+/// Each family of counters: the end of its names, the type that it counts in, and the type at whose top it stops.
+/// The standard gives the plain ones an `INT` and CODESYS a `WORD`, so those hold either.
+const COUNTERS: [(&str, Scalar, Scalar); 6] = [
+    ("", Dint, Int),
+    ("_INT", Int, Int),
+    ("_DINT", Dint, Dint),
+    ("_LINT", Lint, Lint),
+    ("_UDINT", Udint, Udint),
+    ("_ULINT", Ulint, Ulint),
+];
+
+pub static TEXT: LazyLock<String> = LazyLock::new(|| {
+    let mut text = String::from(include_str!("standard.st"));
+    for (suffix, scalar, limit) in COUNTERS {
+        let (_, most) = limit.range();
+        text += &include_str!("counters.st")
+            .replace("$SUFFIX", suffix)
+            .replace("$TYPE", scalar.into())
+            .replace("$MOST", &most.to_string());
+    }
+    text
+});
+
+/// What CODESYS and TwinCAT call this input of a standard block.
+pub fn other_name(input: &str) -> Option<&'static str> {
+    match input {
+        "R" => Some("RESET"),
+        "R1" => Some("RESET1"),
+        "S" => Some("SET"),
+        "S1" => Some("SET1"),
+        "LD" => Some("LOAD"),
+        _ => None,
+    }
+}
