@@ -195,6 +195,16 @@ impl External {
     pub fn tag(&self) -> &str {
         self.tag.as_ref().unwrap_or(&self.name)
     }
+
+    /// The range of its type, if the program reads it and that leaves out some of this span.
+    pub fn narrower_than(&self, (min, max): (f64, f64)) -> Option<(f64, f64)> {
+        if !self.is_read || self.scalar.is_real() || self.scalar == Scalar::Bool {
+            return None;
+        }
+        let (least, greatest) = self.scalar.range();
+        let (least, greatest) = (least as f64, greatest as f64);
+        (min < least || max > greatest).then_some((least, greatest))
+    }
 }
 
 impl Run<'_> {

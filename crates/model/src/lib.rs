@@ -24,6 +24,7 @@ mod ids;
 mod io;
 mod journal;
 mod line;
+mod logic_warnings;
 mod network;
 mod owner;
 mod pair_warnings;

@@ -49,7 +49,7 @@ impl PhaseBlock {
         let mut budget = self.routine.budget.saturating_sub(real.instructions);
         let is_still = state == BatchState::Held && self.equipment.is_at_rest(scan);
         let stalled = self.try_scan(scan, state, moment, &mut budget);
-        let mut future = |first: &Finished<'_>, counts: &[Option<i32>]| {
+        let mut future = |first: &Finished<'_>, counts: &[Option<i64>]| {
             self.routine.remember(scan, &first.run);
             let mut all = self.effects(scan, first);
             for nth in (1..=LATER_SCANS).filter(|_| !is_still) {

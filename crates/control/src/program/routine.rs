@@ -12,6 +12,8 @@ pub struct Routine {
     pub memory: Memory,
     /// By its externals.
     pub links: Box<[Link]>,
+    /// By its externals: the range of its type, if its point can go beyond that.
+    ranges: Box<[Option<(f64, f64)>]>,
     pub budget: u32,
 }
 
@@ -28,8 +30,12 @@ pub struct Finished<'a> {
 impl Routine {
     pub fn new(layout: &mut Layout<'_>, memory: Memory, bindings: &[Binding], budget: u32) -> Self {
         let externals = memory.code.externals().iter().zip(bindings);
+        let range = |(external, binding): (&External, &Binding)| {
+            external.narrower_than(layout.line.catalog.span(binding.point()?))
+        };
+        let ranges = externals.clone().map(range).collect();
         let links = externals.map(|(it, &binding)| Link::new(layout, it, binding)).collect();
-        Self { memory, links, budget }
+        Self { memory, links, ranges, budget }
     }
 
     /// Each with its position among the externals.
@@ -39,10 +45,22 @@ impl Routine {
 
     /// The positions of the externals that it needs, and that are bad. A valve that is out of reach doses nothing, whatever is assigned to it.
     pub fn lacking(&self, scan: &Scan<'_>) -> impl Iterator<Item = usize> {
-        let lacks = |(it, link): (&External, Link)| {
-            (it.is_read || it.is_assigned) && !it.is_guarded && !link.read(scan, it.scalar).1
-        };
-        self.externals().map(lacks).enumerate().filter(|it| it.1).map(|it| it.0)
+        (0..self.links.len()).filter(|&position| {
+            let external = &self.memory.code.externals()[position];
+            let is_needed = (external.is_read || external.is_assigned) && !external.is_guarded;
+            let (_, is_good) = self.read(scan, position);
+            is_needed && !is_good
+        })
+    }
+
+    /// An external's value, and whether that is good. One that its type cannot hold is not.
+    fn read(&self, scan: &Scan<'_>, position: usize) -> (f64, bool) {
+        let scalar = self.memory.code.externals()[position].scalar;
+        let (value, is_good) = self.links[position].read(scan, scalar);
+        match self.ranges[position] {
+            Some((least, greatest)) if !(least..=greatest).contains(&value.round()) => (0.0, false),
+            _ => (value, is_good),
+        }
     }
 
     /// Runs it from these variables. `stand_in` gives the value of one that it lacks, by its position.
@@ -53,8 +71,8 @@ impl Routine {
         stand_in: impl Fn(usize) -> f64,
     ) -> Result<Finished<'_>, Stop> {
         let mut run = self.memory.code.begin(kept);
-        for (position, (external, link)) in self.externals().enumerate() {
-            let (value, is_good) = link.read(scan, external.scalar);
+        for (position, external) in self.memory.code.externals().iter().enumerate() {
+            let (value, is_good) = self.read(scan, position);
             run.set(
                 external,
                 if is_good || external.is_guarded { value } else { stand_in(position) },

@@ -3,6 +3,7 @@
 mod alarm_timing;
 mod alarms;
 mod batches;
+mod bindings;
 mod connections;
 mod control_law;
 mod dead_devices;

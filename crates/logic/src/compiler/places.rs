@@ -1,6 +1,7 @@
 //! Variables and their parts: where they are, and reading and writing them.
 
 use super::emit::{Nature, Value};
+use super::uses::NamedMember;
 use super::*;
 use crate::Scalar;
 use crate::machine::{Binary, Op, TextFunction};
@@ -65,10 +66,12 @@ impl<'a> Compiler<'a> {
             Form::Member(whole, name) => {
                 let whole = it.place(whole)?;
                 let (ty, offset, is_private) = it.field(&whole.ty, *name)?;
+                let is_input = !is_private;
                 let is_private =
                     is_private && matches!(whole.access, Access::Free | Access::Passed);
                 if matches!(&whole.ty, Type::Block(unit) if unit.has_statements) {
-                    it.body.uses.named_instances.entry(whole.root).or_insert(at);
+                    let member = NamedMember { root: whole.root, at, is_input };
+                    it.body.uses.named_members.push(member);
                 }
                 let access = if is_private { Access::Private } else { whole.access };
                 Ok(Place { ty, at: whole.at + offset, access, ..whole })

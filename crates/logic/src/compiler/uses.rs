@@ -14,8 +14,7 @@ pub struct Uses {
     pub assigned: HashSet<Address>,
     /// The instances that it calls, or passes on to be called.
     pub called: HashSet<Address>,
-    /// The instances whose inputs or outputs it names, each with the first place.
-    pub named_instances: BTreeMap<Address, At>,
+    pub named_members: Vec<NamedMember>,
     /// Whether it assigns to a `VAR_IN_OUT`.
     pub changes_an_argument: bool,
     /// Its calls that one system would make, and another skip.
@@ -30,6 +29,13 @@ pub struct Uses {
     pub differences_of_times: Vec<usize>,
     /// Whether it makes a `TIME` of 32 bits.
     pub widens_a_time: bool,
+}
+
+/// An input or an output of an instance, as in `Delay.Q`.
+pub struct NamedMember {
+    pub root: Address,
+    pub at: At,
+    pub is_input: bool,
 }
 
 pub struct SkippableCall {
@@ -105,12 +111,22 @@ impl Compiler<'_> {
 
     /// A timer that is only given its inputs never runs.
     pub fn refuse_uncalled_instances(&mut self) {
-        let called = HashSet::<&Address>::from_iter(self.uses.iter().flat_map(|it| &it.called));
-        for (root, &at) in self.uses.iter().flat_map(|it| &it.named_instances) {
-            if at.file == 0 && self.own_instances.contains(root) && !called.contains(root) {
+        let read = HashSet::<&Address>::from_iter(self.uses.iter().flat_map(|it| &it.read));
+        let mut called = HashSet::<&Address>::from_iter(self.uses.iter().flat_map(|it| &it.called));
+        for NamedMember { root, at, is_input } in self.uses.iter().flat_map(|it| &it.named_members)
+        {
+            // An input that is read back serves as a plain variable.
+            if at.file != 0
+                || !self.own_instances.contains(root)
+                || *is_input && read.contains(root)
+            {
+                continue;
+            }
+            // To note it as called keeps it to one mistake.
+            if called.insert(root) {
                 let problem = "this function block is never called, so its outputs never change";
                 self.mistakes
-                    .add(at, format!("{problem}; call it in every scan, as in `Delay();`"));
+                    .add(*at, format!("{problem}; call it in every scan, as in `Delay();`"));
             }
         }
     }

@@ -24,7 +24,7 @@ const FLAG: &[&str] = &["no", "yes"];
 pub fn declare(units: &[Unit<'_>], programs: &Programs, line: &mut Line) -> Checked<()> {
     let mut families = Vec::new();
     for unit in units {
-        points(unit, &mut families)?;
+        points(unit, programs, &mut families)?;
         unit.table.programs.iter().for_each(|table| programs.declare(unit, table, &mut families));
         programs::batches::declare(unit, programs, &mut families)?;
     }
@@ -101,7 +101,7 @@ fn actuators(unit: &Unit<'_>, table: &file::Actuator, line: &mut Line) -> Checke
     Ok(())
 }
 
-fn points<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
+fn points<'a>(unit: &Unit<'a>, programs: &Programs, families: &mut Vec<Family<'a>>) -> Checked<()> {
     let mut declare = |at: &'a Name, (kind, usage), scale: Scale<'a>, initial: Option<Number>| {
         let pattern = Pattern::parse(at)?;
         let (first, count) = (unit.tag(pattern.first()), pattern.count());
@@ -109,8 +109,9 @@ fn points<'a>(unit: &Unit<'a>, families: &mut Vec<Family<'a>>) -> Checked<()> {
         families.push(Family { at, first, count, kind, usage, scale, initial });
         Checked::Ok(())
     };
-    for file::Point { name, unit, span, initial, .. } in &unit.table.points {
-        declare(name, written(Usage::Setting), Scale::new(name, unit, *span)?, *initial)?;
+    for point in &unit.table.points {
+        let scale = programs.scale_of_point(unit, point)?;
+        declare(&point.name, written(Usage::Setting), scale, point.initial)?;
     }
     for file::Calculation { name, unit, span, .. } in &unit.table.calculations {
         names::plain(name)?;

@@ -8,7 +8,8 @@ use baton_logic::External;
 use super::super::error::{Checked, Mistake, require};
 use super::super::file;
 use super::super::scope::Unit;
-use super::{Programs, alarm_tag, batches, is_own_actuator, published};
+use super::unshared::{self, Bound};
+use super::{Programs, alarm_tag, batches, fit, is_own_actuator, published};
 use crate::{
     ActuatorId, Alarm, Binding, Comparison, Condition, GatewayId, Line, PointId, PointKind,
     Priority, Program,
@@ -32,9 +33,12 @@ pub fn resolve(
     let phases = units.iter().flat_map(|unit| &unit.table.phases);
     let share = share(tables().map(|(_, table)| table).chain(phases).collect(), line)?;
     let mut binder = Binder { line, drivers, writers: BTreeMap::new(), mistakes: Vec::new() };
+    let mut all = Vec::new();
     for (unit, table) in tables() {
         let (compiled, name) = (programs.get(table), unit.tag(&table.name));
         let bindings = binder.bind_all(unit, &name, &compiled.code);
+        let (tag, code) = (name.clone(), &*compiled.code);
+        all.push(Bound { unit, tag, is_a_phase: false, code, bindings: bindings.clone() });
         let line = &mut *binder.line;
         let own = |tag: String| own(line, &tag);
         let points =
@@ -72,6 +76,13 @@ pub fn resolve(
     let makers = units.iter().filter(|unit| unit.table.makes_batches());
     let bound = Vec::from_iter(makers.map(|unit| (unit, binder.bind_phases(unit, programs))));
     Mistake::in_programs(binder.mistakes)?;
+    for (unit, bindings) in &bound {
+        for (table, bindings) in unit.table.phases.iter().zip(bindings.clone()) {
+            let (tag, code) = (unit.tag(&table.name), &*programs.get(table).code);
+            all.push(Bound { unit, tag, is_a_phase: true, code, bindings });
+        }
+    }
+    Mistake::in_programs(unshared::mistakes(&all, &binder.drivers, binder.line))?;
     for (unit, bindings) in bound {
         batches::resolve(unit, programs, (bindings, share), line)?;
         unit.table.phases.iter().try_for_each(|table| check_size(table, unit.gateway, line))?;
@@ -96,6 +107,18 @@ fn check_spans(unit: &Unit<'_>, line: &Line) -> Checked<()> {
         );
     }
     Ok(())
+}
+
+/// Structured Text ignores case, and the line's file does not.
+pub fn find(unit: &Unit<'_>, name: &str, line: &Line) -> Option<Binding> {
+    let file::Unit { points, sensors, actuators, .. } = unit.table;
+    let declared = points.iter().map(|it| &it.name).chain(sensors.iter().map(|it| &it.name));
+    let declared =
+        declared.chain(actuators.iter().map(|it| &it.name)).map(|it| it.get_ref().clone());
+    let spellings =
+        declared.filter(|it| it.eq_ignore_ascii_case(name)).chain([name.to_ascii_uppercase()]);
+    let tags = [unit.tag(name), name.into()].into_iter().chain(spellings.map(|it| unit.tag(it)));
+    tags.into_iter().find_map(|tag| line.binding(&tag))
 }
 
 pub fn own(line: &Line, tag: &str) -> PointId {
@@ -217,7 +240,7 @@ impl Binder<'_> {
         external: &External,
     ) -> Result<Binding, String> {
         let name = external.tag();
-        let binding = self.find(unit, name).ok_or_else(|| {
+        let binding = find(unit, name, self.line).ok_or_else(|| {
             format!(
                 "unit {} has no point or actuator `{name}`; declare it, or name its tag with AT",
                 unit.name
@@ -228,12 +251,7 @@ impl Binder<'_> {
                 self.check_actuator(unit.gateway, program, id, external.is_assigned)?
             }
             Binding::Point(id) if external.is_assigned => {
-                self.check_point(unit.gateway, program, id)?;
-                if external.scalar.is_real() && self.line.catalog.domain(id).is_whole {
-                    return Err(format!(
-                        "{name} takes only whole numbers; declare it as a BOOL or an INT"
-                    ));
-                }
+                self.check_point(unit.gateway, program, id)?
             }
             Binding::Point(id) => {
                 if let PointKind::Measured(gateway) = self.line.catalog.kind(id) {
@@ -241,20 +259,8 @@ impl Binder<'_> {
                 }
             }
         }
+        fit::check(external, binding, self.line)?;
         Ok(binding)
-    }
-
-    /// Structured Text ignores case, and the line's file does not.
-    fn find(&self, unit: &Unit<'_>, name: &str) -> Option<Binding> {
-        let file::Unit { points, sensors, actuators, .. } = unit.table;
-        let declared = points.iter().map(|it| &it.name).chain(sensors.iter().map(|it| &it.name));
-        let declared =
-            declared.chain(actuators.iter().map(|it| &it.name)).map(|it| it.get_ref().clone());
-        let spellings =
-            declared.filter(|it| it.eq_ignore_ascii_case(name)).chain([name.to_ascii_uppercase()]);
-        let tags =
-            [unit.tag(name), name.into()].into_iter().chain(spellings.map(|it| unit.tag(it)));
-        tags.into_iter().find_map(|tag| self.line.binding(&tag))
     }
 
     fn check_actuator(

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use baton_logic::Role;
+use baton_logic::{Role, Scalar};
 
 use super::super::error::{Checked, Mistake, require};
 use super::super::file::{self, Name};
 use super::super::scope::Unit;
 use super::bind::own;
+use super::{Programs, fit};
 use crate::fingerprint::fingerprint;
 use crate::{BatchUnit, Binding, Given, Line, Phase, PointId, Recipe, RecipeStep};
 
@@ -62,6 +63,54 @@ fn check_inputs(step: &Name, phase: &Phase, with: &[(PointId, Given)]) -> Checke
     Ok(())
 }
 
+fn given_number(input: &Name, scalar: Scalar, number: f64) -> Checked<Given> {
+    require!(
+        scalar != Scalar::Time || number == 0.0,
+        input,
+        "`{input}` is a TIME, and {number} has no unit",
+        "write it as in \"T#{number}s\", or \"T#{number}ms\" for milliseconds"
+    );
+    require!(
+        scalar.is_real() || number.fract() == 0.0,
+        input,
+        "`{input}` takes only whole numbers, and would round {number}",
+        "declare it as a REAL, or give a whole number"
+    );
+    Ok(Given::Number(number))
+}
+
+fn given_time(input: &Name, scalar: Scalar, text: &str) -> Checked<Given> {
+    require!(scalar == Scalar::Time, input, "`{input}` is no TIME", "give it a number");
+    match baton_logic::milliseconds_of(text) {
+        Some(ms) => Ok(Given::Number(ms)),
+        None => {
+            Err(Mistake::at(input, format!("`{text}` is not a TIME"), "write it as in \"T#1h30m\""))
+        }
+    }
+}
+
+/// Whether any step gives this parameter to an input that has no fraction. No point has an id yet.
+pub fn goes_to_a_whole_number(
+    unit: &Unit<'_>,
+    programs: &Programs,
+    steps: &[file::Step],
+    parameter: &Name,
+) -> bool {
+    for step in steps {
+        let wanted = step.phase.as_ref().unwrap_or(&step.name);
+        let Some(phase) = unit.table.phases.iter().find(|it| it.name == *wanted) else { continue };
+        for (input, given) in &step.with {
+            if matches!(given, file::Given::Parameter(name) if name == parameter.get_ref())
+                && let Some(input) = programs.get(phase).code.variable(input.get_ref())
+                && input.kind.scalar().is_some_and(fit::is_whole)
+            {
+                return true;
+            }
+        }
+    }
+    false
+}
+
 struct Resolver<'a> {
     unit: &'a Unit<'a>,
     table: &'a file::Recipe,
@@ -92,6 +141,15 @@ impl Resolver<'_> {
             Some(names) => names.iter().map(earlier).collect::<Checked<_>>()?,
             None => position.checked_sub(1).into_iter().collect(),
         };
+        for (position, name) in with.keys().enumerate() {
+            let is_twin = |other: &Name| other.get_ref().eq_ignore_ascii_case(name.get_ref());
+            require!(
+                !with.keys().take(position).any(is_twin),
+                name,
+                "`{name}` is given twice, since a phase ignores case",
+                "remove one"
+            );
+        }
         let with = with.iter().map(|(name, given)| self.give(&self.phases[phase], name, given));
         let with = with.collect::<Checked<Vec<_>>>()?;
         check_inputs(name, &self.phases[phase], &with)?;
@@ -107,21 +165,22 @@ impl Resolver<'_> {
     fn give(&self, phase: &Phase, name: &Name, given: &file::Given) -> Checked<(PointId, Given)> {
         let mut inputs = phase.variables(Role::Input);
         let input = inputs.find(|(it, _)| it.name.eq_ignore_ascii_case(name.get_ref()));
-        let (_, input) = input.ok_or_else(|| {
+        let (variable, input) = input.ok_or_else(|| {
             let problem = format!("phase {} has no input `{name}`", phase.name);
             Mistake::at(name, problem, "declare it in VAR_INPUT")
         })?;
-        let (given, (least, most)) = match given {
-            file::Given::Number(it) => (Given::Number(it.0), (it.0, it.0)),
-            file::Given::Parameter(parameter) => {
-                require!(
-                    self.table.parameters.iter().any(|it| it.name.get_ref() == parameter),
-                    name,
-                    "this recipe has no parameter `{parameter}`",
-                    "add it to `parameters`, or write a number"
-                );
-                let point = self.point(parameter);
-                (Given::Parameter(point), self.line.catalog.span(point))
+        let scalar = variable.kind.scalar().expect("an input is a number");
+        let given = match given {
+            file::Given::Number(number) => given_number(name, scalar, number.0)?,
+            file::Given::Parameter(text) if text.contains('#') => given_time(name, scalar, text)?,
+            file::Given::Parameter(parameter) => self.given_parameter(name, scalar, parameter)?,
+        };
+        let (least, most) = match given {
+            Given::Number(number) => (number, number),
+            Given::Parameter(point) => self.line.catalog.span(point),
+            Given::Time { parameter, unit_ms } => {
+                let (least, most) = self.line.catalog.span(parameter);
+                (least * unit_ms, most * unit_ms)
             }
         };
         let (min, max) = self.line.catalog.span(input);
@@ -132,6 +191,27 @@ impl Resolver<'_> {
             "keep to that, or give it another type"
         );
         Ok((input, given))
+    }
+
+    fn given_parameter(&self, input: &Name, scalar: Scalar, name: &str) -> Checked<Given> {
+        let Some(declared) = self.table.parameters.iter().find(|it| it.name.get_ref() == name)
+        else {
+            let problem = format!("this recipe has no parameter `{name}`");
+            return Err(Mistake::at(input, problem, "add it to `parameters`, or write a number"));
+        };
+        let parameter = self.point(name);
+        if scalar != Scalar::Time {
+            return Ok(Given::Parameter(parameter));
+        }
+        match fit::milliseconds_in(&declared.unit) {
+            Some(1.0) => Ok(Given::Parameter(parameter)),
+            Some(unit_ms) => Ok(Given::Time { parameter, unit_ms }),
+            None => Err(Mistake::at(
+                &declared.name,
+                format!("`{name}` goes to the TIME `{input}`, but has no unit of time"),
+                "give it unit = \"ms\", \"s\", \"min\", \"h\" or \"d\"",
+            )),
+        }
     }
 
     /// Two steps can be active at once unless one waits for the other. They must then share nothing.

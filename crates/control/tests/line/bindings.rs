@@ -1,0 +1,145 @@
+//! What logic is given is what the line has: the same thing, number and unit. Otherwise the line is refused.
+
+use baton_model::Line;
+
+use crate::rig::Rig;
+
+const LINE: &str = r#"
+name = "line"
+copy = [{ name = "a", address = "127.0.0.1" }, { name = "b", address = "127.0.0.2" }, { name = "c", address = "127.0.0.3" }]
+gateway = [{ name = "g1", address = "127.0.0.4" }]
+[[unit]]
+name = "U{1..2}"
+gateways = ["g1"]
+points = [{ name = "SOAK", unit = "min", span = [0, 60] }, { name = "BAGS", span = [0, 9] }, { name = "DOSE", span = [0, 9], initial = 0.4 }]
+sensors = [{ name = "WEIGHT", unit = "kg", span = [0, 60000], simulate = { start = 45000, noise_percent = 0 } }]
+actuators = [{ name = "FEED", safe = 0 }]
+"#;
+const TWO_PROGRAMS: &str = r#"programs = [{ name = "A", file = "p.st", libraries = ["l.st"] }, { name = "B", file = "p.st", libraries = ["l.st"] }]"#;
+
+fn parse(tables: &str, source: &str, library: &str) -> Result<Line, String> {
+    let files = [("p.st".into(), source.into()), ("l.st".into(), library.into())];
+    Line::parse_with("u.toml", &format!("{LINE}{tables}"), &files.into())
+        .map_err(|it| it.to_string())
+}
+
+fn programs(a: &str, b: &str, library: &str) -> Result<Line, String> {
+    parse(TWO_PROGRAMS, &format!("PROGRAM A {a} END_PROGRAM\nPROGRAM B {b} END_PROGRAM"), library)
+}
+
+/// The recipe has the parameter `X`, and its one phase the input `Amount`.
+fn recipe(parameter: &str, ty: &str, with: &str) -> Result<Line, String> {
+    let tables = format!(
+        r#"phases = [{{ name = "P", file = "p.st" }}]
+        recipes = [{{ name = "R", parameters = [{{ name = "X", {parameter} }}], steps = [{{ name = "P", with = {{ {with} }} }}] }}]"#
+    );
+    let source = format!(
+        "PROGRAM P VAR_INPUT Amount : {ty}; END_VAR VAR_OUTPUT Got : REAL; END_VAR
+        Got := TO_REAL(Amount); Done := State <> Running; END_PROGRAM"
+    );
+    parse(&tables, &source, "")
+}
+
+fn assert_refused(line: Result<Line, String>, words: &str) {
+    let error = line.map(|_| ()).expect_err(words);
+    assert!(error.contains(words) && error.lines().count() == 1, "{words}: {error}");
+}
+
+#[test]
+fn a_variable_that_only_looks_shared_is_refused() {
+    let sets = "Trip := TRUE;";
+    let trip = "VAR_GLOBAL Trip : BOOL; END_VAR";
+    for (a, b, library, words) in [
+        (
+            "VAR_EXTERNAL WEIGHT : REAL; END_VAR",
+            "",
+            "VAR_GLOBAL Weight : REAL; END_VAR",
+            "l.st:1:12: `Weight` is a variable of U1-A's own",
+        ),
+        ("Feed := TRUE;", "", "VAR_GLOBAL Feed : BOOL; END_VAR", "hides the `Feed`"),
+        ("VAR Weight, X : REAL; END_VAR X := Weight;", "", "", "p.st:1:15: `Weight`"),
+        ("VAR_INPUT Bags : INT; END_VAR IF Bags > 0 THEN END_IF", "", "", "hides the `Bags`"),
+        ("VAR_OUTPUT Feed : BOOL; END_VAR Feed := TRUE;", "", "", "hides the `Feed`"),
+        (sets, "IF Trip THEN END_IF", trip, "U1-B reads `Trip` and U1-A assigns to it"),
+        (sets, "IF Trip THEN Trip := FALSE; END_IF", trip, "share no VAR_GLOBAL"),
+    ] {
+        assert_refused(programs(a, b, library), words);
+    }
+    for (a, library) in [
+        ("Trip := NOT Trip;", trip),
+        ("", "VAR_GLOBAL Weight : REAL; END_VAR"),
+        ("VAR Weight : REAL; END_VAR Weight := Weight + 1.0;", ""),
+        (
+            r#"VAR_EXTERNAL Raw AT "WEIGHT" : REAL; END_VAR VAR_INPUT Weight : REAL; END_VAR IF Raw > Weight THEN END_IF"#,
+            "",
+        ),
+    ] {
+        programs(a, "", library).unwrap();
+    }
+}
+
+#[test]
+fn a_type_that_cannot_say_what_its_point_says_is_refused() {
+    for (a, words) in [
+        (
+            "VAR_EXTERNAL WEIGHT : INT; END_VAR IF WEIGHT > 0 THEN END_IF",
+            "INT holds only -32768 to 32767",
+        ),
+        ("VAR_EXTERNAL SOAK : TIME; END_VAR", "a TIME is in milliseconds"),
+        ("VAR_EXTERNAL DOSE : INT; END_VAR IF DOSE > 0 THEN END_IF", "starts at 0.4"),
+        ("VAR WEIGHT AT %ID0 : DINT; END_VAR", "WEIGHT is in kg"),
+        ("VAR FEED AT %QW0 : INT; END_VAR", "FEED is in percent"),
+    ] {
+        assert_refused(programs(a, "", ""), words);
+    }
+    let line =
+        programs("VAR_EXTERNAL Bags : INT; END_VAR IF Bags > 0 THEN END_IF", "", "").unwrap();
+    let is_whole = |tag| line.catalog.domain(line.catalog.find(tag).unwrap()).is_whole;
+    assert_eq!(["U1-BAGS", "U1-SOAK"].map(is_whole), [true, false]);
+}
+
+#[test]
+fn a_count_that_outgrows_its_readers_type_is_bad_and_does_not_stick() {
+    let counts = "VAR_OUTPUT Zähler : DINT := 32750; END_VAR Zähler := Zähler + 1;";
+    let reads = r#"VAR_EXTERNAL N AT "A.Zähler" : INT; END_VAR VAR FEED AT %QX0.0 : BOOL; END_VAR FEED := N < 40000;"#;
+    let mut rig = Rig::of(programs(counts, reads, "").unwrap());
+    assert_eq!(rig.output("U1-FEED"), 100.0);
+    rig.run(3.0);
+    assert_eq!(rig.output("U1-FEED"), 0.0);
+}
+
+#[test]
+fn a_recipe_gives_a_time_in_its_own_unit() {
+    for (parameter, with, ms) in [
+        (r#"unit = "min", span = [0, 60], initial = 30"#, r#"Amount = "X""#, 1_800_000.0),
+        (r#"unit = "Hours", span = [0, 60], initial = 0.25"#, r#"Amount = "X""#, 900_000.0),
+        (r#"unit = "ms", span = [0, 60], initial = 7"#, r#"Amount = "X""#, 7.0),
+        ("span = [0, 1]", r#"Amount = "T#1h30m""#, 5_400_000.0),
+    ] {
+        let mut rig = Rig::of(recipe(parameter, "TIME", with).unwrap());
+        rig.set("U1-R.START", 1.0);
+        rig.run(1.0);
+        assert_eq!(rig.get("U1-P.Got"), ms, "{parameter} {with}");
+    }
+}
+
+#[test]
+fn a_recipe_whose_phase_would_get_something_else_is_refused() {
+    let (kg, x) = (r#"unit = "kg", span = [0, 10]"#, r#"Amount = "X""#);
+    for (parameter, ty, with, words) in [
+        (kg, "TIME", x, "has no unit of time"),
+        (kg, "TIME", "Amount = 600", "\"T#600s\""),
+        (kg, "TIME", r#"Amount = "T#30""#, "is not a TIME"),
+        (kg, "REAL", r#"Amount = "T#30m""#, "is no TIME"),
+        (kg, "INT", "Amount = 2.5", "would round 2.5"),
+        ("span = [0, 10], initial = 0.4", "INT", x, "starts at 0.4"),
+        (kg, "INT", "Amount = 2, amount = 3", "given twice"),
+    ] {
+        assert_refused(recipe(parameter, ty, with), words);
+    }
+    let line = recipe(kg, "INT", x).unwrap();
+    assert!(line.catalog.domain(line.catalog.find("U1-R.X").unwrap()).is_whole);
+    assert_eq!(line.logic_warnings(), [""; 0]);
+    let warnings = recipe(kg, "INT", "Amount = 2").unwrap().logic_warnings();
+    assert!(warnings[0].contains("no step uses the parameter U1-R.X"), "{warnings:?}");
+}
