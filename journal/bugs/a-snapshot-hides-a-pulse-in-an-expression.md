@@ -8,9 +8,8 @@
 
 **Fix.** It keeps the last eight values of each such operand.
 
-**Test.** `no_revision_lets_the_next_write_hide_one_that_set_an_interlocks_expression`, a story in `undone_halts.rs`.
+**Test.** `no_revision_lets_the_next_write_hide_one_that_set_an_interlock`, a story in `undone_halts.rs`.
 
 **Cost.** A few bytes in each write of an operand.
 
-**Still open.** Eight later values of it, before the next step, can still push a pulse out. That is `many-writes-hide-a-pulse`, and `no_revision_lets_many_writes_hide_one_that_set_an_interlocks_expression` is expected to fail.
-Any longer list has an end too. The log would have to work out the expression at each write, whose other operands may be sensors, or hold writes back until control has stepped. Neither has been tried.
+**What it left.** Eight later values, before the next step, could still push a pulse out, and any longer list has an end too. So [the file now defines a stop](../decisions/the-file-defines-a-stop.md), whose pulse is kept however many writes follow, and no operand is remembered.

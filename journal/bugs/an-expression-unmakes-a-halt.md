@@ -11,6 +11,4 @@
 
 **Fix.** The attempt is undone, since a stop that used to work matters more than one that never did.
 
-**Test.** `a_value_that_sets_a_plain_interlock_is_a_halt_though_it_clears_another_motors_expression`, in `unsaved_halts.rs`, and `a_batch_that_sets_an_interlock_is_saved_though_an_absent_gateway_has_an_expression_of_it`, in `pulsed_halts.rs`.
-
-**Cost.** The first bug is open again.
+**Test.** Both files are now refused, since [the file defines a stop](../decisions/the-file-defines-a-stop.md): `interlocks_that_disagree_or_have_a_point_in_an_expression_are_refused_with_the_edit`.

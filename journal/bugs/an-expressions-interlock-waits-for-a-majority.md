@@ -6,7 +6,9 @@
 
 **Cause.** No value of an expression's operand counted as a halt.
 
-**Still open.** `a_value_that_sets_an_interlocks_expression_is_a_halt`, in `unsaved_halts.rs`, is expected to fail.
+**Fix.** `baton check` refuses such an interlock unless its point has `stops = false`, since [the file defines a stop](../decisions/the-file-defines-a-stop.md).
+
+**Test.** `interlocks_that_disagree_or_have_a_point_in_an_expression_are_refused_with_the_edit`.
 
 **The attempt, which was undone.** An expression of one point was worked out for the written value, and treated as a plain comparison is: it halted, pinned and lifted alike. That cured this story, but an outside test found [two stops that it broke](an-expression-unmakes-a-halt.md).
 To let an expression halt and never lift would spare those. But then a write that clears it would have no witnesses, and nothing would say whether it came before or after an unsaved halt.

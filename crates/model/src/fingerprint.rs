@@ -24,6 +24,7 @@ impl Line {
             catalog,
             loops,
             motors,
+            stops,
             calculations,
             programs,
             batch_units,
@@ -64,7 +65,7 @@ impl Line {
             used.extend(unit.phases.iter().flat_map(|it| points_in(&it.bindings)));
             used.extend(points_in(&unit.recipes));
         }
-        let blocks = (actuators, loops, motors, calculations, programs);
+        let blocks = (actuators, loops, motors, stops, calculations, programs);
         // Every alarm has words in its section's state, and so does each point that it reads.
         let layout =
             Vec::from_iter(alarms.iter().map(|it| {

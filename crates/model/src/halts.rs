@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fixedbitset::FixedBitSet;
 
-use crate::{BlockId, Command, GatewayId, Line, Mode, PointId, PointKind, Purpose, Reading, Test};
+use crate::{
+    BlockId, Command, GatewayId, Line, Mode, PointId, PointKind, Purpose, Reading, StopPoint, Test,
+};
 
 /// What a write of each of a line's points means to the blocks that use it.
 #[derive(Clone, Debug)]
@@ -15,8 +17,8 @@ pub struct Halts {
     uses_at: BTreeMap<(PointId, GatewayId), Vec<Use>>,
     /// Each mode, and each setting that can halt, with every gateway whose blocks use it.
     readers: BTreeSet<(PointId, GatewayId)>,
-    /// The written points in the expressions of interlocks and alarms. Any value may set one, with the right others.
-    operands: BTreeSet<PointId>,
+    /// [`Line::stops`].
+    stops: BTreeMap<PointId, StopPoint>,
     /// The points that are a block's own, and the written ones that any block does more with than follow.
     not_only_followed: FixedBitSet,
     /// A bit for each point that is among any of those but the last, or takes orders.
@@ -71,31 +73,19 @@ impl Halts {
             [it.hold, it.stop, it.abort].map(|point| (point, Role::Batch { restart: it.restart }))
         });
         let roles = motors.chain(loops).chain(programs).chain(batches).chain(alarms).collect();
-        let conditions =
-            line.interlocks().map(|it| it.1).chain(line.alarms.iter().map(|it| &it.when));
-        let operands =
-            conditions.filter(|it| it.formula.is_some()).flat_map(|it| it.points()).copied();
-        let operands = operands.filter(|&it| line.catalog.kind(it) == PointKind::Written).collect();
         let special = FixedBitSet::new();
         let mut halts = Self {
             roles,
             uses: BTreeMap::new(),
             uses_at: BTreeMap::new(),
             readers: BTreeSet::new(),
-            operands,
+            stops: line.stops.clone(),
             not_only_followed: FixedBitSet::new(),
             special,
         };
         note_uses(line, &mut halts);
         let orders = line.orders().into_iter().chain(halts.readers.iter().copied()).map(|it| it.0);
-        for point in halts
-            .roles
-            .keys()
-            .chain(halts.uses.keys())
-            .chain(&halts.operands)
-            .copied()
-            .chain(orders)
-        {
+        for point in halts.roles.keys().chain(halts.uses.keys()).copied().chain(orders) {
             halts.special.grow_and_insert(point.index());
         }
         halts
@@ -115,6 +105,7 @@ impl Halts {
     pub fn retain(&mut self, is_wanted: impl Fn(PointId) -> bool) {
         self.roles.retain(|&point, _| is_wanted(point));
         self.uses.retain(|&point, _| is_wanted(point));
+        self.stops.retain(|&point, _| is_wanted(point));
         self.uses_at.retain(|it, _| is_wanted(it.0));
         self.readers.retain(|it| is_wanted(it.0));
     }
@@ -130,7 +121,8 @@ impl Halts {
         };
         match self.roles.get(&point) {
             Some(role) => matches!(role, Role::Batch { .. }) && self.stops(point, value),
-            None if self.operands.contains(&point) => true,
+            // A value that only raises an alarm must not take the place of one that stops.
+            None if self.stops.contains_key(&point) => self.stops(point, value),
             None => self.uses.get(&point).is_some_and(|uses| uses.iter().any(stops)),
         }
     }
@@ -169,15 +161,22 @@ impl Halts {
         halted.into_iter().flatten()
     }
 
-    /// Whether this stops or locks out a motor or a program, holds or ends a batch, or puts a loop in manual.
+    /// Whether this stops or locks out a motor or a program, holds or ends a batch, puts a loop in manual, or sets
+    /// the interlocks of a [`StopPoint`].
     pub fn stops(&self, point: PointId, value: f64) -> bool {
         match self.roles.get(&point) {
             Some(Role::Command) => Command::of(value) == Command::Stop,
             Some(Role::Trip { .. } | Role::Fault | Role::Mark) => value != 0.0,
             Some(Role::Mode { .. }) => Mode::of(value) == Mode::Manual,
             Some(Role::Batch { .. }) => value != 0.0,
-            Some(Role::Acknowledged | Role::Shelve) | None => false,
+            Some(Role::Acknowledged | Role::Shelve) => false,
+            None => self.stops.get(&point).is_some_and(|stop| stop.holds(value)),
         }
+    }
+
+    /// Whether this is a stop that opens nothing, and so may be carried out without the rest of its write.
+    pub fn goes_alone(&self, point: PointId, value: f64) -> bool {
+        self.stops(point, value) && !self.stops.get(&point).is_some_and(|stop| stop.may_also_open)
     }
 
     /// Whether this change is such a stop, sets an interlock or withdraws a permissive, or sends an actuator to its
@@ -255,7 +254,10 @@ impl Use {
 
 /// An alarm that a block reads is taken to stand in that block's way while it is raised.
 fn note_uses(line: &Line, Halts { uses, uses_at, readers, not_only_followed, .. }: &mut Halts) {
-    for block in line.schedule().blocks {
+    let blocks = line.schedule().blocks;
+    let of_blocks = BTreeSet::from_iter(blocks.iter().flat_map(|block| &block.points));
+    let is_setting = |point| !line.stops.contains_key(&point) && !of_blocks.contains(&point);
+    for block in &blocks {
         block.points.iter().for_each(|it| not_only_followed.grow_and_insert(it.index()));
         let is_written = |it: &&Reading| line.catalog.kind(it.point) == PointKind::Written;
         for &Reading { point, test } in block.readings.iter().filter(is_written) {
@@ -269,6 +271,9 @@ fn note_uses(line: &Line, Halts { uses, uses_at, readers, not_only_followed, .. 
             let value_at = |percent: f32| min + (max - min) * f64::from(percent) / 100.0;
             let used = match (test, follower.and_then(|it| it.safe)) {
                 (Some(Test { purpose: Purpose::Feedback, .. }), _) => continue,
+                (Some(Test { purpose: Purpose::Interlock, .. }), _) if is_setting(point) => {
+                    Use::Opaque
+                }
                 (Some(test), _) => Use::Condition(test),
                 (None, Some(safe)) => Use::SafeAt(value_at(safe) as f32),
                 (None, None) => Use::Opaque,

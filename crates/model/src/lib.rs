@@ -2,6 +2,7 @@
 
 pub mod bounded;
 pub mod modbus;
+mod stops;
 pub mod strict;
 
 mod account;
@@ -89,6 +90,7 @@ pub use sets::{Copies, Gateways, Loops};
 pub use setting::{Issued, KeyId, LogPosition, Reply, Serial, Setting, Writer, Writes};
 pub use shared_devices::SharedDevice;
 pub use simulation::{Influence, Reactor, Response, Simulation};
+pub use stops::StopPoint;
 pub use system_alarms::{AlarmTally, SystemAlarmKind};
 pub use text::read_text;
 pub use time::{Clock, Deadline, LocalTime, Now, PatientTime, Stamp};

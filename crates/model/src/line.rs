@@ -54,6 +54,8 @@ pub struct Line {
     pub loops: Vec<Loop>,
     /// Its motors and on/off valves.
     pub motors: Vec<Motor>,
+    /// Its written points that stop something through an interlock.
+    pub stops: std::collections::BTreeMap<PointId, crate::StopPoint>,
     /// Its computed points that are worked out from others.
     pub calculations: Vec<Calculation>,
     /// Its programs.

@@ -165,6 +165,7 @@ impl Report {
         }
         self.warnings.extend(lines.iter().flat_map(Line::device_warnings));
         self.warnings.extend(lines.iter().flat_map(Line::logic_warnings));
+        self.warnings.extend(lines.iter().flat_map(Line::stop_warnings));
         match init::check_apart(&lines) {
             Ok(()) => self.lines.extend(lines.iter().map(Summary::of)),
             Err(error) => self.errors.push(error.to_string()),

@@ -11,7 +11,7 @@ gateway = [{ name = "g1", address = "127.0.0.4" }, { name = "g2", address = "127
 [[unit]]
 name = "U"
 gateways = ["g1"]
-points = [{ name = "LIMIT", span = [0, 9], initial = 5 }]
+points = [{ name = "LIMIT", span = [0, 9], initial = 5, stops = false }]
 sensors = [{ name = "PT", span = [0, 10], simulate = { start = 2, noise_percent = 0 } }]
 actuators = [{ name = "M", safe = 0 }]
 motors = [{ actuator = "M", interlocks = ['PT > LIMIT AND "FAR-LT" > 80'] }]

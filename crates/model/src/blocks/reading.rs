@@ -45,7 +45,7 @@ pub struct Test {
     /// What it is to its block.
     pub purpose: Purpose,
     comparison: Comparison,
-    limit: f64,
+    pub(crate) limit: f64,
     /// The written point that takes the place of the file's limit.
     movable_limit: Option<PointId>,
     deadband: Tunable,

@@ -32,6 +32,7 @@ mod serial;
 mod simulation;
 mod slips;
 mod sources;
+mod stops;
 mod strategies;
 mod template;
 mod timing;
@@ -100,6 +101,7 @@ fn parse_or_review(
     })?;
     restart::check(text)
         .and_then(|()| timing::check_rows(&line, text))
+        .and_then(|()| stops::check(&line, text))
         .map_err(|mistake| mistake.locate(file_name, text))?;
     Ok(line)
 }
@@ -145,6 +147,7 @@ fn resolve(file: &file::File, seated: Option<&Nodes>, read: sources::Reader<'_>)
         descriptions: Default::default(),
         loops: Vec::new(),
         motors: Vec::new(),
+        stops: Default::default(),
         calculations: Vec::new(),
         programs: Vec::new(),
         batch_units: Vec::new(),
@@ -162,6 +165,7 @@ fn resolve(file: &file::File, seated: Option<&Nodes>, read: sources::Reader<'_>)
     let programs = programs::Programs::compile(file, &line.sources)?;
     declare::declare(&units, &programs, &mut line)?;
     blocks::resolve(&units, &programs, &mut line)?;
+    line.stops = stops::resolve(&units, &line)?;
     commands::check_fit(&units, &line)?;
     simulation::resolve(&units, &mut line)?;
     devices::resolve(file, &mut line)?;

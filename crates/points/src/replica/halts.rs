@@ -52,7 +52,7 @@ fn among(cx: &Context, write: &Write) -> Vec<(PointId, f64)> {
     let is_plain = write.conditions.is_empty() && is_open && !is_kept;
     let mut values = BTreeMap::from_iter(write.values.iter().copied().filter(|_| is_plain));
     if !values.iter().all(|(&point, &value)| cx.halts.halts(point, cx.cell(point).value, value)) {
-        values.retain(|&point, value| cx.halts.stops(point, *value));
+        values.retain(|&point, value| cx.halts.goes_alone(point, *value));
     }
     values.into_iter().collect()
 }

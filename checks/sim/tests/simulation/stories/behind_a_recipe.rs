@@ -56,11 +56,11 @@ fn a_halt_does_not_wait_behind_a_recipe_that_cannot_reach_its_gateway() {
 }
 
 #[test]
-fn a_value_that_sets_only_one_of_two_interlocks_does_not_wait_behind_a_recipe() {
+fn a_value_that_sets_two_interlocks_does_not_wait_behind_a_recipe() {
     const TWO: &[(&str, &str)] = &[
         AMENDMENTS[0],
         AMENDMENTS[1],
-        ("actions = true", "actions = true, interlocks = ['RCP0001 > 50']"),
+        ("actions = true", "actions = true, interlocks = ['RCP0001 > 0.5']"),
     ];
     let (mut story, _) = after_a_recipe_on(TWO, &[A, B, C], 0);
     story.order(C, &[("T1-RCP0001", 9.0)]);

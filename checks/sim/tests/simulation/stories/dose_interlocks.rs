@@ -63,10 +63,10 @@ fn a_dose_goes_by_the_interlock_that_was_saved_just_before_it_was_asked_for() {
 
 #[test]
 fn a_dose_goes_by_a_just_saved_interlock_whose_expression_names_a_sensor_first() {
-    goes_by_the_saved(&[(
-        "actions = true",
-        "actions = true, interlocks = ['(GOOD(TE) OR TRUE) AND RCP0001 > 0.5']",
-    )]);
+    goes_by_the_saved(&[
+        ("actions = true", "actions = true, interlocks = ['(GOOD(TE) OR TRUE) AND RCP0001 > 0.5']"),
+        NO_STOPS,
+    ]);
 }
 
 fn goes_by_the_saved(amendments: &'static [(&'static str, &'static str)]) {

@@ -141,6 +141,9 @@ const G4: NodeId = NodeId::Gateway(GatewayId(3));
 /// A healthy network on which every message takes exactly a millisecond.
 const QUIET: Conditions = Conditions { latency: ms(1), jitter: ms(0), ..Conditions::HEALTHY };
 /// The flow at which the loops leave their valves alone, and where G1's then stand.
+/// The amendment that makes the recipe's points ordinary settings, whatever interlock reads them.
+const NO_STOPS: (&str, &str) = (r#"name = "RCP"#, r#"stops = false, name = "RCP"#);
+
 const SETPOINT: f32 = 60.0;
 const AT_REST: [f32; 3] = [37.0, 0.0, 0.0];
 

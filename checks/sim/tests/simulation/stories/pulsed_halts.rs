@@ -8,11 +8,16 @@ use super::*;
 
 const PULSE: [(&str, f64); 2] = [("T1-RCP0001", 1.0), ("T1-RCP0001", 0.0)];
 const PLAIN: &str = "interlocks = ['RCP0001 > 0.5']";
+const EXPRESSION: &str = "interlocks = ['2 * RCP0001 + RCP0002 > 1']";
 
 fn line(interlocks: &'static str) -> Story {
     let alarm = "alarms = [{ name = 'A1', when = 'RCP0001 > 0.5', on_delay_s = 0, off_delay_s = 0, text = '1' },";
-    let amendments =
-        vec![(r#"interlocks = ["T1-TE > 98"]"#, interlocks), ("alarms = [", alarm)].leak();
+    let mut amendments =
+        vec![(r#"interlocks = ["T1-TE > 98"]"#, interlocks), ("alarms = [", alarm)];
+    if interlocks == EXPRESSION {
+        amendments.push(NO_STOPS);
+    }
+    let amendments = amendments.leak();
     Story::steady(Setup { has_logic: true, is_revised: true, amendments, ..Setup::default() }, 0)
 }
 
@@ -40,9 +45,7 @@ fn runs_after(mut story: Story, writes: &[(&str, f64)], then: fn(&mut Story)) ->
 
 #[test]
 fn an_interlock_that_is_set_and_cleared_between_two_steps_trips_its_motor() {
-    for interlocks in
-        [PLAIN, "interlocks = ['2 * RCP0001 + RCP0002 > 1']", "interlocks = ['A1.ACTIVE = 1']"]
-    {
+    for interlocks in [PLAIN, EXPRESSION, "interlocks = ['A1.ACTIVE = 1']"] {
         assert!(runs_after(running(interlocks), &PULSE[1..], |_| {}), "{interlocks}");
         assert!(!runs_after(running(interlocks), &PULSE, |_| {}), "{interlocks}");
     }
@@ -70,7 +73,11 @@ fn such_an_interlock_counts_though_a_revision_leaves_the_holder_only_each_points
 
 #[test]
 fn a_value_that_a_long_burst_has_pushed_out_is_not_taken_for_the_one_before_it() {
-    let mut story = running("interlocks = ['RCP0001 > RCP0002']");
+    let amendments = &[("T1-TE > 98", "RCP0001 > RCP0002"), NO_STOPS];
+    let setup = Setup { has_logic: true, is_revised: true, amendments, ..Setup::default() };
+    let mut story = Story::steady(setup, 0);
+    story.order(A, &[START]);
+    story.within(1_000, runs);
     let unheard = story.part(&[G1, G2], &[A, B, C]);
     assert!(answer_to(&mut story, A, &[PULSE[0], ("T1-RCP0002", 2.0)]).saved().is_some());
     for value in 3..43 {
@@ -82,15 +89,15 @@ fn a_value_that_a_long_burst_has_pushed_out_is_not_taken_for_the_one_before_it()
     story.end();
 }
 
-/// The point that trips the motor above 0.5 also trips one at the other gateway, above 50.
+/// The point that trips the motor above 0.5 also keeps one at the other gateway from starting, from 50.
 fn running_beside_a_higher_limit() -> Story {
-    running_beside("T1-RCP0001 > 50")
+    running_beside("permissives = ['T1-RCP0001 < 50']")
 }
 
-fn running_beside(interlock: &str) -> Story {
+fn running_beside(conditions: &str) -> Story {
     let unit = format!(
         "[[unit]]\nname = 'U'\ngateways = ['g2']\nactuators = [{{ name = 'M', safe = 0 }}]
-         motors = [{{ actuator = 'M', interlocks = ['{interlock}'] }}]\n[[copy]]"
+         motors = [{{ actuator = 'M', {conditions} }}]\n[[copy]]"
     );
     let amendments =
         vec![(r#"interlocks = ["T1-TE > 98"]"#, PLAIN), ("[[copy]]", &*unit.leak())].leak();
@@ -111,29 +118,14 @@ fn a_halt_that_frees_another_motor_is_saved_while_only_a_copy_or_only_that_ones_
     }
 }
 
-/// Sets the motor's interlock and another point, while a copy and the gateway of this other interlock are away.
-fn set_in_a_batch_beside(interlock: &str) -> (Story, Answer) {
-    let mut story = running_beside(interlock);
+#[test]
+fn a_batch_that_sets_an_interlock_stops_its_motor_though_an_absent_gateway_has_it_too() {
+    let mut story = running_beside("interlocks = ['T1-RCP0001 > 0.5']");
     story.kill(&[C, G2]);
     story.wait(5_000);
     let answer = answer_to(&mut story, B, &[(PULSE[0].0, 10.0), ("T1-RCP0002", 10.0)]);
     story.wait(300);
-    (story, answer)
-}
-
-#[test]
-fn a_batch_that_sets_an_interlock_is_saved_though_an_absent_gateway_has_an_expression_of_it() {
-    let (mut story, answer) = set_in_a_batch_beside(r#""T1-RCP0001" * 2 > 100"#);
     assert!(answer.saved().is_some() && !runs(&mut story));
-}
-
-#[test]
-fn a_batch_that_sets_an_interlock_stops_its_motor_though_an_absent_gateway_has_a_higher_limit() {
-    let (mut story, _) = set_in_a_batch_beside("T1-RCP0001 > 50");
-    let runs = runs(&mut story);
-    baton_known::still_fails("a-far-limit-refuses-an-interlock", "the motor runs on", || {
-        assert!(!runs, "the motor runs on");
-    });
 }
 
 #[test]

@@ -305,10 +305,10 @@ fn halted_by_a_survivor_after_a_missed_start(halt: (&str, f64)) -> Story {
     story
 }
 
-/// The motor's output, once its holder has had these values of an operand only by way of two revisions.
+/// The motor's output, once its holder has had these values of its interlock's point only by way of two revisions.
 fn output_after_revisions(values: impl IntoIterator<Item = f64>) -> f32 {
-    let amendments =
-        &[(r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['2 * RCP0001 + RCP0002 > 1']")];
+    let alarm = "alarms = [{ name = 'A1', when = 'RCP0001 > 0.1', text = 'Soon' },";
+    let amendments = vec![("T1-TE > 98", "RCP0001 > 0.5"), ("alarms = [", alarm)].leak();
     let mut story = Story::steady(
         Setup { has_logic: true, is_revised: true, amendments, ..Setup::default() },
         0,
@@ -334,20 +334,18 @@ fn output_after_revisions(values: impl IntoIterator<Item = f64>) -> f32 {
 }
 
 #[test]
-fn no_revision_lets_the_next_write_hide_one_that_set_an_interlocks_expression() {
+fn no_revision_lets_the_next_write_hide_one_that_set_an_interlock() {
     for (pulse, output) in [(0.25, 100.0), (1.0, 0.0)] {
         assert_eq!(output_after_revisions([pulse, 0.0]), output);
     }
 }
 
 #[test]
-fn no_revision_lets_many_writes_hide_one_that_set_an_interlocks_expression() {
+fn no_revision_lets_many_writes_hide_one_that_set_an_interlock() {
     let followed_by =
         |count: u8| [1.0].into_iter().chain((0..count).map(|it| f64::from(it) / 100.0));
     assert_eq!(output_after_revisions(followed_by(7)), 0.0);
-    baton_known::still_fails("many-writes-hide-a-pulse", "the motor runs on", || {
-        assert_eq!(output_after_revisions(followed_by(40)), 0.0, "the motor runs on");
-    });
+    assert_eq!(output_after_revisions(followed_by(40)), 0.0, "the motor runs on");
 }
 
 #[test]

@@ -63,55 +63,51 @@ fn a_halt_is_carried_out_while_every_disk_is_full_and_is_saved_later() {
 }
 
 /// The motor runs behind another interlock, and every disk is full when this is written.
-fn with_full_disks(amendments: &'static [(&str, &str)], value: (&str, f64)) -> (Story, Answer) {
+fn with_full_disks(amendments: &'static [(&str, &str)], values: &[(&str, f64)]) -> (Story, Answer) {
     let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
     story.world.set_sensor("T1-TE", 50.0);
     story.order(A, &[START]);
     story.wait(1_000);
     assert!(runs(&mut story));
     let full = story.inject_at(&[A, B, C], Fault::DiskFull);
-    let answer = answer_to(&mut story, C, &[value]);
+    let answer = answer_to(&mut story, C, values);
     story.heal(full);
     (story, answer)
 }
 
 #[test]
-fn a_value_that_sets_an_interlocks_expression_is_a_halt() {
-    let lines: [&[_]; 2] =
-        [&[("T1-TE > 98", "RCP0001 * 2 > 5")], &[("T1-TE > 98", "RCP0001 > TE")]];
-    for amendments in lines {
-        let (mut story, answer) = with_full_disks(amendments, ("T1-RCP0001", 90.0));
-        let runs = runs(&mut story);
-        baton_known::still_fails(
-            "an-expressions-interlock-waits-for-a-majority",
-            "runs on",
-            || {
-                assert!(!runs, "the motor runs on");
-                assert_eq!(answer, Answer::Failed(Error::HaltedUnsaved));
-            },
-        );
-    }
+fn a_value_that_sets_an_interlock_is_carried_out_without_the_rest_of_its_write() {
+    let amendments = &[("T1-TE > 98", "RCP0001 > 50")];
+    let values = [("T1-RCP0001", 90.0), ("T1-RCP0002", 7.0)];
+    let (mut story, answer) = with_full_disks(amendments, &values);
+    assert_eq!((answer, runs(&mut story)), (Answer::Failed(Error::HaltedUnsaved), false));
 }
 
 #[test]
-fn a_value_that_leaves_an_interlocks_expression_clear_is_no_halt() {
-    let amendments = &[("T1-TE > 98", "SQRT(RCP0001) * 2 > 5")];
-    let (mut story, answer) = with_full_disks(amendments, ("T1-RCP0001", 4.0));
-    assert!(answer != Answer::Failed(Error::HaltedUnsaved) && runs(&mut story));
-}
-
-#[test]
-fn a_value_that_sets_a_plain_interlock_is_a_halt_though_it_clears_another_motors_expression() {
+fn a_stop_that_also_opens_something_leaves_no_half_of_its_write_behind() {
     let amendments = &[
         ("T1-TE > 98", "RCP0001 > 50"),
         (
             "[[copy]]",
-            "[[unit]]\nname = 'U'\ngateways = ['g1']\nactuators = [{ name = 'M', safe = 0 }]
-             motors = [{ actuator = 'M', interlocks = ['\"T1-RCP0001\" * 2 < 20'] }]\n[[copy]]",
+            "[[unit]]\nname = 'U'\ngateways = ['g1']
+             actuators = [{ name = 'DUMP', safe = 0, follows = 'T1-RCP0001' }]\n[[copy]]",
         ),
     ];
-    let (mut story, answer) = with_full_disks(amendments, ("T1-RCP0001", 90.0));
+    let values = [("T1-RCP0001", 90.0), ("T1-RCP0002", 7.0)];
+    let (mut story, answer) = with_full_disks(amendments, &values);
+    assert!(answer != Answer::Failed(Error::HaltedUnsaved) && runs(&mut story));
+    let (mut story, answer) = with_full_disks(amendments, &values[..1]);
     assert_eq!((answer, runs(&mut story)), (Answer::Failed(Error::HaltedUnsaved), false));
+}
+
+#[test]
+fn a_point_that_is_declared_no_stop_waits_for_a_majority() {
+    for amendments in
+        [&[("T1-TE > 98", "RCP0001 > TE"), NO_STOPS], &[("T1-TE > 98", "RCP0001 > 50"), NO_STOPS]]
+    {
+        let (mut story, answer) = with_full_disks(amendments, &[("T1-RCP0001", 90.0)]);
+        assert!(answer != Answer::Failed(Error::HaltedUnsaved) && runs(&mut story));
+    }
 }
 
 #[test]
@@ -163,15 +159,6 @@ fn a_keyed_stop_that_is_repeated_at_a_copy_which_lacks_its_key_is_not_carried_ou
         let answer = stop_at(&mut story, C);
         assert!(runs(&mut story), "the motor was stopped again: {answer:?}");
     }
-}
-
-#[test]
-fn a_setting_that_halts_does_not_leave_the_rest_of_its_unsaved_batch_behind() {
-    let mut story = running();
-    story.inject_at(&[A, B, C], Fault::DiskFull);
-    let answer = answer_to(&mut story, B, &[INTERLOCK, ("T1-FIC.SP", 70.0)]);
-    assert_eq!((answer, runs(&mut story)), (Answer::Failed(Error::NoMajority), true));
-    story.end();
 }
 
 #[test]

@@ -97,6 +97,7 @@ fn a_value_that_sets_only_one_of_two_interlocks_waits_for_nobody() {
     const TWO: &[(&str, &str)] = &[
         (MOTORS, "motors = [{ actuator = 'M', interlocks = ['RCP0001 > 5'] }]"),
         ("actions = true", "actions = true, interlocks = ['RCP0001 > 50']"),
+        NO_STOPS,
     ];
     let outputs = at_every_phase(TWO, |story, _| {
         story.save_at(B, &[("T1-M.CMD", 1.0)]);
