@@ -156,5 +156,3 @@ fn safe_output(line: &Line, target: &Target) -> Option<f64> {
         safe().map(|(leg, at)| leg.closed_at + (leg.open_at - leg.closed_at) * at / 100.0);
     outputs.find(|&output| safe().all(|(leg, at)| leg.position(output) == at))
 }
-
-impl Kind {}
