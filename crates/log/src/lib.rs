@@ -59,6 +59,6 @@ pub use state::{
     Ledger, LogTime, MOST_ACTIONS, MOST_KEYS, Note, RETENTION, Refusal, Replacement, Replied,
     Reply, Revise, Slip, Spent, State, Terms, UsedIds, Verdict, Winners,
 };
-pub use store::{Loss, OpenError, Recovered, Save, Store, convert_format_7, is_format_7};
+pub use store::{Loss, OpenError, Recovered, Save, Store, earlier};
 pub use versions::Versions;
 pub use writes::{LONGEST_KEY, LONGEST_WAIT, LoneWrite};

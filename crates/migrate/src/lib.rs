@@ -1,6 +1,10 @@
 //! Converts the data directories of earlier releases, while their line is stopped. Nothing else reads those formats.
 //!
-//! Those releases kept no log. Each copy held some of the writes, and any majority held all that were saved. So
+//! A log of format 8 keeps its entries, once it is known to be at rest (`logs`). The line's file may need an edit
+//! (`edit`). Until the line has run, all of that can be undone (`undo`). The reasons are in
+//! `journal/decisions/one-stop-for-one-protocol.md`.
+//!
+//! The first releases kept no log. Each copy held some of the writes, and any majority held all that were saved. So
 //! every copy's file is read (`old`) and judged (`verdicts`), and they are merged (`merge`) into the one state that
 //! the log begins with (`first`). A log of format 7 only has to be given the ceiling.
 //!
@@ -8,16 +12,20 @@
 //! file is given a second name before it is replaced, and is read under either, so a plan that is made after a crash
 //! has the same inputs, and lists the steps that are left.
 
+mod edit;
 mod first;
-mod line_file;
+mod logs;
 mod merge;
 mod old;
 mod plan;
+mod simulate_key;
 mod step;
 #[cfg(test)]
 mod tests;
+mod undo;
 mod verdicts;
 
-pub use plan::{DiskSummary, Plan, Summary, load_line};
+pub use edit::{Edit, Signer};
+pub use plan::{DiskSummary, Plan, Request, Summary};
 pub use step::Step;
 pub use verdicts::Verdict;

@@ -5,23 +5,22 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use baton_files::disk::{EpochFile, PositionsFile, checked, read_text};
+use baton_files::disk::{EpochFile, PositionsFile, RevisionFile, checked};
 use baton_files::layout::LineDir;
-use baton_files::load;
 use baton_log::disk::{Disk, MemoryDisk, frames};
-use baton_log::{Loss, Recovered, State, Store, convert_format_7, is_format_7};
+use baton_log::earlier::{convert_format_7, is_format_7, is_format_8};
+use baton_log::{Loss, Recovered, State, Store};
 use baton_model::{CopyId, Epoch, GatewayId, Line, NodeId, Owner};
 use baton_os::retry::once_released;
-use baton_wire::PublicKeys;
 use serde::Serialize;
 
 use crate::merge::{Merged, merge};
-use crate::old::{EpochText, Name, PointFile, PositionsText, is_old_format};
-use crate::step::{Step, contents, keep, kept};
+use crate::old::{EpochText, Name, PointFile, PositionsText, is_old_format, relabelled};
+use crate::step::{Step, contents, is_kept, keep, kept};
 use crate::verdicts::{Verdict, are_enough, judge};
-use crate::{first, line_file};
+use crate::{Edit, first};
 
-const POINTS: &str = "points.log";
+pub(crate) const POINTS: &str = "points.log";
 const CEILING: &str = "ceiling";
 const POSITIONS: &str = "positions";
 
@@ -32,7 +31,7 @@ pub struct Plan {
     pub steps: Vec<Step>,
     /// The same, for a person.
     pub summary: Summary,
-    locks: Vec<File>,
+    pub(crate) locks: Vec<File>,
 }
 
 /// What was found, and what the line will begin with.
@@ -56,7 +55,7 @@ pub struct Summary {
     pub keeps_logs: bool,
     /// Whether so many disks are bad that saved writes may be missing.
     pub needs_reseed: bool,
-    /// The lines' files that get `simulate = true`.
+    /// The line's files and revisions that are replaced.
     pub edited: Vec<PathBuf>,
 }
 
@@ -80,48 +79,65 @@ struct CopyDisk {
     log: Option<Recovered>,
 }
 
-struct Planner<'a> {
-    line: &'a Line,
-    data: &'a dyn Fn(NodeId) -> PathBuf,
-    plan: Plan,
-}
-
-/// The line in `dir`, as it will be once it is migrated.
-pub fn load_line(dir: &LineDir) -> Result<Line> {
-    match mended_file(dir)? {
-        Some(text) => load::with_identity(dir, Line::parse_at(&dir.config(), &text)?),
-        None => load::line(dir),
+impl CopyDisk {
+    fn verdict(&self) -> Verdict {
+        match self.log.as_ref().map_or(Some(Loss::Empty), Recovered::loss) {
+            None => Verdict::Sound,
+            Some(Loss::Empty) => Verdict::Empty,
+            Some(Loss::Corrupt) => Verdict::Corrupt,
+            Some(Loss::Old) => Verdict::Old,
+        }
     }
 }
 
-/// A line that has an identity of its own was made under the rule, so its file has a mistake that a person must see.
-fn mended_file(dir: &LineDir) -> Result<Option<String>> {
-    if read_text(&dir.public_keys(), PublicKeys::from_text)?.founding.is_some() {
-        return Ok(None);
-    }
-    Ok(line_file::mended(&dir.config(), &baton_model::read_text(&dir.config())?))
+/// What is to be migrated.
+pub struct Request<'a> {
+    /// The line.
+    pub edit: &'a Edit,
+    /// The directories that have its files, beginning with the one that `edit` has read.
+    pub dirs: &'a [LineDir],
+    /// Gives each node's data directory.
+    pub data: &'a dyn Fn(NodeId) -> PathBuf,
+    /// Whether those have been copied here from their hosts.
+    pub are_gathered: bool,
+    /// The copies whose disks a person knows to be this plant's.
+    pub own: &'a [NodeId],
+}
+
+pub(crate) struct Planner<'a> {
+    pub request: &'a Request<'a>,
+    pub line: &'a Line,
+    pub data: &'a dyn Fn(NodeId) -> PathBuf,
+    pub plan: Plan,
 }
 
 impl Plan {
-    /// Reads, and changes nothing. `dirs` have the line's file, `data` gives each node's data directory, and
-    /// `own` has the copies whose disks a person knows to be this plant's.
-    pub fn make(
-        line: &Line,
-        dirs: &[LineDir],
-        data: &dyn Fn(NodeId) -> PathBuf,
-        own: &[NodeId],
-    ) -> Result<Self> {
-        let mut planner = Planner { line, data, plan: Self::default() };
+    /// Reads, and changes nothing.
+    pub fn make(request: &Request) -> Result<Self> {
+        let line = &request.edit.line;
+        let mut planner = Planner { request, line, data: request.data, plan: Self::default() };
         planner.plan.summary.line.clone_from(&line.name);
         let running = planner.lock()?;
-        dirs.iter().try_for_each(|dir| planner.line_file(dir))?;
         // Gateways go first. Whenever this is interrupted, the old release then cannot drive on some of the copies.
         let memories = line.roster().gateway_ids().map(|gateway| planner.gateway(gateway));
         let memories = memories.collect::<Result<Vec<_>>>()?;
         planner.check_stopped(&running)?;
-        planner.copies(&memories, own, &running)?;
+        planner.copies(&memories, request.own, &running)?;
+        planner.line_files()?;
         planner.check_stopped(&running)?;
         Ok(planner.plan)
+    }
+}
+
+/// Takes a data directory, unless a node has it. If it `waits`, a node that has just been killed has time to go.
+pub(crate) fn try_lock(path: &Path, waits: bool) -> Result<Option<File>> {
+    let directory = File::open(path).with_context(|| cannot_use(path))?;
+    let take = || Ok(directory.try_lock()?);
+    let taken = if waits { once_released(ErrorKind::WouldBlock, take) } else { take() };
+    match taken {
+        Ok(()) => Ok(Some(directory)),
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        Err(error) => bail!("cannot lock {}: {error}", path.display()),
     }
 }
 
@@ -130,18 +146,10 @@ impl Planner<'_> {
     fn lock(&mut self) -> Result<Vec<NodeId>> {
         let mut running = Vec::new();
         for node in self.line.roster().node_ids().filter(|&it| (self.data)(it).exists()) {
-            let path = (self.data)(node);
-            let directory = File::open(&path).with_context(|| cannot_use(&path))?;
-            let take = || Ok(directory.try_lock()?);
             // Processes that were killed together are gone together, so one wait will do.
-            match if running.is_empty() {
-                once_released(ErrorKind::WouldBlock, take)
-            } else {
-                take()
-            } {
-                Ok(()) => self.plan.locks.push(directory),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => running.push(node),
-                Err(error) => bail!("cannot lock {}: {error}", path.display()),
+            match try_lock(&(self.data)(node), running.is_empty())? {
+                Some(lock) => self.plan.locks.push(lock),
+                None => running.push(node),
             }
         }
         Ok(running)
@@ -160,10 +168,35 @@ impl Planner<'_> {
         self.plan.steps.iter().any(|step| step.path().parent() == Some(&(self.data)(node)))
     }
 
-    fn line_file(&mut self, dir: &LineDir) -> Result<()> {
-        let Some(text) = mended_file(dir)? else { return Ok(()) };
-        self.plan.summary.edited.push(dir.config());
-        self.keep_and(Step::Write(dir.config(), text.into()))
+    /// These go before all else, so a line whose disks need nothing has had them.
+    fn line_files(&mut self) -> Result<()> {
+        if self.plan.steps.is_empty() || self.plan.summary.has_moved_on {
+            return Ok(());
+        }
+        let disks = Vec::from_iter(self.line.roster().node_ids().map(self.data));
+        for disk in &disks {
+            if let Some(deed) = RevisionFile::new(disk).load().and_then(|it| it.deed()) {
+                self.request.edit.check_against(&deed)?;
+            }
+        }
+        let steps = self.request.edit.steps(self.request.dirs, &disks)?;
+        let replaced = steps.iter().map(Step::path).filter(|it| !is_kept(it));
+        self.plan.summary.edited = replaced.map(Path::to_owned).collect();
+        self.plan.steps.splice(..0, steps);
+        Ok(())
+    }
+
+    /// Gives today's heading to a gateway's file of format 4. Returns whether it is one.
+    fn relabel(&mut self, path: &Path, node: NodeId) -> Result<bool> {
+        let Some(text) = checked::read(path).and_then(|it| relabelled(&it)) else {
+            return Ok(false);
+        };
+        let word = text.split(' ').next().unwrap_or_default();
+        Owner::parse(word)
+            .and_then(|writer| Owner::of(self.line, node).accept(&writer))
+            .with_context(|| cannot_use(path))?;
+        self.keep_and(Step::Write(path.into(), checked::with_checksum(&text).into()))?;
+        Ok(true)
     }
 
     /// Returns the positions that it remembered under the old release. They mean nothing to the log.
@@ -175,6 +208,7 @@ impl Planner<'_> {
             Some(text) => PositionsText::parse(&text, line, node).with_context(|| cannot_use(path)),
             None => Ok(None),
         };
+        self.relabel(&path, node)?;
         let present = read(&path)?;
         if let Some(old) = &present {
             let text = PositionsFile::first_text(line, gateway, old.witnessed, old.reseed);
@@ -187,6 +221,9 @@ impl Planner<'_> {
     /// Converts a fence. Returns whether the node will have one.
     fn fence(&mut self, node: NodeId) -> Result<bool> {
         let file = EpochFile::new(&(self.data)(node), self.line, node);
+        if self.relabel(file.path(), node)? {
+            return Ok(true);
+        }
         let (path, text) = (file.path(), checked::read(file.path()).unwrap_or_default());
         let old = EpochText::parse(&text, self.line, node).with_context(|| cannot_use(path))?;
         let Some(EpochText(epoch)) = old else {
@@ -206,7 +243,8 @@ impl Planner<'_> {
         let read = |path: &Path| -> Result<_> {
             let text = checked::read(path).unwrap_or_default();
             let old = EpochText::parse(&text, self.line, node).with_context(|| cannot_use(path))?;
-            Ok(old.map(|it| it.0).or(EpochFile::at(path.into(), self.line, node).load()))
+            let file = EpochFile::at(path.into(), self.line, node);
+            Ok(old.map(|it| it.0).or(file.parse(&relabelled(&text).unwrap_or(text))))
         };
         Ok(read(&path)?.or(read(&kept(&path))?))
     }
@@ -238,7 +276,7 @@ impl Planner<'_> {
         Ok(())
     }
 
-    fn log_path(&self, copy: CopyId) -> PathBuf {
+    pub fn log_path(&self, copy: CopyId) -> PathBuf {
         (self.data)(copy.into()).join(POINTS)
     }
 
@@ -261,12 +299,16 @@ impl Planner<'_> {
         let logs = copies.iter().map(|&copy| contents(&self.log_path(copy)));
         let mut logs = logs.collect::<Result<Vec<_>>>()?;
         self.add_ceilings(&mut logs)?;
+        self.convert_logs(&mut logs)?;
         let read = copies.iter().zip(logs).map(|(&it, log)| self.read_copy(it, log, running));
         let (disks, files): (Vec<_>, Vec<_>) = read.collect::<Result<_>>()?;
         self.check_gathered(&disks)?;
         // Old files are replaced last, so with none left there is nothing to finish.
         if !disks.iter().any(|disk| disk.is_old) {
-            self.plan.summary.keeps_logs = true;
+            let sound = disks.iter().filter(|disk| disk.verdict() == Verdict::Sound).count();
+            let summary = &mut self.plan.summary;
+            summary.keeps_logs = !summary.has_moved_on;
+            summary.needs_reseed = summary.keeps_logs && 2 * sound < disks.len();
             return copies.iter().zip(&disks).try_for_each(|(&it, disk)| self.pass_over(it, disk));
         }
         let fences = line.roster().gateway_ids().map(|it| self.old_epoch(it.into()));
@@ -309,7 +351,9 @@ impl Planner<'_> {
         ensure!(!is_old || !running.contains(&copy.into()), self.is_running(copy.into()));
         if !is_old && frames::Reader::new(&bytes).frame().is_some() {
             log = Some(self.open(copy, &bytes)?);
-            bytes = Some(contents(&kept(&path))?).filter(|it| !is_format_7(it)).unwrap_or_default();
+            bytes = Some(contents(&kept(&path))?)
+                .filter(|it| !is_format_7(it) && !is_format_8(it))
+                .unwrap_or_default();
         }
         let file = PointFile::read(&bytes, self.line, copy).with_context(|| cannot_use(&path))?;
         Ok((CopyDisk { path, is_old, log }, file))
@@ -343,7 +387,7 @@ impl Planner<'_> {
     /// Leaves a copy's log as it is. An old ceiling beside it can only have come from a backup.
     fn pass_over(&mut self, copy: CopyId, disk: &CopyDisk) -> Result<()> {
         self.set_ceiling_aside(copy)?;
-        self.note(copy.into(), if disk.log.is_some() { Verdict::Sound } else { Verdict::Empty });
+        self.note(copy.into(), disk.verdict());
         Ok(())
     }
 
@@ -366,7 +410,7 @@ impl Planner<'_> {
         Ok(())
     }
 
-    fn keep_and(&mut self, step: Step) -> Result<()> {
+    pub fn keep_and(&mut self, step: Step) -> Result<()> {
         self.plan.steps.extend(keep(step.path())?);
         self.plan.steps.push(step);
         Ok(())
@@ -414,6 +458,6 @@ fn loss_of(verdict: Verdict) -> Option<Loss> {
     }
 }
 
-fn cannot_use(path: &Path) -> String {
+pub(crate) fn cannot_use(path: &Path) -> String {
     format!("cannot use {}", path.display())
 }

@@ -19,9 +19,17 @@ pub enum Step {
     Remove(PathBuf),
 }
 
+/// Ends the name of a kept file. It is this release's own, so that none of an earlier migration is put back.
+pub const KEPT: &str = ".before-0.4";
+
 /// Where a file's old contents are kept.
 pub fn kept(path: &Path) -> PathBuf {
-    with_suffix(path, ".before-upgrade")
+    with_suffix(path, KEPT)
+}
+
+/// Whether this is such a place.
+pub fn is_kept(path: &Path) -> bool {
+    path.to_string_lossy().ends_with(KEPT)
 }
 
 /// A missing file is an empty one.
@@ -73,7 +81,7 @@ impl Step {
 fn write(draft: &Path, path: &Path, contents: &[u8]) -> io::Result<()> {
     let directory = path.parent().expect("a file lies in a directory");
     if !directory.exists() {
-        fs::create_dir(directory).and_then(|()| sync_entry(directory))?;
+        fs::create_dir_all(directory).and_then(|()| sync_entry(directory))?;
     }
     // Root may be migrating a node's own directory. It must follow no link there, and leave the files the node's.
     _ = fs::remove_file(draft);

@@ -13,7 +13,7 @@ use baton_files::layout::{LineDir, PlantDir};
 use baton_files::load;
 use baton_log::disk::FileDisk;
 use baton_log::{Loss, Recovered, State, Store};
-use baton_migrate::{Plan, Step, Summary, Verdict, load_line};
+use baton_migrate::{Edit, Plan, Request, Signer, Step, Summary, Verdict};
 use baton_model::{ActionId, Epoch, GatewayId, Outcome, Owner};
 use tempfile::TempDir;
 
@@ -72,8 +72,19 @@ impl Plant {
     }
 
     fn plan(&self) -> Result<Plan> {
-        let line = load_line(&self.dir())?;
-        Plan::make(&line, &[self.dir()], &|node| self.data(line.name_of(node)), &[])
+        self.plan_owning(&[])
+    }
+
+    fn plan_owning(&self, own: &[&str]) -> Result<Plan> {
+        let signer = Signer { author: "", unix_ms: 0, sign: &|_| panic!("it has had no revision") };
+        let edit = Edit::of(&self.dir(), None, &signer)?;
+        Plan::make(&Request {
+            edit: &edit,
+            dirs: &[self.dir()],
+            data: &|node| self.data(edit.line.name_of(node)),
+            are_gathered: false,
+            own: &Vec::from_iter(own.iter().filter_map(|it| edit.line.node_named(it))),
+        })
     }
 
     fn migrate(&self) -> Summary {
@@ -153,7 +164,7 @@ fn the_first_ceiling_is_above_every_old_epoch_and_the_fence_is_at_the_last_token
         let old_epochs = line.roster().node_ids().map(|node| {
             let name =
                 if matches!(node, baton_model::NodeId::Copy(_)) { "ceiling" } else { "fence" };
-            let path = plant.data(line.name_of(node)).join(format!("{name}.before-upgrade"));
+            let path = plant.data(line.name_of(node)).join(format!("{name}.before-0.4"));
             let text = baton_files::disk::checked::read(&path).unwrap();
             text.rsplit_once(' ').unwrap().1.parse().unwrap()
         });
@@ -173,7 +184,7 @@ fn every_old_file_is_still_there_and_a_second_migration_has_nothing_to_do() {
         plant.migrate();
         let files = plant.files();
         for (path, bytes) in written_by(release) {
-            let kept = PathBuf::from(format!("{}.before-upgrade", path.display()));
+            let kept = PathBuf::from(format!("{}.before-0.4", path.display()));
             assert_eq!(files.get(&kept).or(files.get(&path)), Some(&bytes), "{path:?}");
         }
         assert_eq!(plant.plan().unwrap().steps, []);
@@ -273,7 +284,7 @@ fn another_plants_disk_is_refused_whether_or_not_either_plant_has_an_identity() 
 fn an_old_backup_of_one_disk_is_set_aside_and_takes_nothing_from_the_migrated_ones() {
     let plant = Plant::of("format-6");
     plant.migrate();
-    fs::remove_file(plant.data("a").join("points.log.before-upgrade")).unwrap();
+    fs::remove_file(plant.data("a").join("points.log.before-0.4")).unwrap();
     let before = ["a", "b"].map(|copy| files_in(&plant.data(copy)));
     plant.put_back("format-6", "lines/bar/c");
     assert!(plant.migrate().has_moved_on);
@@ -323,7 +334,7 @@ fn a_late_log_of_format_7_gets_no_higher_ceiling_than_the_others_have() {
     plant.migrate();
     COPIES
         .iter()
-        .for_each(|it| fs::remove_file(plant.data(it).join("ceiling.before-upgrade")).unwrap());
+        .for_each(|it| fs::remove_file(plant.data(it).join("ceiling.before-0.4")).unwrap());
     plant.put_back("format-7", "lines/bar/c");
     plant.migrate();
     assert_eq!(plant.log("c").state().ceiling(), plant.log("a").state().ceiling());
@@ -335,9 +346,7 @@ fn two_foreign_disks_are_refused_beside_the_plants_own_even_if_that_is_vouched_f
         let plant = Plant::of(ours);
         ["lines/bar/b", "lines/bar/c"].into_iter().for_each(|it| plant.put_back(theirs, it));
         plant.assert_refused("may be another plant's");
-        let line = load_line(&plant.dir()).unwrap();
-        let (data, own) = (|node| plant.data(line.name_of(node)), line.node_named("a").unwrap());
-        match Plan::make(&line, &[plant.dir()], &data, &[own]) {
+        match plant.plan_owning(&["a"]) {
             Ok(plan) => {
                 assert_eq!([1, 2].map(|at| plan.summary.disks[at].found), [Verdict::Unrelated; 2])
             }

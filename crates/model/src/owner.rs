@@ -77,7 +77,7 @@ pub enum Foreign {
 }
 
 /// The number of the word's form. An earlier release refuses it, and shows it in saying why.
-const FORMAT: &str = "format-4";
+const FORMAT: &str = "format-5";
 /// Stands in a file for the identity of a line that has none.
 const NO_IDENTITY: &str = "-";
 
@@ -102,7 +102,7 @@ impl Owner {
     /// Reads the one word that [`Display`](fmt::Display) gives.
     pub fn parse(word: &str) -> Result<Self, Foreign> {
         match word.split('/').collect::<Vec<_>>()[..] {
-            [_, _] | [_, _, "format-2" | "format-3", ..] => Err(Foreign::Earlier),
+            [_, _] | [_, _, "format-2" | "format-3" | "format-4", ..] => Err(Foreign::Earlier),
             [line, node, FORMAT, identity, copies, gateways] => {
                 let identity = (identity != NO_IDENTITY).then(|| identity.to_owned().try_into());
                 let identity = identity.transpose().map_err(|_| Foreign::Format)?;

@@ -69,6 +69,15 @@ impl DataDir {
         }
     }
 
+    /// The point log in a directory, with the receipt that its copy has left. It changes nothing.
+    pub fn point_log_as_left(path: &Path) -> FileDisk {
+        let receipt = receipt_link::named_in(path).filter(|it| it.is_file());
+        match receipt.zip(run_dir::host_boot()) {
+            Some((receipt, boot)) => FileDisk::new(path).with_receipt(&receipt, boot),
+            None => FileDisk::new(path),
+        }
+    }
+
     /// Where that receipt lies, if this machine has a place for it.
     pub fn receipt_of(path: &Path, line: &Line, copy: CopyId) -> Option<PathBuf> {
         run_dir::place_for(&path.join("points"), &Owner::of(line, copy))
@@ -156,12 +165,12 @@ mod tests {
             super::super::checked::replace(&path.join("fence"), &text).unwrap();
             DataDir::open(path.clone(), &line, G1).map(|data| data.epoch_file.load())
         };
-        assert_eq!(open_with("/format-4/-/a,b,c/g1,g2").unwrap(), Some(Epoch(8)));
-        for earlier in ["", "/format-2/-/a,b,c/g1,g2", "/format-3/-/a,b,c/g1,g2"] {
+        assert_eq!(open_with("/format-5/-/a,b,c/g1,g2").unwrap(), Some(Epoch(8)));
+        for earlier in ["", "/format-2/-/a,b,c/g1,g2", "/format-4/-/a,b,c/g1,g2"] {
             let error = format!("{:#}", open_with(earlier).unwrap_err());
             assert!(error.contains("baton upgrade migrate"), "{error}");
         }
-        let error = format!("{:#}", open_with("/format-5/-/a,b,c/g1,g2").unwrap_err());
+        let error = format!("{:#}", open_with("/format-6/-/a,b,c/g1,g2").unwrap_err());
         assert!(error.contains("another release"), "{error}");
     }
 

@@ -34,7 +34,13 @@ impl EpochFile {
 
     /// The saved epoch, or `None` if it has been lost.
     pub fn load(&self) -> Option<Epoch> {
-        read(&self.path).filter(|(writer, _)| self.accept(writer).is_ok()).map(|(_, epoch)| epoch)
+        self.parse(&checked::read(&self.path)?)
+    }
+
+    /// The epoch in a [text](Self::text) of ours.
+    pub fn parse(&self, text: &str) -> Option<Epoch> {
+        let (writer, epoch) = split(text)?;
+        self.accept(writer).is_ok().then_some(epoch)
     }
 
     /// Replaces the epoch, and syncs it.
@@ -55,7 +61,8 @@ impl EpochFile {
 
     /// Checks that no other node keeps its fence there.
     pub fn check_owner(&self) -> Result<(), Foreign> {
-        read(&self.path).map_or(Ok(()), |(writer, _)| self.accept(&writer))
+        let text = checked::read(&self.path).unwrap_or_default();
+        split(&text).map_or(Ok(()), |(writer, _)| self.accept(writer))
     }
 
     fn accept(&self, writer: &str) -> Result<(), Foreign> {
@@ -63,9 +70,8 @@ impl EpochFile {
     }
 }
 
-fn read(path: &Path) -> Option<(String, Epoch)> {
-    let text = checked::read(path)?;
+fn split(text: &str) -> Option<(&str, Epoch)> {
     let (owner, epoch) = text.rsplit_once(' ')?;
     let epoch = Epoch(epoch.parse().ok()?);
-    (epoch < Epoch::of_generation(Epoch::LAST_GENERATION + 1)).then(|| (owner.to_owned(), epoch))
+    (epoch < Epoch::of_generation(Epoch::LAST_GENERATION + 1)).then_some((owner, epoch))
 }

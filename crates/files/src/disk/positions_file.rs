@@ -116,13 +116,6 @@ mod tests {
     }
 
     #[test]
-    fn the_file_has_a_form_that_the_releases_before_the_log_refuse() {
-        let (data, line) = (tempfile::tempdir().unwrap(), baton_model::example(3));
-        let file = PositionsFile::start(data.path(), &line, GatewayId(0)).unwrap();
-        assert!(file.owner.to_string().contains("/format-4/"));
-    }
-
-    #[test]
     fn a_disk_that_fails_while_no_position_moves_is_noticed() {
         let (root, line) = (tempfile::tempdir().unwrap(), baton_model::example(3));
         let (data, away) = (root.path().join("data"), root.path().join("away"));

@@ -15,10 +15,15 @@ use super::run_dir::unit_directory;
 
 pub const FILE_NAME: &str = "receipt-path";
 
+/// The receipt that a data directory names.
+pub fn named_in(data: &Path) -> Option<PathBuf> {
+    fs::read(data.join(FILE_NAME)).ok().map(|path| PathBuf::from(OsString::from_vec(path)))
+}
+
 /// Returns the receipt, once the data directory names it. Otherwise none is kept.
 pub fn point_to(data: &Path, receipt: Option<PathBuf>) -> Option<PathBuf> {
     let link = data.join(FILE_NAME);
-    let last = fs::read(&link).ok().map(|path| PathBuf::from(OsString::from_vec(path)));
+    let last = named_in(data);
     if last == receipt {
         return receipt;
     }

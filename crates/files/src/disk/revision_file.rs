@@ -21,6 +21,16 @@ impl RevisionFile {
         Self(data.join("tokens"))
     }
 
+    /// Where it lies.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// What a file of this revision holds.
+    pub fn contents(signed: &Signed) -> String {
+        checked::with_checksum(&hex::encode(&signed.0))
+    }
+
     /// Nothing, if it is missing or damaged. The other nodes have the revision too.
     pub fn load(&self) -> Option<Signed> {
         hex::decode(checked::read(&self.0)?).ok().map(Signed)

@@ -51,17 +51,21 @@ pub fn deed_in(dir: &LineDir, folder: &Path) -> Option<Deed> {
 
 /// The same for a line whose file has been read.
 pub fn with_identity(dir: &LineDir, line: Line) -> Result<Line> {
-    let keys = public_keys(dir)?;
-
-    let (identity, predates_identities) = (Some(keys.line_identity()), keys.founding.is_none());
-    let founded_on = keys.founding.as_ref().and_then(|it| it.protocol);
-    let protocol = founded_on.unwrap_or_default().max(Release::THIS.oldest);
-    ensure!(Release::THIS.speaks(protocol), Declined::Protocol(protocol));
-    let line = Line { identity, predates_identities, protocol, ..line };
+    let (keys, line) = (public_keys(dir)?, identified(dir, line)?);
     match RevisionFile::new(dir.path()).load().and_then(|it| verified(&keys, &it)) {
         Some(deed) => Ok(deed.line_at_a_start(&line)?),
         None => edits::check(dir, &line, &keys).map(|()| line),
     }
+}
+
+/// `line` with the identity and the first protocol of the line in `dir`.
+pub fn identified(dir: &LineDir, line: Line) -> Result<Line> {
+    let keys = public_keys(dir)?;
+    let (identity, predates_identities) = (Some(keys.line_identity()), keys.founding.is_none());
+    let founded_on = keys.founding.as_ref().and_then(|it| it.protocol);
+    let protocol = founded_on.unwrap_or_default().max(Release::THIS.oldest);
+    ensure!(Release::THIS.speaks(protocol), Declined::Protocol(protocol));
+    Ok(Line { identity, predates_identities, protocol, ..line })
 }
 
 /// What a revision from elsewhere says, if the public keys in `dir` show it to be that line's.

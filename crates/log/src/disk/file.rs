@@ -16,7 +16,8 @@ use super::receipt::Receipt;
 
 /// An extended attribute's name is this, and then how much of the file was synced. A number in its value
 /// would be overwritten by `cp -a`. Earlier formats had another name, so a migrated file may be copied over theirs.
-const SYNCED: &str = "user.baton.saved.";
+const SYNCED: &str = "user.baton.kept.";
+const SYNCED_IN_FORMAT_8: &str = "user.baton.saved.";
 
 /// How drives, and file systems with checksums, report damage.
 const DAMAGE: [Errno; 3] = [Errno::IO, Errno::BADMSG, Errno::UCLEAN];
@@ -99,6 +100,8 @@ pub struct FileDisk {
     file: Option<File>,
     /// The attribute that we last gave it.
     note: Option<String>,
+    /// What the names of the attributes that we read begin with.
+    prefix: &'static str,
     notes: Ration,
     receipt: Option<Receipt>,
 }
@@ -108,12 +111,25 @@ impl FileDisk {
     pub fn new(directory: impl Into<PathBuf>) -> Self {
         let directory = directory.into();
         let found = File::open(&directory).ok();
-        Self { directory, found, file: None, note: None, notes: Ration::default(), receipt: None }
+        Self {
+            directory,
+            found,
+            file: None,
+            note: None,
+            prefix: SYNCED,
+            notes: Ration::default(),
+            receipt: None,
+        }
     }
 
     /// Lets a faithful copy of the file be told from an old one, for as long as this `boot` lasts.
     pub fn with_receipt(self, receipt: &Path, boot: String) -> Self {
         Self { receipt: Receipt::open(receipt, boot), ..self }
+    }
+
+    /// For reading a file of that format.
+    pub fn of_format_8(self) -> Self {
+        Self { prefix: SYNCED_IN_FORMAT_8, ..self }
     }
 
     /// A lost file is written anew only in our own directory, and never over another that has been put there.
@@ -195,7 +211,7 @@ impl Disk for FileDisk {
     fn provenance(&mut self) -> Provenance {
         let mut names = [0; 4096];
         let length = listxattr(self.path(), &mut names).unwrap_or(0);
-        let synced = |name| str::from_utf8(name).ok()?.strip_prefix(SYNCED)?.parse().ok();
+        let synced = |name| str::from_utf8(name).ok()?.strip_prefix(self.prefix)?.parse().ok();
         let synced = names[..length].split(|&byte| byte == 0).filter_map(synced).max();
         let last_save = self.receipt.as_ref().and_then(Receipt::read);
         Provenance { born: birth_of(&self.path()), synced: synced.unwrap_or(0), last_save }

@@ -9,13 +9,14 @@ use baton_model::{
     LocalTime, Outcome, Signed, Stamp,
 };
 
+use super::earlier::*;
 use super::tests::ROSTER;
 use super::*;
 use crate::disk::MemoryDisk;
 use crate::entry::{Content, RequestId};
 use crate::*;
 
-const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/store/format-8.bin");
+const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/store/format-9.bin");
 
 const X: Register = Register(0);
 const Y: Register = Register(1);
@@ -132,7 +133,7 @@ fn format_7_is_refused_until_it_is_converted_and_then_has_all_that_it_had() {
 }
 
 #[test]
-fn format_8_is_written_and_read_as_it_always_was() {
+fn format_9_is_written_and_read_as_it_always_was() {
     let (image, (mut store, _)) = (image(), open(MemoryDisk::default()));
     store.save(&image).unwrap();
     store.save(&Save { snapshot: None, unsaved: None, ..image.clone() }).unwrap();
@@ -149,9 +150,28 @@ fn format_8_is_written_and_read_as_it_always_was() {
     assert_eq!(found.position().index, 2 * image.committed);
 }
 
+fn converted(old: &[u8]) -> Recovered {
+    let log = read_format_8(MemoryDisk::holding(old), &owner(), ROSTER).unwrap();
+    open(MemoryDisk::holding(&convert_format_8(log, &owner(), false).unwrap())).1
+}
+
+#[test]
+fn format_8_is_refused_until_it_is_converted_and_then_has_all_that_it_had() {
+    let old = include_bytes!("format-8.bin");
+    let refusal = Store::open(MemoryDisk::holding(old), owner(), ROSTER).unwrap_err();
+    assert!(matches!(refusal, OpenError::Foreign(Foreign::Earlier)) && is_format_8(old));
+    for found in [converted(old), converted(&without_birth(old).unwrap())] {
+        let state = found.state();
+        assert_eq!((found.label.promised, found.loss()), (image().label.promised, Some(Loss::Old)));
+        assert_eq!(found.position().index, 2 * state.mark().index());
+        assert_eq!((state.cell(Y).unwrap().value, state.revision().unwrap().0), (19.0, 2));
+    }
+    assert_eq!(converted(&old[..old.len() / 2]).loss(), Some(Loss::Corrupt));
+}
+
 #[test]
 fn format_8_from_before_spent_keys_still_opens() {
-    let (_, found) = open(MemoryDisk::holding(include_bytes!("format-8-keyed-replies.bin")));
+    let found = converted(include_bytes!("format-8-keyed-replies.bin"));
     let state = found.state();
     assert_eq!((state.mark().index(), found.position().index), (15, 30));
     assert_eq!((state.cell(Y).unwrap().value, state.revision().unwrap().0), (19.0, 2));
@@ -160,12 +180,11 @@ fn format_8_from_before_spent_keys_still_opens() {
 
 /// One more variant changes no byte of the sample, and is still more than an earlier release can read.
 #[test]
-fn format_8_has_no_operation_that_its_sample_lacks() {
+fn format_9_has_no_operation_that_its_sample_lacks() {
     let decodes = |&variant: &u8| {
         postcard::from_bytes::<Operation>(&[&[variant][..], &[0; 64]].concat()).is_ok()
     };
-    // No line stores these until its upgrade is finished, after which no earlier release starts.
-    let of_protocol_15 = ["Adopt", "ConfirmAll", "Renew", "Halting", "ReviseUnlessForced", "Fit"];
-    let known = operations(View::default()).len() + of_protocol_15.len();
+    let unsampled = ["Adopt", "ConfirmAll", "Renew", "Halting", "ReviseUnlessForced", "Fit"];
+    let known = operations(View::default()).len() + unsampled.len();
     assert_eq!((0..).take_while(decodes).count(), known);
 }

@@ -2,6 +2,7 @@
 //! That is what makes joining a view atomic.
 
 mod format_7;
+mod format_8;
 #[cfg(test)]
 mod format_tests;
 #[cfg(test)]
@@ -16,16 +17,23 @@ use baton_model::{Foreign, Owner, Roster};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use self::format_7::{convert_format_7, is_format_7};
 use crate::disk::{Disk, Extent, Provenance, Writer, frames, is_old};
 use crate::entry::Entry;
 use crate::history::{History, Run};
 use crate::message::Ending;
-use crate::writes::SavedSlips;
+use crate::writes::{MEMO, SavedSlips};
 use crate::{Mark, Merge, Position, Slip, State, View};
 
-/// Formats 1 to 6 are those of the points before they had a log. Format 7 had no ceiling.
-const FORMAT: u32 = 8;
+/// What the migration needs of earlier formats.
+pub mod earlier {
+    pub use super::format_7::{convert_format_7, is_format_7};
+    pub use super::format_8::{
+        Progress, convert_format_8, has_been_opened, is_format_8, read_format_8, without_birth,
+    };
+}
+
+/// Formats 1 to 6 are those of the points before they had a log. Format 7 had no ceiling, and 8 has only some of today's entries.
+const FORMAT: u32 = 9;
 
 /// How a disk came to lose data. It stays marked until its copy joins a view that does not rest on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +142,23 @@ impl Recovered {
     /// What its committed entries add up to.
     pub fn state(&self) -> &State {
         self.history.state()
+    }
+
+    /// What all of its entries add up to. The last may have been committed without its having noted that.
+    pub fn latest_state(&self) -> Arc<State> {
+        self.history.state_at(self.history.tip().index())
+    }
+
+    /// Whether it holds anything that its copy has kept for want of a majority, and that the log lacks.
+    pub fn has_unsaved(&self) -> bool {
+        let state = self.latest_state();
+        let is_owed = |merge: &Merge| match merge.serial {
+            MEMO => true,
+            // The rest under this token is what a survivor has only inherited.
+            (0, _) => false,
+            _ => !state.has_judged(merge),
+        };
+        self.unsaved.iter().any(is_owed) || self.slips.iter().any(|it| !state.has_entered(it))
     }
 
     /// Whether its copy has joined a view, or has taken a write as a survivor.
@@ -248,14 +273,7 @@ impl<D: Disk> Store<D> {
 
     /// Reads what the disk holds.
     pub fn open(mut disk: D, owner: Owner, roster: Roster) -> Result<(Self, Recovered), OpenError> {
-        let mut recovered = Recovered::of(Arc::new(State::first(roster, [])));
-        let (file, is_whole) = disk.read_what_is_left()?;
-        let loss = recover(&file, disk.provenance(), &owner, &mut recovered)?;
-        let loss = if is_whole { loss } else { Some(Loss::Corrupt) };
-        recovered.label.loss = loss.or(recovered.label.loss);
-        if !recovered.history.state().fits(roster) {
-            return Err(OpenError::Roster);
-        }
+        let recovered = read(&mut disk, FORMAT, &owner, roster)?;
         Ok((Self { disk, writer: Writer::default(), owner, born: 0 }, recovered))
     }
 
@@ -263,7 +281,7 @@ impl<D: Disk> Store<D> {
     pub fn check_owner(mut disk: D, owner: &Owner) -> Result<(), OpenError> {
         frames::Reader::new(&disk.read_what_is_left()?.0)
             .frame()
-            .map_or(Ok(()), |it| read_heading(it, owner).map(drop))
+            .map_or(Ok(()), |it| read_heading(it, FORMAT, owner).map(drop))
     }
 
     /// Writes a save, and returns `Ok` only once it is synced.
@@ -295,9 +313,27 @@ impl<D: Disk> Store<D> {
     }
 }
 
+fn read(
+    disk: &mut impl Disk,
+    format: u32,
+    owner: &Owner,
+    roster: Roster,
+) -> Result<Recovered, OpenError> {
+    let mut recovered = Recovered::of(Arc::new(State::first(roster, [])));
+    let (file, is_whole) = disk.read_what_is_left()?;
+    let loss = recover(&file, format, disk.provenance(), owner, &mut recovered)?;
+    let loss = if is_whole { loss } else { Some(Loss::Corrupt) };
+    recovered.label.loss = loss.or(recovered.label.loss);
+    if !recovered.history.state().fits(roster) {
+        return Err(OpenError::Roster);
+    }
+    Ok(recovered)
+}
+
 /// Whatever precedes damage is still true, so it is kept for a survivor's sake.
 fn recover(
     file: &[u8],
+    format: u32,
     provenance: Provenance,
     owner: &Owner,
     recovered: &mut Recovered,
@@ -306,7 +342,7 @@ fn recover(
     let Some(heading) = reader.frame() else {
         return Ok(Some(if file.is_empty() { Loss::Empty } else { Loss::Corrupt }));
     };
-    let born = read_heading(heading, owner)?;
+    let born = read_heading(heading, format, owner)?;
     let last_save = provenance.last_save.filter(|it| born > 0 && it.born == born);
     let damage = replay(&mut reader, recovered, last_save.map(|it| it.length), Save::from_stored)?;
     Ok(damage.or(is_old(Extent { born, length: reader.offset() }, provenance).then_some(Loss::Old)))
@@ -338,9 +374,9 @@ fn replay(
 }
 
 /// Returns the birth that it names.
-fn read_heading(heading: &[u8], owner: &Owner) -> Result<u64, OpenError> {
+fn read_heading(heading: &[u8], format: u32, owner: &Owner) -> Result<u64, OpenError> {
     let (found, born) = match postcard::take_from_bytes(heading) {
-        Ok((FORMAT, rest)) => decode(rest)?,
+        Ok((found, rest)) if found == format => decode(rest)?,
         Ok((..FORMAT, _)) => return Err(Foreign::Earlier.into()),
         Ok((later, _)) => return Err(OpenError::Format(later)),
         Err(_) => return Err(OpenError::Unreadable),

@@ -16,6 +16,7 @@ use self::large::Convoy;
 pub(crate) use self::large::Large;
 pub(crate) use self::slips::SavedSlips;
 pub use self::unsaved::LoneWrite;
+pub(crate) use self::unsaved::MEMO;
 pub(crate) use self::unsaved::Unsaved;
 use crate::entry::{RequestId, size_of};
 use crate::message::{Body, LARGE, Proposal, ROOM, Serials, count_fitting};

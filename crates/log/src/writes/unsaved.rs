@@ -21,7 +21,7 @@ const HELD_BACK: Duration = Duration::from_millis(300);
 const DROPPED_AFTER: Duration = Duration::from_secs(3);
 
 /// The disk holds the memo as the last of the inherited merges. Its values have no names, so no release uses them.
-const MEMO: (u32, u64) = (0, u64::MAX);
+pub(crate) const MEMO: (u32, u64) = (0, u64::MAX);
 
 /// A write for a survivor to take.
 #[derive(Clone, Debug)]

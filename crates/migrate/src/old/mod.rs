@@ -11,7 +11,7 @@ pub use self::point_file::{PointFile, is_old_format};
 #[cfg(test)]
 pub use self::records::Action;
 pub use self::records::{Batch, Entry, Loss, Name, Record, Reseeds};
-pub use self::small_files::{EpochText, PositionsText};
+pub use self::small_files::{EpochText, PositionsText, relabelled};
 
 /// The node that wrote a file. The first releases named no plant, and did not list the line's nodes.
 #[derive(Clone, Debug, Deserialize)]

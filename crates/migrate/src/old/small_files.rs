@@ -51,6 +51,12 @@ impl PositionsText {
     }
 }
 
+/// A text of format 4 in today's, which differs only in that number.
+pub fn relabelled(text: &str) -> Option<String> {
+    let word = text.split(' ').next()?;
+    word.contains("/format-4/").then(|| text.replacen("/format-4/", "/format-5/", 1))
+}
+
 fn writer_in(word: &str) -> Option<Writer> {
     match word.split('/').collect::<Vec<_>>()[..] {
         [line, node] => Some(Writer::named(line, node)),

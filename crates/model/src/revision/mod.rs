@@ -99,6 +99,13 @@ impl Revision {
         self.after(&Step::Text(Vec::new()), (text, line), 0, |_| unreachable!("nobody joins"))
     }
 
+    /// The next, with these files and the same nodes. It checks nothing, and is for a text that this release cannot read.
+    #[must_use]
+    pub fn with_files(&self, text: &str, line: &Line) -> Self {
+        let number = self.number.saturating_add(1);
+        Self { number, text: text.into(), sources: line.sources.clone(), ..self.clone() }
+    }
+
     /// The same, numbered above an earlier one that the nodes have declined.
     #[must_use]
     pub fn above(self, earlier: u64) -> Self {
