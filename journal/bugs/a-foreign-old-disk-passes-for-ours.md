@@ -23,5 +23,7 @@ To ask whenever two disks share no write would refuse those. To compare with a b
 | Two foreign disks, and ours with older writes, from before the last epoch | Two of ours, and a stale or foreign one that is left out |
 | A foreign unsaved write, and two of ours with no write | Our survivor's first write |
 
-So a refusal would stop those too, until a person added `--own`. A review ruled that one flag is no worse than another plant's setpoints, so this is an open bug.
-`foreign_disks_do_not_pass_for_ours_though_ours_have_no_write_or_missed_the_last_epoch` has the three cases, each expected to fail.
+So a refusal would stop those too, until a person added `--own`. A review ruled that one flag is no worse than another plant's setpoints.
+
+**The fix that stands.** Disks that name no plant count as ours only if no other disk disputes them: one that is sound, or has writes, and shares none with them. Otherwise the migration asks for `--own`. The rules about majorities and the gateways' last epoch are gone. An emptied disk disputes nothing, so two foreign disks beside an empty one still pass: nothing of ours is left to compare them with.
+`foreign_disks_do_not_pass_for_ours_though_ours_have_no_write_or_only_older_ones` has the three cases.

@@ -311,9 +311,7 @@ impl Planner<'_> {
             summary.needs_reseed = summary.keeps_logs && 2 * sound < disks.len();
             return copies.iter().zip(&disks).try_for_each(|(&it, disk)| self.pass_over(it, disk));
         }
-        let fences = line.roster().gateway_ids().map(|it| self.old_epoch(it.into()));
-        let fence = fences.collect::<Result<Vec<_>>>()?.into_iter().flatten().max();
-        let verdicts = judge(&files, (memories, fence), |at| own.contains(&copies[at].into()))
+        let verdicts = judge(&files, memories, |at| own.contains(&copies[at].into()))
             .map_err(|at| self.may_be_foreign(copies[at]))?;
         let is_order = |name: &str, value| {
             line.catalog.find(name).is_some_and(|it| line.gateway_ordered_by(it, value).is_some())
@@ -376,7 +374,7 @@ impl Planner<'_> {
     fn may_be_foreign(&self, copy: CopyId) -> anyhow::Error {
         anyhow!(
             "{} may be another plant's, or the other copies' disks may be: none names its plant, they \
-             share no write, and its values would replace theirs. Empty whichever are not this \
+             do not all share a write, and its values would replace theirs. Empty whichever are not this \
              plant's. If you are sure that this one is, add `--own {}.{}`",
             (self.data)(copy.into()).display(),
             self.line.name,

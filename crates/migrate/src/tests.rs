@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_log::Version;
-use baton_model::{BootId, Epoch, LocalTime, Outcome, Stamp};
+use baton_model::{BootId, LocalTime, Outcome, Stamp};
 
 use crate::merge::{Merged, merge};
 use crate::old::{Action, Batch, Entry, Loss, Name, PointFile, Record, Reseeds};
@@ -45,11 +45,14 @@ fn empty() -> PointFile {
 }
 
 fn verdicts(files: &[PointFile]) -> Result<Vec<Verdict>, usize> {
-    judge(files, (&[], None), |_| false)
+    judge(files, &[], |_| false)
 }
 
+/// A person vouches for the first disk.
 fn merged(files: &[PointFile]) -> Merged {
-    merge(files, &verdicts(files).unwrap(), |point, value| point == "command" && value == 1.0)
+    merge(files, &judge(files, &[], |at| at == 0).unwrap(), |point, value| {
+        point == "command" && value == 1.0
+    })
 }
 
 fn value(point: &str, files: &[PointFile]) -> Option<f64> {
@@ -142,7 +145,7 @@ fn an_action_has_the_most_that_any_disk_knows_of_it() {
 fn a_disk_of_which_another_node_remembers_more_is_old() {
     let mut files = [file(&[]), file(&[]), empty()];
     assert!(are_enough(&verdicts(&files).unwrap()));
-    assert_eq!(judge(&files, (&[vec![1, 0, 0]], None), |_| false), Ok(vec![Old, Sound, Empty]));
+    assert_eq!(judge(&files, &[vec![1, 0, 0]], |_| false), Ok(vec![Old, Sound, Empty]));
     files[0].label.remembered = vec![0, 1, 1];
     assert_eq!(verdicts(&files), Ok(vec![Sound, Old, Empty]));
     assert!(!are_enough(&[Sound, Old, Empty]) && are_enough(&[Sound, Sound, Old, Empty]));
@@ -157,7 +160,7 @@ fn a_foreign_disk_that_names_no_plant_is_refused_whatever_it_calls_its_newer_wri
         for second in [file(&[]), empty()] {
             let files = [file(&[]), second, holding(std::slice::from_ref(&record))];
             assert_eq!(verdicts(&files), Err(2), "{files:?}");
-            assert_eq!(judge(&files, (&[], None), |at| at == 2).unwrap()[2], Sound);
+            assert_eq!(judge(&files, &[], |at| at == 2).unwrap()[2], Sound);
         }
     }
 }
@@ -175,31 +178,28 @@ fn a_disk_that_shares_no_write_and_has_nothing_newer_is_left_out_with_all_that_i
     let mut stranger = holding(&[shown("x", foreign(0), 2.0)]);
     (stranger.label.remembered, stranger.reseeds) = (vec![9; 3], Reseeds { heard: 1, done: 1 });
     let files = [file(&[]), file(&[]), stranger];
-    assert_eq!(verdicts(&files), Ok(vec![Sound, Sound, Unrelated]));
+    assert_eq!(verdicts(&files), Err(0));
+    assert_eq!(judge(&files, &[], |at| at == 0), Ok(vec![Sound, Sound, Unrelated]));
     assert_eq!(value("x", &files), Some(1.0));
 }
 
 #[test]
-fn a_plants_first_write_is_kept_though_only_one_disk_has_it() {
+fn a_plants_first_write_is_kept_though_only_one_disk_has_it_if_that_is_vouched_for() {
     let survivor = holding(&[Record::Unsaved(batch("x", nth(1), 1.0))]);
     assert_eq!(value("x", &[survivor, holding(&[]), holding(&[])]), Some(1.0));
     assert_eq!(value("x", &[file(&[]), empty(), holding(&[])]), Some(1.0));
 }
 
 #[test]
-fn most_disks_do_not_outvote_one_that_saw_the_gateways_last_epoch_or_is_vouched_for() {
-    let ours = file(&[Record::Shown(Name::Epoch("g1".into()), Version(9, 7, 0, 0), 0.0)]);
+fn most_disks_do_not_outvote_one_that_is_vouched_for() {
     let theirs = holding(&[shown("x", foreign(2), 2.0)]);
-    let files = [theirs.clone(), theirs, ours];
-    assert_eq!(judge(&files, (&[], Some(Epoch(9))), |_| false), Err(0));
-    assert_eq!(judge(&files, (&[], None), |at| at == 2), Err(0));
-    let outvoted = Ok(vec![Sound, Sound, Unrelated]);
-    assert_eq!(judge(&files, (&[], Some(Epoch(9))), |at| at == 0), outvoted);
-    assert_eq!(judge(&files, (&[], Some(Epoch(17))), |_| false), outvoted);
+    let files = [theirs.clone(), theirs, file(&[])];
+    assert_eq!(judge(&files, &[], |at| at == 2), Err(0));
+    assert_eq!(judge(&files, &[], |at| at == 0), Ok(vec![Sound, Sound, Unrelated]));
 }
 
 #[test]
-fn foreign_disks_do_not_pass_for_ours_though_ours_have_no_write_or_missed_the_last_epoch() {
+fn foreign_disks_do_not_pass_for_ours_though_ours_have_no_write_or_only_older_ones() {
     let theirs = holding(&[shown("x", foreign(2), 2.0)]);
     let unsaved = holding(&[Record::Pending(batch("x", foreign(2), 2.0))]);
     for files in [
@@ -207,9 +207,6 @@ fn foreign_disks_do_not_pass_for_ours_though_ours_have_no_write_or_missed_the_la
         [theirs.clone(), theirs, file(&[])],
         [unsaved, holding(&[]), holding(&[])],
     ] {
-        baton_known::still_fails("a-foreign-old-disk-passes-for-ours", "another plant's", || {
-            let is_taken = verdicts(&files).is_ok() && value("x", &files) == Some(2.0);
-            assert!(!is_taken, "another plant's value was taken unasked");
-        });
+        assert_eq!(verdicts(&files), Err(0));
     }
 }

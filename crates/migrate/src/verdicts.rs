@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_log::Version;
-use baton_model::Epoch;
 use serde::Serialize;
 
 use crate::old::{Entry, Loss, Name, PointFile, Record};
@@ -32,25 +31,23 @@ pub enum Verdict {
     Current,
 }
 
-/// Judges each copy's file. `elsewhere` has the positions that each gateway remembers, and `fence` is the highest of theirs.
+/// Judges each copy's file. `elsewhere` has the positions that each gateway remembers.
 /// `is_own` says which files a person vouches for. Fails with the place of a file whose values would count, and which may be another plant's.
 pub fn judge(
     files: &[PointFile],
-    (elsewhere, fence): (&[Vec<u64>], Option<Epoch>),
+    elsewhere: &[Vec<u64>],
     is_own: impl Fn(usize) -> bool,
 ) -> Result<Vec<Verdict>, usize> {
     let families = families(files);
     let has_writes = |at: usize| !boots(&files[at]).is_empty();
     let is_known = |at: usize| files[at].names_its_plant || is_own(at);
-    // A disk may share no write with the others because it was away for long. But not one that saw the gateways' last epoch.
-    let is_witness = |at: usize| {
-        has_writes(at) && (is_known(at) || fence.is_some() && last_epoch(&files[at]) == fence)
-    };
+    // Two of ours beside one that was always away look just like two of another plant's beside ours. So a person must say.
     let is_ours = |family: &BTreeSet<usize>| {
-        let is_disputed = (0..files.len()).any(|at| !family.contains(&at) && is_witness(at));
-        2 * family.len() > files.len() && !is_disputed || family.iter().any(|&it| is_known(it))
+        let mut outside = (0..files.len()).filter(|at| !family.contains(at));
+        let is_disputed = outside.any(|at| has_writes(at) || is_sound(&files[at]));
+        !is_disputed || family.iter().any(|&it| is_known(it))
     };
-    let doubtful = families.iter().filter(|it| !is_ours(it) && is_doubtful(files, it));
+    let doubtful = families.iter().filter(|it| !is_ours(it) && has_news(files, it));
     if let Some(family) = doubtful.min_by_key(|it| it.len()) {
         return Err(*family.first().expect("a family has a member"));
     }
@@ -94,31 +91,21 @@ fn families(files: &[PointFile]) -> Vec<BTreeSet<usize>> {
     (0..files.len()).map(family_of).collect()
 }
 
-/// Whether a family has values that would replace those of a sound disk, and nothing explains why that shares none of its writes.
-fn is_doubtful(files: &[PointFile], family: &BTreeSet<usize>) -> bool {
-    let (inside, outside): (Vec<_>, Vec<_>) = (0..files.len()).partition(|it| family.contains(it));
-    let [inside, outside] = [inside, outside].map(|it| it.into_iter().map(|at| &files[at]));
+/// Whether a family has written values that are newer than any outside it.
+fn has_news(files: &[PointFile], family: &BTreeSet<usize>) -> bool {
     let mut newest = BTreeMap::new();
-    for (name, version) in outside.clone().flat_map(|it| &it.records).flat_map(points) {
-        newest.entry(name).and_modify(|it| *it = version.max(*it)).or_insert(version);
+    for at in (0..files.len()).filter(|at| !family.contains(at)) {
+        for (name, version) in files[at].records.iter().flat_map(points) {
+            newest.entry(name).and_modify(|it| *it = version.max(*it)).or_insert(version);
+        }
     }
-    let is_news = |record: &&Record| points(record).any(|it| newest.get(it.0) < Some(&it.1));
-    let news = Vec::from_iter(inside.clone().flat_map(|it| &it.records).filter(is_news));
-    let sound = outside.clone().filter(|it| own_verdict(it) == Verdict::Sound).count();
-    let saved = inside.flat_map(|it| &it.records).filter_map(|record| match record {
-        Record::Shown(_, version, _) | Record::Saved(version) => Some(*version),
-        _ => None,
-    });
-    let saved = BTreeSet::from_iter(saved);
-    let claims_saved = news.iter().copied().flat_map(points).any(|it| saved.contains(&it.1));
-    let others_have_writes = outside.clone().any(|it| !boots(it).is_empty());
-    !news.is_empty()
-        && (others_have_writes && sound > 0 || claims_saved && 2 * sound >= files.len())
+    let inside = family.iter().map(|&at| &files[at]).filter(|file| !boots(file).is_empty());
+    let mut values = inside.flat_map(|file| &file.records).flat_map(points);
+    values.any(|(name, version)| newest.get(name) < Some(&version))
 }
 
-fn last_epoch(file: &PointFile) -> Option<Epoch> {
-    let eras = file.records.iter().flat_map(values).filter(|it| matches!(it.0, Name::Epoch(_)));
-    eras.map(|it| Epoch(it.1.0)).max()
+fn is_sound(file: &PointFile) -> bool {
+    own_verdict(file) == Verdict::Sound
 }
 
 fn boots(file: &PointFile) -> BTreeSet<u64> {

@@ -8,16 +8,19 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use baton_files::disk::EpochFile;
+use baton_files::disk::{DataDir, EpochFile};
 use baton_files::layout::{LineDir, PlantDir};
 use baton_files::load;
 use baton_log::disk::FileDisk;
+use baton_log::earlier::without_birth;
 use baton_log::{Loss, Recovered, State, Store};
 use baton_migrate::{Edit, Plan, Request, Signer, Step, Summary, Verdict};
 use baton_model::{ActionId, Epoch, GatewayId, Outcome, Owner};
 use tempfile::TempDir;
 
 const RELEASES: [&str; 3] = ["format-3", "format-3-with-orders", "format-6"];
+/// These ended once the 44 had been saved.
+const WITH_LOGS: [&str; 2] = ["format-8-protocol-14", "format-8"];
 const COPIES: [&str; 3] = ["a", "b", "c"];
 
 type Files = BTreeMap<PathBuf, Vec<u8>>;
@@ -91,6 +94,11 @@ impl Plant {
         let plan = self.plan().unwrap();
         plan.steps.iter().try_for_each(Step::perform).unwrap();
         plan.summary
+    }
+
+    fn undoing(&self) -> Result<Plan> {
+        let disks = ["a", "b", "c", "g1"].map(|node| self.data(node));
+        Plan::undoing("bar", &disks, &[self.dir().path().into()])
     }
 
     #[track_caller]
@@ -179,7 +187,7 @@ fn the_first_ceiling_is_above_every_old_epoch_and_the_fence_is_at_the_last_token
 
 #[test]
 fn every_old_file_is_still_there_and_a_second_migration_has_nothing_to_do() {
-    for release in RELEASES.into_iter().chain(["format-7"]) {
+    for release in RELEASES.into_iter().chain(["format-7"]).chain(WITH_LOGS) {
         let plant = Plant::of(release);
         plant.migrate();
         let files = plant.files();
@@ -193,8 +201,8 @@ fn every_old_file_is_still_there_and_a_second_migration_has_nothing_to_do() {
 
 #[test]
 fn a_migration_that_is_killed_within_any_step_and_repeated_leaves_the_same_files() {
-    let releases = RELEASES.into_iter().chain(["format-7"]);
-    for (release, wiped) in releases.zip([&[][..], &["c"], &["b", "c"], &["b"]]) {
+    let releases = RELEASES.into_iter().chain(["format-7"]).chain(WITH_LOGS);
+    for (release, wiped) in releases.zip([&[][..], &["c"], &["b", "c"], &["b"], &["a"], &[]]) {
         let whole = Plant::of(release);
         wiped.iter().for_each(|copy| whole.wipe(copy));
         let steps = whole.plan().unwrap().steps.len();
@@ -352,5 +360,65 @@ fn two_foreign_disks_are_refused_beside_the_plants_own_even_if_that_is_vouched_f
             }
             Err(why) => assert!(why.to_string().contains("b/data may be another plant's"), "{why}"),
         }
+    }
+}
+
+#[test]
+fn each_log_of_format_8_is_refused_until_it_is_migrated_and_then_has_every_value_and_action() {
+    for plant in WITH_LOGS.map(Plant::of) {
+        let line = load::line(&plant.dir()).unwrap();
+        for node in line.roster().node_ids() {
+            let refusal = DataDir::check(&plant.data(line.name_of(node)), &line, node).unwrap_err();
+            assert!(format!("{refusal:#}").contains("baton upgrade migrate"), "{refusal:#}");
+        }
+        let summary = plant.migrate();
+        assert!(summary.keeps_logs && !summary.needs_reseed);
+        assert_eq!(plant.losses(), [None; 3]);
+        for state in COPIES.map(|copy| plant.log(copy).latest_state()) {
+            let value = |name| state.cell(state.register(name).unwrap()).unwrap().value;
+            let values = ["T-BEFORE", "T-REMOVED", "T-ALONE", "T-AFTER", "T-UNSAVED"].map(value);
+            assert_eq!(values, [11.0, 5.0, 22.0, 33.0, 44.0]);
+            assert!(state.action(&ActionId("after-the-reseed".into())).is_some());
+        }
+    }
+}
+
+#[test]
+fn a_log_of_format_8_with_a_survivors_unsaved_write_is_refused() {
+    Plant::of("format-8-unsaved").assert_refused("bar/a has a survivor's writes");
+}
+
+#[test]
+fn a_log_of_format_8_that_alone_was_put_back_from_a_backup_stays_marked_as_old() {
+    for done in 0..=4 {
+        let plant = Plant::of("format-8");
+        for copy in ["a", "c"] {
+            let path = plant.data(copy).join("points.log");
+            fs::write(&path, without_birth(&fs::read(&path).unwrap()).unwrap()).unwrap();
+        }
+        // It is killed near its end.
+        let steps = plant.plan().unwrap().steps;
+        steps[..steps.len() - done].iter().try_for_each(Step::perform).unwrap();
+        plant.migrate();
+        assert_eq!(plant.losses(), [None, Some(Loss::Old), None]);
+    }
+}
+
+#[test]
+fn an_undoing_that_is_killed_at_any_step_and_repeated_gives_back_every_file() {
+    let mut before = written_by("format-8");
+    for (path, bytes) in &mut before {
+        if path.ends_with("points.log") {
+            *bytes = without_birth(bytes).unwrap();
+        }
+    }
+    for done in 0.. {
+        let plant = Plant::of("format-8");
+        plant.migrate();
+        let steps = plant.undoing().unwrap().steps;
+        let Some(first) = steps.get(..done) else { break };
+        first.iter().try_for_each(Step::perform).unwrap();
+        plant.undoing().unwrap().steps.iter().try_for_each(Step::perform).unwrap();
+        assert!(plant.files() == before, "after {done} steps");
     }
 }

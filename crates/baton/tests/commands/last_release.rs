@@ -1,18 +1,29 @@
-//! A running plant of the last release is upgraded as its runbook says, and loses nothing.
+//! Plants that the last release has really made and run are migrated as the runbook says, and lose nothing.
 
+use std::fs;
 use std::path::Path;
 use std::process::Command;
-use std::{fs, thread};
+use std::time::Duration;
 
-use baton_admin::manifest::ProcessId;
 use baton_admin::supervisor::Supervisor;
-use baton_api::client::Write;
 use serde_json::Value;
 
 use crate::guide;
-use crate::harness::{Plant, Site, block_on, copy_tree, eventually, text};
+use crate::harness::{Plant, Site, copy_tree, eventually, text};
 
-pub const KEPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/peers/last-release");
+const KEPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/peers/8d373c71");
+const NEW_KETTLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/resin-kettle");
+
+/// This release refuses the program, until it has brackets.
+const PROGRAM: &str = "PROGRAM P VAR_INPUT A, B, C : BOOL; END_VAR VAR_OUTPUT Q : BOOL; END_VAR Q := A OR B XOR C; END_PROGRAM";
+
+fn is_built() -> bool {
+    let is_built = Path::new(KEPT).join("built").exists();
+    if !is_built {
+        eprintln!("This checks nothing until `scripts/build-last-release` has run.");
+    }
+    is_built
+}
 
 fn old(site: &Site, arguments: &str) -> Result<String, String> {
     let mut command = Command::new(format!("{KEPT}/baton"));
@@ -20,147 +31,177 @@ fn old(site: &Site, arguments: &str) -> Result<String, String> {
     if ended.status.success() { Ok(text(ended.stdout)) } else { Err(text(ended.stderr)) }
 }
 
-/// That release's own kettle, made and run by it.
-fn old_kettle() -> Plant {
-    let site = Site::new();
-    copy_tree(&Path::new(KEPT).join("resin-kettle"), &site.path("kettle"));
-    let file = site.path("kettle/kettle.toml");
-    let kettle = guide::on_site(&fs::read_to_string(&file).unwrap(), &site);
-    fs::write(file, kettle + "\n[history]\n").unwrap();
-    old(&site, "init plant --from kettle/kettle.toml").unwrap();
+fn run_by_the_last_release(site: Site, file: &str) -> Plant {
+    old(&site, &format!("init plant --from {file}")).unwrap();
     let supervisor = Supervisor::new(site.manifest(), &site.path("plant/output"));
-    supervisor.start_all().unwrap();
     let plant = Plant { supervisor, site };
-    old(&plant.site, "status --wait 1m").unwrap();
+    start_old(&plant);
     plant
 }
 
-fn restart_in_turn(Plant { supervisor, site }: &Plant, are_gateways: bool) {
-    let listed: Value =
-        serde_json::from_slice(&fs::read(site.path("plant/processes.json")).unwrap()).unwrap();
-    for process in listed["processes"]
-        .as_array()
-        .unwrap()
-        .iter()
-        .filter(|it| it["kind"] != "device" && (it["kind"] == "gateway") == are_gateways)
-    {
-        let [line, name] = ["line", "id"].map(|key| process[key].as_str().unwrap());
-        let id = ProcessId::new(line, name);
-        supervisor.terminate(&id).unwrap();
-        eventually(|| supervisor.reap().pop().ok_or(format!("{id} to stop")));
-        supervisor.set_program(&id, Some(Path::new(env!("CARGO_BIN_EXE_baton"))));
-        supervisor.start(&id).unwrap();
-        // The others take a moment to miss it.
-        thread::sleep(std::time::Duration::from_secs(1));
-        site.ok("status --wait 1m");
+fn start_old(plant: &Plant) {
+    plant.supervisor.start_all().unwrap();
+    old(&plant.site, "status --wait 1m").unwrap();
+}
+
+fn stop(plant: &Plant) {
+    plant.supervisor.stop_all(Duration::from_secs(10));
+}
+
+/// Each process has the arguments that it had.
+fn start_new(Plant { supervisor, site }: &Plant) {
+    for process in &supervisor.manifest().processes {
+        supervisor.set_program(&process.process_id(), Some(Path::new(env!("CARGO_BIN_EXE_baton"))));
     }
+    supervisor.start_all().unwrap();
+    site.ok("status --wait 1m");
+}
+
+fn copy_kettle(site: &Site, from: &Path, to: &str) {
+    copy_tree(from, &site.path(to));
+    let file = site.path(&format!("{to}/kettle.toml"));
+    let kettle = guide::on_site(&fs::read_to_string(&file).unwrap(), site);
+    fs::write(file, kettle + "\n[history]\n").unwrap();
+}
+
+fn first_good_sample(printed: String) -> Result<Value, String> {
+    let samples =
+        serde_json::from_str::<Value>(&printed).unwrap_or_default()["points"]["K1-WEIGHT"].take();
+    samples.as_array().and_then(|it| it.iter().find(|it| it[2] == "good").cloned()).ok_or(printed)
+}
+
+#[track_caller]
+fn assert_has_every_line_of(before: &str, after: &str) {
+    let words = |line: &str| Vec::from_iter(line.split_whitespace()).join(" ");
+    let kept = Vec::from_iter(after.lines().map(words));
+    let lost = Vec::from_iter(before.lines().map(words).filter(|line| !kept.contains(line)));
+    assert!(lost.is_empty(), "{lost:#?} are not in\n{after}");
 }
 
 #[test]
-fn a_batch_a_force_records_and_history_outlast_an_upgrade_from_the_last_release() {
-    if !Path::new(KEPT).exists() {
-        return eprintln!("This checks nothing until `scripts/build-last-release` has run.");
+fn a_finished_batch_a_force_records_and_history_outlast_the_migration() {
+    if !is_built() {
+        return;
     }
-    let plant = old_kettle();
-    let site = &plant.site;
-    for command in ["batch start UF Urea=333", "force set K1-PH 7.5 --for 1h", "backup old.json"] {
-        old(site, command).unwrap();
-    }
+    let site = Site::new();
+    copy_kettle(&site, &Path::new(KEPT).join("resin-kettle"), "old");
+    copy_kettle(&site, Path::new(NEW_KETTLE), "new");
+    let plant = run_by_the_last_release(site, "old/kettle.toml");
+    let (site, migrate) = (&plant.site, "upgrade migrate plant --from new/kettle.toml --yes");
+    site.fails(migrate, "is running");
+    old(site, "batch start UF Formalin=900 Urea=333").unwrap();
+    stop(&plant);
+    site.fails(migrate, "batch 1 of K1 on kettle is");
+
+    start_old(&plant);
+    eventually(|| old(site, "batch abort --yes").or_else(|_| old(site, "batch abort")));
+    eventually(|| {
+        let status = old(site, "batch status")?;
+        status.contains("is aborted").then_some(()).ok_or(status)
+    });
+    old(site, "force set K1-PH 7.5 --for 1h").unwrap();
+    old(site, "backup old.json").unwrap();
     let history = "history K1-WEIGHT --since 1h --json";
-    let first_good = |printed: String| {
-        let samples =
-            serde_json::from_str::<Value>(&printed).unwrap_or_default()["points"]["K1-WEIGHT"]
-                .take();
-        samples
-            .as_array()
-            .and_then(|it| it.iter().find(|it| it[2] == "good").cloned())
-            .ok_or(printed)
-    };
-    let sample = eventually(|| first_good(old(site, history)?));
-    let assert_is_whole = || {
-        let batch = site.ok("batch status");
-        assert!(batch.contains("is running"), "{batch}");
-        let records = site.ok("records");
-        assert!(records.contains("333") && records.contains("K1-PH"), "{records}");
-        assert_eq!(eventually(|| first_good(text(site.output(history).stdout))), sample);
-        assert_eq!(site.value("K1-UF.Urea"), 333.0);
-        site.ok("restore old.json --dry-run");
-    };
+    let sample = eventually(|| first_good_sample(old(site, history)?));
+    let [batch, records] = ["batch record --csv", "records"].map(|it| old(site, it).unwrap());
+    assert!(records.contains("333") && records.contains("K1-PH"), "{records}");
+    stop(&plant);
+
+    for node in ["copy plant/lines/kettle/a", "gateway plant/lines/kettle/g1"] {
+        assert!(!site.output(node).status.success());
+    }
+    site.ok(migrate);
     site.ok("check plant");
-    restart_in_turn(&plant, false);
-    // A force ends with its gateway.
-    assert!(site.ok("force list").contains("K1-PH"));
-    restart_in_turn(&plant, true);
-    assert_is_whole();
-    site.ok("backup new.json");
-    old(site, "restore new.json --dry-run --skip-unfit").unwrap();
-    site.ok("export values.json");
-    old(site, "restore values.json --from-export --dry-run --skip-unfit").unwrap();
-    site.ok("upgrade finish --yes");
-    // Each now reads what it has stored under the new protocol.
-    restart_in_turn(&plant, false);
-    assert_is_whole();
+    start_new(&plant);
+    assert_has_every_line_of(&batch, &site.ok("batch record --csv"));
+    assert_has_every_line_of(&records, &site.ok("records"));
+    assert_eq!(eventually(|| first_good_sample(text(site.output(history).stdout))), sample);
+    assert_eq!(site.value("K1-UF.Urea"), 333.0);
+    site.ok("restore old.json --dry-run");
+    // As at any restart of its gateway.
+    eventually(|| {
+        let forces = site.ok("force list");
+        if forces.contains("K1-PH") { Err(forces) } else { Ok(()) }
+    });
+    site.ok("set K1-AGITATOR.TRIP=0");
+    assert!(eventually(|| Ok(site.ok("batch start UF"))).contains("batch 2"));
     plant.assert_audit_is_clean();
 }
 
-#[test]
-fn a_text_that_was_mended_before_the_upgrade_blocks_no_revision_and_the_old_command_makes_none_afterwards()
- {
-    if !Path::new(KEPT).exists() {
-        return eprintln!("This checks nothing until `scripts/build-last-release` has run.");
+/// A line whose second revision this release refuses. `new/bar.toml` is its edited file.
+fn revised_line() -> Plant {
+    let site = Site::new();
+    let node = |name, host| format!("{{ name = '{name}', address = '{}' }}", site.address(host));
+    let first = format!(
+        "name = 'bar'
+         copy = [{}, {}, {}]
+         gateway = [{{ name = 'g1', address = '{}', simulate = true }}]
+         [[unit]]
+         name = 'T'
+         gateways = ['g1']
+         actuators = [{{ name = 'V', safe = 0 }}]
+         points = [{{ name = 'SP', span = [0, 100] }}]\n",
+        node("a", 1),
+        node("b", 2),
+        node("c", 3),
+        site.address(4)
+    );
+    let second = format!("{first}programs = [{{ name = 'P', file = 'p.st' }}]");
+    fs::write(site.path("first.toml"), first).unwrap();
+    for (dir, program) in [("old", PROGRAM), ("new", &PROGRAM.replace("B XOR C", "(B XOR C)"))] {
+        fs::create_dir(site.path(dir)).unwrap();
+        fs::write(site.path(&format!("{dir}/bar.toml")), &second).unwrap();
+        fs::write(site.path(&format!("{dir}/p.st")), program).unwrap();
     }
-    let plant = old_kettle();
-    let (site, apply) = (&plant.site, "apply plant kettle/kettle.toml --yes");
-    let plain = fs::read_to_string(site.path("kettle/kettle.toml")).unwrap();
-    let with_unit = |unit: &str| {
-        let more = format!(
-            "[[unit]]\nname = 'X'\ngateways = ['g1']\npoints = [{{ name = 'P', unit = \"{unit}\", span = [0, 1] }}]"
-        );
-        fs::write(site.path("kettle/kettle.toml"), plain.clone() + &more).unwrap();
-    };
-    with_unit("k\\tg");
-    assert!(!site.output("check kettle/kettle.toml").status.success());
-    old(site, apply).unwrap();
-    with_unit("kg");
-    old(site, apply).unwrap();
-    [false, true].into_iter().for_each(|it| restart_in_turn(&plant, it));
-    site.ok("upgrade finish --yes");
-    with_unit("lb");
-    let refusal = old(site, apply).unwrap_err();
-    assert!(refusal.contains("upgrade the `baton` command"), "{refusal}");
-    site.ok(apply);
+    let plant = run_by_the_last_release(site, "first.toml");
+    old(&plant.site, "apply plant old/bar.toml --yes --author earlier").unwrap();
+    old(&plant.site, "set T-SP=42").unwrap();
+    stop(&plant);
+    plant
 }
 
 #[test]
-fn a_survivor_that_goes_back_to_the_last_release_makes_no_keyed_write_twice() {
-    if !Path::new(KEPT).exists() {
-        return eprintln!("This checks nothing until `scripts/build-last-release` has run.");
+fn a_revision_that_this_release_refuses_is_followed_by_the_edited_file_and_is_still_listed() {
+    if !is_built() {
+        return;
     }
-    let plant = old_kettle();
-    let (site, client) = (&plant.site, plant.client("c"));
-    let survivor = ProcessId::new("kettle", "c");
-    let set_program = |to: &str| plant.supervisor.set_program(&survivor, Some(Path::new(to)));
-    let urea = [("K1-UF.Urea", 333.0)];
-    let write = Write::new(&urea).with_key("once");
-    let submit = || eventually(|| block_on(client.submit(&write)).map_err(|it| it.to_string()));
-    let saved = || {
-        let read = || block_on(client.read_confirmed(&[urea[0].0])).map_err(|it| it.to_string());
-        eventually(read).points[urea[0].0].value
-    };
-    plant.kill(&["c"]);
-    set_program(env!("CARGO_BIN_EXE_baton"));
-    plant.restart(&["c"]);
-    plant.kill(&["a", "b"]);
-    eventually(|| old(site, "arbiter grant plant --survivor c --yes"));
-    submit();
-    plant.kill(&["c"]);
-    set_program(&format!("{KEPT}/baton"));
-    plant.restart(&["a", "b", "c"]);
-    eventually(|| (saved() == Some(333.0)).then_some(()).ok_or("its merge".into()));
-    eventually(|| old(site, "set K1-UF.Urea=300"));
-    submit();
-    let value = saved();
-    baton_known::still_fails("a-survivor-that-goes-back-forgets-its-keys", "made again", || {
-        assert_eq!(value, Some(300.0), "it is made again");
-    });
+    let plant = revised_line();
+    let site = &plant.site;
+    site.fails("upgrade migrate plant --yes", "--from");
+    let edited = fs::read_to_string(site.path("new/bar.toml")).unwrap();
+    fs::write(site.path("new/moved.toml"), edited.replace(&site.address(4), &site.address(5)))
+        .unwrap();
+    site.fails("upgrade migrate plant --from new/moved.toml --yes", "changes `gateway`");
+    site.ok("upgrade migrate plant --from new/bar.toml --yes");
+    site.ok("check plant");
+    start_new(&plant);
+    assert_eq!(site.value("T-SP"), 42.0);
+    let revisions = site.ok("revisions");
+    assert!(revisions.contains("earlier") && revisions.contains("edited for"), "{revisions}");
+    site.fails("rollback --yes", "XOR");
+    fs::write(site.path("new/bar.toml"), edited.replace("[0, 100]", "[0, 200]")).unwrap();
+    site.ok("apply plant new/bar.toml --yes");
+    site.ok("set T-SP=142");
+    stop(&plant);
+    site.fails("upgrade migrate plant --undo --yes", "from a backup");
+}
+
+#[test]
+fn a_migration_is_undone_and_the_last_release_runs_on_with_sound_disks() {
+    if !is_built() {
+        return;
+    }
+    let plant = revised_line();
+    let site = &plant.site;
+    site.ok("upgrade migrate plant --from new/bar.toml --yes");
+    assert!(old(site, "copy plant/lines/bar/a").is_err());
+    site.ok("upgrade migrate plant --undo --yes");
+    assert!(site.ok("upgrade migrate plant --undo --yes").contains("no migration"));
+    start_old(&plant);
+    assert!(old(site, "get T-SP").unwrap().contains("42"));
+    old(site, "set T-SP=43").unwrap();
+    stop(&plant);
+    site.ok("upgrade migrate plant --from new/bar.toml --yes");
+    start_new(&plant);
+    assert_eq!(site.value("T-SP"), 43.0);
 }

@@ -56,7 +56,14 @@ fn assert_is_whole(site: &Site) {
 
 #[test]
 fn a_plant_of_each_earlier_release_runs_once_it_is_migrated_and_takes_its_old_backup() {
-    for release in ["format-3", "format-3-with-orders", "format-6", "format-7"] {
+    for release in [
+        "format-3",
+        "format-3-with-orders",
+        "format-6",
+        "format-7",
+        "format-8-protocol-14",
+        "format-8",
+    ] {
         let Plant { site, .. } = &migrated(release);
         assert_is_whole(site);
         site.fails("act T-P 1 --duration-ms 200 --id before-the-reseed", "different action");
