@@ -4,6 +4,7 @@ mod backup;
 mod commands;
 mod durations;
 mod founding;
+mod help;
 mod last_known;
 mod plant_flags;
 mod points;
@@ -16,7 +17,7 @@ use std::process::ExitCode;
 use std::sync::LazyLock;
 
 use baton_model::Release;
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 static VERSION: LazyLock<String> =
     LazyLock::new(|| format!("{} (protocol {})", Release::THIS, Release::THIS.newest));
@@ -42,7 +43,8 @@ fn main() -> ExitCode {
 
 fn run() -> anyhow::Result<ExitCode> {
     baton_os::first_process::step_aside()?;
-    match Cli::try_parse() {
+    let matches = help::by_task(Cli::command()).try_get_matches();
+    match matches.and_then(|matches| Cli::from_arg_matches(&matches)) {
         Ok(cli) => cli.command.run(),
         Err(misuse) if misuse.use_stderr() => misuse.exit(),
         // The parser would exit with 0 whether or not it could print this.

@@ -62,6 +62,10 @@ pub enum Command {
     Check(check::Args),
     /// Take a line's tags and I/O channels to and from a spreadsheet
     Tags(tags::Args),
+    /// Run a line's programs and blocks against its simulated process, on virtual time
+    Try(trial::Args),
+    /// Print a shell's completions for this program
+    Completions(completions::Args),
     /// Change running lines to edited files, after showing what that would do
     Apply(apply::Args),
     /// List who applied what to a line
@@ -72,8 +76,6 @@ pub enum Command {
     Replace(replace::Args),
     /// Add lines to a plant, or remove one, while the others run
     Line(line::Args),
-    /// Run a line's programs and blocks against its simulated process, on virtual time
-    Try(trial::Args),
     /// Show who drives each line, and what anything is waiting for
     Status(status::Args),
     /// Print a link that opens the console, signed in, once
@@ -126,6 +128,8 @@ pub enum Command {
     Adapters(adapters::Args),
     /// Write a Prometheus configuration, alerts and a Grafana dashboard for a plant
     Monitor(monitor::Args),
+    /// Run a new plant under load and faults, and check every promise
+    Drill(drill::Args),
     /// Measure a plant under load and faults, and audit the same run
     Bench(bench::Args),
     /// Put the standard load on a generated plant that is running, and record it for the audit
@@ -142,10 +146,6 @@ pub enum Command {
     Historian(historian::Args),
     /// Run one simulated rack as a Modbus TCP device, in the foreground
     Device(device::Args),
-    /// Run a new plant under load and faults, and check every promise
-    Drill(drill::Args),
-    /// Print a shell's completions for this program
-    Completions(completions::Args),
 }
 
 impl Command {
