@@ -53,6 +53,10 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A pair owes a removed output](decisions/a-pair-owes-a-removed-output.md): both gateways owe its safe value until the copies say that it was taken. *Current.*
 - [A blank gateway needs a voucher](decisions/a-blank-gateway-needs-a-voucher.md): a wait that keeps epochs from falling. *Built and not kept, since it left a line dark.*
 - [Whose answer it is, and whose turn](decisions/whose-answer-it-is.md): a gateway lists the answers that a unit owes, and serves written units first. *Current.*
+- [A host holds no write](decisions/a-host-holds-no-write.md): a paired gateway asks for its next hop before each write, turns one that is still queued into a read, and never runs as process 1. *Current.*
+- [A pair switches on proof](decisions/a-pair-switches-on-proof.md) (amends one-account-of-each-device.md: no accounts are guessed from sums)
+- [One stop, for a release that speaks one protocol](decisions/one-stop-for-one-protocol.md)
+- [The file defines a stop](decisions/the-file-defines-a-stop.md)
 
 ## What is true
 

@@ -879,6 +879,18 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A handover or a switch undid a later one](an-order-undoes-a-later-one.md)
 - [An unknown journal was called empty](an-unknown-journal-is-called-empty.md)
 - [Removing a point failed Sparkplug](removing-a-point-fails-sparkplug.md)
+- [A site's backup job became a node](a-backup-job-becomes-a-node.md)
+- [A cable flap reopens a shut valve](a-cable-flap-reopens-a-shut-valve.md)
+- [A contained gateway is never killed](a-contained-gateway-is-never-killed.md)
+- [A dead address hid a sound broker](a-dead-address-hides-a-sound-broker.md)
+- [A pair forgets needlessly](a-pair-forgets-needlessly.md)
+- [A pulsing pressure raised no alarm](a-pulsing-pressure-raises-no-alarm.md)
+- [A refused start forgot its unit, and six more faults of the console](a-refused-start-forgets-its-unit.md)
+- [A slow clock stopped a history over TLS](a-slow-clock-stops-a-history-over-tls.md)
+- [A slow rack made a new writer seem dead](a-slow-rack-makes-a-new-writer-seem-dead.md)
+- [An empty volume was called a used disk](an-empty-volume-is-called-a-used-disk.md)
+- [Any user of a host could read the recipes](any-user-can-read-the-recipes.md)
+- [Thirty minutes became thirty months](thirty-minutes-become-thirty-months.md)
 
 ## Security, crashes and hangs
 
