@@ -3,15 +3,14 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::process::ExitCode;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use baton_admin::client::{Catalog, CatalogPoint, LineClient};
 use baton_api::client::{Error, Method};
 use baton_api::{History, HistoryRequest, HistorySample, HistoryStates, HistoryUnit};
-use time::OffsetDateTime;
-use time::format_description::well_known::Rfc3339;
 
+use crate::moment::moment;
 use crate::print::{self, Format};
 use crate::target::Target;
 use crate::{block_on, points, spreadsheet};
@@ -129,36 +128,9 @@ fn row(
     [print::time(ms), name.into(), value, unit, format!("{quality:?}").to_lowercase()]
 }
 
-/// In milliseconds since 1970.
-fn moment(text: &str) -> Result<u64> {
-    let since_1970 = |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default();
-    let moment = match text.contains(':') {
-        true => {
-            let has_zone = text.rfind(['Z', 'z', '+', '-']) > text.find(':');
-            let text = format!("{text}{}", if has_zone { "" } else { "Z" });
-            OffsetDateTime::parse(&text, &Rfc3339).ok().map(|time| since_1970(time.into()))
-        }
-        false => {
-            let age = crate::durations::parse(text).ok();
-            age.map(|age| since_1970(SystemTime::now()).saturating_sub(age))
-        }
-    };
-    let remedy = "give an age, such as 8h, or a time in UTC, such as 2027-01-08T06:00:00Z";
-    Ok(moment.context(remedy)?.as_millis() as u64)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_time_is_understood_with_its_offset() {
-        let times = ["T06:00:00Z", " 06:00:00", "T08:00:00.000+02:00", "T00:30:00-05:30"];
-        for time in times {
-            assert_eq!(moment(&format!("2027-01-08{time}")).unwrap(), 1_799_388_000_000, "{time}");
-        }
-        assert!(moment("2027-01-08T08:00:00.000+2").is_err());
-    }
 
     #[test]
     fn a_row_has_the_unit_of_its_time() {
