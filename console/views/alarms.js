@@ -94,6 +94,12 @@ function shelf(line, alarm) {
   ];
 }
 
+/** An expression has only words, and a code has both. */
+function valueOf({ name, value, unit, words: meaning, forced }) {
+  const shown = marked([], name, { value, quality: forced ? "forced" : "good" });
+  return reading(shown, { unit }, { spell: (text) => meaning ?? text });
+}
+
 function journal({ answer, quality }) {
   const { journal: process = [], system_journal: system = [] } = answer ?? {};
   const ofSystem = ({ unix_ms, subject: name, priority, text, who }) => {
@@ -109,8 +115,8 @@ function journal({ answer, quality }) {
       h("td", entry.priority && symbol(entry.priority, "past")),
       h("td", entry.name),
       h("td.text", entry.text),
-      h("td.number", reading(marked([], entry.name, { value: entry.value, quality: entry.forced ? "forced" : "good" }), {})),
-      h("td", entry.state === "unacknowledged" ? "Raised" : words(entry.state)),
+      h("td.number", valueOf(entry)),
+      h("td", entry.state === "unacknowledged" ? "Raised" : words(entry.state), entry.found && h("span.muted", " (found so)")),
     );
   const headings = ["No.>", "Time", "", "Tag", "Alarm", "Value>", "Change"];
   const size = h("span.muted", plural(entries.length, "entry", "entries"));

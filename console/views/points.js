@@ -11,15 +11,12 @@ import { choice, entry, link, panel, searchBox, table, value } from "./widgets.j
 const MOST_ROWS = 100;
 const KINDS = [["", "All"], ...["measured", "written", "computed", "actuator"].map((kind) => [kind, words(kind)])];
 
-/** The points in which the alarm journal is kept mean nothing to a person, so they are listed last. */
-const isInternal = ({ name }) => name.startsWith("JOURNAL.");
-
 /** All that can be read, by tag. */
 export function readablesIn(catalog) {
   const actuators = catalog.actuators.map((it) => ({ ...it, kind: "actuator", unit: "%", min: 0, max: 100 }));
   // A point hides an actuator of its name.
   const all = new Map([...actuators, ...catalog.points, ...catalog.alarm_counts].map((it) => [it.name, it]));
-  const sorted = [...all.values()].sort((a, b) => isInternal(a) - isInternal(b) || (a.name < b.name ? -1 : 1));
+  const sorted = [...all.values()].sort((a, b) => (a.name < b.name ? -1 : 1));
   return new Map(sorted.map((point) => [point.name, { ...point, point: point.name }]));
 }
 

@@ -1,7 +1,7 @@
 // Who changed what, with the line's alarms, takeovers and revisions.
 
 import { h } from "../dom.js";
-import { count, number as digits, sentence, timeOfDay, words } from "../format.js";
+import { count, number as digits, sentence, timeOfDay, unit as symbolOf, words } from "../format.js";
 import { call } from "../model/api.js";
 import { announce, repeat } from "../model/tasks.js";
 import { choice, flag, panel, searchBox, symbol, table } from "./widgets.js";
@@ -9,7 +9,7 @@ import { choice, flag, panel, searchBox, symbol, table } from "./widgets.js";
 /**
  * @typedef {import("../model/line.js").Line} Line
  * @typedef {{ unix_ms: number, series: string, number: number, kind: string, who?: string, from?: string, subject?: string,
- *   text?: string, priority?: string, more?: number, points?: Record<string, { was: number, value: number, words?: string }> }} Entry
+ *   text?: string, priority?: string, more?: number, points?: Record<string, { was: number, value: number, unit?: string, words?: string }> }} Entry
  */
 
 const ASK_EVERY_MS = 1000;
@@ -29,7 +29,7 @@ const KINDS = {
 export function recordsPage(line, signal, chosen) {
   const query = () => JSON.stringify({ prefix: chosen.prefix?.trim(), kinds: KINDS[chosen.kind ?? "All"], limit: SHOWN });
   /** A copy that has been replaced lacks the older records, so every copy is asked. */
-  const answers = /** @type {Map<string, { asked: string, records: Entry[], incomplete: boolean }>} */ (new Map());
+  const answers = /** @type {Map<string, { asked: string, records: Entry[], incomplete: boolean, truncated: boolean }>} */ (new Map());
   for (const copy of line.copies) {
     repeat(signal, ASK_EVERY_MS, async () => {
       const asked = query();
@@ -47,6 +47,7 @@ export function recordsPage(line, signal, chosen) {
     const mayLack = current.length > 0 && current.every(({ incomplete }) => incomplete);
     const { prefix = "", kind = "All" } = chosen;
     const tools = [
+      current.some(({ truncated }) => truncated) && h("span.muted", `Only the newest ${SHOWN}`),
       flag(answers.size || !line.hasBeenAsked ? "good" : "stale"),
       flag(mayLack ? "incomplete" : "good"),
       choice(Object.keys(KINDS).map((name) => [name, name]), kind, (/** @type {string} */ name) => (chosen.kind = name)),
@@ -62,6 +63,9 @@ export function recordsPage(line, signal, chosen) {
 
 /** @type {(entry: Entry) => string} */
 const keyOf = ({ unix_ms, series, number }) => `${unix_ms} ${series} ${number}`;
+
+/** @type {(a: Entry, b: Entry) => number} */
+const byPlace = (a, b) => a.unix_ms - b.unix_ms || a.series.localeCompare(b.series) || a.number - b.number;
 
 /**
  * As `RecordQuery::merge`: each answer keeps its order, since its copy knows when a misdated record came.
@@ -80,7 +84,7 @@ function merged(answers, now) {
       const isNext = rests.every((it) => it.incomplete || !it.left.has(key) || it.left.keys().next().value === key);
       return { entry, merit: 2 * Number(isNext) + Number(isPast(entry) || !(incomplete || pastIsDue)) };
     });
-    const [best] = heads.sort((a, b) => b.merit - a.merit || b.entry.unix_ms - a.entry.unix_ms || b.entry.number - a.entry.number);
+    const [best] = heads.sort((a, b) => b.merit - a.merit || byPlace(b.entry, a.entry));
     if (!best) break;
     entries.push(best.entry);
     for (const { left } of rests) left.delete(keyOf(best.entry));
@@ -92,8 +96,8 @@ function merged(answers, now) {
 function row({ unix_ms, kind, who, from, subject, text, priority, points = {}, more = 0 }) {
   const changes = Object.entries(points).slice(0, POINTS_SHOWN);
   const rest = Object.keys(points).length - changes.length + more;
-  const values = changes.map(([, { was, value, words }]) =>
-    h("div", `${digits(was)} → `, h("b", digits(value)), words && ` (${words})`),
+  const values = changes.map(([, { was, value, unit, words }]) =>
+    h("div", `${digits(was)} → `, h("b", digits(value)), unit && ` ${symbolOf({ unit })}`, words && ` (${words})`),
   );
   return h(
     "tr",

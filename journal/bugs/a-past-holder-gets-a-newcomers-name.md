@@ -6,6 +6,8 @@
 
 **Cause.** A gateway remembers its last 24 tenures by epoch, and an epoch names a seat. There are seven seats, so a freed one is given out again at last. The list takes each name from the present revision.
 
-**Not fixed.** No attempt was made. A gateway would have to forget a seat's tenures when that is given again, or remember the names.
+**At first it stayed open.** No attempt was made. A gateway would have to forget a seat's tenures when that is given again, or remember the names.
 
-**Test.** `a_past_holder_keeps_its_name_when_its_seat_is_given_to_another`, which is expected to fail.
+**Test.** `a_past_holder_keeps_its_name_when_its_seat_is_given_to_another`.
+
+**Ended** when [records came to be made where things happen](../decisions/records-are-made-where-things-happen.md). The name comes from the record of the takeover. The test is `a_past_holder_keeps_its_name_when_its_seat_is_given_to_another`.

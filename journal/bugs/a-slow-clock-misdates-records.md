@@ -6,6 +6,8 @@
 
 **Cause.** A record has the time of its own copy's clock, and never changes.
 
-**Not fixed.** To list records by their numbers would misplace those that are rightly saved late, as a survivor's are. To have copies compare their clocks, as histories do, was not built.
+**At first it stayed open.** To list records by their numbers would misplace those that are rightly saved late, as a survivor's are. To have copies compare their clocks, as histories do, was not built.
 
-**Test.** `the_write_of_a_slow_clock_is_among_the_latest_records`, which is expected to fail.
+**Test.** `the_write_of_a_slow_clock_is_among_the_latest_records`.
+
+**Ended** when [records came to be made where things happen](../decisions/records-are-made-where-things-happen.md). Copies compare their clocks, and date by the middle one. The test is `the_write_of_a_slow_clock_is_among_the_latest_records`.

@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Still open.** `a-long-outage-drops-changes-of-alarms`, whose test is `every_change_of_a_long_outage_is_entered`.
+**At first it stayed open.** `a-long-outage-drops-changes-of-alarms`, whose test is `every_change_of_a_long_outage_is_entered`.
+
+**Ended** when [records came to be made where things happen](../decisions/records-are-made-where-things-happen.md). There is no backlog to overflow. The test is `every_change_of_a_long_outage_is_recorded`.

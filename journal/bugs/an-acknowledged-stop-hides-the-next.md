@@ -8,8 +8,10 @@
 
 **Fix.** An acknowledged stop that was raised over 2 s before an outage began is not that outage's, which is entered anew. One that nobody has acknowledged is still listed, and stands for both.
 
-**Still open.** After a blackout behind a pair nobody knows when the outage began, so the earlier stop still covers it. To enter every such outage anew would repeat the alarm of one that was acknowledged while it lasted.
+**At first it stayed open.** After a blackout behind a pair nobody knows when the outage began, so the earlier stop still covers it. To enter every such outage anew would repeat the alarm of one that was acknowledged while it lasted.
 
 **Tests.** `an_acknowledged_stop_whose_end_is_not_on_record_hides_no_later_one`. `an_acknowledged_stop_hides_no_blackout_of_unknown_length` is expected to fail.
 
 **Cost.** A new leader whose clock is seconds ahead can enter an acknowledged outage of the last minute once more.
+
+**Ended** when [records came to be made where things happen](../decisions/records-are-made-where-things-happen.md). An outage whose start nobody saw is raised anew, which may ask twice. The test is `an_acknowledged_stop_hides_no_blackout_of_unknown_length`.

@@ -13,6 +13,8 @@ pub struct History {
     pub heartbeats: Vec<(Time, GatewayId)>,
     /// Each change of an output behind a pair: its section, its position and its value.
     pub moves: Vec<(Time, GatewayId, usize, f32)>,
+    /// What each holder has given its copy to record of alarms and trips.
+    pub alarm_changes: Vec<baton_model::AlarmChange>,
     /// The gateways' logs.
     pub log: Vec<(Time, GatewayId, Record)>,
     /// What the copies reported of elections and leases.

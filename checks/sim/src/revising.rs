@@ -99,7 +99,8 @@ impl Revising {
                 return Some(Input::Write(call, batch, heard));
             }
             (Input::Revision(News::Apply(line)), Machine::Replica { replica, tickets }) => {
-                let ticket = replica.handle_apply(now, signed(line.revision.number), &line, &[]);
+                let ticket =
+                    replica.handle_apply(now, signed(line.revision.number), &line, &[], None);
                 tickets.extend(ticket.ok().map(|it| (it, crate::CallId(0))));
             }
             (Input::Revision(News::ForCopy(revision)), Machine::Replica { replica, .. }) => {

@@ -34,6 +34,8 @@ pub(crate) enum Input {
     PointsSaved(io::Result<()>),
     /// A client is about to read.
     Reader,
+    /// What the records say of alarms that have been raised.
+    Raisings(std::collections::BTreeMap<String, u64>),
     HandOver(Option<CopyId>),
     Leave,
     AskToYield(GatewayId),
@@ -194,7 +196,7 @@ impl Machine {
         match self {
             Self::Driver { driver, leaving_since } => {
                 if driver.deadline() <= now.local {
-                    driver.set_time_of_day(t - Time(0));
+                    driver.set_time_of_day(now.local, t - Time(0));
                     driver.handle_timeout(now);
                 }
                 outbox.extend(std::iter::from_fn(|| driver.poll_effect()).map(Output::Driver));
@@ -277,6 +279,7 @@ fn feed_replica(
     match input {
         Input::Points(from, message) => replica.handle_message(now, from, message),
         Input::Request(request) => replica.handle_request(now, request),
+        Input::Raisings(raisings) => replica.handle_raisings(now, &raisings),
         Input::Reader => replica.expect_reader(now),
         Input::Drain => replica.set_drained(now, true),
         Input::PointsSaved(result) => replica.handle_saved(now, result),

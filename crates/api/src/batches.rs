@@ -153,7 +153,7 @@ pub struct RecordLine {
     pub name: Option<String>,
     /// A quantity, an answer, or the number of a batch or a revision.
     pub value: Option<f64>,
-    /// A state, or words.
+    /// A state, a parameter's unit, or words.
     pub text: Option<String>,
     /// The name of the token that gave an order or an answer.
     pub by: Option<String>,

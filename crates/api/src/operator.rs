@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_control::panel::{AlarmRow, JournalRow, LoopPlate, MotorPlate};
+use baton_control::panel::{AlarmRow, LoopPlate, MotorPlate};
 use baton_model::Priority;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -161,9 +161,28 @@ pub struct Alarms<'a> {
     /// Those that are not normal: by state, and then the most urgent first.
     pub alarms: Vec<AlarmRow<'a>>,
     /// The latest changes of state, newest first.
-    pub journal: Vec<JournalRow<'a>>,
+    pub journal: Vec<JournalRow>,
     /// The same for the system's alarms.
     pub system_journal: Vec<Record>,
+}
+
+/// An entry of the alarm journal, which is a view of the records.
+#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
+pub struct JournalRow {
+    /// Its record's number: one more than the highest that its holder knew of.
+    pub sequence: u64,
+    /// The time of its cycle, since 1970.
+    pub unix_ms: Option<u64>,
+    /// The alarm's tag.
+    pub name: String,
+    /// What the alarm told the operator.
+    pub text: String,
+    /// How urgent it was.
+    #[schema(value_type = String)]
+    pub priority: baton_model::Priority,
+    /// What the holder saw.
+    #[serde(flatten)]
+    pub change: crate::AlarmDetail,
 }
 
 /// Faceplates. Each field names the point to write or to watch.

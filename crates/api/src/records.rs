@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use baton_control::AlarmState;
 use baton_model::Priority;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -44,6 +45,8 @@ pub enum RecordKind {
     Order,
     /// Somebody has shelved a system alarm, or brought it back.
     Shelving,
+    /// Records before this one have been lost.
+    Gap,
 }
 
 /// One thing that happened.
@@ -73,6 +76,9 @@ pub struct Record {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub priority: Option<Priority>,
+    /// The change of a process alarm, or of a motor's trip.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub alarm: Option<AlarmDetail>,
     /// What a write changed.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub points: BTreeMap<String, Changed>,
@@ -84,6 +90,28 @@ pub struct Record {
     pub version: Option<String>,
 }
 
+/// What the holder saw when an alarm changed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AlarmDetail {
+    /// The state that it entered.
+    pub state: AlarmState,
+    /// The value of the point that it watches, if that was good. An expression has only `words`.
+    pub value: Option<f32>,
+    /// That point's unit at the time.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub unit: String,
+    /// The name of that value, or whether the expression was true.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub words: Option<String>,
+    /// Whether a point that it watches was forced.
+    pub forced: bool,
+    /// Whether a copy found it so as it began to drive. The change itself may be earlier.
+    pub found: bool,
+    /// For a raising: the index of an entry of the log that was saved before it. No earlier acknowledgement counts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after_entry: Option<u64>,
+}
+
 /// One point of a write.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Changed {
@@ -91,6 +119,9 @@ pub struct Changed {
     pub was: f64,
     /// The new one.
     pub value: f64,
+    /// The unit of both, at the time.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub unit: String,
     /// Both by their names, if they have any: `auto → manual`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub words: Option<String>,
@@ -124,6 +155,12 @@ pub struct Records {
     pub records: Vec<Record>,
     /// Whether some may be missing, since the copy is cut off, is still fetching them, or cannot use its disk.
     pub incomplete: bool,
+    /// Whether the `limit` has left out earlier ones. For those, ask again with the last one's time as `to_ms`.
+    #[serde(default)]
+    pub truncated: bool,
+    /// If programs' writes were asked for, and some in that time have been dropped: the time of the oldest that is kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bulk_from_ms: Option<u64>,
 }
 
 impl RecordQuery {
@@ -154,7 +191,7 @@ impl RecordQuery {
     ///
     /// Each answer keeps its order, since its copy knows when a misdated record came. Where they differ, or
     /// only an incomplete answer has it, it goes last.
-    pub fn merge(&self, answers: &[Records], now_ms: u64) -> Vec<Record> {
+    pub fn merge(&self, answers: &[Records], now_ms: u64) -> Records {
         let places =
             Vec::from_iter(answers.iter().map(|answer| {
                 BTreeMap::from_iter(answer.records.iter().map(|it| (it.place(), it)))
@@ -178,7 +215,13 @@ impl RecordQuery {
                 *rest = &rest[rest.iter().take_while(|it| taken.contains(&it.place())).count()..];
             }
         }
-        merged
+        let has_more = rests.iter().any(|(rest, _)| !rest.is_empty());
+        Records {
+            records: merged,
+            incomplete: answers.iter().all(|answer| answer.incomplete),
+            truncated: has_more || answers.iter().any(|answer| answer.truncated),
+            bulk_from_ms: answers.iter().filter_map(|answer| answer.bulk_from_ms).min(),
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Alarms, with the states of ISA-18.2.
 
 use baton_model::{Alarm, PointId, Tunable};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::State;
@@ -22,7 +22,17 @@ const SHELF_INSTALMENT_H: f64 = 10.0 / HOUR_S;
 
 /// An alarm's state, from the one that most needs an operator to the one that least does.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema, strum::FromRepr,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    strum::FromRepr,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum AlarmState {

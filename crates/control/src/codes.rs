@@ -28,9 +28,17 @@ pub fn name(line: &Line, point: PointId, value: f64) -> Option<String> {
 }
 
 fn trips(motor: &Motor) -> BTreeMap<i32, String> {
-    use Trip::{FoundStopped, Interlock, LockedOut, NotRunning, NotStopped, SafeState};
-    let interlocks = (0..motor.interlocks.len()).map(Interlock);
-    let trips = interlocks.chain([LockedOut, SafeState, FoundStopped, NotRunning, NotStopped]);
+    use Trip::{FormerInterlock, FoundStopped, LockedOut, NotRunning, NotStopped, SafeState};
+    let interlocks =
+        (0..motor.interlocks.len()).flat_map(|at| [Trip::Interlock(at), Trip::BadReading(at)]);
+    let trips = interlocks.chain([
+        LockedOut,
+        SafeState,
+        FoundStopped,
+        NotRunning,
+        NotStopped,
+        FormerInterlock,
+    ]);
     let names = trips.map(|it| (it.value() as i32, crate::panel::in_words(motor, it).into()));
     names.chain([(0, "none".into())]).collect()
 }

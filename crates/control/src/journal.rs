@@ -1,89 +1,186 @@
-//! Finds the changes of alarms in committed states. The point plane numbers them, and sees that they are saved.
+//! Finds the changes of alarms, and the trips of motors, in committed states. The holder's copy records them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{Alarm, AlarmChange, ForceKey, JournalEntry, Line, Program, Wording};
+use baton_model::{Alarm, AlarmChange, ForceKey, Line, PointId, Priority, Wording};
 
-use crate::{AlarmState, Section, State};
+use crate::panel::in_words;
+use crate::{AlarmState, Section, State, Trip, codes};
 
-const _: () = assert!(AlarmState::Unacknowledged as u8 == JournalEntry::RAISED);
-const _: () = assert!(AlarmState::Normal as u8 == JournalEntry::NORMAL);
+/// Begins the tag of the alarm that a motor's trip raises.
+pub const TRIP_ALARM: &str = "SYS-TRIP-";
 
-/// What a holder has noted for the alarm journal.
+/// What a holder has noted in its epoch, under one revision.
 #[derive(Debug)]
 pub struct Journal {
-    /// Each alarm's.
-    keys: Vec<u64>,
-    wordings: Vec<Arc<Wording>>,
-    /// By position, the alarms that watch a program, and say why that has stopped.
-    explained: BTreeMap<usize, (Alarm, Program)>,
-    /// What a force of each alarm's point is known by.
-    watched: Vec<ForceKey>,
-    /// Each alarm's state as saved when this epoch began, and as last noted in it.
-    saved: Vec<AlarmState>,
-    noted: Vec<Option<AlarmState>>,
+    alarms: Vec<NotedAlarm>,
+    /// By `.CMD`.
+    motors: BTreeMap<PointId, NotedMotor>,
+}
+
+#[derive(Debug)]
+struct NotedAlarm {
+    wording: Arc<Wording>,
+    /// The position of the program whose fault it watches, if it does.
+    program: Option<usize>,
+    /// What a force of each of its points is known by.
+    forces: Vec<ForceKey>,
+    state: Option<AlarmState>,
+}
+
+#[derive(Debug, Default)]
+struct NotedMotor {
+    /// Among the line's motors.
+    position: usize,
+    /// The positions of the alarms on its `.TRIP`. A trip that raises one of those needs no second.
+    own_alarms: Vec<usize>,
+    /// How often it had tripped in the last state, if we have seen one.
+    count: Option<u64>,
+    trip: Option<Trip>,
 }
 
 impl Journal {
     /// One that has noted nothing.
     pub fn of(line: &Line) -> Self {
-        let watched = |it: &Alarm| ForceKey::of_sensor(&line.catalog.name(it.when.point));
-        let programs = BTreeMap::from_iter(line.programs.iter().map(|it| (it.fault, it)));
-        let explained = line.alarms.iter().enumerate().filter_map(|(at, it)| {
-            programs.get(&it.when.point).map(|&program| (at, (it.clone(), program.clone())))
-        });
-        Self {
-            wordings: line.alarms.iter().map(|it| Wording::of(it, &it.text).into()).collect(),
-            explained: explained.collect(),
-            watched: line.alarms.iter().map(watched).collect(),
-            keys: line.alarms.iter().map(Alarm::key).collect(),
-            saved: vec![AlarmState::Normal; line.alarms.len()],
-            noted: vec![None; line.alarms.len()],
+        let alarms = line.alarms.iter().map(|alarm| NotedAlarm::new(line, alarm)).collect();
+        let mut motors = BTreeMap::new();
+        for (position, motor) in line.motors.iter().enumerate() {
+            let mut noted = NotedMotor { position, ..NotedMotor::default() };
+            for (position, alarm) in line.alarms.iter().enumerate() {
+                if alarm.when.point == motor.trip && alarm.when.formula.is_none() {
+                    noted.own_alarms.push(position);
+                }
+            }
+            motors.insert(motor.command, noted);
+        }
+        Self { alarms, motors }
+    }
+
+    /// Begins an epoch, in which anything may have changed since our last.
+    pub fn begin(&mut self) {
+        for alarm in &mut self.alarms {
+            alarm.state = None;
+        }
+        for motor in self.motors.values_mut() {
+            (motor.count, motor.trip) = (None, None);
         }
     }
 
-    /// Begins an epoch, with each alarm's state as the point plane shows it before we have replied.
-    /// That stands in for the last entry of an alarm which the ring no longer names.
-    pub fn begin(&mut self, shown: impl IntoIterator<Item = AlarmState>) {
-        self.saved = shown.into_iter().collect();
-        self.noted.fill(None);
-    }
-
-    /// What may be news in a state. `time` is since 1970.
+    /// What may be news in a state of this section. `time` is that of its cycle, since 1970.
     pub fn note(
         &mut self,
+        line: &Line,
         section: &Section,
         committed: &State,
         time: Option<Duration>,
     ) -> Vec<AlarmChange> {
-        let mut changes = Vec::new();
-        for (alarm, state, value) in section.alarms(committed) {
-            let at = usize::from(alarm);
-            let last = self.noted[at].replace(state);
-            if last != Some(state) {
-                let entry = JournalEntry {
-                    sequence: 0,
-                    unix_ms: time.map(|time| (time.as_millis() as u64).clamp(1, 1 << 52)),
-                    alarm,
-                    key: Some(self.keys[at]),
-                    state: state as u8,
-                    value: value.unwrap_or(f32::NAN),
-                    is_forced: section.is_forced(committed, self.watched[at]),
-                };
-                let found_over = last.is_none().then_some(self.saved[at] as u8);
-                let wording = self.wording(at, value);
-                changes.push(AlarmChange { entry, wording, found_over, saved_before: 0 });
+        let unix_ms = time.map(|time| time.as_millis() as u64);
+        let mut changes = self.note_trips(line, section, committed, unix_ms);
+        for (position, state, value) in section.alarms(committed) {
+            let alarm = &line.alarms[usize::from(position)];
+            let noted = &mut self.alarms[usize::from(position)];
+            let last = noted.state.replace(state);
+            if last == Some(state) {
+                continue;
             }
+            let is_quiet = last.is_none() && state == AlarmState::Normal;
+            changes.push(AlarmChange {
+                wording: noted.wording_at(line, alarm, value),
+                state: state as u8,
+                unix_ms,
+                value: if alarm.when.formula.is_some() { None } else { value },
+                words: if is_quiet { None } else { meaning(line, alarm, value) },
+                is_forced: noted.forces.iter().any(|&key| section.is_forced(committed, key)),
+                is_found: last.is_none(),
+                is_at_rest: state == AlarmState::Normal,
+                after_entry: None,
+            });
         }
         changes
     }
 
-    fn wording(&self, at: usize, watched: Option<f32>) -> Arc<Wording> {
-        let explained = self.explained.get(&at).and_then(|(alarm, program)| {
-            Some(Wording::of(alarm, &program.explain(watched?.into())?).into())
-        });
-        explained.unwrap_or_else(|| self.wordings[at].clone())
+    fn note_trips(
+        &mut self,
+        line: &Line,
+        section: &Section,
+        committed: &State,
+        unix_ms: Option<u64>,
+    ) -> Vec<AlarmChange> {
+        let mut changes = Vec::new();
+        for (command, code, count) in section.trips(committed) {
+            let Some(noted) = self.motors.get_mut(&command) else { continue };
+            let (motor, trip) = (&line.motors[noted.position], noted.alarming_trip(line, code));
+            let last_count = noted.count.replace(count);
+            let last = std::mem::replace(&mut noted.trip, trip);
+            // A trip that only gets another number, from a revision, is the same trip.
+            let has_tripped_again = trip.is_some() && last_count < Some(count);
+            if last_count.is_some() && last.is_some() == trip.is_some() && !has_tripped_again {
+                continue;
+            }
+            let text = match trip.or(last) {
+                Some(trip) => format!("{} has tripped: {}", motor.name, in_words(motor, trip)),
+                None => format!("{} has tripped", motor.name),
+            };
+            let name = format!("{TRIP_ALARM}{}", motor.name);
+            let state =
+                if trip.is_some() { AlarmState::Unacknowledged } else { AlarmState::Returned };
+            changes.push(AlarmChange {
+                wording: Wording { name, text, priority: Priority::Medium, unit: String::new() }
+                    .into(),
+                state: state as u8,
+                unix_ms,
+                value: None,
+                words: None,
+                is_forced: false,
+                is_found: last_count.is_none(),
+                is_at_rest: trip.is_none(),
+                after_entry: None,
+            });
+        }
+        changes
     }
+}
+
+impl NotedAlarm {
+    fn new(line: &Line, alarm: &Alarm) -> Self {
+        let when = &alarm.when;
+        let unit = if when.formula.is_some() { "" } else { line.catalog.unit(when.point) };
+        let force_of = |&point| ForceKey::of_sensor(&line.catalog.name(point));
+        Self {
+            wording: Wording::of(alarm, &alarm.text, unit).into(),
+            program: line.programs.iter().position(|program| program.fault == when.point),
+            forces: when.points().iter().map(force_of).collect(),
+            state: None,
+        }
+    }
+
+    /// An alarm that watches a program says why that has stopped.
+    fn wording_at(&self, line: &Line, alarm: &Alarm, watched: Option<f32>) -> Arc<Wording> {
+        if let (Some(program), Some(code)) = (self.program, watched)
+            && let Some(why) = line.programs[program].explain(code.into())
+        {
+            return Wording::of(alarm, &why, "").into();
+        }
+        self.wording.clone()
+    }
+}
+
+impl NotedMotor {
+    /// A lock-out is no failure.
+    fn alarming_trip(&self, line: &Line, code: f64) -> Option<Trip> {
+        let trip = Trip::of(code)?;
+        let has_own_alarm = self.own_alarms.iter().any(|&at| line.alarms[at].when.holds(code));
+        if trip == Trip::LockedOut || has_own_alarm { None } else { Some(trip) }
+    }
+}
+
+/// An expression has no one value that a reader could interpret, and a code has a name.
+fn meaning(line: &Line, alarm: &Alarm, watched: Option<f32>) -> Option<String> {
+    let (when, value) = (&alarm.when, f64::from(watched?));
+    if when.formula.is_none() {
+        return codes::name(line, when.point, value);
+    }
+    Some(format!("{} is {}", when.text, when.holds(value)))
 }

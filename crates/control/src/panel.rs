@@ -1,4 +1,4 @@
-//! What an operator sees: faceplates, the alarm list and the journal, worked out from point values.
+//! What an operator sees: faceplates and the alarm list, worked out from point values.
 //!
 //! Nothing here needs the holder, so any copy can answer. A [`Panel`] takes `read`, which gives
 //! a point's value or `None`. A written point that has none counts as having its initial value.
@@ -9,8 +9,8 @@ use std::cell::Cell;
 use std::cmp::Reverse;
 
 use baton_model::{
-    Alarm, Backlog, Command, Condition, Journal, JournalEntry, Line, Loop, Mode, Motor, PointId,
-    PointKind, Priority, Program, Stop, Target, WordedEntry, as_shown,
+    Alarm, Command, Condition, Line, Loop, Mode, Motor, PointId, PointKind, Priority, Program,
+    Stop, Target, as_shown,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -109,7 +109,8 @@ pub struct MotorPlate<'a> {
     /// Write 0 here to reset it.
     pub trip: Field<'a>,
     /// The first cause of its trip, in words.
-    pub first_out: Option<&'a str>,
+    #[schema(value_type = Option<String>)]
+    pub first_out: Option<Cow<'a, str>>,
     /// The interlocks that hold and the permissives that do not, or whose points are bad or stale.
     pub blocked_by: Vec<&'a str>,
     /// Whether that list rests on a stale point. Control may know better than this copy.
@@ -144,46 +145,6 @@ pub struct AlarmRow<'a> {
     pub shelve: Field<'a>,
     /// How many hours of its shelf are left.
     pub shelf_left_h: f64,
-}
-
-/// An entry of the alarm journal.
-#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
-pub struct JournalRow<'a> {
-    /// Its number. They rise by one over the line's life, so a reader can tell what it missed.
-    pub sequence: u64,
-    /// When, by the clock of the holder of the time.
-    pub unix_ms: Option<u64>,
-    /// The alarm's tag.
-    #[schema(value_type = String)]
-    pub name: Cow<'a, str>,
-    /// What the alarm tells the operator.
-    #[schema(value_type = String)]
-    pub text: Cow<'a, str>,
-    /// How urgent it is.
-    #[schema(value_type = String)]
-    pub priority: Priority,
-    /// The state that it entered.
-    pub state: AlarmState,
-    /// The value of the point that it watches, if that was good.
-    pub value: Option<f32>,
-    /// Whether that point was forced.
-    pub forced: bool,
-}
-
-impl JournalRow<'_> {
-    /// Gives those of the `rows`, newest first, that are among the `worded` the words that they have there.
-    pub fn reword(rows: &mut [Self], worded: impl IntoIterator<Item = WordedEntry>) {
-        for WordedEntry { sequence, unix_ms, wording, .. } in worded {
-            let at = rows.partition_point(|it| it.sequence > sequence);
-            if let Some(row) =
-                rows.get_mut(at).filter(|it| (it.sequence, it.unix_ms) == (sequence, unix_ms))
-            {
-                row.name = wording.name.clone().into();
-                row.text = wording.text.clone().into();
-                row.priority = wording.priority;
-            }
-        }
-    }
 }
 
 impl<'a, R: Source> Panel<'a, R> {
@@ -274,46 +235,6 @@ impl<'a, R: Source> Panel<'a, R> {
         rows
     }
 
-    /// The latest changes of alarm state, newest first. Points hold no words, so these are the present file's until
-    /// [those of their time](JournalRow::reword) are put in.
-    pub fn journal(&self) -> Vec<JournalRow<'a>> {
-        let Some(ring) = self.line.journal else { return Vec::new() };
-        self.rows_of(ring.entries(|id| self.setting(id)))
-    }
-
-    /// The same, followed by what a survivor has yet to save.
-    pub fn journal_with(&self, mut unsaved: Backlog) -> Vec<JournalRow<'a>> {
-        let Some(ring) = self.line.journal else { return Vec::new() };
-        let mut entries = ring.entries(|id| self.setting(id));
-        unsaved.sift(&entries, &Vec::from_iter(self.line.alarms.iter().map(Alarm::key)));
-        let worded = Vec::from_iter(unsaved.worded_after(&entries));
-        entries.extend(Vec::from_iter(unsaved.after(&entries)));
-        entries.drain(..entries.len().saturating_sub(Journal::LENGTH as usize));
-        let mut rows = self.rows_of(entries);
-        JournalRow::reword(&mut rows, worded);
-        rows
-    }
-
-    fn rows_of(&self, entries: Vec<JournalEntry>) -> Vec<JournalRow<'a>> {
-        let keys: Vec<_> = self.line.alarms.iter().map(Alarm::key).collect();
-        let rows = entries.into_iter().rev().map(|entry| {
-            let alarm = entry.position_in(&keys).map(|position| &self.line.alarms[position]);
-            JournalRow {
-                sequence: entry.sequence,
-                unix_ms: entry.unix_ms,
-                name: alarm.map_or("(removed)", |it| &it.name).into(),
-                text: alarm.map_or("An alarm that the line's file no longer has".into(), |it| {
-                    self.text(it, Some(entry.value.into()))
-                }),
-                priority: alarm.map_or(Priority::Low, |it| it.priority),
-                state: AlarmState::from_repr(entry.state.into()).unwrap_or(AlarmState::Normal),
-                value: Some(entry.value).filter(|value| value.is_finite()),
-                forced: entry.is_forced,
-            }
-        });
-        rows.collect()
-    }
-
     /// The state of one of [`Line::alarms`].
     pub fn state(&self, alarm: &Alarm) -> AlarmState {
         AlarmState::of(alarm, |id| self.setting(id))
@@ -367,13 +288,19 @@ impl<'a, R: Source> Panel<'a, R> {
     }
 }
 
-pub(crate) fn in_words(motor: &Motor, trip: Trip) -> &str {
-    match trip {
-        Trip::SafeState => "stopped by the safe state",
-        Trip::FoundStopped => "found stopped when its device came back",
-        Trip::NotRunning => "not confirmed running",
-        Trip::NotStopped => "not confirmed stopped",
-        Trip::Interlock(at) if at < motor.interlocks.len() => &motor.interlocks[at].text,
-        Trip::Interlock(_) | Trip::LockedOut => "locked out by hand",
-    }
+pub(crate) fn in_words(motor: &Motor, trip: Trip) -> Cow<'_, str> {
+    let interlock = trip.interlock().and_then(|at| motor.interlocks.get(at));
+    let words = match (trip, interlock) {
+        (Trip::BadReading(_), Some(interlock)) => {
+            return format!("a bad reading in the interlock {}", interlock.text).into();
+        }
+        (_, Some(interlock)) => &interlock.text,
+        (Trip::SafeState, _) => "stopped by the safe state",
+        (Trip::FoundStopped, _) => "found stopped when its device came back",
+        (Trip::NotRunning, _) => "not confirmed running",
+        (Trip::NotStopped, _) => "not confirmed stopped",
+        (Trip::FormerInterlock, _) => "an interlock that a revision has changed or removed",
+        (Trip::Interlock(_) | Trip::BadReading(_) | Trip::LockedOut, None) => "locked out by hand",
+    };
+    words.into()
 }

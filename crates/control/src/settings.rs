@@ -6,14 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_model::{
-    Alarm, Catalog, Halts, KeyId, LogPosition, PointId, Serial, Setting, Witnesses, Writer, Writes,
+    Catalog, Halts, KeyId, LogPosition, PointId, Serial, Setting, Witnesses, Writer, Writes,
 };
 use fixedbitset::FixedBitSet;
 
 use crate::layout::{Author, Slot};
 use crate::scan::Turn;
 use crate::spent::MOST_SPENT;
-use crate::{AlarmState, Section, State};
+use crate::{Section, State};
 
 /// How many writes of one value in a row are remembered, before the last.
 const MOST_REPEATS: usize = 8;
@@ -181,12 +181,6 @@ impl Settings {
             Some((held, _)) => ahead.max(Some(self.through.max(*held))),
             None => Some(self.through).filter(|&through| Some(through) >= ahead),
         }
-    }
-
-    /// The state that the log shows for one of the section's alarms.
-    pub fn alarm_state(&self, section: &Section, alarm: &Alarm) -> AlarmState {
-        let index = |point| section.index_of(point).expect("the alarm is this section's");
-        AlarmState::of(alarm, |point| self.value(section.settings[index(point) as usize].1))
     }
 
     /// All that `state` lacks.

@@ -207,6 +207,12 @@ impl Guards {
         Self { watches: watches.zip(keys).collect(), adverse: false }
     }
 
+    /// Whether the condition at this position cannot be judged.
+    pub fn lacks_a_value(&self, scan: &Scan<'_>, position: usize) -> bool {
+        let (watch, _) = &self.watches[position];
+        watch.test.value(scan).is_none()
+    }
+
     /// An interlock that a write has set counts for this step, even if the next has cleared it. A blank state cannot
     /// tell how long ago that was.
     pub fn check(&self, scan: &mut Scan<'_>) -> Verdict {

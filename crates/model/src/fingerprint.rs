@@ -42,8 +42,6 @@ impl Line {
             membership: _,
             renewals: _,
             protocol: _,
-            // It follows from the catalog.
-            journal: _,
             // These decide how soon a copy drives, but not what it commands. They are in the digests.
             takeover: _,
             catch_up_rate: _,

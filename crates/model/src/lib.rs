@@ -54,10 +54,10 @@ pub use action::{Action, ActionId, Cut, Outcome};
 pub use adapters::{Broker, ClientCertificates, Mqtt, OpcUa, Retention};
 pub use blocks::{
     Alarm, BatchPoints, BatchState, BatchUnit, Binding, BlockId, Calculation, Command, Comparison,
-    Condition, Confirmation, Described, Feedforward, Formula, Given, HoldCause, Input, Journal,
-    Leg, Link, Loop, LoopPoints, Mode, Motor, OnOff, Phase, Priority, Program, Prompt, Purpose,
-    Reading, Recipe, RecipeStep, Remote, Schedule, Select, Sources, Stop, Target, Test, Total,
-    Tracking, Tunable, value_of,
+    Condition, Confirmation, Described, Feedforward, Formula, Given, HoldCause, Input, Leg, Link,
+    Loop, LoopPoints, Mode, Motor, OnOff, Phase, Priority, Program, Prompt, Purpose, Reading,
+    Recipe, RecipeStep, Remote, Schedule, Select, Sources, Stop, Target, Test, Total, Tracking,
+    Tunable, value_of,
 };
 pub use book::{Append, BookLine, OpenBooks};
 pub use catalog::{Catalog, Point, PointKind, Usage};
@@ -73,7 +73,7 @@ pub use graphic::{Drawing, Graphic};
 pub use halts::Halts;
 pub use ids::{ActuatorId, BootId, CopyId, GatewayId, NodeId, PointId};
 pub use io::{DeviceFault, Duty, Finding, Found, Io, Move, ROUNDING, SHOWN_WITHIN, stands_safe};
-pub use journal::{AlarmChange, Backlog, JournalEntry, WordedEntry, Wording};
+pub use journal::{AlarmChange, Wording};
 pub use line::{Actuator, CopyConfig, GatewayConfig, Line, Takeover};
 pub use network::{Network, Sockets};
 pub use owner::{Foreign, Identity, Owner};

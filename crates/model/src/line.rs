@@ -6,9 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::modbus::Device;
 use crate::{
-    ActuatorId, Alarm, Calculation, Catalog, Condition, GatewayId, Identity, Journal, Loop, Motor,
-    Mqtt, NodeId, OpcUa, PointId, Program, RevisionId, Roster, Simulation, Sockets, Sources,
-    Timing,
+    ActuatorId, Alarm, Calculation, Catalog, Condition, GatewayId, Identity, Loop, Motor, Mqtt,
+    NodeId, OpcUa, PointId, Program, RevisionId, Roster, Simulation, Sockets, Sources, Timing,
 };
 
 /// Everything that the nodes of one line agree on.
@@ -68,8 +67,6 @@ pub struct Line {
     pub graphics: Vec<crate::Graphic>,
     /// Its process alarms.
     pub alarms: Vec<Alarm>,
-    /// Their journal, if there are any.
-    pub journal: Option<Journal>,
     /// Where its points are published, if anywhere.
     pub mqtt: Option<Mqtt>,
     /// How much of its past is kept, if any is.

@@ -41,4 +41,4 @@ pub struct Encodings(transport::Payload, copy::Remark);
 /// The same, for what protocol 15 has added to the records. The list above is part of the released description.
 #[derive(serde::Deserialize)]
 #[allow(dead_code, reason = "only its shape is used")]
-pub struct RecordEncodings(copy::Gloss, copy::Remembered, baton_model::WordedEntry);
+pub struct RecordEncodings(copy::Gloss, copy::Remembered);

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use baton_model::{BookLine, NodeId, PointId, Signed};
+use baton_model::{AlarmChange, BookLine, NodeId, PointId, Signed};
 
-use crate::{Acted, Error, Ledger, Loss, Message, Notice, Save, Ticket, View, Written};
+use crate::{Acted, Error, Key, Ledger, Loss, Message, Note, Notice, Save, Ticket, View, Written};
 
 /// Something to do, in the order given.
 #[derive(Clone, Debug)]
@@ -43,6 +43,23 @@ pub enum Effect {
     Event(Event),
     /// Keep this. The log has room only for the latest records.
     Recorded(Recorded),
+    /// Record what our driver has seen of alarms and trips. The log has no part in that.
+    Alarms(Vec<AlarmChange>),
+    /// Record this write, which reaches control without the log.
+    Unsaved(Unsaved),
+}
+
+/// A client's values that have no entry to carry their record.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Unsaved {
+    /// That of their write.
+    pub note: Box<Note>,
+    /// The write's key. A repeat under it gets no second record.
+    pub key: Option<Key>,
+    /// Each point, with its value before and after.
+    pub values: Vec<(PointId, f64, f64)>,
+    /// Whether they are stops that are about to be sent to the holder. Otherwise a survivor has taken them.
+    pub are_stops: bool,
 }
 
 /// What a committed entry has added to the line's records.
@@ -50,8 +67,6 @@ pub enum Effect {
 pub enum Recorded {
     /// A line of a ledger that is [kept](Ledger::KEPT).
     Line(Ledger, BookLine),
-    /// Whole [slots](baton_model::Journal::slot) of the alarm journal, for entries that may have no line.
-    Journal(Vec<[f64; 4]>),
     /// The log's state has come from a disk or a snapshot, so any record in it may be new.
     Unknown,
 }

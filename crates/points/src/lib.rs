@@ -39,7 +39,7 @@ pub use baton_log::{
     Position, RETENTION as ACTION_RETENTION, Recovered, Register, Replacement, Save, Version, View,
     Winners,
 };
-pub use effect::{Basis, Effect, Event, Recorded};
+pub use effect::{Basis, Effect, Event, Recorded, Unsaved};
 pub use exchange::{Halt, Notice, Request, SavedKeys, Standing, Testimony};
 pub use landmarks::Landmarks;
 pub use message::Message;

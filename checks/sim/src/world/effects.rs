@@ -292,7 +292,8 @@ impl World {
                 }
             }
             Effect::Revision { signed, .. } => self.prepare_revision(at, &signed),
-            Effect::Recorded(_) => {}
+            Effect::Recorded(_) | Effect::Unsaved(_) => {}
+            Effect::Alarms(changes) => self.history.alarm_changes.extend(changes),
             Effect::Written(..) | Effect::Acted(..) => {
                 unreachable!("answers have their own output")
             }
@@ -307,6 +308,19 @@ impl World {
         thread.queue_tail = thread.queue_tail.max(time);
         let time = thread.queue_tail;
         self.hand(at, to, time, input);
+    }
+
+    /// Does what the log's leader does with its records once a second. Every holder's are taken to have reached it.
+    pub fn tell_of_raisings(&mut self, copy: baton_model::CopyId) {
+        let mut raisings = std::collections::BTreeMap::new();
+        for change in self.history.alarm_changes.iter().filter(|change| !change.is_found) {
+            let is_raising = change.state == baton_control::AlarmState::Unacknowledged as u8;
+            match change.after_entry {
+                Some(entry) if is_raising => raisings.insert(change.wording.name.clone(), entry),
+                _ => raisings.remove(&change.wording.name),
+            };
+        }
+        self.enqueue(self.position(copy), Plane::Points, Input::Raisings(raisings));
     }
 
     fn sync_positions(&mut self, at: usize) {

@@ -167,7 +167,7 @@ fn of_trip(was: &Motor, new: &Line, trip: Trip) -> Option<Doubt> {
     let Some(motor) = new.motors.iter().find(|it| it.name == was.name) else {
         return Some(Doubt::LostTrip(was.name.clone()));
     };
-    let Trip::Interlock(at) = trip else { return None };
-    let [before, after] = [was, motor].map(|it| it.interlocks.get(at).map(|it| &it.text));
-    (before != after).then(|| Doubt::RenumberedTrip(was.name.clone()))
+    let cause = was.interlocks.get(trip.interlock()?)?;
+    let stays = motor.interlocks.iter().any(|interlock| interlock.text == cause.text);
+    (!stays).then(|| Doubt::RenumberedTrip(was.name.clone()))
 }

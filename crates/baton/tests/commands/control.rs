@@ -6,7 +6,6 @@ use std::time::SystemTime;
 use baton_admin::client::Overview;
 use baton_audit::LogEvent;
 use baton_control::AlarmState;
-use baton_control::panel::Panel;
 use baton_model::Line;
 use serde_json::Value;
 
@@ -68,14 +67,13 @@ fn black_out(plant: &Plant) {
     plant.site.wait_for_health("healthy");
 }
 
-/// An alarm's entries in the journal, oldest first, as any client can work them out.
+/// An alarm's entries in the journal, oldest first, as the copies that run have them.
 fn history(plant: &Plant, alarm: &str) -> Vec<AlarmState> {
-    let (line, answer) = (line_of(plant), plant.site.json("get JOURNAL.*"));
-    let read = |id| answer["points"][line.catalog.point(id).name]["value"].as_f64();
-    let journal = Panel::new(&line, read).journal();
+    let answer = plant.site.json(&format!("records {alarm} --kind alarm"));
+    let records = serde_json::from_value::<baton_api::Records>(answer).unwrap().records;
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-    assert!(journal.iter().all(|row| row.unix_ms.unwrap().abs_diff(now_ms) < 3_600_000));
-    journal.iter().rev().filter(|row| row.name == alarm).map(|row| row.state).collect()
+    assert!(records.iter().all(|record| record.unix_ms.abs_diff(now_ms) < 3_600_000));
+    records.into_iter().rev().map(|record| record.alarm.unwrap().state).collect()
 }
 
 #[test]

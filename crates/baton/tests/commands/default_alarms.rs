@@ -48,7 +48,10 @@ fn a_bad_sensor_a_tripped_motor_and_a_lost_device_raise_alarms_on_a_line_whose_f
     let plant = with_a_bad_sensor(site);
     let site = &plant.site;
     site.wait_for_row("alarms", &["high", "unacknowledged", "Sensor T1-PT3 is bad"]);
-    site.wait_for_row("alarms", &["medium", "T1-PUMP has tripped: PT3 > 5"]);
+    site.wait_for_row(
+        "alarms",
+        &["medium", "T1-PUMP has tripped: a bad reading in the interlock PT3 > 5"],
+    );
     site.ok("acknowledge SYS-SENSOR-T1-PT3");
     plant.kill(&[site.status()["holder"].as_str().unwrap()]);
     site.wait_for_row("alarms", &[" acknowledged", "SYS-SENSOR-T1-PT3"]);

@@ -2,6 +2,7 @@
 //! restarts, wrong clocks, full disks and new hosts, in a random order. `BATON_SEED` draws another.
 
 mod in_a_minority;
+mod truth;
 mod wrong_clocks;
 
 use std::collections::BTreeSet;
@@ -190,7 +191,7 @@ fn a_handover_is_on_record_though_its_copy_dies_as_it_answers() {
     let next = if holder == "a" { "b" } else { "a" };
     block_on(plant.client(holder).handover(next)).unwrap();
     plant.kill(&[holder]);
-    plant.site.wait_for_row("records", &["order", "was handed the line"]);
+    plant.site.wait_for_row("records", &["order", "was ordered to take the line"]);
 }
 
 /// The full disks stand for a sync that has yet to end.
@@ -237,4 +238,25 @@ fn a_blackout_is_on_record_as_a_stop_and_the_first_start_is_not() {
     std::thread::sleep(std::time::Duration::from_secs(3));
     plant.restart(&all);
     site.wait_for_row("alarms", &["returned", "SYS-STOPPED"]);
+}
+
+#[test]
+fn a_record_names_the_changes_that_outran_the_log_while_no_archive_could_take_them() {
+    let mut story = Story::of(LINE);
+    let full = COPIES.map(|copy| story.fill_archive(copy));
+    for _ in 0..8 {
+        story.burst("a");
+    }
+    story.plant.kill(&COPIES);
+    for path in full {
+        fs::remove_file(path).unwrap();
+    }
+    story.plant.restart(&COPIES);
+    story.plant.site.wait_for_health("healthy");
+    story.plant.site.wait_for_row("records --kind gap", &["changes 1 to"]);
+    let kept =
+        story.plant.site.json("records --kind write -n 2000")["records"].as_array().unwrap().len();
+    let gaps = story.plant.site.ok("records --kind gap");
+    let lost = format!("changes 1 to {} are", story.versions.len() - kept);
+    assert!(gaps.contains(&lost) && gaps.matches("changes 1 to").count() == 1, "{lost}: {gaps}");
 }

@@ -153,14 +153,23 @@ fn a_switch_that_waits_for_a_dose_has_its_key_and_one_record_whether_or_not_its_
 }
 
 #[test]
-fn a_switch_that_fails_for_want_of_a_spare_leaves_its_key_unused() {
+fn the_repeat_of_a_switch_that_failed_for_want_of_a_spare_says_so_and_changes_nothing() {
     let plant = &Plant::start("--paired");
     let spare = spare_of(writer(plant));
     plant.kill(&[spare]);
     let key = "idempotency-key: k\r\n";
     assert!(!ask(plant, "a", (SWITCH, spare), key).starts_with("HTTP/1.1 200"));
     plant.restart(&[spare]);
-    insist(plant, "a", (SWITCH, spare), key);
+    plant.site.wait_for_health("healthy");
+    for copy in ["a", "b"] {
+        let answer = ask(plant, copy, (SWITCH, spare), key);
+        assert!(
+            answer.starts_with("HTTP/1.1 409") && answer.contains("the order failed"),
+            "{answer}"
+        );
+        assert_ne!(writer(plant), spare);
+    }
+    insist(plant, "a", (SWITCH, spare), "idempotency-key: another\r\n");
     assert_eq!(writer(plant), spare);
 }
 
@@ -187,24 +196,22 @@ fn a_handover_that_has_waited_in_a_paused_copys_socket_is_not_made_after_its_dea
 #[test]
 fn a_switch_is_made_once_though_its_copy_dies_before_it_can_record_it() {
     let plant = &Plant::start("--paired");
-    baton_known::still_fails("a-dead-copy-takes-its-orders-key", "undoes a later", || {
-        for nth in 0..ATTEMPTS {
-            plant.site.wait_for_health("healthy");
-            insist(plant, "a", (HANDOVER, "a"), "");
-            let (first, key) = (writer(plant), format!("idempotency-key: k{nth}\r\n"));
-            let order = (SWITCH, spare_of(first));
-            // The copy waits for the dose before it records the order.
-            plant.site.output("act R01-DP401 80 --duration-ms 4000");
-            let _waiting = begin(plant, "b", order, &key);
-            thread::sleep(Duration::from_secs(1));
-            plant.kill(&["b"]);
-            plant.restart(&["b"]);
-            thread::sleep(Duration::from_secs(5));
-            if writer(plant) != first {
-                insist(plant, "a", (SWITCH, first), "");
-                insist(plant, "a", order, &key);
-                assert_eq!(writer(plant), first, "its repeat undoes a later order");
-            }
+    for nth in 0..ATTEMPTS {
+        plant.site.wait_for_health("healthy");
+        insist(plant, "a", (HANDOVER, "a"), "");
+        let (first, key) = (writer(plant), format!("idempotency-key: k{nth}\r\n"));
+        let order = (SWITCH, spare_of(first));
+        // The copy waits for the dose before it answers.
+        plant.site.output("act R01-DP401 80 --duration-ms 4000");
+        let _waiting = begin(plant, "b", order, &key);
+        thread::sleep(Duration::from_secs(1));
+        plant.kill(&["b"]);
+        plant.restart(&["b"]);
+        thread::sleep(Duration::from_secs(5));
+        if writer(plant) != first {
+            insist(plant, "a", (SWITCH, first), "");
+            insist(plant, "a", order, &key);
+            assert_eq!(writer(plant), first, "its repeat undoes a later order");
         }
-    });
+    }
 }

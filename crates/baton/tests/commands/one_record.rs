@@ -181,9 +181,7 @@ fn a_stop_that_cannot_be_saved_is_recorded_though_its_write_has_another_whose_ga
     plant.site.ok("set T-SP=41");
     plant.site.wait_for_row("records", &["T-SP", "41"]);
     let records = plant.site.ok("records");
-    baton_known::still_fails("half-a-stop-goes-unrecorded", "nobody is named", || {
-        assert!(records.contains("set to 0, without a majority"), "nobody is named");
-    });
+    assert!(records.contains("set to 0, without a majority"), "nobody is named");
 }
 
 #[test]

@@ -62,9 +62,12 @@ fn a_saved_write_is_on_record_with_its_author_and_old_value_after_every_copy_has
     );
     assert_eq!(
         changes,
-        [json!({"was": 11.0, "value": 12.0}), json!({"was": first, "value": 11.0})]
+        [
+            json!({"was": 11.0, "value": 12.0, "unit": "%"}),
+            json!({"was": first, "value": 11.0, "unit": "%"})
+        ]
     );
-    plant.site.wait_for_row("records R01-RCP", &["write", "ann", RECIPE, "11 → 12"]);
+    plant.site.wait_for_row("records R01-RCP", &["write", "ann", RECIPE, "11 → 12 %"]);
     assert!(plant.site.records("R02 --kind write").is_empty());
 }
 
@@ -90,7 +93,7 @@ fn one_list_has_writes_alarms_acknowledgements_actions_takeovers_and_revisions()
         &["alarm", "R02-XA206", "raised: The agitator has tripped"],
         &["acknowledgement", "R02-XA206.ACKED"],
         &["action", "R01-DP401", "100% for 50 ms"],
-        &["order", &to, "was handed the line"],
+        &["order", &to, "was ordered to take the line"],
         &["takeover", &to, "(handover), after a gap of"],
         &["revision 2", "ana"],
     ] {

@@ -12,7 +12,7 @@ pub type Values = Vec<(String, f64)>;
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Entry {
     /// A batch began, of a recipe that then had this [digest](baton_model::Recipe::digest).
-    Begun { number: u32, recipe: String, digest: u64, parameters: Values },
+    Begun { number: u32, recipe: String, digest: u64, parameters: Values, units: Vec<String> },
     /// From here on it ran under the revision of this number.
     Revision(u64),
     /// An operator's order was taken. It came in the log's entry of this `index`, or with 0, unsaved.
@@ -60,7 +60,8 @@ pub enum Order {
 impl Entry {
     /// What a saved line says, unless a later release wrote it.
     pub fn of(line: &BookLine) -> Option<Self> {
-        postcard::from_bytes(&line.body).ok()
+        // An older first line has no units, and the zero stands for none.
+        postcard::from_bytes(&[&line.body[..], &[0]].concat()).ok()
     }
 
     /// The phase that it is about, if any.

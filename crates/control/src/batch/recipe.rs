@@ -23,6 +23,7 @@ pub struct RecipeBlock {
 #[derive(Debug)]
 struct Parameter {
     name: String,
+    unit: String,
     point: PointId,
     /// As it is written for the next batch.
     next: Slot,
@@ -36,7 +37,8 @@ impl RecipeBlock {
         let parameters = config.parameters.iter().cloned().map(|(name, point)| {
             let (next, _named) =
                 (layout.slot_showing_each(point), layout.name(Scope::Batch(point)));
-            Parameter { name, point, next, is_given: layout.cell(), given: layout.cell() }
+            let unit = layout.line.catalog.unit(point).into();
+            Parameter { name, unit, point, next, is_given: layout.cell(), given: layout.cell() }
         });
         Self {
             parameters: parameters.collect(),
@@ -54,6 +56,11 @@ impl RecipeBlock {
             .iter()
             .map(|it| Some((it.name.clone(), scan.setting_at(it.next, started)?)))
             .collect()
+    }
+
+    /// Those of its parameters, in their order.
+    pub fn units(&self) -> Vec<String> {
+        self.parameters.iter().map(|parameter| parameter.unit.clone()).collect()
     }
 
     /// The parameters that the batch began with.

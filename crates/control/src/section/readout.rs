@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use baton_model::PointId;
+
 use super::Section;
 use crate::alarm::AlarmBlock;
 use crate::layout::Slot;
@@ -23,6 +25,11 @@ pub struct Readout {
 }
 
 impl Section {
+    /// For each motor, in the order in which they run: its `.CMD`, the value of its `.TRIP`, and how often it has tripped.
+    pub(crate) fn trips(&self, state: &State) -> impl Iterator<Item = (PointId, f64, u64)> {
+        self.motors().map(|motor| motor.trips(state))
+    }
+
     /// What its gateway keeps of it.
     pub fn readout(&self) -> Readout {
         let mut alarms: Box<[_]> = self.alarm_blocks().map(AlarmBlock::latch_to_log).collect();

@@ -3,7 +3,7 @@
 use baton_control::AlarmState::{
     self, Acknowledged, Normal, Returned, Shelved, Suppressed, Unacknowledged,
 };
-use baton_model::{Journal, Priority};
+use baton_model::Priority;
 
 use crate::rig::{Rig, assert_near};
 
@@ -22,13 +22,8 @@ fn after(rig: &mut Rig, seconds: f64, kpa: f32) -> AlarmState {
 
 /// The journal's entries for the alarm, oldest first.
 fn history(rig: &Rig) -> Vec<AlarmState> {
-    rig.panel()
-        .journal()
-        .iter()
-        .rev()
-        .filter(|row| row.name == ALARM)
-        .map(|row| row.state)
-        .collect()
+    let entries = rig.entries.iter().filter(|entry| entry.wording.name == ALARM);
+    entries.map(|entry| AlarmState::from_repr(entry.state.into()).unwrap()).collect()
 }
 
 #[test]
@@ -142,7 +137,7 @@ fn a_failed_sensor_raises_its_alarm() {
     let mut rig = Rig::new();
     assert_eq!(after(&mut rig, 1.5, f32::NAN), Normal);
     assert_eq!(after(&mut rig, 2.0, f32::NAN), Unacknowledged);
-    assert_eq!(rig.panel().journal()[0].value, None);
+    assert_eq!(rig.entries.last().unwrap().value, None);
 }
 
 #[test]
@@ -161,77 +156,45 @@ fn the_list_puts_the_unacknowledged_first_and_then_the_urgent() {
 }
 
 #[test]
-fn the_journal_keeps_the_latest_entries_in_order_across_restarts() {
+fn each_change_is_noted_once_and_in_order_across_restarts() {
     let mut rig = Rig::new();
     for round in 0..300 {
         after(&mut rig, 1.5, 501.0 + round as f32 / 4.0);
         rig.restart();
         after(&mut rig, 5.5, 300.0);
     }
-    let journal = rig.panel().journal();
-    assert!(journal.iter().map(|row| row.sequence).eq((101..=600).rev()));
-    assert!(journal.is_sorted_by(|newer, older| newer.unix_ms > older.unix_ms));
-    assert_eq!((journal[1].state, journal[1].value), (Unacknowledged, Some(575.75)));
-    assert_eq!(journal.len(), Journal::LENGTH as usize);
+    assert_eq!(history(&rig), [Unacknowledged, Returned].repeat(300));
+    assert!(rig.entries.is_sorted_by(|older, newer| older.unix_ms <= newer.unix_ms));
+    let raising = &rig.entries[rig.entries.len() - 2];
+    assert_eq!((raising.value, &*raising.wording.unit), (Some(575.75), "kPa"));
 }
 
 #[test]
-fn a_full_journal_neither_loses_nor_doubles_an_alarm_that_it_does_not_name() {
+fn a_new_holder_neither_loses_nor_doubles_an_alarm() {
     for change_holder in [Rig::take_over, Rig::restart] {
         let mut rig = Rig::new();
         rig.force("R02-PT204", 510.0);
-        for _ in 0..260 {
-            after(&mut rig, 1.5, 501.0);
-            after(&mut rig, 5.5, 300.0);
-        }
-        // One alarm has stood for longer than the journal goes back. Another rises with the first step.
+        rig.run(5.0);
+        // One alarm has stood for a while. Another rises with the first step.
         rig.force("R03-PT204", 510.0);
         rig.run(1.0);
         change_holder(&mut rig);
         rig.run(1.0);
-        let entries = |name| rig.panel().journal().iter().filter(|row| row.name == name).count();
-        assert_eq!(["R02-PAH204", "R03-PAH204"].map(entries), [0, 1]);
+        let entries = |name| rig.entries.iter().filter(|it| it.wording.name == name).count();
+        assert_eq!(["R02-PAH204", "R03-PAH204"].map(entries), [1, 1]);
     }
 }
 
 #[test]
-fn an_entry_names_its_own_alarm_after_the_file_has_been_edited() {
-    let mut rig = Rig::unit("alarms = [{ name = 'HIGH', when = 'S1 > 80', text = 'High' }]");
+fn an_expressions_entry_says_in_words_whether_it_held() {
+    let mut rig =
+        Rig::unit("alarms = [{ name = 'BOTH', when = 'S1 > 80 AND S2 > 80', text = 'High' }]");
+    rig.run(1.0);
     rig.force("T-S1", 90.0);
-    rig.run(2.0);
-    let edits = [
-        (
-            "{ name = 'LOW', when = 'S1 < 5', text = 'Low' }, { name = 'HIGH', when = 'S1 > 80', text = 'High' }",
-            "T-HIGH",
-        ),
-        ("{ name = 'LOW', when = 'S1 < 5', text = 'Low' }", "(removed)"),
-    ];
-    for (alarms, name) in edits {
-        let mut edited = Rig::unit(&format!("alarms = [{alarms}]"));
-        edited.force("T-S1", 90.0);
-        edited.start_on_the_disks_of(&rig, |_| true);
-        edited.run(2.0);
-        let rows =
-            edited.panel().journal().into_iter().map(|row| (row.name.into_owned(), row.value));
-        assert_eq!(rows.collect::<Vec<_>>(), [(name.into(), Some(90.0))]);
-    }
-}
-
-#[test]
-fn an_entry_of_an_earlier_release_is_read_by_position_and_then_given_its_name() {
-    const HIGH: &str = "{ name = 'HIGH', when = 'S1 > 40', text = 'High' }";
-    let mut earlier = Rig::unit(&format!("alarms = [{HIGH}]"));
-    earlier.run(2.0);
-    let mut upgraded = Rig::unit(&format!("alarms = [{HIGH}]"));
-    upgraded.start_on_the_disks_of(&earlier, |name| !name.starts_with("JOURNAL.ALARM"));
-    upgraded.run(1.0);
-    let added = "{ name = 'LOW', when = 'S1 < 5', text = 'Low' }";
-    let mut edited = Rig::unit(&format!("alarms = [{added}, {HIGH}]"));
-    edited.start_on_the_disks_of(&upgraded, |_| true);
-    edited.run(1.0);
-    for rig in [upgraded, edited] {
-        assert!(rig.panel().journal().iter().map(|row| &*row.name).eq(["T-HIGH"]));
-    }
+    rig.force("T-S2", 90.0);
+    rig.run(3.0);
+    let entry = rig.entries.last().unwrap();
+    assert_eq!((entry.value, entry.words.as_deref()), (None, Some("S1 > 80 AND S2 > 80 is true")));
 }
 
 #[test]
@@ -356,7 +319,6 @@ fn no_value_that_a_client_may_write_upsets_control_or_the_panel() {
         let panel = rig.panel();
         assert!(rig.outputs().iter().all(|output| (0.0..=100.0).contains(output)));
         assert!(rig.line.motors.iter().all(|motor| panel.motor(motor).state.is_some()));
-        assert!(panel.journal().len() <= Journal::LENGTH as usize);
     }
 }
 

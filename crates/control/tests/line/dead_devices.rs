@@ -22,7 +22,7 @@ fn an_interlock_on_a_block_whose_device_is_lost_trips_after_two_seconds() {
         rig.run(1.5);
         assert_eq!((rig.output("T-FEED"), &rig.last[0].interlocked[..]), (100.0, &[3][..]));
         rig.run(1.0);
-        assert_eq!((rig.output("T-FEED"), rig.get("T-FEED.TRIP")), (0.0, 10.0), "{condition}");
+        assert_eq!((rig.output("T-FEED"), rig.get("T-FEED.TRIP")), (0.0, 50.0), "{condition}");
     }
 }
 
@@ -31,7 +31,7 @@ fn an_interlock_on_the_output_of_a_loop_that_has_faulted_trips() {
     let mut rig = watching("C.OUT < 10");
     rig.force("T-S1", 3e38);
     rig.run(2.5);
-    assert_eq!(rig.get("T-FEED.TRIP"), 10.0);
+    assert_eq!(rig.get("T-FEED.TRIP"), 50.0);
 }
 
 #[test]

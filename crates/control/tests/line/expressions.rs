@@ -45,7 +45,7 @@ fn an_interlock_of_two_conditions_trips_only_when_both_hold() {
     }
     let plate = rig.panel().motor(&rig.line.motors[0]);
     let text = r#"PT > LIMIT AND "FAR-LT" > 80"#;
-    assert_eq!((plate.first_out, plate.blocked_by), (Some(text), vec![text]));
+    assert_eq!((plate.first_out.as_deref(), plate.blocked_by), (Some(text), vec![text]));
 }
 
 #[test]

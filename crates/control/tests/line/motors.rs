@@ -10,7 +10,11 @@ const VALVE: &str = "R01-XV405";
 /// Its output, and its state and first-out as its faceplate shows them.
 fn shown<'a>(rig: &'a Rig, name: &str) -> (f32, MotorState, Option<&'a str>) {
     let plate = rig.panel().motor(rig.line.motors.iter().find(|m| m.name == name).unwrap());
-    (rig.output(name), plate.state.unwrap(), plate.first_out)
+    (
+        rig.output(name),
+        plate.state.unwrap(),
+        plate.first_out.map(|words| &*words.into_owned().leak()),
+    )
 }
 
 fn order(rig: &mut Rig, suffix: &str, value: f64, then_s: f64) {
@@ -141,7 +145,10 @@ fn an_interlocks_sensor_may_blink_but_not_fail() {
     rig.run(1.5);
     assert_eq!(shown(&rig, VALVE), (100.0, Running, None));
     rig.run(1.0);
-    assert_eq!(shown(&rig, VALVE), (0.0, Tripped, Some("LT404 > 95")));
+    assert_eq!(
+        shown(&rig, VALVE),
+        (0.0, Tripped, Some("a bad reading in the interlock LT404 > 95"))
+    );
 }
 
 #[test]
@@ -266,4 +273,47 @@ fn only_an_order_starts_a_motor_that_a_new_line_finds_in_its_safe_state() {
     rig.run(0.5);
     assert_eq!(rig.outputs(), [100.0, 0.0]);
     assert_eq!((rig.get("T-M1.TRIP"), rig.get("T-M2.TRIP")), (0.0, 2.0));
+}
+
+#[test]
+fn a_first_out_tells_a_bad_reading_from_a_met_condition_and_follows_its_interlock_through_revisions()
+ {
+    let unit = |interlocks: &str| {
+        Rig::unit(&format!(
+            "actuators = [{{ name = 'M', safe = 0 }}]\nmotors = [{{ actuator = 'M', interlocks = [{interlocks}] }}]"
+        ))
+    };
+    let causes =
+        [(90.0, "S1 > 80", 10.0), (f32::NAN, "a bad reading in the interlock S1 > 80", 50.0)];
+    for (reading, cause, code) in causes {
+        let mut rig = unit("'S1 > 80'");
+        rig.set("T-M.CMD", 1.0);
+        rig.run(1.0);
+        rig.force("T-S1", reading);
+        rig.run(3.0);
+        assert_eq!((shown(&rig, "T-M"), rig.get("T-M.TRIP")), ((0.0, Tripped, Some(cause)), code));
+
+        rig.revise(unit("'S2 > 99', 'S1 > 80'").line);
+        rig.run(1.0);
+        assert_eq!((shown(&rig, "T-M").2, rig.get("T-M.TRIP")), (Some(cause), code + 1.0));
+
+        rig.revise(unit("'S2 > 99', 'S2 > 98'").line);
+        rig.run(1.0);
+        let former = Some("an interlock that a revision has changed or removed");
+        assert_eq!(shown(&rig, "T-M"), (0.0, Tripped, former));
+    }
+}
+
+#[test]
+fn a_motor_that_is_reset_and_trips_again_in_one_step_is_noted_twice() {
+    let mut rig = Rig::unit(
+        "actuators = [{ name = 'M', safe = 0 }]\nmotors = [{ actuator = 'M', interlocks = ['S1 > 80'] }]",
+    );
+    rig.force("T-S1", 90.0);
+    for _ in 0..2 {
+        rig.set_together(&[("T-M.TRIP", 0.0), ("T-M.CMD", 1.0)], 0.0);
+        rig.run(1.0);
+    }
+    let noted = Vec::from_iter(rig.entries.iter().map(|it| (&*it.wording.text, it.state)));
+    assert_eq!(noted, [("T-M has tripped: S1 > 80", 0); 2]);
 }

@@ -94,7 +94,7 @@ fn a_fault_discards_its_scan_stops_that_program_alone_and_names_the_line() {
     assert!(rig.get("U-P.Out").is_nan());
     let text = "Program U-P has stopped: division by zero at p.st:3";
     assert_eq!(alarms(&rig), [(text.into(), AlarmState::Unacknowledged)]);
-    assert_eq!(rig.panel().journal()[0].text, text);
+    assert_eq!(rig.entries.last().unwrap().wording.text, text);
 
     rig.set("U-Divisor", 2.0);
     rig.write_issued(rig.id("U-P-FAULT.CODE"), 0.0, 1.0);

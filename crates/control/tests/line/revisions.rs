@@ -95,8 +95,7 @@ fn twins(text: &str) -> [Rig; 2] {
 
 #[track_caller]
 fn assert_same_bits_but_for(touched: &[&str], rig: &Rig, twin: &Rig) {
-    let is_untouched =
-        |tag: &&str| !touched.iter().any(|it| tag.contains(it)) && !tag.contains("JOURNAL");
+    let is_untouched = |tag: &&str| !touched.iter().any(|it| tag.contains(it));
     let catalog = &twin.line.catalog;
     let ids = catalog.ids().filter(|&id| !matches!(catalog.kind(id), PointKind::Measured(_)));
     for tag in ids.map(|id| catalog.point(id).name).filter(is_untouched) {

@@ -11,8 +11,8 @@ use baton_control::{
     Aged, Journal, Latches, Readback, Sample, Section, Settings, State, Step, Stepped,
 };
 use baton_model::{
-    Alarm, Backlog, BootId, CopyId, Epoch, GatewayId, Halts, Io, Issued, Line, LocalTime,
-    LogPosition, Mode, PointId, PointKind, Setting, Stamp, Writer, Writes,
+    AlarmChange, BootId, CopyId, Epoch, GatewayId, Halts, Io, Issued, Line, LocalTime, LogPosition,
+    Mode, PointId, PointKind, Setting, Stamp, Writer, Writes,
 };
 use baton_plant::{Options, Simulator, generate};
 
@@ -42,7 +42,8 @@ pub struct Rig {
     gateways: Vec<Gateway>,
     settings: Vec<Settings>,
     journal: Journal,
-    backlog: Backlog,
+    /// What holders have noted, less what they found as it was.
+    pub entries: Vec<AlarmChange>,
     /// Each point's last write in the log.
     saved: BTreeMap<PointId, Setting>,
     halts: Halts,
@@ -150,7 +151,7 @@ impl Rig {
             gateways: ids.map(gateway).collect(),
             settings: Vec::new(),
             journal: Journal::of(&line),
-            backlog: Backlog::default(),
+            entries: Vec::new(),
             saved: BTreeMap::new(),
             halts: Halts::new(&line),
             halted: BTreeMap::new(),
@@ -318,12 +319,8 @@ impl Rig {
     pub fn take_over(&mut self) {
         self.epoch = self.epoch.next_for(CopyId(0));
         self.settings = self.sections.iter().map(Settings::new).collect();
-        (self.journal, self.backlog) = (Journal::of(&self.line), Backlog::default());
+        self.journal = Journal::of(&self.line);
         self.tell(&Writes::new(self.position(), self.saved.clone().into_iter().collect()));
-        self.journal.begin(self.line.alarms.iter().map(|alarm| {
-            let at = alarm.gateway.index();
-            self.settings[at].alarm_state(&self.sections[at], alarm)
-        }));
         self.computed.clear();
     }
 
@@ -401,17 +398,11 @@ impl Rig {
 
         let time = Duration::from_secs(1_800_000_000) + self.line.timing.cycle * self.cycles as u32;
         let mut replies = self.settings[at].unsaved(section, &next.state, &self.halts);
-        let changes = self.journal.note(section, &next.state, Some(time));
-        if let Some(ring) =
-            self.line.journal.filter(|_| !changes.is_empty() || !self.backlog.is_empty())
-        {
-            let entered = ring.entries(|it| self.saved.get(&it).map_or(0.0, |it| it.value));
-            let keys = Vec::from_iter(self.line.alarms.iter().map(Alarm::key));
-            self.backlog.add(&entered, self.counter, changes);
-            self.backlog.sift(&entered, &keys);
-            let batch = self.backlog.next_batch(&entered, &keys).into_iter();
-            let values = batch.flat_map(|it| ring.values_of(it));
-            replies.extend(values.map(|(point, value)| (point, value, Default::default())));
+        for change in self.journal.note(&self.line, section, &next.state, Some(time)) {
+            let last = self.entries.iter().rfind(|it| it.wording.name == change.wording.name);
+            if change.is_news_after(last.map(|it| it.state)) {
+                self.entries.push(change);
+            }
         }
         let lines = section.unsaved_lines(&next.state, Some(time)).into_iter();
         lines.filter(|_| !self.loses_saves).for_each(|it| it.add_to(&mut self.books));

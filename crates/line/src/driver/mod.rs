@@ -99,7 +99,7 @@ pub struct Driver {
     transfers: Transfers,
     journal: Journal,
     books: OpenBooks,
-    time_of_day: Option<Duration>,
+    time_of_day: Option<(Duration, LocalTime)>,
     /// A reading of the clock by which we vouch for a dose's length, and our own time then.
     host_time: (Stamp, LocalTime),
     is_traced: bool,
@@ -182,8 +182,8 @@ impl Driver {
     }
 
     /// Takes the time since 1970. It dates the alarm journal's entries and the batches' records, and decides nothing.
-    pub fn set_time_of_day(&mut self, time: Duration) {
-        self.time_of_day = Some(time);
+    pub fn set_time_of_day(&mut self, now: LocalTime, time: Duration) {
+        self.time_of_day = Some((time, now));
     }
 
     /// Takes the machine's clock, which outlasts this process. So our next life can vouch for a dose that this one began.
@@ -714,6 +714,7 @@ impl Driver {
 
     /// Tells the point plane what a committed state shows, and what it has replied.
     fn report(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId, committed: &Named) {
+        let time_of_day = self.time_of_day(now);
         let Task { section, settings, reporter, halts, successor, .. } =
             &mut self.tasks[gateway.index()];
         let Named { id: Some(id), state, .. } = committed else { return };
@@ -728,7 +729,7 @@ impl Driver {
         });
         let keys = reporter.keys(now, keys, !values.is_empty());
         let reply = Reply { seen, number: (id.epoch, id.cycle), cutoffs, keys, values };
-        let lines = reporter.lines(now, section.unsaved_lines(state, self.time_of_day));
+        let lines = reporter.lines(now, section.unsaved_lines(state, time_of_day));
         let is_inherited = epoch.is_token() && committed.made_at.is_none();
         let missed = is_inherited.then(|| settings.missed(section, state));
         let news = section.news_of(state, &self.forces.in_epoch(epoch));
@@ -753,10 +754,18 @@ impl Driver {
 
     fn note_alarms(&mut self, gateway: GatewayId, committed: &Named) {
         let section = &self.tasks[gateway.index()].section;
-        let changes = self.journal.note(section, &committed.state, self.time_of_day);
+        // A commit becomes known a cycle later, or only when its gateway is back.
+        let age = committed.made_at.map_or(Duration::ZERO, |made_at| self.now - made_at);
+        let time = self.time_of_day(self.now).map(|time| time.saturating_sub(age));
+        let changes = self.journal.note(&self.line, section, &committed.state, time);
         if !changes.is_empty() {
             self.request(Request::Journal(changes));
         }
+    }
+
+    fn time_of_day(&self, now: LocalTime) -> Option<Duration> {
+        let (time, told_at) = self.time_of_day?;
+        Some(time + (now - told_at))
     }
 
     fn drain_elector(&mut self) {
@@ -807,16 +816,9 @@ impl Driver {
 
     fn refresh(&mut self, epoch: Epoch) {
         if epoch > self.currency.refreshed {
-            self.begin_journal();
+            self.journal.begin();
         }
         self.request(Request::Refresh(epoch));
-    }
-
-    fn begin_journal(&mut self) {
-        self.journal.begin(self.line.alarms.iter().map(|alarm| {
-            let (section, settings) = self.tasks[alarm.gateway.index()].newest();
-            settings.alarm_state(section, alarm)
-        }));
     }
 
     fn request_for(&mut self, gateway: GatewayId, request: Request) {

@@ -91,7 +91,6 @@ impl Driver {
         self.taking.drop_open();
         self.chains.stand_by(now);
         self.note_writes(writes);
-        self.begin_journal();
         self.request(Request::Revised);
     }
 

@@ -1,8 +1,7 @@
-//! Process alarms and their journal.
+//! Process alarms.
 
 use serde::{Deserialize, Serialize};
 
-use crate::fingerprint::fingerprint_of_bytes;
 use crate::{Condition, GatewayId, PointId};
 
 /// An alarm. Its state is also saved in written points, so it is as durable as a setpoint.
@@ -60,12 +59,6 @@ impl Alarm {
     /// The value of `.TAKEN` until control has carried out an acknowledgement.
     pub const AWAITS_ACKNOWLEDGEMENT: f64 = -1.0;
 
-    /// What the journal knows it by, wherever it stands in the file: a hash of its tag, as a whole
-    /// number of 53 bits.
-    pub fn key(&self) -> u64 {
-        1 << 52 | fingerprint_of_bytes(self.name.as_bytes()) >> 12
-    }
-
     /// The written points by which an engineer tunes it.
     pub fn tuning(&self) -> impl Iterator<Item = PointId> + use<> {
         [self.limit, self.deadband.point, self.on_delay_s.point, self.off_delay_s.point]
@@ -89,38 +82,4 @@ pub enum Priority {
     Medium,
     /// It needs a response now.
     High,
-}
-
-/// A ring of the latest changes of alarm state, in four families of written points.
-#[derive(Clone, Copy, Debug)]
-pub struct Journal {
-    /// The first point of each of [`Self::FAMILIES`].
-    pub(crate) first: [PointId; 4],
-}
-
-impl Journal {
-    /// How many entries it keeps.
-    pub const LENGTH: u32 = 500;
-    /// The value of a point that has held no entry yet.
-    pub const BLANK: f64 = 1.0;
-    /// The first name of each family. No unit's tag can look like these.
-    pub(crate) const FAMILIES: [&str; 4] =
-        ["JOURNAL.SEQ001", "JOURNAL.TIME001", "JOURNAL.EVENT001", "JOURNAL.ALARM001"];
-
-    /// The points of the entry with this sequence number: that number, the time, the event and the
-    /// alarm's [key](Alarm::key).
-    pub fn slot(&self, sequence: u64) -> [PointId; 4] {
-        let offset = (sequence % u64::from(Self::LENGTH)) as u32;
-        self.first.map(|first| PointId(first.0 + offset))
-    }
-
-    /// Whether this is one of its points.
-    pub fn has(&self, point: PointId) -> bool {
-        self.first.iter().any(|first| (first.0..first.0 + Self::LENGTH).contains(&point.0))
-    }
-
-    /// Every slot.
-    pub fn slots(&self) -> impl Iterator<Item = [PointId; 4]> {
-        (0..Self::LENGTH).map(|sequence| self.slot(sequence.into()))
-    }
 }

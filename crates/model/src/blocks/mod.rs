@@ -11,7 +11,7 @@ mod reading;
 mod schedule;
 mod steering;
 
-pub use alarm::{Alarm, Journal, Priority, Tunable};
+pub use alarm::{Alarm, Priority, Tunable};
 pub use batch::{
     BatchPoints, BatchState, BatchUnit, Given, HoldCause, Phase, Prompt, Recipe, RecipeStep,
 };

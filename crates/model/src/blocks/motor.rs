@@ -38,6 +38,8 @@ pub struct Motor {
 impl Motor {
     /// The value of `.TRIP` that stands for the first interlock. The others follow.
     pub const FIRST_INTERLOCK: u8 = 10;
+    /// That for the first interlock when it could not be judged. The others follow.
+    pub const FIRST_BAD_READING: u8 = 50;
     /// The most interlocks that one motor can have.
     pub const MAX_INTERLOCKS: usize = 32;
     /// The name of each value of `.STATE`.

@@ -9,8 +9,7 @@ use super::programs::{self, Programs};
 use super::scope::Unit;
 use super::{calculations, strategies};
 use crate::{
-    ActuatorId, Alarm, Confirmation, Journal, Line, Motor, OnOff, PointId, PointKind, Priority,
-    Tunable,
+    ActuatorId, Alarm, Confirmation, Line, Motor, OnOff, PointId, PointKind, Priority, Tunable,
 };
 
 /// Every change of an alarm is a saved write, so by default none follows noise cycle by cycle.
@@ -36,11 +35,6 @@ pub fn resolve(units: &[Unit<'_>], programs: &Programs, line: &mut Line) -> Chec
     }
     check_inputs_fit(units, line)?;
     check_alarms_fit(units, line)?;
-    if let [Some(a), Some(b), Some(c), Some(d)] =
-        Journal::FAMILIES.map(|name| line.catalog.find(name))
-    {
-        line.journal = Some(Journal { first: [a, b, c, d] });
-    }
     Ok(())
 }
 

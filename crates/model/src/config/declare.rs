@@ -8,9 +8,7 @@ use super::names::{self, Pattern};
 use super::programs::{self, Programs};
 use super::scope::Unit;
 use crate::strict::Pair;
-use crate::{
-    Actuator, Alarm, Catalog, Command, Journal, Line, Mode, Motor, PointKind, Steps, Usage,
-};
+use crate::{Actuator, Alarm, Catalog, Command, Line, Mode, Motor, PointKind, Steps, Usage};
 
 /// A command for all of a gateway's actuators must fit in one message.
 const MAX_ACTUATORS: usize = 4_000;
@@ -31,13 +29,6 @@ pub fn declare(units: &[Unit<'_>], programs: &Programs, line: &mut Line) -> Chec
     let plain = families.iter().filter(|family| family.kind == PointKind::Written).count();
     for unit in units {
         blocks(unit, &mut families)?;
-    }
-    let alarms = units.iter().flat_map(|unit| &unit.table.alarms).map(|it| &it.name);
-    let programs =
-        units.iter().flat_map(|unit| unit.table.programs.iter().chain(&unit.table.phases));
-    let programs = programs.map(|it| &it.name);
-    if let Some(alarm) = { alarms.chain(programs) }.next() {
-        families.extend(Journal::FAMILIES.map(|first| journal(alarm, first)));
     }
     // An alarm's limit takes its scale from the point that it watches, which may be any of those.
     let (others, mut limits) = (families::number(&mut families)?, Vec::new());
@@ -184,12 +175,6 @@ fn alarm_tuning<'a>(
     Ok(())
 }
 
-fn journal<'a>(at: &'a Name, first: &str) -> Family<'a> {
-    let scale = Scale { min: Journal::BLANK, ..Scale::up_to(LARGEST_WHOLE) };
-    let ((kind, usage), count) = (written(Usage::Record), Journal::LENGTH);
-    Family { at, first: first.into(), count, kind, usage, scale, initial: Journal::BLANK }
-}
-
 /// Declares the points that one block brings with it.
 struct Block<'a, 'b> {
     at: &'a Name,
@@ -281,7 +266,7 @@ impl<'a, 'b> Block<'a, 'b> {
             Scale::choices(&Command::NAMES[..=highest as usize]),
             command.value(),
         );
-        let trips = Scale::up_to(Motor::FIRST_INTERLOCK + Motor::MAX_INTERLOCKS as u8);
+        let trips = Scale::up_to(Motor::FIRST_BAD_READING + Motor::MAX_INTERLOCKS as u8);
         self.written("TRIP", Usage::Trip, trips, 0.0);
         self.written("LOCKED", Usage::Record, trips, 0.0);
         // Earlier releases kept it only for automatic motors. Any other may be running without it.

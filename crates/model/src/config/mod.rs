@@ -154,7 +154,6 @@ fn resolve(file: &file::File, seated: Option<&Nodes>, read: sources::Reader<'_>)
         sources: sources::read_all(file, read)?,
         graphics: Vec::new(),
         alarms: Vec::new(),
-        journal: None,
         history: file.history.as_ref().map(history::resolve),
         mqtt: file.mqtt.as_ref().map(mqtt::resolve).transpose()?,
         simulation: Simulation { sensor_rate: file.simulation.sensor_rate, ..Default::default() },

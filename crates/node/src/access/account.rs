@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::allowance::Allowance;
-use super::pace::Pace;
+use super::pace::{Pace, RareWrites};
 use super::{Digest, Grant, Role};
 
 /// Enough to read every point of a full line by name. It is also the most that one token's large
@@ -33,6 +33,7 @@ pub(super) struct Account {
     pub grant: Grant,
     allowance: Option<Mutex<Allowance>>,
     pace: Mutex<Pace>,
+    rare_writes: Mutex<RareWrites>,
     connections: Arc<Semaphore>,
     memory: Arc<Semaphore>,
     watching: Arc<Semaphore>,
@@ -62,6 +63,7 @@ impl Account {
             grant,
             allowance,
             pace: Mutex::default(),
+            rare_writes: Mutex::default(),
             connections,
             memory,
             watching,
@@ -115,14 +117,18 @@ impl Caller {
         self.with_allowance(|allowance| allowance.charge(requests));
     }
 
-    /// Whether one more change would still be at a person's pace.
-    pub(crate) fn keeps_a_persons_pace(&self) -> bool {
-        self.account.pace.lock().expect("a panic ends the process").has_room(Instant::now())
+    /// Whether one more change would still be at a person's pace. A write names the registers that it `changes`.
+    pub(crate) fn keeps_a_persons_pace(&self, changes: &[u32]) -> bool {
+        let (Account { pace, rare_writes, .. }, now) = (&*self.account, Instant::now());
+        pace.lock().expect("a panic ends the process").has_room(now)
+            || rare_writes.lock().expect("a panic ends the process").has_room(now, changes)
     }
 
     /// Counts a change that has been made. A refusal or a repeat is none.
-    pub(crate) fn count_change(&self) {
-        self.account.pace.lock().expect("a panic ends the process").count(Instant::now());
+    pub(crate) fn count_change(&self, changed: &[u32]) {
+        let (Account { pace, rare_writes, .. }, now) = (&*self.account, Instant::now());
+        pace.lock().expect("a panic ends the process").count(now);
+        rare_writes.lock().expect("a panic ends the process").count(now, changed);
     }
 
     /// Leave to keep one more connection open.

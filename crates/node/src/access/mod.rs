@@ -107,8 +107,7 @@ pub(crate) fn engineers_points(line: &Line) -> Vec<PointId> {
         holds.chain(line.motors.iter().flat_map(|it| [Some(it.held), Some(it.locked), it.on]));
     let holds = holds.flatten().chain(line.programs.iter().map(|it| it.locked));
     let alarms = line.alarms.iter().flat_map(|alarm| [alarm.active, alarm.shelved, alarm.taken]);
-    let journal = line.journal.iter().flat_map(|journal| journal.slots().flatten());
-    let mut points: Vec<_> = tuning.chain(holds).chain(alarms).chain(journal).collect();
+    let mut points: Vec<_> = tuning.chain(holds).chain(alarms).collect();
     points.sort_unstable();
     points
 }

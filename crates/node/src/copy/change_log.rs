@@ -11,13 +11,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use baton_api::{ActionRequest, ActionState, ForceRequest, RecordKind};
+use baton_api::{ActionRequest, ActionState, ForceRequest};
 use baton_os::{clock, threads};
 use prometheus_client::metrics::counter::Counter;
 use serde::Serialize;
 
 use super::line_files::LineFiles;
-use super::records::Remark;
 use crate::access::{Caller, Role};
 
 /// A lone change is synced at once. Those that follow it share one sync in this time.
@@ -71,19 +70,6 @@ pub enum Change<'a> {
     Forbidden {
         needs: Role,
     },
-}
-
-impl Change<'_> {
-    /// Its record once it is done, if it has no entry in the log to carry that.
-    pub fn remark(&self) -> Option<Remark> {
-        let (subject, text) = match *self {
-            Self::Switch { to } => (to, "was ordered to be its pair's writer".into()),
-            Self::Handover { to } => (to, "was handed the line".into()),
-            Self::ArbiterToken { epoch } => ("arbiter", format!("gave a token for epoch {epoch}")),
-            _ => return None,
-        };
-        Some(Remark::new(RecordKind::Order, subject, text))
-    }
 }
 
 /// What came of it.

@@ -5,11 +5,12 @@ use std::os::fd::AsFd;
 use baton_lease as lease;
 use baton_line::{Courier, Driver, DriverEffect, DriverRevision, HolderHistory, Message};
 use baton_model::{BootId, GatewayId, LocalTime, Now, Stamp, Writes};
-use baton_os::clock::{SystemClock, time_of_day};
+use baton_os::clock::SystemClock;
 use baton_os::systemd::Heartbeat;
 use baton_os::threads::Waker;
 use baton_points::{Notice, Request};
 
+use super::records;
 use crate::queue::{self, Merge};
 use crate::revisions::{Offer, run_courier};
 use crate::transport::{Silences, Transport};
@@ -110,7 +111,7 @@ impl DriveThread {
                 self.driver.set_host_time(now, Stamp::new(host, uptime));
             }
             if self.driver.deadline() <= now.local {
-                self.driver.set_time_of_day(time_of_day());
+                self.driver.set_time_of_day(now.local, records::time_of_day());
                 self.driver.handle_timeout(now);
             }
             self.perform_effects(now);

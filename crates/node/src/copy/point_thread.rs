@@ -18,6 +18,7 @@ use super::drive_thread::{FromDrive, ToDrive, View};
 use super::last_look::LastLook;
 use super::outputs::Outputs;
 use super::point_log::PointLog;
+use super::records::clock::hosts_ms;
 use super::report::{Adapters, Ailments, Files, History, Impairment, Metrics, events};
 use super::revising::Prepared;
 use super::start::Start;
@@ -89,7 +90,10 @@ impl PointThread {
                     self.files.hear(from, telemetry.file_digest);
                     self.metrics.gateways.hear(from, *telemetry);
                 }
-                Payload::Presence(digest, is_drained) => {
+                Payload::Presence(digest, is_drained, unix_ms) => {
+                    if let NodeId::Copy(copy) = from {
+                        self.records.clocks.hear(now.local, copy, unix_ms);
+                    }
                     self.files.hear(from, digest);
                     self.drained.insert(from, is_drained);
                 }
@@ -107,7 +111,7 @@ impl PointThread {
                 Payload::Tokens(parcel) => self.tokens.courier.handle_parcel(from, parcel),
                 Payload::Records(parcel) => {
                     if let NodeId::Copy(from) = from {
-                        self.records.archivist.hear(from, parcel);
+                        self.hear_of_records(from, parcel);
                     }
                 }
                 Payload::Filler(_) => {}
@@ -171,7 +175,11 @@ impl PointThread {
         let is_drained = self.drained.get(&self.me.into()) == Some(&true);
         let ailments = Payload::Ailments(self.own_ailments(now));
         for copy in self.line.roster().copy_ids().filter(|&copy| copy != self.me) {
-            self.transport.post(now, copy.into(), &Payload::Presence(digest, is_drained));
+            self.transport.post(
+                now,
+                copy.into(),
+                &Payload::Presence(digest, is_drained, hosts_ms()),
+            );
             self.transport.post(now, copy.into(), &ailments);
         }
     }
@@ -201,6 +209,7 @@ impl PointThread {
     /// Brings the view up to date, and returns the time. Whatever calls for a turn has woken us for it.
     pub fn hear_drive_thread(&mut self) -> Now {
         let (now, last_view) = (self.clock.now(), self.viewed_at);
+        let mut ended_forces = Vec::new();
         for news in self.from_drive.drain() {
             match news {
                 FromDrive::Request(request) => {
@@ -211,6 +220,7 @@ impl PointThread {
                     }
                     if matches!(request, Request::Survive { .. }) {
                         self.last_look = LastLook::AFTER_A_TOKEN;
+                        ended_forces.extend_from_slice(self.replica.forces());
                     }
                     self.replica.handle_request(now, request);
                 }
@@ -230,6 +240,7 @@ impl PointThread {
                 FromDrive::Reply(reply) => reply(),
             }
         }
+        self.record_ends_of_forces(now.local, &ended_forces);
         if self.viewed_at > last_view {
             self.note_commands(now, now.local - last_view);
         }
@@ -271,6 +282,8 @@ impl PointThread {
                 Effect::Written(ticket, result) => answer(&mut self.writes, ticket, result),
                 Effect::Acted(ticket, result) => answer(&mut self.actions, ticket, result),
                 Effect::Recorded(recorded) => self.keep_record(&recorded),
+                Effect::Alarms(changes) => self.record_alarms(now.local, changes),
+                Effect::Unsaved(unsaved) => self.record_unsaved(now.local, &unsaved),
                 Effect::Event(event) => events::report_points(&event, &self.line, &self.metrics),
             }
         }

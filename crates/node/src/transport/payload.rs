@@ -17,8 +17,8 @@ pub enum Payload {
     Ping(Port, Heartbeat),
     /// The answer, of the same length, to the same port of that copy.
     Pong(Port, Heartbeat),
-    /// From a copy to the others: what it runs, and whether it is drained.
-    Presence(Running, bool),
+    /// From a copy to the others: what it runs, whether it is drained, and its host's time since 1970, in ms.
+    Presence(Running, bool, u64),
     /// Between copies: of the list of API tokens.
     Tokens(baton_line::Parcel),
     /// From a copy to a gateway: where do its actuators stand?

@@ -8,6 +8,8 @@ pub enum RecordParcel {
     Question(u64, Bookmark, Vec<u32>),
     /// To the question of this number. The records are lines of JSON, deflated.
     Answer(u64, Bookmark, Vec<RecordId>, Vec<u8>),
+    /// Records that the sender has just made, in the same form. Questions make up for any that is lost.
+    News(Vec<u8>),
 }
 
 /// A position in another copy's archive.

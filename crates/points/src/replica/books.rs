@@ -1,12 +1,11 @@
 //! The way to the log's [books](baton_log::Book), and back.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_log::{
-    Book, Change, Effect, Key, LONGEST_WAIT, Ledger, Note, Operation, Register, Request, Version,
+    Book, Change, Effect, Key, LONGEST_WAIT, Ledger, Operation, Register, Request, Version,
 };
-use baton_model::{Append, LocalTime, Now, OpenBooks, PointId};
+use baton_model::{Append, BookLine, LocalTime, Now, OpenBooks, PointId};
 
 use super::context::Context;
 use super::{Replica, writes};
@@ -30,15 +29,6 @@ impl Replica {
     ) {
         self.take_input(now);
         _ = self.cx.log.submit(now, Request { key, ..Operation::Append(lines).into() }, deadline);
-    }
-
-    /// Begins to save the note of something that had no entry. Its author repeats it until the key has a
-    /// [first answer](Self::first_answer).
-    pub fn handle_note(&mut self, now: Now, key: Key, note: Note) {
-        self.take_input(now);
-        let nothing = Operation::Confirm(Vec::new()).into();
-        let request = Request { key: Some(key), note: Some(note.into()), ..nothing };
-        _ = self.cx.log.submit(now, request, now.local + LONGEST_WAIT);
     }
 
     /// Begins to save the key of a change that has found nothing to do. No leader takes it after the `deadline`.
@@ -91,22 +81,15 @@ impl Replica {
     }
 
     /// All the records that the log still has. They are committed, however far behind this copy is.
-    pub fn latest_records(&self) -> Vec<Recorded> {
-        let books = Ledger::KEPT
-            .into_iter()
-            .filter_map(|it| Some((it, self.cx.log.state().book(it.name())?)));
-        let lines = books.flat_map(|(ledger, book)| {
-            book.lines().map(move |it| Recorded::Line(ledger, it.clone()))
-        });
-        let slots = self.cx.line.journal.iter().flat_map(|ring| ring.slots());
-        let slots = slots.map(|slot| slot.map(|it| self.saved_value(it)));
-        lines.chain([Recorded::Journal(slots.collect())]).collect()
+    pub fn latest_records(&self) -> impl Iterator<Item = (Ledger, &BookLine)> {
+        let state = self.cx.log.state();
+        let books = Ledger::KEPT.into_iter().filter_map(|it| Some((it, state.book(it.name())?)));
+        books.flat_map(|(ledger, book)| book.lines().map(move |line| (ledger, line)))
     }
 
-    /// The lines that keep a ledger too heavy until an archive has them, each with its number.
-    pub fn awaiting_archive(&self, ledger: Ledger) -> Vec<(u64, Recorded)> {
-        let lines = self.cx.log.state().awaiting_archive(ledger);
-        lines.map(|it| (it.number, Recorded::Line(ledger, it.clone()))).collect()
+    /// The lines that keep the ledger of changes too heavy until an archive has them.
+    pub fn awaiting_archive(&self) -> impl Iterator<Item = &BookLine> {
+        self.cx.log.state().awaiting_archive(Ledger::Changes)
     }
 
     /// Of all that have been begun.
@@ -130,20 +113,6 @@ pub(super) fn announce_records(cx: &mut Context, change: &Change) {
     for (ledger, line) in change.entered.iter().filter(|it| Ledger::KEPT.contains(&it.0)) {
         cx.effects.push(crate::Effect::Recorded(Recorded::Line(*ledger, line.clone())));
     }
-    let has_line = change.entered.iter().any(|it| it.0 == Ledger::Journal);
-    let Some(ring) = cx.line.journal.filter(|_| !has_line) else { return };
-    let in_ring = |&(register, value): &(Register, f64)| {
-        Some((cx.registers.point(register).filter(|&it| ring.has(it))?, value))
-    };
-    let mut values = BTreeMap::from_iter(change.values.iter().filter_map(in_ring));
-    if values.is_empty() {
-        return;
-    }
-    let filled = Vec::from_iter(ring.slots().filter(|slot| values.contains_key(&slot[0])));
-    values.extend(change.unchanged.iter().filter_map(in_ring));
-    let value = |point| values.get(&point).copied().unwrap_or_else(|| cx.cell(point).value);
-    let slots = filled.into_iter().map(|slot| slot.map(value)).collect();
-    cx.effects.push(crate::Effect::Recorded(Recorded::Journal(slots)));
 }
 
 /// What control has been told of the books.

@@ -1,14 +1,14 @@
 //! Clients' halts that are not saved in time. The driving side takes those straight to the holder.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_log::Refusal;
-use baton_model::{KeyId, LocalTime, PointId, Stamp, Transition, fingerprint_of_bytes};
+use baton_model::{LocalTime, PointId, Stamp, Transition, fingerprint_of_bytes};
 
 use super::context::Context;
 use super::writes;
-use crate::{Effect, Error, Halt, Key, Notice, Ticket, Write};
+use crate::{Effect, Error, Halt, Key, Note, Notice, Ticket, Unsaved, Write};
 
 /// Sooner, it might race a halt that is only slow, and make void an order that follows that.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
@@ -19,26 +19,29 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// Each is sent again and again on the leases' sockets, so only so many go at a time, the oldest first.
 const MOST_AT_ONCE: usize = 64;
 
-/// More than can be carried out while one waits for its answer.
-const MOST_DONE: usize = 64 * MOST_AT_ONCE;
-
 #[derive(Clone, Debug, Default)]
 pub(super) struct Halts {
     open: BTreeMap<Ticket, Open>,
     last_id: Option<Stamp>,
     /// Those that the driving side has.
     told: Vec<Stamp>,
-    /// The keys of the last that were carried out.
-    done: VecDeque<KeyId>,
 }
 
 #[derive(Clone, Debug)]
 struct Open {
     halt: Halt,
+    /// Its write's note and key, until it has been recorded.
+    unrecorded: Option<(Box<Note>, Option<Key>)>,
     due: LocalTime,
     /// Why the log has not taken the write, if it has not.
     refusal: Option<Error>,
     is_done: bool,
+}
+
+/// A halt, with what its record needs.
+pub(super) struct Found {
+    halt: Halt,
+    unrecorded: Option<(Box<Note>, Option<Key>)>,
 }
 
 /// The part of a write that must get through. A setting goes only if that leaves no half of a batch behind.
@@ -62,16 +65,11 @@ impl super::Replica {
     pub fn halts_among(&self, values: &[(PointId, f64)]) -> Vec<(PointId, f64)> {
         among(&self.cx, &values.to_vec().into())
     }
-
-    /// Whether the holder has just carried out the halts of the write that has this key. Its client may have gone since.
-    pub fn has_halted(&self, key: &Key) -> bool {
-        self.halts.done.contains(&key.id())
-    }
 }
 
 impl Halts {
     /// The halt in a write, if it has one. That write needs a key, by which the holder will know its entry.
-    pub fn find(&mut self, cx: &Context, write: &mut Write) -> Option<Halt> {
+    pub fn find(&mut self, cx: &Context, write: &mut Write) -> Option<Found> {
         let values = Some(among(cx, write)).filter(|it| !it.is_empty())?;
         let stamp = Stamp::new(cx.boot, cx.now.local);
         let id = self.last_id.filter(|it| !it.precedes(stamp)).map_or(stamp, Stamp::next);
@@ -80,19 +78,22 @@ impl Halts {
             let name = fingerprint_of_bytes(format!("{:?}", (cx.me, id)).as_bytes());
             Key { name: format!("{name:x}"), digest: 0 }.made_up()
         });
-        Some(Halt { id, key: key.id(), revision: cx.line.revision, values })
+        let halt = Halt { id, key: key.id(), revision: cx.line.revision, values };
+        Some(Found { halt, unrecorded: write.note.clone().map(|note| (note, write.key.clone())) })
     }
 
     /// Follows a write that has this halt, and that has `begun` or been refused.
     pub fn follow(
         &mut self,
         cx: &mut Context,
-        halt: Option<Halt>,
+        halt: Option<Found>,
         deadline: Option<LocalTime>,
         begun: Result<Ticket, Error>,
     ) -> Result<Ticket, Error> {
         let (now, left) = (cx.now.local, deadline.map_or(Duration::MAX, |it| it - cx.now.local));
-        let Some(halt) = halt.filter(|_| !left.is_zero()) else { return begun };
+        let Some(Found { halt, unrecorded }) = halt.filter(|_| !left.is_zero()) else {
+            return begun;
+        };
         let (ticket, due) = match begun {
             Ok(ticket) => (ticket, now + OVERDUE_AFTER.min(left / 2)),
             Err(Error::CatchingUp | Error::Busy | Error::Swamped | Error::Unwitnessed)
@@ -102,7 +103,8 @@ impl Halts {
             }
             Err(_) => return begun,
         };
-        self.open.insert(ticket, Open { halt, due, refusal: begun.err(), is_done: false });
+        self.open
+            .insert(ticket, Open { halt, unrecorded, due, refusal: begun.err(), is_done: false });
         Ok(ticket)
     }
 
@@ -123,9 +125,7 @@ impl Halts {
     pub fn note_done(&mut self, id: Stamp) {
         for open in self.open.values_mut().filter(|it| it.halt.id == id && !it.is_done) {
             open.is_done = true;
-            self.done.push_back(open.halt.key);
         }
-        self.done.drain(..self.done.len().saturating_sub(MOST_DONE));
     }
 
     pub fn abandon(&mut self, cx: &mut Context, ticket: Ticket) {
@@ -174,6 +174,13 @@ impl Halts {
                 }
                 _ => {}
             }
+        }
+        // It may act though no answer comes back, so it is recorded as it is sent.
+        for open in self.open.values_mut().filter(|open| open.due <= now) {
+            let Some((note, key)) = open.unrecorded.take() else { continue };
+            let with_old = |&(point, value): &(_, f64)| (point, cx.cell(point).value, value);
+            let values = open.halt.values.iter().map(with_old).collect();
+            cx.effects.push(Effect::Unsaved(Unsaved { note, key, values, are_stops: true }));
         }
         let overdue =
             self.open.values().filter(|it| it.due <= now && !it.is_done).take(MOST_AT_ONCE);

@@ -8,7 +8,6 @@
 //! | [`chores`] | our own operations, until they are saved |
 //! | [`shown`], [`freshness`], [`reads`] | what readers get, and how old it may be |
 //! | [`control`], [`forces`], [`ceiling`] | what control and the lease have been told |
-//! | [`scribe`] | the changes of alarms, until the journal has them |
 //! | [`streams`], [`eras`] | measured and computed values |
 //! | [`revisions`] | the change from one revision of the line to the next |
 //! | [`start`], [`opening`] | how far a start has come |
@@ -34,6 +33,7 @@ mod halts;
 mod link;
 mod opening;
 mod peers;
+mod raisings;
 mod reads;
 mod refills;
 mod renewals;
@@ -41,7 +41,6 @@ mod reports;
 mod reseeds;
 mod revisions;
 mod routes;
-mod scribe;
 mod shown;
 mod start;
 mod streams;
@@ -72,7 +71,6 @@ use self::opening::Opening;
 use self::refills::Refills;
 use self::reports::Reports;
 use self::reseeds::Reseed;
-use self::scribe::Scribe;
 use self::shown::Shown;
 use self::start::Start;
 use self::streams::Streams;
@@ -106,7 +104,6 @@ pub struct Replica {
     survivor: Survivor,
     reseed: Reseed,
     refills: Refills,
-    scribe: Scribe,
     /// The save after which readers have all that was committed when we joined.
     catching_up_to: Option<SaveNumber>,
     /// What we last told our peers.
@@ -141,7 +138,6 @@ impl Replica {
             survivor: Survivor::default(),
             reseed: Reseed::default(),
             refills: Refills::default(),
-            scribe: Scribe::new(&cx),
             catching_up_to: None,
             condition: Condition { has_lost_data: loss.is_some(), ..Condition::default() },
             ticks: 0,

@@ -66,6 +66,7 @@ impl Replica {
         signed: Arc<Signed>,
         line: &Line,
         settled: &[Settlement],
+        note: Option<crate::Note>,
     ) -> Result<Ticket, Error> {
         self.take_input(now);
         self.opening.check_answering(&self.cx)?;
@@ -75,7 +76,8 @@ impl Replica {
             true => Operation::ReviseUnlessForced(revise, self.control.forces.next_number() - 1),
             false => Operation::Revise(revise),
         };
-        self.writes.submit(&mut self.cx, operation.into(), None)
+        let request = baton_log::Request { note: note.map(Box::new), ..operation.into() };
+        self.writes.submit(&mut self.cx, request, None)
     }
 
     /// Goes on under a later revision. The driver must have been given it first.

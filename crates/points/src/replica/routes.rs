@@ -146,7 +146,7 @@ impl Replica {
             }
             Request::Save(reply) => control::save(cx, survivor, reply),
             Request::Append(lines) => super::books::append(cx, lines),
-            Request::Journal(changes) => self.scribe.take(cx, changes),
+            Request::Journal(changes) => super::raisings::pass_on(cx, changes),
             Request::Forces(news) => self.control.forces.save_news(cx, &news),
             Request::InUse(in_use) => {
                 survivor.inherit_from_state(cx, in_use);
@@ -179,7 +179,6 @@ impl Replica {
 
         self.reseed.tick(cx, reports, &mut self.survivor);
         self.refills.tick(cx);
-        self.scribe.tick(cx);
         reports.tick(cx, (&self.eras, &self.disk));
         if self.freshness.is_in_touch(cx, cx.now.local) {
             cx.effects.push(Effect::Notice(Notice::InTouch));
@@ -228,7 +227,6 @@ impl Replica {
         while self.start.has_begun() {
             let cx = &mut self.cx;
             cx.chores.submit(cx.now, &mut cx.log);
-            self.scribe.advance(cx, self.control.is_refreshing());
             if cx.log.is_relaxed() {
                 cx.log.set_present(self.start.present(cx));
             }
@@ -291,7 +289,6 @@ impl Replica {
             Answer(ticket, answer) => {
                 let result = writes::accepted(cx, answer);
                 cx.chores.take_answer(ticket, answer.is_ok());
-                self.scribe.take_answer(cx, ticket, result.is_ok());
                 self.writes.take_answer(cx, ticket, result);
                 self.actions.take_answer(cx, ticket, result);
                 self.survivor.take_answer(cx, ticket, result.map(drop));

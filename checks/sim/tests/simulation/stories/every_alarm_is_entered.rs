@@ -1,8 +1,6 @@
-//! Each change of an alarm gets one entry in the journal, however long it waits for a majority.
+//! Each change of an alarm reaches its holder's copy once, to be recorded, with or without a majority.
 
 use baton_control::AlarmState::{self, Acknowledged, Normal, Returned, Unacknowledged};
-use baton_control::panel::Panel;
-use baton_model::PointId;
 
 use super::*;
 
@@ -23,16 +21,22 @@ fn come_and_go(story: &mut Story, tank: &str, times: usize) {
     [70.0, 50.0].repeat(times).into_iter().for_each(|it| heat(story, tank, it));
 }
 
-/// In the order of their times.
 fn entries(story: &mut Story, tank: &str) -> Vec<AlarmState> {
     story.wait(8_000);
-    let line = story.world.line().clone();
-    let points = Vec::from_iter((0..line.catalog.len() as u32).map(PointId));
-    let readings = story.world.look(copy(B), &points).unwrap();
-    let mut rows = Panel::new(&line, |id: PointId| readings[id.index()].value).journal();
-    assert!(rows.is_sorted_by(|newer, older| newer.sequence == older.sequence + 1));
-    rows.sort_by_key(|it| it.unix_ms);
-    rows.into_iter().filter(|it| it.name == format!("{tank}-TAH")).map(|it| it.state).collect()
+    states_of(story, &format!("{tank}-TAH"))
+}
+
+/// What the holders have given their copies to record of an alarm, in the order of its times.
+pub fn states_of(story: &Story, alarm: &str) -> Vec<AlarmState> {
+    let mut changes = story.world.history().alarm_changes.clone();
+    changes.sort_by_key(|change| change.unix_ms);
+    let mut states = Vec::new();
+    for change in changes.iter().filter(|change| change.wording.name == alarm) {
+        if change.is_news_after(states.last().map(|&state| state as u8)) {
+            states.extend(AlarmState::from_repr(change.state.into()));
+        }
+    }
+    states
 }
 
 /// A drives on, and can save nothing.
@@ -115,6 +119,8 @@ fn an_acknowledgement_outlasts_a_blackout_unless_its_alarm_was_raised_again_unsa
         }
         story.restart(&[A, B, G1, G2]);
         story.heal(dead);
+        story.wait(6_000);
+        story.world.tell_of_raisings(copy(B));
         let all = [Unacknowledged, Acknowledged, Normal, Unacknowledged];
         assert!(entries(&mut story, "T1").starts_with(&all[..if is_raised_again { 4 } else { 2 }]));
         assert_eq!(story.value_at(B, "T1-TAH.ACKED"), Some(f64::from(!is_raised_again)));

@@ -1,9 +1,7 @@
 //! Control's memory outlasts its holder. Every story is also judged against the reference controller.
 
 use baton_control::AlarmState;
-use baton_control::panel::Panel;
 use baton_line::Record;
-use baton_model::PointId;
 use baton_sim::{Device, MOTOR, PUMP, VALVE};
 
 use super::*;
@@ -299,12 +297,7 @@ fn an_alarm_that_comes_and_goes_before_a_successor_has_the_journal_is_entered_in
     }
     story.reconnect();
     story.wait(3_000);
-    let line = story.world.line().clone();
-    let points: Vec<_> = (0..line.catalog.len() as u32).map(PointId).collect();
-    let readings = story.world.look(copy(B), &points).unwrap();
-    let read = |id: PointId| readings[id.index()].value;
-    let rows = Panel::new(&line, read).journal().into_iter().rev();
-    let states: Vec<_> = rows.filter(|row| row.name == "T1-TAH").map(|row| row.state).collect();
+    let states = super::every_alarm_is_entered::states_of(&story, "T1-TAH");
     assert_eq!(states, [AlarmState::Unacknowledged, AlarmState::Returned]);
     story.end();
 }

@@ -75,7 +75,5 @@ fn the_write_of_a_slow_clock_is_among_the_latest_records() {
     eventually(|| block_on(client.write(&[("T-SP", 61.0)])).map_err(|it| it.to_string()));
     plant.site.wait_for_row("records T-SP", &["→ 61"]);
     let latest = plant.site.ok("records T-SP --since 1h");
-    baton_known::still_fails("a-slow-clock-misdates-records", "hours ago", || {
-        assert!(latest.contains("→ 61"), "it is dated hours ago");
-    });
+    assert!(latest.contains("→ 61"), "it is dated hours ago");
 }

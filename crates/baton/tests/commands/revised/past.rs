@@ -69,9 +69,7 @@ fn the_oldest_entries_of_alarms_with_long_texts_keep_their_words() {
     journal(&plant, "a", 60);
     plant.site.ok("set T-SP=0");
     let is_kept = keeps_its_words(&plant, 120);
-    baton_known::still_fails("long-texts-reword-the-journal", "new words", || {
-        assert!(is_kept, "they have the new words");
-    });
+    assert!(is_kept, "they have the new words");
 }
 
 /// Leaves copy c to drive without the `others`.
@@ -115,9 +113,7 @@ fn a_survivors_alarms_are_recorded_though_the_majority_has_removed_the_last_alar
     // They would follow its writes at once.
     sleep(Duration::from_secs(2));
     let all = plant.site.ok("records");
-    baton_known::still_fails("the-last-alarm-takes-a-survivors-changes", "are dropped", || {
-        assert!(all.contains("raised: Too much"), "its changes are dropped");
-    });
+    assert!(all.contains("raised: Too much"), "its changes are dropped");
 }
 
 #[test]
@@ -213,14 +209,11 @@ fn a_force_ends_on_record_when_it_did_though_its_gateway_has_restarted_since() {
     plant.site.ok("force set T-PUMP 100 --for 10m");
     plant.kill(&["a", "b"]);
     plant.site.ok("arbiter grant plant --line line-01 --survivor c --yes");
-    // The survivor remembers its token too, but enters the end only if it comes to lead the log.
     plant.kill(&["c", "g1"]);
     let returned_ms = now_ms();
     plant.restart(&["a", "b", "c", "g1"]);
     let end = &records(&plant, "a", RecordKind::Force, 2)[0];
-    baton_known::still_fails("a-restarted-gateway-misdates-a-forces-end", "is dated late", || {
-        assert!(end.unix_ms < returned_ms, "it is dated late");
-    });
+    assert!(end.unix_ms < returned_ms, "it is dated late");
 }
 
 #[test]

@@ -34,12 +34,6 @@ impl Task {
         Snapshot { id, revision: self.line.revision, patch: state.since(&self.section.blank()) }
     }
 
-    /// The section and its settings under the newest revision.
-    pub fn newest(&self) -> (&Section, &Settings) {
-        let successor = self.successor.as_ref().map(|it| (&it.section, &it.settings));
-        successor.unwrap_or((&self.section, &self.settings))
-    }
-
     /// Our id for a point of the newest revision.
     pub fn own_id(&self, point: PointId) -> Option<PointId> {
         self.successor.as_ref().map_or(Some(point), |it| it.transition.back.point(point))

@@ -22,8 +22,6 @@ use crate::copy::report::history::Outage;
 
 pub const STOPPED: &str = "SYS-STOPPED";
 
-/// Changes of process alarms have been dropped. It is over as soon as it is raised.
-const LOST: &str = "SYS-JOURNAL";
 /// By another leader's clock, an outage may seem to have ended this much sooner.
 const ENDED_SOONER: Duration = Duration::from_secs(10);
 
@@ -202,11 +200,12 @@ impl Remembered {
         ages: &Ages,
     ) -> Option<[(u64, Remark); 2]> {
         let within = ago + ENDED_SOONER.min(gap / 2);
-        // The end of an earlier stop may have missed the record. Its acknowledgement must not cover this one.
+        // The end of an earlier stop may have missed the record. Its acknowledgement must not cover this one. If nobody
+        // saw this one begin, it may be the same, but to ask twice is better than to hide a blackout.
         let before = ago.saturating_add(gap).saturating_add(Duration::from_millis(CLOCKS_AGREE_MS));
         let is_new = |it: &Episode| {
             it.cleared_ms.is_some_and(|cleared| ages.of(cleared) > within)
-                || (it.is_acknowledged && is_measured && ages.of(it.raised_ms) > before)
+                || (it.is_acknowledged && ages.of(it.raised_ms) > before)
         };
         let text = if is_measured {
             format!("Output stopped for {:.1} s", gap.as_secs_f64())
@@ -224,12 +223,6 @@ impl Remembered {
     pub fn times(&self) -> impl Iterator<Item = u64> {
         self.episodes.values().flat_map(|it| [Some(it.raised_ms), it.cleared_ms]).flatten()
     }
-}
-
-/// The line that tells of dropped changes of process alarms.
-pub fn loss() -> Remark {
-    let text = "Too many changes of alarms waited to be saved, and the busiest lost their oldest";
-    raised(LOST, text, Priority::High)
 }
 
 /// The ledger of alarms, and its summaries.
@@ -272,9 +265,7 @@ mod tests {
 
     #[test]
     fn an_acknowledged_stop_hides_no_blackout_of_unknown_length() {
-        baton_known::still_fails("an-acknowledged-stop-hides-a-blackout", "the same", || {
-            assert!(is_news(600, 2, false), "it counts as the same stop");
-        });
+        assert!(is_news(600, 2, false));
     }
 
     #[test]

@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use baton_api::{Record, RecordQuery};
 use baton_model::fingerprint_of_bytes;
@@ -15,6 +16,7 @@ use baton_os::random;
 
 use super::damage::{PastBadSectors, line_of, record_in, sealed};
 use super::order::{listed_times, newest_first, present_ms};
+use super::recent::Recent;
 use crate::copy::line_files::{LineFiles, replace_file};
 use crate::transport::records::RecordId;
 
@@ -30,6 +32,10 @@ pub struct Archive {
     /// Those, in the order in which they came.
     arrivals: Vec<RecordId>,
     unwritten_bytes: usize,
+    /// Whether the last write failed.
+    is_stuck: bool,
+    /// It is told of every record that is added or read.
+    recent: Arc<Mutex<Recent>>,
 }
 
 struct Index {
@@ -76,7 +82,7 @@ impl Line {
 
 impl Archive {
     /// It keeps at least so many `bytes`, and knows of none until it has [looked](Self::follow_files).
-    pub fn within(dir: PathBuf, bytes: u64) -> Self {
+    pub fn within(dir: PathBuf, bytes: u64, recent: Arc<Mutex<Recent>>) -> Self {
         let files = LineFiles { name: "records.log", bytes, older: 1 };
         Self {
             dir,
@@ -85,6 +91,8 @@ impl Archive {
             unwritten: BTreeMap::new(),
             arrivals: Vec::new(),
             unwritten_bytes: 0,
+            is_stuck: false,
+            recent,
         }
     }
 
@@ -92,6 +100,7 @@ impl Archive {
     pub fn add(&mut self, record: &Record) {
         let id = RecordId::of(record);
         if !self.has(id) && self.unwritten_bytes < MOST_UNWRITTEN {
+            tell(&self.recent, record);
             let line = line_of(record);
             self.unwritten_bytes += line.len();
             self.unwritten.insert(id, line);
@@ -107,10 +116,11 @@ impl Archive {
     pub fn write(&mut self) -> io::Result<()> {
         let owed = self.arrivals.iter().filter(|&&it| !self.index.has(it));
         let text = String::from_iter(owed.map(|it| self.unwritten[it].as_str()));
+        self.is_stuck = true;
         if !text.is_empty() {
             self.files.append(&self.dir, text.as_bytes())?;
         }
-        (self.unwritten, self.arrivals, self.unwritten_bytes) = Default::default();
+        (self.unwritten, self.arrivals, self.unwritten_bytes, self.is_stuck) = Default::default();
         self.follow_files()
     }
 
@@ -131,12 +141,12 @@ impl Archive {
                 .all(|(part, (now, _))| part.inode == now.ino() && now.len() >= part.length.into());
         let is_full = found.first().is_some_and(|it| it.0.len() >= self.files.bytes);
         if has_only_grown {
-            return self.index.read_on();
+            return self.index.read_on(&self.recent);
         }
         self.index = Index::new();
         for (metadata, file) in found {
             self.index.parts.push(Part { file, inode: metadata.ino(), length: 0 });
-            self.index.read_on()?;
+            self.index.read_on(&self.recent)?;
             if is_full && self.index.parts.len() == 1 {
                 self.index.horizon_ms = self.index.middle_ms();
             }
@@ -194,7 +204,7 @@ impl Archive {
     }
 
     /// The record at this position. If it has been damaged, the files are indexed anew at the next look.
-    pub fn at(&mut self, position: u32) -> io::Result<Option<Record>> {
+    fn at(&mut self, position: u32) -> io::Result<Option<Record>> {
         self.index.at(position as usize).inspect_err(|_| self.index = Index::new())
     }
 
@@ -203,8 +213,32 @@ impl Archive {
     }
 
     /// Those on disk, from this position on.
-    pub fn ids_from(&self, position: u32) -> impl Iterator<Item = RecordId> {
+    fn ids_from(&self, position: u32) -> impl Iterator<Item = RecordId> {
         self.index.lines.iter().skip(position as usize).map(Line::id)
+    }
+
+    /// The same, followed by those that the disk refuses, in the positions that they will have.
+    pub fn ids_to_lend(&self, position: u32) -> impl Iterator<Item = RecordId> {
+        let beyond = (position as usize).saturating_sub(self.index.lines.len());
+        self.ids_from(position).chain(self.stuck().skip(beyond))
+    }
+
+    /// The record that has this position among [those](Self::ids_to_lend).
+    pub fn lend(&mut self, position: u32) -> io::Result<Option<Record>> {
+        let Some(beyond) = (position as usize).checked_sub(self.index.lines.len()) else {
+            return self.at(position);
+        };
+        Ok(self.stuck().nth(beyond).and_then(|id| record_in(self.unwritten[&id].as_bytes())))
+    }
+
+    fn stuck(&self) -> impl Iterator<Item = RecordId> {
+        let waiting = if self.is_stuck { &self.arrivals[..] } else { &[] };
+        waiting.iter().copied().filter(|&id| !self.index.has(id))
+    }
+
+    /// Whether its size may have cost it any record.
+    pub fn has_dropped_any(&self) -> bool {
+        self.index.parts.len() > 1
     }
 
     /// Whether to fetch a record. A full archive leaves out the oldest, or it would fetch back what it has dropped.
@@ -215,6 +249,10 @@ impl Archive {
     fn has(&self, id: RecordId) -> bool {
         self.index.has(id) || self.unwritten.contains_key(&id)
     }
+}
+
+fn tell(recent: &Mutex<Recent>, record: &Record) {
+    recent.lock().expect("a panic ends the process").learn(record, present_ms());
 }
 
 impl Index {
@@ -239,8 +277,8 @@ impl Index {
     }
 
     /// Of two lines with one id, the first counts.
-    fn read_on(&mut self) -> io::Result<()> {
-        let (known, result) = (self.lines.len(), self.read_lines());
+    fn read_on(&mut self, recent: &Mutex<Recent>) -> io::Result<()> {
+        let (known, result) = (self.lines.len(), self.read_lines(recent));
         let Self { lines, sorted, .. } = self;
         if lines.len() > known {
             sorted.extend(known as u32..lines.len() as u32);
@@ -251,7 +289,7 @@ impl Index {
     }
 
     /// Those that the newest file has gained. One that is torn or damaged is passed over.
-    fn read_lines(&mut self) -> io::Result<()> {
+    fn read_lines(&mut self, recent: &Mutex<Recent>) -> io::Result<()> {
         let (mut offset, mut text) = (self.length(), Vec::new());
         let Some(Part { file, length, .. }) = self.parts.last_mut() else { return Ok(()) };
         let unread =
@@ -259,7 +297,9 @@ impl Index {
         let mut reader =
             BufReader::new(PastBadSectors(file).take(unread.min((u32::MAX - offset).into())));
         while reader.read_until(b'\n', &mut text)? > 0 && text.ends_with(b"\n") {
-            if let Some(RecordId(unix_ms, digest)) = record_in(&text).map(|it| RecordId::of(&it)) {
+            if let Some(record) = record_in(&text) {
+                tell(recent, &record);
+                let RecordId(unix_ms, digest) = RecordId::of(&record);
                 self.lines.push(Line { unix_ms, digest, offset });
             }
             offset += text.len() as u32;

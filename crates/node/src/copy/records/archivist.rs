@@ -13,6 +13,8 @@ use baton_os::threads::{self, Waker};
 
 use super::archive::Archive;
 use super::exchange::{Exchange, Progress};
+use super::order::present_ms;
+use super::recent::Recent;
 use crate::transport::records::RecordParcel as Parcel;
 
 const FILE_BYTES: u64 = 16 << 20;
@@ -31,6 +33,7 @@ pub type Search = Box<dyn FnOnce(&mut Archive) + Send>;
 
 pub struct Archivist {
     desk: Arc<Mutex<Desk>>,
+    recent: Arc<Mutex<Recent>>,
     thread: Thread,
 }
 
@@ -43,6 +46,7 @@ struct Desk {
     is_closing: bool,
     outgoing: Vec<(CopyId, Parcel)>,
     progress: Progress,
+    has_dropped_any: bool,
     /// From when the archive counts as failing, unless its disk answers first.
     fails_from: Option<Instant>,
 }
@@ -53,6 +57,7 @@ struct Tray {
     weight: usize,
     parcels: Vec<(CopyId, Parcel)>,
     has_doubt: bool,
+    is_urgent: bool,
 }
 
 struct Worker {
@@ -66,7 +71,8 @@ struct Worker {
 impl Archivist {
     /// The thread wakes `waker` when it has something to send.
     pub fn start(dir: PathBuf, waker: Waker) -> io::Result<Self> {
-        let (desk, archive) = (Arc::<Mutex<Desk>>::default(), Archive::within(dir, FILE_BYTES));
+        let (desk, recent) = <(Arc<Mutex<Desk>>, Arc<Mutex<Recent>>)>::default();
+        let archive = Archive::within(dir, FILE_BYTES, recent.clone());
         let (exchange, sync_at, cannot_write, is_failing) = Default::default();
         let (mut worker, theirs) =
             (Worker { archive, exchange, sync_at, cannot_write, is_failing }, desk.clone());
@@ -81,11 +87,14 @@ impl Archivist {
                 }
             }
         })?;
-        Ok(Self { desk, thread: thread.thread().clone() })
+        Ok(Self { desk, recent, thread: thread.thread().clone() })
     }
 
     /// Returns false if there is no room for them.
     pub fn keep(&self, records: Vec<Record>) -> bool {
+        for record in &records {
+            self.recent().learn(record, present_ms());
+        }
         self.leave(|Desk { tray, .. }| {
             let has_room = tray.weight < MOST_WAITING;
             if has_room {
@@ -94,6 +103,21 @@ impl Archivist {
             }
             has_room
         })
+    }
+
+    /// Has those that it was given synced at once, since no log holds them meanwhile.
+    pub fn hurry(&self) {
+        self.leave(|desk| desk.tray.is_urgent = true);
+    }
+
+    /// It knows every record that has been [kept](Self::keep) so far, and those that the thread has read or fetched.
+    pub fn recent(&self) -> MutexGuard<'_, Recent> {
+        self.recent.lock().expect("a panic ends the process")
+    }
+
+    /// Whether the archive's size may have cost it any record.
+    pub fn has_dropped_any(&self) -> bool {
+        lock(&self.desk).has_dropped_any
     }
 
     /// It sees every record that has been [kept](Self::keep) so far.
@@ -178,7 +202,7 @@ impl Worker {
             outgoing.extend(answer.map(|it| (from, it)));
         }
         search.into_iter().filter(|_| result.is_ok()).for_each(|search| search(&mut self.archive));
-        result = result.and(self.sync_if_due(is_closing));
+        result = result.and(self.sync_if_due(is_closing, tray.is_urgent));
         let was_failing = mem::replace(&mut self.is_failing, result.is_err() || self.cannot_write);
         if let Some(error) = result.err().filter(|_| !was_failing) {
             tracing::error!("cannot keep the records: {error}");
@@ -193,6 +217,7 @@ impl Worker {
         let mut desk = lock(desk);
         desk.fails_from = self.is_failing.then_some(now);
         desk.is_closing &= !is_closing;
+        desk.has_dropped_any = self.archive.has_dropped_any();
         if !desk.tray.has_doubt {
             desk.progress = self.exchange.progress(now);
         }
@@ -209,9 +234,9 @@ impl Worker {
             .min()
     }
 
-    fn sync_if_due(&mut self, is_closing: bool) -> io::Result<()> {
+    fn sync_if_due(&mut self, is_closing: bool, is_hurried: bool) -> io::Result<()> {
         let (now, bytes) = (Instant::now(), self.archive.unwritten_bytes());
-        let is_urgent = is_closing || bytes >= SYNC_AT_BYTES && !self.cannot_write;
+        let is_urgent = is_closing || (is_hurried || bytes >= SYNC_AT_BYTES) && !self.cannot_write;
         if bytes == 0 || *self.sync_at.get_or_insert(now + SYNC_AFTER) > now && !is_urgent {
             return Ok(());
         }

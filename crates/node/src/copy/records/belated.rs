@@ -61,13 +61,6 @@ impl Belated {
         self.changes.drain(..self.changes.len().saturating_sub(MOST));
     }
 
-    /// The same, unless one like it is still owed.
-    pub fn push_once(&mut self, unix_ms: u64, remark: Remark) {
-        if !self.changes.iter().any(|it| it.1.is_like(&remark)) {
-            self.push(unix_ms, remark);
-        }
-    }
-
     /// Forgets those that the ledger has gained, from us or from a leader that saw them too.
     pub fn follow<'a>(&mut self, lines: impl Iterator<Item = &'a BookLine>) {
         let known = self.last;

@@ -22,7 +22,7 @@ const MOST_TEXT: usize = 256 << 10;
 
 const REPEAT_AFTER: Duration = Duration::from_millis(250);
 /// A question that stays unanswered is repeated ever less often, down to this. A copy that is level asks as often.
-const ASK_EVERY: Duration = Duration::from_secs(4);
+const ASK_EVERY: Duration = Duration::from_secs(1);
 /// Another copy may have a record a moment before this one does.
 const LACK_COUNTS_AFTER: Duration = Duration::from_millis(500);
 
@@ -98,11 +98,13 @@ impl Exchange {
             }
             Parcel::Answer(number, bookmark, ids, packed) => {
                 let reading = self.0.get_mut(&from).filter(|it| it.question == number)?;
-                let text = decompress_to_vec_with_limit(&packed, MOST_TEXT).ok()?;
-                let records = serde_json::Deserializer::from_slice(&text).into_iter::<Record>();
-                records.map_while(Result::ok).for_each(|it| archive.add(&it));
+                for record in unpack(&packed) {
+                    archive.add(&record);
+                }
                 reading.take_page(now, bookmark, &ids, archive);
             }
+            // The point thread takes these.
+            Parcel::News(_) => {}
         }
         None
     }
@@ -163,10 +165,28 @@ fn answer(
     let mut text = Vec::new();
     for position in wanted {
         if text.len() < ENOUGH_TEXT {
-            serde_json::to_writer(&mut text, &archive.at(position).ok()??).ok()?;
+            serde_json::to_writer(&mut text, &archive.lend(position).ok()??).ok()?;
             text.push(b'\n');
         }
     }
-    let ids = archive.ids_from(bookmark.position).take(IDS_IN_A_PAGE).collect();
+    let ids = archive.ids_to_lend(bookmark.position).take(IDS_IN_A_PAGE).collect();
     Some(Parcel::Answer(number, bookmark, ids, compress_to_vec(&text, 3)))
+}
+
+/// As the contents of [`Parcel::News`], each of a few datagrams at most.
+pub fn pack(records: &[Record]) -> Vec<Vec<u8>> {
+    let (mut parcels, mut text) = (Vec::new(), Vec::new());
+    for (position, record) in records.iter().enumerate() {
+        serde_json::to_writer(&mut text, record).expect("a record is plain data");
+        text.push(b'\n');
+        if text.len() >= ENOUGH_TEXT || position + 1 == records.len() {
+            parcels.push(compress_to_vec(&std::mem::take(&mut text), 1));
+        }
+    }
+    parcels
+}
+
+pub fn unpack(packed: &[u8]) -> Vec<Record> {
+    let text = decompress_to_vec_with_limit(packed, MOST_TEXT).unwrap_or_default();
+    serde_json::Deserializer::from_slice(&text).into_iter().map_while(Result::ok).collect()
 }

@@ -1,42 +1,70 @@
 //! The point thread's part in keeping the records: it renders each as its entry is applied, and carries parcels.
 
-use std::collections::BTreeSet;
 use std::time::Instant;
 
-use baton_api::{State, Wait};
-use baton_model::{LocalTime, NodeId, Now};
-use baton_points::Recorded;
+use baton_api::{Record, RecordKind, State, Wait};
+use baton_model::{CopyId, LocalTime, NodeId, Now};
+use baton_points::{Ledger, Recorded};
 
+use super::clock::{self, Clocks};
+use super::exchange::unpack;
 use super::marks::Marks;
-use super::{Archivist, render};
+use super::render::plain;
+use super::{Archivist, Remark, old_journal, record};
 use crate::copy::point_thread::PointThread;
 use crate::copy::report::waits;
 use crate::transport::Payload;
+use crate::transport::records::RecordParcel;
 
 pub struct Feed {
     pub archivist: Archivist,
+    pub clocks: Clocks,
     pub(super) marks: Marks,
+    /// When our driver last began to say how it has found the alarms.
+    pub(super) found_at: LocalTime,
     /// Whether the log may hold records that the archivist has not been given.
     is_in_doubt: bool,
 }
 
 impl Feed {
     pub fn to(archivist: Archivist) -> Self {
-        Self { archivist, marks: Marks::default(), is_in_doubt: true }
+        let (clocks, marks, found_at) = Default::default();
+        Self { archivist, clocks, marks, found_at, is_in_doubt: true }
     }
 }
 
 impl PointThread {
     pub fn keep_record(&mut self, recorded: &Recorded) {
-        let (records, is_all) = render(&self.line, &self.replica, recorded);
-        if !(self.records.archivist.keep(records) && is_all) {
-            self.records.is_in_doubt = true;
-            self.records.archivist.doubt();
+        match recorded {
+            Recorded::Line(ledger, line) => {
+                self.keep_records(Vec::from_iter(record(&self.line, &self.replica, *ledger, line)));
+            }
+            Recorded::Unknown => self.doubt_records(),
         }
+    }
+
+    pub fn hear_of_records(&mut self, from: CopyId, parcel: RecordParcel) {
+        match parcel {
+            RecordParcel::News(packed) => self.keep_records(unpack(&packed)),
+            parcel => self.records.archivist.hear(from, parcel),
+        }
+    }
+
+    pub(super) fn keep_records(&mut self, records: Vec<Record>) {
+        if !self.records.archivist.keep(records) {
+            self.doubt_records();
+        }
+    }
+
+    fn doubt_records(&mut self) {
+        self.records.is_in_doubt = true;
+        self.records.archivist.doubt();
     }
 
     /// A record that we have missed is best had from a copy that made it at the time. So the log is asked last.
     pub fn tend_records(&mut self, now: Now) {
+        let copies = self.line.roster().copy_ids();
+        clock::correct_by(self.records.clocks.correction(now.local, clock::hosts_ms(), copies));
         let heard = self.transport.links().filter_map(|(node, _, heard)| match node {
             NodeId::Copy(copy) if now.local - heard? < self.line.timing.lease => Some(copy),
             _ => None,
@@ -49,8 +77,11 @@ impl PointThread {
             && !self.replica.awaits_revision()
             && self.state(now) != State::CatchingUp
         {
-            self.records.is_in_doubt = !archivist.keep(self.records_in_log());
+            let mut records = self.records_in_log();
+            records.extend(self.gap_in_records());
+            self.records.is_in_doubt = !archivist.keep(records);
         }
+        self.record_found_alarms(now.local);
         self.begin_marks(now);
         if !self.records.is_in_doubt && !self.records.archivist.is_failing() {
             self.move_marks(now);
@@ -63,12 +94,29 @@ impl PointThread {
         }
     }
 
-    pub fn records_in_log(&self) -> Vec<baton_api::Record> {
-        let latest = self.replica.latest_records();
-        let all = latest.iter().flat_map(|it| render(&self.line, &self.replica, it).0);
-        // The ring comes last, and repeats the entries that have lines.
-        let mut seen = BTreeSet::new();
-        all.filter(|it| seen.insert((it.unix_ms, it.number, it.series.clone()))).collect()
+    pub fn records_in_log(&self) -> Vec<Record> {
+        let (line, replica) = (&*self.line, &self.replica);
+        let all = || replica.latest_records();
+        let worded = all().filter_map(|(ledger, it)| (ledger == Ledger::Journal).then_some(it));
+        let mut records = old_journal::records(line, &replica.dormant_values(), worded);
+        records.extend(all().filter_map(|(ledger, entry)| record(line, replica, ledger, entry)));
+        records
+    }
+
+    /// The record that names the changes which the log has dropped, and no archive has. Every copy makes the same.
+    fn gap_in_records(&self) -> Option<Record> {
+        let (_, oldest) =
+            self.replica.latest_records().find(|&(ledger, _)| ledger == Ledger::Changes)?;
+        let archivist = &self.records.archivist;
+        let has_all_past = !archivist.has_dropped_any();
+        let gap = archivist.recent().gap_before(oldest.number, has_all_past)?;
+        let text = format!(
+            "changes {} to {} are in no archive within reach, and alarms of their time may be missing too",
+            gap.start,
+            gap.end - 1
+        );
+        let remark = Remark::new(RecordKind::Gap, "records", text);
+        Some(plain("a gap", oldest.number, oldest.unix_ms, remark))
     }
 
     /// Whether the line may have records that the archive lacks.
@@ -81,6 +129,13 @@ impl PointThread {
             || self.line.roster().copy_ids().any(|it| lacking.contains(it))
             || points.cut_off
             || points.is_stale
+    }
+
+    /// Whether it has yet to fetch the records of every copy that it hears. It may have none from before its start.
+    pub fn lacks_most_records(&self) -> bool {
+        let archivist = &self.records.archivist;
+        let has_none = archivist.progress().known.iter().next().is_none();
+        has_none && archivist.is_fetching() && !archivist.is_failing()
     }
 
     /// See [`Status::has_records_of`](baton_api::Status::has_records_of).

@@ -25,6 +25,8 @@ enum Fact {
     InUse(f64),
     /// What the write does, where its number says little.
     Meaning(String),
+    /// That of its values.
+    Unit(String),
 }
 
 impl Gloss {
@@ -69,7 +71,9 @@ impl Gloss {
             let names = named
                 .into_iter()
                 .filter_map(|it| Some(Fact::Name(it, codes::name(line, point, it)?)));
+            let unit = line.catalog.unit(point);
             let others = [
+                (!unit.is_empty()).then(|| Fact::Unit(unit.into())),
                 was.is_none().then_some(Fact::Initial(initial)),
                 meaning(line, point, value).map(Fact::Meaning),
             ];
@@ -100,6 +104,15 @@ impl Gloss {
             Fact::Initial(value) => was.or(Some(value)),
             _ => was,
         })
+    }
+
+    pub fn unit(&self, register: Register) -> &str {
+        for fact in self.about(register) {
+            if let Fact::Unit(unit) = fact {
+                return unit;
+            }
+        }
+        ""
     }
 
     /// A change in words, if it has any.

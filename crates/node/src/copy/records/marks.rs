@@ -8,7 +8,7 @@ use baton_model::{Append, BookLine, LocalTime, Now};
 use baton_points::{LONGEST_WAIT, Ledger};
 
 use super::archive::Archive;
-use super::render;
+use super::record;
 use crate::copy::point_thread::PointThread;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -44,28 +44,30 @@ impl PointThread {
         if now.local < self.records.marks.ask_at {
             return;
         }
-        for ledger in Ledger::ARCHIVED {
-            let lines = self.replica.awaiting_archive(ledger).into_iter();
-            let lines = Vec::from_iter(
-                lines.map(|(number, it)| (number, render(&self.line, &self.replica, &it).0)),
-            );
-            if lines.is_empty() {
-                continue;
-            }
-            self.records.marks.ask_at = now.local + ASK_EVERY;
-            let answers = self.records.marks.answers.0.clone();
-            self.records.archivist.search(Box::new(move |archive| {
-                _ = last_synced(archive, &lines).map(|last| answers.send(mark(ledger, last)));
-            }));
+        let mut lines = Vec::new();
+        for line in self.replica.awaiting_archive() {
+            lines.push((line.number, record(&self.line, &self.replica, Ledger::Changes, line)));
         }
+        if lines.is_empty() {
+            return;
+        }
+        self.records.marks.ask_at = now.local + ASK_EVERY;
+        let answers = self.records.marks.answers.0.clone();
+        self.records.archivist.search(Box::new(move |archive| {
+            _ = last_synced(archive, &lines).map(|last| answers.send(mark(Ledger::Changes, last)));
+        }));
     }
 }
 
 /// A quiet ledger can have lines that the archive has long dropped, so it is given them again.
-fn last_synced(archive: &mut Archive, lines: &[(u64, Vec<Record>)]) -> Option<u64> {
-    lines.iter().flat_map(|it| &it.1).for_each(|it| archive.add(it));
-    let synced = lines.iter().take_while(|line| line.1.iter().all(|it| archive.has_synced(it)));
-    Some(synced.last()?.0)
+fn last_synced(archive: &mut Archive, lines: &[(u64, Option<Record>)]) -> Option<u64> {
+    for record in lines.iter().filter_map(|(_, record)| record.as_ref()) {
+        archive.add(record);
+    }
+    let is_synced =
+        |record: &Option<Record>| record.as_ref().is_none_or(|it| archive.has_synced(it));
+    let (last, _) = lines.iter().take_while(|(_, record)| is_synced(record)).last()?;
+    Some(*last)
 }
 
 fn mark(ledger: Ledger, last_archived: u64) -> Append {

@@ -1,45 +1,52 @@
 //! The line's records. The log's [ledgers](Ledger) give them their order, and hold the latest. Each copy
 //! [renders](render()) a record once, as it applies that entry, and keeps it in its [`archive`]. What a copy has missed
-//! it gets in [`exchange`] with the others.
+//! it gets in [`exchange`] with the others. What has no entry is recorded [`outside`] the log, and the alarm
+//! [`journal`] is a view of those records.
 
 mod ages;
 pub mod alarms;
 mod archive;
 mod archivist;
 mod belated;
+pub mod clock;
 mod damage;
 mod exchange;
 mod feed;
 mod gloss;
+pub mod journal;
 mod marks;
+mod old_journal;
 pub mod order;
-mod outbox;
+mod outside;
+mod recent;
 mod render;
 pub mod shelves;
 #[cfg(test)]
 mod tests;
 
 use std::net::IpAddr;
-use std::time::UNIX_EPOCH;
 
 use baton_api::RecordKind;
 use baton_control::AlarmState;
 use baton_model::{Append, BookLine, Priority};
-use baton_os::clock;
 use baton_points::{Ledger, Note, Replacement};
 use serde::{Deserialize, Serialize};
 
 pub use self::ages::Ages;
 pub use self::archivist::Archivist;
 pub use self::belated::Belated;
+pub use self::clock::{time_of_day, unix_ms};
 pub use self::feed::Feed;
 pub use self::gloss::Gloss;
-pub use self::outbox::Outbox;
-pub use self::render::{record, render};
+pub use self::outside::number_of;
+pub use self::recent::Keyed;
+pub use self::render::record;
 use crate::access::Caller;
 
 /// Begins a line that has a [`Gloss`] before its [`Remark`]. No [`RecordKind`] has this number.
 const GLOSSED: u8 = 127;
+/// Begins a line that makes no record, since the copy that saw the thing itself has made one.
+const ECHO: u8 = 126;
 
 /// What a line of a ledger says. Disks hold these.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,11 +81,25 @@ impl Remark {
         Some((remark, postcard::from_bytes(rest).ok()))
     }
 
+    fn of_note(note: &Note) -> Option<Self> {
+        Some(postcard::take_from_bytes(split_gloss(&note.body)?.1).ok()?.0)
+    }
+
+    /// A note that makes no record.
+    pub fn echo(&self, ledger: Ledger, unix_ms: u64) -> Note {
+        let body = postcard::to_stdvec(&(ECHO, self)).expect("our types encode");
+        Note { ledger, unix_ms, signatures: Vec::new(), body }
+    }
+
     pub fn note(&self, ledger: Ledger) -> Note {
         self.note_at(ledger, unix_ms())
     }
 
     pub fn note_at(&self, ledger: Ledger, unix_ms: u64) -> Note {
+        // The holder records a trip. The ledger has its alarm only to keep the acknowledgement.
+        if self.kind == RecordKind::Alarm && journal::is_trip(&self.subject) {
+            return self.echo(ledger, unix_ms);
+        }
         Note {
             ledger,
             unix_ms,
@@ -94,17 +115,14 @@ pub fn add_gloss(note: &mut Note, gloss: &Gloss) {
 }
 
 fn split_gloss(body: &[u8]) -> Option<(Option<Gloss>, &[u8])> {
+    let body = body.strip_prefix(&[ECHO]).unwrap_or(body);
     let [GLOSSED, rest @ ..] = body else { return Some((None, body)) };
     postcard::take_from_bytes(rest).ok().map(|(gloss, rest)| (Some(gloss), rest))
 }
 
-/// Where this caller's next change is to be recorded.
-pub fn ledger_of(caller: &Caller) -> Ledger {
-    if caller.keeps_a_persons_pace() { Ledger::Changes } else { Ledger::Bulk }
-}
-
-pub fn unix_ms() -> u64 {
-    clock::wall().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+/// Where this caller's next change is to be recorded. A write names the registers that it `changes`.
+pub fn ledger_of(caller: &Caller, changes: &[u32]) -> Ledger {
+    if caller.keeps_a_persons_pace(changes) { Ledger::Changes } else { Ledger::Bulk }
 }
 
 /// Lines under these numbers, which therefore land once.

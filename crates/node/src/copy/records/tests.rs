@@ -21,7 +21,7 @@ fn record(number: u64, unix_ms: u64) -> Record {
 }
 
 fn open(dir: &TempDir) -> Archive {
-    let mut archive = Archive::within(dir.path().into(), FILE_BYTES);
+    let mut archive = Archive::within(dir.path().into(), FILE_BYTES, Default::default());
     archive.follow_files().unwrap();
     archive
 }

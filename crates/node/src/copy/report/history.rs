@@ -37,16 +37,24 @@ impl History {
         self.0.values_mut().for_each(|(history, _)| history.faulted = ids.loops(&history.faulted));
     }
 
-    /// Newest first. `driving` is the epoch that drives now, if one does.
-    pub fn tenures(&self, line: &Line, now: LocalTime, driving: Option<Epoch>) -> Vec<Tenure> {
+    /// Newest first. `driving` is the epoch that drives now, if one does. An epoch names only a seat, which another
+    /// copy may have since, so the name that is `recorded` with its takeover comes first.
+    pub fn tenures<'a>(
+        &self,
+        line: &'a Line,
+        now: LocalTime,
+        driving: Option<Epoch>,
+        recorded: impl Fn(Epoch) -> Option<&'a str>,
+    ) -> Vec<Tenure> {
         let mut all = BTreeMap::new();
         for (&gateway, (history, heard)) in &self.0 {
             let ms_ago = |age: Duration| age.saturating_add(now - *heard).as_millis() as u64;
             for seen in &history.tenures {
-                let Some(holder) = line.copies.get(seen.epoch.owner().index()) else { continue };
+                let seated = line.copies.get(seen.epoch.owner().index()).map(|copy| &*copy.name);
+                let Some(holder) = recorded(seen.epoch).or(seated) else { continue };
                 let tenure = all.entry(seen.epoch).or_insert_with(|| Tenure {
                     epoch: seen.epoch.0,
-                    holder: holder.name.clone(),
+                    holder: holder.into(),
                     follows: None,
                     cause: seen.cause.map_or("token", Into::into).to_owned(),
                     began_ms_ago: 0,
@@ -142,11 +150,9 @@ mod tests {
             revision: line.revision,
         };
         history.hear(now, GatewayId(0), heard);
-        let before = history.tenures(&line, now, None).remove(0).holder;
+        let before = history.tenures(&line, now, None, |_| None).remove(0).holder;
         line.copies[epoch.owner().index()].name = "newcomer".into();
-        let after = history.tenures(&line, now, None).pop().map(|it| it.holder);
-        baton_known::still_fails("a-past-holder-gets-a-newcomers-name", "never drove", || {
-            assert!(after.is_none_or(|it| it == before), "it names a copy that never drove");
-        });
+        let recorded = |of| (of == epoch).then_some(&*before);
+        assert_eq!(history.tenures(&line, now, None, recorded)[0].holder, before);
     }
 }

@@ -49,8 +49,7 @@ impl Service {
             let tag = it.name.as_ref().and_then(|tag| tag.strip_prefix(&prefix));
             tag.is_some_and(|tag| !tag.split_once('.').is_some_and(is_told))
         });
-        if [before, during].iter().any(|it| it.incomplete || it.records.len() == RecordQuery::MOST)
-        {
+        if [before, during].iter().any(|it| it.incomplete || it.truncated) {
             let text = Some("some forces, writes or actions may be missing".into());
             rows.push(RecordLine {
                 kind: "doubt".into(),
@@ -82,7 +81,13 @@ fn rows(record: &Record) -> Vec<RecordLine> {
         RecordKind::Write => record
             .points
             .iter()
-            .map(|(tag, it)| row(tag, Some(it.value), it.words.clone()))
+            .map(|(tag, it)| {
+                row(
+                    tag,
+                    Some(it.value),
+                    it.words.clone().or_else(|| (!it.unit.is_empty()).then(|| it.unit.clone())),
+                )
+            })
             .collect(),
         _ => vec![row(&record.subject, None, Some(record.text.clone()))],
     }

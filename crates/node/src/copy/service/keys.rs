@@ -22,9 +22,8 @@ impl Service {
     /// Whether this copy knows that a change has been made under this key.
     pub(super) fn is_repeat(&self, key: Option<&Key>) -> Result<bool, Refusal> {
         let Some(key) = key else { return Ok(false) };
-        let is_waiting = self.recorder().outbox.time_of(key).is_some();
         let first = self.lock().replica.first_answer(key).transpose();
-        Ok(first.map_err(|error| self.refusal(error))?.is_some() || is_waiting)
+        Ok(first.map_err(|error| self.refusal(error))?.is_some())
     }
 }
 

@@ -46,7 +46,7 @@ use crate::access::Access;
 use crate::copy::plant_directory::DirectoryFile;
 
 /// Why a request was not met, with the words for its client.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Refusal {
     /// It makes no sense for this line. Nothing has changed.
     Invalid(String),

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use baton_api::{AlarmCount, Alarms, Faceplates, Overview, Quality, State, Tenure};
 use baton_control::AlarmState;
-use baton_control::panel::{JournalRow, Panel, Source};
-use baton_model::{Condition, ForceKey, Line, Now, PointId, Priority, WordedEntry};
+use baton_control::panel::{Panel, Source};
+use baton_model::{Condition, ForceKey, Line, Now, PointId, Priority};
 use baton_points::{self as points, Ledger, Standing};
 
 use super::points::open_state;
@@ -52,12 +52,16 @@ impl Service {
         let (process_alarms, alarm_quality) =
             self.at_panel(|panel, quality| (count_alarms(line, panel), quality())).ok().unzip();
         let latest_raising = self.latest_raising().map(|it| it.to_string());
-        Overview {
-            process_alarms,
-            alarm_quality,
-            latest_raising,
-            ..self.set_aside(self.overview_of_system())
+        let mut seen = self.set_aside(self.overview_of_system());
+        // The ledger has a trip's alarm only from when its leader noticed that.
+        let thread = self.lock();
+        let journal = &thread.records.archivist.recent().journal;
+        for alarm in &mut seen.system_alarms {
+            alarm.raised_unix_ms = alarm
+                .raised_unix_ms
+                .map(|noticed| journal.tripped_at(&alarm.name).unwrap_or(noticed));
         }
+        Overview { process_alarms, alarm_quality, latest_raising, ..seen }
     }
 
     fn latest_raising(&self) -> Option<points::Version> {
@@ -145,19 +149,24 @@ impl Service {
 
     /// The alarms, and their journal.
     pub fn alarms(&self) -> Result<Alarms<'_>, Refusal> {
-        let system_journal = self.latest_in(Ledger::Alarms, JOURNAL_LENGTH);
-        let unsaved = self.look(|thread, _| thread.replica.survivors_alarms());
-        let mut alarms = self.at_panel(|panel, quality| Alarms {
+        let mut system_journal = self.latest_in(Ledger::Alarms, JOURNAL_LENGTH);
+        let journal = self.look(|thread, _| {
+            let journal = &thread.records.archivist.recent().journal;
+            // The ledger keeps its own order, which no wrong clock upsets.
+            for trip in journal.trips().take(JOURNAL_LENGTH) {
+                let newer =
+                    system_journal.iter().take_while(|it| it.unix_ms >= trip.unix_ms).count();
+                system_journal.insert(newer, trip.clone());
+            }
+            journal.rows()
+        });
+        system_journal.truncate(JOURNAL_LENGTH);
+        self.at_panel(|panel, quality| Alarms {
             system_journal,
             quality: quality(),
             alarms: panel.alarms(),
-            journal: panel.journal_with(unsaved),
-        })?;
-        let book = self.look(|thread, _| thread.replica.book(Ledger::Journal.name()));
-        let book = book.map_err(|error| self.refusal(error))?;
-        let worded = book.lines().flat_map(|it| WordedEntry::in_line(&it.body));
-        JournalRow::reword(&mut alarms.journal, worded);
-        Ok(alarms)
+            journal,
+        })
     }
 
     /// Of the blocks whose names begin with `prefix`.
@@ -207,7 +216,8 @@ fn quality_of_alarms(thread: &PointThread, now: Now) -> Quality {
 
 fn tenures(thread: &PointThread, now: Now) -> Vec<Tenure> {
     let driving = (!thread.status(now).sees_no_output()).then_some(thread.view.lease.epoch);
-    thread.history.tenures(&thread.line, now.local, driving)
+    let recent = thread.records.archivist.recent();
+    thread.history.tenures(&thread.line, now.local, driving, |epoch| recent.holder_of(epoch.0))
 }
 
 /// Like its own status, this calls a peer caught up only once it also votes.

@@ -6,7 +6,7 @@ mod switch;
 
 use std::time::Duration;
 
-use baton_api::{Link, State, Status, TokenDelivery, TokenRequest};
+use baton_api::{Link, RecordKind, State, Status, TokenDelivery, TokenRequest};
 use baton_lease::{Elector, HandoverError, TokenError};
 use baton_line::Driver;
 use baton_model::{CopyId, Epoch, NodeId, Now};
@@ -21,6 +21,7 @@ use crate::access::{Caller, Role};
 use crate::copy::change_log::{Change, Outcome};
 use crate::copy::drive_thread::{Order, ToDrive};
 use crate::copy::point_thread::PointThread;
+use crate::copy::records::{Keyed, Remark, number_of};
 
 /// Orders are rare and short, so their effect is polled for, and the drive thread wakes nobody.
 const POLL: Duration = Duration::from_millis(10);
@@ -97,11 +98,13 @@ impl Service {
         let (service, caller) = (self.clone(), caller.clone());
         outliving_its_client(async move {
             let (change, work) = (Change::ArbiterToken { epoch }, service.survive(delivery));
-            service
-                .once_on_behalf_of((&caller, Some(key)), Role::Engineer, change, work, |_| {
-                    Outcome::Done
-                })
-                .await
+            let status = service
+                .on_behalf_of(&caller, Role::Engineer, change, work, |_| Outcome::Done)
+                .await?;
+            let text = format!("gave a token for epoch {epoch}");
+            let remark = Remark::new(RecordKind::Order, "arbiter", text).by(&caller);
+            service.record_once(Keyed::Order, number_of(Some(&key), &()), remark);
+            Ok(status)
         })
         .await
     }

@@ -162,7 +162,7 @@ impl Service {
         );
         let (remark, ledger) = (
             Remark::new(RecordKind::Action, &request.actuator, text).by(caller),
-            ledger_of(caller),
+            ledger_of(caller, &[]),
         );
         let answer = self.change(|thread, now| {
             open_state(thread, now)?;
@@ -181,7 +181,7 @@ impl Service {
         });
         let acted = wait_for(answer).await.map_err(|error| self.refusal(error))?;
         if !acted.is_repeat {
-            caller.count_change();
+            caller.count_change(&[]);
         }
         action_answer(acted)
     }

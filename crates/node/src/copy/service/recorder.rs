@@ -1,5 +1,5 @@
 //! A look over the line, once a second. The log's leader enters what no request records: the system's alarms,
-//! takeovers, revisions and the ends of forces.
+//! takeovers and the ends of forces.
 //!
 //! Nothing here is remembered as done. Each look compares what is so with what the ledgers say, so a new leader goes
 //! on where the last one stopped. A copy that drives without a leader keeps its alarms until there is one.
@@ -11,21 +11,18 @@ use std::time::{Duration, Instant};
 
 use baton_api::{Overview, RecordKind, State, Tenure};
 use baton_model::{Append, Force, ForcePhase, Line};
-use baton_points::{Key, LONGEST_WAIT, Ledger, Note};
+use baton_points::{LONGEST_WAIT, Ledger, Note};
 
 use super::{Service, Terms};
 use crate::copy::records::alarms::{self, Remembered};
-use crate::copy::records::{Ages, Belated, Outbox, Remark, numbered, unix_ms};
+use crate::copy::records::{Ages, Belated, Keyed, Remark, numbered, unix_ms};
 use crate::copy::report::failures::BadSensors;
-use crate::copy::report::forces::{ending, name_of};
 use crate::copy::report::history::Outage;
 use crate::copy::report::recurrences::Recurrences;
 use crate::copy::report::system_alarms::{self, STOPPED_AFTER_MS};
 use crate::copy::report::tallies::Tallies;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// How often, and how many times, an order that has been carried out looks whether its record is saved.
-const AWAIT_RECORD: (Duration, u32) = (Duration::from_millis(10), 100);
 /// By then every gateway has said what gap a takeover left.
 const TOLD_AFTER_MS: u64 = 1_000;
 
@@ -33,7 +30,6 @@ const TOLD_AFTER_MS: u64 = 1_000;
 pub(super) struct Recorder {
     pub alarms: Remembered,
     pub bad_sensors: BadSensors,
-    pub outbox: Outbox,
     ages: Ages,
     belated: Option<Belated>,
     /// What the disk was last given of those.
@@ -98,27 +94,9 @@ impl Service {
         }
     }
 
-    /// Records something that has been done without an entry of its own, and that a client may repeat at any copy.
-    pub(super) fn record_once(&self, key: Option<Key>, remark: &Remark) {
-        self.post(key, remark.note(Ledger::Changes));
-    }
-
-    /// Gives the log a moment to save it, since an order is often the last that its copy does.
-    pub(super) async fn record_before_answering(&self, key: Option<Key>, remark: &Remark) {
-        let note = remark.note(Ledger::Changes);
-        self.post(key.clone(), note.clone());
-        for _ in 0..AWAIT_RECORD.1 {
-            if !self
-                .look(|thread, now| Outbox::is_under_way(now, &thread.replica, key.as_ref(), &note))
-            {
-                return;
-            }
-            tokio::time::sleep(AWAIT_RECORD.0).await;
-        }
-    }
-
-    fn post(&self, key: Option<Key>, note: Note) {
-        self.change(|thread, now| self.recorder().outbox.push(now, &mut thread.replica, key, note));
+    /// Records something that has no entry in the log. Of all that have one number, the first counts.
+    pub(super) fn record_once(&self, series: Keyed, number: u64, remark: Remark) {
+        self.change(|thread, now| thread.record_once(now.local, series, number, unix_ms(), remark));
     }
 
     pub(super) fn recorder(&self) -> MutexGuard<'_, Recorder> {
@@ -135,17 +113,25 @@ impl Service {
         });
         let leads = leader == Some(me);
         let seen = self.overview_of_system();
-        self.change(|thread, now| self.recorder().outbox.repeat(now, &mut thread.replica));
         self.enter_alarms(&seen, leads, leader.is_some());
         self.store_belated();
         let seen = self.set_aside(seen);
         self.change(|thread, now| thread.tallies = Some(Tallies::new(now.local, seen)));
         if leads {
             self.enter_takeovers();
-            self.enter_revisions();
             self.sum_up_alarms();
+            self.change(|thread, now| {
+                let raisings = thread.records.archivist.recent().journal.raisings();
+                thread.replica.handle_raisings(now, &raisings);
+            });
         }
-        for (id, phase) in self.forces_that_are_over().into_iter().filter(|_| leads) {
+        let over = self.forces_that_are_over();
+        if !leads || over.is_empty() {
+            return;
+        }
+        // A survivor may have recorded those ends.
+        self.await_others_records(LOOK_EVERY / 4).await;
+        for (id, phase) in over {
             if self.enter_end(id, phase).await.is_err() {
                 break;
             }
@@ -166,7 +152,6 @@ impl Service {
 
     fn enter_alarms(&self, seen: &Overview, leads: bool, can_save: bool) {
         let Ok([book, summaries]) = alarms::books(&self.lock().replica) else { return };
-        let has_lost_some = self.lock().replica.take_loss_of_alarms();
         let outages = if leads || !can_save { self.outages() } else { Vec::new() };
         let notes = {
             let mut recorder = self.recorder();
@@ -174,9 +159,6 @@ impl Service {
             let Recorder { alarms, ages, .. } = &mut *recorder;
             alarms.follow(&book, &summaries);
             ages.follow(alarms.times());
-            if has_lost_some {
-                recorder.belated(book.last()).push_once(unix_ms(), alarms::loss());
-            }
             // A survivor that lacks a gateway may name no holder.
             let drives = seen.status.state == State::Survivor
                 || seen.status.holder.as_ref() == Some(&seen.status.copy);
@@ -239,22 +221,6 @@ impl Service {
         self.append(numbered(Ledger::Takeovers, told.map(|it| (it.epoch, takeover(it)))));
     }
 
-    fn enter_revisions(&self) {
-        let running = self.line().revision;
-        let last = self.last_in(Ledger::Revisions).filter(|&last| last < running.number);
-        let Some(last) = last.filter(|_| running.is_applied()) else { return };
-        let new = self.revisions().applied.into_iter().rev().filter(|it| it.number > last);
-        let notes = new.map(|it| {
-            let remark =
-                Remark::new(RecordKind::Revision, format!("revision {}", it.number), it.summary);
-            (
-                it.number,
-                Remark { who: Some(it.author), ..remark }.note_at(Ledger::Revisions, it.unix_ms),
-            )
-        });
-        self.append(numbered(Ledger::Revisions, notes));
-    }
-
     /// Control says when one is over. But it cannot while nobody drives its section.
     fn forces_that_are_over(&self) -> Vec<(u32, ForcePhase)> {
         let (thread, seen) = (self.lock(), &mut self.recorder().forces);
@@ -271,8 +237,10 @@ impl Service {
         self.edit_forces(&Terms::default(), |thread, now, table| {
             let at = table.iter().position(|it| it.id == id);
             let force = table.remove(at.ok_or(super::Refusal::Late)?);
-            let text = format!("ended: {}", ending(phase).unwrap_or_default());
-            let remark = Remark::new(RecordKind::Force, name_of(&thread.line, &force), text);
+            let remark = thread.end_of(&force, phase);
+            if thread.has_recorded_end_of(&force) {
+                return Ok(remark.echo(Ledger::Bulk, unix_ms()));
+            }
             let tokens = thread.history.tokens_at(force.gateway, now.local);
             Ok(remark.note_at(Ledger::Changes, ended_ms(&force, tokens)))
         })

@@ -16,6 +16,7 @@ use crate::copy::records::{self, Remark, numbered};
 /// For a token's earlier searches, and then for the archive. Together they are less than a client waits.
 const WAIT_FOR_TURN: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_millis(2_500);
+const LOOK_EVERY: Duration = Duration::from_millis(2);
 const REPEAT_EVERY: Duration = Duration::from_millis(50);
 
 impl Service {
@@ -31,6 +32,7 @@ impl Service {
             found => found?,
         };
         let incomplete = may_lack || archived.is_none();
+        let bulk_from_ms = if query.bulk { self.oldest_bulk_after_loss() } else { None };
         let latest =
             if incomplete { self.look(|thread, _| thread.records_in_log()) } else { Vec::new() };
         let bulk = self.latest_in(Ledger::Bulk, if query.bulk { usize::MAX } else { 0 });
@@ -38,8 +40,27 @@ impl Service {
             Vec::from_iter(records::order::listed(all).into_iter().filter(|it| query.admits(it)))
         });
         let parts = [(archived.unwrap_or_default(), false), (latest, true), (bulk, false)]
-            .map(|(records, incomplete)| Records { records, incomplete });
-        Ok(Records { records: query.merge(&parts, records::unix_ms()), incomplete })
+            .map(|(records, incomplete)| Records { records, incomplete, ..Records::default() });
+        let merged = query.merge(&parts, records::unix_ms());
+        let bulk_from_ms =
+            bulk_from_ms.filter(|&from_ms| query.from_ms.unwrap_or(0) <= from_ms as i64);
+        Ok(Records { incomplete, bulk_from_ms, ..merged })
+    }
+
+    /// The time of the oldest of programs' writes that is kept, if any has been dropped.
+    fn oldest_bulk_after_loss(&self) -> Option<u64> {
+        let book = self.lock().replica.book(Ledger::Bulk.name()).ok()?;
+        let oldest = book.lines().next()?;
+        (oldest.number > 1).then_some(oldest.unix_ms)
+    }
+
+    /// Asks the copies that it hears for their newest records, and waits for those, but no longer than this.
+    pub(super) async fn await_others_records(&self, patience: Duration) {
+        let began = Instant::now();
+        self.lock().records.archivist.doubt();
+        while began.elapsed() < patience && !self.lock().records.archivist.is_level() {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
     }
 
     /// Tokens take turns, and each pays for its own search alone.
@@ -51,7 +72,9 @@ impl Service {
         let busy = "this token has too many searches under way; send fewer at once";
         let turn = timeout(WAIT_FOR_TURN, caller.turn_to_search()).await;
         let turn = turn.or(Err(Refusal::Busy(busy.into())))?;
-        let ((waiter, answer), caller, query) = (oneshot::channel(), caller.clone(), query.clone());
+        // One more shows whether the answer is cut short.
+        let query = RecordQuery { limit: Some(query.count() + 1), ..query.clone() };
+        let ((waiter, answer), caller) = (oneshot::channel(), caller.clone());
         self.look(|thread, _| {
             thread.records.archivist.search(Box::new(move |archive| {
                 let (began, found) = (Instant::now(), archive.find(&query));

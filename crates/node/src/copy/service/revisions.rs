@@ -5,11 +5,11 @@ use std::sync::{Arc, MutexGuard};
 use std::time::{Duration, Instant};
 
 use baton_api::{
-    AppliedRevision, ControlState, Link, NodeRelease, Revisions, SignedRevision, State, Status,
-    WhatRuns,
+    AppliedRevision, ControlState, Link, NodeRelease, RecordKind, Revisions, SignedRevision, State,
+    Status, WhatRuns,
 };
 use baton_model::{Deed, Keeping, Line, Now, PointId, PointKind, Release, Settlement, Signed};
-use baton_points::{Error, LONGEST_WAIT, Version};
+use baton_points::{Error, LONGEST_WAIT, Ledger, Version};
 
 use super::orders::new_timer;
 use super::points::{enlist, open_state, wait_for};
@@ -17,6 +17,7 @@ use super::{Refusal, Service};
 use crate::access::{Caller, Role, engineers_points};
 use crate::copy::change_log::{Change, Outcome};
 use crate::copy::point_thread::PointThread;
+use crate::copy::records::Remark;
 
 /// How often a copy looks whether a change of voters has been left half done.
 const LOOK_AT_VOTERS_EVERY: Duration = Duration::from_millis(500);
@@ -135,7 +136,7 @@ impl Service {
         let outcome =
             |it: &baton_points::Written| Outcome::Saved { version: it.version.to_string() };
         if !self.has_logged(&signed) {
-            let saving = self.save_revision(signed.clone(), deed);
+            let saving = self.save_revision(signed.clone(), deed, Some(caller));
             let result = self.on_behalf_of(caller, Role::Engineer, change, saving, outcome).await;
             // An earlier try may have been on its way.
             if !(matches!(result, Err(Refusal::Conflict(_))) && self.has_logged(&signed)) {
@@ -157,7 +158,7 @@ impl Service {
                 due.filter(|_| is_overdue).and_then(|it| Some((it.deed()?, it)))
             {
                 // If no other copy was first, the next look tries again.
-                _ = self.latest().save_revision(signed.into(), deed).await;
+                _ = self.latest().save_revision(signed.into(), deed, None).await;
             }
         }
     }
@@ -182,7 +183,9 @@ impl Service {
         &self,
         signed: Arc<Signed>,
         deed: Deed,
+        caller: Option<&Caller>,
     ) -> Result<baton_points::Written, Refusal> {
+        let remark = remark_on(&deed, caller);
         let (ours, settled) = (self.line().clone(), deed.settled.clone());
         let last = self.look(|thread, _| newest(thread));
         let judge = move || {
@@ -210,7 +213,8 @@ impl Service {
                 return Err(Error::TooLate);
             }
             let values = with_rewritten(thread, &line, &settled);
-            let ticket = thread.replica.handle_apply(now, signed.clone(), &line, &values)?;
+            let note = remark.as_ref().map(|remark| remark.note(Ledger::Changes));
+            let ticket = thread.replica.handle_apply(now, signed.clone(), &line, &values, note)?;
             Ok(enlist(ticket, &mut thread.writes))
         };
         let result = loop {
@@ -281,6 +285,19 @@ fn final_step(thread: &PointThread) -> Option<Signed> {
 }
 
 /// The newest that was ever applied, whether or not this copy runs it.
+/// Its record names the token that applied it. The author is whatever name the command was given, and stands in for
+/// the token only in the last step of a change that a copy finishes by itself.
+fn remark_on(deed: &Deed, caller: Option<&Caller>) -> Option<Remark> {
+    let AppliedRevision { number, author, summary, .. } = deed.history.last()?.clone().into();
+    let remark = Remark::new(RecordKind::Revision, format!("revision {number}"), summary);
+    let Some(caller) = caller else { return Some(Remark { who: Some(author), ..remark }) };
+    let mut remark = remark.by(caller);
+    if author != caller.name() {
+        remark.text += &format!(" (author: {author})");
+    }
+    Some(remark)
+}
+
 fn newest(thread: &PointThread) -> Option<Arc<Signed>> {
     let logged = thread.replica.logged_revision().filter(|it| it.0 >= thread.line.revision.number);
     logged.map(|it| it.1).or(thread.applied.as_ref()).cloned()

@@ -1,7 +1,5 @@
 //! Every change passes here, whatever protocol brought it: its role is checked, and it is recorded.
 
-use baton_points::Key;
-
 use super::{Refusal, Service};
 use crate::access::{Caller, Role};
 use crate::copy::TurnedAway;
@@ -20,25 +18,9 @@ impl Service {
         work: impl Future<Output = Result<T, Refusal>>,
         outcome: impl FnOnce(&T) -> Outcome,
     ) -> Result<T, Refusal> {
-        self.once_on_behalf_of((caller, None), needs, change, work, outcome).await
-    }
-
-    /// The same for a change that has no entry of its own. Its record takes the caller's key.
-    pub(super) async fn once_on_behalf_of<T>(
-        &self,
-        (caller, key): (&Caller, Option<Key>),
-        needs: Role,
-        change: Change<'_>,
-        work: impl Future<Output = Result<T, Refusal>>,
-        outcome: impl FnOnce(&T) -> Outcome,
-    ) -> Result<T, Refusal> {
         self.require(caller, needs)?;
-        let remark = change.remark();
         let mut entry = self.0.change_log.begin(caller, change);
         let result = work.await;
-        if let Some(remark) = remark.filter(|_| result.is_ok()) {
-            self.record_before_answering(key, &remark.by(caller)).await;
-        }
         entry.outcome = match &result {
             Ok(answer) => outcome(answer),
             Err(Refusal::Unavailable(_)) => Outcome::Unknown,

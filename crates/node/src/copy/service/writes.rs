@@ -18,22 +18,6 @@ use crate::copy::records::{self, Gloss, Remark, ledger_of};
 /// What a condition is taken to name if its text is no version. No point ever has it.
 const NO_SUCH_VERSION: Version = Version(u64::MAX, u8::MAX, u64::MAX, u64::MAX);
 
-struct OnHangUp<F: FnOnce()>(Option<F>);
-
-impl<F: FnOnce()> Drop for OnHangUp<F> {
-    fn drop(&mut self) {
-        self.0.take().filter(|_| !std::thread::panicking()).into_iter().for_each(|work| work());
-    }
-}
-
-/// Calls `otherwise` if the work is dropped unfinished, as it is when its client hangs up.
-async fn unless_hung_up<T>(work: impl Future<Output = T>, otherwise: impl FnOnce()) -> T {
-    let mut guard = OnHangUp(Some(otherwise));
-    let result = work.await;
-    guard.0 = None;
-    result
-}
-
 fn answer_to(
     request: WriteRequest,
     points::Written { version, saved, is_repeat }: points::Written,
@@ -147,7 +131,8 @@ impl Service {
         terms: &Terms,
     ) -> Result<points::Written, Refusal> {
         let (began, timeliness, mut deadline) = (Instant::now(), terms.check_deadline(), None);
-        let ledger = ledger_of(caller);
+        let changes = self.changes_in(&batch);
+        let ledger = ledger_of(caller, &changes);
         // Even a stop that its client gave no key may land after it has been recorded as unsaved.
         let unnamed = || self.has_stop(&batch).then(|| random::number().to_string());
         let name = terms.key.clone().or_else(unnamed);
@@ -159,10 +144,7 @@ impl Service {
             self.check_meanings(request)?;
             let values = batch.iter().map(|&(point, value)| Ok((point, self.fit(point, value)?)));
             let values = values.collect::<Result<Vec<_>, Refusal>>()?;
-            let mut note = self.note_of(caller, request, &values, ledger);
-            let halted_at =
-                key.as_ref().and_then(|it| self.recorder().outbox.time_of(&it.of_halt(0)));
-            note.unix_ms = halted_at.unwrap_or(note.unix_ms);
+            let note = self.note_of(caller, request, &values, ledger);
             let mut write = Write {
                 values,
                 conditions: self.conditions(request)?,
@@ -172,9 +154,7 @@ impl Service {
                 ..Write::default()
             };
 
-            let named = name.clone().zip(key.clone());
-            let record = || self.record_any_halts(caller, request, named, ledger);
-            let result = unless_hung_up(self.save(&mut write, terms), record).await;
+            let result = self.save(&mut write, terms).await;
             if result != Err(Error::Revised)
                 || !self.await_revision(began + self.patience_for(&batch)).await
             {
@@ -191,17 +171,32 @@ impl Service {
                 .try_for_each(|(it, meant)| self.check_meaning(it.0, it.1, meant))?;
         };
         self.lock().metrics.count_write(&result, began.elapsed());
-        match result {
-            Ok(points::Written { is_repeat: false, .. }) => caller.count_change(),
-            Err(Error::HaltedUnsaved) => {
-                self.latest().record_halts(caller, request, name.zip(key), ledger)
-            }
-            _ => {}
+        if result.is_ok_and(|written| !written.is_repeat) {
+            caller.count_change(&changes);
         }
         if result == Err(Error::TooLate) {
             timeliness?;
         }
         result.map_err(|error| self.refusal(error))
+    }
+
+    /// The registers to which a batch would give other values, as far as its record could list those.
+    fn changes_in(&self, batch: &[(PointId, f64)]) -> Vec<u32> {
+        let (replica, mut changes) = (&self.lock().replica, Vec::new());
+        if !self.is_latest() {
+            return changes;
+        }
+        for &(point, value) in batch {
+            if changes.len() == Ledger::Changes.most_values() {
+                break;
+            }
+            if let Some(register) = replica.register_of(point)
+                && replica.saved_value(point) != value
+            {
+                changes.push(register.0);
+            }
+        }
+        changes
     }
 
     fn note_of(
@@ -224,44 +219,6 @@ impl Service {
             records::add_gloss(&mut note, &gloss);
         }
         note
-    }
-
-    /// For a write that gets no answer, whose halts may have been carried out all the same.
-    fn record_any_halts(
-        &self,
-        caller: &Caller,
-        request: &WriteRequest,
-        key: Option<(String, points::Key)>,
-        ledger: Ledger,
-    ) {
-        if key.as_ref().is_some_and(|it| self.lock().replica.has_halted(&it.1)) {
-            self.latest().record_halts(caller, request, key, ledger);
-        }
-    }
-
-    /// Stops that went straight to control have no entry to carry their records. The rest of their write was not made.
-    fn record_halts(
-        &self,
-        caller: &Caller,
-        request: &WriteRequest,
-        key: Option<(String, points::Key)>,
-        ledger: Ledger,
-    ) {
-        let catalog = &self.line().catalog;
-        let batch =
-            request.points.iter().filter_map(|(name, value)| Some((catalog.find(name)?, value)));
-        let halts = self.lock().replica.halts_among(&Vec::from_iter(batch));
-        // Then the write's own record would say no more, and last as long.
-        let are_all = halts.len() == request.points.iter().len() && ledger == Ledger::Changes;
-        for (nth, (point, value)) in halts.into_iter().enumerate() {
-            let (tag, text) = (catalog.name(point), format!("set to {value}, without a majority"));
-            let key = key.as_ref().map(|(name, key)| match are_all {
-                true => key.of_halt(nth),
-                // No client's key has a space.
-                false => key_of(caller, &format!("{name} {tag}"), request),
-            });
-            self.record_once(key, &Remark::new(RecordKind::Write, tag, text).by(caller));
-        }
     }
 
     /// For how long a write may be begun again. An order is dated anew then, and must not pass a halt by that.

@@ -88,24 +88,6 @@ fn no_number_of_a_programs_writes_pushes_out_the_record_of_a_persons() {
 }
 
 #[test]
-fn a_halt_that_went_round_the_log_is_recorded_once_whether_its_note_or_its_write_lands_first() {
-    for is_note_first in [true, false] {
-        let (mut trio, stop) = (Trio::serving(), keyed(0.0));
-        let note = |trio: &mut Trio| {
-            let Write { key, note, .. } = keyed(0.0);
-            trio.copies[B].replica.handle_note(trio.now, key.unwrap().of_halt(0), *note.unwrap());
-            trio.run(300);
-        };
-        if is_note_first {
-            note(&mut trio);
-        }
-        assert_eq!(trio.write(A, stop).map(|it| it.is_repeat), Ok(is_note_first));
-        note(&mut trio);
-        assert_eq!((trio.read(C, POINT).value, trio.changes(C)), (Some(0.0), 1));
-    }
-}
-
-#[test]
 fn a_survivor_that_has_missed_a_batch_shows_it_whole_or_not_at_all() {
     let mut trio = Trio::serving();
     let [leader, _, survivor] = trio.roles();

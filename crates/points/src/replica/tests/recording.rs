@@ -3,7 +3,7 @@
 use baton_model::{ActionId, ActuatorId, Stamp};
 
 use super::*;
-use crate::{Command, Heard, Key, Ledger, Note, Recorded};
+use crate::{Command, Heard, Ledger, Note, Recorded};
 
 fn note(bytes: usize) -> Note {
     Note { ledger: Ledger::Changes, unix_ms: 1, body: vec![0; bytes], signatures: Vec::new() }
@@ -34,7 +34,7 @@ fn every_copy_is_handed_each_record_of_a_burst_that_overflows_the_ledger() {
 }
 
 #[test]
-fn a_dose_that_two_copies_save_at_once_and_a_note_that_is_repeated_have_one_record_each() {
+fn a_dose_that_two_copies_save_at_once_has_one_record() {
     let mut trio = Trio::serving();
     let actuator = ActuatorId(trio.line.actuators.iter().position(|it| it.actions).unwrap() as u16);
     let command = Command { actuator, value: 50.0, duration: Duration::from_secs(1) };
@@ -42,10 +42,9 @@ fn a_dose_that_two_copies_save_at_once_and_a_note_that_is_repeated_have_one_reco
     for at in [A, B] {
         let (replica, id) = (&mut trio.copies[at].replica, ActionId("dose".into()));
         replica.handle_action(trio.now, id, command, heard, None, Some(note(1).into())).unwrap();
-        replica.handle_note(trio.now, Key { name: "note".into(), digest: 0 }, note(2));
     }
     trio.run(1_000);
-    assert_eq!(trio.recorded_numbers(C), [1, 2]);
+    assert_eq!(trio.recorded_numbers(C), [1]);
 }
 
 #[test]

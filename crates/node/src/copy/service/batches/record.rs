@@ -90,8 +90,10 @@ fn author(entry: &Entry, signatures: &Book) -> Option<String> {
 /// A row for the line, and one for each of its values.
 fn spell(mut row: RecordLine, entry: Entry) -> Vec<RecordLine> {
     let mut values = ("output", Values::new());
+    let mut units = Vec::new().into_iter();
     match entry {
-        Entry::Begun { number, recipe, parameters, .. } => {
+        Entry::Begun { number, recipe, parameters, units: of_parameters, .. } => {
+            units = of_parameters.into_iter();
             (row.name, row.value, values) =
                 (Some(recipe), Some(number.into()), ("parameter", parameters));
         }
@@ -135,7 +137,8 @@ fn spell(mut row: RecordLine, entry: Entry) -> Vec<RecordLine> {
     }
     let of_value = |(name, value): (String, f64)| {
         let value = Some(value).filter(|it| it.is_finite());
-        RecordLine { kind: values.0.into(), name: Some(name), value, text: None, ..row.clone() }
+        let text = units.next().filter(|unit: &String| !unit.is_empty());
+        RecordLine { kind: values.0.into(), name: Some(name), value, text, ..row.clone() }
     };
     [row.clone()].into_iter().chain(values.1.into_iter().map(of_value)).collect()
 }

@@ -98,6 +98,12 @@ impl Service {
         })
     }
 
+    /// Whether the gateway of that name is the writer, or is to be when a dose has ended.
+    pub(super) fn has_switch_to(&self, thread: &PointThread, name: &str, now: Now) -> bool {
+        let Ok((from, _)) = self.pair_of(name) else { return false };
+        thread.is_spare(from, now) || is_yielding(thread, from, now)
+    }
+
     /// The partner of the gateway of that name, and that gateway.
     fn pair_of(&self, name: &str) -> Result<(GatewayId, GatewayId), Refusal> {
         let line = self.line();
