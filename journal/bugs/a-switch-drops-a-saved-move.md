@@ -8,4 +8,6 @@
 
 **Fix.** Only the receipt for that command counts, and only if the writer has lost no outputs that the spare has. This is part of [one account of each device](../decisions/one-account-of-each-device.md), which gives the costs.
 
-**Test.** `only_the_receipt_of_a_command_shows_that_it_was_written`.
+The writer [now says what its devices have taken](../decisions/a-saved-move-is-the-last-word.md), which replaces that.
+
+**Test.** `a_command_is_written_once_every_output_has_had_it_or_a_later_one`.

@@ -37,6 +37,8 @@ pub struct PairReport {
     pub first_epoch: Option<Epoch>,
     /// The last computed command that this life has obeyed.
     pub obeyed: Option<Obeyed>,
+    /// The newest command that its devices have carried out, but for outputs that are out of its reach.
+    pub written: Option<StateId>,
     /// The newest state that it keeps in case it is made the writer.
     pub cached: Option<StateId>,
     /// The sum of its [`Statement`].

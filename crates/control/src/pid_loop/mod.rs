@@ -329,7 +329,7 @@ impl LoopBlock {
             Mode::Manual => self.manual_move(scan),
             Mode::Auto | Mode::Cascade => self.control(scan, mode, outer).ok(),
             Mode::Initializing if self.may_hold(scan, upset) => self.unheard_move(scan, upset),
-            Mode::Initializing => self.retreat(scan),
+            Mode::Initializing => self.move_for_a_lost_device(scan),
             Mode::Tracking => self.tracked_output,
         };
         let moved = self.with_kept_move(scan, moved);

@@ -8,15 +8,17 @@ use crate::owners::Output;
 use crate::scan::{Scan, Upset};
 
 impl LoopBlock {
-    /// A move in manual that counts though the device is out of reach, since it may withdraw one that is still on its way.
-    pub(super) fn retreat(&self, scan: &mut Scan<'_>) -> Option<f64> {
+    /// A move in manual counts though the device is out of reach, since it must overrule any that is still on its way.
+    /// The gateway gives it up at the deadline of an order, unless it is toward the safe state.
+    pub(super) fn move_for_a_lost_device(&self, scan: &mut Scan<'_>) -> Option<f64> {
         let Downstream::Legs(legs) = &self.downstream else { return None };
         let upset = legs.upset(scan);
         if !upset.is_lost || upset.forced_to.is_some() || self.target(scan) != Mode::Manual {
             return None;
         }
-        let distance = legs.distance_from_safe(scan.read(self.output)?);
-        self.manual_move(scan).filter(|&it| legs.distance_from_safe(it) <= distance)
+        // It has yet to learn where its actuators stand.
+        scan.read(self.output)?;
+        self.manual_move(scan)
     }
 
     /// A move of a loop that holds while those below are interrupted. No order for more may lie in wait for a device.

@@ -366,7 +366,7 @@ impl Knowledge {
             let explains = |value: &f32| self.explains(at, *value, found);
             // A write may have started a motor, and the watchdog have stopped it again.
             let may_be_undone = may_have_tripped && self.safe(at).is_some() && attempted.is_some();
-            let landed = attempted.filter(explains);
+            let landed = attempted.filter(explains).or_else(|| self.stray_found(at, found));
             if let Some(value) = landed {
                 self.note_move(at, value, self.seen_at);
             } else if self.value(at).filter(explains).is_none() || may_be_undone {
@@ -389,6 +389,18 @@ impl Knowledge {
             self.note_stop(at, self.lacks_its_end(at) || is_presumed && self.is_stopping(at));
         }
         self.seen_at = began;
+    }
+
+    /// The value of a write that was given up, if that has landed since and so moved the output.
+    /// One that reads as off may as well have been stopped, and a dose is judged by what else has moved it.
+    fn stray_found(&self, position: usize, found: f32) -> Option<f32> {
+        let (value, _) = self.outputs.get(position)?.last_move.stray?;
+        let has_landed =
+            self.explains(position, value, found) && !self.stands_as_put(position, found);
+        if !has_landed || self.is_off(position, found) || self.wiring[position].is_dosed {
+            return None;
+        }
+        Some(value)
     }
 
     /// An output that is known not to read back what it is given must not be sent to what it reads.

@@ -60,6 +60,8 @@ struct Actuator {
     commanded_at: LocalTime,
     /// Whether its device has yet to be looked at for that change, once it is overdue.
     is_unchecked: bool,
+    /// Whether that change was toward its safe value, and came while its device was out of reach.
+    is_owed_a_stop: bool,
     /// Whether it went to the safe state, and no command has moved it since.
     stays_safe: bool,
     /// Since the last command: whether something else has placed it, and whether that was the safe
@@ -95,6 +97,7 @@ impl Actuators {
             commanded: config.fallback().filter(|_| config.actions).unwrap_or(found),
             commanded_at: now,
             is_unchecked: false,
+            is_owed_a_stop: false,
             stays_safe: false,
             is_upset: true,
             was_safe: false,
@@ -180,6 +183,8 @@ impl Actuators {
         for (actuator, value) in self.each.iter_mut().zip(values) {
             if actuator.commanded != value {
                 (actuator.commanded_at, actuator.is_unchecked) = (now, true);
+                actuator.is_owed_a_stop =
+                    actuator.is_lost && actuator.is_safer(value, actuator.commanded);
             }
             actuator.stays_safe &= actuator.safe == Some(value);
             (actuator.commanded, actuator.is_upset, actuator.was_safe) = (value, false, false);
@@ -231,14 +236,18 @@ impl Actuators {
         for &Found { position, value, has_moved } in found {
             let actuator = &mut self.each[position];
             let is_untold = std::mem::take(&mut actuator.is_untold);
-            let has_moved = has_moved || is_untold;
+            // A stop that could not be delivered is later than whatever has moved it meanwhile.
+            let is_owed_a_stop = std::mem::take(&mut actuator.is_owed_a_stop)
+                && actuator.is_safer(actuator.commanded, value);
+            let has_moved = (has_moved || is_untold) && !is_owed_a_stop;
             // A command that never arrived is given again, but not past the deadline of an order.
             let is_overdue = now - actuator.commanded_at >= self.timing.action_deadline
-                && (value - actuator.commanded).abs() > ROUNDING;
+                && actuator.can_be_too_late_for(value);
             let safe = actuator.safe.filter(|_| has_tripped);
             if !actuator.is_pinned() && (has_moved || is_overdue || safe.is_some()) {
                 (actuator.commanded, actuator.is_upset, is_upset) = (value, true, true);
-                actuator.is_retold |= is_untold;
+                // An output that refuses writes stays lost and is still written, so control must hear now that its order has lapsed.
+                actuator.is_retold |= is_untold || is_overdue;
             }
             actuator.commanded = safe.unwrap_or(actuator.commanded);
             actuator.was_safe |= has_tripped;
@@ -266,7 +275,7 @@ impl Actuators {
                 continue;
             }
             let stands = last_move(position).map(|last| last.value);
-            if let Some(value) = stands.filter(|it| (it - actuator.commanded).abs() > ROUNDING) {
+            if let Some(value) = stands.filter(|&it| actuator.can_be_too_late_for(it)) {
                 (actuator.commanded, actuator.is_upset) = (value, true);
                 (self.controlled_from, self.upsets) = (None, self.upsets.wrapping_add(1));
             }
@@ -432,6 +441,16 @@ impl Actuators {
 }
 
 impl Actuator {
+    /// Whether `one` is nearer to its safe value than `other`. None is, if it is to hold.
+    fn is_safer(&self, one: f32, other: f32) -> bool {
+        self.safe.is_some_and(|safe| (one - safe).abs() < (other - safe).abs())
+    }
+
+    /// Whether its command would move it from where it `stands`, other than toward its safe value.
+    fn can_be_too_late_for(&self, stands: f32) -> bool {
+        (stands - self.commanded).abs() > ROUNDING && !self.is_safer(self.commanded, stands)
+    }
+
     /// Whether it goes back to its place when it is found elsewhere, instead of staying there.
     fn is_pinned(&self) -> bool {
         self.takes_actions || self.stays_safe

@@ -370,12 +370,13 @@ impl Gateway {
         self.is_settled = is_settled;
         self.gate.handle_settled(now, is_settled);
         self.drain_gate(now.local);
-        self.settle_turn(now.local);
+        self.settle_turn();
     }
 
     /// Takes the I/O's word on each actuator's last move, by position. Call this before every other
     /// input but that, and when an actuator that takes actions has moved.
     pub fn handle_moves(&mut self, now: Now, last_move: impl Fn(usize) -> Option<Move<LocalTime>>) {
+        self.note_progress(now.local, &last_move);
         self.note_closings(now.local, &last_move);
         if !self.actuators.begin_sweep(now.local) {
             return;
@@ -494,7 +495,8 @@ impl Gateway {
                 }
             }
         }
-        self.settle_turn(now.local);
+        self.settle_turn();
+        self.send_receipt(now.local);
     }
 
     /// A command is as old as the oldest reading behind any step that it would commit.
@@ -553,6 +555,9 @@ impl Gateway {
         let latches = self.readout.latches(&state);
         self.states.commit(id, state, computed.base);
         let values = self.actuators.outputs();
+        if let Some(pair) = &mut self.pair {
+            pair.progress.note_obeyed(id, values.clone());
+        }
         let record = Record::Cycle { epoch, cycle, input_age, values, latches, is_approximate };
         self.log_and_move(record, None);
         self.retreat(now, moves);

@@ -110,7 +110,10 @@ impl Gateway {
         self.actuators.latches.iter_mut().for_each(|it| renumber(it, &positions, &transition.ids));
         self.history_keeper.renumber(&transition.ids);
         self.transfers.revise();
-        self.pair.iter_mut().for_each(|pair| pair.accounting.revise());
+        if let Some(pair) = &mut self.pair {
+            pair.accounting.revise();
+            pair.progress.forget_pending();
+        }
         if self.pair.is_none() {
             self.actuators.renew_safe_state(now);
         }

@@ -2,6 +2,7 @@
 
 mod doses;
 mod doubt;
+mod last_word;
 mod replaced;
 mod silence;
 mod starts;

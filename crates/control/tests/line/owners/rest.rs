@@ -283,14 +283,14 @@ fn a_loop_rests_if_the_phase_that_feeds_by_its_setpoint_is_removed() {
 }
 
 #[test]
-fn an_order_to_a_device_that_is_out_of_reach_can_be_withdrawn_but_not_given() {
+fn an_order_to_a_device_that_is_out_of_reach_is_overruled_by_each_later_one() {
     let mut rig = Rig::of(parse(UNIT, String::new()));
     give(&mut rig, "K-FIC.MAN", 95.0, 0.1);
     rig.lose("K-FV", true);
     rig.run(1.0);
     for output in [0.0, 50.0] {
         give(&mut rig, "K-FIC.MAN", output, 0.1);
-        assert_eq!(rig.output("K-FV"), 0.0);
+        assert_eq!(rig.output("K-FV"), output as f32);
     }
 }
 

@@ -161,6 +161,7 @@ impl Context<'_> {
         let mut stops = Vec::from_iter(actuators.zip(ids).map(|(it, id)| Stop {
             at: it.fallback().unwrap_or(0.0),
             may_lag: false,
+            is_safe: it.safe.is_some(),
             is_a_motors: motors.contains(&id),
         }));
         let stated = self.heard(gateway).and_then(|it| self.elector.accounts().behind(&it.report));
@@ -323,7 +324,7 @@ impl Pair {
         let goes_on = is_called && !task.would_begin_afresh(scan.state);
         task.keep_readback(&scan.sample);
         if !is_called {
-            self.outputs.lost.clone_from(&scan.sample.lost);
+            self.outputs.note_lost(&scan.sample.lost);
         }
         if let Some(readback) = scan.sample.readback.as_mut().filter(|_| goes_on) {
             let last = task.relieved_at(scan.sample.taken.boot());
@@ -365,7 +366,7 @@ impl Pair {
         if let Some(outputs) = task.outputs_of(id) {
             self.unobeyed_since.get_or_insert((now, id));
             self.outputs.forget(|id| task.has_dropped(id));
-            self.outputs.note_sent(cx.stamp(), id, outputs);
+            self.outputs.note_sent(id, outputs);
         }
         let is_clear = spare.is_some_and(|it| it.pair.turn == self.turn && !it.pair.is_dosing);
         let (turn, sent) = (self.turn.number, cx.stamp());
@@ -517,10 +518,10 @@ impl Driver {
         let spare = self.line.partner(from).and_then(|it| self.elector.gateway_view(now, it));
         let accounts = self.elector.accounts();
         let has_lost = spare.is_some_and(|it| accounts.has_lost_outputs(&report, &it.report));
-        if let Some(state) = obeyed
+        if let Some(state) = report.pair.and_then(|it| it.written)
             && !has_lost
         {
-            pair.outputs.note_receipt(now.local, sent, state);
+            pair.outputs.note_written(now.local, state, &self.line.timing);
         }
         if from == self.tasks[section].writer {
             let was_late = report.pair.is_some_and(|it| pair.permits.was_late(it.too_late));

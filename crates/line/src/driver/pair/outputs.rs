@@ -3,11 +3,11 @@
 //! A spare that is called reads the outputs while its partner may still be writing, and cannot tell that from
 //! a watchdog's work. The holder can: control hears only of an output that none of its commands explains.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use baton_control::Readback;
-use baton_model::{LocalTime, ROUNDING, SHOWN_WITHIN, Stamp, Timing, stands_safe};
+use baton_model::{LocalTime, ROUNDING, SHOWN_WITHIN, Timing, stands_safe};
 
 use crate::StateId;
 
@@ -27,15 +27,14 @@ pub(super) struct Outputs {
     /// When an earlier holder's last command was written. We know nothing of those before it.
     inherited_at: Option<LocalTime>,
     /// The positions that were out of the writer's reach at its last scan. No earlier holder's command moved those.
-    pub lost: Vec<u16>,
+    /// Each has the value of the last of ours that reached it, if any did.
+    lost: BTreeMap<usize, Option<f32>>,
 }
 
 #[derive(Debug)]
 struct Sent {
     id: StateId,
     outputs: Vec<f32>,
-    /// Our stamps on its first sending and its last.
-    stamps: [Stamp; 2],
     /// When we heard that a later command had been written.
     replaced_at: Option<LocalTime>,
 }
@@ -46,6 +45,8 @@ pub(super) struct Stop {
     pub at: f32,
     pub may_lag: bool,
     pub is_a_motors: bool,
+    /// Whether that place is its safe value. One that is to hold has none.
+    pub is_safe: bool,
 }
 
 impl Stop {
@@ -59,23 +60,30 @@ impl Outputs {
         Self { written_at, inherited_at: written_at, ..Self::default() }
     }
 
-    pub fn note_sent(&mut self, stamp: Stamp, id: StateId, outputs: impl FnOnce() -> Vec<f32>) {
+    pub fn note_sent(&mut self, id: StateId, outputs: impl FnOnce() -> Vec<f32>) {
         if self.sent.back().is_none_or(|last| last.id < id) {
             if self.sent.len() == MOST_KEPT {
                 self.sent.remove(MOST_KEPT / 2);
             }
-            self.sent.push_back(Sent {
-                id,
-                outputs: outputs(),
-                stamps: [stamp; 2],
-                replaced_at: None,
-            });
+            self.sent.push_back(Sent { id, outputs: outputs(), replaced_at: None });
         }
-        self.sent
-            .back_mut()
-            .filter(|it| it.id == id)
-            .into_iter()
-            .for_each(|it| it.stamps[1] = stamp);
+    }
+
+    /// Takes the positions that the writer's scan has as out of reach.
+    pub fn note_lost(&mut self, positions: &[u16]) {
+        self.lost.retain(|&at, _| positions.contains(&(at as u16)));
+        let written = self.sent.iter().find(|it| Some(it.id) == self.written);
+        for &at in positions {
+            let stood = written.and_then(|it| it.outputs.get(usize::from(at)).copied());
+            self.lost.entry(at.into()).or_insert(stood);
+        }
+    }
+
+    /// Whether `wanted` is a move toward the safe value that has yet to reach an output, and would still be one from where that is `found`.
+    fn is_owed_a_stop(&self, position: usize, stop: &Stop, wanted: f32, found: f32) -> bool {
+        let Some(&Some(stood)) = self.lost.get(&position) else { return false };
+        let distance = |value: f32| (value - stop.at).abs();
+        stop.is_safe && distance(wanted) < distance(stood).min(distance(found)) - ROUNDING
     }
 
     /// A dropped command moved nothing. If it had seen a watchdog's work, it would explain that to a state that has not.
@@ -85,7 +93,7 @@ impl Outputs {
 
     /// No command explains where a new actuator stands.
     pub fn renumber(&mut self, positions: &[Option<usize>]) {
-        let moved = |&at: &u16| Some((*positions.get(usize::from(at))?)? as u16);
+        let moved = |(&at, &stood): (&usize, _)| Some(((*positions.get(at)?)?, stood));
         self.lost = self.lost.iter().filter_map(moved).collect();
         let count = positions.iter().flatten().max().map_or(0, |last| last + 1);
         for Sent { outputs, .. } in &mut self.sent {
@@ -95,17 +103,17 @@ impl Outputs {
         }
     }
 
-    /// A writer that has obeyed `id` answers what we `sent`. Only its answer to that command waits until the writes have ended.
-    pub fn note_receipt(&mut self, now: LocalTime, sent: Stamp, id: StateId) {
-        let is_answered = |it: &Sent| it.id == id && it.stamps.contains(&sent);
-        if self.written >= Some(id) || !self.sent.iter().any(is_answered) {
+    /// The writer's devices have carried out this command, or later ones.
+    pub fn note_written(&mut self, now: LocalTime, id: StateId, timing: &Timing) {
+        if self.written >= Some(id) || !self.sent.iter().any(|it| it.id == id) {
             return;
         }
         (self.written, self.written_at) = (Some(id), Some(now));
         for earlier in self.sent.iter_mut().take_while(|it| it.id < id) {
             earlier.replaced_at.get_or_insert(now);
         }
-        let is_old = |it: &mut Sent| it.replaced_at.is_some_and(|at| now - at > LONGEST_SWITCH);
+        let kept_for = LONGEST_SWITCH.max(timing.action_deadline);
+        let is_old = |it: &mut Sent| it.replaced_at.is_some_and(|at| now - at > kept_for);
         while self.sent.pop_front_if(is_old).is_some() {}
     }
 
@@ -152,13 +160,24 @@ impl Outputs {
             |since| sent.clone().filter(move |it| it.replaced_at.is_none_or(|at| at >= since));
         for (position, output) in found.outputs.iter_mut().enumerate() {
             let stop = stops.get(position).filter(|it| stands_safe(*output, it.at));
-            let since = read_at - timing.cycle - stop.map_or(SHOWN_WITHIN, Stop::lag);
+            let is_lost = self.lost.contains_key(&position);
+            let since = match stop {
+                Some(stop) => read_at - timing.cycle - stop.lag(),
+                // No command has reached it of late, and an order stands until its deadline.
+                None if is_lost => now - timing.action_deadline,
+                None => read_at - timing.cycle - SHOWN_WITHIN,
+            };
             let mut given = possible(since).filter_map(|it| it.outputs.get(position));
-            if given.any(|given| (given - *output).abs() <= ROUNDING)
-                || stop.is_none()
-                    && self.inherited_at.is_some_and(|at| at >= since)
-                    && !self.lost.contains(&(position as u16))
-            {
+            let is_ours = given.any(|given| (given - *output).abs() <= ROUNDING);
+            let is_an_earlier_holders =
+                stop.is_none() && !is_lost && self.inherited_at.is_some_and(|at| at >= since);
+            // A move toward the safe value has no deadline.
+            let wanted = sent.clone().next_back().and_then(|it| it.outputs.get(position));
+            let is_owed_a_stop =
+                (wanted.zip(stops.get(position))).is_some_and(|(&wanted, stop)| {
+                    self.is_owed_a_stop(position, stop, wanted, *output)
+                });
+            if is_ours || is_an_earlier_holders || is_owed_a_stop {
                 *output = f32::NAN;
             }
         }
@@ -172,7 +191,7 @@ impl Outputs {
 
 #[cfg(test)]
 mod tests {
-    use baton_model::{BootId, Epoch};
+    use baton_model::Epoch;
 
     use super::*;
 
@@ -184,21 +203,23 @@ mod tests {
         StateId { epoch: Epoch(8), cycle }
     }
 
-    /// A valve stands at 80 in the first cycle, and at 10 in the rest. Each later receipt answers what was sent so long after its command.
-    fn shut(cycles: u64, later: Duration) -> Outputs {
-        let mut outputs = Outputs::default();
+    /// A valve is to stand at 80 in the first cycle, and at `then` in the rest. Each command is written at once.
+    fn moved(cycles: u64, then: f32) -> Outputs {
+        let (mut outputs, timing) = (Outputs::default(), baton_model::example(3).timing);
         for cycle in 0..=cycles {
-            let sent = Stamp::new(BootId(1), at(cycle));
-            let (value, later) = if cycle == 0 { (80.0, Duration::ZERO) } else { (10.0, later) };
-            outputs.note_sent(sent, id(cycle), || vec![value]);
-            outputs.note_receipt(at(cycle), sent.later_by(later), id(cycle));
+            outputs.note_sent(id(cycle), || vec![if cycle == 0 { 80.0 } else { then }]);
+            outputs.note_written(at(cycle), id(cycle), &timing);
         }
         outputs
     }
 
+    fn shut(cycles: u64) -> Outputs {
+        moved(cycles, 10.0)
+    }
+
     fn is_explained(outputs: &Outputs, cycle: u64, value: f32) -> bool {
         is_explained_with(
-            Stop { at: 0.0, may_lag: true, is_a_motors: false },
+            Stop { at: 0.0, may_lag: true, is_a_motors: false, is_safe: true },
             outputs,
             cycle,
             value,
@@ -214,18 +235,15 @@ mod tests {
 
     #[test]
     fn a_position_that_a_device_is_slow_to_leave_is_no_move_of_its_own() {
-        assert_eq!(
-            [10, 14].map(|it| is_explained(&shut(it, Duration::ZERO), it, 80.0)),
-            [true, false]
-        );
+        assert_eq!([10, 14].map(|it| is_explained(&shut(it), it, 80.0)), [true, false]);
     }
 
     #[test]
     fn a_stop_just_after_a_start_is_believed_of_a_device_that_shows_writes_at_once() {
         let explained = |may_lag| {
             is_explained_with(
-                Stop { at: 80.0, may_lag, is_a_motors: false },
-                &shut(5, Duration::ZERO),
+                Stop { at: 80.0, may_lag, is_a_motors: false, is_safe: true },
+                &shut(5),
                 5,
                 80.0,
             )
@@ -237,17 +255,23 @@ mod tests {
     fn a_motor_that_reads_as_off_is_read_again_until_its_start_must_have_shown() {
         let may_hide = |(may_lag, cycle)| {
             let found = Readback { outputs: vec![80.0], safe: Vec::new(), latches: None };
-            let (stop, timing) =
-                (Stop { at: 80.0, may_lag, is_a_motors: true }, baton_model::example(3).timing);
-            shut(1, Duration::ZERO).may_hide_a_stop(at(cycle), &found, at(cycle), &[stop], &timing)
+            let (stop, timing) = (
+                Stop { at: 80.0, may_lag, is_a_motors: true, is_safe: true },
+                baton_model::example(3).timing,
+            );
+            shut(1).may_hide_a_stop(at(cycle), &found, at(cycle), &[stop], &timing)
         };
         let cases = [(false, 1), (false, 3), (true, 11), (true, 13)];
         assert_eq!(cases.map(may_hide), [true, false, true, false]);
     }
 
     #[test]
-    fn only_the_receipt_of_a_command_shows_that_it_was_written() {
-        assert!(is_explained(&shut(14, Duration::from_millis(20)), 14, 80.0));
+    fn an_order_to_a_lost_device_stands_until_its_deadline_and_a_stop_for_good() {
+        let stands = |(cycles, ordered)| {
+            let outputs = Outputs { lost: [(0, Some(80.0))].into(), ..moved(cycles, ordered) };
+            is_explained(&outputs, cycles, 80.0)
+        };
+        assert_eq!([(40, 95.0), (55, 95.0), (55, 10.0)].map(stands), [true, false, true]);
     }
 
     #[test]

@@ -29,6 +29,7 @@ impl Actuators {
             if !actuator.takes_actions {
                 actuator.commanded = actuator.safe.filter(|_| is_safe).unwrap_or(value);
             }
+            actuator.is_owed_a_stop = false;
             (actuator.was_safe, actuator.is_lost, actuator.is_untold) = (is_safe, false, false);
         }
         self.upsets = self.upsets.wrapping_add(is_news.into());
@@ -37,6 +38,11 @@ impl Actuators {
     /// They give the safe state. If commands return first, control goes on from where it was.
     pub fn leave_to_the_watchdogs(&mut self) {
         self.hold_until = None;
+    }
+
+    /// The positions of those that are in reach, and that only commands move.
+    pub fn that_follow_commands(&self) -> impl Iterator<Item = usize> {
+        (0..self.each.len()).filter(|&at| !self.each[at].is_lost && !self.each[at].takes_actions)
     }
 
     pub fn has_doses(&self) -> bool {

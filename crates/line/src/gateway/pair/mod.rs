@@ -3,16 +3,18 @@
 
 mod accounting;
 mod doses;
+mod progress;
 mod recall;
 mod showing;
 
 use std::time::Duration;
 
 use baton_lease::{LeaseId, Obeyed, PairReport, Rejection, Turn};
-use baton_model::{Account, CopyId, Cut, Duty, Epoch, GatewayId, LocalTime, Now, Stamp};
+use baton_model::{Account, CopyId, Cut, Duty, Epoch, GatewayId, LocalTime, Move, Now, Stamp};
 
 use self::accounting::Accounting;
 use self::doses::Doses;
+use self::progress::Progress;
 use self::recall::Recall;
 use self::showing::Showing;
 use super::history::HistoryKeeper;
@@ -62,6 +64,7 @@ pub(super) struct Pair {
     is_drained: bool,
     leaving_since: Option<LocalTime>,
     doses: Doses,
+    pub progress: Progress,
     showing: Showing,
 }
 
@@ -89,6 +92,7 @@ impl Pair {
             is_drained: false,
             leaving_since: None,
             doses: Doses::default(),
+            progress: Progress::default(),
             showing: Showing::new(now),
         }
     }
@@ -174,6 +178,7 @@ impl Gateway {
             turn: pair.shown_turn,
             first_epoch: pair.first_epoch,
             obeyed: pair.obeyed,
+            written: pair.progress.written(),
             cached: self.states.newest_cached(),
             unreached,
             write_ms: write_time.as_micros().div_ceil(1_000).try_into().unwrap_or(u16::MAX),
@@ -222,12 +227,30 @@ impl Gateway {
     }
 
     /// Showing a turn ends the holder's wait for our permit, so it waits until no write is in flight.
-    pub(super) fn settle_turn(&mut self, now: LocalTime) {
+    pub(super) fn settle_turn(&mut self) {
         let Some(pair) = self.pair.as_mut().filter(|_| self.is_settled) else { return };
         pair.shown_turn = pair.turn;
         pair.first_epoch =
             pair.first_epoch.or(Some(pair.turn.epoch).filter(|&it| it != Epoch::NONE));
-        if let Some((holder, sent)) = pair.receipt.take() {
+    }
+
+    /// Takes the I/O's word on each actuator's last move, and then sends any receipt that was waiting for the writes.
+    pub(super) fn note_progress(
+        &mut self,
+        now: LocalTime,
+        last_move: impl Fn(usize) -> Option<Move<LocalTime>>,
+    ) {
+        let Some(pair) = &mut self.pair else { return };
+        let standing = |position| (position, last_move(position).map(|last| last.value));
+        pair.progress.note_standing(self.actuators.that_follow_commands().map(standing));
+        self.send_receipt(now);
+    }
+
+    pub(super) fn send_receipt(&mut self, now: LocalTime) {
+        let Some(pair) = &mut self.pair else { return };
+        if self.is_settled
+            && let Some((holder, sent)) = pair.receipt.take()
+        {
             self.send(holder, Message::Receipt(sent, self.report(now)));
         }
     }
@@ -254,7 +277,8 @@ impl Gateway {
         // The partner is being driven, so control has a past.
         self.began_with_the_line &= is_called;
         state.into_iter().for_each(|state| self.states.cache_patch(state));
-        self.settle_turn(now.local);
+        self.settle_turn();
+        self.send_receipt(now.local);
         if heartbeat.wants_scan {
             self.send_scan(now.local, from.into());
         }
@@ -349,6 +373,7 @@ impl Gateway {
         if let Some(pair) = &mut self.pair {
             (pair.permit_ends, pair.is_yielding) = (now, false);
             pair.doses.end_turn();
+            pair.progress.forget_pending();
             pair.accounting.end_turn(now);
         }
     }
