@@ -220,6 +220,7 @@ impl<'a> Trial<'a> {
             placed: Vec::new(),
             keys: Vec::new(),
             forces: self.forces.clone(),
+            is_survivors: false,
         }
     }
 }

@@ -84,6 +84,7 @@ impl Gateway {
             placed: Vec::new(),
             keys: Vec::new(),
             forces: Default::default(),
+            is_survivors: false,
         };
         let began = Instant::now();
         let next = self.section.step(&self.state, &step).state;

@@ -5,12 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use baton_model::{ActuatorId, Force, ForceKey, ForcePhase, GatewayId, Issued, Line, Target};
+use baton_model::{
+    ActuatorId, Force, ForceKey, ForcePhase, GatewayId, Issued, Line, LogPosition, Target,
+};
 
-use crate::State;
 use crate::layout::Layout;
 use crate::scan::{Millis, Scan, Upset};
 use crate::state::Cell;
+use crate::{State, Step};
 
 #[derive(Debug)]
 pub struct Forces {
@@ -89,16 +91,20 @@ impl Forces {
     }
 
     /// Takes the log's table, ends the forces that are over, and shows the others to the blocks.
-    /// `date` says when an order was given, if that was in time.
+    /// `date` says when an order was given, if that was in time. The state has taken the log up to `taken_through`.
     pub fn begin(
         &self,
         scan: &mut Scan<'_>,
+        taken_through: Option<LogPosition>,
         has_lost_time: bool,
         date: impl Fn(&Scan<'_>, Issued) -> Option<Millis>,
     ) {
         self.seats.iter().for_each(|&seat| self.uncover(scan, seat));
         // The table is as old as the entries that this step takes, unless it leaves some for later.
-        if scan.step.through.is_some() {
+        // One that is older than the state would end a later force, or bring back one that was released.
+        // A survivor's is empty on purpose, however old its log is.
+        let Step { through, is_survivors, .. } = *scan.step;
+        if through.is_some() && (through >= taken_through || is_survivors) {
             self.take_table(scan, date);
         }
         for seat in self.seats {

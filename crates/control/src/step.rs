@@ -173,6 +173,8 @@ pub struct Step {
     pub unsettled: Vec<PointId>,
     /// The log's table of forces, as it is at [`Self::through`].
     pub forces: Forces,
+    /// Whether a survivor makes it, under a token.
+    pub is_survivors: bool,
 }
 
 /// The outcome of a step.

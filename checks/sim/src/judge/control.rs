@@ -462,6 +462,7 @@ mod tests {
             placed: Vec::new(),
             keys: Vec::new(),
             forces: Default::default(),
+            is_survivors: false,
         };
         judge.stepped(
             now.into(),

@@ -453,6 +453,7 @@ impl Rig {
             placed: Vec::new(),
             keys: Vec::new(),
             forces: self.forces.as_slice().into(),
+            is_survivors: false,
         }
     }
 

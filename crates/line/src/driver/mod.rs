@@ -692,9 +692,14 @@ impl Driver {
         let task = &self.tasks[gateway.index()];
         let remote = task.section.remote_points();
         let forces = self.forces.in_epoch(epoch);
+        let has_every_force = self.currency.refreshed >= epoch || epoch.is_token();
         let tell = |(point, of): (_, GatewayId)| {
             let other = &self.tasks[of.index()];
-            other.tell(now, other.own_id(task.newest_id(point)?)?, &forces)
+            other.tell(
+                now,
+                other.own_id(task.newest_id(point)?)?,
+                has_every_force.then_some(&forces),
+            )
         };
         Context {
             epoch,

@@ -362,7 +362,8 @@ impl Task {
     }
 
     /// What this gateway's scans or its committed state say of a point, for another section.
-    pub fn tell(&self, now: LocalTime, point: PointId, forces: &Forces) -> Option<Aged> {
+    /// It is given the log's table of `forces` only if that lacks none which an earlier holder may have taken.
+    pub fn tell(&self, now: LocalTime, point: PointId, forces: Option<&Forces>) -> Option<Aged> {
         let line = &self.line;
         let age_of = |stamp| self.clock_bound.age(now, stamp, &line.timing);
         let committed = || {
@@ -376,7 +377,7 @@ impl Task {
             let asked = self.inputs.as_ref().map(|(inputs, read_at)| (inputs, now - *read_at));
             let (inputs, age) = scanned.into_iter().chain(asked).min_by_key(|&(_, age)| age)?;
             let mut forced = None;
-            if self.section.may_be_forced(forces, position) {
+            if forces.is_none_or(|table| self.section.may_be_forced(table, position)) {
                 // A successor that lacks the state says nothing, since the true reading might trip something.
                 let (state, age) = committed()?;
                 forced = self.section.forced_input(state, age, position);
@@ -607,6 +608,7 @@ impl Task {
             is_confirmed: context.is_confirmed,
             unsettled: context.unsettled,
             forces: context.forces,
+            is_survivors: epoch.is_token(),
         };
         // A stop that a survivor cannot hear may have followed any order that it has inherited.
         self.survives_from = self.survives_from.or(step.through).filter(|_| epoch.is_token());

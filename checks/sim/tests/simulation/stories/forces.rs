@@ -115,20 +115,85 @@ fn a_holder_that_has_just_started_gives_no_other_section_a_force_that_expired_be
     });
 }
 
+/// Cuts B off from the log, has `edit` change the forces, and then has B take over.
+fn hand_over_to_a_lagging_copy(story: &mut Story, edit: impl FnOnce(&mut Story)) {
+    story.plane = Some(Plane::Points);
+    story.part(&[B], &[A, C]);
+    edit(story);
+    story.world.hand_over(copy(A), Some(copy(B)));
+    story.within(2_000, |story| story.holder_at(G1) == Some(B));
+}
+
+fn force_until_it_stands(story: &mut Story, subject: &str, value: f32) {
+    story.world.force(copy(A), subject, value, HOUR);
+    story.within(2_000, |it| it.world.force_phase(copy(A), subject) == Some(ForcePhase::Standing));
+}
+
+fn assert_motors_stay_at(story: &mut Story, gateways: &[NodeId], output: f32) {
+    for _ in 0..60 {
+        story.wait(50);
+        for &gateway in gateways {
+            assert_eq!(story.outputs(gateway)[MOTOR], output, "at {gateway:?}");
+        }
+    }
+}
+
 #[test]
 fn a_force_goes_on_under_a_new_holder_whose_log_has_yet_to_show_it() {
-    baton_known::still_fails("a-lagging-holder-drops-a-force", "the force was dropped", || {
+    let amendments = &[(r#"interlocks = ["T1-TE > 98"]"#, "interlocks = []")];
+    let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
+    hand_over_to_a_lagging_copy(&mut story, |story| force_until_it_stands(story, "T1-M", 100.0));
+    assert_motors_stay_at(&mut story, &[G1], 100.0);
+}
+
+#[test]
+fn a_forced_sensor_or_a_bypass_goes_on_under_such_a_holder_behind_every_gateway() {
+    let cases: [(_, _, &[_]); 2] = [("T1-TE", 40.25, &[G1, G2]), ("T1-M.INTERLOCK1", 0.0, &[G1])];
+    for (subject, value, gateways) in cases {
+        over_seeds(8, |seed| {
+            let amendments = &[("T1-TE > 98", "T1-TE != 40.25")];
+            let mut story =
+                Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, seed);
+            hand_over_to_a_lagging_copy(&mut story, |story| {
+                force_until_it_stands(story, subject, value);
+                story.wait(300);
+                story.order(A, &[("T1-M.CMD", 1.0), ("T2-M.CMD", 1.0)]);
+                story.wait(1_000);
+            });
+            assert_motors_stay_at(&mut story, gateways, 100.0);
+        });
+    }
+}
+
+#[test]
+fn such_a_holder_brings_back_no_force_that_has_been_released() {
+    // B may have seen the force only as asked for, within its deadline.
+    for seen_for in [8, 15, 30, 500] {
         let amendments = &[(r#"interlocks = ["T1-TE > 98"]"#, "interlocks = []")];
         let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
-        story.plane = Some(Plane::Points);
-        story.part(&[B], &[A, C]);
         story.world.force(copy(A), "T1-M", 100.0, HOUR);
-        story.within(2_000, |it| {
-            it.world.force_phase(copy(A), "T1-M") == Some(ForcePhase::Standing)
+        story.wait(seen_for);
+        hand_over_to_a_lagging_copy(&mut story, |story| {
+            story.within(2_000, |it| {
+                it.world.force_phase(copy(A), "T1-M") == Some(ForcePhase::Standing)
+            });
+            story.world.force(copy(A), "T1-M", 0.0, Duration::ZERO);
+            story.within(2_000, |story| story.outputs(G1)[MOTOR] == 0.0);
         });
-        story.world.hand_over(copy(A), Some(copy(B)));
-        story.within(2_000, |story| story.holder_at(G1) == Some(B));
-        story.wait(300);
-        assert_eq!(story.outputs(G1)[MOTOR], 100.0, "the force was dropped");
-    });
+        assert_motors_stay_at(&mut story, &[G1], 0.0);
+    }
+}
+
+#[test]
+fn a_survivor_whose_log_has_yet_to_show_a_force_ends_it() {
+    let amendments = &[(r#"interlocks = ["T1-TE > 98"]"#, "interlocks = []")];
+    let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
+    hand_over_to_a_lagging_copy(&mut story, |story| force_until_it_stands(story, "T1-M", 100.0));
+    story.kill(&[A, C]);
+    story.wait(2_000);
+    let token = story.token_for(B, HOUR);
+    story.world.present(copy(B), token);
+    story.within(5_000, |story| story.epoch_at(G1).is_some_and(Epoch::is_token));
+    story.wait(300);
+    assert_motors_stay_at(&mut story, &[G1], 0.0);
 }
