@@ -10,4 +10,4 @@
 
 **Test.** The project has none of its own for this. The finder's script, on real processes with slow disks, is sound again: the pump stopped in 4 rounds of 4.
 
-**Cost.** The bug that the attempt mended is open again.
+**Cost.** The bug that the attempt mended was open again, until [writes were numbered](../decisions/a-clients-writes-keep-their-order.md).

@@ -10,4 +10,4 @@
 
 **Test.** `a_batch_is_saved_whole_though_another_value_of_one_point_follows`.
 
-**Cost.** The bug that the attempt mended is open again.
+**Cost.** The bug that the attempt mended was open again, until [writes were numbered](../decisions/a-clients-writes-keep-their-order.md).

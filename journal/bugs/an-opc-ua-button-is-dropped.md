@@ -10,4 +10,4 @@
 
 **Test.** `a_buttons_press_is_saved_though_its_release_follows`.
 
-**Cost.** The bug that the attempt mended is open again.
+**Cost.** The bug that the attempt mended was open again, until [writes were numbered](../decisions/a-clients-writes-keep-their-order.md).

@@ -1,6 +1,6 @@
 # An OPC UA stop passes its start
 
-**Open.** A client that needs an order must wait for each answer.
+**Fixed** by [numbering the writes](../decisions/a-clients-writes-keep-their-order.md).
 
 **Found by** an outside test.
 
@@ -17,13 +17,13 @@ That mended this story, but within twenty minutes an outside test found four reg
 - [A row of writes cost its stop](a-row-of-opc-ua-writes-costs-its-stop.md).
 - [A batch was saved in part](an-opc-ua-batch-is-saved-in-part.md).
 
-Three of them lose a stop, and there was no time to mend and retest them, so the attempt was undone. Its wrong guesses were that only a point's last value matters, and that a short wait in the adapter costs a stop only time. The last design below makes neither, and is the one to try next.
+Three of them lose a stop, and there was no time to mend and retest them, so the attempt was undone. Its wrong guesses were that only a point's last value matters, and that a short wait in the adapter costs a stop only time. The last design below makes neither, and was built next.
 
-| Other design | Why it was not built |
+| Other design | Why it was not built then |
 |---|---|
 | Wait for every earlier answer | A stop would grow too old behind a write that cannot be saved, and so would the end of a long row of stops |
 | Wait a while, and then just go | A frozen copy finds both requests at once, and they race as before |
 | Hang up on the earlier write | That may hold another machine's stop, and a client that repeats a stop would cancel it each time |
 | Number the writes, and have the copy take them in that order | It would also order different points at all times, but it changes the API and the copy's path for writes |
 
-**Test.** `a_stop_is_not_overwritten_by_the_start_that_was_sent_before_it` is expected to fail. A relay between the adapter and its copy holds the start until the stop has its answer, so the order is forced.
+**Test.** `a_stop_is_not_overwritten_by_the_start_that_was_sent_before_it`. A relay between the adapter and its copy holds the start until the stop has its answer, so the order is forced.

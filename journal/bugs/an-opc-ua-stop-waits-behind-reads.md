@@ -27,5 +27,12 @@ A task stands in the token's queue for the backlog, and keeps its place for at m
 
 **Cost.** Up to 48 MiB. A client that sends over 16 MiB ahead of its share is refused, where it was slowed. A read may show a write that was sent after it.
 
-**Still open.** A connection reads nothing while it sends an answer that does not fit in the socket's buffers. That is `an-opc-ua-stop-waits-behind-an-answer`, and `a_brief_write_is_made_while_its_client_is_slow_to_take_answers` is expected to fail.
-Answers would need a queue that holds their room and is sent in the background. That has not been tried. And no stop can pass the bytes that its client has sent before it.
+## Behind an answer
+
+**How it showed.** A connection read nothing while it sent an answer that did not fit in the socket's buffers. So a client that was slow to take a large read could not stop anything.
+
+**Fix.** What does not fit waits in the socket's queue, with its request's room, and the connection reads on. Meanwhile it begins only writes: other requests go to the backlog, and subscriptions skip values.
+
+**Test.** `a_brief_write_is_made_while_its_client_is_slow_to_take_answers`.
+
+**Cost.** Answers that hold no room, such as those of writes, may take 256 KiB of a connection. Beyond that it waits for its client, as before. And no stop can pass the bytes that its client has sent before it.

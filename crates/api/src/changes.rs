@@ -21,6 +21,40 @@ pub const PATIENCE_HEADER: &str = "baton-patience-ms";
 /// An adapter sends it, since its own clients may give up at any time. The write then replaces nothing newer.
 pub const SENT_HEADER: &str = "baton-sent-us";
 
+/// The header that gives a [dated](SENT_HEADER) write its [place](PlaceInStream) among its client's others.
+pub const STREAM_HEADER: &str = "baton-stream";
+
+/// Where a write stands among those that one client has sent without waiting for answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PlaceInStream {
+    /// A random number that those writes share.
+    pub stream: u64,
+    /// It rises from 1, in the order in which they are to take effect.
+    pub number: u64,
+    /// The number of the last earlier one that had no answer when this was sent, or 0.
+    pub after: u64,
+}
+
+impl std::fmt::Display for PlaceInStream {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "{} {} {}", self.stream, self.number, self.after)
+    }
+}
+
+impl std::str::FromStr for PlaceInStream {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let numbers: Result<Vec<u64>, _> = text.split(' ').map(str::parse).collect();
+        match numbers.as_deref() {
+            Ok(&[stream, number, after]) if after < number => Ok(Self { stream, number, after }),
+            _ => {
+                Err("give the stream, the write's number and a lower number that it follows".into())
+            }
+        }
+    }
+}
+
 /// A [key](KEY_HEADER), or what one must be.
 pub fn parse_key(text: &str) -> Result<String, String> {
     let fits =
@@ -36,4 +70,6 @@ pub struct ClientTiming {
     pub sent: Duration,
     /// See [`DEADLINE_HEADER`].
     pub deadline: Duration,
+    /// See [`STREAM_HEADER`].
+    pub place: Option<PlaceInStream>,
 }

@@ -27,6 +27,7 @@ mod sessions;
 mod settings;
 mod shares;
 mod socket;
+mod stream;
 mod subscriptions;
 mod tree;
 mod users;

@@ -173,13 +173,21 @@ impl Share {
         (weight > LEAST_WEIGHT).then(|| self.take_room(weight)).transpose()
     }
 
-    /// Returns once a client that is slow to take an answer holds room that another has a claim to.
+    /// Whether a client that has left an answer untaken for so long holds room that another has a claim to.
+    pub fn has_overstayed(&self, waited: Duration) -> bool {
+        if waited < TIME_TO_GIVE_WAY {
+            return false;
+        }
+        let others = self.all.beside(self);
+        let is_claimed = others.iter().any(|other| other.claim() > 0);
+        is_claimed && self.weight_in_hand() > equal_share(&others)
+    }
+
+    /// Returns once that is so.
     pub async fn overstays(&self) {
         loop {
             sleep(TIME_TO_GIVE_WAY).await;
-            let others = self.all.beside(self);
-            let is_claimed = others.iter().any(|other| other.claim() > 0);
-            if is_claimed && self.weight_in_hand() > equal_share(&others) {
+            if self.has_overstayed(TIME_TO_GIVE_WAY) {
                 return;
             }
         }

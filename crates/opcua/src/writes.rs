@@ -15,6 +15,7 @@ use opcua::types::{ResponseHeader, StatusCode, WriteRequest, WriteResponse, Writ
 use tokio::time::timeout_at;
 
 use crate::lateness::Sent;
+use crate::stream::Numbered;
 use crate::transport::Result;
 use crate::transport::messages::operations;
 use crate::tree::{Node, Tree};
@@ -32,6 +33,7 @@ pub struct Writer<'a> {
     pub from: IpAddr,
     /// When it began to wait, unless that is longer ago than our clock can say.
     pub since: Option<Sent>,
+    pub number: Numbered,
 }
 
 /// Each node has its own result, as the standard has it. Those that are in order make one batch.
@@ -120,7 +122,7 @@ fn to_write(tree: &Tree, write: WriteValue) -> Result<(String, f64)> {
 /// Gives nothing if the copy was not asked.
 async fn save(
     Tree { adapter, catalog, .. }: &Tree,
-    Writer { user, from, since }: Writer<'_>,
+    Writer { user, from, since, number }: Writer<'_>,
     patience: Duration,
     batch: &[(String, f64)],
 ) -> Option<StatusCode> {
@@ -128,7 +130,7 @@ async fn save(
     let deadline = earliest + patience;
     let _turn = timeout_at(deadline.into(), user.writes.acquire()).await.ok()?;
     let [sent, deadline] = [likeliest, deadline].map(|moment| adapter.on_copys_clock(moment));
-    let timing = ClientTiming { sent: sent?, deadline: deadline? };
+    let timing = ClientTiming { sent: sent?, deadline: deadline?, place: Some(number.place()) };
     let copy = adapter.relay(user.copy.clone(), from).with_timing(timing);
     // A copy that names no revision is of a release that takes no meanings.
     let described =

@@ -29,6 +29,8 @@ pub struct Write {
     pub deadline: Option<LocalTime>,
     /// When its client sent it, if that may give up without hanging up. It then replaces nothing that began later.
     pub sent: Option<LocalTime>,
+    /// If it is [dated](Self::sent), it takes effect after the writes of this stream that were handed in before it.
+    pub stream: Option<u64>,
     /// What to record with it, if a majority saves it.
     pub note: Option<Box<baton_log::Note>>,
 }

@@ -18,7 +18,8 @@ use super::{Watch, Write};
 use crate::binding::Audience;
 use crate::{
     ActionAnswer, ActionRequest, CLOCK_HEADER, Catalog, ClientTiming, DEADLINE_HEADER, KEY_HEADER,
-    Problem, RELAYED_HEADER, Readings, SENT_HEADER, Status, WatchRequest, Written, tls,
+    Problem, RELAYED_HEADER, Readings, SENT_HEADER, STREAM_HEADER, Status, WatchRequest, Written,
+    tls,
 };
 
 /// Longer than any copy takes to give up on a majority.
@@ -380,6 +381,9 @@ impl CopyClient {
         };
         let mut headers = vec![(DEADLINE_HEADER, deadline.as_millis().to_string())];
         headers.extend(self.timing.map(|it| (SENT_HEADER, it.sent.as_micros().to_string())));
+        if let Some(place) = self.timing.and_then(|timing| timing.place) {
+            headers.push((STREAM_HEADER, place.to_string()));
+        }
         headers.extend(key.map(|key| (KEY_HEADER, key.into())));
         self.send(method, path, Some(body), &headers).await
     }

@@ -193,7 +193,7 @@ fn our_own_client_takes_back_what_has_not_left_when_it_gives_up() {
         audience: None,
     };
     // With these it need not ask for the copy's clock first.
-    let timing = ClientTiming { sent: Duration::ZERO, deadline: PATIENCE };
+    let timing = ClientTiming { sent: Duration::ZERO, deadline: PATIENCE, place: None };
     let client = CopyClient::new(copy, "token").with_timeout(GIVES_UP_AFTER).with_timing(timing);
     assert!(block_on(client.write(&[("P".repeat(8000), 1.0)])).is_err());
     // A program that another test is starting has the client's socket too, for a moment. To read then would let the rest leave.

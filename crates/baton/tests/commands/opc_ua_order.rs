@@ -12,9 +12,17 @@ fn play(story: &str) -> Plant {
 fn a_stop_is_not_overwritten_by_the_start_that_was_sent_before_it() {
     let plant = play("start_and_stop");
     let readings = block_on(plant.client("a").read_confirmed(&[RECIPE])).unwrap();
-    baton_known::still_fails("an-opc-ua-stop-passes-its-start", "the start came last", || {
-        assert_eq!(readings.points[RECIPE].value, Some(0.0), "the start came last");
-    });
+    assert_eq!(readings.points[RECIPE].value, Some(0.0), "the start came last");
+}
+
+#[test]
+fn a_small_write_does_not_pass_the_large_one_before_it() {
+    play("large_and_small");
+}
+
+#[test]
+fn a_stop_that_a_later_write_has_passed_is_still_carried_out_and_the_rest_of_its_write_is_not() {
+    play("late_stop");
 }
 
 #[test]

@@ -22,13 +22,7 @@ fn a_brief_write_passes_the_reads_on_its_own_connection() {
 
 #[test]
 fn a_brief_write_is_made_while_its_client_is_slow_to_take_answers() {
-    baton_known::still_fails(
-        "an-opc-ua-stop-waits-behind-an-answer",
-        "untaken_answers failed",
-        || {
-            play("untaken_answers");
-        },
-    );
+    play("untaken_answers");
 }
 
 #[test]

@@ -85,17 +85,47 @@ async def start_and_stop():
     """Leaves the point at 0, unless a start has overwritten a stop that was saved."""
     link = Link()
     session = await link.session()
+    stops = 0
     for attempt in range(ATTEMPTS):
         async with link.holding(session, {RECIPE: attempt + 1.0}):
             stop = await send(session, {RECIPE: 0.0})
-        if stop == {"Good"} and plant.value("a") == attempt + 1.0:
+        stops += stop == {"Good"}
+        if stop == {"Good"} and (stops == 10 or plant.value("a") == attempt + 1.0):
             return
         await asyncio.sleep(0.1)
+    raise AssertionError(f"only {stops} stops were saved")
 
-    async def stops():
-        return await send(session, {RECIPE: 0.0}) == {"Good"}
 
-    await eventually(stops)
+async def large_and_small():
+    """Nothing is held up. The large write is merely slower."""
+    session = await connected("a")
+    filler = {f"R0{unit}-RCP{number:03}": 1.0 for unit in range(1, 5) for number in range(2, 102)}
+    both_saved = 0
+    for _ in range(10 * ATTEMPTS):
+        start, stop = await asyncio.gather(send(session, filler | {RECIPE: 70.0}), send(session, {RECIPE: 0.0}))
+        if stop == {"Good"}:
+            assert plant.value("a") == 0.0, "the start came last"
+            both_saved += start == {"Good"}
+        if both_saved == 40:
+            return
+    raise AssertionError(f"both were saved in only {both_saved} rounds")
+
+
+async def late_stop():
+    link = Link()
+    session = await link.session()
+
+    async def trips():
+        if await send(session, {TRIP: 0.0, OTHER: 0.0}) != {"Good"}:
+            return False
+        async with link.holding(session, {TRIP: 1.0, OTHER: 70.0}):
+            later = await send(session, {OTHER: 5.0})
+        if later != {"Good"}:
+            return False
+        assert plant.value("a", OTHER) == 5.0, "the earlier value came last"
+        return plant.value("a", TRIP) == 1.0
+
+    await eventually(trips)
 
 
 async def is_saved_between(first, then):

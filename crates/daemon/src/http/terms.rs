@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use axum::http::{HeaderMap, StatusCode};
 use baton_api::{
-    CLOCK_HEADER, DEADLINE_HEADER, FURTHEST_DEADLINE, KEY_HEADER, Problem, SENT_HEADER, parse_key,
+    CLOCK_HEADER, DEADLINE_HEADER, FURTHEST_DEADLINE, KEY_HEADER, Problem, SENT_HEADER,
+    STREAM_HEADER, parse_key,
 };
 use baton_model::Deadline;
 use baton_node::copy::Terms;
@@ -39,6 +40,7 @@ pub fn read(headers: &HeaderMap) -> Result<Terms, Problem> {
         key: only(headers, KEY_HEADER, parse_key)?,
         deadline: moment_in(headers, DEADLINE_HEADER, Duration::from_millis)?,
         sent: moment_in(headers, SENT_HEADER, Duration::from_micros)?,
+        place: only(headers, STREAM_HEADER, str::parse)?,
         ..Terms::default()
     })
 }

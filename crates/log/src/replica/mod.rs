@@ -141,6 +141,11 @@ impl Replica {
         self.requests.begin(&self.node, request, deadline)
     }
 
+    /// Keeps a request that has just been submitted behind the earlier ones of this stream. It waits for no disk.
+    pub fn put_in_stream(&mut self, ticket: Ticket, stream: u64) {
+        self.requests.put_in_stream(ticket, stream);
+    }
+
     /// A request's client has gone, and gets no answer. Look for that after the last other input, and before polling:
     /// then the request cannot replace anything that its client writes later.
     pub fn handle_hang_up(&mut self, ticket: Ticket) {
@@ -676,9 +681,17 @@ impl Replica {
         }
         unsaved.submit(node, requests);
         let held = if let Role::Leader(leader) = role { leader.held() } else { u64::MAX };
-        let (serials, own) = requests.forward(node, moment, held);
-        if let (Role::Leader(leader), false) = (role, own.is_empty()) {
+        loop {
+            let (serials, own) = requests.forward(node, moment, held);
+            let Role::Leader(leader) = role else { return };
+            if own.is_empty() {
+                return;
+            }
             leader.propose(node, node.me.copy, serials, own);
+            // Those that waited for these are now due.
+            if !requests.has_queue {
+                return;
+            }
         }
     }
 

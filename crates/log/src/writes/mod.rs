@@ -98,12 +98,16 @@ pub(crate) struct Requests {
     bytes: usize,
     /// When the first and the last of them were saved, since the last [outage](OUTAGE).
     flow: Option<(LocalTime, LocalTime)>,
+    /// Whether some request, when it last tried, had to wait for an earlier one of its stream.
+    pub has_queue: bool,
 }
 
 #[derive(Clone, Debug)]
 struct Open {
     id: RequestId,
     request: Arc<Request>,
+    /// It is proposed only once the earlier requests of this stream are in the log, or have ended.
+    stream: Option<u64>,
     size: usize,
     /// Whether it travels [ahead](large) of its entry.
     goes_ahead: bool,
@@ -185,6 +189,7 @@ impl Requests {
         let open = Open {
             id: RequestId { copy: node.me.copy, life, serial: ticket.0 },
             request: Arc::new(request),
+            stream: None,
             size,
             goes_ahead: large::must_go_ahead(node, size),
             begun: node.now(),
@@ -199,6 +204,10 @@ impl Requests {
 
         self.open.insert(ticket.0, open);
         Ok(ticket)
+    }
+
+    pub fn put_in_stream(&mut self, ticket: Ticket, stream: u64) {
+        self.open.get_mut(&ticket.0).expect("it has just begun").stream = Some(stream);
     }
 
     pub fn is_open(&self, ticket: Ticket) -> bool {
@@ -317,7 +326,18 @@ impl Requests {
         for open in self.open.values().filter(|it| it.goes_ahead && it.has_set_out(view)) {
             convoy.add(open.size, open.flight(view));
         }
+        let mut blocked_streams = Vec::new();
+        self.has_queue = false;
         for open in self.open.values_mut() {
+            if let Some(stream) = open.stream
+                && !open.is_in_log(view)
+            {
+                if blocked_streams.contains(&stream) {
+                    self.has_queue = true;
+                    continue;
+                }
+                blocked_streams.push(stream);
+            }
             let is_new = open.flight(view) == Flight::Waiting;
             let joins = is_new && open.goes_ahead && !open.has_set_out(view);
             let pace = &mut node.peers.pace;
@@ -372,6 +392,13 @@ impl Open {
             Stage::Proposing(attempt) if attempt.view == view => attempt.flight,
             Stage::Proposing(_) => Flight::Waiting,
             Stage::Committed(_) => Flight::Arrived,
+        }
+    }
+
+    fn is_in_log(&self, view: View) -> bool {
+        match &self.stage {
+            Stage::Proposing(attempt) => attempt.view == view && attempt.is_in_our_log,
+            Stage::Committed(_) => true,
         }
     }
 

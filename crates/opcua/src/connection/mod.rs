@@ -29,7 +29,8 @@ use crate::handshake::Handshake;
 use crate::lateness::{ClientClock, Upload};
 use crate::library::Library;
 use crate::nodes::Nodes;
-use crate::socket::Socket;
+use crate::socket::{CLOSED, Socket};
+use crate::stream::Stream;
 use crate::subscriptions::Subscriptions;
 use crate::transport::chunk::{self, Hello, MAX_CHUNK, Message};
 use crate::transport::{Channel, Result, messages, require};
@@ -39,6 +40,9 @@ const TIME_FOR_HELLO: Duration = Duration::from_secs(30);
 const PARTING: Duration = Duration::from_secs(1);
 /// Longer than the library takes over any request.
 const DRAINING: Duration = Duration::from_secs(10);
+
+/// A connection stops reading once so many bytes of answers that hold no room wait behind another.
+const MOST_UNCOUNTED: usize = 256 << 10;
 
 /// What all connections are served by.
 pub struct Services {
@@ -65,6 +69,7 @@ struct Connection<'a> {
     relayed: HashMap<u32, Relayed>,
     /// They end with the connection, and the copy sees that.
     writes: JoinSet<(Caller, Result<WriteResponse>, OwnedSemaphorePermit)>,
+    stream: Stream,
     publishes: PublishQueue,
 }
 
@@ -106,6 +111,7 @@ async fn converse(client: &mut Socket, place: &Place, services: &Services) -> Re
         backlog: Backlog::default(),
         relayed: HashMap::new(),
         writes: JoinSet::new(),
+        stream: Stream::new(),
         publishes: PublishQueue::default(),
     };
     loop {
@@ -120,7 +126,9 @@ fn require_brevity(chunk: &[u8], is_known: bool) -> Result<()> {
 }
 
 impl Connection<'_> {
+    /// While answers wait to leave, only writes are begun. So no stop waits for its client to take an answer.
     async fn turn(&mut self) -> Result<()> {
+        let may_answer = !self.client.is_backed_up();
         let response = async {
             match &mut self.library {
                 Some(library) => library.next().await,
@@ -128,17 +136,22 @@ impl Connection<'_> {
             }
         };
         tokio::select! {
-            chunk = self.client.next_chunk() => {
-                let (chunk, came) = chunk?;
+            chunk = self.client.next_chunk_or_room() => {
+                let Some((chunk, came)) = chunk? else { return self.publish().await };
                 self.handle_chunk(chunk.into(), came).await
             }
-            request = self.backlog.next(self.place.share()) => self.handle_request(request).await,
-            response = response => self.handle_response(response?).await,
+            request = self.backlog.next(self.place.share()), if may_answer => {
+                self.handle_request(request).await
+            }
+            response = response, if may_answer => self.handle_response(response?).await,
             Some(Ok((caller, answer, _room))) = self.writes.join_next() => {
                 self.reply(caller, answer.map(Into::into)).await
             }
             _ = self.ticks.tick() => {
                 self.client.look();
+                // Half a chunk has left, so no error can follow it.
+                let waited = self.client.wait_of_oldest_unsent();
+                require(!self.place.share().has_overstayed(waited), CLOSED)?;
                 self.publish().await
             }
         }
@@ -179,7 +192,7 @@ impl Connection<'_> {
             share.wait_to_write().await;
             return self.handle_request(request).await;
         }
-        let must_wait = !self.backlog.is_empty() || !share.has_turn();
+        let must_wait = !self.backlog.is_empty() || !share.has_turn() || self.client.is_backed_up();
         if must_wait && !messages::is_write(&request.body) {
             let Some(surplus) = self.backlog.push(&share, request) else { return Ok(()) };
             if !self.backlog.is_empty() {
@@ -187,6 +200,7 @@ impl Connection<'_> {
                 return self.reply(surplus.caller, Err(StatusCode::BadServerTooBusy)).await;
             }
             request = surplus;
+            self.await_client().await?;
         }
         // Its bytes are still ours to keep.
         let has_room = self.place.keep_unfinished(request.body.len().saturating_sub(MAX_CHUNK));
@@ -218,25 +232,45 @@ impl Connection<'_> {
     }
 
     async fn reply(&mut self, caller: Caller, answer: Result<ResponseMessage>) -> Result<()> {
+        self.reply_holding(caller, answer, None).await
+    }
+
+    /// The request keeps its `room` until the answer has left.
+    async fn reply_holding(
+        &mut self,
+        caller: Caller,
+        answer: Result<ResponseMessage>,
+        room: Option<OwnedSemaphorePermit>,
+    ) -> Result<()> {
         let response = answer.unwrap_or_else(|why| ServiceFault::new(caller.handle, why).into());
-        self.send(caller, self.place.share().spend(|| messages::encode(&response))?).await
+        self.send(caller, self.place.share().spend(|| messages::encode(&response))?, room).await
     }
 
     async fn send(
         &mut self,
         Caller { request_id, handle }: Caller,
         mut body: Vec<u8>,
+        room: Option<OwnedSemaphorePermit>,
     ) -> Result<()> {
         if body.len() > self.hello.max_message {
             let fault = ServiceFault::new(handle, StatusCode::BadResponseTooLarge);
             body = messages::encode(&ResponseMessage::from(fault))?;
         }
         let seal = || self.channel.send(Instant::now(), &Message { request_id, body });
+        let sealed = self.place.share().spend(seal)?;
+        self.client.queue(sealed.into(), room)?;
+        if self.client.uncounted_bytes() > MOST_UNCOUNTED {
+            self.await_client().await?;
+        }
+        Ok(())
+    }
+
+    /// Reads nothing until every answer has left.
+    async fn await_client(&mut self) -> Result<()> {
         let share = self.place.share();
-        let sealed = share.spend(seal)?;
         tokio::select! {
             biased;
-            sent = self.client.send(&sealed) => sent,
+            sent = self.client.flush() => sent,
             // Half a chunk has left, so no error can follow it.
             () = share.overstays() => Err(StatusCode::BadConnectionClosed),
         }

@@ -28,7 +28,7 @@ pub struct Relayed {
     caller: Caller,
     /// If it is a read of these items' first values.
     items: Option<NewItems>,
-    _room: OwnedSemaphorePermit,
+    room: OwnedSemaphorePermit,
 }
 
 /// A request, as it came.
@@ -80,11 +80,11 @@ impl Connection<'_> {
 
     /// Passes on one of the library's answers.
     pub(super) async fn handle_response(&mut self, response: Message) -> Result<()> {
-        let Some(Relayed { caller, items, _room }) = self.relayed.remove(&response.request_id)
+        let Some(Relayed { caller, items, room }) = self.relayed.remove(&response.request_id)
         else {
             return Ok(());
         };
-        let Some(items) = items else { return self.send(caller, response.body).await };
+        let Some(items) = items else { return self.send(caller, response.body, Some(room)).await };
         let created = self.place.share().spend(|| match messages::decode(&response.body)? {
             ResponseMessage::Read(read) => {
                 let (values, now) = (read.results.unwrap_or_default(), Instant::now());
@@ -92,7 +92,7 @@ impl Connection<'_> {
             }
             refusal => Err(refusal.response_header().service_result),
         });
-        self.reply(caller, created).await
+        self.reply_holding(caller, created, Some(room)).await
     }
 
     /// Sends what the subscriptions have for the Publish requests that wait here.
@@ -101,7 +101,8 @@ impl Connection<'_> {
             (self.services, self.place.channel_id(), self.place.share());
         // The other half is for what surrounds the changes.
         let bytes = self.hello.max_message / 2;
-        loop {
+        // A client that is slow to take its answers skips values.
+        while !self.client.is_backed_up() {
             let now = Instant::now();
             let publish = |token: &_| {
                 let session = lock(&services.handshake.sessions).find(token, channel, now)?;
@@ -111,6 +112,7 @@ impl Connection<'_> {
             let Some((caller, answer)) = due else { return Ok(()) };
             self.reply(caller, answer.map(Into::into)).await?;
         }
+        Ok(())
     }
 
     /// Begins a request that may wait for the copy, if its user has room for it.
@@ -141,8 +143,9 @@ impl Connection<'_> {
                 }
                 require(!self.client.has_hung_up(), CLOSED)?;
                 let (nodes, from, since) = (services.nodes.clone(), self.place.from, raw.sent);
+                let number = self.stream.next_write();
                 self.writes.spawn(async move {
-                    let writer = Writer { user: &user, from, since };
+                    let writer = Writer { user: &user, from, since, number };
                     (caller, writes::write(&nodes.tree(), writer, *request).await, room)
                 });
                 Ok(())
@@ -152,9 +155,9 @@ impl Connection<'_> {
                     || lock(&services.subscriptions).begin_items(session, tree, *request, now);
                 let (items, read) = share.spend(begin)?;
                 let read = messages::encode(&RequestMessage::from(read))?;
-                self.relay(&read, Relayed { caller, items: Some(items), _room: room }).await
+                self.relay(&read, Relayed { caller, items: Some(items), room }).await
             }
-            _ => self.relay(&raw.body, Relayed { caller, items: None, _room: room }).await,
+            _ => self.relay(&raw.body, Relayed { caller, items: None, room }).await,
         }
     }
 

@@ -25,6 +25,8 @@ pub(super) struct Dated {
     open: BTreeMap<Ticket, (LocalTime, Vec<PointId>)>,
     /// Those that have yet to go to the log, with their deadlines.
     held: BTreeMap<Ticket, (Request, LocalTime)>,
+    /// The [stream](crate::Write::stream) of each open write that has one, until it goes to the log.
+    streams: BTreeMap<Ticket, u64>,
 }
 
 /// A time in half the room.
@@ -61,6 +63,20 @@ impl Dated {
         self.open.insert(ticket, (sent, points));
     }
 
+    pub fn put_in_stream(&mut self, ticket: Ticket, stream: u64) {
+        self.streams.insert(ticket, stream);
+    }
+
+    /// The stream of a write that goes to the log now.
+    pub fn take_stream(&mut self, ticket: Ticket) -> Option<u64> {
+        self.streams.remove(&ticket)
+    }
+
+    fn is_first_of_its_stream(&self, ticket: Ticket) -> bool {
+        let Some(ours) = self.streams.get(&ticket) else { return true };
+        self.streams.range(..ticket).all(|(_, theirs)| theirs != ours)
+    }
+
     pub fn hold(
         &mut self,
         ticket: Ticket,
@@ -85,7 +101,9 @@ impl Dated {
     /// One that has no older write left to wait for, or no time: the log then refuses it.
     pub fn release(&mut self, now: LocalTime) -> Option<(Ticket, (Request, LocalTime))> {
         let is_free = |it: &&Ticket| {
-            self.held[it].1 <= now || self.older_than(self.open[it].0, &self.open[it].1).is_empty()
+            self.held[it].1 <= now
+                || self.is_first_of_its_stream(**it)
+                    && self.older_than(self.open[it].0, &self.open[it].1).is_empty()
         };
         let ticket = *self.held.keys().find(is_free)?;
         self.held.remove_entry(&ticket)
@@ -94,6 +112,7 @@ impl Dated {
     pub fn close(&mut self, ticket: Ticket) {
         self.held.remove(&ticket);
         self.open.remove(&ticket);
+        self.streams.remove(&ticket);
     }
 
     /// The open writes that a write of these points, which are sorted, is newer than.

@@ -41,7 +41,7 @@ impl Writes {
         write: Write,
         heard: &Stamps,
     ) -> Result<Ticket, Error> {
-        let (first, sent) = (first_verdict(cx, &write), write.sent);
+        let (first, sent, stream) = (first_verdict(cx, &write), write.sent, write.stream);
         let key = write.key.as_ref();
         if let Some((version, is_same)) =
             key.filter(|_| first.is_none()).and_then(|it| survivor.first_under(cx, it))
@@ -70,6 +70,9 @@ impl Writes {
         points.iter().for_each(|&point| self.dated.note(point, sent));
         if is_dated {
             self.dated.open(ticket, sent, points);
+            if let Some(stream) = stream {
+                self.dated.put_in_stream(ticket, stream);
+            }
             self.release(cx);
         } else {
             // The client of an older write of these points may be the one that has sent this.
@@ -83,7 +86,12 @@ impl Writes {
     pub fn release(&mut self, cx: &mut Context) {
         while let Some((ticket, (request, deadline))) = self.dated.release(cx.now.local) {
             match cx.log.submit(cx.now, request, deadline) {
-                Ok(theirs) => _ = self.tickets.insert(theirs, ticket),
+                Ok(theirs) => {
+                    self.tickets.insert(theirs, ticket);
+                    if let Some(stream) = self.dated.take_stream(ticket) {
+                        cx.log.put_in_stream(theirs, stream);
+                    }
+                }
                 Err(error) => self.answer(cx, ticket, Err(error.into())),
             }
         }
@@ -117,7 +125,7 @@ impl Writes {
         let may_be_halts =
             write.key.is_some() && !write.values.iter().any(|it| cx.halts.is_plain(it.0));
         let kept = may_be_halts.then(|| write.clone());
-        let Write { values, key, conditions, deadline, sent, note } = write;
+        let Write { values, key, conditions, deadline, sent, note, stream: _ } = write;
         let mut values = BTreeMap::from_iter(values);
         if !are_plain(cx, &values) {
             values.extend(cx.line.marks(|point| values.get(&point).copied()));

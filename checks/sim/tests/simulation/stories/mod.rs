@@ -65,6 +65,7 @@ mod settings;
 mod behind_a_recipe;
 mod blind_writes;
 mod devices;
+mod ordered_writes;
 mod orders;
 mod overtaking;
 mod reseeded_batches;

@@ -17,6 +17,7 @@ mod records;
 mod revisions;
 mod roles;
 mod shelves;
+mod streams;
 mod terms;
 mod tokens;
 mod watch;
@@ -56,6 +57,8 @@ pub enum Refusal {
     Changed(String),
     /// Its deadline had passed. Nothing has changed.
     Late,
+    /// A later write of its client's has gone ahead. Nothing has changed.
+    Passed,
     /// The caller's role does not allow it. Nothing has changed.
     Forbidden(String),
     /// There is too much to do. Nothing has changed.
@@ -74,6 +77,10 @@ impl From<Refusal> for Problem {
                 let detail =
                     "the deadline had passed when this copy saw the request; nothing has changed";
                 Self::new(StatusCode::REQUEST_TIMEOUT, detail)
+            }
+            Refusal::Passed => {
+                let detail = "a later write of this client has gone ahead; nothing has changed";
+                Self::new(StatusCode::CONFLICT, detail)
             }
             Refusal::Forbidden(detail) => Self::new(StatusCode::FORBIDDEN, detail),
             Refusal::Busy(detail) => Self::new(StatusCode::TOO_MANY_REQUESTS, detail),
@@ -96,6 +103,7 @@ struct Shared {
     recorder: Mutex<Recorder>,
     directory: DirectoryFile,
     watchers: Watchers,
+    streams: streams::Streams,
     /// Only one thread ever takes this lock, and never across an `await`.
     thread: Mutex<PointThread>,
     has_input: Notify,
@@ -121,6 +129,7 @@ impl Service {
                 recorder: Recorder::within(changes_dir).into(),
                 directory,
                 watchers: Watchers::new(),
+                streams: Default::default(),
                 thread: Mutex::new(thread),
                 has_input: Notify::new(),
                 backlog: Mutex::default(),

@@ -20,6 +20,8 @@ pub struct Terms {
     pub patience: Option<Deadline>,
     /// From when its client may have given it up, and written something newer.
     pub sent: Option<Deadline>,
+    /// Where a write stands among its client's others.
+    pub place: Option<baton_api::PlaceInStream>,
     /// For how long we waited to see whether the client would hang up. It counts against the wait for a majority.
     pub held_back: Duration,
     /// The limit that it is beyond, if any.

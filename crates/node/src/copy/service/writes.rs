@@ -51,8 +51,8 @@ pub(super) fn check_meant(
 }
 
 impl Service {
-    /// Writes a batch, and waits until it is saved.
-    pub async fn write(
+    /// Writes a batch that has no earlier write left to wait for.
+    pub(super) async fn write_now(
         &self,
         caller: &Caller,
         request: WriteRequest,
@@ -112,7 +112,10 @@ impl Service {
     }
 
     /// A request's values by id, and the role that they need.
-    fn batch_of(&self, request: &WriteRequest) -> Result<(Vec<(PointId, f64)>, Role), Refusal> {
+    pub(super) fn batch_of(
+        &self,
+        request: &WriteRequest,
+    ) -> Result<(Vec<(PointId, f64)>, Role), Refusal> {
         let mut batch = Vec::with_capacity(request.points.iter().len());
         for (name, value) in request.points.iter() {
             batch.push((self.find(name)?, value));
@@ -176,6 +179,9 @@ impl Service {
         }
         if result == Err(Error::TooLate) {
             timeliness?;
+            if terms.place.is_some_and(|place| self.0.streams.is_passed(place)) {
+                return Err(Refusal::Passed);
+            }
         }
         result.map_err(|error| self.refusal(error))
     }
@@ -289,6 +295,14 @@ impl Service {
             let begun = self.change(|thread, now| {
                 write.deadline.get_or_insert_with(|| terms.last_moment(&thread.clock, now.local));
                 write.sent = terms.sent.map(|sent| thread.clock.time_of(sent).min(now.local));
+                if let Some(place) = terms.place {
+                    // Only a repeat is still answered.
+                    if self.0.streams.is_passed(place) {
+                        write.deadline = Some(now.local);
+                    }
+                    write.stream = Some(place.stream);
+                    self.0.streams.end_turn(place);
+                }
                 self.hand_in(thread, now, write.clone())
             });
             match wait_for(Ok(begun?)).await {
