@@ -24,7 +24,7 @@ pub struct LineSurvey {
     pub copies: Vec<CopySurvey>,
     /// Its gateways.
     pub gateways: Vec<GatewaySurvey>,
-    /// Whether it is healthy, or would be if every node had been restarted on the same file.
+    /// Whether it is healthy, or would be if every node had been restarted on the same file and all its logic ran.
     #[serde(skip)]
     pub is_whole: bool,
 }
@@ -149,6 +149,7 @@ impl LineSurvey {
         let is_whole =
             content.count() == copies.len() && gateways.iter().all(GatewaySurvey::is_well);
         let files_agree = statuses().all(|status| status.with_other_files().is_empty());
+        let logic_runs = statuses().all(|status| status.stopped_logic.is_empty());
         let is_dark =
             gateways.iter().all(|it| !it.driven) && witnesses().any(Status::sees_no_output);
         let health = match (&holder, holders_own.map(|status| status.state)) {
@@ -156,7 +157,7 @@ impl LineSurvey {
             (None, _) => Health::NoOutput,
             _ if is_dark => Health::NoOutput,
             (_, Some(State::Survivor)) => Health::Survivor,
-            _ if is_whole && files_agree => Health::Healthy,
+            _ if is_whole && files_agree && logic_runs => Health::Healthy,
             _ => Health::Degraded,
         };
         Self { line: line.into(), health, holder, epoch, copies, gateways, is_whole }
@@ -166,7 +167,8 @@ impl LineSurvey {
     pub fn waits(&self) -> Vec<(&Wait, Vec<&str>)> {
         let mut waits: Vec<(&Wait, Vec<&str>)> = Vec::new();
         for status in self.copies.iter().filter_map(|copy| copy.status.as_ref()) {
-            for wait in status.waiting.iter().filter(|wait| self.is_safe_to_follow(wait)) {
+            let waiting = status.waiting.iter().filter(|wait| self.is_safe_to_follow(wait));
+            for wait in waiting.chain(&status.stopped_logic) {
                 match waits.iter_mut().find(|(known, _)| *known == wait) {
                     Some((_, copies)) => copies.push(&status.copy),
                     None => waits.push((wait, vec![&status.copy])),

@@ -62,6 +62,9 @@ pub struct Status {
     pub keys: Editions,
     /// What it is waiting for. Empty when all is well.
     pub waiting: Vec<Wait>,
+    /// The line's programs that have stopped, other than by hand, and its phases that have faulted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stopped_logic: Vec<Wait>,
     /// The other copies, as it sees them.
     pub peers: Vec<Neighbour>,
     /// The gateways, as it sees them.

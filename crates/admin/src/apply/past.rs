@@ -59,6 +59,7 @@ mod tests {
             peers: vec![serde_json::from_value(peer).unwrap()],
             gateways: Vec::new(),
             driven: Vec::new(),
+            stopped_logic: Vec::new(),
             adapters: Vec::new(),
             networks: Vec::new(),
             machines: Vec::new(),

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use crate::client::LineClient;
 use crate::manifest::Manifest;
-use crate::survey::{Health, health_of};
+use crate::survey::{Health, health_of, survey};
 
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(40);
 /// It outlasts an election, a takeover and a node's restart.
@@ -96,16 +96,18 @@ pub(crate) async fn silent(line: &LineClient, mut nodes: BTreeSet<String>) -> BT
     nodes
 }
 
-/// Waits a while for a line to be healthy, and says whether it is.
-pub async fn await_health(manifest: &Manifest, line: &str) -> bool {
+/// Waits a while for a line to be healthy. The error has what its copies find amiss, if they say.
+pub async fn await_health(manifest: &Manifest, line: &str) -> Result<(), Vec<String>> {
     let began = Instant::now();
     while health_of(manifest, line).await != Health::Healthy {
         if began.elapsed() > PATIENCE_FOR_HEALTH {
-            return false;
+            let surveys = survey(manifest, &[line]).await;
+            let waits = surveys.iter().flat_map(|it| it.waits());
+            return Err(waits.map(|(wait, _)| wait.reason.clone()).collect());
         }
         sleep(LOOK_EVERY).await;
     }
-    true
+    Ok(())
 }
 
 fn those(nodes: &BTreeMap<String, Option<u64>>, test: impl Fn(Option<u64>) -> bool) -> Vec<String> {

@@ -100,6 +100,70 @@ fn a_program_saved_by_notepad_goes_on_through_a_kill_and_is_served_with_its_faul
 }
 
 #[test]
+fn a_retained_flag_outlasts_the_death_of_every_node_and_a_stopped_program_is_not_healthy() {
+    let site = mixer();
+    fs::write(site.path("mixer.toml"), guide::line_file(GUIDE, &site).replace("mixer", "line-01"))
+        .unwrap();
+    let count = "Zähler : DINT; END_VAR VAR RETAIN Seen : BOOL; END_VAR VAR Stirred";
+    let body = "IF Full = 61 THEN Seen := TRUE; END_IF; Zähler := TO_DINT(Seen); FILL :=";
+    edit(&site, &[("Stirred : TON", &format!("{count} : TON")), ("FILL :=", body)]);
+    site.ok("init plant --from mixer.toml");
+    let plant = Plant::run(site);
+    let reaches = |site: &Site, point: &str, wanted: f64| {
+        eventually(|| match site.value(point) {
+            found if found == wanted => Ok(()),
+            found => Err(format!("{point} is {found}")),
+        });
+    };
+    plant.site.ok("set M1-MIX.Full=61");
+    reaches(&plant.site, "M1-MIX.Zähler", 1.0);
+    // The log takes entries in order, and the bookmark was sent before that value was shown.
+    plant.site.ok("set M1-MIX.Full=60");
+    let all = ["a", "b", "c", "g1"];
+    plant.kill(&all);
+    plant.restart(&all);
+
+    let site = &plant.site;
+    eventually(|| {
+        match site.status()["copies"][0]["status"]["stopped_logic"][0]["reason"].as_str() {
+            Some("Program M1-MIX has stopped: its memory was lost") => Ok(()),
+            other => Err(format!("{other:?}")),
+        }
+    });
+    site.wait_for_health("degraded");
+    eventually(|| {
+        site.ok("set M1-MIX-FAULT.CODE=0");
+        if site.value("M1-MIX.Zähler") == 1.0 { Ok(()) } else { Err("it has not run".into()) }
+    });
+    site.wait_for_health("healthy");
+}
+
+#[test]
+fn a_revision_whose_program_faults_goes_no_further_than_the_first_line() {
+    let (site, names) = (mixer(), ["line-01", "line-02"]);
+    for name in names {
+        let text = guide::line_file(GUIDE, &site).replace("mixer", name);
+        let text = if name == names[0] {
+            text
+        } else {
+            (1..=4).fold(text, |text, host| {
+                text.replace(&format!(".{host}\""), &format!(".1{host}\""))
+            })
+        };
+        fs::write(site.path(&format!("{name}.toml")), text).unwrap();
+    }
+    site.ok("init plant --from line-01.toml line-02.toml");
+    let plant = Plant::run(site);
+    edit(&plant.site, &[("    FILL :=", "    Batches := 1 / Batches; FILL :=")]);
+    plant.site.fails(
+        "apply plant line-01.toml line-02.toml --yes",
+        "is not healthy (Program M1-MIX has stopped: division by zero at mix.st:25)",
+    );
+    let lines = &plant.site.json("status")["lines"];
+    assert_eq!([&lines[0]["health"], &lines[1]["health"]], ["degraded", "healthy"]);
+}
+
+#[test]
 fn the_examples_trials_print_what_their_guides_show() {
     let site = Site::new();
     copy_tree(&Path::new(ROOT).join("examples"), &site.path("examples"));

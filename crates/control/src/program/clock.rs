@@ -1,6 +1,7 @@
 //! A program's own time. It stands still while the program's actuators are in their safe states, as a
 //! stopped controller's does. Otherwise a batch would count as stirred while the stirrer was off.
 
+use crate::State;
 use crate::layout::Layout;
 use crate::scan::{Millis, Scan};
 use crate::state::Cell;
@@ -25,6 +26,17 @@ impl Clock {
         scan.set(self.behind, scan.get(self.behind).wrapping_add(gap - passed));
         scan.set(self.unseen, scan.get(self.unseen).saturating_add(passed));
         (scan.now.wrapping_sub(scan.get(self.behind)), scan.get(self.unseen))
+    }
+
+    /// Its time in a state whose section's clock is at `now`.
+    pub fn time(self, state: &State, now: Millis) -> Millis {
+        now.wrapping_sub(state.get(self.behind))
+    }
+
+    /// Takes the last step to have left it at this time.
+    pub fn go_on_from(self, scan: &mut Scan<'_>, time: Millis) {
+        let last_step = scan.now.wrapping_sub(scan.gap.as_millis() as Millis);
+        scan.set(self.behind, last_step.wrapping_sub(time));
     }
 
     pub fn note_scan(self, scan: &mut Scan<'_>) {

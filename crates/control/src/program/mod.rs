@@ -5,16 +5,19 @@ mod clock;
 mod link;
 mod memory;
 mod order;
+pub mod packing;
+mod retained;
 mod routine;
 
 use baton_logic::{Moment, Role};
-use baton_model::{PointId, Stop};
+use baton_model::{Append, PointId, Stop};
 
 pub use self::afterrun::Guarded;
 use self::clock::Clock;
 pub use self::link::Link;
 pub use self::memory::{Memory, Variable};
 pub use self::order::{Kind, Order};
+use self::retained::Retained;
 pub use self::routine::{Finished, Routine};
 use crate::carry::Scope;
 use crate::layout::{Layout, Signal, Slot};
@@ -44,6 +47,7 @@ pub struct ProgramBlock {
     stop: Halt,
 
     clock: Clock,
+    retained: Retained,
     /// From an approximate start until it has run again.
     has_lost_memory: Cell<bool>,
     bad_input: Timer,
@@ -77,6 +81,7 @@ impl ProgramBlock {
         let valves = valves
             .filter_map(|id| Some((layout.output(id), line.actuators[id.index()].safe?)))
             .collect();
+        let retained = Retained::new(layout, config, &memory);
         let routine = Routine::new(layout, memory, &config.bindings, config.budget);
         let unwatched =
             routine.orders().filter(|_| config.latches).filter_map(|(position, order)| {
@@ -99,6 +104,7 @@ impl ProgramBlock {
             valves,
             stop: Halt::new(layout, config.fault, config.locked),
             clock: Clock::new(layout),
+            retained,
             has_lost_memory: layout.cell(),
             bad_input: Timer::new(layout),
         }
@@ -117,10 +123,10 @@ impl ProgramBlock {
         let standing = Stop::of(scan.setting(self.stop.point));
         // That is how a plant that was made from a backup begins.
         let is_refounded = scan.is_start && standing == Some(Stop::MemoryLost);
-        scan.set(
-            self.has_lost_memory,
-            scan.get(self.has_lost_memory) || is_restart || is_refounded,
-        );
+        let is_recalled = self.retained.recall(scan, &self.routine.memory, self.clock);
+        if is_restart || is_refounded || is_recalled {
+            scan.set(self.has_lost_memory, true);
+        }
         for &(actuator, is_sound) in &self.positions {
             scan.set(is_sound, !scan.upset(actuator).is_lost);
         }
@@ -168,6 +174,12 @@ impl ProgramBlock {
             }
         }
         scan.reply(self.stop.mark, scan.setting(self.stop.point));
+        self.retained.note(scan, &self.routine.memory);
+    }
+
+    /// What it retains, if the log may lack that. The section's clock is at `now`.
+    pub fn unsaved(&self, state: &State, now: Millis) -> Option<Append> {
+        self.retained.unsaved(state, &self.routine.memory, self.clock.time(state, now))
     }
 
     pub fn show(&self, state: &State, shown: &mut Vec<Shown>) {

@@ -20,6 +20,7 @@ mod outages;
 mod owners;
 mod programs;
 mod reactor;
+mod retained;
 mod returns;
 mod revisions;
 mod rig;

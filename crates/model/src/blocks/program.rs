@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use baton_logic::{Cause, Fault, Role, Scalar, Variable};
+use baton_logic::{Cause, Fault, Kind, Role, Scalar, Variable};
 use serde::Serialize;
 
 use crate::{ActuatorId, Catalog, GatewayId, Line, Phase, PointId, PointKind, as_shown};
@@ -67,6 +67,26 @@ pub enum Stop {
 impl Program {
     /// The most that one gateway's programs can add to one command, if all their variables change at once.
     pub const MOST_PATCH_BYTES: usize = 24 * 1024;
+
+    /// The most that one program's retained variables may take when they are saved, and all of a line's together.
+    /// Every snapshot of the log carries them.
+    pub const MOST_RETAINED_BYTES: usize = 32 << 10;
+    /// See [`Self::MOST_RETAINED_BYTES`].
+    pub const MOST_RETAINED_BYTES_OF_A_LINE: usize = 128 << 10;
+
+    /// The most that its retained variables take when they are saved, each with its key and its length.
+    pub fn retained_bytes(&self) -> usize {
+        let bytes = |variable: &Variable| match &variable.kind {
+            Kind::Scalar(Scalar::Bool) => 1,
+            Kind::Scalar(Scalar::Real) => 4,
+            Kind::Scalar(_) => 8,
+            Kind::Enumeration(members) => {
+                members.0.iter().map(|(name, _)| name.len()).max().unwrap_or(0)
+            }
+            Kind::Text(capacity) => usize::from(*capacity) + 1,
+        };
+        self.code.variables().iter().filter(|it| it.is_retained).map(|it| 7 + bytes(it)).sum()
+    }
 
     /// Each variable that is a point.
     pub fn variables(&self) -> impl Iterator<Item = (&Variable, PointId)> {

@@ -124,7 +124,9 @@ impl Told {
         let state = cx.log.state();
         let is_open = |book: &Arc<Book>| book.in_use().next().is_some();
         let is_news = |effect: &Effect| match effect {
-            Effect::Applied(it) => it.book.iter().any(|it| state.book(it).is_some_and(is_open)),
+            Effect::Applied(it) if let Some(book) = &it.book => [book, &Append::bookmark_of(book)]
+                .iter()
+                .any(|name| state.book(name).is_some_and(is_open)),
             _ => matches!(effect, Effect::Replaced),
         };
         if !effects.iter().any(is_news) {

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail};
 use baton_admin::apply::{ArbiterKey, await_health, await_nodes};
 use baton_admin::manifest::Manifest;
 use tokio::time::sleep;
@@ -13,8 +13,9 @@ use super::{Job, LINES_AT_ONCE, Outcome, Work, keep_drafts};
 use crate::print::{self, Format};
 use crate::side_by_side;
 
-/// For so long the first line is watched. Gateways report on their devices once a second.
-const WATCH_THE_FIRST: Duration = Duration::from_secs(2);
+/// For so long the first line is watched. Gateways report on their devices once a second, and a program stops
+/// once an input has been bad for two.
+const WATCH_THE_FIRST: Duration = Duration::from_secs(3);
 
 pub struct Rollout<'a> {
     pub dir: &'a Path,
@@ -67,11 +68,13 @@ impl Rollout<'_> {
         self.change(job).await?;
         sleep(watch).await;
         let name = job.line.name();
-        ensure!(
-            await_health(&Manifest::load(self.dir)?, name).await,
-            "{name} runs revision {} and is not healthy: see `baton status`, and then apply again or `baton rollback`",
-            job.number()
-        );
+        if let Err(reasons) = await_health(&Manifest::load(self.dir)?, name).await {
+            let why = reasons.first().map(|it| format!(" ({it})")).unwrap_or_default();
+            bail!(
+                "{name} runs revision {} and is not healthy{why}: see `baton status`, and then apply again or `baton rollback`",
+                job.number()
+            );
+        }
         Ok(())
     }
 

@@ -33,7 +33,7 @@ pub fn resolve(
     let phases = units.iter().flat_map(|unit| &unit.table.phases);
     let share = share(tables().map(|(_, table)| table).chain(phases).collect(), line)?;
     let mut binder = Binder { line, drivers, writers: BTreeMap::new(), mistakes: Vec::new() };
-    let mut all = Vec::new();
+    let (mut all, mut retained_bytes) = (Vec::new(), 0);
     for (unit, table) in tables() {
         let (compiled, name) = (programs.get(table), unit.tag(&table.name));
         let bindings = binder.bind_all(unit, &name, &compiled.code);
@@ -70,6 +70,8 @@ pub fn resolve(
             (program.fault, Comparison::Unequal, 0.0),
             text,
         ));
+        retained_bytes += program.retained_bytes();
+        check_retained(table, program.retained_bytes(), retained_bytes)?;
         line.programs.push(program);
         check_size(table, unit.gateway, line)?;
     }
@@ -139,6 +141,18 @@ fn share(tables: Vec<&file::Program>, line: &Line) -> Checked<u32> {
         "lower their max_instructions, or have fewer"
     );
     Ok((left.unwrap_or(0) / others.max(1)).min(MOST_UNASKED) as u32)
+}
+
+fn check_retained(table: &file::Program, own: usize, of_the_line: usize) -> Checked<()> {
+    let (most, most_of_a_line) =
+        (Program::MOST_RETAINED_BYTES, Program::MOST_RETAINED_BYTES_OF_A_LINE);
+    require!(
+        own <= most && of_the_line <= most_of_a_line,
+        &table.name,
+        "its RETAIN variables take {own} bytes, which makes {of_the_line} for the line; a program may have {most}, and a line {most_of_a_line}",
+        "retain only what must outlast a blackout"
+    );
+    Ok(())
 }
 
 fn check_size(table: &file::Program, gateway: GatewayId, line: &Line) -> Checked<()> {

@@ -13,6 +13,7 @@ mod devices;
 mod files;
 pub mod history;
 mod impairment;
+mod logic;
 mod machines;
 mod metrics;
 mod networks;

@@ -66,6 +66,7 @@ impl PointThread {
             revision: line.revision.number,
             keys: self.transport.editions(),
             waiting: Vec::new(),
+            stopped_logic: self.stopped_logic(now),
             adapters: self.adapters.statuses(now.local),
             lost_disk: points.loss.is_some(),
             has_records_of: self.has_records_of(),

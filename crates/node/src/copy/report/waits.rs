@@ -550,6 +550,7 @@ mod tests {
             peers: Vec::new(),
             gateways: Vec::new(),
             driven: Vec::new(),
+            stopped_logic: Vec::new(),
             adapters: Vec::new(),
             networks: Vec::new(),
             machines: Vec::new(),
