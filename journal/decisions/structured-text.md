@@ -2,6 +2,7 @@
 
 Baton could not say "pressure high AND level high", and a sequence had to live in an outside script that was not redundant. A program has to meet four conditions that the
 blocks already meet: its step is a pure function, all that it remembers is in the section's state, no input makes it panic, and its cost has a bound. [The guide](../../docs/programs.md) says what came of it.
+`VAR_IN_OUT` and `TIME` [have since changed](as-it-runs-elsewhere.md).
 The work was done once on a branch that was never released, and [ported later](#the-port). Revisions and the simulator's survey belonged to that branch. All times above that section are from a 32-core machine that was **shared, at a load of 35 to 90**, in the `dev` profile.
 
 ## Which engine

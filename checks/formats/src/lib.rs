@@ -23,6 +23,7 @@ pub fn describe(protocol: u8) -> Vec<String> {
         ("the log's heading", trace::<baton_model::Owner>()),
         ("books", trace::<(baton_control::batch::Entry, baton_model::Forces)>()),
         ("a phase's checkpoint", trace::<baton_control::batch::Checkpoint>()),
+        ("what a program retains", trace::<baton_control::RetainedValues>()),
         ("revisions", trace::<baton_model::Encodings>()),
         ("claims, at the end of a revision", trace::<baton_model::modbus::Claim>()),
         ("what follows those", trace::<baton_model::DeedsEnd>()),

@@ -18,6 +18,7 @@ pub use self::link::Link;
 pub use self::memory::{Memory, Variable};
 pub use self::order::{Kind, Order};
 use self::retained::Retained;
+pub use self::retained::RetainedValues;
 pub use self::routine::{Finished, Routine};
 use crate::carry::Scope;
 use crate::layout::{Layout, Signal, Slot};

@@ -20,9 +20,9 @@ const PERIOD: Millis = 1_000;
 /// A changed flag does not wait for that, but only keeps to so many bytes in each millisecond.
 const URGENT_BYTES_PER_MS: Millis = 4;
 
-/// The body of the bookmark. It is stored, so its form may not change.
-#[derive(Default, Serialize, Deserialize)]
-struct Saved {
+/// What a program retains, as the body of its bookmark.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct RetainedValues {
     /// The program's own time, by which its timers count.
     time: Millis,
     variables: Packed,
@@ -70,7 +70,7 @@ impl Retained {
             return false;
         }
         scan.set(self.number, mark.number);
-        let saved = Saved::of(mark);
+        let saved = RetainedValues::of(mark);
         if self.packing.is_empty() {
             return false;
         }
@@ -109,7 +109,7 @@ impl Retained {
         scan.set(self.compared_at, scan.now);
         scan.set(self.has_a_new_flag, false);
         let variables = self.packing.pack(&memory.load(&scan.next.state));
-        if variables != mark.map(Saved::of).unwrap_or_default().variables {
+        if variables != mark.map(RetainedValues::of).unwrap_or_default().variables {
             scan.set(self.number, number.saturating_add(1).max(BookLine::FIRST_BOOKMARK));
             scan.set(self.is_unsaved, true);
         }
@@ -120,7 +120,7 @@ impl Retained {
         if !state.get(self.is_unsaved) {
             return None;
         }
-        let saved = Saved { time, variables: self.packing.pack(&memory.load(state)) };
+        let saved = RetainedValues { time, variables: self.packing.pack(&memory.load(state)) };
         let body = postcard::to_stdvec(&saved).expect("variables are plain data");
         let line = BookLine { number: state.get(self.number), unix_ms: 0, body: body.into() };
         Some(Append { book: self.book.clone(), lines: vec![line], keep_from: None })
@@ -131,7 +131,7 @@ impl Retained {
     }
 }
 
-impl Saved {
+impl RetainedValues {
     fn of(mark: &BookLine) -> Self {
         postcard::from_bytes(&mark.body).unwrap_or_default()
     }

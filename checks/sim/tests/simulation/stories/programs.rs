@@ -89,6 +89,39 @@ fn a_program_that_faults_costs_no_holder_and_stays_stopped_under_the_next() {
     }
 }
 
+#[test]
+fn a_retained_counter_skips_nothing_in_takeovers_and_loses_only_its_last_second_in_a_blackout() {
+    const COUNTS: &str =
+        "PROGRAM Count VAR_EXTERNAL SAW : INT; END_VAR VAR_OUTPUT RETAIN Scans : DINT; END_VAR
+        Scans := Scans + 1; SAW := Scans MOD 100; END_PROGRAM";
+    over_seeds(8, |seed| {
+        let setup = Setup { has_programs: true, program: COUNTS, ..Setup::default() };
+        let mut story = Story::steady(setup, seed);
+        for round in 0..4 {
+            story.wait(20 + 270 * round + 31 * seed);
+            story.replace_holder();
+        }
+        story.assert_that_no_scan_was_skipped_or_repeated(G2);
+        for _ in 0..2 {
+            let counted = story.value_at(A, "T2-TANK.Scans").unwrap();
+            let commands = story.positions(G2, SAWTOOTH).len();
+            let down = story.kill(&[A, B, C, G1, G2]);
+            story.wait(2_000);
+            for fault in down {
+                story.world.heal(fault);
+            }
+            story.wait(8_000 + 130 * seed);
+            let since = (story.positions(G2, SAWTOOTH).len() - commands) as f64;
+            let lost = counted + since - story.value_at(A, "T2-TANK.Scans").unwrap();
+            assert!(
+                since > 10.0 && (-3.0..=14.0).contains(&lost),
+                "{lost} of {counted} and {since}"
+            );
+        }
+        story.end();
+    });
+}
+
 /// A program of so many reals, each of which changes its sign in every scan.
 fn with_restless_program(reals: usize, network: Conditions, seed: u64) -> Story {
     let source = format!(
