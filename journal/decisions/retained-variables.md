@@ -25,4 +25,5 @@ The copy told control of a book only if its *lines* were open, so a book with on
 
 - The program acts before its value is saved. A blackout loses the last round trip of a flag, and the last second of a number. Under a token nothing is saved until a majority is back.
 - A backup has no books.
+- A phase is refused if it retains anything, since each of its steps begins from initial values.
 - The bookmark of a removed program stays, and a later program with its tag takes the variables that match. That is what a rollback needs. Nothing frees it.

@@ -112,7 +112,33 @@ pub fn compile(
             tree.doubtful_conversions.retain(|at| !within.contains(at));
         }
     }
-    compile_tree(name, sources, &tree, mistakes)
+    let program = compile_tree(name, sources, &tree, mistakes)?;
+    if is_a_phase {
+        refuse_retention(&program, name, &tree)?;
+    }
+    Ok(program)
+}
+
+/// Each step begins from its phase's initial values, so a count that is meant to outlast a batch would not.
+fn refuse_retention(phase: &Program, name: &str, tree: &Tree<'_>) -> Result<(), Vec<Mistake>> {
+    for variable in phase.variables().iter().filter(|it| it.is_retained) {
+        // Its file's globals may be there for another program.
+        let global = variable.name.strip_prefix("VAR_GLOBAL.");
+        if global.is_some_and(|it| !phase.assigns(it.split(['.', '[']).next().unwrap_or(it))) {
+            continue;
+        }
+        let programs = || tree.units.iter().filter(|it| it.kind == UnitKind::Program);
+        let main =
+            programs().find(|it| it.name.text.eq_ignore_ascii_case(name)).or(programs().next());
+        let At { line, column, .. } = main.expect("it has compiled").name.at;
+        let message = format!(
+            "`{}` is retained, but each step begins from its phase's initial values; remove RETAIN, \
+             since a phase outlasts a blackout anyway, or keep the value in a program",
+            variable.name
+        );
+        return Err(vec![Mistake { file: phase.file().into(), line, column, message }]);
+    }
+    Ok(())
 }
 
 pub fn compile_expression(text: &str, result: Scalar) -> Result<Program, Vec<Mistake>> {

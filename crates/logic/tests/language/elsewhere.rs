@@ -295,3 +295,13 @@ fn what_is_retained_is_marked_down_to_its_members() {
     let retained = plc.program.variables().iter().filter(|it| it.is_retained).map(|it| &*it.name);
     assert_eq!(Vec::from_iter(retained), ["X.A", "X.B", "L[1]", "Y.B", "VAR_GLOBAL.G"]);
 }
+
+#[test]
+fn a_phase_retains_nothing_and_says_so() {
+    let compile = |body| {
+        let text = text("VAR_GLOBAL RETAIN Batches : INT; END_VAR", "", body);
+        Program::compile_phase("P", &[Source { name: "p.st", text: &text }]).map(|_| ())
+    };
+    assert_eq!(compile(""), Ok(()));
+    assert!(compile("Batches := Batches + 1;").unwrap_err()[0].message.contains("remove RETAIN"));
+}

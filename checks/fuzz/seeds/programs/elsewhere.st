@@ -1,0 +1,17 @@
+{attribute 'milliseconds'} {define A}
+TYPE E : (Idle, Fill := 7) BYTE; S : STRUCT X : ARRAY[1..3] OF INT; T : STRING[4]; END_STRUCT END_TYPE
+FUNCTION Bump : BOOL VAR_IN_OUT V : S; B : BOOL; END_VAR VAR_STAT RETAIN N : INT; END_VAR
+    N := N + 1; V.X[N MOD 3 + 1] := N; V.T := TO_STRING(N); B S= N > 2; Bump := B;
+END_FUNCTION
+FUNCTION_BLOCK F VAR_INPUT Up : BOOL R_EDGE; END_VAR VAR_IN_OUT V : S; END_VAR VAR W : WORD; END_VAR
+    IF Up AND_THEN Bump(V, W.1) THEN W := INT_TO_BCD(V.X[1]); END_IF
+END_FUNCTION_BLOCK
+PROGRAM P
+VAR Go AT %IX0.0 : BOOL; Größe : REAL; L : ARRAY[0..1] OF S; G : F; C : CTU_UDINT; T : TIME; D : DT; I : INT; END_VAR
+{IF defined (A) AND NOT defined (B)}
+    FOR I := 0 TO SIZEOF(L) / SIZEOF(S) - 1 DO G(Up := Go, V := L[I]); END_FOR
+{ELSE} nothing {END_IF}
+    C(CU := Go, RESET := , PV := 9);
+    T := DWORD_TO_TIME(TIME_TO_DWORD(TIME())) - T;
+    Größe := INT_TO_REAL(I * 100) + STRING_TO_REAL(L[0].T) + BCD_TO_INT(AND(G.W, 7)) + LEN(TO_STRING(D));
+END_PROGRAM
