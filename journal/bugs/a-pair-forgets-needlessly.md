@@ -12,7 +12,7 @@
 | 31045580 | The last lease quoted a life of the spare that had ended, and so seemed to have let it write | The writer is told that no switch will come under such a lease, as it is for a silent spare |
 
 The old wait judged the takeover's length by the last command that the answering gateway had obeyed. For a spare that was an old one, so a quick takeover passed for a slow one.
-It now goes by that gateway's last command or heartbeat, from any holder.
+It now goes by that gateway's last command or heartbeat, from any holder. After an outage it goes by the new holder's claim: one try was too little for seed 32026428, with 10% loss.
 
 **What remains.** A token is presented and never drives, and the spare restarts. A token may drive one gateway alone, and only the spare could say that this one did not. It is silent for longer than control may wait.
 

@@ -9,6 +9,7 @@
 pub mod accounts;
 pub mod action;
 pub mod adoptions;
+pub mod backing;
 pub mod bequest;
 pub mod ceiling;
 pub mod chain;

@@ -18,7 +18,7 @@ mod turns;
 
 pub use baton_lease::StateId;
 pub use courier::{Courier, CourierEffect, Parcel};
-pub use driver::{Driver, DriverEffect, DriverRevision, Trace};
+pub use driver::{Driver, DriverEffect, DriverRevision, Hearsay, Trace};
 pub use gateway::{
     Gateway, GatewayEffect, GatewayRevision, HolderHistory, Inputs, LONGEST_LEAVE, LoggedAction,
     LoggedActions, MapDoubt, Reach, RecentActions, Record, Rescans, Standing, Tenure,

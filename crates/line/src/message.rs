@@ -9,7 +9,7 @@ use baton_points::{Halt, Refill, Testimony};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Heartbeat, HolderHistory, Parcel, Permit, StateId};
+use crate::{Hearsay, Heartbeat, HolderHistory, Parcel, Permit, StateId};
 
 /// A message between a line's drivers and gateways.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,6 +77,8 @@ pub enum Message {
     WouldShow(Option<StateId>),
     /// Between two nodes' [couriers](crate::Courier).
     Parcel(Parcel),
+    /// Between two copies: which revision have you heard of?
+    Hearsay(Hearsay),
     /// From a copy that has a write which could lift a halt, to every copy.
     WantWitnesses(Stamp),
     /// The answer.
@@ -154,7 +156,7 @@ impl Command {
 pub struct Computed {
     /// The revision that computed it.
     pub revision: RevisionId,
-    /// Whether the holder has a later one ready.
+    /// Whether the holder has a later one ready, of which a majority has heard.
     pub has_successor: bool,
     /// The state that the holder last knew the gateway to hold. This one descends from it.
     pub origin: Option<StateId>,

@@ -55,6 +55,8 @@ pub struct Heartbeat {
     pub wants_receipt: bool,
     /// Whether it lacks the scan for which it has called.
     pub wants_scan: bool,
+    /// The number of the newest revision under which the holder could command it.
+    pub revision: u64,
     /// The holder's lease, until the gateway shows that it has checked one.
     pub proof: Option<Proof>,
     /// A newer state for it to keep.

@@ -71,6 +71,8 @@ pub enum Notice {
     Ceiling(LoggedCeiling),
     /// Whether the log now has an open view, whose leader this copy hears.
     HasLeader(bool),
+    /// The log has committed the revision of this number, which this copy has yet to take up.
+    Committed(u64),
     /// Catching up is held up by copies that have fallen silent, though a majority of disks look sound,
     /// or is slow. The copy may lend its vote meanwhile.
     HeldUp,

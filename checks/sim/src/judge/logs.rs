@@ -17,6 +17,7 @@ impl Judge {
         {
             let is_a_start = is_approximate || !self.written.contains_key(&section);
             let next = Written { t, epoch, by: gateway, is_a_start, cycle, word: Word::Awaited };
+            let next = self.written.get(&section).map_or(next, |last| last.followed_by(next));
             let last = self.written.insert(section, next);
             if is_approximate && last.is_none_or(|last| self.pair_may_forget(last, next)) {
                 self.forget_state(section);

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use baton_audit::{Fault, FaultKind, Name, State, Time};
-use baton_line::{Message, Scan, StateId};
+use baton_line::{Message, Scan};
 use baton_model::{CopyId, Epoch, GatewayId, NodeId};
 
 use super::Judge;
@@ -22,6 +22,15 @@ pub(super) struct Written {
     pub is_a_start: bool,
     pub cycle: u64,
     pub word: Word,
+}
+
+impl Written {
+    /// To the holder, the steps that follow a start are part of it until it has word of one.
+    pub fn followed_by(self, next: Self) -> Self {
+        let is_unconfirmed_start = self.is_a_start && self.word != Word::Confirmed;
+        let goes_on = (self.epoch, self.by) == (next.epoch, next.by) && !next.is_a_start;
+        if is_unconfirmed_start && goes_on { Self { t: next.t, ..self } } else { next }
+    }
 }
 
 /// What the holder has learned of a command.
@@ -47,7 +56,8 @@ impl Judge {
         }
         let Some(obeyed) = report.pair.and_then(|it| it.obeyed) else { return };
         if let Some(last) = self.written.get_mut(&self.line.section_of(report.quote.gateway))
-            && obeyed.state == (StateId { epoch: last.epoch, cycle: last.cycle })
+            && obeyed.state.epoch == last.epoch
+            && obeyed.state.cycle >= last.cycle
             && (last.epoch.owner(), last.word) == (copy, Word::Awaited)
         {
             last.word = Word::Confirmed;

@@ -1,5 +1,6 @@
 //! The side of a copy that drives: it votes, and while it holds the line it runs the loops.
 
+mod backing;
 pub(crate) mod bequest;
 mod chains;
 mod claim;
@@ -28,6 +29,8 @@ use baton_model::{
 use baton_points::{Halt, Notice, Request, Standing, Testimony};
 use baton_wire::{Packet, Room};
 
+use self::backing::Backing;
+pub use self::backing::Hearsay;
 use self::bequest::{Awaiting, Bequest, Giving};
 use self::chains::Chains;
 use self::claim::Claim;
@@ -109,6 +112,7 @@ pub struct Driver {
     /// When we last did what was due. Whatever has yet to be sent leaves after that.
     now: LocalTime,
     currency: Currency,
+    backing: Backing,
     /// Why we were last elected.
     cause: Option<Cause>,
     pending_actions: PendingActions,
@@ -162,6 +166,7 @@ impl Driver {
             awaiting: Awaiting::default(),
             now: now.local,
             currency: Currency::default(),
+            backing: Backing::new(me, &line, now.local),
             cause: None,
             pending_actions: PendingActions::default(),
             room: Room::default(),
@@ -223,11 +228,7 @@ impl Driver {
                 if (revision, sample.inputs.len())
                     == (self.line.revision, self.line.behind(gateway).inputs.len()) =>
             {
-                self.change_over(self.line.section_of(gateway));
-                if let Some(waited) = asked.age(self.boot, now.local) {
-                    let read_at = now.local - (waited + self.line.timing.on_another_clock(age));
-                    self.task_of(gateway).handle_inputs(sample.inputs, read_at);
-                }
+                self.handle_inputs(now.local, gateway, (asked, age), sample.inputs);
             }
             (NodeId::Gateway(_), Message::WantTime(asked)) => {
                 let time = Message::Time { asked, at: self.host_time(now) };
@@ -244,6 +245,7 @@ impl Driver {
             (NodeId::Copy(copy), Message::Packet(life, packet)) => {
                 self.handle_bequests(now.local, (copy, life), packet);
             }
+            (NodeId::Copy(copy), Message::Hearsay(it)) => self.handle_hearsay(now, copy, it),
             (NodeId::Copy(copy), Message::Halt(halt, echo)) => {
                 self.handle_halt(now, copy, halt, echo)
             }
@@ -278,14 +280,20 @@ impl Driver {
     pub fn handle_notice(&mut self, now: Now, notice: Notice) {
         match notice {
             Notice::Standing(standing) => {
+                self.backing.has_caught_up |= standing == Standing::Serving;
                 self.elector.handle_caught_up(now, standing == Standing::Serving)
             }
             Notice::OldDisk => self.elector.handle_old_disk(now),
             Notice::Ceiling(ceiling) => self.elector.handle_ceiling(now, ceiling),
-            Notice::HasLeader(has_leader) => self.elector.handle_log_leader(now, has_leader),
+            Notice::HasLeader(has_leader) => {
+                self.backing.note_log_leader(now.local, has_leader);
+                self.elector.handle_log_leader(now, has_leader);
+            }
+            Notice::Committed(revision) => self.backing.hear_of(now.local, revision),
             Notice::HeldUp => self.elector.handle_points_held_up(now),
             Notice::InTouch => {
                 self.currency.note_in_touch(now.local);
+                self.backing.has_caught_up = true;
                 self.elector.handle_points_in_touch(now);
             }
             Notice::Merging => self.currency.merging_at = now.local,
@@ -363,6 +371,10 @@ impl Driver {
             self.chains.stand_by(now.local);
         }
         self.tend_pairs(now, epoch);
+        let has_a_start = self.tasks.iter().any(Task::may_forget_a_revision);
+        for (copy, question) in self.backing.poll(now.local, &self.line, epoch, has_a_start) {
+            self.tell_copy(now, copy, Message::Hearsay(question));
+        }
         self.ask_for_states(now.local);
         if let Some(heir) = self.elector.heir(now.local) {
             self.bequeath(now.local, heir, false);
@@ -396,6 +408,7 @@ impl Driver {
             .chain(self.awaiting.deadline())
             .chain(self.asking.deadline())
             .chain(self.pairs_deadline())
+            .chain(self.backing.deadline())
             .fold(self.elector.deadline(), LocalTime::min)
     }
 
@@ -444,6 +457,28 @@ impl Driver {
         match to == self.me {
             true => self.handle_message(now, to.into(), message),
             false => self.effects.push_back(DriverEffect::Send(to.into(), message)),
+        }
+    }
+
+    fn handle_hearsay(&mut self, now: Now, from: CopyId, hearsay: Hearsay) {
+        match self.backing.handle(now.local, &self.line, from, hearsay) {
+            Some(answer) => self.tell_copy(now, from, Message::Hearsay(answer)),
+            None => self.has_work = true,
+        }
+    }
+
+    /// A starting gateway answers what we `asked`, with readings of this `age`.
+    fn handle_inputs(
+        &mut self,
+        now: LocalTime,
+        gateway: GatewayId,
+        (asked, age): (Stamp, Duration),
+        inputs: Vec<f32>,
+    ) {
+        self.change_over(self.line.section_of(gateway));
+        if let Some(waited) = asked.age(self.boot, now) {
+            let read_at = now - (waited + self.line.timing.on_another_clock(age));
+            self.task_of(gateway).handle_inputs(inputs, read_at);
         }
     }
 
@@ -589,6 +624,8 @@ impl Driver {
             |survivor| self.currency.may_follow(now, epoch, survivor, self.line.roster());
         self.currency.refreshed < epoch && task.is_approximate()
             || awaits_a_state && task.is_approximate()
+            || !self.backing.may_start(epoch, &self.line) && task.may_forget_a_revision()
+            || !self.backing.backs(epoch, task.line.revision)
             || !task.last_survivor().is_none_or(may_follow)
     }
 
@@ -711,6 +748,7 @@ impl Driver {
             placed: self.taking.placed(task),
             keys: self.taking.untaken_keys(task),
             lacks_settings: self.lacks_settings(now, epoch, task),
+            is_newest_backed: self.backing.backs(epoch, self.line.revision),
             is_refreshed: self.currency.refreshed >= epoch,
             is_confirmed: self.currency.is_confirmed(now, epoch),
             forces,

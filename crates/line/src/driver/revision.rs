@@ -85,6 +85,8 @@ impl Driver {
             self.effects.push_back(DriverEffect::Send(gateway.into(), Message::WantHistory));
         }
         (self.line, self.read_remotely) = (next.transition.new.clone(), next.read_remotely);
+        self.backing.revise(now, &self.line);
+        self.has_work = true;
         (self.chains, self.journal) = (next.chains, next.journal);
         // The point plane tells of the actions and halts again.
         self.pending_actions.revise();

@@ -127,6 +127,8 @@ pub(super) struct Context {
     pub forces: Forces,
     /// Whether nothing may be computed until the point plane has brought more.
     pub lacks_settings: bool,
+    /// Whether a majority has heard of the newest revision, so that a gateway may change over to it.
+    pub is_newest_backed: bool,
     /// Whether the point plane has brought every setting that was saved before this epoch,
     pub is_refreshed: bool,
     /// and whether it is level with a majority now.
@@ -398,6 +400,11 @@ impl Task {
         self.lineage.as_ref().is_some_and(|lineage| lineage.is_approximate)
     }
 
+    /// The same, unless the section has never been driven under any revision.
+    pub fn may_forget_a_revision(&self) -> bool {
+        self.is_approximate() && !self.scan.as_ref().is_some_and(|(scan, _)| scan.sample.is_new)
+    }
+
     /// The survivor that computed the state from which the next step begins, if one did.
     pub fn last_survivor(&self) -> Option<CopyId> {
         let StateId { epoch, .. } = self.lineage.as_ref()?.parent().id?;
@@ -428,6 +435,7 @@ impl Task {
         let (epoch, moment, scan) =
             (context.epoch, context.moment, self.scan.as_ref()?.0.sample.taken);
         let (input_lag, is_refreshed) = (self.scan.as_ref()?.0.input_lag, context.is_refreshed);
+        let has_successor = self.successor.is_some() && context.is_newest_backed;
         let Some((step, stepped)) = self.take_step(now, timing, context, transfers) else {
             self.hold(epoch, scan);
             return None;
@@ -451,7 +459,7 @@ impl Task {
         let input_lag = input_lag.max(stepped.remote_lag);
         let computed = Computed {
             revision: self.line.revision,
-            has_successor: self.successor.is_some(),
+            has_successor,
             origin: origin.and_then(|origin| origin.id),
             by_way_of: lineage.by_way_of(),
             input_lag,

@@ -1,7 +1,7 @@
 //! A gateway changes to a later revision between two scans.
 //!
 //! It may do so at any moment, since its scans name their revision and it obeys the commands of no other. To lose
-//! no cycle, one that is being driven waits until a command says that the holder is ready.
+//! no cycle, one that is being driven waits until a command says that the holder is ready, and a spare until a heartbeat does.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -137,6 +137,10 @@ impl Gateway {
 
     fn is_the_moment(&mut self, now: LocalTime) -> bool {
         let (cycle, last) = (self.line.timing.cycle, self.history_keeper.last_cycle());
+        let lately = now - cycle * UNDRIVEN_AFTER_CYCLES;
+        if let Some(ready) = self.pair.as_ref().and_then(|it| it.holders_revision(lately)) {
+            return self.upcoming.prepared[0].transition.new.revision.number <= ready;
+        }
         let Some(idle) = last.map(|it| now - it).filter(|&it| it < cycle * UNDRIVEN_AFTER_CYCLES)
         else {
             return true;

@@ -12,7 +12,7 @@ use super::Replica;
 use super::context::Context;
 use super::routes::MOST_DECLARED;
 use crate::registers::{Purpose, Registers};
-use crate::{Effect, Error, Request, Ticket, Version};
+use crate::{Effect, Error, Notice, Request, Ticket, Version};
 
 #[derive(Clone, Debug)]
 pub(super) struct Revisions {
@@ -53,6 +53,7 @@ pub(super) fn announce(cx: &mut Context) {
     {
         let signed = signed.clone();
         cx.revisions.announced = number;
+        cx.effects.notify(Notice::Committed(number));
         cx.effects.push(Effect::Revision { number, signed });
     }
 }

@@ -150,11 +150,16 @@ impl Pair {
 /// Until when an exact start is worth waiting for, from now that a gateway has taken our fence.
 ///
 /// Control must resume within 2 s of when that was last `served`, which leaves a lease and a cycle even on a slow clock.
+/// After an outage the time counts from the majority's return, which was shortly before our claim.
 /// The partner gets one try however late it is. On a quiet network our fence goes several times in that.
 fn last_moment(cx: &Context<'_>, served: Option<LocalTime>) -> LocalTime {
     let (now, timing) = (cx.now.local, cx.timing);
+    let began = match served {
+        Some(at) if now - at < timing.lease * TAKEOVER_LEASES => Some(at),
+        _ => cx.claimed_at.map(|at| at - timing.lease / 2),
+    };
+    let left = began.map_or(Duration::ZERO, |at| (at + timing.lease + timing.cycle) - now);
     let least = if cx.elector.network_is_quiet(now) { timing.retry } else { timing.max_input_age };
-    let left = served.map_or(Duration::ZERO, |at| (at + timing.lease + timing.cycle) - now);
     now + left.min(timing.max_input_age).max(least)
 }
 

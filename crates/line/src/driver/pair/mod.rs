@@ -31,6 +31,7 @@ use self::outputs::{Outputs, Stop};
 use self::permits::Permits;
 use self::reach::Reach;
 use self::watch::Watch;
+use super::backing::Backing;
 use super::task::Task;
 use super::{Driver, DriverEffect};
 use crate::clock_bound::ClockBound;
@@ -110,6 +111,7 @@ struct Context<'a> {
     line: &'a Line,
     timing: &'a Timing,
     elector: &'a Elector,
+    backing: &'a Backing,
 }
 
 /// A paired gateway's newest report.
@@ -454,8 +456,18 @@ impl Pair {
             sending: None,
             aged: cx.elector.aged_stamp(*id),
         });
-        let heartbeat =
-            Heartbeat { turn, is_called, sent, answers, wants_receipt, wants_scan, proof, state };
+        let revision = cx.backing.newest(cx.epoch, cx.line);
+        let heartbeat = Heartbeat {
+            turn,
+            is_called,
+            sent,
+            answers,
+            wants_receipt,
+            wants_scan,
+            revision,
+            proof,
+            state,
+        };
         Some(Message::Heartbeat(heartbeat.into()))
     }
 
@@ -579,6 +591,7 @@ impl Driver {
                 line: &self.line,
                 timing,
                 elector,
+                backing: &self.backing,
             };
             let id = command.id();
             command.computed.iter_mut().for_each(|it| it.permit = pair.permit(&cx, id, task));
@@ -608,8 +621,16 @@ impl Driver {
     ) {
         let claimed_at = (self.claim.epoch == epoch).then_some(self.claim.announced_at);
         let (timing, elector) = (&self.line.timing, &self.elector);
-        let cx =
-            Context { now, boot: self.boot, epoch, claimed_at, line: &self.line, timing, elector };
+        let cx = Context {
+            now,
+            boot: self.boot,
+            epoch,
+            claimed_at,
+            line: &self.line,
+            timing,
+            elector,
+            backing: &self.backing,
+        };
         let mut effects = Vec::new();
         for (pair, task) in self.pairs.iter_mut().zip(&mut self.tasks) {
             if let Some(pair) = pair.as_mut().filter(|pair| pair.turn.epoch <= epoch) {

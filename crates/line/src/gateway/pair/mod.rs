@@ -46,6 +46,8 @@ pub(super) struct Pair {
     first_epoch: Option<Epoch>,
     /// The holder's stamp on its newest heartbeat.
     heartbeat: Option<Stamp>,
+    /// The revision that it named.
+    holders_revision: u64,
     /// When we last took a command or a heartbeat.
     driven_at: Option<LocalTime>,
     /// The last command that we obeyed, when its permit ends, and what it said of the partner.
@@ -78,6 +80,7 @@ impl Pair {
             shown_turn: Turn::default(),
             first_epoch: None,
             heartbeat: None,
+            holders_revision: 0,
             driven_at: None,
             obeyed: None,
             permit_ends: now,
@@ -99,6 +102,12 @@ impl Pair {
 
     pub fn is_writer(&self) -> bool {
         self.duty == Duty::Writer
+    }
+
+    /// If we are a spare that has had a heartbeat since that time, the newest revision for which the holder is ready.
+    pub fn holders_revision(&self, since: LocalTime) -> Option<u64> {
+        let is_tended = !self.is_writer() && self.driven_at.is_some_and(|at| at > since);
+        is_tended.then_some(self.holders_revision)
     }
 
     pub fn lacks_readings(&self) -> bool {
@@ -266,6 +275,7 @@ impl Gateway {
             return;
         }
         (pair.turn, pair.heartbeat, pair.driven_at) = (turn, Some(sent), Some(now.local));
+        pair.holders_revision = heartbeat.revision;
         pair.receipt = heartbeat.wants_receipt.then_some((from, sent)).or(pair.receipt);
         if pair.is_writer() {
             self.stand_down(now.local, turn);
