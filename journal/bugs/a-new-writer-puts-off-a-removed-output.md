@@ -2,10 +2,10 @@
 
 **Found by** a developer, by reading.
 
-**It shows** as a removed pump that runs on. A pair's writer is lost before it has given the safe value, and its partner takes over as a token's survivor drives.
+**It showed** as a removed pump that runs on. A pair's writer is lost before it has given the safe value, and its partner takes over as a token's survivor drives.
 
 **Cause.** A new writer [first asks a majority](../decisions/a-pair-owes-a-removed-output.md) whether its partner has given that value, since the address may have been put to another use afterwards.
 
-**Not fixed.** To write on the survivor's word alone could stop another line's machinery, if only the absent copies had heard the partner. No attempt was made.
+**Fix.** The writer's word is now [saved as a revision](../decisions/a-pair-owes-a-removed-output.md#a-second-revision), before the address may be put to another use. So a new writer that still has the debt can pay it, whoever answers.
 
-**Test.** `a_new_writer_stops_a_removed_pump_with_a_majority_or_without`, which is expected to fail.
+**Tests.** `a_partner_shuts_a_removed_valve_under_a_survivor`, and for the other side `a_partner_that_was_off_leaves_that_alone_under_a_survivor_that_has_restarted`.

@@ -11,11 +11,24 @@ It had a reason: a late safe value could land on a device that has since passed 
 | **Ask the copies** | Chosen. They already keep each section's last word, for `apply` |
 
 Both partners keep the debt, on their disks too. One that has missed the last text, or lost its disk, works it out from the signed revision, which holds the text that it replaced.
-The spare asks once a second. A new writer asks again, and writes only once every copy has answered, or a majority and half a second has passed. Until then it reports nothing.
+The spare asks once a second. A new writer asks again, and writes only once every copy has answered, or half a second has passed. Until then it reports nothing.
 A writer that sees the output leave need not ask. If a word may be from before the removal or after, the writer gives up, so that nothing is written and a person is asked.
+
+## A second revision
+
+At first a new writer waited for a majority's answer, so [under a survivor the pump ran on](../bugs/a-new-writer-puts-off-a-removed-output.md). It could not go by the survivor alone, since a word is kept only in the copies' memory.
+
+So the word is now made to last. Once a pair has given it, `baton apply` saves one more revision, with the same files, that *cedes* those devices. No gateway writes a ceded device by an earlier map, and no section goes back to an earlier revision.
+A line that takes such a device has it ceded first, if the command was cut short or was a change of nodes. A writer that still has the debt therefore knows that nobody has been told to use the address.
+
+| Option | Verdict |
+|---|---|
+| Write on the survivor's word, and change nothing else | A partner that was off for the removal, and a survivor that has restarted since, would stop the address's next user. The second test shows that |
+| Cede only when another line takes the device | It saves a revision, and protects no user outside the plant's lines |
+| Keep the output for one revision, pinned to its safe value, and drop it in the next. Ordinary commands then write it, and the debts could go | They could not go. A line that has had no revision takes edits at a restart, `apply --stopped` has no holder to command anything, and an actuator that is only rewired would need two terminals at once. Each of those still needs a gateway that remembers its last map. So the pin would have been a second mechanism, in control's last stage |
+| **Cede in a second revision** | Ceding was there already, for isolated gateways. It adds no stored form, and no rule to a gateway |
 
 ## What remains
 
-- Until an upgrade from 0.2.0 is finished the copies cannot be asked. A spare then relies on its partner after `hold_ms`, as before.
-- A word is not an entry of the log. If the writer dies having told only copies that are then out of reach, its partner writes the safe value a second time.
-- With no majority, a new writer puts the safe value off.
+- A survivor and a partner that have both missed the second revision write the safe value once more. Had they missed the first too, they would drive the output as before.
+- `apply --stopped` and a change of nodes save no second revision. Until another line takes the device, only the copies' memory protects its address.

@@ -85,6 +85,7 @@ pub(super) struct GivenUp {
     last: u64,
     /// Whether a person has said that those outputs are safe.
     is_vouched_for: bool,
+    ceded: Vec<(Claim, u64)>,
     pub sections: BTreeMap<String, Vec<Claim>>,
 }
 
@@ -105,6 +106,7 @@ impl GivenUp {
             earlier,
             last,
             is_vouched_for: deed.former_devices.vouched_for == Some(last),
+            ceded: deed.former_devices.ceded.clone(),
             sections,
         })
     }
@@ -126,6 +128,31 @@ impl GivenUp {
         let stay_free =
             self.sections.values().all(|it| Claim::check_apart(("", it), ("", &taken)).is_ok());
         self.await_word(client, are_isolated || self.is_vouched_for && stay_free).await
+    }
+
+    /// The devices that a pair has given up, and that no revision has ceded. A partner that has missed its writer's word
+    /// would give them their safe values again.
+    pub fn unceded(&self) -> Vec<Claim> {
+        self.due().flat_map(|section| self.unceded_by(section)).collect()
+    }
+
+    /// Those of them that the pair has said are safe.
+    pub async fn left_safe_by_pairs(&self, client: &LineClient) -> Vec<Claim> {
+        if self.unceded().is_empty() {
+            return Vec::new();
+        }
+        let words = Words::of(client).await;
+        let done = self.due().filter(|&section| words.hindrance(self, section).is_none());
+        done.flat_map(|section| self.unceded_by(section)).collect()
+    }
+
+    fn unceded_by(&self, section: GatewayId) -> Vec<Claim> {
+        if self.line.partner(section).is_none() {
+            return Vec::new();
+        }
+        let mut claims = self.sections[self.line.name_of(section)].clone();
+        claims.retain(|claim| !self.ceded.iter().any(|(it, by)| it == claim && *by > self.last));
+        claims
     }
 
     /// Those of which no command in the plant's directory has had the gateways' word.

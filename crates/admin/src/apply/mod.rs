@@ -72,8 +72,6 @@ pub struct Proposal {
     /// The gateways that must hear that they are to stop, to restart or to let go.
     concerned: std::collections::BTreeSet<String>,
     given_up_before: Option<GivenUp>,
-    /// The plant's directory, if the line runs.
-    dir: Option<PathBuf>,
 }
 
 impl Running {
@@ -164,7 +162,7 @@ impl Running {
         let dirs = dirs_of(dir, manifest, &file.line.name);
         let has_neighbours = manifest.lines().len() > 1;
         let propose = move || self.proposal(&file, author, dirs, &words, has_neighbours);
-        Ok(Proposal { dir: Some(dir.into()), ..tokio::task::spawn_blocking(propose).await?? })
+        tokio::task::spawn_blocking(propose).await?
     }
 
     /// Call it before the next deed is made.
@@ -208,7 +206,8 @@ impl Running {
     }
 
     /// Waits until the gateways have let go of the outputs that its last text took from them. If that takes a person's
-    /// word that some `are_isolated`, it saves that. Returns the revision that the line then runs.
+    /// word that some `are_isolated`, it saves that. It also saves that a pair has let go, which both partners must know.
+    /// Returns the revision that the line then runs.
     pub async fn await_letting_go(
         &self,
         (dir, author): (&Path, &str),
@@ -217,7 +216,9 @@ impl Running {
     ) -> Result<u64> {
         let Some(given_up) = self.given_up()? else { return Ok(self.revision.number()) };
         given_up.await_word(line, are_isolated).await?;
-        if !(are_isolated && given_up.lacks_a_word(line).await) {
+        let must_vouch = are_isolated && given_up.lacks_a_word(line).await;
+        let left_safe = given_up.left_safe_by_pairs(line).await;
+        if !must_vouch && left_safe.is_empty() {
             note_finished(dir, line.name(), self.revision.number());
             return Ok(self.revision.number());
         }
@@ -227,9 +228,17 @@ impl Running {
             "another revision of {} was applied meanwhile",
             line.name()
         );
-        let mut deed = running.repeated(author.into(), "vouch for the removed outputs".into());
-        deed.vouch();
-        save_aside(dir, line, &deed).await.map(|()| deed.revision.number())
+        let summary = if must_vouch { "vouch for" } else { "let go of" };
+        let mut deed = running.repeated(author.into(), format!("{summary} the removed outputs"));
+        deed.cede(left_safe);
+        if must_vouch {
+            deed.vouch();
+        }
+        save_aside(dir, line, &deed).await?;
+        if !must_vouch {
+            note_finished(dir, line.name(), deed.revision.number());
+        }
+        Ok(deed.revision.number())
     }
 
     /// The next revision, with the same files and nodes. A rollback still takes back the last edit.
@@ -282,7 +291,7 @@ impl Proposal {
         }
         stale.into_iter().for_each(|it| deed.supersede(it));
         deed.meanings.clone_from(&plan.meanings);
-        Self { plan, deed, drafts, concerned: Default::default(), given_up_before: None, dir: None }
+        Self { plan, deed, drafts, concerned: Default::default(), given_up_before: None }
     }
 
     /// The number that it would have.
@@ -318,15 +327,24 @@ impl Proposal {
         save(line, &deed, key).await
     }
 
-    /// Waits until the gateways have let go of the outputs that it takes from them.
-    pub async fn await_letting_go(&self, line: &LineClient, are_isolated: bool) -> Result<()> {
+    /// Waits until the gateways have let go of the outputs that it takes from them. Returns the revision that the line then runs.
+    pub async fn await_letting_go(
+        &self,
+        (dir, author): (&Path, &str),
+        line: &LineClient,
+        are_isolated: bool,
+    ) -> Result<u64> {
         let deed = self.deed.clone();
         let given_up = tokio::task::spawn_blocking(move || GivenUp::by(&deed)).await??;
         given_up.await_word(line, are_isolated).await?;
-        if let Some(dir) = self.dir.as_ref().filter(|_| !given_up.sections.is_empty()) {
+        if !given_up.left_safe_by_pairs(line).await.is_empty() {
+            let running = Running::of(line).await?;
+            return running.await_letting_go((dir, author), line, are_isolated).await;
+        }
+        if !given_up.sections.is_empty() {
             note_finished(dir, line.name(), self.number());
         }
-        Ok(())
+        Ok(self.number())
     }
 
     /// Makes the plant's lists name the machines as `file` does. Its own files must have been written.

@@ -38,7 +38,7 @@ pub struct Taker<'a> {
     pub are_isolated: bool,
 }
 
-/// A line with a gateway that was declared isolated, and has yet to let go of these devices.
+/// A line with a gateway that may yet give these devices their safe values: one that was declared isolated, or a partner.
 struct Giver {
     client: LineClient,
     running: Running,
@@ -57,9 +57,7 @@ impl Taker<'_> {
         for Giver { client, running, unsettled } in self.givers().await? {
             let summary = format!("cede {} to {}", names(&unsettled), self.line);
             let mut deed = running.repeated(author.into(), summary);
-            let number = deed.revision.number();
-            deed.former_devices.unsettled.retain(|it| !unsettled.contains(it));
-            deed.former_devices.ceded.extend(unsettled.into_iter().map(|it| (it, number)));
+            deed.cede(unsettled);
             super::save_aside(self.dir, &client, &deed).await?;
         }
         Ok(())
@@ -156,6 +154,7 @@ impl Taker<'_> {
         {
             given_up.sections.retain(|_, claims| self.check_apart(other, claims).is_err());
             unsettled.extend(given_up.await_word(client, self.are_isolated).await?);
+            unsettled.extend(given_up.unceded());
         }
         unsettled.retain(|it| self.check_apart(other, std::slice::from_ref(it)).is_err());
         Ok(unsettled)

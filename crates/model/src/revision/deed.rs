@@ -50,14 +50,14 @@ pub struct Deed {
     pub is_unlogged: bool,
 }
 
-/// Devices that a line gave up on a person's word, since their gateway could give none.
+/// Devices that a line has given up, and that one of its gateways may not know to be safe.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FormerDevices {
     /// The last revision of which a person has said that all the outputs which the next text lacks are safe.
     pub vouched_for: Option<u64>,
     /// Those of earlier texts than the last two, to which it may yet give safe values.
     pub unsettled: Vec<Claim>,
-    /// Those that another line has been given, each with the revision which said so. No gateway writes them by an earlier map.
+    /// Those that a pair has left safe, or that another line has been given, each with the revision which said so. No gateway writes them by an earlier map.
     pub ceded: Vec<(Claim, u64)>,
 }
 
@@ -154,6 +154,16 @@ impl Deed {
     /// A person says that the outputs are safe which its revision lacks, and the one that it replaces had.
     pub fn vouch(&mut self) {
         self.former_devices.vouched_for = Some(self.replaces.number());
+    }
+
+    /// From its revision on, no gateway writes these devices by an earlier map.
+    pub fn cede(&mut self, devices: Vec<Claim>) {
+        let FormerDevices { unsettled, ceded, .. } = &mut self.former_devices;
+        unsettled.retain(|it| !devices.contains(it));
+        for device in devices {
+            ceded.retain(|(earlier, _)| *earlier != device);
+            ceded.push((device, self.revision.number()));
+        }
     }
 
     /// The line that it replaces. Only an earlier release can have replaced a text that this one refuses, and that has

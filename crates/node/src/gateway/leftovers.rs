@@ -1,7 +1,8 @@
 //! What has become of the outputs that have left a gateway's map. No change counts until the gateway has said that.
 //!
-//! Both gateways of a pair owe them their safe values, until one has seen them safe. The other learns that from the
-//! copies, and asks them before it writes, since an address that was left safe may have been put to another use.
+//! Both gateways of a pair owe them their safe values, until one has seen them safe. An address may then be put to another
+//! use, but only after a further revision has [ceded](baton_model::FormerDevices::ceded) it, which ends the debt of both.
+//! A new writer also asks the copies what its partner has said, and writes if none knows that it has been done.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
@@ -16,7 +17,7 @@ use baton_os::random;
 use super::output_list::Note;
 
 const TELL_EVERY: Duration = Duration::from_secs(1);
-/// How long a new writer waits for the rest of the copies, if a majority has answered.
+/// How long a new writer waits for the copies that do not answer. The output may be running meanwhile.
 const WAIT_FOR_ALL: Duration = Duration::from_millis(500);
 /// So many answers wait for the drive thread, which asks again for any that are dropped.
 pub const MOST_ANSWERS: usize = 32;
@@ -57,9 +58,8 @@ impl Question {
     }
 
     fn is_answered(&self, line: &Line) -> bool {
-        let voters = line.roster().voters;
-        voters.all().without(self.answered).is_empty()
-            || voters.is_majority(self.answered) && since(self.began) >= WAIT_FOR_ALL
+        line.roster().voters.all().without(self.answered).is_empty()
+            || since(self.began) >= WAIT_FOR_ALL
     }
 }
 
@@ -140,7 +140,7 @@ impl Retirements {
         })
     }
 
-    /// Another gateway has been given those devices, on a person's word.
+    /// A revision has ceded those devices, or given them to another gateway.
     pub fn cede(&self, has_passed: impl Fn(&DrivenDevice) -> bool) {
         let open = self.all.iter().map(|it| &it.debt).filter(|it| it.outcome().is_none());
         open.filter(|it| has_passed(&it.left)).for_each(|it| it.end(true));
@@ -225,8 +225,6 @@ mod tests {
     #[test]
     fn a_new_writer_stops_a_removed_pump_with_a_majority_or_without() {
         assert!(new_writer_stops_the_pump(2));
-        baton_known::still_fails("a-new-writer-puts-off-a-removed-output", "runs on", || {
-            assert!(new_writer_stops_the_pump(1), "it runs on");
-        });
+        assert!(new_writer_stops_the_pump(1), "it runs on");
     }
 }

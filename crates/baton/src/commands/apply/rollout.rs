@@ -106,7 +106,7 @@ impl Rollout<'_> {
         let absent = await_nodes(line, number, tell).await?;
         let number = match &job.work {
             Work::Apply(proposal) => {
-                proposal.await_letting_go(line, self.are_isolated).await.map(|()| number)?
+                proposal.await_letting_go((self.dir, self.author), line, self.are_isolated).await?
             }
             Work::Finish(running) => {
                 running.await_letting_go((self.dir, self.author), line, self.are_isolated).await?

@@ -86,3 +86,58 @@ fn a_partner_that_was_off_leaves_alone_what_the_writer_has_made_safe() {
     works.apply_paired(&north().with(2, "g1")).unwrap();
     assert!(works.take_writers(0).is_empty());
 }
+
+impl Works {
+    /// Has copy `a` drive alone, with g1b alone.
+    fn survive_with_the_partner(&mut self) {
+        let grant = "arbiter grant plant --line north --survivor a --yes --isolated g1";
+        eventually(|| self.run(grant));
+    }
+
+    fn kill_in_the_north(&self, nodes: &[&str]) {
+        for node in nodes {
+            self.supervisor.kill(&ProcessId::new("north", node)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_partner_shuts_a_removed_valve_under_a_survivor() {
+    let mut works = Works::paired();
+    works.racks[0].reply(|it| match it.writes(0) {
+        Some(0) => Reply::Refuse(DEVICE_FAILURE),
+        _ => Reply::Serve,
+    });
+    works.take_writers(0);
+    let _applying = works.site.spawn(&works.paired_apply(&one_skid()));
+    eventually(|| {
+        let is_tried = works.racks[0].state().requests.iter().any(|it| it.writes(0) == Some(0));
+        is_tried.then_some(()).ok_or("the writer to try".into())
+    });
+    works.kill_in_the_north(&["b", "c", "g1"]);
+    works.racks[0].mend();
+    works.survive_with_the_partner();
+    eventually(|| (works.valve(0) == 0).then_some(()).ok_or("the valve to shut".into()));
+}
+
+/// No node that runs has the writer's word. Only the revision that followed it says that the valve may be in another use.
+#[test]
+fn a_partner_that_was_off_leaves_that_alone_under_a_survivor_that_has_restarted() {
+    let mut works = Works::paired();
+    works.kill_in_the_north(&["g1b"]);
+    works.site.wait_for_health("degraded");
+    works.apply_paired(&one_skid()).unwrap();
+    works.kill_in_the_north(&["a", "b", "c", "g1"]);
+    works.take_writers(0);
+    works.take_writers(1);
+    for node in ["a", "g1b"] {
+        works.supervisor.start(&ProcessId::new("north", node)).unwrap();
+    }
+    works.survive_with_the_partner();
+    eventually(|| {
+        let state = works.racks[1].state();
+        let commands = state.requests.iter().filter(|it| it.writes(0).is_some()).count();
+        (commands >= 30).then_some(()).ok_or("three seconds of commands".into())
+    });
+    assert!(works.take_writers(0).is_empty());
+}
