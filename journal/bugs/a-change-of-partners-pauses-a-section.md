@@ -14,4 +14,6 @@
 
 The simulator cannot yet change gateways, so nothing could judge such a fix by the one rule.
 
+Meanwhile `baton apply` refuses the change while a dose runs behind that gateway, since the restart would cut it. A dose that begins between that look and the restart is still cut.
+
 **Test.** `a_gateway_gains_a_partner_and_loses_no_cycle`, which is expected to fail.

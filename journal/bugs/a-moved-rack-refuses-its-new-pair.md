@@ -10,7 +10,7 @@
 
 One count of turns for a whole line would not have helped a move between lines. Raising the new line's epoch would let a device's register end an epoch.
 
-**What remains.** If both gateways restart before either has written, or the registers cannot be read, [a person clears the number](a-moved-rack-stays-refused.md). If the pair's own number passes the old one while the first write of a new lap is held up, that write is taken. The model leaves both out.
+**What remains.** If both gateways restart before either has written, or the registers cannot be read, [a person states the lap](a-moved-rack-stays-refused.md). If the pair's own number passes the old one while the first write of a new lap is held up, that write is taken. The model leaves both out.
 
 **Test.** `a_rack_that_has_seen_a_later_turn_elsewhere_obeys_its_new_pair_in_order`.
 

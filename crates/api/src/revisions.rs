@@ -22,6 +22,9 @@ pub struct Revisions {
     /// The last word of each gateway, even if it has since fallen silent. That of a pair's writer is under the name of its first.
     #[serde(default)]
     pub leftovers: BTreeMap<String, Leftovers>,
+    /// The actuators that have a dose running, or asked for.
+    #[serde(default)]
+    pub dosing: BTreeSet<String>,
 }
 
 /// The devices with outputs that have left a gateway's map, and are not known to be safe.

@@ -27,6 +27,8 @@ pub const REQUESTS_IN_A_ROW: u32 = 2;
 /// Behind a pair, only a device with `turn` may have longer for a write. A gateway must give that up, and a frozen
 /// one must be killed, before TCP's first repeat at 200 ms.
 pub const LONGEST_PAIRED_TIMEOUT: Duration = Duration::from_millis(100);
+/// The 11 bits above an epoch count laps.
+pub const LAST_LAP: u16 = 2047;
 /// An epoch takes four registers and a turn two, each with its high word first.
 pub const TURN_REGISTERS: u16 = 6;
 
@@ -58,6 +60,8 @@ pub struct Device {
     pub watchdog: Option<Duration>,
     /// The first of the holding registers in which a paired gateway names its epoch and turn before it writes.
     pub turn: Option<u16>,
+    /// The least that the pair puts above its epoch there, to outrank the numbers of an earlier owner.
+    pub lap: u16,
     /// How many reads it takes before it has answered the first.
     pub reads_at_once: usize,
     /// Whether it takes only one connection, which a pair's spare must then leave to the writer.
@@ -194,7 +198,7 @@ impl Device {
             [self, other].map(|it| it.inputs.iter().map(|(_, channel)| channel));
         let [outputs, other_outputs] =
             [self, other].map(|it| it.outputs.iter().map(|(_, channel)| channel));
-        (self.heartbeat, self.turn) == (other.heartbeat, other.turn)
+        (self.heartbeat, self.turn, self.lap) == (other.heartbeat, other.turn, other.lap)
             && inputs.eq(other_inputs)
             && outputs.eq(other_outputs)
     }
@@ -220,6 +224,7 @@ impl Device {
             heartbeat: None,
             watchdog: None,
             turn: None,
+            lap: 0,
             reads_at_once: 1,
             has_one_connection: false,
             is_simulated: false,

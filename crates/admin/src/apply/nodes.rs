@@ -166,6 +166,7 @@ impl<'a> NodeChange<'a> {
         if !self.are_isolated {
             let concerned = concerned(&line, &next, &running.heard, &words);
             check_told(&line.name, &silent(&self.line, concerned).await)?;
+            check_no_dose_is_cut(&line, &self.file.line, &running.copy.revisions().await?.dosing)?;
         }
         let claims = next.claims_beyond(&line);
         if matches!(step, Step::Text(_)) && !claims.is_empty() && self.has_neighbours()? {
@@ -317,6 +318,25 @@ impl<'a> NodeChange<'a> {
         }
         Ok(deed)
     }
+}
+
+/// A gateway that gains or loses a partner restarts itself, which would cut its doses.
+fn check_no_dose_is_cut(line: &Line, wanted: &Line, dosing: &BTreeSet<String>) -> Result<()> {
+    for section in line.sections() {
+        let name = line.name_of(section);
+        let Some(NodeId::Gateway(heir)) = wanted.node_named(name) else { continue };
+        if line.partner(section).is_some() == wanted.partner(heir).is_some() {
+            continue;
+        }
+        if let Some(dosed) = line.actuators_of(section).iter().find(|it| dosing.contains(&it.name))
+        {
+            bail!(Unsettled(format!(
+                "{} has a dose running, and {name} must restart to change its partner; run this again once that has ended",
+                dosed.name
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// The gateways that a line has at another address than its text says.

@@ -385,6 +385,29 @@ fn a_change_of_copies_can_be_taken_back_by_most_of_the_old_voters() {
 }
 
 #[test]
+fn a_gateway_neither_loses_nor_gains_a_partner_during_a_dose() {
+    let plant = Plant::start("--paired");
+    let (mut newcomers, paired) = (Newcomers::of(&plant), plant.text());
+    let actuators = block_on(plant.client("a").catalog()).unwrap().actuators;
+    let valve = &actuators.iter().find(|it| it.actions && it.gateway == "g1").unwrap().name;
+    for (id, text) in [("first", without(&paired, "g1b")), ("second", paired)] {
+        plant.site.wait_for_health("healthy");
+        fs::write(plant.site.path("during-a-dose.toml"), &text).unwrap();
+        let dose = format!("act {valve} 80 --duration-ms 12000 --id {id}");
+        plant.site.ok(&dose);
+        plant.site.fails("apply plant during-a-dose.toml --yes", "has a dose running");
+        eventually(|| {
+            let mut dosing = ["a", "b", "c"]
+                .into_iter()
+                .flat_map(|copy| block_on(plant.client(copy).revisions()).unwrap().dosing);
+            dosing.next().map_or(Ok(()), |it| Err(format!("the dose of {it} to end")))
+        });
+        assert_eq!(plant.site.json(&dose)["state"], "done");
+        newcomers.apply(&text);
+    }
+}
+
+#[test]
 fn a_gateway_gains_a_partner_and_loses_no_cycle() {
     let plant = Plant::start("--paired");
     let (mut newcomers, paired) = (Newcomers::of(&plant), plant.text());

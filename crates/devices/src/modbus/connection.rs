@@ -93,10 +93,11 @@ impl Connection {
         let polls = channels::reads(&device, &inputs).map(|it| read_of(&it));
         let markers =
             Markers::among(channels::outputs(&device).map(|it| read_of(&it)).chain(polls));
+        let laps = Laps::stated(device.lap);
         Ok(Self {
             overdue: Overdue::unknown(device.reads_at_once),
             markers,
-            laps: Laps::default(),
+            laps,
             device,
             seat: server.users.clone(),
             server,
@@ -115,6 +116,7 @@ impl Connection {
         }
         self.unanswered = old.unanswered;
         self.laps = old.laps;
+        self.laps.begin_at(self.device.lap);
         self.markers.inherit(old.markers);
         self.overdue.inherit(old.overdue);
         Arc::ptr_eq(&self.server, &old.server)

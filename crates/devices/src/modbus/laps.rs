@@ -2,15 +2,17 @@
 //!
 //! That may be another pair's, if the device has been moved. So the bits above the epoch count *laps*. A gateway that is refused
 //! goes to the device's lap, which keeps the order of its pair's turns. Only one that a revision has given the device begins a new lap.
+//! For any other, a person states the lap in the line's file.
 
 use std::time::Duration;
 
-use baton_model::modbus::TURN_REGISTERS;
+use baton_model::modbus::{LAST_LAP, TURN_REGISTERS};
 use baton_model::{Deadline, Epoch};
 use baton_os::clock::{moment, since};
 
 const EPOCH_BITS: u32 = Epoch::of_generation(Epoch::LAST_GENERATION).0.ilog2() + 1;
 const LAP_SHIFT: u32 = EPOCH_BITS + u32::BITS;
+const _: () = assert!(LAST_LAP as u64 == u64::MAX >> EPOCH_BITS);
 
 #[derive(Default)]
 pub struct Laps {
@@ -22,6 +24,15 @@ pub struct Laps {
 }
 
 impl Laps {
+    pub fn stated(lap: u16) -> Self {
+        Self { lap: lap.into(), ..Self::default() }
+    }
+
+    /// No number of ours is in a lower lap than the file states.
+    pub fn begin_at(&mut self, stated: u16) {
+        self.lap = self.lap.max(stated.into());
+    }
+
     pub fn words(&self, turn: (Epoch, u32)) -> [u16; TURN_REGISTERS as usize] {
         [80, 64, 48, 32, 16, 0].map(|shift| (self.number(turn) >> shift) as u16)
     }

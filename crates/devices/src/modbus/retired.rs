@@ -37,6 +37,8 @@ pub struct DrivenDevice {
     pub(super) unit_id: u8,
     #[serde(default)]
     turn: Option<u16>,
+    #[serde(default)]
+    lap: u16,
     network: Option<String>,
     timeout: Duration,
     manners: Manners,
@@ -90,6 +92,7 @@ pub fn driven_devices(line: &Line, gateway: GatewayId) -> Vec<DrivenDevice> {
         second_address: device.second_address,
         unit_id: device.unit_id,
         turn: device.turn,
+        lap: device.lap,
         network: device.network.clone(),
         timeout: device.timeout,
         manners: device.manners,
@@ -155,6 +158,7 @@ impl DrivenDevice {
             second_address: self.second_address,
             unit_id: self.unit_id,
             turn: self.turn,
+            lap: self.lap,
             network: self.network.clone(),
             manners: self.manners,
             outputs: self.outputs.iter().flat_map(channels).enumerate().collect(),

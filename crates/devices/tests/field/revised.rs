@@ -153,23 +153,34 @@ fn a_rack_that_has_seen_a_later_turn_elsewhere_obeys_its_new_pair_in_order() {
     assert_eq!(rack.moves(Holding, 115), [1, 2]);
 }
 
-fn is_still_refused(rack: &Rack, mut writer: Gateway) {
+/// A person states a lap above the device's, in a revision.
+fn obeys_once_its_lap_is_stated(rack: &Rack, mut writer: Gateway) {
     writer.until_faulty(DeviceFault::RefusesWrites);
     let (began, long) = (Instant::now(), writer.line.timing.lease * 3);
     writer.until("a lap would have begun", |_| began.elapsed() > long);
-    baton_known::still_fails("a-moved-rack-stays-refused", "stays refused", || {
-        assert_eq!(rack.state().value(115), 1, "its turn stays refused");
-    });
+    assert_ne!(rack.state().value(115), 1, "it has taken the rack from its last owner unasked");
+    let mut stated = Line::clone(&writer.line);
+    stated.gateways[0].devices[0].lap = 1;
+    writer.revise(GatewayId(0), stated);
+    writer.until("its turn is taken", |_| rack.state().value(115) == 1);
+    assert_eq!(rack.state().value(110), 32);
 }
 
 /// A new line's gateway starts so, and one that restarts before it has written.
 #[test]
 fn a_moved_rack_obeys_a_gateway_that_has_it_from_its_start() {
     let (rack, [_, with_it]) = moved_rack();
-    let mut writer = Gateway::start(with_it);
-    writer.io.set_duty(Duty::Writer);
-    writer.io.set_turn(Epoch(8), 1);
-    is_still_refused(&rack, writer);
+    let start = |line, turn| {
+        let mut writer = Gateway::start(line);
+        writer.io.set_duty(Duty::Writer);
+        writer.io.set_turn(Epoch(8), turn);
+        writer
+    };
+    obeys_once_its_lap_is_stated(&rack, start(with_it, 1));
+
+    let (rack, [_, mut stated]) = moved_rack();
+    stated.gateways[0].devices[0].lap = 1;
+    start(stated, 2).until("its first turn is taken", |_| rack.state().value(115) == 2);
 }
 
 #[test]
@@ -181,5 +192,5 @@ fn a_moved_rack_obeys_its_new_pair_though_its_number_cannot_be_read() {
         110 if it.written < highest => Reply::Refuse(3),
         _ => Reply::Serve,
     });
-    is_still_refused(&rack, new_writer(lines));
+    obeys_once_its_lap_is_stated(&rack, new_writer(lines));
 }

@@ -157,6 +157,7 @@ impl Taken {
             heartbeat: table.heartbeat,
             watchdog: table.watchdog_ms.map(millis),
             turn: table.turn,
+            lap: table.lap,
             reads_at_once: table.reads_at_once.map_or(1, |it| it.get().into()),
             has_one_connection: table.one_connection,
             is_simulated: table.simulate,

@@ -2,7 +2,7 @@
 
 use super::error::{Checked, require};
 use super::file;
-use crate::modbus::{Device, LONGEST_PAIRED_TIMEOUT, TURN_REGISTERS};
+use crate::modbus::{Device, LAST_LAP, LONGEST_PAIRED_TIMEOUT, TURN_REGISTERS};
 use crate::{GatewayId, Line};
 
 pub fn check(
@@ -25,6 +25,18 @@ pub fn check(
         name,
         "{name} has `turn`, which takes one write of {TURN_REGISTERS} registers",
         "remove `turn`, or else `single_writes` and any lower `most_registers`"
+    );
+    require!(
+        device.lap == 0 || device.turn.is_some(),
+        name,
+        "{name} has `lap`, which is part of the number that `turn` writes",
+        "give it `turn`, or remove `lap`"
+    );
+    require!(
+        device.lap <= LAST_LAP,
+        name,
+        "{name} has a `lap` above {LAST_LAP}",
+        "clear the device's number, and remove `lap`"
     );
     if is_paired && device.is_written() && device.turn.is_none() {
         check_that_no_write_is_held(name, device)?;

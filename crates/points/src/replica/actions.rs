@@ -142,6 +142,12 @@ impl Actions {
         Vec::from_iter(ids).into_iter().for_each(|id| self.follow(cx, id));
     }
 
+    /// The actuators of the actions that have yet to end.
+    pub fn dosed(&self, cx: &Context) -> Vec<ActuatorId> {
+        let open = self.pursued.iter().filter_map(|id| record(cx, id));
+        open.map(|(action, _)| action.actuator).collect()
+    }
+
     /// Control has forgotten what it pursued. An action whose actuator is gone may or may not have run.
     pub fn renumber(&mut self, cx: &mut Context, ids: &Renumbering) {
         self.clients.retain_mut(|Client { ticket, command, is_repeat, .. }| {

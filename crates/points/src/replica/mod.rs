@@ -326,6 +326,11 @@ impl Replica {
         self.freshness.is_in_touch(&self.cx, now.local)
     }
 
+    /// The actuators that have a dose running, or asked for.
+    pub fn dosed_actuators(&self) -> Vec<baton_model::ActuatorId> {
+        self.actions.dosed(&self.cx)
+    }
+
     /// Somebody is about to read, so what this copy holds goes to its disk at the next poll, and not at the next tick.
     pub fn expect_reader(&mut self, now: Now) {
         self.take_input(now);

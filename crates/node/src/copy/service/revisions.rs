@@ -79,7 +79,12 @@ impl Service {
             (thread.line.clone(), nodes(thread, &status), releases(thread, &status), newest(thread))
         });
         let history = newest.and_then(|it| it.deed()).map_or(Vec::new(), |it| it.history);
+        let dosing = self.look(|thread, _| {
+            let dosed = thread.replica.dosed_actuators().into_iter();
+            dosed.map(|it| thread.line.actuators[it.index()].name.clone()).collect()
+        });
         Revisions {
+            dosing,
             running: line.revision.number,
             protocol: line.protocol,
             releases,
