@@ -28,6 +28,7 @@ pub mod lineage;
 pub mod log;
 pub mod members;
 pub mod merges;
+pub mod overrides;
 pub mod pair;
 pub mod partners;
 pub mod pins;

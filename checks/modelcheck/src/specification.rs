@@ -75,6 +75,10 @@ pub enum Guarantee {
     StartOvertakesNothing,
     /// No motor runs on an order that was given before a halt which its section has met.
     HaltStands,
+    /// An order starts its motor once at most.
+    OrderStartsOnce,
+    /// Once a line is at rest, every copy shows the value that control uses.
+    ControlUsesWhatIsShown,
     /// G9: an obeyed state descends from the one obeyed before, or is announced as approximate.
     TakeoverChangesNothing,
     /// G9: no command undoes the safe state, or a device's own move, without having seen it.
