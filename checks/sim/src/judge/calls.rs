@@ -43,6 +43,8 @@ pub(super) struct Exchange {
     pub begun: Time,
     pub asked: Asked,
     is_with_survivor: bool,
+    /// A write's values, if the audit is to judge them and they are not its call's number.
+    chosen: Option<Vec<(PointId, f64)>>,
     pub answer: Option<(Time, Answer)>,
 }
 
@@ -72,7 +74,14 @@ impl Answer {
 
 impl Judge {
     pub fn asked(&mut self, begun: Time, copy: CopyId, asked: Asked) -> CallId {
-        self.exchanges.push(Exchange { copy, begun, asked, is_with_survivor: false, answer: None });
+        self.exchanges.push(Exchange {
+            copy,
+            begun,
+            asked,
+            is_with_survivor: false,
+            chosen: None,
+            answer: None,
+        });
         let call = CallId(self.exchanges.len());
         self.scrutiny.iter_mut().for_each(|scrutiny| scrutiny.asked(call));
         call
@@ -81,6 +90,10 @@ impl Judge {
     /// A survivor's write has no promised place in the order, whether or not it gets an answer.
     pub fn taken_by_survivor(&mut self, call: CallId) {
         self.exchanges[call.0 - 1].is_with_survivor = true;
+    }
+
+    pub fn audit_values(&mut self, call: CallId, batch: &[(PointId, f64)]) {
+        self.exchanges[call.0 - 1].chosen = Some(batch.to_vec());
     }
 
     pub fn answered(&mut self, t: Time, call: CallId, answer: Answer) {
@@ -129,8 +142,16 @@ impl Judge {
             let record = match exchange.asked {
                 Asked::Write(points) => {
                     let version = answer.and_then(Answer::saved);
-                    let answer = write_answer(answer, exchange.is_with_survivor);
-                    self.write_record(call, CallId(number), &points, version, answer)
+                    let told = match answer {
+                        // Its stops have acted, and control saves them afterwards.
+                        Some(Answer::Failed(Error::HaltedUnsaved)) if exchange.chosen.is_some() => {
+                            WriteAnswer::Unsaved
+                        }
+                        _ => write_answer(answer, exchange.is_with_survivor),
+                    };
+                    let numbered = points.iter().map(|&point| (point, CallId(number).value()));
+                    let values = exchange.chosen.unwrap_or_else(|| numbered.collect());
+                    self.write_record(call, &values, version, told)
                 }
                 Asked::Dose(dose) => self.dose_record(call, dose, answer),
             };
@@ -141,20 +162,18 @@ impl Judge {
     fn write_record(
         &self,
         call: audit::Call,
-        id: CallId,
-        points: &[PointId],
+        values: &[(PointId, f64)],
         version: Option<Version>,
         answer: WriteAnswer,
     ) -> audit::Record {
         let version = version.map(spell);
-        let written = |point: &Name| audit::Written {
-            point: point.clone(),
-            value: id.value(),
-            version: version.clone(),
+        let written = |&(point, value): &(PointId, f64)| {
+            let point = self.names.get(&point)?.clone();
+            Some(audit::Written { point, value, version: version.clone() })
         };
         audit::Record::Write(audit::Write {
             call,
-            points: points.iter().filter_map(|point| self.names.get(point)).map(written).collect(),
+            points: values.iter().filter_map(written).collect(),
             answer,
         })
     }

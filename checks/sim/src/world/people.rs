@@ -40,7 +40,14 @@ impl World {
         self.write_values_on(copy, batch, Write::default())
     }
 
-    /// The same, with the key and the conditions of `terms`.
+    /// The same, and the audit judges them. It knows a write by its value, so one that comes twice tells it less.
+    pub fn write_audited(&mut self, copy: CopyId, batch: &[(PointId, f64)]) -> CallId {
+        let call = self.write_values(copy, batch);
+        self.judge.audit_values(call, batch);
+        call
+    }
+
+    /// Like [`Self::write_values`], with the key and the conditions of `terms`.
     pub fn write_values_on(
         &mut self,
         copy: CopyId,

@@ -70,6 +70,7 @@ mod orders;
 mod overtaking;
 mod reseeded_batches;
 mod reseeded_orders;
+mod stops_through_tokens;
 mod undelivered_orders;
 mod undone_halts;
 mod unsaved_halts;
