@@ -9,7 +9,7 @@
 1. The writer died before its write. The saved start must be carried out.
 2. It died after its write, and a reset then stopped the motor. That must stay off.
 
-**Fix.** None. To drop every such start would make a switch lose a saved move.
+**Fix.** A reset that clears the heartbeat [now shows](../decisions/a-signed-heartbeat.md#a-reset-shows). For one that leaves it alone, there is none. To drop every such start would make a switch lose a saved move.
 
 **Test.** `a_motor_that_was_reset_just_after_its_dying_writers_start_stays_stopped` is expected to fail.
 

@@ -1,5 +1,7 @@
 # A gateway keeps silent until it is confirmed
 
+*The two signs of another writer are replaced by [a signed heartbeat](a-signed-heartbeat.md).*
+
 **Choice.** A gateway that is not confirmed writes only what brings an output to rest. It gives that up only on evidence that a device cannot give by itself.
 
 A heartbeat, the end of a dose and the safe state take no command. A gateway that heard no copy [trusted its map after a wait](which-revision-a-node-trusts.md), and then wrote all three for ever: beside its successor, or to addresses that a revision had given other uses.

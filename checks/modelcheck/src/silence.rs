@@ -1,8 +1,8 @@
 //! What a gateway writes of its own accord, while it crashes, is cut off and is replaced.
 //!
-//! The device has one output and no watchdog. A replacement is taken to outlast a confirmation and a look at the device,
+//! The device has one output. A replacement is taken to outlast a confirmation and a look at the device,
 //! since a person has switched the gateway off, or cut it from its devices, and started another. A device or a hand may put the
-//! output on, but not twice before it has had a lasting rest. A successor that drives gives it none.
+//! output on at any time. A stated watchdog is taken to keep it off while nobody makes a request.
 
 use crate::specification::require;
 use crate::{Guarantee, Observer, Specification};
@@ -12,8 +12,10 @@ use crate::{Guarantee, Observer, Specification};
 pub struct Silence {
     /// Whether the device has a heartbeat, by which a driver shows.
     pub has_heartbeat: bool,
-    /// How many writes beside a successor pass in one life, while that keeps driving.
-    pub excused: u8,
+    /// Whether its file states a watchdog.
+    pub has_watchdog: bool,
+    /// Whether writes beside a successor pass in the first minute of a gateway's doubt.
+    pub excuses_a_minute: bool,
     /// The rule to leave out.
     pub without: Option<Rule>,
 }
@@ -29,10 +31,10 @@ pub enum Rule {
     LooksFirst,
     /// It then writes the output if that is on.
     PaysItsDebts,
-    /// It gives way once its writes are undone.
-    GivesWay,
-    /// But not at the first.
-    OneMoveIsNoSign,
+    /// With no heartbeat, it leaves a device that has a watchdog to that.
+    TrustsTheWatchdog,
+    /// With neither, it writes for a minute at most.
+    GivesUp,
 }
 
 /// What can happen. Where nobody is named, it is to the first gateway.
@@ -52,8 +54,8 @@ pub enum Step {
     Retreat,
     /// A reset or a hand puts the output on.
     Upset,
-    /// The output stays off for a hold.
-    Settle,
+    /// A minute passes while it is unconfirmed.
+    Wait,
     /// A revision of which it hears nothing gives the device to another.
     Replace,
     /// That one puts the output on or off, and goes on driving.
@@ -68,42 +70,40 @@ pub struct State {
     is_on: bool,
     is_confirmed: bool,
     has_seen_nobody: bool,
-    /// Its writes since the output last had a lasting rest.
-    tries: u8,
-    is_upset: bool,
+    is_minute_over: bool,
     is_replaced: bool,
     does_successor_drive: bool,
-    writes_beside: u8,
 }
-
-/// Any number above what a device can undo would do.
-const UNDONE_BY_A_WRITER: u8 = 4;
 
 const PAID: &str = "an unconfirmed gateway shuts what it left on";
 const SILENT: &str = "a gateway leaves its successor's output on";
 
 impl Silence {
     /// A device as the guides advise it.
-    pub const BASE: Self = Self { has_heartbeat: true, excused: 0, without: None };
+    pub const BASE: Self =
+        Self { has_heartbeat: true, has_watchdog: false, excuses_a_minute: false, without: None };
 
     fn keeps(&self, rule: Rule) -> bool {
         self.without != Some(rule)
     }
 
     fn retreat(&self, state: &mut State, seen: &mut Observer) {
-        let most = if self.keeps(Rule::OneMoveIsNoSign) { UNDONE_BY_A_WRITER } else { 1 };
-        let owes = state.tries < most || !self.keeps(Rule::GivesWay);
+        let is_blind = !self.has_heartbeat;
+        let stays_away = is_blind && self.has_watchdog && self.keeps(Rule::TrustsTheWatchdog);
+        let has_given_up = is_blind && state.is_minute_over && self.keeps(Rule::GivesUp);
         let has_looked = state.has_seen_nobody || !self.keeps(Rule::LooksFirst);
-        let pays = state.is_on && owes && has_looked && self.keeps(Rule::PaysItsDebts);
-        if state.is_confirmed || pays {
+        let may_pay = has_looked && !stays_away && !has_given_up;
+        if state.is_confirmed || state.is_on && may_pay && self.keeps(Rule::PaysItsDebts) {
             seen.reach(PAID, !state.is_confirmed);
-            state.writes_beside += u8::from(state.does_successor_drive);
-            (state.is_on, state.tries) =
-                (false, most.min(state.tries + u8::from(!state.is_confirmed)));
-            seen.check(Guarantee::OneWriter, state.writes_beside <= self.excused);
+            state.is_on = false;
+            let is_excused = self.excuses_a_minute && !state.is_minute_over;
+            seen.check(Guarantee::OneWriter, !state.does_successor_drive || is_excused);
+        } else if stays_away && !state.does_successor_drive {
+            seen.reach(PAID, state.is_on);
+            state.is_on = false;
         }
         seen.reach(SILENT, state.is_on && state.does_successor_drive);
-        let is_its_job = state.has_seen_nobody && !state.is_replaced;
+        let is_its_job = state.has_seen_nobody && !state.is_replaced && !has_given_up;
         seen.check(Guarantee::NothingIsLeftOn, !(is_its_job && state.is_on));
     }
 }
@@ -120,7 +120,7 @@ impl Specification for Silence {
         use Step::*;
         let moves = [false, true].into_iter().flat_map(|it| [Obey(it), SuccessorSets(it)]);
         moves
-            .chain([Confirm, Lapse, Restart, Look, Retreat, Upset, Settle, Replace, SuccessorDies])
+            .chain([Confirm, Lapse, Restart, Look, Retreat, Upset, Wait, Replace, SuccessorDies])
             .collect()
     }
 
@@ -129,26 +129,20 @@ impl Specification for Silence {
             Step::Obey(on) => {
                 require(!state.is_replaced)?;
                 (state.is_on, state.is_confirmed) = (on, true);
-                state.tries = 0;
+                state.is_minute_over = false;
             }
             Step::Confirm => state.is_confirmed |= !state.is_replaced,
             Step::Lapse => state.is_confirmed &= !self.keeps(Rule::ConfirmationLapses),
             Step::Restart => {
                 state.is_confirmed = !self.keeps(Rule::StartsUnconfirmed);
-                (state.has_seen_nobody, state.tries, state.writes_beside) = (false, 0, 0);
+                (state.has_seen_nobody, state.is_minute_over) = (false, false);
             }
             Step::Look => {
                 state.has_seen_nobody = !(self.has_heartbeat && state.does_successor_drive);
             }
             Step::Retreat => self.retreat(state, seen),
-            Step::Upset => {
-                require(!state.is_upset)?;
-                (state.is_on, state.is_upset) = (true, true);
-            }
-            Step::Settle => {
-                require(!state.is_on && !state.does_successor_drive)?;
-                (state.tries, state.writes_beside, state.is_upset) = (0, 0, false);
-            }
+            Step::Upset => state.is_on = true,
+            Step::Wait => state.is_minute_over = !state.is_confirmed,
             Step::Replace => {
                 require(!state.is_replaced)?;
                 self.take(state, Step::Lapse, seen)?;
@@ -161,7 +155,7 @@ impl Specification for Silence {
             }
             Step::SuccessorDies => state.does_successor_drive = false,
         }
-        require(state.writes_beside <= self.excused + 1)
+        Some(())
     }
 
     fn milestones(&self) -> Vec<&'static str> {

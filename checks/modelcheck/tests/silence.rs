@@ -7,15 +7,17 @@ use baton_modelcheck::silence::{Rule, Silence};
 
 const RACK: Silence = Silence::BASE;
 const WITHOUT_HEARTBEAT: Silence = Silence { has_heartbeat: false, ..RACK };
-const EXCUSED: Silence = Silence { excused: 4, ..WITHOUT_HEARTBEAT };
+const EXCUSED: Silence = Silence { excuses_a_minute: true, ..WITHOUT_HEARTBEAT };
+const WITH_WATCHDOG: Silence = Silence { has_watchdog: true, ..WITHOUT_HEARTBEAT };
 
 #[test]
 fn a_gateway_shuts_what_it_left_on_and_never_writes_beside_its_successor() {
     common::holds(RACK);
+    common::holds(WITH_WATCHDOG);
 }
 
 #[test]
-fn with_no_heartbeat_it_writes_beside_its_successor_only_four_times() {
+fn with_neither_key_it_writes_beside_its_successor_for_a_minute_at_most() {
     common::holds(EXCUSED);
 }
 
@@ -32,7 +34,7 @@ common::each_rule_is_needed! {
     without_doubt_at_a_start: StartsUnconfirmed keeps OneWriter in RACK;
     without_an_end_to_confirmations: ConfirmationLapses keeps OneWriter in RACK;
     without_a_look: LooksFirst keeps OneWriter in RACK;
-    without_giving_way: GivesWay keeps OneWriter in EXCUSED;
-    with_any_move_for_a_sign: OneMoveIsNoSign keeps NothingIsLeftOn in RACK;
+    without_giving_up: GivesUp keeps OneWriter in EXCUSED;
+    without_trust_in_the_watchdog: TrustsTheWatchdog keeps OneWriter in WITH_WATCHDOG;
     without_debts: PaysItsDebts keeps NothingIsLeftOn in RACK;
 }

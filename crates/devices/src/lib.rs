@@ -3,5 +3,5 @@
 mod modbus;
 
 pub use modbus::{
-    Debt, DrivenDevice, Modbus, Seen, driven_devices, is_in_its_safe_state, read_device,
+    Beat, Debt, DrivenDevice, Modbus, Seen, driven_devices, is_in_its_safe_state, read_device,
 };

@@ -22,10 +22,23 @@ impl Line {
                 all.sort_by_key(|(_, it)| (it.table, it.address, it.bit));
                 warnings.extend(numbered_as_in_a_manual(device, &all));
                 warnings.extend(overlaps(device, &all));
+                warnings.extend(unguarded(device));
             }
         }
         warnings.iter().map(|warning| format!("{}: {warning}", self.name)).collect()
     }
+}
+
+/// This is no refusal, since a made-up `watchdog_ms` would silence one, and leave a pump running.
+fn unguarded(device: &Device) -> Option<String> {
+    if device.outputs.is_empty() || device.heartbeat.is_some() || device.watchdog.is_some() {
+        return None;
+    }
+    Some(format!(
+        "{} has neither `heartbeat` nor `watchdog_ms`, so a replaced gateway could stop its \
+         outputs for a minute; give it a `heartbeat`, or state its watchdog if it has one",
+        device.name
+    ))
 }
 
 /// Manuals put a digit for the table before an address that is counted from 1.

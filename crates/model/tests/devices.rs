@@ -145,6 +145,7 @@ fn a_manuals_numbers_and_channels_that_overlap_get_a_warning() {
         ("\"holding\", address = 0", "\"holding\", address = 40001", "a manual's 40001, write 0"),
         ("\"input\", address = 2", "\"input\", address = 30003", "a manual's 30003, write 2"),
         ("heartbeat = 100", "heartbeat = 40101", "the heartbeat is at holding 40101"),
+        ("heartbeat = 100", "", "neither `heartbeat` nor `watchdog_ms`"),
         ("address = 2,", "address = 1,", "T1-TEMP and T1-PT1 overlap at input 1"),
         ("\"input\", address = 0", "\"holding\", address = 99", "and the heartbeat overlap"),
     ] {

@@ -8,6 +8,7 @@ mod channels;
 mod connection;
 mod evidence;
 mod frames;
+mod heartbeat;
 mod held_writes;
 mod inspection;
 mod knowledge;
@@ -46,6 +47,7 @@ use tokio::runtime::{Builder, Handle};
 
 use self::connection::Connection;
 pub use self::connection::read_device;
+pub use self::heartbeat::Beat;
 pub use self::inspection::is_in_its_safe_state;
 use self::link::Link;
 use self::mailbox::{Command, Mailbox, Orders, Pairing, Retreat, Warrant};

@@ -105,7 +105,9 @@ fn an_uncalled_spare_reads_one_register_now_and_then_from_its_own_address_and_te
     let (rack, [_, mut spare]) = pair("");
     let began = Instant::now();
     spare.io.retreat(&[(VALVE, 0.0), (DOSE, 0.0)]);
-    spare.idle_until(|_| rack.state().requests.len() >= 3);
+    // At first it reads the heartbeat as well.
+    let probes = || rack.state().requests.iter().filter(|it| it.first != HEARTBEAT).count();
+    spare.idle_until(|_| probes() >= 3);
     assert!(began.elapsed() > Duration::from_millis(900));
     for Request { function, count, origin, .. } in &rack.state().requests {
         assert_eq!((*function, *count, origin.from), (3, 1, IpAddr::from([127, 0, 0, 6])));
@@ -486,6 +488,44 @@ fn a_writer_gives_a_removed_output_no_safe_value_once_its_turn_may_be_over() {
     }
 }
 
+/// The old writer has started the pump if it `has_written`, and the new one is given that command again.
+fn take_over_a_start(has_written: bool, habit: fn(&Rack)) -> (Rack, Gateway) {
+    let (rack, [mut old, mut new]) = pair("");
+    old.call();
+    old.command([40.0, 0.0, 0.0]);
+    let looks = || rack.state().requests.iter().filter(|it| it.reads(Holding, HEARTBEAT)).count();
+    new.idle_until(|_| looks() >= 3);
+    while has_written && rack.moves(Coil, 0).is_empty() {
+        old.command(RUNNING);
+    }
+    habit(&rack);
+    new.call();
+    new.command(RUNNING);
+    (rack, new)
+}
+
+#[test]
+fn a_heartbeat_of_0_shows_a_new_writer_that_a_reset_has_stopped_the_motor() {
+    let (rack, mut new) = take_over_a_start(true, |rack| {
+        rack.set(Coil, 0, &[0]);
+        rack.set(Holding, HEARTBEAT, &[0]);
+    });
+    assert_eq!(rack.moves(Coil, 0), [1]);
+    new.found.clear();
+    new.idle_until(|it| it.found.get(PUMP).is_some_and(|pump| pump.has_moved));
+}
+
+#[test]
+fn a_start_that_never_arrived_is_written_by_the_new_writer() {
+    let (rack, mut new) = take_over_a_start(false, |_| ());
+    new.found.clear();
+    while rack.moves(Coil, 0).is_empty() {
+        assert!(!new.found.iter().any(|it| it.has_moved), "{:?}", new.found);
+        new.command(RUNNING);
+    }
+}
+
+/// Its reset leaves the heartbeat alone.
 #[test]
 fn a_motor_that_was_reset_just_after_its_dying_writers_start_stays_stopped() {
     let (rack, [mut old, mut new]) = pair("");

@@ -1,5 +1,6 @@
 //! A gateway that nobody confirms brings every ordinary device to rest, and gives way only to another writer.
 
+use baton_devices::Beat;
 use baton_rack::Request;
 
 use super::*;
@@ -7,6 +8,8 @@ use super::*;
 const HEARTBEAT: u16 = 100;
 /// Here the valve cools, so a reset takes it from its safe value.
 const SAFE: [(usize, f32); 3] = [(VALVE, 100.0), (PUMP, 0.0), (DOSE, 0.0)];
+/// A gateway that could not see a successor writes for twenty times as long.
+const HOLD: Duration = Duration::from_secs(1);
 const HOLD_CYCLES: u16 = 20;
 /// When a mishap comes, and when the last one is over.
 const LATER: u16 = 50;
@@ -35,7 +38,9 @@ fn run(keys: &str, habit: Habit, mut is_done: impl FnMut(&Rack, u16) -> bool) ->
     rack.set(Coil, 0, &[1]);
     let text = text_of_line(&rack, 1, &[&format!("{keys}\n{SKID}")]);
     let line = Line::parse("line.toml", &text.replace("'FV', safe = 0", "'FV', safe = 100"));
-    let mut gateway = Gateway::start(line.unwrap());
+    let mut line = line.unwrap();
+    line.timing.hold = HOLD;
+    let mut gateway = Gateway::start(line);
     gateway.io.watch(Duration::MAX);
     for cycle in 0..END * 5 {
         habit(&rack, cycle);
@@ -56,12 +61,13 @@ fn run(keys: &str, habit: Habit, mut is_done: impl FnMut(&Rack, u16) -> bool) ->
 }
 
 #[rustfmt::skip]
-const ORDINARY: [(&str, Habit); 20] = [
+const ORDINARY: [(&str, Habit); 21] = [
     ("is sound", |_, _| ()),
     ("ignores reads of its heartbeat", |it, _| answer_reads(it, Holding, HEARTBEAT, Reply::Ignore)),
     ("leaves those to its bridge", |it, _| answer_reads(it, Holding, HEARTBEAT, Reply::Refuse(11))),
     ("refuses them", |it, _| answer_reads(it, Holding, HEARTBEAT, Reply::Refuse(2))),
     ("counts its heartbeat down", |it, n| it.set(Holding, HEARTBEAT, &[1_000 - n])),
+    ("counts cycles in it", |it, n| it.set(Holding, HEARTBEAT, &[n])),
     ("clears it", |it, n| it.set(Holding, HEARTBEAT, &[if n < 2 { 77 } else { 0 }])),
     ("toggles it", |it, n| it.set(Holding, HEARTBEAT, &[n % 2])),
     ("counts seconds in it", |it, n| it.set(Holding, HEARTBEAT, &[n / 10])),
@@ -106,33 +112,40 @@ fn writes_until_left_alone(keys: &str, successor: Habit) -> Vec<Request> {
 
 #[test]
 fn a_successors_heartbeat_keeps_every_write_away() {
-    let beat: Habit = |it, n| it.set(Holding, HEARTBEAT, &[n.wrapping_sub(2)]);
+    let beat: Habit = |it, _| {
+        let last = Beat::of(it.state().value(HEARTBEAT));
+        it.set(Holding, HEARTBEAT, &[last.map_or(Beat::any(), Beat::next).word()]);
+    };
     assert_eq!(writes_until_left_alone("heartbeat = 100", beat).len(), 0);
 }
 
 #[test]
-fn a_successor_that_keeps_writing_a_valve_is_left_alone_though_no_heartbeat_shows_it() {
-    let writes = writes_until_left_alone("", |it, _| it.set(Holding, 0, &[4_000]));
-    assert_eq!(writes.iter().filter(|it| it.table == Coil).count(), 1);
+fn a_device_with_a_watchdog_and_no_heartbeat_to_read_is_left_to_that() {
+    assert_eq!(writes_until_left_alone("watchdog_ms = 3000", |_, _| ()).len(), 0);
+    let refuses: Habit = |it, _| answer_reads(it, Holding, HEARTBEAT, Reply::Refuse(2));
+    assert_eq!(writes_until_left_alone("watchdog_ms = 3000\nheartbeat = 100", refuses).len(), 0);
 }
 
 #[test]
-fn a_device_that_counts_its_own_heartbeat_is_brought_to_rest() {
-    let counts: Habit = |it, n| it.set(Holding, HEARTBEAT, &[n]);
-    let rack = run("heartbeat = 100", counts, |_, cycle| cycle > LATER).unwrap();
-    baton_known::still_fails("a-device-passes-for-a-writer", "left running", || {
-        assert!(is_at_rest(&rack), "it is left running");
-    });
+fn a_device_that_counts_its_own_heartbeat_and_undoes_writes_is_brought_to_rest() {
+    let counts_and_restarts: Habit = |it, n| {
+        it.set(Holding, HEARTBEAT, &[n]);
+        if n < END {
+            it.set(Coil, 0, &[1]);
+        }
+    };
+    let rests = |rack: &Rack, cycle| cycle > END && is_at_rest(rack);
+    assert!(run("heartbeat = 100\nwatchdog_ms = 3000", counts_and_restarts, rests).is_some());
 }
 
 #[test]
-fn a_successor_behind_a_slow_read_back_is_left_alone() {
+fn with_neither_key_the_writes_beside_a_successor_come_to_an_end() {
     let hidden: Habit = |it, _| {
         it.set(Holding, 0, &[4_000]);
         answer_reads(it, Holding, 0, Reply::ShowFirst(4_000));
     };
-    let fifth_write = run("", hidden, |rack, _| rack.moves(Holding, 0).len() > 4);
-    baton_known::still_fails("a-slow-read-back-hides-a-writer", "goes on", || {
-        assert!(fifth_write.is_none(), "the gateway goes on");
-    });
+    // The doubling pauses put the seventh write 31.5 s after the first.
+    let rack = run("", hidden, |_, cycle| cycle == END * 5 - 1).unwrap();
+    let writes = rack.moves(Holding, 0).len();
+    assert!((1..=6).contains(&writes), "{writes}");
 }

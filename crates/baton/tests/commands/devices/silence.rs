@@ -2,6 +2,8 @@
 
 use std::net::IpAddr;
 
+use baton_devices::Beat;
+
 use super::replaced::replace;
 use super::*;
 
@@ -20,7 +22,7 @@ impl Rig {
         self.plant.kill(&["a", "b", "c"]);
         self.rack.state().requests.clear();
         let repaired = self.plant.site.spawn("gateway old/plant/lines/line-01/g1");
-        repaired.wait_for("may have another writer");
+        repaired.wait_for("another writer, and is left");
         let all = self.requests_of_the_first().into_iter().map(|it| it.written);
         all.filter(|it| !it.is_empty()).collect()
     }
@@ -50,20 +52,35 @@ fn a_replaced_gateway_that_hears_no_node_sees_its_successors_heartbeat_and_write
 
 // Limit: a-replaced-gateway-hears-nobody
 #[test]
-fn with_no_heartbeat_a_replaced_gateway_that_hears_no_node_gives_way_once_its_stops_are_undone() {
+fn with_neither_key_a_replaced_gateway_that_hears_no_node_stops_its_successors_pump() {
     let rig = Rig::with("");
-    let newcomers = replace(&rig, "g1");
+    let _newcomers = replace(&rig, "g1");
     rig.start_pump();
-    newcomers.started[0].kill(&id("g1")).unwrap();
-    // Each closing of the valve shows in one reading, and is then undone.
-    let mut is_shut = false;
-    rig.rack.reply(move |it| {
-        is_shut |= it.writes(VALVE).is_some();
-        let is_open = it.first == VALVE && it.written.is_empty() && !std::mem::take(&mut is_shut);
-        if is_open { Reply::ShowFirst(4_000) } else { Reply::Serve }
-    });
-    assert!(rig.writes_of_the_replaced().concat().iter().all(|&it| it == 0));
-    assert_eq!(rig.rack.state().value(PUMP), 0);
+    rig.plant.kill(&["a", "b", "c"]);
+    rig.rack.state().requests.clear();
+    let _repaired = rig.plant.site.spawn("gateway old/plant/lines/line-01/g1");
+    rig.wait_for_output(PUMP, 0);
+    assert!(rig.requests_of_the_first().iter().flat_map(|it| &it.written).all(|&it| it == 0));
+}
+
+#[test]
+fn with_only_a_watchdog_a_replaced_gateway_that_hears_no_node_writes_nothing() {
+    let rig = Rig::with("watchdog_ms = 3000");
+    let _newcomers = replace(&rig, "g1");
+    rig.start_pump();
+    assert_eq!(rig.writes_of_the_replaced(), [[0; 0]; 0]);
+}
+
+#[test]
+fn a_rack_that_was_left_to_its_watchdog_is_driven_once_the_copies_are_back() {
+    let rig = Rig::with("watchdog_ms = 3000");
+    rig.plant.kill(&["a", "b", "c"]);
+    let output = rig.plant.supervisor.output_path(&id("g1"));
+    let has_left = || fs::read_to_string(&output).unwrap().contains("left to its watchdog");
+    eventually(|| has_left().then_some(()).ok_or("silence".into()));
+    rig.plant.restart(&["a", "b", "c"]);
+    rig.plant.site.wait_for_health("healthy");
+    rig.start_pump();
 }
 
 #[test]
@@ -90,9 +107,12 @@ fn a_gateway_that_has_left_a_rack_alone_drives_it_once_the_copies_are_back() {
     let rig = Rig::idle();
     rig.plant.kill(&["a", "b", "c"]);
     let output = rig.plant.site.path("plant/output");
-    let began = std::time::Instant::now();
+    let mut beat = Beat::any();
     rig.rack.reply(move |it| match it.first == HEARTBEAT && it.written.is_empty() {
-        true => Reply::Show(30_000 + (began.elapsed().as_millis() / 100) as u16),
+        true => {
+            beat = beat.next();
+            Reply::Show(beat.word())
+        }
         false => Reply::Serve,
     });
     eventually(|| {

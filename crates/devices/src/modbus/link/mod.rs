@@ -9,6 +9,7 @@ mod access;
 mod paired;
 mod polling;
 mod requests;
+mod resets;
 mod silence;
 mod succession;
 mod writing;
@@ -23,6 +24,7 @@ use baton_model::{Actuator, Deadline, DeviceFault, SHOWN_WITHIN, Timing};
 use baton_os::clock::{deadline_in, left_until, moment, since};
 
 use super::connection::{Connection, is_from_bridge};
+use super::heartbeat::Beat;
 use super::knowledge::Knowledge;
 use super::mailbox::{Mailbox, Output, Report, Round};
 use super::refusals::Refusals;
@@ -55,8 +57,8 @@ pub struct Link {
     poll_took: Duration,
     /// When the last round began.
     round_at: Deadline,
-    beat: u16,
-    last_beat_taken: Option<u16>,
+    beat: Beat,
+    last_beat_taken: Option<Beat>,
     /// Present while its gateway is not confirmed.
     watch: Option<silence::Watch>,
     /// By position: where an output is put when nobody controls it.
@@ -107,7 +109,7 @@ impl Link {
             polled_for: Round::default(),
             poll_took: Duration::ZERO,
             round_at: moment(),
-            beat: 0,
+            beat: Beat::any(),
             last_beat_taken: None,
             watch: None,
             fallbacks: (positions.clone())
@@ -190,6 +192,9 @@ impl Link {
             return self.make_round_out_of_turn(connection).await;
         }
         self.look_for_another_writer(connection).await;
+        if self.keeps_away() {
+            return Ok(());
+        }
         if self.knowledge.is_sure() {
             self.poll(connection).await?;
             self.look_for_an_earlier_lifes_writes(connection).await?;

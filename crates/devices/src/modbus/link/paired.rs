@@ -11,6 +11,7 @@ use baton_model::{Deadline, Duty, Epoch};
 use baton_os::clock::{left_until, moment, since};
 
 use super::requests::{Purpose, Written};
+use super::resets::Witness;
 use super::{Link, Reach};
 use crate::modbus::channels::Block;
 use crate::modbus::connection::Connection;
@@ -44,8 +45,9 @@ pub(super) struct Memory {
     pub is_returning: bool,
     /// Whether the device last refused its turn only for want of a new lap, which it is about to begin.
     pub awaits_a_lap: bool,
+    pub witness: Witness,
     stage: Stage,
-    /// The outputs that it has found running since it was called.
+    /// The outputs that it has found running since it was called, or that may have run until a reset.
     ran: BTreeSet<usize>,
 }
 
@@ -144,7 +146,10 @@ impl Link {
         if self.is_idle() {
             self.knowledge.leave_to_another();
             if is_sound {
-                return self.read_one_value(connection).await.map(|()| self.reach = Reach::Good);
+                self.read_one_value(connection).await?;
+                self.reach = Reach::Good;
+                self.study_the_heartbeat(connection).await;
+                return Ok(());
             }
         }
         let began = moment();
@@ -163,7 +168,7 @@ impl Link {
         Ok(())
     }
 
-    async fn read_one_value(&self, connection: &mut Connection) -> Result<()> {
+    pub(super) async fn read_one_value(&self, connection: &mut Connection) -> Result<()> {
         let outputs = self.device.outputs.iter().map(|(_, channel)| channel);
         let any = outputs.chain(self.device.inputs.runs().iter().map(|run| &run.first)).next();
         let Some(channel) = any else { return Ok(()) };
@@ -207,7 +212,9 @@ impl Link {
         }
         // A device that has stalled may turn to our connection before the partner's, but not twice.
         if self.pair.stage == Stage::Begun {
-            self.read_one_value(connection).await?;
+            if self.begin_with_a_read(connection).await? {
+                self.pair.ran.extend(self.device.outputs.iter().map(|&(at, _)| at));
+            }
             self.pair.stage = Stage::Cleared;
         }
         if !self.name_the_turn(connection, Purpose::Command(until)).await? {

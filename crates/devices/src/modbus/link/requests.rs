@@ -124,8 +124,9 @@ impl Link {
         let Some(first) = self.device.heartbeat.filter(|_| self.owed.is_empty()) else {
             return Ok(());
         };
-        self.beat = self.beat.wrapping_add(1);
-        let (sent, result) = self.write_registers(connection, first, &[self.beat], purpose).await;
+        self.beat = self.beat.next();
+        let (sent, result) =
+            self.write_registers(connection, first, &[self.beat.word()], purpose).await;
         if let (Some(sent), Written::Taken) = (sent, result?) {
             self.last_beat_taken = Some(self.beat);
             self.knowledge.note_fed(sent);

@@ -1,29 +1,40 @@
 //! What a gateway with no partner may write when it cannot be sure that the device is still its own.
 //!
 //! It may have been replaced, or its addresses put to other uses. So it reads, and writes only what is not at rest.
-//! It leaves the device, until it is confirmed, on two signs that no device gives by itself: see [`pulse`] and [`tries`].
+//!
+//! | The device has | The gateway |
+//! |---|---|
+//! | a heartbeat that can be read | leaves it alone once that shows another gateway: see [`pulse`] |
+//! | none, but a stated watchdog | leaves it to that watchdog |
+//! | neither | cannot see a successor, and so writes for a minute at most |
 
 mod pulse;
-mod tries;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::Result;
 use baton_model::Deadline;
-use baton_model::modbus::{Channel, FEED_WITHIN_CYCLES, Table};
-use baton_os::clock::{deadline_in, left_until, moment};
+use baton_model::modbus::{FEED_WITHIN_CYCLES, Table};
+use baton_os::clock::{deadline_in, left_until, moment, since};
+use tokio_modbus::ExceptionCode;
 
 use self::pulse::Pulse;
-use self::tries::Tries;
 use super::{Link, Reach};
-use crate::modbus::channels::{self, Block};
+use crate::modbus::channels::Block;
 use crate::modbus::connection::{Connection, is_from_bridge};
+use crate::modbus::heartbeat::Beat;
 use crate::modbus::mailbox::Warrant;
 use crate::modbus::revision::Places;
 use crate::modbus::server::Answer;
 
 /// A heartbeat register is taken to be write-only once this many reads of it in a row go unanswered.
 const MOST_IGNORED_READS: u32 = 2;
+/// A write that does not show is repeated after so many cycles. That doubles with each, if a successor could not be seen.
+const FIRST_PAUSE_CYCLES: u32 = 5;
+/// For so many times `hold_ms` it writes though it could not see a successor. At the usual hold, that is the longest.
+const BLIND_FOR_HOLDS: u32 = 20;
+const LONGEST_BLIND: Duration = Duration::from_secs(60);
 
 /// What the link has seen since its gateway was last confirmed.
 pub(super) struct Watch {
@@ -32,11 +43,23 @@ pub(super) struct Watch {
     tries: BTreeMap<usize, Tries>,
     pulse: Pulse,
     ignored_reads: u32,
+    /// Whether the device has no heartbeat that can be read, so that no successor would show.
+    is_blind: bool,
+    /// When it first read the outputs, and when it last looked for a writer.
+    first_read_at: Option<Deadline>,
+    looked_at: Deadline,
     /// The rounds for which it has looked without a break.
     readings: u32,
     sight: Sight,
     /// Until when that holds.
     until: Deadline,
+}
+
+/// The writes of one value to an output.
+struct Tries {
+    value: f32,
+    made: u32,
+    last_at: Deadline,
 }
 
 /// Who writes the device.
@@ -47,13 +70,24 @@ enum Sight {
     OnlyUs,
     Nobody,
     Stranger,
+    /// There is no telling, but its watchdog brings it to rest if nobody does.
+    LeftToTheWatchdog,
 }
 
 impl Watch {
     fn new() -> Self {
-        let (found, tries, pulse) = Default::default();
-        let (sight, until) = (Sight::Unclear, moment());
-        Self { found, tries, pulse, ignored_reads: 0, readings: 0, sight, until }
+        Self {
+            found: BTreeMap::new(),
+            tries: BTreeMap::new(),
+            pulse: Pulse::default(),
+            ignored_reads: 0,
+            is_blind: true,
+            first_read_at: None,
+            looked_at: moment(),
+            readings: 0,
+            sight: Sight::Unclear,
+            until: moment(),
+        }
     }
 
     pub fn renumbered(self, places: &Places) -> Self {
@@ -93,23 +127,38 @@ impl Link {
         let ordered = || self.mailbox.orders().retreats.get(&at).map(|it| it.value);
         let wanted = self.owed.get(&at).copied().or_else(ordered);
         let Some((watch, wanted)) = self.watch.as_ref().zip(wanted) else { return false };
-        let tries = watch.tries.get(&at).filter(|it| it.value == wanted);
-        !watch.found.get(&at).is_some_and(|&it| self.knowledge.explains(at, wanted, it))
-            && tries.is_none_or(|it| it.is_another_due(self.timing.cycle))
+        if watch.found.get(&at).is_some_and(|&it| self.knowledge.explains(at, wanted, it)) {
+            return false;
+        }
+        if watch.is_blind && watch.first_read_at.is_some_and(|at| since(at) > self.blind_for()) {
+            return false;
+        }
+        let Some(tries) = watch.tries.get(&at).filter(|it| it.value == wanted) else { return true };
+        let doublings = if watch.is_blind { tries.made - 1 } else { 0 };
+        let cycles = FIRST_PAUSE_CYCLES.saturating_mul(2_u32.saturating_pow(doublings));
+        since(tries.last_at) >= self.timing.cycle * cycles
+    }
+
+    /// However long the hold, the safe state that follows it must be in time.
+    fn blind_for(&self) -> Duration {
+        (self.timing.hold * BLIND_FOR_HOLDS).min(LONGEST_BLIND).max(self.timing.hold * 2)
     }
 
     /// Whether the device is to hear nothing at all. Even reads may feed a watchdog, or take its only connection.
     pub(super) fn keeps_away(&self) -> bool {
+        let has_left = |it: &Watch| matches!(it.sight, Sight::Stranger | Sight::LeftToTheWatchdog);
         self.mailbox.orders().warrant == Warrant::None
-            || self.watch.as_ref().is_some_and(|it| it.sight == Sight::Stranger)
-                && !self.is_confirmed()
+            || self.watch.as_ref().is_some_and(has_left) && !self.is_confirmed()
     }
 
     pub(super) async fn step_away(&mut self, connection: &mut Connection) {
-        tracing::error!(
-            "device {} may have another writer, and is left alone until the copies confirm this gateway",
-            self.device.name
-        );
+        let why = match &self.watch {
+            Some(watch) if watch.sight == Sight::LeftToTheWatchdog => {
+                "has no heartbeat that could show another writer, and is left to its watchdog"
+            }
+            _ => "may have another writer, and is left alone",
+        };
+        tracing::error!("device {} {why} until the copies confirm this gateway", self.device.name);
         connection.close().await;
         self.knowledge.doubt();
         self.mailbox.inputs.iter().for_each(|block| block.readings.store(None));
@@ -137,23 +186,39 @@ impl Link {
             Some(address) => self.read_the_heartbeat(connection, address).await,
             None => None,
         };
-        let (beat, enough) = (answer.and_then(Result::ok), self.readings_needed());
-        let (timing, watch) = (self.timing, self.watch.as_mut().expect("it has begun"));
+        let (word, enough) = (answer.and_then(Result::ok), self.readings_needed());
+        let may_have_a_successor = !self.has_just_been_commanded();
+        let watch = self.watch.as_mut().expect("it has begun");
         watch.ignored_reads = if answer.is_some() { 0 } else { ignored_reads.saturating_add(1) };
+        watch.is_blind = word.is_none();
         if left_until(watch.until).is_zero() {
             watch.readings = 0;
         }
         watch.readings = watch.readings.saturating_add(1);
-        // The last may have landed unanswered. A stranger's count passes ours, but has been seen on its way.
-        let is_ours =
-            self.last_beat_taken.is_some_and(|taken| [taken, self.beat].map(Some).contains(&beat));
-        self.last_beat_taken.take_if(|_| !is_ours && beat.is_some());
-        watch.pulse.note(beat.filter(|_| !is_ours), timing.cycle, enough);
-        watch.until = deadline_in(timing.hold);
+        // The last may have landed unanswered. A stranger's sequence passes ours, but has been seen on its way.
+        let beat = word.and_then(Beat::of);
+        let is_ours = self.last_beat_taken.is_some()
+            && (beat == self.last_beat_taken || beat == Some(self.beat));
+        if is_ours {
+            watch.pulse = Pulse::default();
+        } else {
+            watch.pulse.note(word, since(watch.looked_at), enough);
+            if word.is_some() {
+                self.last_beat_taken = None;
+            }
+        }
+        (watch.looked_at, watch.until) = (moment(), deadline_in(self.timing.hold));
+        // A device that is only out of reach has had no chance to show its heartbeat.
+        let has_none_to_read = self.device.heartbeat.is_none()
+            || answer
+                .is_some_and(|it| it.is_err_and(|code| code != ExceptionCode::ServerDeviceBusy))
+            || ignored_reads >= MOST_IGNORED_READS && self.reach != Reach::Silent;
         watch.sight = if is_ours {
             Sight::OnlyUs
         } else if watch.pulse.is_a_gateways() {
             Sight::Stranger
+        } else if has_none_to_read && may_have_a_successor && self.device.watchdog.is_some() {
+            Sight::LeftToTheWatchdog
         } else if watch.readings >= enough && !watch.pulse.may_be_a_gateways() {
             Sight::Nobody
         } else {
@@ -161,10 +226,18 @@ impl Link {
         };
     }
 
-    /// So many rounds without a rise show that nobody drives the device.
+    /// Whether its last life was commanded so lately that there has been no time to replace it.
+    fn has_just_been_commanded(&self) -> bool {
+        match self.mailbox.orders().warrant {
+            Warrant::Unconfirmed { runs_until } => !left_until(runs_until).is_zero(),
+            Warrant::None | Warrant::Until(_) => false,
+        }
+    }
+
+    /// So many rounds without a step show that nobody drives the device.
     fn readings_needed(&self) -> u32 {
         match self.mailbox.orders().warrant {
-            Warrant::Unconfirmed { runs_until, .. } if !left_until(runs_until).is_zero() => 1,
+            _ if self.has_just_been_commanded() => 1,
             // A gateway that keeps crashing has no time for more. Any other goes on looking until its hold ends.
             Warrant::Unconfirmed { .. } => FEED_WITHIN_CYCLES + 1,
             // After a pause its safe state is due at once, and the copies must have time to speak.
@@ -173,7 +246,7 @@ impl Link {
     }
 
     /// Gives the device's own answer, if any. The round goes on without one, and shows whether the device is there.
-    async fn read_the_heartbeat(
+    pub(super) async fn read_the_heartbeat(
         &mut self,
         connection: &mut Connection,
         first: u16,
@@ -186,42 +259,11 @@ impl Link {
     /// Takes readings of outputs.
     pub(super) fn weigh_the_outputs(&mut self, readings: &[(usize, Option<f32>)]) {
         let Some(watch) = &mut self.watch else { return };
+        watch.first_read_at.get_or_insert_with(moment);
         for &(at, found) in readings {
             watch.found.remove(&at);
             watch.found.extend(found.map(|it| (at, it)));
-            if let Some((tries, found)) = watch.tries.get_mut(&at).zip(found) {
-                let distance = (found - self.knowledge.rounded(at, tries.value)).abs();
-                tries.note_read(distance, self.timing.hold);
-            }
         }
-        // A fight over a dose must not cost the other outputs their safe state, which is due later.
-        let has_had_its_turn = |(at, &safe): (&usize, &f32)| {
-            watch.tries.get(at).is_some_and(|it| it.value == safe)
-                || watch.found.get(at).is_some_and(|&it| self.knowledge.explains(*at, safe, it))
-        };
-        if watch.tries.values().any(Tries::show_a_writer)
-            && self.fallbacks.iter().all(has_had_its_turn)
-        {
-            watch.sight = Sight::Stranger;
-        }
-    }
-
-    /// Reads what has just been written, before a successor can undo it.
-    pub(super) async fn look_at_the_tries(
-        &mut self,
-        connection: &mut Connection,
-        outputs: &[(usize, Channel)],
-    ) -> Result<()> {
-        let device = self.device.clone();
-        for block in channels::reads(&device, outputs) {
-            if self.sight() == Sight::Nobody
-                && self.knowledge.is_unbroken()
-                && let Ok(words) = self.read(connection, &block).await?
-            {
-                self.weigh_the_outputs(&self.positions(&block, &words));
-            }
-        }
-        Ok(())
     }
 
     /// Finds the retreats that need repeating.
@@ -243,16 +285,16 @@ impl Link {
         watch.found.remove(&position);
         let earlier = watch.tries.remove(&position).filter(|it| it.value == value);
         if watch.sight != Sight::OnlyUs {
-            let tries = earlier.unwrap_or_else(|| Tries::new(value));
-            watch.tries.entry(position).or_insert(tries).note_written(self.timing.hold);
+            let made = earlier.map_or(1, |it| it.made.saturating_add(1));
+            watch.tries.insert(position, Tries { value, made, last_at: moment() });
         }
     }
 
-    /// A whole round has gone unanswered. That explains an ignored read, and a write that is undone.
+    /// A whole round has gone unanswered. That explains an ignored read, and the device may have lost power, and its last write.
     pub(super) fn note_absence(&mut self) {
         let Some(watch) = &mut self.watch else { return };
         watch.ignored_reads = 0;
-        watch.tries.values_mut().for_each(Tries::excuse);
+        watch.tries.clear();
     }
 
     /// The device may have been out of reach for long enough to change hands.

@@ -430,7 +430,7 @@ impl Link {
                 Written::Withheld => break,
             }
         }
-        self.look_at_the_tries(connection, &outputs).await
+        Ok(())
     }
 
     /// A write that fails ends the run of them, and must not keep the others from ever being tried.

@@ -1,46 +1,101 @@
 //! Whether a heartbeat register is being written by a gateway.
 //!
-//! A device may clear it, count it down, toggle it or keep a clock in it. Only a gateway counts it up by about one a cycle.
+//! A device may clear it, count it, toggle it or keep a clock in it. Only a gateway steps it along [the sequence](Beat).
 
 use std::time::Duration;
 
-use baton_model::Deadline;
-use baton_os::clock::{moment, since};
+use crate::modbus::heartbeat::Beat;
 
-const RISES_OF_A_GATEWAY: u32 = 4;
-/// A gateway's count is at most this many times quicker or slower than the cycle.
-const PACE_WITHIN: u32 = 4;
+/// So four readings show a gateway.
+const STRIDES_OF_A_GATEWAY: u32 = 3;
+/// A gateway writes no more often than this, at the shortest cycle, but for a few beats in a row.
+const SHORTEST_STEP: Duration = Duration::from_millis(5);
+const STEPS_IN_A_ROW: u128 = 8;
+/// After a longer pause in the readings, too many numbers would fit.
+const LONGEST_STRIDE: u128 = 1_000;
 
 #[derive(Default)]
 pub struct Pulse {
-    last: Option<(u16, Deadline)>,
-    /// How often in a row it has risen at that pace, and in how many readings since it has not.
-    rises: u32,
+    last: Option<u16>,
+    /// The time since that was first read.
+    unchanged_for: Duration,
+    /// How often in a row it has moved on along the sequence, and in how many readings since it has not.
+    strides: u32,
     still_for: u32,
 }
 
 impl Pulse {
-    /// A run of rises ends with any other change, or after `patience` readings with none.
-    pub fn note(&mut self, beat: Option<u16>, cycle: Duration, patience: u32) {
-        let before = beat.and_then(|it| self.last.replace((it, moment())));
-        self.still_for = self.still_for.saturating_add(1);
-        match beat.zip(before) {
-            Some((beat, (before, at))) if beat != before => {
-                let cycles = since(at).div_duration_f32(cycle) as u16;
-                let (cycles, step) = (u32::from(cycles), beat.wrapping_sub(before).into());
-                let is_paced = (cycles / PACE_WITHIN..=(cycles + 1) * PACE_WITHIN).contains(&step);
-                (self.rises, self.still_for) = (if is_paced { self.rises + 1 } else { 0 }, 0);
+    /// Takes a round's reading, if it had one, so long after the last round.
+    /// A run of strides ends with any other change, or after `patience` rounds with none.
+    pub fn note(&mut self, word: Option<u16>, elapsed: Duration, patience: u32) {
+        self.unchanged_for += elapsed;
+        let Some(word) = word.filter(|&word| Some(word) != self.last) else {
+            self.still_for = self.still_for.saturating_add(1);
+            if self.still_for >= patience {
+                self.strides = 0;
             }
-            _ if self.still_for >= patience => self.rises = 0,
-            _ => {}
-        }
+            return;
+        };
+        self.strides = if self.is_a_stride_to(word) { self.strides + 1 } else { 0 };
+        (self.last, self.unchanged_for, self.still_for) = (Some(word), Duration::ZERO, 0);
+    }
+
+    fn is_a_stride_to(&self, word: u16) -> bool {
+        let (Some(from), Some(to)) = (self.last.and_then(Beat::of), Beat::of(word)) else {
+            return false;
+        };
+        let most = self.unchanged_for.as_millis() / SHORTEST_STEP.as_millis() + STEPS_IN_A_ROW;
+        u128::from(to.steps_since(from)) <= most.min(LONGEST_STRIDE)
     }
 
     pub fn may_be_a_gateways(&self) -> bool {
-        self.rises > 0
+        self.strides > 0
     }
 
     pub fn is_a_gateways(&self) -> bool {
-        self.rises >= RISES_OF_A_GATEWAY
+        self.strides >= STRIDES_OF_A_GATEWAY
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CYCLE: Duration = Duration::from_millis(100);
+
+    fn shows_a_gateway(words: impl Iterator<Item = u16>) -> bool {
+        let mut pulse = Pulse::default();
+        for word in words {
+            pulse.note(Some(word), CYCLE, 3);
+            if pulse.is_a_gateways() {
+                return true;
+            }
+        }
+        false
+    }
+
+    #[test]
+    fn no_count_of_a_devices_own_passes_for_a_gateways_wherever_it_begins() {
+        for step in (1..=20).chain([50, 100, 200, 256, 1_000]) {
+            for step in [step, 0_u16.wrapping_sub(step)] {
+                let words = (0..=u16::MAX).map(|n| n.wrapping_mul(step));
+                assert!(!shows_a_gateway(words.clone()), "{step}");
+                assert!(!shows_a_gateway(words.map(|word| word.wrapping_add(1))), "{step}");
+            }
+        }
+    }
+
+    #[test]
+    fn nor_does_noise() {
+        let mut random = fastrand::Rng::with_seed(1);
+        assert!(!shows_a_gateway((0..1_000_000).map(|_| random.u16(..))));
+    }
+
+    #[test]
+    fn four_readings_show_a_gateway_at_any_pace() {
+        for steps in 1..=20 {
+            let beats = std::iter::successors(Some(Beat::any()), |beat| Some(beat.next()));
+            assert!(shows_a_gateway(beats.step_by(steps).take(4).map(Beat::word)), "{steps}");
+        }
     }
 }
