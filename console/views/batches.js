@@ -18,7 +18,8 @@ import { choice, disarm, flag, guarded, link, noteTyping, panel, symbol, table, 
  * @typedef {Record<string, number>} Values
  * @typedef {Record<string, string>} Texts
  * @typedef {{ name: string, unit: string, min: number, max: number, initial?: number }} Quantity
- * @typedef {{ name: string, phase: string, state: string, began_ms: number | null, inputs: Values, outputs: Values }} Step
+ * @typedef {{ name: string, phase: string, state: string, began_ms: number | null, inputs: Values, outputs: Values,
+ *   waits_for?: string }} Step
  * @typedef {{ line: number, step: string, text: string, min: number, max: number }} Question
  * @typedef {{ number: number, recipe: string | null, state: string, line: number, why: string | null,
  *   is_stranded: boolean, steps: Step[], questions: Question[] }} Batch
@@ -133,7 +134,7 @@ function loss(what, typed, remedy) {
 /** @param {Line} line @param {Live} live @param {Unit} unit */
 function progress(line, live, { unit, batches: [batch], live_state, quality }) {
   const { number, recipe, state, why, steps, questions } = batch;
-  live.want(steps.filter(isActive).flatMap(({ phase, outputs }) => Object.keys(outputs).map((name) => `${phase}.${name}`)));
+  live.want(steps.filter(isActive).flatMap(({ phase, outputs }) => Object.keys(outputs).filter(isVariable).map((name) => `${phase}.${name}`)));
   const buttons = ORDERS.map(({ order, label, states }) => {
     const body = order === "restart" ? { order, line: batch.line } : { order };
     const give = () => orderBatch(line, unit, number, label, body);
@@ -158,19 +159,25 @@ function progress(line, live, { unit, batches: [batch], live_state, quality }) {
 /** @param {Step} step */
 const isActive = ({ state }) => state !== "idle" && !ENDED.includes(state);
 
+/** @param {string} name */
+function isVariable(name) {
+  return !name.startsWith("(");
+}
+
 /** @param {Step} step @param {Live | undefined} live */
 function stepRow(step, live) {
   /** @type {(values: Values, isLive: boolean) => object[]} */
   const figures = (values, isLive) =>
     Object.entries(values).map(([name, saved]) => {
-      const figure = isLive && live ? value(live, { point: `${step.phase}.${name}` }, {}) : digits(saved);
+      // How long it has fed is in the record alone, under a name in brackets.
+      const figure = isLive && live && isVariable(name) ? value(live, { point: `${step.phase}.${name}` }, {}) : digits(saved);
       return h("span.figure-of-step", h("small", `${name} `), figure);
     });
   return h(
     "tr",
     { "aria-current": isActive(step) && "true", class: step.state === "idle" && "muted", "data-step": step.name },
     h("td", step.name),
-    h("td", step.state),
+    h("td", step.waits_for ? `waits for ${step.waits_for}` : step.state),
     h("td", step.began_ms && timeOfDay(step.began_ms)),
     h("td", figures(step.inputs, false)),
     h("td.text", figures(step.outputs, isActive(step))),

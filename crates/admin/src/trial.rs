@@ -204,6 +204,7 @@ impl<'a> Trial<'a> {
                 number: (self.cycles - self.born + 1).into(),
                 inputs: inputs.map(|&id| read(id).unwrap_or(f32::NAN)).collect(),
                 lost: Vec::new(),
+                unconfirmed: Vec::new(),
                 upsets: *upsets,
                 readback: (self.cycles == self.born).then_some(readback).or_else(|| found.clone()),
                 is_new: self.life == 1,

@@ -216,6 +216,10 @@ fn it_names_a_changed_phase_and_a_batch_that_would_be_held() {
         let says = ["its batch will be held", "may act otherwise on [K1-UREA]"]
             .map(|it| plan.contains(it));
         assert_eq!(says, [is_held, !is_held], "{plan}");
+
+        // A copy that has just started shows no batch, which does not say that there is none.
+        let plan = Plan::of_revision(&first, &new, &Present::default(), &ALL).unwrap().1;
+        assert_eq!(plan.to_string().contains("its batch will be held"), is_held, "{plan}");
     }
 }
 

@@ -104,6 +104,9 @@ pub struct BatchStep {
     pub inputs: BTreeMap<String, f64>,
     /// What it last reported, such as the amount that it has charged. One that was no number is left out.
     pub outputs: BTreeMap<String, f64>,
+    /// If its turn has come, and another unit has some of its equipment: which, and who.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waits_for: Option<String>,
 }
 
 /// A prompt that waits for an operator.
@@ -119,6 +122,9 @@ pub struct Question {
     pub min: f64,
     /// The greatest.
     pub max: f64,
+    /// Whether it asks for how many seconds a timed dose has fed. The batch cannot be resumed until that is answered.
+    #[serde(default)]
+    pub settles_a_dose: bool,
 }
 
 /// All that is saved of one batch.

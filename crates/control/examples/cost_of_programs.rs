@@ -68,6 +68,7 @@ impl Gateway {
                 number,
                 inputs,
                 lost: Vec::new(),
+                unconfirmed: Vec::new(),
                 upsets: 0,
                 readback: None,
                 is_new: true,

@@ -259,12 +259,6 @@ impl<'a> Layout<'a> {
         Cell(self.words - 1, PhantomData)
     }
 
-    /// Another name for [`Self::cell`].
-    #[track_caller]
-    pub fn added_cell<T>(&mut self) -> Cell<T> {
-        self.cell()
-    }
-
     /// A word for when control last made this point's earlier orders void.
     #[track_caller]
     pub fn cutoff(&mut self, point: PointId) -> Cell<u64> {
@@ -352,13 +346,6 @@ impl<'a> Layout<'a> {
     /// Where a block says whether it can vouch for its `.OUT` or its `.STATE`.
     pub fn soundness(&self, point: PointId) -> Cell<bool> {
         self.soundness[&point]
-    }
-
-    /// One of this section's points, as another section has heard it.
-    pub fn echo(&mut self, point: PointId, from: GatewayId) -> Mirror {
-        let mirror = Mirror { value: self.cell(), read_at: self.cell(), stance: self.cell() };
-        self.mirrors.push((point, from, mirror));
-        mirror
     }
 
     /// That of the loop which has this `.ACTUAL`. If that is another section's, ask for its signal first.

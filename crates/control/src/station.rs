@@ -12,6 +12,7 @@ use crate::watch::{GRACE_S, Guards, Timer, Verdict};
 pub struct Station {
     actuator: Cell<f32>,
     duty: Duty,
+    owners: Option<Programs>,
 }
 
 #[derive(Debug)]
@@ -20,6 +21,35 @@ enum Duty {
     Actions { rest: f32, safe: f32, interlocks: Guards },
     /// It follows a point, across that point's span. If one that control works out or assigns to stays bad, it goes to its safe state.
     Follow { point: Signal, span: (f64, f64), fallback: Option<(f32, Timer)> },
+}
+
+/// The programs that own a follower. It is safe while any of them has stopped.
+#[derive(Debug)]
+struct Programs {
+    safe: f32,
+    /// Each one's `-FAULT.CODE`.
+    faults: Box<[Signal]>,
+    /// For how long one behind another gateway has been out of hearing.
+    unheard: Timer,
+}
+
+impl Programs {
+    fn of(layout: &mut Layout<'_>, id: ActuatorId) -> Option<Self> {
+        let line = layout.line;
+        let safe = line.actuators[id.index()].safe?;
+        let owners = line.programs.iter().filter(|program| program.owns.contains(&id));
+        let faults = Box::from_iter(owners.map(|program| layout.signal(program.fault)));
+        if faults.is_empty() {
+            return None;
+        }
+        Some(Self { safe, faults, unheard: Timer::new(layout) })
+    }
+
+    fn have_stopped(&self, scan: &mut Scan<'_>) -> bool {
+        let is_unheard = self.faults.iter().any(|&fault| scan.raw(fault).is_none());
+        self.unheard.has_lasted(scan, is_unheard, GRACE_S)
+            || self.faults.iter().any(|&fault| scan.raw(fault).is_some_and(|code| code != 0.0))
+    }
 }
 
 impl Station {
@@ -42,10 +72,15 @@ impl Station {
                 interlocks: Guards::interlocks(layout, &actuator.name, &actuator.interlocks),
             },
         };
-        Self { actuator: layout.output(id), duty }
+        Self { actuator: layout.output(id), duty, owners: Programs::of(layout, id) }
     }
 
     pub fn run(&self, scan: &mut Scan<'_>) {
+        if let Some(owners) = &self.owners
+            && owners.have_stopped(scan)
+        {
+            return scan.drive(self.actuator, owners.safe.into());
+        }
         let output = match &self.duty {
             Duty::Actions { rest, safe, interlocks } => match interlocks.check(scan) {
                 Verdict::Clear => f64::from(*rest),

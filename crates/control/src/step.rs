@@ -18,6 +18,8 @@ pub struct Sample {
     pub inputs: Vec<f32>,
     /// The actuators whose devices are out of reach.
     pub lost: Vec<u16>,
+    /// The others whose devices have not confirmed how they stand, at some scan since the last command.
+    pub unconfirmed: Vec<u16>,
     /// How often, in this life, something other than control has placed an actuator.
     pub upsets: u32,
     /// Where those were placed, until a command that has seen the last of them is obeyed.

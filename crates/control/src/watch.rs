@@ -23,12 +23,6 @@ impl Timer {
         Self(layout.cell())
     }
 
-    /// See [`Layout::added_cell`].
-    #[track_caller]
-    pub fn added(layout: &mut Layout<'_>) -> Self {
-        Self(layout.added_cell())
-    }
-
     pub fn since(self, state: &State) -> Option<Millis> {
         Some(state.get(self.0)).filter(|&since| since != 0)
     }

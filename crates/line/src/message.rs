@@ -227,6 +227,7 @@ mod tests {
                 number: u64::MAX,
                 inputs: vec![0.0; gateway.most_inputs()],
                 lost: all(),
+                unconfirmed: Vec::new(),
                 upsets: u32::MAX,
                 readback: Some(Readback {
                     outputs: vec![0.0; actuators.into()],

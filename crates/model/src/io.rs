@@ -149,6 +149,8 @@ pub enum DeviceFault {
 pub enum Finding {
     /// Those at these positions are out of reach, or their device refuses to move them.
     Lost(Vec<usize>),
+    /// Their device has missed a request, or has yet to acknowledge that they are to open or to shut.
+    Unconfirmed(Vec<usize>),
     /// They are in reach, and this is where they stand.
     Found(Vec<Found>),
     /// The gateway is called, and this scan was taken while it was not [fresh](Io::is_fresh), whatever it is by now.

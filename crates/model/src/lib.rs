@@ -53,11 +53,11 @@ pub use account::{Access, Account, Past, Proof, Sharing, Unreached};
 pub use action::{Action, ActionId, Cut, Outcome};
 pub use adapters::{Broker, ClientCertificates, Mqtt, OpcUa, Retention};
 pub use blocks::{
-    Alarm, BatchPoints, BatchState, BatchUnit, Binding, BlockId, Calculation, Command, Comparison,
-    Condition, Confirmation, Described, Feedforward, Formula, Given, HoldCause, Input, Leg, Link,
-    Loop, LoopPoints, Mode, Motor, OnOff, Phase, Priority, Program, Prompt, Purpose, Reading,
-    Recipe, RecipeStep, Remote, Schedule, Select, Sources, Stop, Target, Test, Total, Tracking,
-    Tunable, value_of,
+    Actuators, Alarm, BatchPoints, BatchState, BatchUnit, Binding, BlockId, Calculation, Command,
+    Comparison, Condition, Conduct, Confirmation, Described, Equipment, Feedforward, Flow, Formula,
+    Given, HoldCause, Input, Leg, Link, Loop, LoopPoints, Mode, Motor, OnOff, Phase, Priority,
+    Program, Prompt, Purpose, Reading, Recipe, RecipeStep, Remote, Request, Schedule, Select,
+    Sources, Stop, Target, Test, Total, Tracking, Tunable, value_of,
 };
 pub use book::{Append, BookLine, OpenBooks};
 pub use catalog::{Catalog, Point, PointKind, Usage};

@@ -444,6 +444,7 @@ mod tests {
             number: id.cycle,
             inputs: vec![50.0; line.gateways[0].inputs.len()],
             lost: lost.to_vec(),
+            unconfirmed: Vec::new(),
             upsets: 0,
             readback: None,
             is_new: true,

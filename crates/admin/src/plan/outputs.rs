@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use baton_control::Trip;
 use baton_model::{
-    ActuatorId, BatchUnit, Binding, Command, Keeping, Line, Motor, Phase, Program, ROUNDING,
-    Whereabouts,
+    ActuatorId, BatchState, BatchUnit, Binding, Command, Keeping, Line, Motor, Phase, Program,
+    ROUNDING, Recipe, Whereabouts,
 };
 use serde::Serialize;
 
@@ -53,6 +53,8 @@ pub enum Doubt {
     Unstarted(String),
     /// This unit is making a batch whose recipe changes or goes.
     Batch(String),
+    /// It is not known whether this unit is making a batch of a recipe that changes or goes.
+    UnknownBatch(String),
     /// This actuator is new to an address that the line has not written, and goes on from whatever is found there.
     Unfound(String),
     /// No copy has given the state of this gateway's blocks.
@@ -138,7 +140,7 @@ pub fn unstarted<'a>(
 }
 
 fn essence(line: &Line, it: &Program) -> String {
-    line.spell(&(it.digest, it.budget, &it.bindings, line.name_of(it.gateway)))
+    line.spell(&(it.digest, it.budget, &it.bindings, &it.owns, line.name_of(it.gateway)))
 }
 
 /// Each with its tag.
@@ -149,18 +151,33 @@ fn changed_phases<'a>(old: &'a Line, new: &'a Line) -> impl Iterator<Item = (Str
         })
     };
     let essence = |line: &Line, (tag, it): &(String, &Phase)| {
-        line.spell(&(tag, it.digest, it.budget, &it.bindings))
+        line.spell(&(
+            tag,
+            it.digest,
+            it.budget,
+            &it.bindings,
+            &it.equipment,
+            it.through_hold,
+            &it.on,
+        ))
     };
     let before = BTreeSet::from_iter(all(old).map(|it| essence(old, &it)));
     all(new).filter(move |it| !before.contains(&essence(new, it)))
 }
 
 fn of_batch((old, was): (&Line, &BatchUnit), new: &Line, present: &Present) -> Option<Doubt> {
-    let running = was.recipe_in_use(|point| present.value(old, point))?;
-    let mut recipes =
-        new.batch_units.iter().filter(|it| it.name == was.name).flat_map(|it| &it.recipes);
-    let stays = recipes.any(|it| (&it.name, it.digest) == (&running.name, running.digest));
-    (!stays).then(|| Doubt::Batch(was.name.clone()))
+    let now = new.batch_units.iter().find(|it| it.name == was.name);
+    let stays = |recipe: &Recipe| {
+        let mut recipes = now.iter().flat_map(|unit| &unit.recipes);
+        recipes.any(|it| (&it.name, it.digest) == (&recipe.name, recipe.digest))
+    };
+    if let Some(running) = was.recipe_in_use(|point| present.value(old, point)) {
+        return (!stays(running)).then(|| Doubt::Batch(was.name.clone()));
+    }
+    // Soon after a start, a copy may have yet to hear how the batch and its steps stand.
+    let state = present.value(old, was.points.state).map(BatchState::of);
+    let may_be_active = state.is_none_or(BatchState::is_active);
+    (may_be_active && !was.recipes.iter().all(stays)).then(|| Doubt::UnknownBatch(was.name.clone()))
 }
 
 fn of_trip(was: &Motor, new: &Line, trip: Trip) -> Option<Doubt> {

@@ -103,6 +103,10 @@ fn doubt(doubt: &Doubt) -> (&String, String) {
             tag,
             "its batch will be held, and cannot go on if a step that has begun has changed".into(),
         ),
+        Doubt::UnknownBatch(tag) => (
+            tag,
+            "what it is making is not known; if that recipe changes, its batch will be held".into(),
+        ),
         Doubt::Unfound(tag) => (tag, "goes on from what is found at its new address".into()),
         Doubt::NoState(gateway) => {
             (gateway, "the state of its blocks is not known, so other outputs may move".into())

@@ -10,7 +10,7 @@ use baton_admin::manifest::{Manifest, Process};
 use baton_files::disk::DataDir;
 use baton_files::layout::{LineDir, PlantDir};
 use baton_files::load;
-use baton_model::{Line, NodeId, Revision};
+use baton_model::{Conduct, Line, NodeId, Revision};
 use baton_node::gateway::check_log_owner;
 use serde::Serialize;
 
@@ -47,6 +47,9 @@ struct Summary {
     display_bytes_per_s: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
     programs: Option<Programs>,
+    /// Each actuator that a phase owns or can move.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    equipment: Vec<Conduct>,
 }
 
 /// The worst that a line's programs can add to a cycle.
@@ -94,7 +97,8 @@ pub fn run(Args { mut paths, format }: Args) -> Result<ExitCode> {
             "Displayed values take up to {megabits:.1} Mbit/s of the network. Leases, commands and writes come on top."
         );
         let programs: String = report.lines.iter().filter_map(Summary::about_programs).collect();
-        format.report(&report, format!("{table}\n{traffic}{programs}"))?;
+        let equipment: String = report.lines.iter().filter_map(Summary::about_equipment).collect();
+        format.report(&report, format!("{table}\n{traffic}{programs}{equipment}"))?;
     }
     report.warnings.iter().for_each(print::warning);
     report.errors.iter().for_each(print::error);
@@ -166,6 +170,7 @@ impl Report {
         self.warnings.extend(lines.iter().flat_map(Line::device_warnings));
         self.warnings.extend(lines.iter().flat_map(Line::logic_warnings));
         self.warnings.extend(lines.iter().flat_map(Line::stop_warnings));
+        self.warnings.extend(lines.iter().flat_map(Line::ownership_warnings));
         match init::check_apart(&lines) {
             Ok(()) => self.lines.extend(lines.iter().map(Summary::of)),
             Err(error) => self.errors.push(error.to_string()),
@@ -182,6 +187,19 @@ impl Summary {
         ))
     }
 
+    fn about_equipment(&self) -> Option<String> {
+        if self.equipment.is_empty() {
+            return None;
+        }
+        let rows = self.equipment.iter().map(|conduct| {
+            let Conduct { actuator, owners, in_a_hold, in_an_abort, at_a_steps_end } = conduct;
+            let owners = if owners.is_empty() { "none".into() } else { owners.join(", ") };
+            format!("{actuator}\t{owners}\t{in_a_hold}\t{in_an_abort}\t{at_a_steps_end}")
+        });
+        let table = print::table("ACTUATOR\tOWNERS\tIN A HOLD\tIN AN ABORT\tAT A STEP'S END", rows);
+        Some(format!("\n\nThe equipment of the batches of {}:\n{table}", self.line))
+    }
+
     fn of(line: &Line) -> Self {
         let phases = line.batch_units.iter().flat_map(|it| &it.phases).map(|it| it.budget);
         let budgets = Vec::from_iter(line.programs.iter().map(|it| it.budget).chain(phases));
@@ -193,6 +211,7 @@ impl Summary {
             actuators: line.actuators.len(),
             points: line.catalog.len(),
             display_bytes_per_s: line.display_traffic(),
+            equipment: line.conduct(),
             programs: line
                 .roster()
                 .gateway_ids()

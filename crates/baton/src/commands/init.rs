@@ -106,7 +106,11 @@ pub fn summary(manifest: &Manifest) -> String {
 
 /// Warns of what is doubtful in new lines, and gives them their backups if there are any.
 pub fn prepare(lines: &mut [LineFile], backups: &[PathBuf]) -> Result<()> {
-    lines.iter().flat_map(|it| it.line.device_warnings()).for_each(print::warning);
+    for file in lines {
+        for warning in file.line.device_warnings().iter().chain(&file.line.ownership_warnings()) {
+            print::warning(warning);
+        }
+    }
     if backups.is_empty() { Ok(()) } else { crate::founding::take_backups(backups, lines) }
 }
 

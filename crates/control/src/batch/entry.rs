@@ -23,7 +23,7 @@ pub enum Entry {
     Cause { cause: HoldCause, why: String, digest: u64, is_stranded: bool },
     /// A step began, and its phase, of this [shape](baton_model::Phase::shape), is `Starting`.
     Step { step: String, phase: String, shape: u64, inputs: Values },
-    /// A phase, and so its step, entered another state.
+    /// A phase, and so its step, entered another state. One that a hold, a stop or an abort calls begins so, as `Starting`.
     Phase { phase: String, state: BatchState, outputs: Values },
     /// A phase gave its outputs.
     Report { phase: String, outputs: Values },
@@ -43,6 +43,8 @@ pub enum Entry {
     Gap { number: u32, recipe: Option<String>, parameters: Values },
     /// How one of its steps stood after that.
     Found { step: String, phase: String, state: BatchState },
+    /// A step's turn has come, and it waits for some equipment that another unit has.
+    Waiting { step: String, equipment: String, unit: String },
 }
 
 /// What an operator can tell a batch. Disks hold these by number.

@@ -2,7 +2,7 @@
 
 use std::marker::PhantomData;
 
-use baton_model::BookLine;
+use baton_model::{BatchUnit, BookLine};
 
 use super::Entry;
 use crate::State;
@@ -13,9 +13,11 @@ use crate::state::Cell;
 /// With more unsaved bytes than this, nothing happens that could wait.
 const MOST_WITH_ROOM: u64 = 1 << 10;
 
-/// What cannot wait has a bound: each of six steps runs, is held, is stopped and is aborted. That is three lines with
-/// twelve values under the longest names, of 540 bytes each, and four of 50. Orders and causes take the rest.
+/// What cannot wait has a bound: each of six steps runs, is held and is aborted. That is three lines with twelve values
+/// under the longest names and a dose's interval, of 610 bytes each, and some of 50. Orders and causes take the rest.
 const BYTES: usize = 16 << 10;
+/// A phase that is called for a hold, and again for an end, has four such lines.
+const BYTES_OF_A_CALLED_PHASE: usize = 3 << 10;
 const WORD_BYTES: usize = size_of::<u64>();
 
 /// When a line was entered, and its body.
@@ -29,14 +31,19 @@ pub struct Outbox {
     saved: Cell<u64>,
     bytes: Cell<u64>,
     first_word: u32,
+    capacity: usize,
 }
 
 impl Outbox {
-    pub fn new(layout: &mut Layout<'_>) -> Self {
+    pub fn new(layout: &mut Layout<'_>, config: &BatchUnit) -> Self {
+        let called = config.phases.iter().filter(|phase| !phase.on.is_empty()).count();
+        let capacity = BYTES + called * BYTES_OF_A_CALLED_PHASE;
         let (lines, saved, bytes) = (layout.cell(), layout.cell(), layout.cell());
         let first_word = layout.words;
-        (0..BYTES / WORD_BYTES).for_each(|_| _ = layout.cell::<u64>());
-        Self { lines, saved, bytes, first_word }
+        for _ in 0..capacity / WORD_BYTES {
+            layout.cell::<u64>();
+        }
+        Self { lines, saved, bytes, first_word, capacity }
     }
 
     /// The number of the last line that the log is known to have.
@@ -117,7 +124,7 @@ impl Outbox {
     }
 
     fn words(self, bytes: u64) -> impl Iterator<Item = Cell<u64>> {
-        let count = (bytes as usize).min(BYTES).div_ceil(WORD_BYTES);
+        let count = (bytes as usize).min(self.capacity).div_ceil(WORD_BYTES);
         (self.first_word..).take(count).map(|at| Cell(at, PhantomData))
     }
 }

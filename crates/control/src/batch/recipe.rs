@@ -90,6 +90,17 @@ impl RecipeBlock {
         }
     }
 
+    /// The positions of the steps that have not begun, and wait for no other.
+    pub fn steps_that_can_begin(&self, scan: &Scan<'_>) -> Vec<usize> {
+        let state = |position: usize| scan.get(self.steps[position]);
+        let can_begin = |&position: &usize| {
+            let after = &self.config.steps[position].after;
+            state(position) == BatchState::Idle
+                && after.iter().all(|&earlier| state(earlier) == BatchState::Complete)
+        };
+        (0..self.steps.len()).filter(can_begin).collect()
+    }
+
     pub fn compute_points(&self, scan: &mut Scan<'_>) {
         for (&step, &shown) in self.steps.iter().zip(&self.shown) {
             scan.set(shown, Some(scan.get(step).value() as f32));

@@ -17,7 +17,7 @@ pub struct Restating {
 
 impl Restating {
     pub fn new(layout: &mut Layout<'_>) -> Self {
-        Self { whole_from: layout.added_cell(), steps_left: layout.added_cell() }
+        Self { whole_from: layout.cell(), steps_left: layout.cell() }
     }
 
     /// Control knows nothing from before this line that the record lacks.
@@ -32,16 +32,14 @@ impl BatchBlock {
         let Restating { whole_from, steps_left } = self.restating;
         let recipe = self.chosen_recipe(scan);
         if self.has_lost_lines(scan) && self.outbox.has_room(&scan.next.state) {
-            if whole_from.exists() {
-                let gap = Entry::Gap {
-                    number: scan.get(self.number) as u32,
-                    recipe: recipe.map(|it| it.config.name.clone()),
-                    parameters: recipe.map(|it| it.given(scan)).unwrap_or_default(),
-                };
-                let line = self.enter(scan, &gap);
-                scan.set(whole_from, line);
-                scan.set(steps_left, recipe.map_or(0, |it| it.steps.len() as u64));
-            }
+            let gap = Entry::Gap {
+                number: scan.get(self.number) as u32,
+                recipe: recipe.map(|it| it.config.name.clone()),
+                parameters: recipe.map(|it| it.given(scan)).unwrap_or_default(),
+            };
+            let line = self.enter(scan, &gap);
+            scan.set(whole_from, line);
+            scan.set(steps_left, recipe.map_or(0, |it| it.steps.len() as u64));
             self.restate_what_orders_name(scan);
         }
         let Some(recipe) = recipe else { return };
@@ -59,10 +57,7 @@ impl BatchBlock {
     /// A copy that is behind the state, or is a survivor, may only have yet to get them.
     fn has_lost_lines(&self, scan: &Scan<'_>) -> bool {
         let (step, saved) = (scan.step, self.outbox.saved(&scan.next.state));
-        let from = match self.restating.whole_from {
-            cell if cell.exists() => scan.get(cell).max(scan.get(self.began_at)),
-            _ => scan.get(self.entered_at),
-        };
+        let from = scan.get(self.restating.whole_from).max(scan.get(self.began_at));
         let up_to = |line| self.book_in(scan).partition_point(|it| it.number <= line) as u64;
         (1..=saved).contains(&from)
             && up_to(saved) - up_to(from - 1) <= saved - from

@@ -11,7 +11,7 @@ impl PhaseBlock {
     /// A stop of an idle motor has stopped nothing, unless a resume is about to start that.
     pub fn note_stops(&self, scan: &mut Scan<'_>) {
         let is_resuming = match scan.get(self.state) {
-            BatchState::Running => scan.get(self.is_unscanned),
+            BatchState::Running => scan.get(self.gives_orders_anew),
             state => state == BatchState::Restarting,
         };
         for (point, order) in self.commands() {
@@ -25,6 +25,9 @@ impl PhaseBlock {
                     order.is_stopped_by_hand,
                     counts && order.is_halt(scan.setting(order.slot)),
                 );
+            } else if !order.is_halt(scan.setting(order.slot)) {
+                // A later step has started it again.
+                scan.set(order.is_stopped_by_hand, false);
             }
         }
     }

@@ -100,10 +100,9 @@ impl Subject {
         }
         let subject = |(name, sort): (String, _)| {
             let _named = layout.name(Scope::Item(&name));
-            Self { entered: layout.added_cell(), name, sort }
+            Self { entered: layout.cell(), name, sort }
         };
-        // The nodes of a line on protocol 14 could not read such lines.
-        all.into_iter().map(subject).filter(|it| it.entered.exists()).collect()
+        all.into_iter().map(subject).collect()
     }
 
     /// The record has said this of it.

@@ -5,6 +5,7 @@
 //! undated write, so a new gain moves no output, and a new `command = "run"` starts no motor.
 
 mod naming;
+mod orphans;
 mod scope;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use serde::Serialize;
 
 use self::naming::Names;
 pub(crate) use self::naming::Naming;
+use self::orphans::Orphans;
 pub(crate) use self::scope::Scope;
 use crate::alarm_queue::AlarmQueue;
 use crate::layout::{Author, Layout, Slot};
@@ -41,6 +43,7 @@ pub struct Carry {
     memories: Moves<Memory>,
     queues: (AlarmQueue, AlarmQueue),
     queued: Moves<usize>,
+    orphans: Orphans,
     resets: Vec<Reset>,
 }
 
@@ -95,6 +98,7 @@ impl Carry {
                 .map(|(_, from, to)| (from.clone(), to.clone()))
                 .collect(),
             queued: queued(&old.section.other_alarms, &new.section.other_alarms, ids),
+            orphans: Orphans::between(&old, &new, ids),
             resets: resets(&old, &new),
             queues: (old.section.other_alarms, new.section.other_alarms),
         }
@@ -133,6 +137,7 @@ impl Carry {
         for (from, to) in &self.memories {
             to.store(&mut new, &to.code.carried(&from.code, &from.load(old)));
         }
+        self.orphans.put_to_rest(&mut new);
         let waits = self.queues.0.waits(old);
         self.queued.iter().for_each(|&(from, to)| self.queues.1.resume(&mut new, to, waits[from]));
         new

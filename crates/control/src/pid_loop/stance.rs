@@ -7,7 +7,6 @@ use baton_model::{Loop, Mode, Remote, Target};
 
 use super::{Downstream, HANDSHAKE_S, LoopBlock, Others};
 use crate::layout::{Layout, Signal};
-use crate::owners::Output;
 use crate::scan::{Millis, Scan, Upset};
 use crate::state::{Cell, Word};
 use crate::watch::Timer;
@@ -37,23 +36,13 @@ pub struct Stance {
     pub(super) relays_return: bool,
     /// It would be in cascade, if the loop above gave it a setpoint.
     pub(super) awaits_setpoint: bool,
-    /// These four are for its followers. It is at rest, or may have been when control lost its memory.
+    /// These two are for its followers. It is at rest, or may have been when control lost its memory.
     pub(super) rests: bool,
     pub(super) may_rest: bool,
-    /// Logic has set it going, and would put it to rest.
-    pub(crate) is_owned: bool,
-    /// A hold, a stop or an abort relies on it to reach a setpoint.
-    pub(crate) is_entrusted: bool,
-    /// Beside the `.STATE` of another section's phase: the safe state has cut its work short here.
-    pub(crate) was_cut: bool,
 }
 
 impl Stance {
-    pub(crate) fn of_outpost(was_cut: bool, is_overruled: bool, lacks_device: bool) -> Self {
-        Self { was_cut, is_overruled, lacks_device, ..Self::default() }
-    }
-
-    fn bits(&mut self) -> [&mut bool; 15] {
+    fn bits(&mut self) -> [&mut bool; 12] {
         [
             &mut self.is_out_of_step,
             &mut self.is_overruled,
@@ -67,9 +56,6 @@ impl Stance {
             &mut self.awaits_setpoint,
             &mut self.rests,
             &mut self.may_rest,
-            &mut self.is_owned,
-            &mut self.is_entrusted,
-            &mut self.was_cut,
         ]
     }
 }
@@ -103,15 +89,6 @@ impl Master {
             mode: layout.signal(points.actual_mode),
             stance: layout.stance_of_loop(points.actual_mode),
         })
-    }
-
-    pub fn is_heard(self, scan: &Scan<'_>) -> bool {
-        scan.raw(self.mode).is_some()
-    }
-
-    /// Until it is next heard.
-    pub fn take_for_owned(self, scan: &mut Scan<'_>) {
-        scan.set(self.stance, Stance { is_owned: true, ..self.stance(scan) });
     }
 
     /// Its last word stands while it is out of hearing.
@@ -237,15 +214,12 @@ impl LoopBlock {
             || self.moved_at.is_some() && upset.is_moved && upset.forced_to.is_none()
             || self.is_left(scan, upset);
         let has_left = was.has_left || is_overruled || target == Mode::Auto;
-        let grip = scan.grips.get(&Output::Loop(self.number)).copied().unwrap_or_default();
         Stance {
             is_overruled,
             has_left,
             awaits_setpoint: false,
             rests: false,
             may_rest: false,
-            is_owned: grip.owns_followers,
-            is_entrusted: grip.entrusts_followers,
             ..was
         }
     }

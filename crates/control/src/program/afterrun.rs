@@ -12,7 +12,7 @@ use crate::state::Cell;
 #[derive(Clone, Copy, Debug)]
 pub struct Guarded {
     pub actuator: Cell<f32>,
-    safe: f32,
+    pub safe: f32,
     /// These are its device's, if it has one.
     pub device: Option<Patience>,
     is_paired: bool,
@@ -22,8 +22,6 @@ pub struct Guarded {
 pub struct Patience {
     /// If the file does not say, it is taken to be `hold_ms`.
     pub watchdog: Duration,
-    /// For how long it has been silent when its gateway takes it for lost.
-    pub notice: Duration,
 }
 
 impl Guarded {
@@ -37,10 +35,7 @@ impl Guarded {
         Some(Self {
             actuator: layout.output(id),
             safe,
-            device: device.map(|it| Patience {
-                watchdog: it.watchdog.unwrap_or(line.timing.hold),
-                notice: it.timeout * 2,
-            }),
+            device: device.map(|it| Patience { watchdog: it.watchdog.unwrap_or(line.timing.hold) }),
             is_paired: line.partner(layout.gateway).is_some(),
         })
     }

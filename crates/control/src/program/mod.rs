@@ -23,7 +23,7 @@ pub use self::routine::{Finished, Routine};
 use crate::carry::Scope;
 use crate::layout::{Layout, Signal, Slot};
 use crate::order::Halt;
-use crate::owners::{Output, followers_of};
+use crate::owners::{Output, value_at_rest};
 use crate::scan::{Millis, Scan};
 use crate::state::Cell;
 use crate::watch::{GRACE_S, Timer};
@@ -45,6 +45,8 @@ pub struct ProgramBlock {
     valves: Box<[(Cell<f32>, f32)]>,
     /// If it latches: the motors whose `.STATE` it does not read, each with its external's position and its actuator.
     unwatched: Box<[(usize, Order, Cell<f32>)]>,
+    /// The written points by which it moves the followers that it owns, each with its value at rest.
+    requests: Box<[(Slot, f64)]>,
     stop: Halt,
 
     clock: Clock,
@@ -71,7 +73,7 @@ impl ProgramBlock {
         shown.extend(config.positions.iter().map(|&(_, point)| (point, layout.signal(point))));
         let (line, positions) = (layout.line, config.positions.iter());
         let outputs = config.variables().filter(|it| it.0.role != Role::Input);
-        let followers = followers_of(line, outputs.map(|it| it.1));
+        let followers = line.followers_of(outputs.map(|it| it.1));
         let moved = config
             .targets()
             .filter_map(|it| Output::of(line, it))
@@ -103,6 +105,11 @@ impl ProgramBlock {
             guarded: moved.iter().filter_map(|&id| Guarded::of(layout, id)).collect(),
             moved: layout.outputs(moved),
             valves,
+            requests: config
+                .requests
+                .iter()
+                .map(|&it| (layout.slot(it), value_at_rest(line, it)))
+                .collect(),
             stop: Halt::new(layout, config.fault, config.locked),
             clock: Clock::new(layout),
             retained,
@@ -142,6 +149,17 @@ impl ProgramBlock {
         for (_, order) in self.routine.orders() {
             if order.is_taken_over(scan) {
                 order.hand_over(scan);
+            }
+        }
+        let is_back = match standing {
+            Some(Stop::BadInput(_)) => !self.latches && self.routine.lacking(scan).next().is_none(),
+            Some(_) => false,
+            None => was_halted,
+        };
+        // Its followers are still safe, and must not open for what it asked before it stopped.
+        if is_back {
+            for &(slot, rest) in &self.requests {
+                scan.reply(slot, rest);
             }
         }
         let outcome = match standing {
@@ -201,8 +219,7 @@ impl ProgramBlock {
             return Err(Stop::BadInput(position as u32));
         }
         let kept = self.routine.memory.load(&scan.next.state);
-        let Finished { run, assigned, .. } =
-            self.routine.run(scan, (&kept, moment, self.routine.budget), |_| 0.0)?;
+        let Finished { run, assigned, .. } = self.routine.run(scan, &kept, moment)?;
         self.routine.remember(scan, &run);
         // After a loss of memory, any order may have been given before.
         self.routine.carry_out(scan, &assigned, |_| !moment.has_lost_memory);

@@ -18,8 +18,6 @@ pub struct Order {
     pub last: Cell<Option<f32>>,
     /// What it last assigned in any scan, until it lets go.
     pub standing: Cell<Option<f32>>,
-    /// What a phase is to give when it next gets to work.
-    pub planned: Cell<Option<f32>>,
     /// Whether an operator has stopped the motor since a phase began or was resumed.
     pub is_stopped_by_hand: Cell<bool>,
     /// The points by which an operator takes the output over.
@@ -60,8 +58,7 @@ impl Order {
             (Kind::Manual, Output::Loop(at)) => safe_output(line, &line.loops[at].target),
             _ => None,
         };
-        let last = layout.cell();
-        let (standing, planned) = (layout.cell(), layout.cell());
+        let (last, standing) = (layout.cell(), layout.cell());
         Self {
             kind,
             output,
@@ -69,7 +66,6 @@ impl Order {
             span: line.catalog.span(point),
             last,
             standing,
-            planned,
             is_stopped_by_hand: layout.cell(),
             controls,
             halt,

@@ -24,7 +24,6 @@ pub type Assigned = Vec<Option<f64>>;
 pub struct Finished<'a> {
     pub run: Run<'a>,
     pub assigned: Assigned,
-    pub instructions: u32,
 }
 
 impl Routine {
@@ -63,26 +62,17 @@ impl Routine {
         }
     }
 
-    /// Runs it from these variables. `stand_in` gives the value of one that it lacks, by its position.
-    pub fn run(
-        &self,
-        scan: &Scan<'_>,
-        (kept, moment, budget): (&[u64], Moment, u32),
-        stand_in: impl Fn(usize) -> f64,
-    ) -> Result<Finished<'_>, Stop> {
+    /// Runs it from these variables. Call this only if it [lacks](Self::lacking) nothing.
+    pub fn run(&self, scan: &Scan<'_>, kept: &[u64], moment: Moment) -> Result<Finished<'_>, Stop> {
         let mut run = self.memory.code.begin(kept);
         for (position, external) in self.memory.code.externals().iter().enumerate() {
             let (value, is_good) = self.read(scan, position);
-            run.set(
-                external,
-                if is_good || external.is_guarded { value } else { stand_in(position) },
-                is_good,
-            );
+            run.set(external, value, is_good);
         }
-        let instructions = run.scan(moment, budget).map_err(Stop::Fault)?;
+        run.scan(moment, self.budget).map_err(Stop::Fault)?;
         let assigned =
             self.externals().map(|(it, link)| link.value_of(it.scalar, run.assigned(it)?));
-        Ok(Finished { assigned: assigned.collect(), run, instructions })
+        Ok(Finished { assigned: assigned.collect(), run })
     }
 
     /// Keeps the variables as a scan has left them.

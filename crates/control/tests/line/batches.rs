@@ -18,7 +18,9 @@ actuators = [{ name = "FEED", safe = 0 }, { name = "FLUSH", safe = 0 }, { name =
 motors = [{ actuator = "PUMP" }]
 sensors = [{ name = "KG", span = [0, 1000], simulate = { start = 100, fill_rate = 0, noise_percent = 0, gains = { FEED = 0.1 } } }]
 alarms = [{ name = "ODD", when = "MISCHIEF = 9", text = "Odd", on_delay_s = 0, off_delay_s = 0 }]
-phases = [{ name = "CHARGE", file = "k.st" }, { name = "ASK", file = "k.st" }]
+phases = [{ name = "CHARGE", file = "k.st" }, { name = "ASK", file = "k.st" },
+          { name = "PAUSE", file = "k.st", on = ["hold"] }, { name = "END", file = "k.st", on = ["stop"] },
+          { name = "DUMP", file = "k.st", on = ["abort"] }]
 [[unit.recipes]]
 name = "R"
 parameters = [{ name = "Kg", span = [1, 500], initial = 50 }]
@@ -27,24 +29,27 @@ steps = [{ name = "FIRST", phase = "CHARGE", with = { Amount = "Kg" } },
          { name = "SECOND", phase = "CHARGE", with = { Amount = 20 }, after = ["FIRST", "ASK"] }]
 "#;
 
-/// To hold, to restart, to stop and to abort each take a second, with the flush at a position of its own.
+/// To hold, to stop and to abort each take a second, with the flush at a position of its own.
 const PHASES: &str = "PROGRAM Charge
-VAR_EXTERNAL KG, FLUSH, MISCHIEF : REAL; FEED : BOOL; END_VAR
+VAR_EXTERNAL KG, MISCHIEF : REAL; FEED : BOOL; END_VAR
 VAR_INPUT Amount : REAL; END_VAR
 VAR_OUTPUT Tare, Charged : REAL; END_VAR
-VAR Was : PhaseState; Lasted : TON; END_VAR
+VAR Was : PhaseState; END_VAR
     IF State = Starting THEN Tare := KG; FEED := TRUE; END_IF;
     Charged := (KG - Tare) * (MISCHIEF - 1.0) / (MISCHIEF - 1.0);
     Failed := MISCHIEF = 2.0;
-    Lasted(IN := State = Was, PT := T#1s); Was := State;
-    CASE State OF
-        Running: Done := Charged >= Amount; FEED := NOT Done;
-        Holding: FLUSH := 10.0; Done := Lasted.Q;
-        Restarting: FLUSH := 20.0; Done := Lasted.Q;
-        Stopping: FLUSH := 30.0; Done := Lasted.Q;
-        Aborting: FLUSH := 40.0; Done := Lasted.Q;
-    END_CASE;
+    Was := State;
+    IF State = Running THEN Done := Charged >= Amount; FEED := NOT Done; END_IF;
 END_PROGRAM
+FUNCTION_BLOCK Second
+VAR_INPUT Odd : REAL; END_VAR
+VAR Lasted : TON; Quotient : REAL; END_VAR
+    Quotient := 1.0 / (Odd - 3.0);
+    IF State = Running THEN Lasted(TRUE, T#1s); Done := Lasted.Q; END_IF;
+END_FUNCTION_BLOCK
+PROGRAM Pause VAR_EXTERNAL FLUSH, MISCHIEF : REAL; END_VAR VAR Wait : Second; END_VAR Wait(MISCHIEF); FLUSH := 10.0; END_PROGRAM
+PROGRAM End VAR_EXTERNAL FLUSH, MISCHIEF : REAL; END_VAR VAR Wait : Second; END_VAR Wait(MISCHIEF); FLUSH := 30.0; END_PROGRAM
+PROGRAM Dump VAR_EXTERNAL FLUSH, MISCHIEF : REAL; END_VAR VAR Wait : Second; END_VAR Wait(MISCHIEF); FLUSH := 40.0; END_PROGRAM
 PROGRAM Ask
 VAR_OUTPUT Said : REAL; END_VAR
 VAR Lab : PROMPT := (Text := 'How much?', High := 10); END_VAR
@@ -161,19 +166,17 @@ fn a_step_waits_for_all_that_it_follows_and_a_question_for_an_answer_that_will_d
 }
 
 #[test]
-fn each_order_runs_the_phases_own_logic_for_it() {
+fn each_order_calls_the_phase_that_is_on_it() {
     let mut rig = charging();
-    rig.order("K-BATCH.HOLD", 1.0, 0.1);
+    rig.order("K-BATCH.HOLD", 1.0, 0.2);
     assert_eq!(rig.valves(), (Holding, 0.0, 10.0));
     rig.run(2.0);
     assert_eq!((rig.valves(), rig.get("K-BATCH-HELD.ACTIVE")), ((Held, 0.0, 0.0), 0.0));
     rig.restart_batch(0.5);
-    assert_eq!(rig.valves(), (Restarting, 0.0, 20.0));
-    rig.run(1.0);
     assert_eq!(rig.valves(), (Running, 100.0, 0.0));
-    rig.order("K-BATCH.STOP", 1.0, 0.1);
+    rig.order("K-BATCH.STOP", 1.0, 0.2);
     assert_eq!(rig.valves(), (Stopping, 0.0, 30.0));
-    rig.order("K-BATCH.ABORT", 1.0, 0.1);
+    rig.order("K-BATCH.ABORT", 1.0, 0.2);
     assert_eq!(rig.valves(), (Aborting, 0.0, 40.0));
     rig.run(2.0);
     assert_eq!(rig.valves(), (Aborted, 0.0, 0.0));
@@ -229,9 +232,9 @@ fn nothing_moves_until_its_line_is_saved_and_to_hold_or_abort_waits_for_none() {
     assert_eq!(rig.valves(), (Running, 100.0, 0.0));
 
     rig.loses_saves = true;
-    rig.order("K-BATCH.HOLD", 1.0, 0.1);
+    rig.order("K-BATCH.HOLD", 1.0, 0.2);
     assert_eq!(rig.valves(), (Holding, 0.0, 10.0));
-    rig.order("K-BATCH.ABORT", 1.0, 0.1);
+    rig.order("K-BATCH.ABORT", 1.0, 0.2);
     assert_eq!(rig.valves(), (Aborting, 0.0, 40.0));
     rig.run(2.0);
     rig.take_over();
@@ -268,11 +271,13 @@ fn a_phase_that_faults_fails_or_lacks_an_input_shuts_its_valve_at_once_and_holds
 }
 
 #[test]
-fn a_fault_in_the_logic_for_a_hold_raises_the_alarm_and_one_for_an_abort_is_recorded() {
+fn a_fault_in_a_called_phase_raises_the_alarm_and_a_second_abort_ends_without_it() {
     for (order, state, alarm) in [("K-BATCH.HOLD", Held, 1.0), ("K-BATCH.ABORT", Aborted, 0.0)] {
         let mut rig = charging();
         rig.order(order, 1.0, 0.2);
-        rig.order("K-MISCHIEF", 1.0, 1.0);
+        rig.order("K-MISCHIEF", 3.0, 1.0);
+        assert_eq!((rig.valves(), rig.get("K-BATCH-HELD.ACTIVE")), ((Held, 0.0, 0.0), 1.0));
+        rig.order(order, 1.0, 1.0);
         assert_eq!((rig.valves(), rig.cause().0), ((state, 0.0, 0.0), HoldCause::Fault));
         assert_eq!(rig.get("K-BATCH-HELD.ACTIVE"), alarm);
     }
@@ -283,7 +288,7 @@ fn a_batch_can_be_aborted_while_a_sensor_stays_bad() {
     let mut rig = charging();
     rig.force("K-KG", f32::NAN);
     rig.run(5.0);
-    assert_eq!((rig.batch_state(), rig.cause().0), (Holding, HoldCause::BadInput));
+    assert_eq!((rig.batch_state(), rig.cause().0), (Held, HoldCause::BadInput));
     rig.order("K-BATCH.ABORT", 1.0, 2.5);
     assert_eq!(rig.valves(), (Aborted, 0.0, 0.0));
 }
@@ -294,6 +299,10 @@ fn a_stop_that_was_saved_and_never_recorded_holds_after_a_blackout() {
     rig.set("K-BATCH.STOP", 1.0);
     rig.restart();
     rig.run(3.0);
+    assert_eq!((rig.valves(), rig.cause().0), ((Held, 0.0, 0.0), HoldCause::MemoryLost));
+    rig.restart_batch(0.5);
+    assert_eq!(rig.valves(), (Stopping, 0.0, 30.0), "a resume goes on with the stop");
+    rig.run(3.0);
     assert_eq!(rig.valves(), (Stopped, 0.0, 0.0));
 }
 
@@ -302,7 +311,7 @@ fn a_blackout_or_a_cut_dose_holds_the_batch_and_a_restart_adds_only_the_rest() {
     let mut rig = charging();
     rig.restart();
     rig.run(0.1);
-    assert_eq!((rig.valves(), rig.cause().0), ((Holding, 0.0, 10.0), HoldCause::MemoryLost));
+    assert_eq!((rig.valves(), rig.cause().0), ((Held, 0.0, 0.0), HoldCause::MemoryLost));
     rig.run(2.0);
     rig.restart_batch(0.5);
     rig.coast(10.0);
@@ -328,7 +337,7 @@ fn a_batch_is_recalled_again_if_an_earlier_holders_lines_turn_up() {
     late.into_iter().for_each(|it| it.add_to(&mut rig.books));
     rig.loses_saves = false;
     rig.run(2.0);
-    assert_eq!((states(&rig), rig.cause().0), ([Complete, Starting], HoldCause::MemoryLost));
+    assert_eq!((states(&rig), rig.cause().0), ([Complete, Idle], HoldCause::MemoryLost));
     rig.restart_batch(2.0);
     rig.finish();
 }
@@ -411,11 +420,13 @@ fn neither_a_hold_nor_a_blackout_starts_a_pump_that_an_operator_has_stopped() {
 }
 
 #[test]
-fn an_abort_of_a_batch_that_has_yet_to_begin_does_not_lie_in_wait() {
+fn an_abort_of_a_later_batch_does_not_lie_in_wait() {
     let mut rig = Rig::of(line(&[]).unwrap());
-    rig.order("K-BATCH.ABORT", 1.0, 1.0);
+    rig.order("K-BATCH.ABORT", 2.0, 1.0);
     rig.order("K-R.START", 1.0, 1.0);
     rig.finish();
+    rig.order("K-R.START", 2.0, 1.0);
+    assert_eq!(rig.valves(), (Running, 100.0, 0.0));
 }
 
 #[test]
@@ -530,16 +541,14 @@ fn an_alarm_that_chatters_cannot_push_a_batchs_start_out_of_its_record() {
 }
 
 #[test]
-fn the_largest_recipe_loses_no_line_to_being_held_stopped_and_aborted_while_nothing_is_saved() {
+fn the_largest_recipe_loses_no_line_to_being_held_and_aborted_while_nothing_is_saved() {
     let count = BatchUnit::MOST_ACTIVE + 1;
     let each = |text: &str| {
         (0..count).map(|it| text.replace('#', &format!("{it:031}"))).collect::<String>()
     };
     let outputs =
         (0..BatchUnit::MOST_VARIABLES).map(|it| format!("V{it:031} : REAL;")).collect::<String>();
-    let program = format!(
-        "PROGRAM P# VAR_OUTPUT {outputs} END_VAR Done := Done AND State <> Stopping; END_PROGRAM\n"
-    );
+    let program = format!("PROGRAM P# VAR_OUTPUT {outputs} END_VAR Done := Done; END_PROGRAM\n");
     let edits = [
         ("phases = [", &*format!("phases = [{}", each("{ name = 'P#', file = 'k.st' },"))),
         ("PROGRAM Ask", &(each(&program) + "PROGRAM Ask")),
@@ -554,14 +563,16 @@ fn the_largest_recipe_loses_no_line_to_being_held_stopped_and_aborted_while_noth
     let mut rig = Rig::of(line(&edits).unwrap());
     rig.order("K-WIDE.START", 1.0, 5.0);
     rig.loses_saves = true;
-    ["HOLD", "STOP", "ABORT"].iter().for_each(|it| rig.order(&format!("K-BATCH.{it}"), 1.0, 1.0));
+    ["HOLD", "ABORT"].iter().for_each(|it| rig.order(&format!("K-BATCH.{it}"), 1.0, 1.0));
     rig.loses_saves = false;
     rig.run(1.0);
-    let outputs =
-        |(_, it)| if let Entry::Phase { outputs, .. } = it { Some(outputs.len()) } else { None };
+    let outputs = |(_, it)| match it {
+        Entry::Phase { phase, outputs, .. } if phase.starts_with("P0") => Some(outputs.len()),
+        _ => None,
+    };
     let outputs = Vec::from_iter(rig.record().into_iter().filter_map(outputs));
     let (steps, variables) = (BatchUnit::MOST_ACTIVE, BatchUnit::MOST_VARIABLES);
-    assert_eq!((outputs.len(), outputs.iter().sum()), (6 * steps, 3 * steps * variables));
+    assert_eq!((outputs.len(), outputs.iter().sum()), (3 * steps, 3 * steps * variables));
 }
 
 #[test]

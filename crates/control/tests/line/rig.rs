@@ -29,6 +29,8 @@ pub struct Rig {
     pub patch_bytes: Vec<usize>,
     /// Actuators whose devices are out of reach, by id.
     pub lost: BTreeSet<u16>,
+    /// Those whose devices are silent, and not yet taken for lost.
+    pub unconfirmed: BTreeSet<u16>,
     /// How old the readings from behind another gateway are.
     pub remote_age: Duration,
     /// How late the gateways give the safe state, if they stand still.
@@ -141,6 +143,7 @@ impl Rig {
             last: Vec::new(),
             patch_bytes: vec![0; line.gateways.len()],
             lost: BTreeSet::new(),
+            unconfirmed: BTreeSet::new(),
             remote_age: Duration::ZERO,
             lateness: None,
             sections: ids.clone().map(|id| Section::new(&line, id)).collect(),
@@ -435,6 +438,10 @@ impl Rig {
                 inputs: config.inputs.iter().map(|&id| self.value(id) as f32).collect(),
                 lost: positions()
                     .filter(|(id, _)| self.lost.contains(id))
+                    .map(|(_, at)| at)
+                    .collect(),
+                unconfirmed: positions()
+                    .filter(|(id, _)| self.unconfirmed.contains(id))
                     .map(|(_, at)| at)
                     .collect(),
                 upsets: gateway.upsets,

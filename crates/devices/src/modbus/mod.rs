@@ -38,7 +38,7 @@ use arc_swap::ArcSwap;
 use baton_model::modbus::{Device, Place};
 use baton_model::{
     Account, Deadline, DeviceFault, Duty, Epoch, Finding, GatewayId, Io, Leg, Line, Loop, Move,
-    PointId, Sharing, Target, Timing,
+    PointId, Sharing, Target, Timing, stands_safe,
 };
 use baton_os::clock::{deadline_in, left_until, moment, since};
 use baton_os::threads::{self, Waker, Wakeups};
@@ -77,6 +77,8 @@ pub struct Modbus {
     /// By position: which of the devices has each actuator.
     owners: BTreeMap<usize, usize>,
     outputs: Vec<f32>,
+    /// By position: the safe value of each actuator that a phase times.
+    feeds: BTreeMap<usize, f32>,
     permit: Option<Deadline>,
     /// The number of the last command or retreat.
     last_order: u64,
@@ -129,6 +131,7 @@ impl Modbus {
             devices: Vec::new(),
             owners: BTreeMap::new(),
             outputs: Vec::new(),
+            feeds: BTreeMap::new(),
             permit: None,
             last_order: 0,
             settled: Cell::new(0),
@@ -204,6 +207,7 @@ impl Modbus {
         let modulated = line.loops.iter().flat_map(legs).filter_map(position).collect();
         (self.devices, self.owners, self.timing) = (Vec::new(), BTreeMap::new(), line.timing);
         self.outputs = actuators.iter().map(|actuator| actuator.rest).collect();
+        self.feeds = feeds_of(line, gateway);
         let mut links = Vec::new();
         for (config, as_filed) in configs.into_iter().zip(&ours.devices) {
             let pause_among = |all| as_filed.longest_pause(all, line.timing.cycle);
@@ -289,6 +293,22 @@ impl Modbus {
         self.waker.wake();
     }
 
+    /// Those whose devices have missed a request, or have yet to acknowledge that they are to open or to shut.
+    fn unconfirmed_feeds(&self) -> Vec<usize> {
+        let mut positions = Vec::new();
+        for (&position, &safe) in &self.feeds {
+            let Some(&owner) = self.owners.get(&position) else { continue };
+            let Remote { report, orders, .. } = &self.devices[owner];
+            let is_shut = stands_safe(self.outputs[position], safe);
+            let is_on_its_way =
+                orders.command.is_some() && stands_safe(orders.wanted(position), safe) != is_shut;
+            if is_on_its_way || !report.is_reached {
+                positions.push(position);
+            }
+        }
+        positions
+    }
+
     fn change_pairing(&mut self, change: impl FnOnce(&mut Pairing)) {
         let Some(pairing) = &mut self.pairing else { return };
         let before = pairing.tenure();
@@ -372,6 +392,20 @@ fn longest_freeze(pairing: Pairing, timing: &Timing) -> Duration {
     kept_for + if pairing.is_irreplaceable { timing.hold * STARVE_FOR_HOLDS } else { timing.cycle }
 }
 
+fn feeds_of(line: &Line, gateway: GatewayId) -> BTreeMap<usize, f32> {
+    let ours = &line.gateways[gateway.index()].actuators;
+    let phases = line.batch_units.iter().flat_map(|unit| &unit.phases);
+    let mut feeds = BTreeMap::new();
+    for id in phases.flat_map(|phase| &phase.equipment.clock) {
+        if let Some(safe) = line.actuators[id.index()].safe
+            && ours.contains(&id.0)
+        {
+            feeds.insert(usize::from(id.0 - ours.start), safe);
+        }
+    }
+    feeds
+}
+
 fn legs(of: &Loop) -> &[Leg] {
     match &of.target {
         Target::Legs(legs) => legs,
@@ -410,6 +444,10 @@ impl Io for Modbus {
         }
         // Losses are told at every scan, since the gateway may have begun a life that has not heard.
         self.findings.extend((!lost.is_empty()).then_some(Finding::Lost(lost)));
+        let unconfirmed = self.unconfirmed_feeds();
+        if !unconfirmed.is_empty() && duty != Some(Duty::Spare) {
+            self.findings.push(Finding::Unconfirmed(unconfirmed));
+        }
         self.findings.extend(is_early.then_some(Finding::Unread));
         if has_orders {
             self.waker.wake();

@@ -69,6 +69,8 @@ struct Actuator {
     is_upset: bool,
     was_safe: bool,
     is_lost: bool,
+    /// Whether any scan since the last command has lacked its device's word for how it stands.
+    is_unconfirmed: bool,
     /// Whether its device was lost before control had answered a read-back. Control does not go by
     /// the read-back of a lost device, unless that is of the safe state, so it must be told again.
     is_untold: bool,
@@ -102,6 +104,7 @@ impl Actuators {
             is_upset: true,
             was_safe: false,
             is_lost: false,
+            is_unconfirmed: false,
             is_untold: false,
             is_retold: false,
             is_added: false,
@@ -147,7 +150,18 @@ impl Actuators {
 
     /// The positions of those whose devices are out of reach, as far as control is to know yet.
     pub fn lost(&self) -> Vec<u16> {
-        self.positions(|actuator| actuator.is_lost && (actuator.was_safe || !actuator.is_retold))
+        self.positions(Actuator::is_told_lost)
+    }
+
+    /// The positions of the others for which a timed dose cannot count on its device.
+    pub fn unconfirmed(&self) -> Vec<u16> {
+        self.positions(|actuator| actuator.is_unconfirmed && !actuator.is_told_lost())
+    }
+
+    pub fn note_unconfirmed(&mut self, positions: &[usize]) {
+        for &position in positions {
+            self.each[position].is_unconfirmed = true;
+        }
     }
 
     /// What the devices should be given.
@@ -189,6 +203,7 @@ impl Actuators {
             actuator.stays_safe &= actuator.safe == Some(value);
             (actuator.commanded, actuator.is_upset, actuator.was_safe) = (value, false, false);
             actuator.is_retold = false;
+            actuator.is_unconfirmed = false;
         }
         let positions: BTreeSet<_> = forced.iter().map(|&it| usize::from(it)).collect();
         let is_forced = |dose: &Dose| positions.contains(&dose.position);
@@ -209,6 +224,7 @@ impl Actuators {
         for &position in positions {
             let actuator = &mut self.each[position];
             actuator.is_lost = true;
+            actuator.is_unconfirmed = true;
             actuator.is_untold |= actuator.is_upset && !actuator.was_safe && !actuator.is_retold;
         }
         self.lose_doses(&positions.iter().copied().collect());
@@ -449,6 +465,10 @@ impl Actuator {
     /// Whether its command would move it from where it `stands`, other than toward its safe value.
     fn can_be_too_late_for(&self, stands: f32) -> bool {
         (stands - self.commanded).abs() > ROUNDING && !self.is_safer(self.commanded, stands)
+    }
+
+    fn is_told_lost(&self) -> bool {
+        self.is_lost && (self.was_safe || !self.is_retold)
     }
 
     /// Whether it goes back to its place when it is found elsewhere, instead of staying there.

@@ -402,6 +402,7 @@ impl Gateway {
                     self.gate.handle_isolated();
                 }
             }
+            Finding::Unconfirmed(positions) => self.actuators.note_unconfirmed(&positions),
             Finding::Unread => self.pair.iter_mut().for_each(Pair::await_readings),
             Finding::Found(found) if !self.is_writer() => self.actuators.observe(&found),
             Finding::Found(found) => {
@@ -782,6 +783,7 @@ impl Gateway {
                 number: self.scan_timer.number,
                 inputs: self.inputs.clone(),
                 lost: self.actuators.lost(),
+                unconfirmed: self.actuators.unconfirmed(),
                 upsets: self.actuators.upsets(),
                 readback: self.actuators.readback(),
                 is_new: self.is_new(),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use baton_logic::{Cause, Fault, Kind, Role, Scalar, Variable};
 use serde::Serialize;
 
-use crate::{ActuatorId, Catalog, GatewayId, Line, Phase, PointId, PointKind, as_shown};
+use crate::{ActuatorId, Actuators, Catalog, GatewayId, Line, Phase, PointId, PointKind, as_shown};
 
 /// The text of each file that a line's programs name, by its path from the line's file.
 pub type Sources = BTreeMap<String, String>;
@@ -34,6 +34,10 @@ pub struct Program {
     pub points: Vec<(u32, PointId)>,
     /// The computed points that show where the unit's actuators stand, for those that it names.
     pub positions: Vec<(ActuatorId, PointId)>,
+    /// The followers of its written points that are in their safe states while it has stopped.
+    pub owns: Actuators,
+    /// Those points. They are put back when it goes on.
+    pub requests: Vec<PointId>,
     /// `-FAULT.CODE`, written: why it has stopped, as a [`Stop::value`], or 0. An operator writes 0 to reset it.
     pub fault: PointId,
     /// `-FAULT.LOCKED`, written with every stop: that value, until control has carried out a reset.

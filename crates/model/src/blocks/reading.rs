@@ -219,7 +219,9 @@ impl Line {
     fn station(&self, id: ActuatorId) -> Option<Described> {
         let it =
             Some(&self.actuators[id.index()]).filter(|it| it.actions || it.follows.is_some())?;
-        let mut readings = values(it.follows);
+        let owners = self.programs.iter().filter(|program| program.owns.contains(&id));
+        let mut readings =
+            values(it.follows.into_iter().chain(owners.map(|program| program.fault)));
         readings.extend(tests(&it.interlocks, Purpose::Interlock));
         Some(Described { id: BlockId::Station(id), gateway: it.gateway, points: vec![], readings })
     }

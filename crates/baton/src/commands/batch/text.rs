@@ -108,7 +108,8 @@ fn steps(batch: &Batch) -> String {
             .collect::<Vec<_>>()
             .join(" ")
     };
-    let row = |BatchStep { name, state, inputs, outputs, .. }: &BatchStep| {
+    let row = |BatchStep { name, state, inputs, outputs, waits_for, .. }: &BatchStep| {
+        let state = waits_for.as_ref().map_or(state.clone(), |it| format!("waits for {it}"));
         format!("{name}\t{state}\t{}\t{}", values(inputs), values(outputs))
     };
     table("STEP\tSTATE\tASKED\tREPORTED", batch.steps.iter().map(row))

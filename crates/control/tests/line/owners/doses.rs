@@ -1,14 +1,18 @@
 //! A timed dose is given once and whole, or its record says why not. Nothing that a person stopped starts again.
 
+use std::collections::BTreeMap;
+
+use baton_control::batch::{FED_AT_LEAST, FED_AT_MOST};
 use baton_model::BatchState::*;
 
 use super::*;
 use crate::rig::assert_near;
 
 /// For how long an actuator is on in a whole batch, which is held for a time after its first second.
-fn through_a_hold(body: &str, actuator: &str, held_s: u32) -> f64 {
+fn through_a_hold(body: &str, actuator: &str, held_s: u32, edits: &[(&str, &str)]) -> f64 {
     let body = format!("T(State <> Starting, T#6s); {body}");
-    let mut rig = Rig::of(line(&body, &[("\"YV\",", "'YV', follows = 'P.On',")]));
+    let follows: &[_] = if body.contains("On :=") { &[FOLLOWS_ON] } else { &[] };
+    let mut rig = Rig::of(line(&body, &[edits, follows].concat()));
     rig.set("K-R.START", 1.0);
     let mut on_s = seconds_on(&mut rig, actuator, 1);
     rig.set("K-BATCH.HOLD", 1.0);
@@ -18,125 +22,50 @@ fn through_a_hold(body: &str, actuator: &str, held_s: u32) -> f64 {
 }
 
 #[test]
-fn a_dose_that_ran_on_through_a_hold_is_not_repeated_for_the_sake_of_another_output() {
+fn a_hold_neither_prolongs_nor_shortens_any_output_that_a_timer_ends() {
     for (body, actuator) in [
         ("FEED := NOT T.Q; IF State = Running THEN Pump := TRUE; Done := T.Q; END_IF;", "K-FEED"),
-        ("FEED := NOT Once; Once := Once OR T.Q; Pump := State = Running;", "K-FEED"),
-        ("Pump := NOT T.Q; FEED := State = Running;", "D-PUMP"),
+        ("Once := Once OR T.Q; FEED := NOT Once; Pump := State = Running;", "K-FEED"),
+        ("Once := Once OR T.Q; FEED := State = Running AND NOT Once; Pump := TRUE;", "K-FEED"),
+        ("Pump := NOT T.Q; FEED := State = Running AND NOT T.Q;", "K-FEED"),
+        ("Pump := NOT T.Q; FEED := State = Running AND NOT T.Q;", "D-PUMP"),
         ("OPEN := NOT T.Q; Pump := State = Running;", "K-XV"),
         ("On := NOT T.Q; Pump := State = Running;", "K-YV"),
     ] {
-        for held_s in [3, 12] {
-            let on_s = through_a_hold(body, actuator, held_s);
-            assert!((on_s - 6.0).abs() < 0.35, "{on_s} s with {body}");
+        let body = format!("{body} Done := Done OR State = Starting;");
+        for edits in [&[][..], &[THROUGH_HOLD]] {
+            for held_s in [3, 12] {
+                let on_s = through_a_hold(&body, actuator, held_s, edits);
+                assert!((on_s - 6.0).abs() < 0.15, "{on_s} s with {body} {edits:?}");
+            }
         }
     }
 }
 
 #[test]
-fn no_stage_ends_in_a_hold_that_has_stopped_its_dose() {
-    for (body, actuator) in [
-        ("FEED := State = Running AND NOT Once; Pump := TRUE;", "K-FEED"),
-        (
-            "FEED := State = Running AND NOT Once; U(State = Holding, T#9s); Done := U.Q OR State = Starting OR State = Restarting;",
-            "K-FEED",
-        ),
-        ("On := State = Running AND NOT Once;", "K-YV"),
-    ] {
-        let on_s = through_a_hold(&format!("Once := Once OR T.Q; {body}"), actuator, 12);
-        assert!((on_s - 6.0).abs() < 0.35, "{on_s} s with {body}");
-    }
+fn a_dose_may_pause_between_its_pulses_and_settle_after_them() {
+    let body = "IF State = Running THEN T(TRUE, T#20s); Done := T.Q;
+        FEED := T.ET < T#2s OR T.ET >= T#8s AND T.ET < T#10s; END_IF;";
+    let mut rig = Rig::of(line(body, &[]));
+    rig.set("K-R.START", 1.0);
+    assert_eq!((seconds_on(&mut rig, "K-FEED", 21), state(&rig)), (4.0, Complete));
+    assert_eq!(last_interval(&rig), [4.0, 4.0]);
 }
 
-#[test]
-fn a_hold_still_stops_what_it_would_some_time_after_a_stage() {
-    let body = "Pump := NOT U.Q; U(Once, T#2s); Once := T.Q; FEED := State = Running AND NOT Once;";
-    let mut rig = started(&format!("T(TRUE, T#6s); {body}"), &[]);
-    rig.set("K-BATCH.HOLD", 1.0);
-    assert_near(seconds_on(&mut rig, "D-PUMP", 30), 7.0, 0.5);
-}
-
-fn flushing_in(state: BatchState) -> Rig {
-    let flush = "T(TRUE, T#4s); Done := T.Q; Pump := NOT Done; FEED := NOT Done;";
-    started(&format!("IF State = {state} THEN {flush} END_IF;"), &[])
-}
-
-fn doubts_the_pump(rig: &Rig) -> bool {
-    let says = |why: &str| why.contains("cannot time its work: D-PUMP");
-    record(rig).iter().any(|it| matches!(&it.1, Entry::Cause { why, .. } if says(why)))
-}
-
-#[test]
-fn an_abort_whose_pump_trips_goes_on_with_the_rest_and_says_that_its_dose_is_in_doubt() {
-    for trips in [false, true] {
-        let mut rig = flushing_in(Aborting);
-        give(&mut rig, "K-BATCH.ABORT", 1.0, 1.0);
-        rig.set("K-ODD", if trips { 2.0 } else { 0.0 });
-        assert_near(seconds_on(&mut rig, "K-FEED", 5), 3.0, 0.25);
-        assert_eq!((state(&rig), doubts_the_pump(&rig)), (Aborted, trips));
-    }
-}
-
-#[test]
-fn an_abort_whose_pump_trips_beside_a_quench_can_give_the_rest() {
-    baton_known::still_fails("a-trip-cuts-an-aborts-dose-short", "s of 4", || {
-        let mut rig = flushing_in(Aborting);
-        rig.set("K-BATCH.ABORT", 1.0);
-        let mut on_s = seconds_on(&mut rig, "D-PUMP", 1);
-        give(&mut rig, "K-ODD", 2.0, 9.0);
-        rig.set("K-ODD", 0.0);
-        give(&mut rig, "D-PUMP.TRIP", 0.0, 0.5);
-        rig.set("K-BATCH.ABORT", 1.0);
-        on_s += seconds_on(&mut rig, "D-PUMP", 6);
-        assert!((on_s - 4.0).abs() < 0.35, "{on_s} s of 4");
+fn last_interval(rig: &Rig) -> [f64; 2] {
+    let outputs = record(rig).into_iter().rev().find_map(|(_, entry)| match entry {
+        Entry::Phase { outputs, .. } | Entry::Report { outputs, .. } => Some(outputs),
+        _ => None,
     });
+    let outputs = BTreeMap::from_iter(outputs.unwrap());
+    [outputs[FED_AT_LEAST], outputs[FED_AT_MOST]]
 }
 
 #[test]
-fn a_hold_prolongs_neither_of_two_outputs_that_one_timer_ends() {
-    baton_known::still_fails("a-shared-timer-prolongs-a-dose", "the pump", || {
-        let body = "Pump := NOT T.Q; FEED := State = Running AND NOT T.Q;";
-        assert_near(through_a_hold(body, "K-FEED", 3), 6.0, 0.35);
-        let on_s = through_a_hold(body, "D-PUMP", 3);
-        assert!((on_s - 6.0).abs() < 0.35, "the pump ran for {on_s} s of 6");
-    });
-}
-
-#[test]
-fn neither_an_abort_nor_a_stop_starts_a_motor_that_an_operator_has_stopped() {
-    for (ending, order, end) in [(Aborting, "ABORT", Aborted), (Stopping, "STOP", Held)] {
-        let mut rig = flushing_in(ending);
-        give(&mut rig, "D-PUMP.CMD", 1.0, 1.0);
-        give(&mut rig, "D-PUMP.CMD", 0.0, 1.0);
-        rig.set(&format!("K-BATCH.{order}"), 1.0);
-        assert_eq!(seconds_on(&mut rig, "D-PUMP", 6), 0.0);
-        assert_eq!((state(&rig), doubts_the_pump(&rig)), (end, true));
-        resume(&mut rig);
-        assert_near(seconds_on(&mut rig, "D-PUMP", 6), if end == Held { 4.0 } else { 0.0 }, 0.35);
-    }
-}
-
-#[test]
-fn a_stop_of_an_idle_motor_does_not_keep_it_from_an_abort() {
-    let mut rig = flushing_in(Aborting);
-    give(&mut rig, "D-PUMP.CMD", 0.0, 1.0);
-    rig.set("K-BATCH.ABORT", 1.0);
-    assert_near(seconds_on(&mut rig, "D-PUMP", 6), 4.0, 0.35);
-}
-
-#[test]
-fn a_blackout_forgets_no_operators_stop() {
-    for (commands, quench_s) in
-        [(&[1.0, 0.0, 0.0][..], 0.0), (&[0.0], 4.0), (&[1.0, 0.0, 1.0], 4.0)]
-    {
-        let mut rig = flushing_in(Aborting);
-        commands.iter().for_each(|&it| give(&mut rig, "D-PUMP.CMD", it, 1.0));
-        rig.restart();
-        rig.run(3.0);
-        give(&mut rig, "D-PUMP.TRIP", 0.0, 1.0);
-        rig.set("K-BATCH.ABORT", 1.0);
-        assert_near(seconds_on(&mut rig, "D-PUMP", 6), quench_s, 0.35);
-    }
+fn a_dose_whose_timer_would_run_out_while_it_is_starting_holds_and_says_so() {
+    let mut rig = started("T(TRUE, T#1s); FEED := NOT T.Q; Done := T.Q;", &[]);
+    rig.run(3.0);
+    assert!(state(&rig) == Held && has_held_for(&rig, "still `Starting`"));
 }
 
 #[test]
@@ -187,7 +116,7 @@ fn the_kettle_takes_caustic_though_its_thermometer_has_failed() {
     assert_eq!(BatchState::of(rig.get("K1-UF-ALKALI.STATE")), Complete);
 }
 
-/// How long a dose of a minute feeds in all, if a blackout comes after so many seconds of it.
+/// How long a dose of a minute feeds in all, if two blackouts come after so many seconds of it.
 fn through_a_blackout(count: &str, after_s: u32, is_held_first: bool) -> f64 {
     let body = format!("IF State = Running THEN {count} FEED := NOT Done; END_IF;");
     let mut rig = Rig::of(line(&body, &[]));
@@ -200,6 +129,8 @@ fn through_a_blackout(count: &str, after_s: u32, is_held_first: bool) -> f64 {
         rig.restart();
         on_s += seconds_on(&mut rig, "K-FEED", 5);
     }
+    assert_eq!(doubt(&rig).is_none(), is_held_first);
+    say_what_was_fed(&mut rig, on_s);
     resume(&mut rig);
     on_s + seconds_on(&mut rig, "K-FEED", 90)
 }
@@ -207,221 +138,86 @@ fn through_a_blackout(count: &str, after_s: u32, is_held_first: bool) -> f64 {
 const BY_A_TIMER: &str = "T(TRUE, T#60s); Done := T.Q;";
 
 #[test]
-fn after_a_blackout_a_timed_dose_goes_on_from_its_last_second_however_it_counts() {
+fn after_a_blackout_a_timed_dose_gives_just_the_rest_however_it_counts() {
     for count in [
         BY_A_TIMER,
-        "T(TRUE, T#60s); Done := T.Q; Out := TIME_TO_REAL(T.ET);",
         "Out := Out + TIME_TO_REAL(CYCLE_TIME()); Done := Out >= 6E4;",
-        "IF NOT Once THEN U.PT := REAL_TO_TIME(Out); END_IF; Once := TRUE; T(TRUE, T#1h); Out := TIME_TO_REAL(U.PT + T.ET); Done := Out >= 6E4;",
-        "IF NOT Once THEN U.PT := TIME(); END_IF; Once := TRUE; Done := TIME() - U.PT >= T#60s;",
+        "IF NOT Once THEN Since := REAL_TO_TIME(Out); END_IF; Once := TRUE; T(TRUE, T#1h); Out := TIME_TO_REAL(Since + T.ET); Done := Out >= 6E4;",
+        "IF NOT Once THEN Since := TIME(); END_IF; Once := TRUE; Done := TIME() - Since >= T#60s;",
+        "Pulse(TRUE, T#60s); Done := NOT Pulse.Q;",
+        // It would make up for the blackout by itself.
+        "IF MEMORY_LOST() THEN Since := REAL_TO_TIME(Out); END_IF; T(TRUE, T#1h); Out := TIME_TO_REAL(Since + T.ET); Done := Out >= 6E4;",
     ] {
-        for (is_held_first, most) in [(false, 61.05), (true, 60.35)] {
-            let on_s = through_a_blackout(count, 44, is_held_first);
-            assert!((59.65..most).contains(&on_s), "{on_s} s with {count}");
-        }
-    }
-}
-
-#[test]
-fn after_a_blackout_a_dose_goes_on_whenever_its_timer_next_runs() {
-    let dose = "T(TRUE, T#30s); FEED := NOT T.Q; Done := T.Q;";
-    let total = "IF NOT Once THEN U.PT := REAL_TO_TIME(Out); END_IF; Once := TRUE; T(TRUE, T#1h);
-        Out := TIME_TO_REAL(U.PT + T.ET); Done := Out >= 3E4; FEED := NOT Done;";
-    let running = |it: &str| format!("IF State = Running THEN {it} Pump := TRUE; END_IF;");
-    for (body, order) in [
-        (running(&format!("IF Pump THEN {dose} END_IF;")), None),
-        (running(&format!("IF Pump THEN {total} END_IF;")), None),
-        (running("T(Pump, T#30s); FEED := Pump AND NOT T.Q; Out := TIME_TO_REAL(T.ET);"), None),
-        (running("Pulse(TRUE, T#30s); FEED := Pulse.Q;"), None),
-        ("T(State <> Starting, T#30s); FEED := NOT T.Q;".into(), Some("K-BATCH.HOLD")),
-        (format!("IF State = Stopping THEN {dose} END_IF;"), Some("K-BATCH.STOP")),
-        (format!("IF State = Aborting THEN {dose} END_IF;"), Some("K-BATCH.ABORT")),
-    ] {
-        let mut rig = Rig::of(line(&body, &[]));
-        rig.set("K-R.START", 1.0);
-        let mut on_s = seconds_on(&mut rig, "K-FEED", 1);
-        order.into_iter().for_each(|it| rig.set(it, 1.0));
-        on_s += seconds_on(&mut rig, "K-FEED", 21);
-        for _ in 0..2 {
-            rig.restart();
-            on_s += seconds_on(&mut rig, "K-FEED", 1);
-        }
-        give(&mut rig, "D-PUMP.TRIP", 0.0, 0.2);
-        resume(&mut rig);
-        on_s += seconds_on(&mut rig, "K-FEED", 40);
-        assert!((30.0..33.0).contains(&on_s), "{on_s} s with {body}");
-    }
-}
-
-#[test]
-fn an_abort_that_uses_a_doses_timer_afresh_is_not_cut_short_by_a_blackout() {
-    let body = "IF State = Running THEN T(Pump, T#30s); Pump := TRUE; END_IF;
-        IF State = Aborting THEN T(Once, T#5s); Once := TRUE; FEED := NOT T.Q; Done := T.Q; END_IF;";
-    let mut rig = started(body, &[]);
-    rig.run(21.0);
-    rig.restart();
-    rig.run(2.0);
-    rig.set("K-BATCH.ABORT", 1.0);
-    assert_near(seconds_on(&mut rig, "K-FEED", 9), 5.0, 0.35);
-}
-
-#[test]
-fn a_later_stages_timer_is_not_recalled_to_run_out_while_an_earlier_stage_is_repeated() {
-    let body = "IF State = Running THEN U(TRUE, T#9s); IF U.Q THEN T(TRUE, T#20s); FEED := NOT T.Q; END_IF; END_IF;";
-    let mut rig = started(body, &[]);
-    rig.run(21.0);
-    rig.restart();
-    rig.run(2.0);
-    resume(&mut rig);
-    assert!(seconds_on(&mut rig, "K-FEED", 40) >= 7.0);
-}
-
-#[test]
-fn a_blackout_repeats_no_holds_dose() {
-    let body = "IF State = Holding THEN T(TRUE, T#3s); Done := T.Q; FEED := NOT Done; END_IF;";
-    let mut rig = Rig::of(line(body, &[]));
-    give(&mut rig, "K-R.START", 1.0, 1.0);
-    rig.set("K-BATCH.HOLD", 1.0);
-    assert_near(seconds_on(&mut rig, "K-FEED", 9), 3.0, 0.35);
-    rig.restart();
-    assert_eq!(seconds_on(&mut rig, "K-FEED", 9), 0.0);
-}
-
-#[test]
-fn a_blackout_repeats_no_part_of_a_dose() {
-    assert_near(through_a_blackout(BY_A_TIMER, 48, false), 60.0, 1.0);
-}
-
-#[test]
-fn a_survivors_stop_or_abort_doses_after_a_blackout_only_once_it_is_given_again() {
-    for (ending, order, end) in
-        [(Aborting, "K-BATCH.ABORT", Aborted), (Stopping, "K-BATCH.STOP", Stopped)]
-    {
-        for (has_blackout, is_merged_late) in [(true, false), (true, true), (false, false)] {
-            let mut rig = flushing_in(ending);
-            has_blackout.then(|| rig.restart());
-            rig.run(if is_merged_late { 2.0 } else { 0.0 });
-            rig.merge(order, 1.0);
-            if has_blackout {
-                for _ in 0..2 {
-                    assert_eq!(seconds_on(&mut rig, "K-FEED", 5), 0.0, "{order} {is_merged_late}");
-                    assert_eq!((state(&rig), rig.get("K-BATCH-HELD.ACTIVE")), (Held, 1.0));
-                    rig.restart();
-                }
-                rig.run(1.0);
-                rig.set(order, 1.0);
-            }
-            assert_near(seconds_on(&mut rig, "K-FEED", 9), 4.0, 0.35);
-            assert_eq!(state(&rig), end);
-        }
-    }
-}
-
-#[test]
-fn a_survivors_late_stop_or_abort_runs_if_it_was_given_after_the_blackout() {
-    for (ending, order) in [(Aborting, "K-BATCH.ABORT"), (Stopping, "K-BATCH.STOP")] {
-        for (is_after, wanted_s) in [(true, 4.0), (false, 0.0)] {
-            let mut rig = flushing_in(ending);
-            let before = rig.date();
-            rig.restart();
-            rig.run(2.0);
-            let date = if is_after { rig.date() } else { before };
-            rig.run(7.0);
-            rig.merge_dated(order, 1.0, Some(date));
-            assert_near(seconds_on(&mut rig, "K-FEED", 9), wanted_s, 0.35);
+        for (after_s, is_held_first) in [(1, false), (44, false), (44, true)] {
+            let on_s = through_a_blackout(count, after_s, is_held_first);
+            assert!((on_s - 60.0).abs() < 0.15, "{on_s} s after {after_s} with {count}");
         }
     }
 }
 
 #[test]
 fn a_blackout_repeats_nothing_that_was_dosed_while_nothing_could_be_saved() {
-    baton_known::still_fails("a-blackout-repeats-what-a-survivor-dosed", "s of 60", || {
-        let body = format!("IF State = Running THEN {BY_A_TIMER} FEED := NOT Done; END_IF;");
-        let mut rig = Rig::of(line(&body, &[]));
-        rig.set("K-R.START", 1.0);
-        let mut on_s = seconds_on(&mut rig, "K-FEED", 2);
-        rig.loses_saves = true;
-        on_s += seconds_on(&mut rig, "K-FEED", 20);
-        rig.loses_saves = false;
-        rig.restart();
-        on_s += seconds_on(&mut rig, "K-FEED", 5);
-        let warns =
-            |it: &Entry| matches!(it, Entry::Cause { why, .. } if why.contains("an unknown time"));
-        assert!(
-            state(&rig) == Held && record(&rig).iter().any(|it| warns(&it.1)),
-            "it is not said"
-        );
-        resume(&mut rig);
-        on_s += seconds_on(&mut rig, "K-FEED", 90);
-        assert!(on_s < 61.05, "{on_s} s of 60");
-    });
+    // It has two stages, and the record knows only the first.
+    let body = "IF State = Running THEN U(TRUE, T#9s); IF NOT U.Q THEN OPEN := TRUE; ELSE
+        OPEN := FALSE; T(TRUE, T#20s); Done := T.Q; FEED := NOT Done; END_IF; END_IF;";
+    let mut rig = Rig::of(line(body, &[]));
+    rig.set("K-R.START", 1.0);
+    let mut on_s = seconds_on(&mut rig, "K-FEED", 2);
+    rig.loses_saves = true;
+    on_s += seconds_on(&mut rig, "K-FEED", 20);
+    rig.loses_saves = false;
+    rig.restart();
+    rig.run(5.0);
+    assert_eq!(last_interval(&rig)[1], f64::INFINITY);
+    resume(&mut rig);
+    assert_eq!((seconds_on(&mut rig, "K-XV", 5), state(&rig)), (0.0, Held), "nobody has said");
+    say_what_was_fed(&mut rig, 9.0 + on_s);
+    resume(&mut rig);
+    assert_eq!(seconds_on(&mut rig, "K-XV", 10), 0.0);
+    on_s += seconds_on(&mut rig, "K-FEED", 40);
+    assert_near(on_s, 20.0, 0.15);
+    assert_eq!(state(&rig), Complete);
 }
 
 #[test]
-fn a_dose_that_makes_up_for_a_blackout_by_itself_is_not_cut_short() {
-    let count = "T(TRUE, T#1h); Out := TIME_TO_REAL(U.PT + T.ET); Done := Out >= 6E4; END_IF;
-        IF MEMORY_LOST() THEN U.PT := REAL_TO_TIME(Out); END_IF; IF State = Running THEN";
-    assert_near(through_a_blackout(count, 20, true), 60.0, 0.35);
+fn an_answer_outside_the_interval_settles_nothing_and_an_abort_needs_none() {
+    let mut rig =
+        started(&format!("IF State = Running THEN {BY_A_TIMER} FEED := TRUE; END_IF;"), &[]);
+    rig.run(5.0);
+    rig.restart();
+    rig.run(1.0);
+    let (line, least, _) = doubt(&rig).unwrap();
+    rig.set_together(&[("K-BATCH.PROMPT", line as f64), ("K-BATCH.ANSWER", least - 1.0)], 0.0);
+    rig.run(1.0);
+    assert!(doubt(&rig).is_some());
+    give(&mut rig, "K-BATCH.ABORT", 1.0, 1.0);
+    assert_eq!((state(&rig), last_interval(&rig)), (Aborted, [least, f64::INFINITY]));
 }
 
 #[test]
-fn a_loop_stays_as_a_hold_has_left_it_through_a_blackout_unless_that_was_at_rest() {
-    for (hold, stays) in
-        [("Sp := 25.0;", true), ("Mode := 0; Man := 70.0;", true), ("N := 0.0;", false)]
-    {
-        let body =
-            format!("CASE State OF Running: Mode := 1; Sp := 40.0; Holding: {hold} END_CASE;");
-        let mut rig = started(&body, &[]);
-        give(&mut rig, "K-BATCH.HOLD", 1.0, 3.0);
-        for _ in 0..2 {
-            rig.coast(5.0);
-            rig.restart();
-            rig.run(5.0);
-            assert_eq!((state(&rig), rig.output("K-FV") > 0.0), (Held, stays), "{hold}");
-        }
-    }
-}
-
-#[test]
-fn an_abort_that_a_trip_has_brought_to_a_stand_holds_and_then_gives_the_rest_or_ends_without_it() {
-    for is_mended in [true, false] {
-        let body = "IF State = Aborting THEN T(TRUE, T#4s); Done := T.Q; Pump := NOT Done; END_IF;";
-        let mut rig = started(body, &[]);
-        give(&mut rig, "K-BATCH.ABORT", 1.0, 1.0);
-        give(&mut rig, "K-ODD", 2.0, 9.0);
-        assert_eq!((state(&rig), doubts_the_pump(&rig)), (Held, true));
-        if is_mended {
-            rig.set("K-ODD", 0.0);
-            give(&mut rig, "D-PUMP.TRIP", 0.0, 0.5);
-        }
-        rig.set("K-BATCH.ABORT", 1.0);
-        assert_near(seconds_on(&mut rig, "D-PUMP", 6), if is_mended { 3.0 } else { 0.0 }, 0.35);
-        assert_eq!(state(&rig), Aborted);
-    }
-}
-
-#[test]
-fn the_record_says_when_a_hold_keeps_only_one_of_the_outputs_that_a_timer_ends() {
-    for (pump, lines) in [("NOT T.Q", 1), ("TRUE", 0)] {
-        let body = format!("T(TRUE, T#60s); Pump := {pump}; FEED := State = Running AND NOT T.Q;");
-        let mut rig = started(&body, &[]);
-        give(&mut rig, "K-BATCH.HOLD", 1.0, 3.0);
-        resume(&mut rig);
-        rig.run(1.0);
-        let says =
-            |it: &Entry| matches!(it, Entry::Upset { text, .. } if text.contains("runs longer"));
-        assert_eq!(record(&rig).iter().filter(|it| says(&it.1)).count(), lines);
-    }
+fn a_dose_that_may_have_overrun_before_the_safe_state_holds_and_says_so() {
+    let mut rig = started(
+        "IF State = Running THEN T(TRUE, T#2s); Done := T.Q; FEED := NOT Done; END_IF;",
+        &[],
+    );
+    rig.coast(2.5);
+    rig.run(1.0);
+    assert!(state(&rig) == Held && has_held_for(&rig, "K-FEED may have overrun"));
+    resume(&mut rig);
+    assert_eq!((seconds_on(&mut rig, "K-FEED", 2), state(&rig)), (0.0, Complete));
+    assert_near(last_interval(&rig)[0], 3.3, 0.15);
 }
 
 /// Where a dose of 4 s ends up, if it makes this demand and its valve follows `value`.
-fn end_of_a_gated_dose(value: &str, demand: &str) -> BatchState {
+fn end_of_a_gated_dose(value: &str, demand: &str, clock: &str) -> BatchState {
     let gate =
         format!("calculations = [{{ name = 'GATE', value = '{value}', span = [0, 1] }}]\nphases");
     let body = format!("IF State = Running THEN T(TRUE, T#4s); Done := T.Q; {demand} END_IF;");
     let mut rig = started(
         &body,
         &[
+            ("P_KEYS", &format!("owns = ['YV'], clock = [{clock}]")),
+            ("Q_KEYS", "leaves = ['YV'], clock = []"),
             ("\"YV\",", "'YV', follows = 'GATE',"),
             ("phases", &gate),
             ("points = [", "points = [{ name = 'PERMIT', span = [0, 1] }, "),
@@ -432,22 +228,104 @@ fn end_of_a_gated_dose(value: &str, demand: &str) -> BatchState {
 }
 
 #[test]
-fn a_dose_holds_behind_a_cut_off_that_its_phase_cannot_see() {
-    let end = end_of_a_gated_dose("SEL(FT > 50, 0, P.On)", "On := TRUE;");
-    baton_known::still_fails("a-dose-counts-behind-a-cut-off", "Complete unfed", || {
-        assert_eq!(end, Held, "it is {end:?} unfed");
-    });
+fn a_dose_holds_behind_a_cut_off_if_it_asks_for_its_valve_and_a_soak_goes_on() {
+    for (value, demand, end) in [
+        ("SEL(FT > 50, 0, P.On)", "On := TRUE;", Held),
+        ("SEL(KG > 90, 0, P.On)", "On := TRUE;", Held),
+        ("SEL(PERMIT > 0, 0, P.On)", "On := TRUE;", Held),
+        ("SEL(FT < NOTE, 0, 1)", "NOTE := 5.0;", Held),
+        ("SEL(PERMIT > 0 AND P.Out = 2, 0, 1)", "Out := 2.0;", Held),
+        ("SEL(PERMIT > 0, 0, P.On)", "On := FALSE;", Complete),
+        ("SEL(KG < 90, 0, P.On)", "On := TRUE;", Complete),
+    ] {
+        assert_eq!(end_of_a_gated_dose(value, demand, "'YV'"), end, "{value} {demand}");
+        assert_eq!(end_of_a_gated_dose(value, demand, ""), Complete, "{value} {demand}");
+    }
+}
+
+/// A hold, an abort, a dead probe or a blackout comes at each second of a batch.
+#[test]
+fn the_kettle_is_safe_in_every_state_and_makes_its_weight() {
+    let upsets: [fn(&mut Rig); 5] = [
+        |rig| rig.set("K1-BATCH.HOLD", 1.0),
+        |rig| rig.set("K1-BATCH.ABORT", 1.0),
+        |rig| rig.force("K1-PH", f32::NAN),
+        |rig| rig.force("K1-TEMP", f32::NAN),
+        Rig::restart,
+    ];
+    for second in 1..48 {
+        for (kind, upset) in upsets.into_iter().enumerate() {
+            let (mut rig, case) = (kettle(), format!("upset {kind} after {second} s"));
+            operate_kettle(&mut rig, second);
+            if kettles_state(&rig) != Running {
+                continue;
+            }
+            let was_stirred = rig.output("K1-AGITATOR") > 0.0 && rig.get("K1-WEIGHT") > 400.0;
+            upset(&mut rig);
+            rig.run(if matches!(kind, 2 | 3) { 2.2 } else { 0.1 });
+            let outputs = |tags: &[&str]| {
+                Vec::from_iter(tags.iter().map(|it| rig.output(&format!("K1-{it}"))))
+            };
+            if kettles_state(&rig) != Running || kind == 3 {
+                assert_eq!(outputs(&["STEAM", "WATER"]), [0.0, 100.0], "{case}");
+            }
+            if kettles_state(&rig) != Running {
+                assert_eq!(
+                    outputs(&["FORMALIN", "UREA", "CAUSTIC", "ACID", "DRAIN"]),
+                    [0.0; 5],
+                    "{case}"
+                );
+            }
+            rig.run(3.0);
+            if kind == 1 {
+                assert_eq!((kettles_state(&rig), rig.output("K1-AGITATOR")), (Aborted, 0.0));
+                continue;
+            }
+            assert!(kind != 0 || !was_stirred || rig.output("K1-AGITATOR") == 100.0, "{case}");
+            rig.release("K1-PH");
+            rig.release("K1-TEMP");
+            rig.run(0.5);
+            rig.set("K1-BATCH.RESTART", kettles_last(&rig, "state").unwrap().number as f64);
+            operate_kettle(&mut rig, 100);
+            assert_eq!(kettles_state(&rig), Complete, "{case}");
+            assert_near(rig.get("K1-DISCHARGE.Yield"), 2_012.0, 18.0);
+        }
+    }
+}
+
+fn kettles_state(rig: &Rig) -> BatchState {
+    BatchState::of(rig.get("K1-BATCH.STATE"))
+}
+
+fn kettles_last(rig: &Rig, kind: &str) -> Option<baton_model::BookLine> {
+    let mut lines = rig.books.get("batch/K1")?.iter();
+    lines.rfind(|line| <&str>::from(&Entry::of(line).unwrap()) == kind).cloned()
+}
+
+/// Its operator answers each question, until it is complete or so many seconds have passed.
+fn operate_kettle(rig: &mut Rig, seconds: u32) {
+    for _ in 0..seconds {
+        rig.run(1.0);
+        if kettles_state(rig) == Complete {
+            return;
+        }
+        if let Some(line) = kettles_last(rig, "asked") {
+            let is_sample = Entry::of(&line).unwrap().phase() == Some("CONDENSE");
+            let answer = if is_sample { 16.0 } else { 1.0 };
+            rig.set_together(
+                &[("K1-BATCH.PROMPT", line.number as f64), ("K1-BATCH.ANSWER", answer)],
+                0.0,
+            );
+        }
+    }
 }
 
 #[test]
-fn a_shut_follower_holds_a_batch_only_if_its_phase_asked_for_it_and_cannot_see_why() {
-    for (value, demand, end) in [
-        ("SEL(PERMIT > 0, 0, P.On)", "On := TRUE;", Held),
-        ("SEL(FT < NOTE, 0, 1)", "NOTE := 5.0;", Complete),
-        ("SEL(PERMIT > 0 AND P.Out = 2, 0, 1)", "Out := 2.0;", Held),
-        ("SEL(PERMIT > 0 AND P.Out = 2, 0, 1)", "Out := 1.0;", Complete),
-        ("SEL(KG > 90, 0, P.On)", "On := TRUE;", Complete),
-    ] {
-        assert_eq!(end_of_a_gated_dose(value, demand), end, "{value} {demand}");
-    }
+fn an_aborted_batchs_setpoint_does_not_heat_the_next_ones_empty_kettle() {
+    let mut rig = kettle_in("REACT");
+    give(&mut rig, "K1-TIC.SP", 90.0, 1.0);
+    give(&mut rig, "K1-BATCH.ABORT", 1.0, 20.0);
+    assert_eq!(rig.get("K1-TIC.SP"), 90.0);
+    rig.set("K1-UF.START", 2.0);
+    assert_eq!(seconds_on(&mut rig, "K1-STEAM", 3), 0.0);
 }

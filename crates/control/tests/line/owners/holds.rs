@@ -6,53 +6,35 @@ use super::*;
 use crate::rig::assert_near;
 
 #[test]
-fn a_setpoint_is_an_aborts_own_only_if_its_state_has_chosen_it() {
-    for (rest, stays) in [
-        ("Sp := 90.0 - Out;", false),
-        ("Mode := 0; Man := 90.0 - Out;", false),
-        ("IF State = Running THEN Sp := 40.0; ELSE Sp := 40.0; END_IF;", true),
-        ("Sp := SEL(State = Running, 25.0, 90.0 - Out);", true),
-    ] {
-        let mut rig = started(
-            &format!("IF State = Running THEN Out := Out + 0.1; Mode := 1; END_IF; {rest}"),
-            &[],
-        );
-        give(&mut rig, "K-BATCH.ABORT", 1.0, 3.0);
-        assert_eq!(rig.output("K-FV") > 0.0, stays, "{rest}");
-    }
-}
-
-#[test]
-fn a_loop_that_cannot_act_on_an_aborts_setpoint_rests_until_an_operator_moves_it() {
-    for (keys, fails_first) in
-        [("", true), ("", false), (", latch = true", true), (", latch = true", false)]
-    {
-        let edit = ("mode = \"manual\"", &*format!("mode = 'auto'{keys}"));
-        let mut rig = started("Sp := SEL(State = Running, 25.0, 40.0);", &[edit]);
-        rig.force("K-FT", if fails_first { f32::NAN } else { 10.0 });
-        rig.run(3.0);
+fn an_abort_shuts_a_loops_valve_whatever_its_setpoint_and_changes_no_value() {
+    for orders in ["Mode := 1; Sp := 90.0;", "Mode := 0; Man := 90.0;"] {
+        let mut rig = started(orders, &[]);
+        let values = |rig: &Rig| ["K-FIC.SP", "K-FIC.MODE"].map(|it| rig.get(it));
+        let before = values(&rig);
         assert!(rig.output("K-FV") > 0.0);
-        give(&mut rig, "K-BATCH.ABORT", 1.0, 0.5);
-        assert_eq!(rig.output("K-FV") == 0.0, fails_first);
-        rig.force("K-FT", f32::NAN);
-        rig.run(2.5);
-        assert_eq!(rig.output("K-FV"), 0.0);
-        give(&mut rig, "K-FIC.MAN", 30.0, 1.0);
-        assert_eq!(rig.output("K-FV"), 30.0);
+        rig.set("K-BATCH.ABORT", 1.0);
+        assert_eq!((seconds_on(&mut rig, "K-FV", 3), values(&rig)), (0.0, before), "{orders}");
     }
 }
 
 #[test]
-fn a_hold_can_wait_for_a_timer_that_began_before_it() {
-    let mut rig = started("T(TRUE, T#5s); IF State = Holding THEN Done := T.Q; END_IF;", &[]);
-    give(&mut rig, "K-BATCH.HOLD", 1.0, 3.0);
-    assert_eq!(state(&rig), Holding);
-    rig.run(2.0);
-    assert_eq!(state(&rig), Held);
+fn an_owned_loop_that_lacks_its_measurement_is_safe_until_an_operator_moves_it() {
+    for keys in ["", ", latch = true"] {
+        let edit = ("mode = \"manual\"", &*format!("mode = 'auto'{keys}"));
+        let mut rig = started("Sp := 40.0;", &[edit]);
+        rig.force("K-FT", f32::NAN);
+        rig.run(1.5);
+        assert!(rig.output("K-FV") > 0.0, "{keys}");
+        rig.run(1.0);
+        assert_eq!(seconds_on(&mut rig, "K-FV", 3), 0.0, "{keys}");
+        rig.set_together(&[("K-FIC.MODE", 0.0), ("K-FIC.MAN", 30.0)], 0.0);
+        rig.run(1.0);
+        assert_eq!(rig.output("K-FV"), 30.0, "{keys}");
+    }
 }
 
 #[test]
-fn a_dose_is_whole_whatever_stays_on_through_a_hold() {
+fn a_dose_is_whole_whatever_its_phase_assigns_in_a_hold() {
     for outputs in [
         "Pump := TRUE; IF State = Running THEN FEED := NOT T.Q; END_IF;",
         "Pump := NOT T.Q; FEED := State = Running AND NOT T.Q;",
@@ -84,7 +66,7 @@ fn a_timed_dose_holds_if_its_loop_does_not_control() {
     let upsets: [(_, fn(&mut Rig), _); 5] = [
         ("Mode := 1; Sp := 40.0;", |_| {}, Complete),
         ("Mode := 1; Sp := 40.0;", |it| it.force("K-FT", f32::NAN), Held),
-        ("Mode := 1; FEED := TRUE;", |it| it.set("K-ODD", 3.0), Held),
+        ("Mode := 1;", |it| it.set("K-NOTE", 3.0), Held),
         ("Sp := 40.0;", |_| {}, Held),
         ("Mode := 1; Sp := SQRT(-KG);", |_| {}, Held),
     ];
@@ -94,7 +76,7 @@ fn a_timed_dose_holds_if_its_loop_does_not_control() {
         );
         let mut rig = Rig::of(line(
             &body,
-            &[("gain = 1", "gain = 1, track = { when = ['ODD = 3'], output = 0 }")],
+            &[("gain = 1", "gain = 1, track = { when = ['NOTE = 3'], output = 0 }")],
         ));
         upset(&mut rig);
         give(&mut rig, "K-R.START", 1.0, 6.0);

@@ -1,16 +1,19 @@
 //! Whatever is on has a living owner, and a batch charges what its record says.
 
 mod amounts;
+mod called;
 mod chains;
 mod doses;
 mod generated;
 mod holds;
 mod orders;
+mod passing;
+mod refusals;
 mod rest;
 mod stops;
 mod timed;
 
-use baton_control::batch::Entry;
+use baton_control::batch::{Entry, FED};
 use baton_model::{BatchState, Line};
 
 use crate::rig::Rig;
@@ -37,35 +40,92 @@ sensors = [{ name = "KG", span = [0, 100], simulate = { start = 50 } }, { name =
 loops = [{ name = "FIC", pv = "FT", actuator = "FV", setpoint = 40, gain = 1, integral_s = 1, mode = "manual" }]
 "#;
 
-const RECIPE: &str = r#"phases = [{ name = "P", file = "k.st" }, { name = "Q", file = "k.st" }]
+const RECIPE: &str = r#"phases = [{ name = "P", file = "k.st", P_KEYS }, { name = "Q", file = "k.st", Q_KEYS }]
 recipes = [{ name = "R", parameters = [{ name = "Kg", span = [0, 500] }], steps = [{ name = "P" }] }]"#;
 
 const EXTERNALS: &str = r#"VAR_EXTERNAL KG, ODD, NOTE : REAL; FEED, OPEN : BOOL; Far AT "FAR-KG" : REAL; Pump AT "D-PUMP.CMD" : BOOL;
     Mode AT "FIC.MODE" : INT; Man AT "FIC.MAN" : REAL; Sp AT "FIC.SP" : REAL; END_VAR"#;
 
-fn parse(text: &str, source: String) -> Line {
-    Line::parse_with("k.toml", text, &[("k.st".into(), source)].into())
-        .unwrap_or_else(|it| panic!("{it}"))
+const HALTS: [&str; 3] = ["K-BATCH.HOLD", "K-BATCH.STOP", "K-BATCH.ABORT"];
+const THROUGH_HOLD: (&str, &str) = ("P_KEYS", "through_hold = true, P_KEYS");
+const FOLLOWS_ON: (&str, &str) = ("\"YV\",", "'YV', follows = 'P.On',");
+
+fn try_parse(text: &str, sources: &[(&str, &str)]) -> Result<Line, String> {
+    let text = text.replace(", P_KEYS", "").replace(", Q_KEYS", "");
+    let sources = sources.iter().map(|&(name, source)| (name.into(), source.into())).collect();
+    Line::parse_with("k.toml", &text, &sources).map_err(|error| error.to_string())
 }
 
-/// Its phases P and Q both have this body. They need KG, and fault while ODD is 1.
-fn line(body: &str, edits: &[(&str, &str)]) -> Line {
-    let text = edits.iter().fold([UNIT, RECIPE].concat(), |text, (from, to)| {
+#[track_caller]
+fn parse(text: &str, source: String) -> Line {
+    try_parse(text, &[("k.st", &source)]).unwrap_or_else(|error| panic!("{error}"))
+}
+
+fn edited(text: &str, edits: &[(&str, &str)]) -> String {
+    edits.iter().fold(text.into(), |text: String, (from, to)| {
         assert!(text.contains(from), "there is no `{from}`");
         text.replace(from, to)
-    });
-    let ends = if text.contains("phases") { "VAR Lab : PROMPT; END_VAR Done := Done;" } else { "" };
-    let pulse = if body.contains("Pulse") { "Pulse : TP;" } else { "" };
-    let source = format!(
-        "PROGRAM P {EXTERNALS} VAR_OUTPUT Out : REAL; On : BOOL; END_VAR VAR Once : BOOL; N : REAL; T, U : TON; {pulse} END_VAR
+    })
+}
+
+/// A phase with this body owns all that it moves, and is timed by that if it reads the time.
+fn keys_for(body: &str, text: &str) -> String {
+    let moves = [
+        ("FEED", body.contains("FEED :=")),
+        ("D-PUMP", body.contains("Pump :=")),
+        ("FV", ["Mode :=", "Man :=", "Sp :="].iter().any(|it| body.contains(it))),
+        ("XV", body.contains("OPEN :=")),
+        ("YV", text.contains("'YV', follows")),
+    ];
+    let owns = Vec::from_iter(moves.iter().filter(|(_, is_moved)| *is_moved).map(|(tag, _)| tag));
+    let is_timed = body.contains("T#") || body.contains("TIME()");
+    format!("owns = {owns:?}, clock = {:?}", if is_timed { &owns[..] } else { &[] })
+}
+
+/// It needs KG, and faults while ODD is 1.
+fn program(body: &str, is_a_phase: bool) -> String {
+    let ends = if is_a_phase { "VAR Lab : PROMPT; END_VAR Done := Done;" } else { "" };
+    let is_called = |(name, _): &(&str, &str)| body.contains(&format!("{name}("));
+    let timers = [("T", "TON"), ("U", "TON"), ("Pulse", "TP")].into_iter().filter(is_called);
+    let timers = String::from_iter(timers.map(|(name, kind)| format!("{name} : {kind};")));
+    format!(
+        "PROGRAM P {EXTERNALS} VAR_OUTPUT Out : REAL; On : BOOL; END_VAR VAR Once : BOOL; N : REAL; Since : TIME; {timers} END_VAR
         {ends} N := KG / (ODD - 1.0); {body} END_PROGRAM"
-    );
-    parse(&text, source)
+    )
+}
+
+/// Its phases P and Q both have this body.
+#[track_caller]
+fn line(body: &str, edits: &[(&str, &str)]) -> Line {
+    line_with(body, &[], edits)
+}
+
+/// The same, with phases C0 and so on, each with what it is `on`, and its body.
+#[track_caller]
+fn line_with(body: &str, called: &[(&str, &str)], edits: &[(&str, &str)]) -> Line {
+    let mut text = edited(&[UNIT, RECIPE].concat(), edits);
+    let mut sources = vec![("k.st".to_owned(), program(body, text.contains("phases")))];
+    for (number, (on, body)) in called.iter().enumerate() {
+        let (file, keys) = (format!("c{number}.st"), keys_for(body, ""));
+        let entry =
+            format!("phases = [{{ name = 'C{number}', file = '{file}', on = [{on}], {keys} }}, ");
+        text = text.replace("phases = [", &entry);
+        sources.push((file, program(body, true)));
+    }
+    let text =
+        text.replace("P_KEYS", &keys_for(body, &text)).replace("Q_KEYS", &keys_for(body, ""));
+    let sources = Vec::from_iter(sources.iter().map(|(name, text)| (&**name, &**text)));
+    try_parse(&text, &sources).unwrap_or_else(|error| panic!("{error}"))
 }
 
 /// A second into its batch.
+#[track_caller]
 fn started(body: &str, edits: &[(&str, &str)]) -> Rig {
-    let mut rig = Rig::of(line(body, edits));
+    start(line(body, edits))
+}
+
+fn start(line: Line) -> Rig {
+    let mut rig = Rig::of(line);
     give(&mut rig, "K-R.START", 1.0, 1.0);
     rig
 }
@@ -103,4 +163,33 @@ fn resume(rig: &mut Rig) {
 /// For how long an actuator is on in so many seconds.
 fn seconds_on(rig: &mut Rig, actuator: &str, seconds: u32) -> f64 {
     (0..seconds * 10).filter(|_| (rig.run(0.1), rig.output(actuator) > 0.0).1).count() as f64 / 10.0
+}
+
+/// The question that stands of how long a dose has fed: its line, and its least and greatest answer.
+fn doubt(rig: &Rig) -> Option<(u64, f64, f64)> {
+    for (line, entry) in record(rig).into_iter().rev() {
+        match entry {
+            Entry::Asked { prompt, span: (least, most), .. } if prompt == FED => {
+                return Some((line, least, most));
+            }
+            Entry::Answered { .. } | Entry::Begun { .. } => return None,
+            _ => {}
+        }
+    }
+    None
+}
+
+/// An operator who knows for how long the dose has fed says so, if that is asked. It must be in the record's interval.
+#[track_caller]
+fn say_what_was_fed(rig: &mut Rig, fed_s: f64) {
+    let Some((line, least, most)) = doubt(rig) else { return };
+    assert!((least - 1e-6..=most + 1e-6).contains(&fed_s), "{fed_s} s is not {least} to {most}");
+    let answer = fed_s.clamp(least, most);
+    rig.set_together(&[("K-BATCH.PROMPT", line as f64), ("K-BATCH.ANSWER", answer)], 0.0);
+    rig.run(0.3);
+}
+
+fn has_held_for(rig: &Rig, words: &str) -> bool {
+    let says = |entry: &Entry| matches!(entry, Entry::Cause { why, .. } if why.contains(words));
+    record(rig).iter().any(|(_, entry)| says(entry))
 }

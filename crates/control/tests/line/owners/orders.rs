@@ -51,16 +51,15 @@ fn a_halt_counts_in_the_cycle_of_the_start_and_though_the_next_write_wipes_it() 
 
 #[test]
 fn an_abort_counts_for_a_repeated_start_that_was_on_its_way() {
-    baton_known::still_fails("a-repeated-start-passes-its-abort", "it feeds", || {
-        let mut rig = Rig::of(line("FEED := State = Running;", &[]));
-        rig.run(10.0);
-        rig.set_together(&[("K-R.START", 1.0)], 9.0);
-        give(&mut rig, "K-BATCH.ABORT", 1.0, 0.1);
-        assert_eq!(rig.get("K-R.START"), 0.0);
-        rig.set_together(&[("K-R.START", 1.0)], 0.5);
-        rig.run(1.0);
-        assert_eq!(rig.output("K-FEED"), 0.0, "it feeds");
-    });
+    let mut rig = Rig::of(line("FEED := State = Running;", &[]));
+    rig.run(10.0);
+    rig.set_together(&[("K-R.START", 1.0)], 9.0);
+    give(&mut rig, "K-BATCH.ABORT", 1.0, 0.1);
+    assert_eq!(rig.get("K-R.START"), 0.0);
+    rig.set_together(&[("K-R.START", 1.0)], 0.5);
+    assert_eq!((seconds_on(&mut rig, "K-FEED", 2), state(&rig)), (0.0, Aborted));
+    give(&mut rig, "K-R.START", 2.0, 1.0);
+    assert_eq!(rig.output("K-FEED"), 100.0);
 }
 
 fn questions(rig: &Rig) -> Vec<(f64, String)> {

@@ -1,7 +1,6 @@
 //! What has lost its owner goes to rest, and what a hold or an abort orders is reached.
 
 use baton_model::BatchState::*;
-use baton_model::{HoldCause, Mode};
 
 use super::*;
 
@@ -10,46 +9,43 @@ const IN_AUTO: (&str, &str) = ("mode = \"manual\"", "mode = 'auto'");
 const TWO_STEPS: (&str, &str) = ("{ name = \"P\" }", "{ name = 'P' }, { name = 'Q' }");
 
 #[test]
-fn what_a_phase_keeps_going_in_every_state_outlasts_a_hold_but_no_abort() {
+fn only_through_hold_keeps_anything_going_in_a_hold_and_nothing_outlasts_an_abort() {
     for (body, actuator) in [
         ("Pump := TRUE;", "D-PUMP"),
         ("Sp := 40.0; Mode := 1;", "K-FV"),
         ("Out := Out + 0.1; Man := Out;", "K-FV"),
         ("OPEN := TRUE;", "K-XV"),
+        ("FEED := State = Running;", "K-FEED"),
     ] {
         let mut rig = started(body, &[]);
-        give(&mut rig, "K-BATCH.HOLD", 1.0, 1.0);
-        assert!(rig.output(actuator) > 0.0, "{body}");
+        give(&mut rig, "K-BATCH.HOLD", 1.0, 0.1);
+        assert_eq!(rig.output(actuator), 0.0, "{body}");
+
+        let mut rig = started(body, &[THROUGH_HOLD]);
+        rig.set("K-BATCH.HOLD", 1.0);
+        assert_eq!(seconds_on(&mut rig, actuator, 1), 1.0, "{body}");
+        resume(&mut rig);
+        assert_eq!(seconds_on(&mut rig, actuator, 1), 1.0, "{body}");
         give(&mut rig, "K-BATCH.ABORT", 1.0, 0.1);
         assert_eq!((state(&rig), rig.output(actuator)), (Aborted, 0.0), "{body}");
     }
 }
 
 #[test]
-fn a_complete_step_leaves_its_motors_and_loops_to_the_operator_and_so_does_a_held_one_once_they_rest()
- {
-    let mut rig =
-        started("IF State = Running THEN Pump := TRUE; Man := 30.0; Done := TRUE; END_IF;", &[]);
-    rig.restart();
-    rig.run(1.0);
-    assert_eq!((state(&rig), rig.output("D-PUMP"), rig.output("K-FV")), (Complete, 100.0, 30.0));
-
-    let mut rig = started("IF State = Running THEN Pump := TRUE; Man := 30.0; END_IF;", &[]);
-    give(&mut rig, "K-BATCH.HOLD", 1.0, 1.0);
-    rig.set_together(&[("D-PUMP.CMD", 1.0), ("K-FIC.MAN", 20.0)], 0.0);
-    rig.run(1.0);
-    assert_eq!((rig.output("D-PUMP"), rig.output("K-FV")), (100.0, 20.0));
-}
-
-#[test]
-fn a_loop_stays_as_the_logic_for_an_abort_has_chosen() {
-    for (chosen, mode) in [("Sp := 60.0;", Mode::Auto), ("Mode := 0; Man := 70.0;", Mode::Manual)] {
-        let mut rig = started(
-            &format!("CASE State OF Running: Mode := 1; Aborting: {chosen} END_CASE;"),
-            &[],
-        );
-        give(&mut rig, "K-BATCH.ABORT", 1.0, 5.0);
-        assert!(rig.modes("K-FIC").0 == mode && rig.output("K-FV") >= 70.0, "{chosen}");
+fn a_person_can_take_what_no_owner_is_using_until_the_next_order_or_a_blackout() {
+    let outputs = |rig: &Rig| (rig.output("D-PUMP"), rig.output("K-FV"));
+    let ends: [fn(&mut Rig); 3] = [|it| it.set("K-BATCH.ABORT", 1.0), Rig::restart, resume];
+    for end in ends {
+        let mut rig = started("IF NOTE = 5.0 THEN Pump := TRUE; Man := 30.0; END_IF;", &[]);
+        give(&mut rig, "K-BATCH.HOLD", 1.0, 1.0);
+        rig.set_together(&[("D-PUMP.CMD", 1.0), ("K-FIC.MAN", 20.0)], 0.0);
+        rig.run(1.0);
+        assert_eq!(outputs(&rig), (100.0, 20.0));
+        end(&mut rig);
+        for _ in 0..20 {
+            rig.run(0.1);
+            assert_eq!(outputs(&rig), (0.0, 0.0));
+        }
     }
 }
 
@@ -77,9 +73,9 @@ fn a_holds_order_to_a_loop_outlasts_a_blackout_an_outage_and_a_force() {
 }
 
 #[test]
-fn an_output_that_is_assigned_in_every_state_counts_once_the_loop_is_in_manual() {
-    let mut rig = started("Man := 5.0; Mode := BOOL_TO_INT(State = Running);", &[]);
-    give(&mut rig, "K-BATCH.HOLD", 1.0, 1.0);
+fn an_output_that_is_assigned_in_every_scan_counts_once_the_loop_is_in_manual() {
+    let mut rig = started("Man := 5.0; Mode := BOOL_TO_INT(NOTE = 0.0);", &[]);
+    give(&mut rig, "K-NOTE", 1.0, 1.0);
     assert_eq!(rig.output("K-FV"), 5.0);
 }
 
@@ -99,31 +95,12 @@ fn a_cascade_rests_at_a_hold_and_controls_again_at_a_resume() {
 }
 
 #[test]
-fn a_hold_that_cannot_run_gives_its_setpoint_or_else_rests_the_loop_until_the_resume() {
-    let body = "IF State = Running THEN Sp := 40.0; ELSE Sp := 12.0; END_IF;";
-    let mut rig = started(body, &[IN_AUTO]);
-    rig.force("K-KG", f32::NAN);
-    rig.run(3.0);
-    assert_eq!(
-        (state(&rig), rig.get("K-FIC.SP"), rig.modes("K-FIC").0),
-        (Holding, 12.0, Mode::Auto)
-    );
-
-    let mut rig = started(body, &[IN_AUTO]);
-    give(&mut rig, "K-ODD", 1.0, 1.0);
-    assert_eq!(rig.output("K-FV"), 0.0);
-    rig.set("K-ODD", 0.0);
-    resume(&mut rig);
-    rig.run(2.0);
-    assert!(rig.modes("K-FIC").0 == Mode::Auto && rig.output("K-FV") > 0.0);
-}
-
-#[test]
-fn a_hold_a_stop_or_an_abort_in_any_scan_between_two_steps_runs_some_steps_logic_for_it() {
-    let body = "CASE State OF Running: Sp := 90.0; Done := NOTE = 0.0; NOTE := 1.0; Holding, Stopping, Aborting: Sp := 25.0; END_CASE;";
-    for order in ["K-BATCH.HOLD", "K-BATCH.STOP", "K-BATCH.ABORT"] {
+fn a_hold_a_stop_or_an_abort_in_any_scan_between_two_steps_calls_its_phase() {
+    let body = "IF State = Running THEN Sp := 90.0; Done := NOTE = 0.0; NOTE := 1.0; END_IF;";
+    let cools = [("'hold', 'stop', 'abort'", "Sp := 25.0; Done := TRUE;")];
+    for order in HALTS {
         for scans in 0..6 {
-            let mut rig = Rig::of(line(body, &[TWO_STEPS]));
+            let mut rig = Rig::of(line_with(body, &cools, &[TWO_STEPS]));
             rig.set("K-R.START", 1.0);
             while rig.get("K-FIC.SP") != 90.0 {
                 rig.run(0.1);
@@ -134,30 +111,6 @@ fn a_hold_a_stop_or_an_abort_in_any_scan_between_two_steps_runs_some_steps_logic
             resume(&mut rig);
             rig.run(1.0);
             assert_eq!(rig.get("K-FIC.SP") == 90.0, order.ends_with("HOLD"));
-        }
-    }
-}
-
-#[test]
-fn a_batch_that_ends_doses_no_more_after_a_blackout_until_it_is_told_again() {
-    let body = "IF State = Stopping OR State = Aborting THEN T(TRUE, T#4s); Done := T.Q; FEED := NOT Done; END_IF;";
-    for (order, end) in [("K-BATCH.STOP", Stopped), ("K-BATCH.ABORT", Aborted)] {
-        for resumes in [false, true] {
-            let mut rig = started(body, &[]);
-            give(&mut rig, order, 1.0, 2.0);
-            for _ in 0..2 {
-                rig.restart();
-                rig.run(1.0);
-                assert_eq!((state(&rig), rig.output("K-FEED")), (Held, 0.0));
-                assert_eq!(rig.get("K-BATCH.CAUSE"), f64::from(HoldCause::MemoryLost as u8));
-            }
-            if resumes {
-                resume(&mut rig)
-            } else {
-                rig.set(order, 1.0)
-            }
-            rig.run(5.0);
-            assert_eq!(state(&rig), end);
         }
     }
 }
@@ -262,7 +215,7 @@ fn a_batch_goes_on_through_a_revision_and_its_pump_stops_at_a_hold() {
 #[test]
 fn a_hold_starts_no_pump_that_an_operator_has_stopped() {
     for (stops, expected) in [(false, 100.0), (true, 0.0)] {
-        let mut rig = started("IF State = Running OR State = Held THEN Pump := TRUE; END_IF;", &[]);
+        let mut rig = started("Pump := TRUE;", &[THROUGH_HOLD]);
         if stops {
             give(&mut rig, "D-PUMP.CMD", 0.0, 1.0);
         }
@@ -276,7 +229,7 @@ fn a_hold_starts_no_pump_that_an_operator_has_stopped() {
 
 #[test]
 fn a_loop_rests_if_the_phase_that_feeds_by_its_setpoint_is_removed() {
-    let mut rig = started("Sp := SEL(State = Running, 0.0, 40.0);", &[IN_AUTO]);
+    let mut rig = started("Sp := 40.0;", &[IN_AUTO]);
     rig.revise(parse(&UNIT.replace(IN_AUTO.0, IN_AUTO.1), String::new()));
     rig.run(1.0);
     assert_eq!(rig.output("K-FV"), 0.0);
@@ -312,4 +265,56 @@ fn a_force_on_a_feed_ends_when_its_phase_ceases_to_run_and_can_then_be_given_aga
     rig.impose("K-FEED", 30.0, 60.0);
     rig.run(1.0);
     assert_eq!(rig.output("K-FEED"), 30.0);
+}
+
+#[test]
+fn a_program_that_stops_changes_no_value_and_opens_nothing_when_it_goes_on() {
+    let dump =
+        "calculations = [{ name = 'OVER', value = 'SEL(KG > NOTE * 10, 0, 1)', span = [0, 1] }]\n";
+    let program = [dump, &as_program(", leaves = ['YV']")].concat();
+    let edits = [(RECIPE, &*program), ("\"YV\",", "'YV', follows = 'OVER',")];
+    let mut rig =
+        Rig::of(line("NOTE := 9.0; IF NOT Once THEN OPEN := TRUE; END_IF; Once := TRUE;", &edits));
+    let outputs = |rig: &Rig| ["K-XV", "K-YV"].map(|it| rig.output(it));
+    assert_eq!(outputs(&rig), [100.0, 0.0]);
+    give(&mut rig, "K-ODD", 1.0, 0.1);
+    assert_eq!((outputs(&rig), rig.get("K-OPEN")), ([0.0, 0.0], 1.0));
+    rig.restart();
+    assert_eq!(seconds_on(&mut rig, "K-XV", 2), 0.0);
+    rig.set("K-ODD", 0.0);
+    rig.set("K-P-FAULT.CODE", 0.0);
+    rig.run(1.0);
+    give(&mut rig, "K-ODD", 1.0, 1.0);
+    rig.set("K-ODD", 0.0);
+    rig.set("K-P-FAULT.CODE", 0.0);
+    assert_eq!((seconds_on(&mut rig, "K-XV", 2), rig.get("K-P-FAULT.CODE")), (0.0, 0.0));
+}
+
+#[test]
+fn a_follower_behind_another_gateway_shuts_when_its_program_stops() {
+    let far = "name = 'FAR'\nactuators = [{ name = 'FV', safe = 0, follows = 'K-NOTE' }]";
+    let edits = [(RECIPE, &*as_program("")), ("name = \"FAR\"", far)];
+    let mut rig = Rig::of(line("NOTE := 9.0;", &edits));
+    assert_eq!(rig.output("FAR-FV"), 100.0);
+    give(&mut rig, "K-ODD", 1.0, 0.3);
+    assert_eq!(rig.output("FAR-FV"), 0.0);
+}
+
+#[test]
+fn a_revision_that_takes_the_last_owner_away_leaves_nothing_on_even_after_a_blackout() {
+    for halt in [None, Some("K-BATCH.HOLD"), Some("K-BATCH.ABORT")] {
+        let mut rig = started("Pump := TRUE; Mode := 1; OPEN := TRUE; FEED := TRUE;", &[]);
+        if let Some(halt) = halt {
+            give(&mut rig, halt, 1.0, 1.0);
+        }
+        rig.revise(parse(UNIT, String::new()));
+        for scan in 0..40 {
+            if scan == 20 {
+                rig.restart();
+            }
+            rig.run(0.1);
+            let outputs = ["D-PUMP", "K-FV", "K-XV", "K-FEED"].map(|it| rig.output(it));
+            assert_eq!(outputs, [0.0; 4], "{halt:?} in scan {scan}");
+        }
+    }
 }

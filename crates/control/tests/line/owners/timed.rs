@@ -22,7 +22,7 @@ calculations = [{ name = "POS", value = "SEL(TEMP > 90, WANT, 0)", span = [0, 10
 actuators = [{ name = "ACID", safe = 0 }, { name = "TRIM", safe = 0, follows = "POS" }, { name = "PUMP", safe = 0 },
              { name = "WATER", safe = 0 }, { name = "KILL", safe = 0 }, { name = "LATE", safe = 0 }]
 motors = [{ actuator = "PUMP" }]
-phases = [{ name = "P", file = "k.st" }, { name = "Q", file = "k.st" }]
+phases = [{ name = "P", file = "k.st", OWNS }, { name = "Q", file = "k.st" }, { name = "INHIBIT", file = "k.st", on = ["hold", "abort"] }]
 recipes = [{ name = "R", steps = [{ name = "P" }] }]
 [[modbus]]
 name = "rack"
@@ -68,9 +68,8 @@ struct Story {
     /// These are in cycles.
     watchdog: u32,
     delivered: [u32; ACTUATORS.len()],
-    /// How many seconds of inhibitor are due, and how many of feed a blackout may have repeated.
+    /// How many seconds of inhibitor are due.
     kill_s: f64,
-    repeated_s: f64,
     log: String,
 }
 
@@ -89,15 +88,17 @@ impl Story {
             true => "W(TRUE, T#30s); WATER := NOT W.Q; Done := W.Q AND NOT On;",
             false => "Done := NOT On;",
         };
+        let timers = [("Acid1 : TON;", count.contains("Acid1")), ("W : TON;", has_water)];
+        let timers = String::from_iter(timers.map(|(it, is_used)| if is_used { it } else { "" }));
         let source = format!(
-            "PROGRAM P VAR_EXTERNAL ACID, WATER, KILL : BOOL; KG, WANT : REAL; Pump AT \"PUMP.CMD\" : BOOL; END_VAR
-            VAR_OUTPUT Fed, Seen : REAL; END_VAR VAR Acid1, W : TON; Sum1, Killed : TIME; On, Once1 : BOOL; END_VAR
+            "PROGRAM P VAR_EXTERNAL ACID, WATER : BOOL; KG, WANT : REAL; Pump AT \"PUMP.CMD\" : BOOL; END_VAR
+            VAR_OUTPUT Fed, Seen : REAL; END_VAR VAR {timers} Sum1 : TIME; On, Once1 : BOOL; END_VAR
             Seen := KG;
             CASE State OF
                 Running: {count} On := Fed < 24.0; {} {end}
-                Holding, Aborting: Killed := Killed + CYCLE_TIME(); Done := Killed > T#4s; KILL := NOT Done;
-                Held: Killed := T#0s;
             END_CASE; END_PROGRAM
+            PROGRAM Inhibit VAR_EXTERNAL KILL : BOOL; END_VAR VAR T : TON; END_VAR
+            IF State = Running THEN T(TRUE, T#4s); Done := T.Q; KILL := NOT Done; END_IF; END_PROGRAM
             PROGRAM Q VAR_EXTERNAL LATE : BOOL; END_VAR LATE := State = Running; Done := Done; END_PROGRAM",
             FEEDS[feed]
         );
@@ -105,15 +106,19 @@ impl Story {
         let outputs = ACTUATORS.iter().zip(0..).map(|(tag, at)| {
             format!("{{ tag = '{tag}', table = 'holding', address = {at}, raw = [0, 10000] }},")
         });
-        let text = PLANT.replace("WATCHDOG", &format!("{watchdog}00"))
+        let owned =
+            [&[ACTUATORS[feed]][..], if has_water { &[ACTUATORS[WATER]] } else { &[] }].concat();
+        let text = PLANT
+            .replace("OWNS", &format!("owns = {owned:?}, clock = {owned:?}"))
+            .replace("WATCHDOG", &format!("{watchdog}00"))
             + &format!("outputs = [{}]", String::from_iter(outputs));
         let mut rig = Rig::unstarted(parse(&text, source.clone()));
         ["K-TEMP", "K-KG"].into_iter().for_each(|it| rig.force(it, 50.0));
         rig.run(1.0);
         rig.set("K-R.START", 1.0);
         let log = format!("seed {seed}: {} {count} {end} watchdog {watchdog}\n", FEEDS[feed]);
-        let (files, (delivered, kill_s, repeated_s)) = ([text, source], Default::default());
-        Self { rig, dice, files, feed, has_water, watchdog, delivered, kill_s, repeated_s, log }
+        let (files, (delivered, kill_s)) = ([text, source], Default::default());
+        Self { rig, dice, files, feed, has_water, watchdog, delivered, kill_s, log }
     }
 
     /// The rack keeps its outputs for so many cycles.
@@ -148,10 +153,14 @@ impl Story {
         self.deliver(cycles.min(self.watchdog));
         self.rig.force("K-KG", f32::NAN);
         for cycle in 0..cycles {
-            ACTUATORS.iter().for_each(|it| self.rig.lose(it, cycle >= NOTICE));
+            for actuator in ACTUATORS {
+                self.rig.lose(actuator, cycle >= NOTICE);
+                self.rig.unconfirmed.insert(self.rig.line.actuator_named(actuator).unwrap().0);
+            }
             self.rig.run(0.1);
         }
         self.rig.lost.clear();
+        self.rig.unconfirmed.clear();
         self.rig.force("K-KG", 50.0);
     }
 
@@ -188,11 +197,15 @@ impl Story {
                 if upset == Upset::BlackoutInAHold {
                     self.rig.set("K-BATCH.HOLD", 1.0);
                     self.run(60);
-                } else {
-                    self.repeated_s += 1.0;
+                } else if self.dice.bool() {
+                    // The rack keeps its power.
+                    self.deliver(self.watchdog);
                 }
                 self.rig.restart();
                 self.trip_the_watchdog();
+                self.run(1);
+                // A blackout suspends the phase of its hold, until a person repeats that.
+                self.rig.set("K-BATCH.HOLD", 1.0);
             }
             Upset::ShutFollower => {
                 self.rig.force("K-TEMP", f32::NAN);
@@ -201,11 +214,14 @@ impl Story {
             }
             Upset::RenamedVariable => {
                 self.revise(&[("Acid1", "Acid2"), ("Sum1", "Sum2"), ("Once1", "Once2")]);
-                self.repeated_s += 1.0;
             }
             Upset::InsertedStep => self.revise(&[("steps = [", "steps = [{ name = 'Q' }, ")]),
         }
-        self.run(60);
+        self.run(120);
+        if state(&self.rig) == Held && self.rig.get("K-INHIBIT.STATE") != Complete.value() {
+            self.rig.set("K-BATCH.HOLD", 1.0);
+            self.run(60);
+        }
         self.kill_s += 4.0;
         self.expect(Held);
     }
@@ -222,6 +238,13 @@ impl Story {
             self.run(230);
         }
         for &upset in upsets {
+            // What was said to have gone in is counted first, with the feeds shut.
+            while ACTUATORS.iter().all(|it| self.rig.output(it) == 0.0)
+                && state(&self.rig) != Complete
+            {
+                self.run(1);
+                assert!(state(&self.rig) != Held, "{}{:?}", self.log, record(&self.rig));
+            }
             let cycles = self.dice.u32(15..28);
             self.run(cycles);
             self.suffer(upset);
@@ -232,22 +255,25 @@ impl Story {
             }
             self.rig.set("K-PUMP.TRIP", 0.0);
             self.run(3);
+            let fed = self.delivered[if self.has_water { WATER } else { self.feed }];
+            say_what_was_fed(&mut self.rig, f64::from(fed) / 10.0);
             resume(&mut self.rig);
         }
         self.run(400);
         self.expect(if is_aborted { Aborted } else { Complete });
-        let fed_s = if is_aborted { self.rig.get("K-P.Fed") } else { 24.0 };
+        let recorded = record(&self.rig).into_iter().rev().find_map(|(_, entry)| match entry {
+            Entry::Phase { phase, outputs, .. } if phase == "P" => Some(outputs),
+            _ => None,
+        });
+        let recorded = std::collections::BTreeMap::from_iter(recorded.unwrap());
+        let fed_s = if is_aborted { recorded[baton_control::batch::FED_AT_LEAST] } else { 24.0 };
         let water_s = f64::from(self.has_water) * if is_aborted { fed_s } else { 30.0 };
         let slack = 0.15 + 0.2 * upsets.len() as f64;
-        for (at, due_s, excused_s) in [
-            (self.feed, fed_s, self.repeated_s),
-            (WATER, water_s, self.repeated_s),
-            (KILL, self.kill_s, 0.0),
-            (LATE, 0.0, 0.0),
-        ] {
+        for (at, due_s) in [(self.feed, fed_s), (WATER, water_s), (KILL, self.kill_s), (LATE, 0.0)]
+        {
             let got_s = f64::from(self.delivered[at]) / 10.0;
             assert!(
-                (-slack..=slack + excused_s).contains(&(got_s - due_s)),
+                (-slack..=slack).contains(&(got_s - due_s)),
                 "{}{} ran for {got_s} s of {due_s}: {:?}",
                 self.log,
                 ACTUATORS[at],
@@ -295,17 +321,23 @@ fn a_dose_counts_the_time_until_a_hung_gateways_watchdog() {
 }
 
 #[test]
-fn a_dose_counts_the_silences_that_are_too_short_for_its_rack_to_be_lost() {
-    baton_known::still_fails("a-moment-of-silence-is-not-counted", "ran for", || {
-        let mut story = (0..).map(|seed| Story::new(seed, &[])).find(|it| it.feed == 0).unwrap();
+fn a_silence_that_is_too_short_for_its_rack_to_be_lost_is_in_the_doses_interval() {
+    let mut story = fed_by_a_valve();
+    for _ in 0..2 {
         story.run(20);
         story.silence_the_rack(NOTICE);
-        story.tell(&[]);
-    });
+    }
+    story.run(60);
+    story.expect(Held);
+    assert!(doubt(&story.rig).is_some());
+    say_what_was_fed(&mut story.rig, f64::from(story.delivered[0]) / 10.0);
+    story.kill_s = 4.0;
+    resume(&mut story.rig);
+    story.tell(&[]);
 }
 
 #[test]
-fn a_blackout_repeats_a_second_of_a_dose_at_most() {
+fn a_blackout_repeats_no_part_of_a_dose() {
     doses_are_whole_through(Upset::Blackout);
 }
 
@@ -315,42 +347,24 @@ fn fed_by_a_valve() -> Story {
 
 #[test]
 fn a_dose_counts_no_time_after_its_rack_has_lost_its_power_with_its_gateway() {
-    baton_known::still_fails("a-dead-rack-is-counted-as-feeding", "K-ACID ran for", || {
-        fed_by_a_valve().tell(&[Upset::DeadGatewayAndRack]);
-    });
-}
-
-/// The rack keeps its power, and its valve stays open.
-// Limit: a-blackout-repeats-the-end-of-a-dose
-#[test]
-fn a_blackout_repeats_what_was_fed_until_the_watchdog() {
-    let mut story = fed_by_a_valve();
-    story.run(50);
-    story.deliver(story.watchdog);
-    story.suffer(Upset::Blackout);
-    resume(&mut story.rig);
-    story.run(400);
-    story.expect(Complete);
-    let excess = story.delivered[0] - 240;
-    assert!((story.watchdog - 3..=story.watchdog + 13).contains(&excess), "{excess} cycles");
+    doses_are_whole_through(Upset::DeadGatewayAndRack);
 }
 
 #[test]
-fn a_blackout_repeats_a_second_at_most_of_a_phase_that_remembers_much() {
+fn a_blackout_repeats_no_part_of_the_dose_of_a_phase_that_remembers_much() {
     let numbers = 2_000;
     let mut story = fed_by_a_valve();
-    let table = format!("VAR Table : ARRAY[1..{numbers}] OF LREAL; I, J : DINT; Acid1");
+    let table = format!("Table : ARRAY[1..{numbers}] OF LREAL; I, J : DINT; Sum1");
     let fill =
         format!("FOR J := 1 TO 100 DO I := I MOD {numbers} + 1; Table[I] := 0.1; END_FOR; Seen :=");
-    let source = story.files[1].replace("VAR Acid1", &table).replace("Seen :=", &fill);
+    let source =
+        story.files[1].replace("Sum1 : TIME", &format!("{table} : TIME")).replace("Seen :=", &fill);
     story.rig = Rig::unstarted(parse(&story.files[0], source));
     ["K-TEMP", "K-KG"].into_iter().for_each(|it| story.rig.force(it, 50.0));
     story.rig.run(1.0);
     story.rig.set("K-R.START", 1.0);
     story.run(100);
-    baton_known::still_fails("a-large-phase-repeats-more-of-a-dose", "K-ACID ran for", || {
-        story.tell(&[Upset::Blackout]);
-    });
+    story.tell(&[Upset::Blackout]);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use super::super::error::{Checked, Mistake, require};
 use super::super::file;
 use super::super::scope::Unit;
 use super::unshared::{self, Bound};
-use super::{Programs, alarm_tag, batches, fit, is_own_actuator, published};
+use super::{Programs, alarm_tag, batches, fit, is_own_actuator, owns, published};
 use crate::{
     ActuatorId, Alarm, Binding, Comparison, Condition, GatewayId, Line, PointId, PointKind,
     Priority, Program,
@@ -56,6 +56,8 @@ pub fn resolve(
             latches: table.latch,
             positions: positions.collect(),
             bindings,
+            owns: Default::default(),
+            requests: Vec::new(),
             points: points.collect(),
             fault: own(format!("{}.CODE", alarm_tag(&name))),
             locked: own(format!("{}.LOCKED", alarm_tag(&name))),
@@ -76,7 +78,7 @@ pub fn resolve(
         check_size(table, unit.gateway, line)?;
     }
     let makers = units.iter().filter(|unit| unit.table.makes_batches());
-    let bound = Vec::from_iter(makers.map(|unit| (unit, binder.bind_phases(unit, programs))));
+    let bound = binder.bind_phases(makers, programs);
     Mistake::in_programs(binder.mistakes)?;
     for (unit, bindings) in &bound {
         for (table, bindings) in unit.table.phases.iter().zip(bindings.clone()) {
@@ -89,7 +91,8 @@ pub fn resolve(
         batches::resolve(unit, programs, (bindings, share), line)?;
         unit.table.phases.iter().try_for_each(|table| check_size(table, unit.gateway, line))?;
     }
-    units.iter().try_for_each(|unit| check_spans(unit, line))
+    units.iter().try_for_each(|unit| check_spans(unit, line))?;
+    owns::resolve(units, programs, line)
 }
 
 /// A program's number has only the range of its type. Across that, a valve would stand at 50% for 0.
@@ -214,18 +217,26 @@ struct Binder<'a> {
 }
 
 impl Binder<'_> {
-    /// A unit's phases may share what they assign to, since no recipe runs such phases at once.
-    fn bind_phases(&mut self, unit: &Unit<'_>, programs: &Programs) -> Vec<Vec<Binding>> {
-        let others = (self.drivers.clone(), self.writers.clone());
-        let mut all = others.clone();
-        let bindings = Vec::from_iter(unit.table.phases.iter().map(|table| {
-            let bindings = self.bind_all(unit, &unit.tag(&table.name), &programs.get(table).code);
-            all.0.extend(std::mem::replace(&mut self.drivers, others.0.clone()));
-            all.1.extend(std::mem::replace(&mut self.writers, others.1.clone()));
-            bindings
-        }));
-        (self.drivers, self.writers) = all;
-        bindings
+    /// Phases may share what they assign to. No recipe runs such phases at once, and units take turns.
+    fn bind_phases<'u, 't>(
+        &mut self,
+        units: impl Iterator<Item = &'u Unit<'t>>,
+        programs: &Programs,
+    ) -> Vec<(&'u Unit<'t>, Vec<Vec<Binding>>)> {
+        let (drivers, writers) = (self.drivers.clone(), self.writers.clone());
+        let (mut all_drivers, mut bound) = (drivers.clone(), Vec::new());
+        for unit in units {
+            let mut bindings = Vec::new();
+            for table in &unit.table.phases {
+                let code = &programs.get(table).code;
+                bindings.push(self.bind_all(unit, &unit.tag(&table.name), code));
+                all_drivers.extend(std::mem::replace(&mut self.drivers, drivers.clone()));
+                self.writers.clone_from(&writers);
+            }
+            bound.push((unit, bindings));
+        }
+        self.drivers = all_drivers;
+        bound
     }
 
     fn bind_all(

@@ -1,7 +1,7 @@
 // What every phase can use without declaring it.
 
 TYPE
-    PhaseState : (Idle, Starting, Running, Holding, Held, Restarting, Stopping, Stopped, Aborting, Aborted, Complete);
+    PhaseState : (Idle := 0, Starting := 1, Running := 2, Held := 4, Restarting := 5, Stopped := 7, Aborted := 9, Complete := 10);
 
     PROMPT : STRUCT
         Text : STRING[120];

@@ -326,6 +326,14 @@ fn check(last: Option<&Batch>, number: u32, order: &BatchOrder) -> Result<(), Re
         (BatchOrder::Restart { .. }, Some(it)) if it.is_stranded => {
             refuse(format!("batch {number} cannot go on: {}", Batch::WHEN_STRANDED))
         }
+        (BatchOrder::Restart { .. }, Some(it))
+            if let Some(question) = it.questions.iter().find(|it| it.settles_a_dose) =>
+        {
+            refuse(format!(
+                "batch {number} cannot go on until this is answered: {} asks: {}",
+                question.step, question.text
+            ))
+        }
         (BatchOrder::Answer { line, value }, Some(it)) => {
             match it.questions.iter().find(|it| it.line == *line) {
                 Some(it) if (it.min..=it.max).contains(value) => Ok(()),

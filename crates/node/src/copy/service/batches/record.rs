@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use baton_api::{Batch, BatchRecord, BatchStep, Question, RecordLine};
 use baton_control::AlarmState;
-use baton_control::batch::{Entry, Values};
+use baton_control::batch::{Entry, FED, Values};
 use baton_model::{BatchState, BookLine, Line};
 use baton_points::Book;
 
@@ -133,6 +133,9 @@ fn spell(mut row: RecordLine, entry: Entry) -> Vec<RecordLine> {
         Entry::Found { phase, state, .. } => {
             (row.name, row.text) = (Some(phase), Some(state.to_string()));
         }
+        Entry::Waiting { equipment, unit, .. } => {
+            (row.name, row.text) = (Some(equipment), Some(format!("{unit} has it")));
+        }
         Entry::Withdrawn { .. } => {}
     }
     let of_value = |(name, value): (String, f64)| {
@@ -161,6 +164,9 @@ fn add(batch: &mut Batch, row: &RecordLine, entry: &Entry) {
             (batch.number, batch.state, batch.line) = (number, state.to_string(), row.line);
             batch.ended_ms = row.unix_ms.filter(|_| !state.is_active());
             batch.questions.retain(|_| state.is_active());
+            if state != BatchState::Running {
+                batch.steps.retain(|step| step.waits_for.is_none());
+            }
             if !matches!(state, BatchState::Holding | BatchState::Held) {
                 (batch.why, batch.is_stranded) = (None, false);
             }
@@ -190,6 +196,22 @@ fn add_to_step<'a>(
         steps.extend(state.is_active().then_some((&**phase, &**step)));
         return Some(step.clone());
     }
+    if let Entry::Waiting { step, equipment, unit } = entry {
+        batch.steps.retain(|it| it.name != *step);
+        batch.steps.push(BatchStep {
+            name: step.clone(),
+            state: BatchState::Idle.to_string(),
+            waits_for: Some(format!("{equipment}, which {unit} has")),
+            ..BatchStep::default()
+        });
+        return Some(step.clone());
+    }
+    // A phase that a hold, a stop or an abort calls is shown as a step of its own name.
+    if let Entry::Phase { phase, state: BatchState::Starting, .. } = entry {
+        steps.insert(phase, phase);
+        batch.steps.retain(|it| it.name != *phase);
+        batch.steps.push(BatchStep { began_ms: row.unix_ms, ..named(phase, phase) });
+    }
     if let Entry::Step { step, phase, inputs, .. } = entry {
         steps.insert(phase, step);
         batch.steps.retain(|it| it.name != *step);
@@ -215,13 +237,14 @@ fn add_to_step<'a>(
             step.began_ms.take_if(|_| state == BatchState::Idle);
             step.ended_ms = step.began_ms.and(row.unix_ms).filter(|_| !state.is_active());
         }
-        Entry::Asked { ref text, span: (min, max), .. } => {
+        Entry::Asked { ref prompt, ref text, span: (min, max), .. } => {
             batch.questions.push(Question {
                 line: row.line,
                 step: step.name.clone(),
                 text: text.clone(),
                 min,
                 max,
+                settles_a_dose: prompt == FED,
             });
         }
         _ => {}
@@ -233,11 +256,14 @@ fn add_to_step<'a>(
 fn add_steps_to_come(batch: &mut Batch, line: &Line, unit: &str) -> Option<()> {
     let config = line.batch_units.iter().find(|it| it.name == unit && !batch.has_ended())?;
     for step in &config.recipes.iter().find(|it| Some(&it.name) == batch.recipe.as_ref())?.steps {
-        if batch.steps.iter().all(|it| it.name != step.name) {
-            let (name, phase) =
-                (step.name.clone(), format!("{unit}-{}", config.phases[step.phase].name));
+        let phase = format!("{unit}-{}", config.phases[step.phase].name);
+        if let Some(listed) = batch.steps.iter_mut().find(|it| it.name == step.name) {
+            if listed.waits_for.is_some() {
+                listed.phase = phase;
+            }
+        } else {
             batch.steps.push(BatchStep {
-                name,
+                name: step.name.clone(),
                 phase,
                 state: BatchState::Idle.to_string(),
                 ..BatchStep::default()

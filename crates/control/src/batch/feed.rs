@@ -1,0 +1,144 @@
+//! One actuator of a phase's `clock`, and whether the phase is asking for it.
+
+use baton_model::{ActuatorId, Mode, PointId, Request, as_shown};
+
+use crate::carry::Scope;
+use crate::layout::{Layout, Slot};
+use crate::owners::value_at_rest;
+use crate::program::{Guarded, Kind, Link, Order, Routine, Variable};
+use crate::scan::{Millis, Scan};
+use crate::state::Cell;
+
+#[derive(Debug)]
+pub struct Feed {
+    pub id: ActuatorId,
+    pub name: String,
+    pub guarded: Guarded,
+    /// All by which the phase can move it.
+    levers: Box<[Lever]>,
+    /// By the phase's last scan.
+    pub is_asked: Cell<bool>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Lever {
+    /// The actuator itself, as the external at this position.
+    Valve {
+        position: usize,
+    },
+    /// A motor's or a loop's.
+    Order(Order),
+    Point {
+        slot: Slot,
+        rest: f64,
+    },
+    Output(Variable),
+}
+
+impl Feed {
+    /// `outputs` are the phase's, and `requests` its unit's.
+    pub fn new(
+        layout: &mut Layout<'_>,
+        id: ActuatorId,
+        routine: &Routine,
+        outputs: &[(PointId, Variable)],
+        requests: &[Request],
+    ) -> Self {
+        let line = layout.line;
+        let moves_it = |point: PointId| {
+            requests.iter().any(|request| request.point == point && request.moves.contains(&id))
+        };
+        let mut levers = Vec::new();
+        for (position, &link) in routine.links.iter().enumerate() {
+            let slot = match link {
+                Link::Actuator(actuator, _) if actuator == id => {
+                    if routine.memory.code.externals()[position].is_assigned {
+                        levers.push(Lever::Valve { position });
+                    }
+                    continue;
+                }
+                Link::Setting(slot, _) | Link::Order(Order { slot, .. }) => slot,
+                Link::Actuator(..) | Link::Read(_) => continue,
+            };
+            let (point, _) = layout.settings[slot.index as usize];
+            match link {
+                _ if !moves_it(point) => {}
+                Link::Order(order) if order.kind != Kind::Followed => {
+                    levers.push(Lever::Order(order));
+                }
+                _ => levers.push(Lever::Point { slot, rest: value_at_rest(line, point) }),
+            }
+        }
+        for &(point, variable) in outputs {
+            if moves_it(point) {
+                levers.push(Lever::Output(variable));
+            }
+        }
+        let name = line.actuators[id.index()].name.clone();
+        Self {
+            id,
+            guarded: Guarded::of(layout, id).expect("a feed is near, and has a safe state"),
+            levers: levers.into(),
+            is_asked: layout.cell_of(Scope::Item(&name)),
+            name,
+        }
+    }
+
+    /// Whether a scan has assigned to the actuator itself, and so would move it.
+    pub fn is_assigned(&self, assigned: &[Option<f64>]) -> bool {
+        self.levers.iter().any(|&lever| match lever {
+            Lever::Valve { position } => {
+                assigned[position].is_some_and(|percent| percent as f32 != self.guarded.safe)
+            }
+            _ => false,
+        })
+    }
+
+    /// Whether the phase asks for it, after a scan that has assigned this. One that it cannot move is always wanted.
+    pub fn is_wanted(&self, scan: &Scan<'_>, assigned: &[Option<f64>]) -> bool {
+        if self.levers.is_empty() || self.is_assigned(assigned) {
+            return true;
+        }
+        let (mut mode, mut setpoint, mut is_opened) = (None, None, false);
+        for &lever in &self.levers {
+            match lever {
+                Lever::Valve { .. } => {}
+                Lever::Point { slot, rest } if scan.setting(slot) != rest => return true,
+                Lever::Output(output) if output.read(&scan.next.state) != output.initial() => {
+                    return true;
+                }
+                Lever::Point { .. } | Lever::Output(_) => {}
+                Lever::Order(order) => {
+                    let Some(value) = scan.get(order.standing).map(as_shown) else { continue };
+                    let (least, _) = order.span;
+                    match order.kind {
+                        Kind::Command if !order.is_halt(value) => return true,
+                        Kind::Mode => mode = mode.max(Some(Mode::of(value) != Mode::Manual)),
+                        Kind::Setpoint => setpoint = setpoint.max(Some(value > least)),
+                        Kind::Manual => is_opened |= !order.is_halt(value),
+                        Kind::Command | Kind::Followed => {}
+                    }
+                }
+            }
+        }
+        // A loop is asked for by its output in manual, and otherwise by a setpoint above its least.
+        match (mode, setpoint) {
+            (Some(true), _) => setpoint != Some(false),
+            (Some(false), _) => is_opened,
+            (None, _) => is_opened || setpoint == Some(true),
+        }
+    }
+
+    /// For how long it may stay on, once nothing is heard of its device.
+    pub fn patience(&self, scan: &Scan<'_>) -> Millis {
+        let watchdog = self.guarded.device.map(|device| device.watchdog).unwrap_or_default();
+        watchdog.max(scan.timing.hold).as_millis() as Millis
+    }
+
+    /// Whether something other than control has shut it, or opened it, since the last step.
+    pub fn is_switched(&self, scan: &Scan<'_>) -> bool {
+        let Guarded { actuator, safe, .. } = self.guarded;
+        let (upset, was_on) = (scan.upset(actuator), self.guarded.was_on(scan));
+        upset.was_safe && was_on || upset.is_moved && was_on != (scan.get(actuator) != safe)
+    }
+}

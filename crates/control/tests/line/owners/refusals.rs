@@ -1,0 +1,132 @@
+//! A file with one reading needs no edit. For any other, the refusal names the edit.
+
+use super::*;
+
+const TIMED: &str = "T(TRUE, T#4s); Done := T.Q;";
+const FAR_FOLLOWER: (&str, &str) =
+    ("name = \"FAR\"", "name = 'FAR'\nactuators = [{ name = 'FV', safe = 0, follows = 'K-NOTE' }]");
+
+/// P has these keys and this body, and Q does nothing.
+fn check(keys: &str, body: &str, edits: &[(&str, &str)]) -> Result<Line, String> {
+    let own_file = ("name = \"Q\", file = \"k.st\"", "name = 'Q', file = 'q.st'");
+    let keys = if keys.is_empty() { String::new() } else { format!(", {keys}") };
+    let text =
+        edited(&[UNIT, RECIPE].concat(), &[&[own_file, (", P_KEYS", &keys)], edits].concat());
+    try_parse(&text, &[("k.st", &program(body, true)), ("q.st", &program("", true))])
+}
+
+#[test]
+fn a_phase_owns_and_is_timed_by_what_it_assigns_directly() {
+    let line = check("", &format!("{TIMED} FEED := TRUE; Pump := TRUE;"), &[]).unwrap();
+    let equipment = &line.batch_units[0].phases[0].equipment;
+    let direct = ["K-FEED", "D-PUMP"].map(|tag| line.actuator_named(tag).unwrap()).into();
+    assert_eq!([&equipment.owns, &equipment.clock], [&direct; 2]);
+    for body in [TIMED, "Mode := 1; Sp := 9.0;", "NOTE := 1.0;", "FEED := State = Held;"] {
+        check("", body, &[]).unwrap();
+    }
+}
+
+#[test]
+fn each_refusal_names_its_edit() {
+    let gate = |value: &str| {
+        format!("calculations = [{{ name = 'GATE', value = '{value}', span = [0, 1] }}]\nphases")
+    };
+    let (both, by_open) = (gate("MAX(P.On, Q.On)"), gate("1 - OPEN"));
+    let gated = ("\"YV\",", "'YV', follows = 'GATE',");
+    let holds = ("{ name = \"FEED\", safe = 0 }", "{ name = 'FEED', safe = 'hold' }");
+    let timed_loop = format!("{TIMED} Mode := 1;");
+    let cases: [(&str, &str, &[(&str, &str)], &str); 18] = [
+        ("", "Sp := 9.0;", &[], r#"write owns = ["FV"]"#),
+        ("", "OPEN := TRUE; FEED := TRUE;", &[], r#"write owns = ["FEED", "XV"]"#),
+        ("", "On := TRUE;", &[FOLLOWS_ON], r#"write leaves = ["YV"]"#),
+        ("owns = []", "FEED := TRUE;", &[], r#"write owns = ["FEED"]"#),
+        ("", &timed_loop, &[], r#"write clock = ["FV"]"#),
+        ("clock = ['XV']", "", &[], "add it to `owns`"),
+        ("clock = ['FEED']", "FEED := TRUE;", &[holds], "give it a number for `safe`"),
+        ("", "FEED := State = Aborting;", &[], r#"a phase of its own that has on = ["abort"]"#),
+        ("", "CASE State OF Holding: FEED := TRUE; END_CASE;", &[], r#"on = ["hold"]"#),
+        ("", "Pump := State = Held;", &[], "write through_hold = true"),
+        ("", "NOTE := 1.0;", &[FAR_FOLLOWER], r#"write leaves = ["FAR-FV"]"#),
+        ("leaves = ['D-PUMP']", "Pump := TRUE;", &[], "give it an interlock on K-P.STATE"),
+        ("leaves = ['FEED']", "FEED := TRUE;", &[], "move it from `leaves` to `owns`"),
+        ("owns = ['XV'], leaves = ['XV']", "", &[], "both owns and leaves"),
+        ("on = ['pause']", "", &[], r#"write "hold", "stop" or "abort""#),
+        ("on = ['hold']", "", &[], "is a step of a recipe too"),
+        (
+            "owns = ['YV']",
+            "",
+            &[gated, ("phases", &both), ("Q_KEYS", "owns = ['YV']")],
+            "two of its owners",
+        ),
+        (
+            "owns = ['XV'], leaves = ['YV']",
+            "OPEN := TRUE;",
+            &[gated, ("phases", &by_open)],
+            "give each a point of its own",
+        ),
+    ];
+    for (keys, body, edits, words) in cases {
+        let refusal = check(keys, body, edits).err().unwrap_or_default();
+        assert!(refusal.contains(words), "{keys} {body}: {refusal}");
+    }
+}
+
+#[test]
+fn a_left_motor_with_an_interlock_on_its_phase_is_taken_and_stops_at_an_abort() {
+    let interlock = ("\"K-ODD = 2\"", "'K-P.STATE > 6'");
+    let mut rig = start(check("leaves = ['D-PUMP']", "Pump := TRUE;", &[interlock]).unwrap());
+    give(&mut rig, "K-BATCH.HOLD", 1.0, 1.0);
+    assert_eq!(rig.output("D-PUMP"), 100.0);
+    give(&mut rig, "K-BATCH.ABORT", 1.0, 0.2);
+    assert_eq!(rig.output("D-PUMP"), 0.0);
+}
+
+#[test]
+fn units_share_nothing_for_which_one_could_not_wait() {
+    let other = "[[unit]]\nname = 'L'\ngateways = ['g1']\nrecipes = [{ name = 'R', steps = [{ name = 'P' }] }]
+        phases = [{ name = 'P', file = 'l.st', owns = ['D-PUMP'] }]\n[[unit]]\nname = \"K\"";
+    let theirs = "PROGRAM P VAR_EXTERNAL Note AT \"K-NOTE\" : REAL; END_VAR Note := 1.0; Done := Done; END_PROGRAM";
+    for (edit, body, words) in [
+        (("Q_KEYS", "owns = ['D-PUMP'], on = ['abort']"), "", "cannot wait"),
+        (
+            ("recipes = [{ name = \"R\"", "owns = ['D-PUMP']\nrecipes = [{ name = 'R'"),
+            "",
+            "no batch can have it throughout",
+        ),
+        (("Q_KEYS", "Q_KEYS"), "Pump := TRUE;", r#"write owns = ["D-PUMP"]"#),
+        (("Q_KEYS", "Q_KEYS"), "NOTE := 2.0;", "both assign to K-NOTE"),
+    ] {
+        let text = edited(&[UNIT, RECIPE].concat(), &[edit, ("[[unit]]\nname = \"K\"", other)]);
+        let sources = [("k.st", &*program(body, true)), ("l.st", theirs)];
+        let refusal = try_parse(&text, &sources).err().unwrap_or_default();
+        assert!(refusal.contains(words), "{words}: {refusal}");
+    }
+}
+
+#[test]
+fn a_valve_that_a_sensor_can_open_is_warned_of_unless_it_is_left() {
+    let gate = "calculations = [{ name = 'GATE', value = 'SEL(KG > 90, P.On, 1)', span = [0, 1] }]\nphases";
+    let edits = [("\"YV\",", "'YV', follows = 'GATE',"), ("phases", gate)];
+    let warnings = check("owns = ['YV']", "", &edits).unwrap().ownership_warnings();
+    assert!(
+        matches!(&warnings[..], [it] if it.contains("K-YV stays at 0%") && it.contains("`leaves`"))
+    );
+    assert_eq!(check("leaves = ['YV']", "", &edits).unwrap().ownership_warnings(), [""; 0]);
+}
+
+#[test]
+fn the_check_says_what_each_actuator_does() {
+    let keys = "owns = ['D-PUMP'], leaves = ['XV'], through_hold = true";
+    let quench = ("Q_KEYS", "owns = ['FEED'], on = ['abort']");
+    let line = check(keys, "Pump := TRUE; OPEN := TRUE;", &[quench]).unwrap();
+    let rows = line.conduct().into_iter();
+    let rows = rows.map(|it| [it.actuator, it.in_a_hold, it.in_an_abort, it.at_a_steps_end]);
+    assert_eq!(
+        Vec::from_iter(rows),
+        [
+            ["D-PUMP", "as K-P says", "as K-P says, then 0%", "0%"],
+            ["K-FEED", "0%", "as K-Q says, then 0%", "0%"],
+            ["K-XV", "goes on", "goes on", "goes on"],
+        ]
+    );
+}
