@@ -6,6 +6,8 @@
 
 **Cause.** Rest is not saved. It is inferred only for a loop that logic assigns to.
 
-**Fix.** None. To infer it for every loop would freeze each cascade that an operator runs by `.MAN`, after any blackout. To save it needs a new point for each loop.
+**At first there was no fix.** To infer it for every loop would freeze each cascade that an operator runs by `.MAN`, after any blackout. To save it needs a new point for each loop.
 
-**Test.** `a_cascade_at_rest_stays_shut_through_a_blackout_after_its_phases_are_removed`, in `crates/control/tests/line/owners/chains.rs`, is expected to fail.
+**Fixed by a redesign.** [Equipment has declared owners](../decisions/equipment-has-declared-owners.md). The revision that takes the last owner away saves the valve's own loop in manual.
+
+**Test.** `a_cascade_stays_shut_through_a_blackout_after_its_phases_are_removed`, in `crates/control/tests/line/owners/chains.rs`.

@@ -17,6 +17,8 @@ An independent reading agreed that the watchdog's time is a limit, and that seco
 
 **Still open.** `a-large-phase-repeats-more-of-a-dose`. A checkpoint of over 1 kB is saved less often. There is none over 32 KiB, or under protocol 14.
 
-**Test.** `a_blackout_repeats_what_was_fed_until_the_watchdog`, `a_blackout_repeats_a_second_at_most_of_a_phase_that_remembers_much`, `a_blackout_repeats_no_part_of_a_dose` and `a_blackout_repeats_a_second_of_a_dose_at_most`, in `crates/control/tests/line/owners`.
-
 **Cost.** That of the checkpoint.
+
+**Fixed by a redesign.** [A dose is an interval](../decisions/a-dose-is-an-interval.md). No node can know the amount, so a person says it before the resume.
+
+**Test.** `a_blackout_repeats_no_part_of_a_dose`, in `crates/control/tests/line/owners/timed.rs`.

@@ -11,6 +11,8 @@
 **Still open.** A resume, or a second abort, repeats the dose, and the record counts it once. The logic for a hold runs again too. So does an abort that a majority saved in its last moment.
 The survivor's disk would have to keep lines and checkpoints, and a merge to bring them in. That would not cover a line that drives with no majority and no token. To hold whenever saves stall would cut every dose under a token, which the guides promise to finish.
 
-**Test.** `a_survivors_stop_or_abort_doses_after_a_blackout_only_once_it_is_given_again`, in `crates/control/tests/line/owners/doses.rs`. The one after it is expected to fail.
-
 **Cost.** Such an order must be given again even if the survivor never carried it out.
+
+**Fixed by a redesign.** [A dose is an interval](../decisions/a-dose-is-an-interval.md). The interval has no upper end, and a person says the amount before the resume.
+
+**Test.** `a_blackout_repeats_nothing_that_was_dosed_while_nothing_could_be_saved`, in `crates/control/tests/line/owners/doses.rs`.

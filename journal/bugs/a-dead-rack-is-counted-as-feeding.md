@@ -15,4 +15,6 @@ No node was talking to the rack meanwhile, and Baton reads nothing from it that 
 
 **Not fixed.** The record could at least say that the amount is in doubt. That was not built.
 
-**Test.** `a_dose_counts_no_time_after_its_rack_has_lost_its_power_with_its_gateway`, which is expected to fail.
+**Fixed by a redesign.** [A dose is an interval](../decisions/a-dose-is-an-interval.md). No node saw the rack, so the interval is one watchdog wide, and a person says the amount.
+
+**Test.** `a_dose_counts_no_time_after_its_rack_has_lost_its_power_with_its_gateway`, in `crates/control/tests/line/owners/timed.rs`.

@@ -6,6 +6,8 @@
 
 **Cause.** The phase counts until it holds. The far section tells it that the work was cut, but not when the valve shut.
 
-**Fix.** None. That section would have to count the valve's time, and the phase to take back or add to what it had counted.
+**At first there was no fix.** That section would have to count the valve's time, and the phase to take back or add to what it had counted.
 
-**Test.** `a_dose_that_is_cut_behind_another_gateway_is_given_whole`, in `crates/control/tests/line/owners/chains.rs`, is expected to fail.
+**Fixed by a redesign.** [Equipment has declared owners](../decisions/equipment-has-declared-owners.md). No phase can time a valve behind another gateway.
+
+**Test.** `no_phase_owns_or_times_a_valve_behind_another_gateway`, in `crates/control/tests/line/owners/chains.rs`.

@@ -8,4 +8,6 @@
 
 **Not fixed.** No attempt was made. The follower could shut in every silence if a phase *can* move its master, as it does [after a blackout](a-blackout-forgets-a-far-masters-phase.md). That would also shut valves that operators run by hand between batches.
 
-**Test.** `a_far_valve_shuts_though_its_phase_took_it_over_unheard`, which is expected to fail.
+**Fixed by a redesign.** [Equipment has declared owners](../decisions/equipment-has-declared-owners.md). No phase can own a valve behind another gateway.
+
+**Test.** `no_phase_owns_or_times_a_valve_behind_another_gateway`, in `crates/control/tests/line/owners/chains.rs`.

@@ -8,4 +8,6 @@
 
 **Not fixed.** No attempt was made. The first needs the wait to count from the last word's own time. For the second, a valve would have to shut at once after every blackout, before its master could be heard.
 
-**Test.** `a_far_valve_shuts_in_time_if_its_owner_goes_just_as_it_ceases_to_be_heard`, which is expected to fail.
+**Fixed by a redesign.** [Equipment has declared owners](../decisions/equipment-has-declared-owners.md). No phase can own a valve behind another gateway.
+
+**Test.** `no_phase_owns_or_times_a_valve_behind_another_gateway`, in `crates/control/tests/line/owners/chains.rs`.

@@ -6,9 +6,11 @@
 
 **Cause.** The point rests for its follower's sake, and the program read the point.
 
-**Fix.** None. A point has one value for all who read it.
+**At first there was no fix.** A point has one value for all who read it.
 
 **The attempt, which was undone.** Logic behind the same gateway read the phase's variable, while followers and consoles saw the point at rest. An outside test showed that this [shut the water and left the steam on](a-hold-shuts-the-water-and-leaves-the-steam.md).
 `FEED := NOT Flag` needs the value as it was left, and `STEAM := Water` the one that the valve has. Nothing in the file tells them apart.
 
-**Test.** `a_program_sees_them_so_though_they_rest_for_a_valve_that_follows_them`, in `crates/control/tests/line/owners/chains.rs`, is expected to fail.
+**Fixed by a redesign.** [Equipment has declared owners](../decisions/equipment-has-declared-owners.md). The valve shuts, and the point stays.
+
+**Test.** `a_program_sees_a_phases_outputs_as_it_left_them_though_a_valve_that_follows_them_shuts`, in `crates/control/tests/line/owners/chains.rs`.

@@ -6,7 +6,7 @@
 
 **Cause.** A point that an actuator follows goes back to its initial value when it loses its owner. That shuts a request, but lowers a limit.
 
-**Fix.** None. A followed point rests, whatever that opens. To keep every point, as 0.2.0 did, leaves a feed open after an abort, which is worse.
+**At first there was no fix.** A followed point rests, whatever that opens. To keep every point, as 0.2.0 did, leaves a feed open after an abort, which is worse.
 
 **The attempt, which was undone.** A point stayed as it was left if its rest could take a follower further from its safe state, and none nearer.
 The calculations were tried with both values, at the ends and the middle of their other inputs' spans, and thresholds between those were found by halving. An outside test broke it in two ways:
@@ -29,4 +29,6 @@ The calculations were tried with both values, at the ends and the middle of thei
 
 A line's file does not say which points are requests. A way to say so would end the guessing, but is a new feature.
 
-**Test.** `a_hold_keeps_the_limit_by_which_a_calculation_opens_a_valve` and the one after it, in `crates/control/tests/line/owners/chains.rs`, are expected to fail.
+**Fixed by a redesign.** [Equipment has declared owners](../decisions/equipment-has-declared-owners.md). A hold changes no value, so the limit stays.
+
+**Test.** `a_hold_keeps_the_limit_by_which_a_calculation_opens_a_valve`, in `crates/control/tests/line/owners/chains.rs`.

@@ -6,7 +6,9 @@
 
 **Cause.** A gateway takes a device for lost only at its second timeout. Control is not told that a write has waited for less.
 
-**Fix.** None yet. The fix for a longer silence goes by that loss. To report it at the first timeout would stop motors for one missed answer.
+**At first there was no fix.** None yet. The fix for a longer silence goes by that loss. To report it at the first timeout would stop motors for one missed answer.
 To keep the valve open for that long after any bad reading would break the promise that it shuts at once. The gateway knows when each write landed, so its sample should say that.
 
-**Test.** The expected failure `a_dose_counts_the_silences_that_are_too_short_for_its_rack_to_be_lost`, in `crates/control/tests/line/owners/timed.rs`.
+**Fixed by a redesign.** [A dose is an interval](../decisions/a-dose-is-an-interval.md). Each scan says which feeds lack their device's word. That time is doubt.
+
+**Test.** `a_silence_that_is_too_short_for_its_rack_to_be_lost_is_in_the_doses_interval`, in `crates/control/tests/line/owners/timed.rs`.

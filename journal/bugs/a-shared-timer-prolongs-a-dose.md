@@ -6,6 +6,8 @@
 
 **Cause.** The resume puts the timer back for the feed, and the phase asks for the pump for as long.
 
-**Fix.** None: no count suits both. The record says so. To refuse the resume would need a new way to confirm one, and would strand each batch whose kept output is a stirrer.
+**At first there was no fix.** None: no count suits both. The record says so. To refuse the resume would need a new way to confirm one, and would strand each batch whose kept output is a stirrer.
 
-**Test.** `a_hold_prolongs_neither_of_two_outputs_that_one_timer_ends`, in `crates/control/tests/line/owners/doses.rs`, is expected to fail.
+**Fixed by a redesign.** [Equipment has declared owners](../decisions/equipment-has-declared-owners.md). A phase works or is paused as a whole.
+
+**Test.** `a_hold_neither_prolongs_nor_shortens_any_output_that_a_timer_ends`, in `crates/control/tests/line/owners/doses.rs`.

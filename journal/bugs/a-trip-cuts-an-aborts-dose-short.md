@@ -11,6 +11,8 @@ With another output on it still goes on, and its record says what was in doubt. 
 The same goes for a hold that keeps one of two outputs which one timer ends: the program asks for the kept one for as long as the other has time left. The record now says so.
 To let the quench end and then hold was weighed, and left. The timer has run out by then, so a second abort would add nothing, and the logic for a hold would undo the abort's.
 
-**Test.** `an_abort_that_a_trip_has_brought_to_a_stand_holds_and_then_gives_the_rest_or_ends_without_it` and `the_record_says_when_a_hold_keeps_only_one_of_the_outputs_that_a_timer_ends`, in `crates/control/tests/line/owners/doses.rs`. Beside them, `an_abort_whose_pump_trips_beside_a_quench_can_give_the_rest` is expected to fail.
-
 **Cost.** Such an abort must be given twice.
+
+**Fixed by a redesign.** [Equipment has declared owners](../decisions/equipment-has-declared-owners.md). The flush and the quench are two phases. A second abort gives the rest, or ends without it.
+
+**Test.** `a_trip_suspends_only_its_own_phase_and_a_second_order_gives_the_rest`, in `crates/control/tests/line/owners/called.rs`.

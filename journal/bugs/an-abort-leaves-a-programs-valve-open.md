@@ -13,4 +13,6 @@ A trial scan would not do either, since a program has memory and may act on a ze
 **A second idea, not built.** Run the program twice, once with the outputs at rest, and give each valve the safer position. That opens nothing, but it is the same guess: `COOL := P.Charged > 0` would lose its cooling in a hold.
 Nor can `baton check` refuse the form, since the guides of 0.2.0 let any program read any phase's output.
 
-**Test.** `what_a_phase_asks_of_a_program_by_an_output_or_a_point_ends_with_its_work`, in `crates/control/tests/line/owners/chains.rs`, is expected to fail.
+**Fixed by a redesign.** [Equipment has declared owners](../decisions/equipment-has-declared-owners.md). The last stage acts after the program.
+
+**Test.** `what_a_phase_asks_of_a_program_by_an_output_or_a_point_ends_with_its_work`, in `crates/control/tests/line/owners/chains.rs`.
