@@ -60,4 +60,4 @@ Programs keep the sweep for motors and loops, which no bug had touched.
 ## What remains
 
 A file can still be wrong: a feed in `leaves`, or a dose with `clock = []`. `baton check` prints what each actuator does, and that is all the guard there is.
-A left valve that goes by a phase's output sees that output's initial value whenever the step starts.
+A left valve that goes by a phase's output sees that output's initial value whenever the step starts. `check` makes the engineer state that value, and cannot judge it.

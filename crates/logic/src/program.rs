@@ -57,6 +57,8 @@ pub struct OwnVariable {
     pub is_read: bool,
     /// or assigns to it.
     pub is_assigned: bool,
+    /// Whether its declaration gives it a value.
+    pub has_initial_value: bool,
     /// Where it is declared. The message is empty.
     pub place: Mistake,
 }

@@ -271,3 +271,101 @@ fn an_abort_ends_the_batch_though_the_quickest_copy_is_cut_off_and_has_missed_it
     });
     shows(&plant, "batch list", "abort");
 }
+
+/// Where the rack has these of the kettle's outputs. Each is a real in two registers, in the file's order.
+fn at_the_rack<const N: usize>(plant: &Plant, outputs: [&str; N]) -> [f64; N] {
+    outputs.map(|name| plant.site.value(&format!("K1-AT_{name}")).as_f64().unwrap_or(f64::NAN))
+}
+
+/// The example, with a sensor that reads each output back from the rack, and these edits.
+fn kettle_that_reads_its_rack(edits: &[(&str, &str, &str)]) -> Plant {
+    let site = Site::new();
+    put_kettle(&site);
+    let outputs = ["FORMALIN", "UREA", "CAUSTIC", "ACID", "DRAIN", "STEAM", "WATER", "AGITATOR"];
+    for (name, address) in outputs.into_iter().zip((0..).step_by(2)) {
+        let input = format!(
+            "{{ tag = 'K1-AT_{name}', table = 'holding', address = {address}, format = 'f32' }},"
+        );
+        edit(&site, KETTLE, "inputs = [", &format!("inputs = [{input}"));
+        edit(
+            &site,
+            KETTLE,
+            "sensors = [",
+            &format!("sensors = [{{ name = 'AT_{name}', span = [0, 100] }},"),
+        );
+    }
+    for (file, from, to) in edits {
+        edit(&site, file, from, to);
+    }
+    site.ok(&format!("init plant --from {KETTLE}"));
+    Plant::run(site)
+}
+
+fn wait_until_the_kettle_is_safe(plant: &Plant) {
+    eventually(|| {
+        let found =
+            at_the_rack(plant, ["FORMALIN", "UREA", "CAUSTIC", "ACID", "DRAIN", "STEAM", "WATER"]);
+        let is_safe = found == [0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 100.0];
+        if is_safe { Ok(()) } else { Err(format!("the rack has {found:?}")) }
+    });
+}
+
+#[test]
+fn the_kettles_rack_is_safe_whenever_its_batch_is_not_running() {
+    let plant = kettle_that_reads_its_rack(&[]);
+    let (site, nodes) = (&plant.site, ["a", "b", "c", "g1", "g1b"]);
+    assert!(site.ok("check plant").contains("as K1-STIR says"));
+    wait_until_the_kettle_is_safe(&plant);
+    site.ok("batch start UF Formalin=700 Urea=250");
+    shows(&plant, "batch status", "CONDENSE asks");
+    assert!(at_the_rack(&plant, ["STEAM"])[0] > 0.0);
+
+    site.ok("batch hold");
+    wait_until_the_kettle_is_safe(&plant);
+    assert_eq!(
+        (at_the_rack(&plant, ["AGITATOR"]), site.value("K1-TIC.SP").as_f64()),
+        ([100.0], Some(90.0))
+    );
+    site.ok("batch resume");
+    eventually(|| (at_the_rack(&plant, ["STEAM"])[0] > 0.0).then_some(()).ok_or("steam".into()));
+
+    plant.kill(&nodes);
+    plant.restart(&nodes);
+    shows(&plant, "batch status", "is held: control lost its memory");
+    site.wait_for_health("healthy");
+    wait_until_the_kettle_is_safe(&plant);
+    site.ok("batch abort");
+    shows(&plant, "batch list", "aborted");
+    wait_until_the_kettle_is_safe(&plant);
+    assert_eq!(at_the_rack(&plant, ["AGITATOR"]), [0.0]);
+}
+
+#[test]
+fn a_timed_dose_asks_after_a_blackout_how_long_it_has_fed_and_then_gives_the_rest() {
+    // Formalin runs in at 10 kg a second, for 12 s.
+    let timed = "PROGRAM Timed VAR_EXTERNAL FORMALIN : REAL; END_VAR VAR T : TON; END_VAR
+        IF State = Running THEN T(TRUE, T#12s); Done := T.Q; FORMALIN := SEL(Done, 4.0, 0.0); END_IF;
+        END_PROGRAM\nPROGRAM Discharge";
+    let recipe = "[[unit.recipes]]\nname = 'T'\nsteps = [{ name = 'TIMED' }]\n[[unit.recipes]]";
+    let plant = kettle_that_reads_its_rack(&[
+        (PHASES, "PROGRAM Discharge", timed),
+        (KETTLE, "phases = [", "phases = [{ name = 'TIMED', file = 'phases.st' },"),
+        (KETTLE, "[[unit.recipes]]", recipe),
+    ]);
+    let (site, nodes) = (&plant.site, ["a", "b", "c", "g1", "g1b"]);
+    let fed_s = || site.value("K1-METERED").as_f64().unwrap() / 10.0;
+    site.ok("batch start T");
+    eventually(|| (fed_s() > 2.0).then_some(()).ok_or("a dose".into()));
+    plant.kill(&nodes);
+    plant.restart(&nodes);
+    shows(&plant, "batch status", "TIMED asks: Its feed has been on for at least");
+    site.wait_for_health("healthy");
+    wait_until_the_kettle_is_safe(&plant);
+    site.fails("batch resume", "cannot go on until this is answered");
+    site.ok(&format!("batch answer {:.1}", fed_s()));
+    site.ok("batch resume");
+    site.ok("batch follow --to-the-end");
+    wait_until_the_kettle_is_safe(&plant);
+    assert!((11.5..12.6).contains(&fed_s()), "{} s of 12", fed_s());
+    assert!(site.ok("batch record").contains("(seconds fed, at most)"));
+}

@@ -135,12 +135,13 @@ impl Compiler<'_> {
     pub fn own_variables(&self, main: &Unit) -> Vec<OwnVariable> {
         let uses = self.uses_from(main.number);
         let mut all = Vec::new();
-        let mut add = |name: Name<'_>, origin, root: Address| {
+        let mut add = |name: Name<'_>, origin, root: Address, has_initial_value| {
             all.push(OwnVariable {
                 name: name.text.into(),
                 origin,
                 is_read: uses.iter().any(|it| it.read.contains(&root)),
                 is_assigned: uses.iter().any(|it| it.assigned.contains(&root)),
+                has_initial_value,
                 place: self.place_of(name.at),
             });
         };
@@ -156,7 +157,7 @@ impl Compiler<'_> {
                     && declaration.location.is_none()
                     && operators::scalar_of(&place.ty).is_some()
                 {
-                    add(name, origin, place.root);
+                    add(name, origin, place.root, declaration.initial.is_some());
                 }
             }
         }
@@ -166,7 +167,12 @@ impl Compiler<'_> {
                 && declaration.location.is_none()
             {
                 let is_external = self.globals_named_external.contains(key);
-                add(name, Origin::Global { is_external }, place.root);
+                add(
+                    name,
+                    Origin::Global { is_external },
+                    place.root,
+                    declaration.initial.is_some(),
+                );
             }
         }
         all

@@ -35,10 +35,11 @@ fn each_refusal_names_its_edit() {
     let gated = ("\"YV\",", "'YV', follows = 'GATE',");
     let holds = ("{ name = \"FEED\", safe = 0 }", "{ name = 'FEED', safe = 'hold' }");
     let timed_loop = format!("{TIMED} Mode := 1;");
-    let cases: [(&str, &str, &[(&str, &str)], &str); 18] = [
+    let cases: [(&str, &str, &[(&str, &str)], &str); 19] = [
         ("", "Sp := 9.0;", &[], r#"write owns = ["FV"]"#),
         ("", "OPEN := TRUE; FEED := TRUE;", &[], r#"write owns = ["FEED", "XV"]"#),
         ("", "On := TRUE;", &[FOLLOWS_ON], r#"write leaves = ["YV"]"#),
+        ("leaves = ['YV']", "On := TRUE;", &[FOLLOWS_ON], "declare `On` with `:=`"),
         ("owns = []", "FEED := TRUE;", &[], r#"write owns = ["FEED"]"#),
         ("", &timed_loop, &[], r#"write clock = ["FV"]"#),
         ("clock = ['XV']", "", &[], "add it to `owns`"),
@@ -105,13 +106,16 @@ fn units_share_nothing_for_which_one_could_not_wait() {
 
 #[test]
 fn a_valve_that_a_sensor_can_open_is_warned_of_unless_it_is_left() {
-    let gate = "calculations = [{ name = 'GATE', value = 'SEL(KG > 90, P.On, 1)', span = [0, 1] }]\nphases";
+    let gate = "calculations = [{ name = 'GATE', value = 'SEL(KG > 90, NOTE, 1)', span = [0, 1] }]\nphases";
     let edits = [("\"YV\",", "'YV', follows = 'GATE',"), ("phases", gate)];
-    let warnings = check("owns = ['YV']", "", &edits).unwrap().ownership_warnings();
+    let warnings = check("owns = ['YV']", "NOTE := 1.0;", &edits).unwrap().ownership_warnings();
     assert!(
         matches!(&warnings[..], [it] if it.contains("K-YV stays at 0%") && it.contains("`leaves`"))
     );
-    assert_eq!(check("leaves = ['YV']", "", &edits).unwrap().ownership_warnings(), [""; 0]);
+    assert_eq!(
+        check("leaves = ['YV']", "NOTE := 1.0;", &edits).unwrap().ownership_warnings(),
+        [""; 0]
+    );
 }
 
 #[test]
