@@ -106,7 +106,7 @@ pub fn summary(manifest: &Manifest) -> String {
 
 /// Warns of what is doubtful in new lines, and gives them their backups if there are any.
 pub fn prepare(lines: &mut [LineFile], backups: &[PathBuf]) -> Result<()> {
-    for file in lines {
+    for file in lines.iter() {
         for warning in file.line.device_warnings().iter().chain(&file.line.ownership_warnings()) {
             print::warning(warning);
         }
