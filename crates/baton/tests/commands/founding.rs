@@ -139,7 +139,7 @@ fn a_restore_brings_lock_outs_back_and_stops_a_motor_only_when_asked() {
 fn a_line_from_a_backup_does_not_go_on_with_what_a_batch_had_set_going() {
     let site = Site::new();
     write_file(&site, "line.toml", "abc");
-    let recipes = "\nphases = [{ name = 'HOT', file = 'hot.st' }]\nrecipes = [{ name = 'MIX', steps = [{ name = 'HOT' }] }]";
+    let recipes = "\nphases = [{ name = 'HOT', file = 'hot.st', owns = ['STEAM', 'HEAT', 'HV', 'FAN'] }]\nrecipes = [{ name = 'MIX', steps = [{ name = 'HOT' }] }]";
     let file = fs::read_to_string(site.path("line.toml")).unwrap() + recipes;
     let file = file.replace("latch = true", "select_low = ['HAND']");
     fs::write(site.path("line.toml"), file).unwrap();

@@ -6,6 +6,8 @@ const TIMED: &str = "T(TRUE, T#4s); Done := T.Q;";
 const FAR_FOLLOWER: (&str, &str) =
     ("name = \"FAR\"", "name = 'FAR'\nactuators = [{ name = 'FV', safe = 0, follows = 'K-NOTE' }]");
 
+type Edits<'a> = &'a [(&'a str, &'a str)];
+
 /// P has these keys and this body, and Q does nothing.
 fn check(keys: &str, body: &str, edits: &[(&str, &str)]) -> Result<Line, String> {
     let own_file = ("name = \"Q\", file = \"k.st\"", "name = 'Q', file = 'q.st'");
@@ -35,7 +37,7 @@ fn each_refusal_names_its_edit() {
     let gated = ("\"YV\",", "'YV', follows = 'GATE',");
     let holds = ("{ name = \"FEED\", safe = 0 }", "{ name = 'FEED', safe = 'hold' }");
     let timed_loop = format!("{TIMED} Mode := 1;");
-    let cases: [(&str, &str, &[(&str, &str)], &str); 19] = [
+    let cases: [(&str, &str, Edits<'_>, &str); 19] = [
         ("", "Sp := 9.0;", &[], r#"write owns = ["FV"]"#),
         ("", "OPEN := TRUE; FEED := TRUE;", &[], r#"write owns = ["FEED", "XV"]"#),
         ("", "On := TRUE;", &[FOLLOWS_ON], r#"write leaves = ["YV"]"#),
