@@ -5,6 +5,8 @@
 //! gateway at any later moment, and a token needs no co-signature. Both only give the adversary more. The
 //! [`token`](crate::token) model has the co-signatures, and so G2.
 //!
+//! A gateway obeys a token only if it has an epoch of its own. Any other still signs, so that a token can reseed.
+//!
 //! An election is one step at a majority. Tenures make it so, and the [`lease`](crate::lease) model has them. All of a
 //! majority's rounds in one era are one epoch. Nobody reminds a starting gateway of anything.
 
@@ -45,11 +47,9 @@ pub struct Eras {
 /// Where epochs can fall, whatever the design.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Limit {
-    /// A token's falls at a gateway whose disk lacks its last era, if nobody who takes part knows that era.
+    /// A token's falls at a gateway whose disk lacks its last era and shows no sign of that, if nobody who takes part knows that era.
     ForgottenEra,
-    /// If nobody knows any era, the token opens a generation. A majority's epoch falls if a disk is lost before the majority hears of it.
-    HiddenGeneration,
-    /// If the arbiter has lost its records too, a token or a reseed can be below the last one.
+    /// If the arbiter has lost its records, a token can be below the last one at a gateway on an image.
     LostRecords,
     /// Any epoch falls if a running gateway's memory goes back.
     MemorySnapshot,
@@ -70,16 +70,18 @@ pub enum Rule {
     TokenNamesLife,
     /// It takes its era from fences, and not from what its survivor alone has promised.
     WonEra,
-    /// It opens no generation while an era is known.
+    /// It opens no generation.
     TokenStaysInEra,
-    /// It is above the arbiter's last, unless a driven gateway has not reached that one's generation.
+    /// It is above the arbiter's last.
     ArbiterRemembers,
-    /// A fence from a disk does not show that.
-    OnlyTheDrivenDisprove,
     /// It is above the fence of each of its gateways.
     HighestFence,
-    /// It opens a generation if none of them has a fence.
-    BlankOpensGeneration,
+    /// A gateway with no epoch of its own obeys no token.
+    BlankObeysNoToken,
+    /// Nor does it save one, which its next life would take for its own.
+    BlankSavesNoToken,
+    /// It takes a majority's fence only at its floor or above.
+    BlankAwaitsItsFloor,
     /// A gateway saves each new era, though no majority's command waits for that.
     EraIsSaved,
     /// It saves a token before it co-signs.
@@ -185,13 +187,15 @@ struct Gateway {
     honours: Set,
     /// The highest epoch accepted in any life.
     obeyed: Epoch,
-    /// Whether it has lost its last era, or not saved it in time, and has obeyed no majority since.
+    /// Whether its fence is from its disk, or from a majority in this life.
+    has_own_epoch: bool,
+    /// Whether its disk has an earlier era than its last, as an image or by a late sync, and it has obeyed no majority since.
     lacks_era: bool,
 }
 
 const ABOVE: &str = "a majority drives a gateway above a token that it has forgotten";
 const LAST_TOKEN: &str = "the last token's survivor drives";
-const BLANK: &str = "a token opens a generation";
+const BLANK: &str = "a gateway signs a token that it does not obey";
 const LEFT_OUT: &str = "a token is above a new era at a gateway that it leaves out";
 const FORGOTTEN: &str = "a token is above an epoch that its gateway has forgotten";
 const STAND_IN: &str = "a copy learns from the gateways";
@@ -269,20 +273,27 @@ impl Eras {
         Some(())
     }
 
-    fn fence(gateway: &mut Gateway) -> Option<()> {
+    fn fence(&self, gateway: &mut Gateway) -> Option<()> {
         let era = gateway.backed.take()?;
         require(Epoch::of_majority(era) >= gateway.fence())?;
-        gateway.fence = Some(Epoch::of_majority(era));
+        if !gateway.has_own_epoch && self.keeps(Rule::BlankAwaitsItsFloor) {
+            require(self.is_answered(gateway) && era >= gateway.floor)?;
+        }
+        (gateway.fence, gateway.has_own_epoch) = (Some(Epoch::of_majority(era)), true);
         Some(())
     }
 
-    fn obey_majority(&self, gateway: &mut Gateway, seen: &mut Observer) -> Option<()> {
+    fn is_answered(&self, gateway: &Gateway) -> bool {
         let needed = if self.keeps(Rule::MajorityOfVoters) { MAJORITY } else { 1 };
-        require(gateway.heard.is_none_or(|heard| heard.len() >= needed))?;
-        require(gateway.backed? >= gateway.floor)?;
-        Self::fence(gateway)?;
+        gateway.heard.is_none_or(|heard| heard.len() >= needed)
+    }
+
+    fn obey_majority(&self, gateway: &mut Gateway, seen: &mut Observer) -> Option<()> {
+        require(self.is_answered(gateway) && gateway.backed? >= gateway.floor)?;
+        let has_forgotten = gateway.fence() < gateway.obeyed;
+        self.fence(gateway)?;
         seen.check(Guarantee::EpochsNeverFall, gateway.fence() >= gateway.obeyed);
-        seen.reach(ABOVE, gateway.obeyed.place > 0 && gateway.lacks_era);
+        seen.reach(ABOVE, gateway.obeyed.place > 0 && has_forgotten);
         gateway.obeyed = gateway.obeyed.max(gateway.fence());
         (gateway.heard, gateway.floor, gateway.lacks_era) = (None, 0, false);
         Some(())
@@ -296,6 +307,14 @@ impl Eras {
         seen: &mut Observer,
     ) -> Option<()> {
         require(epoch >= gateway.fence())?;
+        if !gateway.has_own_epoch && self.keeps(Rule::BlankObeysNoToken) {
+            seen.reach(BLANK, true);
+            gateway.fence = Some(epoch);
+            if !self.keeps(Rule::BlankSavesNoToken) {
+                gateway.disk = gateway.fence;
+            }
+            return Some(());
+        }
         let is_the_price = gateway.lacks_era && epoch.home() < gateway.obeyed.home();
         let is_excused = is_the_price && self.stays_within(Limit::ForgottenEra);
         seen.check(Guarantee::EpochsNeverFall, epoch >= gateway.obeyed || is_excused);
@@ -312,23 +331,16 @@ impl Eras {
         let promised = state.promised.into_iter().max()?.filter(|_| !self.keeps(Rule::WonEra));
         let fences = covered.iter().filter_map(|gateway| state.gateways[gateway].fence);
         let fences = fences.take(if self.keeps(Rule::HighestFence) { GATEWAYS } else { 1 });
-        let guess = Some(0).filter(|_| !self.keeps(Rule::BlankOpensGeneration));
-        let known = fences.chain(promised.or(guess).map(Epoch::of_majority)).max();
+        let known = fences.chain(promised.map(Epoch::of_majority)).max();
         let recorded = state.recorded.filter(|_| self.keeps(Rule::ArbiterRemembers));
         let counted = recorded.map_or(0, |token| token.number);
         let number = counted.max(known.unwrap_or_default().generation()) + 1;
-        let epoch = match known.filter(|_| self.keeps(Rule::TokenStaysInEra)) {
-            Some(known) => {
-                let is_driven = covered.iter().any(|it| state.gateways[it].heard.is_none())
-                    || !self.keeps(Rule::OnlyTheDrivenDisprove);
-                let used =
-                    recorded.filter(|it| !is_driven || it.epoch.generation() <= known.generation());
-                let last = used.map_or(known, |token| token.epoch.max(known));
-                Epoch { era: last.home(), place: last.place + 1 }
-            }
-            None => Epoch { era: number * GENERATION - 1, place: 1 },
+        let epoch = if self.keeps(Rule::TokenStaysInEra) {
+            let last = known.max(recorded.map(|token| token.epoch)).unwrap_or_default();
+            Epoch { era: last.home(), place: last.place + 1 }
+        } else {
+            Epoch { era: number * GENERATION - 1, place: 1 }
         };
-        seen.reach(BLANK, known.is_none());
         self.check_token(state, covered, epoch, seen);
         state.tokens[slot] = Some(Token { epoch, number });
         state.recorded = state.tokens[slot];
@@ -337,17 +349,17 @@ impl Eras {
     }
 
     /// A token is above all that any gateway has obeyed, even one that it leaves out or that has forgotten. The only
-    /// excuse is an era that nobody who takes part knows, while some gateway shows an earlier one.
+    /// excuse is an era that nobody who takes part knows. One that no gateway will obey may be anywhere.
     fn check_token(&self, state: &State, covered: Set, epoch: Epoch, seen: &mut Observer) {
         let named = || covered.iter().map(|it| state.gateways[it]);
         let shown = named().filter_map(|it| it.fence).max();
-        let looks_unused = |token: &Epoch| {
-            named().any(|it| it.heard.is_none() && it.fence().generation() < token.generation())
-        };
-        let recorded = state.recorded.map(|it| it.epoch).filter(|it| !looks_unused(it));
+        if named().all(|it| !it.has_own_epoch) {
+            return;
+        }
+        let recorded = state.recorded.map(|it| it.epoch);
         for (index, gateway) in state.gateways[..self.gateways].iter().enumerate() {
             let era = Some(gateway.obeyed.home());
-            let is_hidden = shown.is_some() && shown.max(recorded).map(Epoch::home) < era;
+            let is_hidden = shown.max(recorded).map(Epoch::home) < era;
             if !is_hidden || !self.stays_within(Limit::ForgottenEra) {
                 seen.check(Guarantee::TokenIsAboveAll, epoch > gateway.obeyed);
                 seen.reach(LEFT_OUT, !covered.contains(index) && era > Some(0));
@@ -359,22 +371,26 @@ impl Eras {
     fn restart(&self, state: &mut State, gateway: usize, disk: Disks) -> Option<()> {
         state.restarts.spend()?;
         let last = state.gateways[gateway];
-        let is_excused =
-            self.stays_within(Limit::HiddenGeneration) && self.keeps(Rule::TokenStaysInEra);
-        require(disk == Disks::Kept || !is_excused || state.has_heard_of(last.obeyed))?;
         let fence = match disk {
             Disks::Kept => last.disk,
             Disks::Lost => None,
             Disks::Old => Some(Epoch::default()),
         };
         // A gateway that never saves an era cannot plead that its sync was late.
-        let had = if self.keeps(Rule::EraIsSaved) { Some(last.obeyed) } else { last.disk };
+        let was_saving = last.has_own_epoch && self.keeps(Rule::EraIsSaved);
+        let had = match disk {
+            Disks::Old => Some(last.obeyed),
+            _ if was_saving => last.fence,
+            _ => last.disk,
+        };
         let mut next = Gateway {
             fence,
             disk: fence,
             heard: Some(Set::default()),
             obeyed: last.obeyed,
-            lacks_era: last.lacks_era || fence.map(Epoch::home) < had.map(Epoch::home),
+            has_own_epoch: fence.is_some(),
+            lacks_era: fence.is_some()
+                && (last.lacks_era || fence.map(Epoch::home) < had.map(Epoch::home)),
             ..Gateway::default()
         };
         if !self.keeps(Rule::AnswerNamesLife) && last.heard.is_some() {
@@ -450,16 +466,6 @@ impl Eras {
     }
 }
 
-impl State {
-    /// Whether any majority knows of this epoch's generation.
-    fn has_heard_of(&self, epoch: Epoch) -> bool {
-        let knows = |era: &&u8| *era / GENERATION >= epoch.generation();
-        epoch.place == 0
-            || epoch.generation() == 0
-            || self.promised.iter().flatten().filter(knows).count() >= MAJORITY
-    }
-}
-
 impl Specification for Eras {
     type State = State;
     type Step = Step;
@@ -468,7 +474,12 @@ impl Specification for Eras {
         assert!(self.gateways <= GATEWAYS && self.tokens <= TOKENS && self.eras < GENERATION - 1);
         let first = Some(Epoch::default());
         State {
-            gateways: [Gateway { fence: first, disk: first, ..Gateway::default() }; GATEWAYS],
+            gateways: [Gateway {
+                fence: first,
+                disk: first,
+                has_own_epoch: true,
+                ..Gateway::default()
+            }; GATEWAYS],
             promised: [Some(0); VOTERS],
             ceiling: Some(0),
             tokens: [None; TOKENS],
@@ -519,11 +530,15 @@ impl Specification for Eras {
                 Self::elect(state, absent, era, gateway)?;
             }
             Step::Ask { gateway, voter } => self.ask(state, gateway, voter)?,
-            Step::Fence { gateway } => Self::fence(&mut state.gateways[gateway])?,
+            Step::Fence { gateway } => self.fence(&mut state.gateways[gateway])?,
             Step::ObeyMajority { gateway } => {
                 self.obey_majority(&mut state.gateways[gateway], seen)?
             }
-            Step::Sync { gateway } => state.gateways[gateway].disk = state.gateways[gateway].fence,
+            Step::Sync { gateway } => {
+                let gateway = &mut state.gateways[gateway];
+                require(gateway.has_own_epoch)?;
+                gateway.disk = gateway.fence;
+            }
             Step::Grant { covered } => self.grant(state, covered, seen)?,
             Step::ArbiterForgets => state.recorded = None,
             Step::ObeySurvivor { gateway, token } => {
@@ -577,7 +592,7 @@ impl Specification for Eras {
             (ABOVE, is_damaged),
             (BLANK, is_damaged),
             (LEFT_OUT, self.gateways > 1),
-            (FORGOTTEN, is_damaged),
+            (FORGOTTEN, self.disks == Disks::Old && self.tokens > 1),
             (STAND_IN, self.outages.allows_any()),
             (RESEED, self.reseeds),
         ];

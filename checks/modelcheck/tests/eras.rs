@@ -8,7 +8,7 @@ use baton_modelcheck::{Disks, Guarantee};
 
 const LONE: Eras = Eras::BASE;
 const SOUND: Eras = Eras { disks: Disks::Kept, ..LONE };
-const LONE_AND_HIDDEN: Eras = Eras { beyond: Some(Limit::HiddenGeneration), ..LONE };
+const EMPTIED: Eras = Eras { disks: Disks::Lost, ..LONE };
 const TWO: Eras = Eras { gateways: 2, eras: 1, tokens: 1, restarts: AtMost(1), ..LONE };
 const OUTAGES: Eras = Eras { tokens: 1, restarts: AtMost(2), outages: AtMost(1), ..LONE };
 const RESEEDS: Eras =
@@ -40,6 +40,11 @@ fn floors_hold_through_reseeds() {
     common::holds(ONE_RESEED);
 }
 
+#[test]
+fn no_empty_disk_lets_an_epoch_fall_even_if_the_arbiter_loses_its_records() {
+    common::holds(Eras { beyond: Some(Limit::LostRecords), ..EMPTIED });
+}
+
 fn falls_beyond(limit: Limit, model: Eras) {
     common::breaks(Guarantee::EpochsNeverFall, Eras { beyond: Some(limit), ..model });
 }
@@ -56,13 +61,9 @@ fn limit_a_token_is_below_an_era_that_only_a_gateway_which_it_leaves_out_knows()
 }
 
 #[test]
-fn limit_a_second_lost_disk_hides_a_token_that_opened_a_generation() {
-    falls_beyond(Limit::HiddenGeneration, LONE);
-}
-
-#[test]
-fn limit_an_epoch_falls_if_the_arbiter_loses_its_records_as_a_gateway_does_its_disk() {
-    falls_beyond(Limit::LostRecords, LONE);
+fn limit_a_token_is_not_above_the_last_if_the_arbiter_loses_its_records_as_a_gateway_goes_back_to_an_image()
+ {
+    common::breaks(Guarantee::TokenIsAboveAll, Eras { beyond: Some(Limit::LostRecords), ..LONE });
 }
 
 // Limit: a-running-gateways-memory-goes-back
@@ -79,13 +80,14 @@ common::each_rule_is_needed! {
     without_tokens_naming_the_life: TokenNamesLife keeps EpochsNeverFall in LONE;
     without_keeping_to_an_era_that_was_won: WonEra keeps EpochsNeverFall in LONE;
     without_keeping_tokens_in_their_era: TokenStaysInEra keeps EpochsNeverFall in LONE;
-    without_the_arbiters_records: ArbiterRemembers keeps EpochsNeverFall in LONE;
+    without_the_arbiters_records: ArbiterRemembers keeps TokenIsAboveAll in LONE;
     without_the_records_of_another_gateways_token: ArbiterRemembers keeps TokenIsAboveAll in Eras { tokens: 2, ..TWO };
     without_the_highest_of_its_gateways_fences: HighestFence keeps TokenIsAboveAll in TWO;
-    without_a_generation_for_blank_gateways: BlankOpensGeneration keeps TokenIsAboveAll in LONE;
-    without_doubting_a_low_fence_from_a_disk: OnlyTheDrivenDisprove keeps TokenIsAboveAll in LONE_AND_HIDDEN;
+    without_blank_gateways_ignoring_tokens: BlankObeysNoToken keeps EpochsNeverFall in EMPTIED;
+    without_blank_gateways_saving_no_token: BlankSavesNoToken keeps EpochsNeverFall in EMPTIED;
+    without_blank_gateways_awaiting_their_floors: BlankAwaitsItsFloor keeps TokenIsAboveAll in Eras { beyond: Some(Limit::LostRecords), ..EMPTIED };
     without_saving_each_era: EraIsSaved keeps EpochsNeverFall in SOUND;
-    without_a_sync_before_cosigning: SyncBeforeCosigning keeps EpochsNeverFall in LONE;
+    without_a_sync_before_cosigning: SyncBeforeCosigning keeps TokenIsAboveAll in Eras { beyond: Some(Limit::LostRecords), ..SOUND };
     without_barring_a_forgotten_claims_fence: WordBarsFence keeps EpochsNeverFall in OUTAGES;
     without_a_majoritys_command_before_the_word: WordOfTheDriven keeps EpochsNeverFall in OUTAGES;
     without_a_generation_at_a_reseed: ReseedOpensGeneration keeps EpochsNeverFall in ONE_RESEED;

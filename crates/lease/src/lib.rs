@@ -45,4 +45,4 @@ pub use gateway::{Admission, Audience, Gate, Proof, Rejection};
 pub use lives::Tenure;
 pub use message::{Complaint, Message, Report, Start};
 pub use pair::{Obeyed, PairReport, StateId, Statement, Turn};
-pub use token::{Petition, Tally, Terms, Token, TokenError};
+pub use token::{NoToken, Petition, Tally, Terms, Token, TokenError};

@@ -291,6 +291,8 @@ pub struct Report {
     pub floor: Option<Epoch>,
     /// Whether it has obeyed a command since it started, or else what it knows of its earlier lives.
     pub start: Start,
+    /// Whether its fence is from its own disk, or from a majority since it started. Otherwise it obeys no token.
+    pub has_own_epoch: bool,
     /// Whether it is sure to know of every action that it has decided, for as long as an id is kept.
     pub knows_its_actions: bool,
     /// Whether it has accepted computed outputs within the last lease. A command that only holds does not count.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{CopyId, Epoch, GatewayId, Stamp, Timing};
+use baton_model::{CopyId, Epoch, GatewayId, Gateways, Stamp, Timing};
 use serde::{Deserialize, Serialize};
 
 use crate::certificate::{Signers, Statement};
@@ -41,38 +41,70 @@ pub struct Petition {
     pub fence: Epoch,
     /// Whether any gateway that it hears has been driven since it started. If not, the fence rests on their disks.
     pub is_any_driven: bool,
+    /// Those that it hears, and that have no [epoch of their own](crate::Report::has_own_epoch).
+    pub blank: Gateways,
     /// Every gateway that it knows of, heard or not.
-    pub gateways: baton_model::Gateways,
+    pub gateways: Gateways,
     /// The lowest [number of voters](baton_model::Voters::number) that it or one of those gateways knows.
     #[serde(default)]
     pub voters: u32,
 }
 
+/// Why a petition gets no token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
+pub enum NoToken {
+    #[error(
+        "no gateway would obey it, since none has an epoch of its own: each has an empty or copied disk, or has never \
+         been driven. Bring a majority of the copies back. If their disks are lost, start them on empty ones and add \
+         --reseed, which gives up the saved writes that the survivor lacks"
+    )]
+    AllAreBlank,
+    #[error(
+        "this outage has used up its tokens. Bring a majority of the copies back. If their disks are lost, start \
+         them on empty ones and add --reseed, which gives up the saved writes that the survivor lacks"
+    )]
+    EraIsFull,
+    #[error("the line has used its last generation: make it anew with init")]
+    NumbersUsedUp,
+}
+
 impl Petition {
+    /// The last tokens of each era. Only a reseed can end an outage in which a majority's disks are lost.
+    pub const KEPT_FOR_RESEEDS: u64 = 6;
+
     /// Asks for a token without this gateway.
     pub fn leave_out(&mut self, gateway: GatewayId) {
         self.stamps.retain(|&(heard, _)| heard != gateway);
+        self.blank.remove(gateway);
     }
 
-    /// The terms of a token that answers this petition. `None` if the numbers are used up.
+    /// The terms of a token that answers this petition.
     ///
     /// The token leaves out every gateway that has no stamp here, which the arbiter must know to be
     /// physically isolated.
-    pub fn terms(&self, tally: Tally, duration: Duration, reseed: bool) -> Option<Terms> {
-        let number = tally.number.max(self.generation()).checked_add(1)?;
-        // With no fence at all there is no era to stay in, and any would be a guess.
-        let fence = Some(self.fence).filter(|&fence| fence > Epoch::NONE);
-        // A generation that a driven gateway has not reached was opened by a token that nobody used, and no majority
-        // would be above it. A fence from a disk shows no such thing, since that may be an image.
-        let is_unused = self.is_any_driven && tally.epoch.generation() > self.fence.generation();
-        let last = (!is_unused).then_some(tally.epoch);
-        let in_era = fence.and(fence.max(last)).and_then(|it| it.next_token_for(self.survivor));
-        (number <= Epoch::LAST_GENERATION).then(|| Terms {
+    pub fn terms(&self, tally: Tally, duration: Duration, reseed: bool) -> Result<Terms, NoToken> {
+        let number = tally.number.max(self.generation()).saturating_add(1);
+        if number > Epoch::LAST_GENERATION {
+            return Err(NoToken::NumbersUsedUp);
+        }
+        if !reseed && self.stamps.iter().all(|&(gateway, _)| self.blank.contains(gateway)) {
+            return Err(NoToken::AllAreBlank);
+        }
+        // The line has never been in a generation that a driven gateway has not reached, so no majority would be above it.
+        let is_unreached = self.is_any_driven && tally.epoch.generation() > self.fence.generation();
+        let last = if is_unreached { self.fence } else { self.fence.max(tally.epoch) };
+        let epoch = last.next_token_for(self.survivor).ok_or(NoToken::EraIsFull)?;
+        if !reseed && epoch.tokens_left() < Self::KEPT_FOR_RESEEDS {
+            return Err(NoToken::EraIsFull);
+        }
+        Ok(Terms {
             line: self.line.clone(),
             number,
-            epoch: in_era.unwrap_or(Epoch::of_token(number, self.survivor)),
+            epoch,
             asked: self.asked,
             stamps: self.stamps.clone(),
+            blank: self.blank,
             duration,
             reseed,
         })
@@ -89,7 +121,7 @@ impl Petition {
 pub struct Terms {
     /// The line's name.
     pub line: String,
-    /// Its place among the line's tokens, from 1. Any generation that it opens has this number.
+    /// Its place among the line's tokens, from 1. The generation that its reseed opens has this number.
     pub number: u32,
     /// The epoch that the token opens, which names the survivor.
     pub epoch: Epoch,
@@ -97,6 +129,8 @@ pub struct Terms {
     pub asked: Stamp,
     /// The gateways, every one of which must co-sign each lease.
     pub stamps: Vec<(GatewayId, Stamp)>,
+    /// Those among them that will sign, but not obey.
+    pub blank: Gateways,
     /// How long the token lasts, from each stamp and on its issuer's clock.
     pub duration: Duration,
     /// Whether copies with lost disks may start from the survivor's points.
@@ -104,7 +138,7 @@ pub struct Terms {
 }
 
 impl Statement for Terms {
-    const PURPOSE: &str = "baton token 3";
+    const PURPOSE: &str = "baton token 4";
 }
 
 impl Terms {

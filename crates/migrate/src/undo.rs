@@ -37,7 +37,7 @@ impl Plan {
             if path.ends_with(POINTS) {
                 old = old_log(line, old, &contents(&path)?)?;
             } else if path.ends_with("fence") {
-                let epoch = |path| Some(checked::read(path)?.rsplit_once(' ')?.1.to_owned());
+                let epoch = |path| checked::read(path)?.split(' ').nth(1).map(String::from);
                 ensure!(
                     epoch(&path) == epoch(&kept(&path)),
                     "{line} has been driven since it was migrated; {FROM_A_BACKUP}"

@@ -18,8 +18,8 @@ const TOKEN_ROUNDS: u64 = 1 << 8;
 ///
 /// No two copies can draw the same epoch, whatever they forget. The rounds are grouped in *eras*. The
 /// last rounds of each belong to the arbiter's tokens, so a majority that opens the next era is above
-/// them without having heard of any. Round 0 of a generation is above every era before it, and belongs to a
-/// token that had no era to go in.
+/// them without having heard of any. A reseed opens a generation. Its round 0 counts as a token's, since stored
+/// epochs may be such.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -92,7 +92,7 @@ impl Epoch {
         CopyId((self.0 % (1 << COPY_BITS)) as u8)
     }
 
-    /// The number of the last token that opened a generation, for itself or by a reseed, before this epoch was drawn.
+    /// The number of the last token whose reseed opened a generation before this epoch was drawn.
     pub fn generation(self) -> u32 {
         (self.0 >> GENERATION_SHIFT) as u32
     }

@@ -28,7 +28,6 @@ impl Judge {
         self.watch_commands(t, section, &record);
         match record {
             Record::Cycle { epoch, .. } | Record::Hold { epoch, .. } => {
-                self.unheard_generation.take_if(|token| !epoch.is_token() && epoch > *token);
                 self.windows.insert(gateway, epoch);
             }
             Record::WindowClosed { .. } => drop(self.windows.remove(&gateway)),

@@ -88,8 +88,6 @@ pub(crate) struct Judge {
     damaged: BTreeMap<NodeId, Damage>,
     /// Those of them that are old, as every gateway's disk shows. They excuse no more than lost ones.
     known_old: BTreeSet<NodeId>,
-    /// The last token that opened a generation, until a majority is obeyed above it.
-    unheard_generation: Option<Epoch>,
     /// From when on a saved write may rightly be gone.
     beyond_assumptions: Option<Time>,
     /// From when on an old disk may have passed for a sound one, or the disks that knew of a token are lost.
@@ -129,7 +127,6 @@ impl Judge {
             left_out: BTreeSet::new(),
             damaged: BTreeMap::new(),
             known_old: BTreeSet::new(),
-            unheard_generation: None,
             beyond_assumptions: None,
             misled_since: Time::NEVER,
             given_up: Vec::new(),
@@ -232,9 +229,6 @@ impl Judge {
             reseed: terms.reseed,
         };
         self.record_fault(t, t + terms.duration, token);
-        if terms.epoch.opens_generation() {
-            self.unheard_generation = Some(terms.epoch);
-        }
         if terms.reseed {
             self.reseeds_until = self.reseeds_until.max(t + terms.duration);
             self.give_up_writes(t);
@@ -300,7 +294,7 @@ impl Judge {
         } else {
             1
         };
-        others.count() < most && (is_copy(&node) || self.unheard_generation.is_none())
+        others.count() < most
     }
 
     pub fn is_beyond_assumptions(&self) -> bool {

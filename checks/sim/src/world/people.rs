@@ -200,11 +200,10 @@ impl World {
     pub fn petition(&mut self, copy: CopyId, duration: Duration, reseed: bool) -> Option<Terms> {
         let (elector, now) = self.hosts[copy.index()].elector(self.now)?;
         let voters = self.members.as_ref().map_or(0, |it| it.roster().voters.number);
-        Some(elector.petition(now)).filter(|it| it.voters >= voters)?.terms(
-            self.tokens,
-            duration,
-            reseed,
-        )
+        Some(elector.petition(now))
+            .filter(|it| it.voters >= voters)?
+            .terms(self.tokens, duration, reseed)
+            .ok()
     }
 
     /// Whether this token would be below an era that nobody who takes part knows of: one that a gateway's disk

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_api::TokenRequest;
-use baton_lease::Token;
+use baton_lease::{Terms, Token, TokenError};
 use baton_model::Epoch;
 use tokio::time::{Instant, sleep};
 
@@ -81,9 +81,11 @@ pub async fn deliver(line: &LineClient, token: &Token) -> Result<Status> {
     let epoch = token.terms.epoch;
     let copy = line.owner_of(epoch);
     let copy = copy.context("the token is for no copy of this line")?;
+    // If no gateway obeys the token, only the majority that it reseeds can drive.
+    let Terms { stamps, blank, .. } = &token.terms;
+    let needed = if blank.len() < stamps.len() { stamps.len() - blank.len() } else { stamps.len() };
     let is_driving = |status: &Status| {
-        let covered = status.driven.len() >= token.terms.stamps.len();
-        status.holder.is_some() && status.epoch >= epoch.0 && covered
+        status.holder.is_some() && status.epoch >= epoch.0 && status.driven.len() >= needed
     };
     let deadline = Instant::now() + TAKING_OVER;
     let mut is_taken = false;
@@ -104,6 +106,11 @@ pub async fn deliver(line: &LineClient, token: &Token) -> Result<Status> {
         }
         sleep(POLL).await;
     }
+}
+
+/// Whether [`deliver`] failed because a majority has driven since the token was asked for.
+pub fn has_met_a_majority(error: &anyhow::Error) -> bool {
+    error.to_string().contains(&TokenError::MajorityDrives.to_string())
 }
 
 /// A pair's device may refuse a token whose epoch is below one that it has seen. Its gateway takes a while to tell.

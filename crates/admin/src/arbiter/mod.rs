@@ -9,7 +9,7 @@ mod floor;
 mod signing;
 
 pub use baton_lease::{Petition, Token};
-pub use delivery::{await_gateway, deliver, request};
+pub use delivery::{await_gateway, deliver, has_met_a_majority, request};
 pub(crate) use floor::raise_floor;
 use serde::{Deserialize, Serialize};
 pub use signing::{Arbiter, Proposal, Risk};

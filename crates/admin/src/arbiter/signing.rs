@@ -40,17 +40,17 @@ pub struct Proposal {
     pub survivor: String,
     /// The gateways that the token would not cover.
     pub left_out: Vec<String>,
+    /// Those that it would cover, and that would not obey it, since they have no epoch of their own.
+    pub blank: Vec<String>,
 }
 
-/// How a token could let a gateway's epoch fall.
+/// What a person should know of a token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Risk {
     /// No gateway has been driven since it started, so its era rests on their disks.
     RestsOnDisks,
     /// Its era has room for only so many more.
     FewLeft(u64),
-    /// It is in a generation that no fence has reached. A majority that has not heard of it stays below it.
-    OpensGeneration,
 }
 
 impl Arbiter {
@@ -137,7 +137,13 @@ impl Arbiter {
              or isolate {0} physically, and state that you have with --isolated {0}",
             unheard.join(",")
         );
-        Ok(Proposal { petition, survivor, left_out: names(left_out).collect() })
+        let blank = line.roster().gateways.within(petition.blank).iter().collect();
+        Ok(Proposal {
+            petition,
+            survivor,
+            left_out: names(left_out).collect(),
+            blank: names(blank).collect(),
+        })
     }
 
     /// Signs a token in an epoch above that of every earlier token of this line that can have been used.
@@ -157,19 +163,23 @@ impl Arbiter {
     }
 
     /// What the operator should know before the next token is signed for this proposal.
-    pub fn risks(&self, proposal: &Proposal) -> Result<Vec<Risk>> {
-        let epoch = self.terms(proposal, Duration::ZERO, false)?.epoch;
-        if epoch.generation() > proposal.petition.fence.generation() {
-            return Ok(vec![Risk::OpensGeneration]);
+    pub fn risks(&self, proposal: &Proposal, reseed: bool) -> Result<Vec<Risk>> {
+        let Terms { epoch, stamps, blank, .. } = self.terms(proposal, Duration::ZERO, reseed)?;
+        let mut risks = Vec::new();
+        if !proposal.petition.is_any_driven && blank.len() < stamps.len() {
+            risks.push(Risk::RestsOnDisks);
         }
-        let undriven = (!proposal.petition.is_any_driven).then_some(Risk::RestsOnDisks);
-        let few = Some(epoch.tokens_left()).filter(|&left| left < FEW_TOKENS).map(Risk::FewLeft);
-        Ok(undriven.into_iter().chain(few).collect())
+        let left = epoch.tokens_left().saturating_sub(Petition::KEPT_FOR_RESEEDS);
+        if left < FEW_TOKENS {
+            risks.push(Risk::FewLeft(left));
+        }
+        Ok(risks)
     }
 
     fn terms(&self, proposal: &Proposal, duration: Duration, reseed: bool) -> Result<Terms> {
-        let terms = proposal.petition.terms(self.tally_for(&proposal.petition)?, duration, reseed);
-        terms.context("the line has used its last generation: make it anew with init")
+        let tally = self.tally_for(&proposal.petition)?;
+        let terms = proposal.petition.terms(tally, duration, reseed);
+        terms.with_context(|| format!("there is no token for {}", proposal.line()))
     }
 
     /// Our last token, unless the request is too far ahead of it to be believed.
@@ -265,8 +275,11 @@ fn tally(grants: &Path) -> Result<Tally> {
     }
     let record = fs::read(record_of(grants, number)).unwrap_or_default();
     let record: serde_json::Value = serde_json::from_slice(&record).unwrap_or_default();
-    // If the record is damaged, no token of that number can have been higher than its generation.
-    let epoch = record["terms"]["epoch"].as_u64().map_or(Epoch::of_generation(number), Epoch);
+    // The gateways' own fences make up for a damaged record. A stored token that opened a generation counts only
+    // through those too, since no majority would be above one that went unused.
+    let epoch = record["terms"]["epoch"].as_u64().map_or(Epoch::NONE, Epoch);
+    let is_a_tokens = record.get("survivor").is_some();
+    let epoch = if is_a_tokens && epoch.opens_generation() { Epoch::NONE } else { epoch };
     Ok(Tally { number, epoch })
 }
 
@@ -299,6 +312,7 @@ mod tests {
             stamps,
             fence: Epoch::NONE,
             is_any_driven: false,
+            blank: Default::default(),
             gateways: Default::default(),
             voters: 0,
         }
@@ -355,7 +369,7 @@ mod tests {
 
     fn risks(dir: &TempDir, petition: Petition) -> Vec<Risk> {
         let arbiter = Arbiter::open(dir.path()).unwrap();
-        arbiter.risks(&arbiter.consider(named(petition), &[]).unwrap()).unwrap()
+        arbiter.risks(&arbiter.consider(named(petition), &[]).unwrap(), false).unwrap()
     }
 
     #[test]
@@ -376,23 +390,41 @@ mod tests {
     }
 
     #[test]
-    fn the_arbiter_warns_of_a_token_that_rests_on_disks_or_has_no_era() {
+    fn the_arbiter_warns_of_a_token_that_rests_on_disks() {
         let dir = plant();
         assert_eq!(risks(&dir, in_an_era(true)), []);
         assert_eq!(risks(&dir, in_an_era(false)), [Risk::RestsOnDisks]);
-        assert_eq!(risks(&dir, petition(&[0, 1, 2, 3], FENCE)), [Risk::OpensGeneration]);
     }
 
     #[test]
-    fn the_arbiter_warns_before_an_era_is_full_and_then_still_signs() {
+    fn the_arbiter_warns_before_an_era_is_full_and_then_signs_only_a_reseed() {
         let dir = plant();
         let after =
             |rounds| Petition { fence: Epoch(8_192).rounds_later(rounds), ..in_an_era(true) };
-        assert_eq!(risks(&dir, after(990)), []);
-        assert_eq!(risks(&dir, after(991)), [Risk::FewLeft(31)]);
-        assert_eq!(risks(&dir, after(1_022)), [Risk::FewLeft(0)]);
-        assert_eq!(risks(&dir, after(1_023)), [Risk::OpensGeneration]);
-        assert!(grant(&dir, after(1_023), &[]).unwrap().terms.epoch.opens_generation());
+        assert_eq!(risks(&dir, after(984)), []);
+        assert_eq!(risks(&dir, after(985)), [Risk::FewLeft(31)]);
+        assert_eq!(risks(&dir, after(1_016)), [Risk::FewLeft(0)]);
+        assert!(format!("{:#}", grant(&dir, after(1_017), &[]).unwrap_err()).contains("used up"));
+        assert_eq!(reseed(&dir, after(1_017)).terms.epoch.next_era(), Epoch(16_384));
+    }
+
+    fn reseed(dir: &TempDir, petition: Petition) -> Token {
+        let arbiter = Arbiter::open(dir.path()).unwrap();
+        let proposal = arbiter.consider(named(petition), &[]).unwrap();
+        arbiter.sign(&proposal, Duration::from_secs(60), true).unwrap()
+    }
+
+    #[test]
+    fn a_token_that_no_gateway_would_obey_is_signed_only_for_a_reseed() {
+        let (dir, first) = (plant(), baton_model::Gateways::first);
+        let with_blank =
+            |count| Petition { blank: first(count), gateways: first(4), ..in_an_era(false) };
+        assert_eq!(grant(&dir, with_blank(3), &[]).unwrap().terms.blank, first(3));
+        for refused in [grant(&dir, with_blank(4), &[]), grant(&dir, with_blank(3), &["g4".into()])]
+        {
+            assert!(format!("{:#}", refused.unwrap_err()).contains("gives up the saved writes"));
+        }
+        assert_eq!(reseed(&dir, with_blank(4)).terms.number, 2);
     }
 
     #[test]
@@ -400,7 +432,7 @@ mod tests {
         let dir = plant();
         let plant = PlantDir::new(dir.path());
         succeed_a_line(&plant, "line-01").unwrap();
-        let first = load::floor(&plant.line("line-01")).next_era();
+        let first = load::floor(&plant.line("line-01"));
         fs::remove_file(plant.line("line-01").floor()).unwrap();
         assert!(
             grant(&dir, petition(&[0, 1, 2, 3], Epoch::NONE), &[]).unwrap().terms.epoch > first
@@ -415,36 +447,36 @@ mod tests {
         assert!(grant(&dir, in_an_era(false), &[]).unwrap().terms.epoch > floor);
     }
 
-    /// Releases before floors opened a generation for any gateway that had just started, and the first had no eras.
     #[test]
-    fn a_token_is_above_a_generation_in_the_records_of_an_earlier_release() {
+    fn a_stored_token_that_opened_a_generation_and_went_unused_leads_no_token_there() {
         let last = Epoch::of_token(3, CopyId(2));
         for terms in [json!({ "generation": 3 }), json!({ "number": 3, "epoch": last })] {
             let dir = plant();
             let grants = dir.path().join("arbiter/grants/line-01");
             files::create_dir(&grants).unwrap();
-            files::write_json(&record_of(&grants, 3), &json!({ "terms": terms })).unwrap();
-            assert_eq!(risks(&dir, in_an_era(false)), [Risk::OpensGeneration]);
+            let record = json!({ "survivor": "c", "terms": terms });
+            files::write_json(&record_of(&grants, 3), &record).unwrap();
             let Terms { number, epoch, .. } = grant(&dir, in_an_era(false), &[]).unwrap().terms;
-            assert!(number == 4 && epoch > last && epoch.is_token());
+            assert!(number == 4 && FENCE < epoch && epoch < FENCE.next_era());
         }
     }
 
     #[test]
-    fn arbiters_that_sign_at_once_never_share_a_generation() {
+    fn arbiters_that_sign_at_once_never_share_a_number() {
         let dir = plant();
         let sign = || grant(&dir, petition(&[0, 1, 2, 3], Epoch::NONE), &[]).unwrap();
         let tokens = thread::scope(|s| [(); 8].map(|()| s.spawn(sign)).map(|t| t.join().unwrap()));
-        let generations: BTreeSet<_> = tokens.iter().map(|t| t.terms.epoch.generation()).collect();
+        let generations: BTreeSet<_> = tokens.iter().map(|t| t.terms.number).collect();
         assert_eq!(generations, (1..=8).collect());
     }
 
     #[test]
     fn a_count_that_is_behind_the_line_moves_above_it_for_good() {
         let dir = plant();
-        let after = |newest| grant(&dir, petition(&[0, 1, 2, 3], newest), &[]).unwrap().terms.epoch;
-        assert_eq!(after(Epoch::of_token(7, CopyId(0))).generation(), 8);
-        assert_eq!(after(Epoch::NONE).generation(), 9);
+        let after =
+            |newest| grant(&dir, petition(&[0, 1, 2, 3], newest), &[]).unwrap().terms.number;
+        assert_eq!(after(Epoch::of_token(7, CopyId(0))), 8);
+        assert_eq!(after(Epoch::NONE), 9);
     }
 
     #[test]
@@ -456,7 +488,7 @@ mod tests {
             assert!(refusal.contains("--line-epoch"), "{refusal}");
         }
         let honest = grant(&dir, petition(&[0, 1, 2, 3], Epoch::NONE), &[]).unwrap();
-        assert_eq!(honest.terms.epoch.generation(), 1);
+        assert_eq!(honest.terms.number, 1);
     }
 
     #[test]
@@ -468,7 +500,7 @@ mod tests {
             arbiter.sign(&proposal, Duration::from_secs(60), false)
         };
         assert!(sign(Epoch::of_generation(100_000)).is_err());
-        assert_eq!(sign(seen).unwrap().terms.epoch.generation(), 501);
+        assert_eq!(sign(seen).unwrap().terms.number, 501);
     }
 
     #[test]
@@ -484,6 +516,6 @@ mod tests {
         assert!(without("g1").unwrap_err().to_string().contains("--isolated g3"));
         assert!(without("a").unwrap_err().to_string().contains("no gateway a"));
         let token = without("g3").unwrap();
-        assert_eq!((token.terms.stamps.len(), token.terms.epoch.generation()), (3, 1));
+        assert_eq!((token.terms.stamps.len(), token.terms.number), (3, 1));
     }
 }

@@ -127,7 +127,14 @@ pub fn run(Args { step, line_epoch, format }: Args) -> Result<ExitCode> {
         Step::Grant { dir, survivor, terms } => {
             let arbiter = open(&dir)?;
             let token = sign(arbiter, request(&dir, &survivor, &terms)?, &terms)?;
-            deliver(&dir, &token, format)?;
+            match deliver(&dir, &token, format) {
+                // A gateway that the survivor heard late may have obeyed the dying majority once more. A living one stops the request.
+                Err(error) if arbiter::has_met_a_majority(&error) => {
+                    let token = sign(open(&dir)?, request(&dir, &survivor, &terms)?, &terms)?;
+                    deliver(&dir, &token, format)?;
+                }
+                delivered => delivered?,
+            }
         }
         Step::Admit { dir, line, gateway, yes: _ } => {
             let line = client(&dir, line.as_deref())?;
@@ -170,8 +177,11 @@ fn request(dir: &Path, survivor: &Survivor, terms: &Terms) -> Result<Request> {
 fn sign(arbiter: Arbiter, request: Request, terms: &Terms) -> Result<Token> {
     let arbiter = arbiter.accepting_old_revision(terms.accept_old_revision);
     let proposal = arbiter.consider(request, &terms.isolated)?;
+    let risks = arbiter.risks(&proposal, terms.reseed)?;
     warn(&proposal, terms);
-    arbiter.risks(&proposal)?.into_iter().for_each(|risk| print::warning(explain(risk)));
+    for risk in risks {
+        print::warning(explain(risk));
+    }
     confirm(terms.yes)?;
     arbiter.sign(&proposal, terms.duration, terms.reseed)
 }
@@ -194,6 +204,13 @@ fn warn(proposal: &Proposal, terms: &Terms) {
              from driving there: keep it so until a majority drives the line again."
         ));
     }
+    if !proposal.blank.is_empty() {
+        print::warning(format!(
+            "{} will stay in the safe state until a majority drives again. A gateway obeys no token \
+             if its disk is empty or copied, or if it has never been driven.",
+            proposal.blank.join(", ")
+        ));
+    }
     if terms.reseed {
         print::warning(format!(
             "copies with lost disks will start from {survivor}. Saved writes that it lacks are \
@@ -210,12 +227,6 @@ fn explain(risk: Risk) -> String {
         Risk::FewLeft(left) => format!(
             "this era has room for {left} more tokens. Bring a majority back, or give a longer --duration."
         ),
-        Risk::OpensGeneration => {
-            "no gateway remembers the newest era, or it has no room for another token, so \
-            this one opens a generation. Replace or restore no gateway's disk until a majority has \
-            driven again: its epoch could fall."
-                .into()
-        }
     }
 }
 

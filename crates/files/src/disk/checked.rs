@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use super::sync_entry;
 
@@ -18,12 +18,17 @@ pub fn read(path: &Path) -> Option<String> {
 
 /// Whenever the power fails, the file holds the old text or the new. On `Ok` it holds the new.
 pub fn replace(path: &Path, text: &str) -> io::Result<()> {
-    let draft = path.with_extension("new");
+    let draft = draft_of(path);
     let (mut file, contents) = (File::create(&draft)?, with_checksum(text));
     file.write_all(contents.as_bytes())?;
     file.sync_all()?;
     fs::rename(draft, path)?;
     sync_entry(path)
+}
+
+/// Where [`replace`] writes the file before it takes its name.
+pub fn draft_of(path: &Path) -> PathBuf {
+    path.with_extension("new")
 }
 
 /// Like [`replace`] for a file that is safely on the disk already, at a fraction of the work.

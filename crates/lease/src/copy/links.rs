@@ -100,6 +100,7 @@ mod tests {
         let (gateway, now) = (GatewayId(0), at(1_900));
         let mut detector = Detector::new(&baton_model::example(3), CopyId(0));
         let report = Report {
+            has_own_epoch: true,
             quote: Quote { gateway, stamp: Stamp::new(BootId(1), now.local), fence: Epoch(9) },
             ready: true,
             start: Start::Driven,

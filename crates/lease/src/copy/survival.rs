@@ -32,6 +32,11 @@ impl Elector {
             newest: self.newest_epoch().max(self.ceiling.saved()),
             stamps: reports.clone().map(|it| (it.quote.gateway, it.quote.stamp)).collect(),
             fence: self.detector.newest_fence(),
+            blank: reports
+                .clone()
+                .filter(|it| !it.has_own_epoch)
+                .map(|it| it.quote.gateway)
+                .collect(),
             gateways: self.out.roster.gateways,
             is_any_driven: reports.clone().any(|report| report.has_obeyed()),
             voters: reports

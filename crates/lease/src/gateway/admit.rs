@@ -46,7 +46,7 @@ pub enum Admission {
 )]
 #[strum(serialize_all = "snake_case")]
 pub enum Rejection {
-    /// The gateway has no floor yet, or the epoch is below it.
+    /// The gateway has no floor yet, or the epoch is below it. Or it is a token's, and the gateway has no epoch of its own.
     Starting,
     /// Its epoch is older than the fence.
     StaleEpoch,
@@ -139,7 +139,11 @@ impl Gate {
         certificate: &Certificate<Lease>,
     ) -> Result<LocalTime, Rejection> {
         let lease = &certificate.body;
-        if !lease.epoch.is_token() && self.floor().is_none_or(|floor| lease.epoch < floor) {
+        let is_above_its_past = match lease.epoch.is_token() {
+            true => self.has_own_epoch,
+            false => self.floor().is_some_and(|floor| lease.epoch >= floor),
+        };
+        if !is_above_its_past {
             return Err(Rejection::Starting);
         }
         if lease.epoch < self.fence {

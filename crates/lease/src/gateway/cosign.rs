@@ -1,5 +1,8 @@
 //! Under a token the gateways are the voters, all of them, so two survivors cannot both drive, nor
 //! a survivor and a majority.
+//!
+//! One that has no epoch of its own signs, so that the others can be driven, but does not obey. The reasons are in
+//! `journal/decisions/a-token-needs-an-own-epoch.md`.
 
 use baton_model::{BootId, CopyId, LocalTime, Now};
 
@@ -43,8 +46,8 @@ impl Gate {
         self.token = Some(HeldToken { token, until });
         self.newest_token = self.newest_token.max(epoch);
         self.raise_fence(epoch);
-        // A majority may never hear of this epoch, so our disk must remember it.
-        let is_saved = self.saved_fence.is_some_and(|saved| saved >= epoch);
+        // A majority may never hear of this epoch, so our disk must remember it if we are to obey it.
+        let is_saved = !self.has_own_epoch || self.saved_fence >= Some(epoch);
         if is_saved && !self.hides_fence() && !self.cosigned.forbid(now.patient, lease) {
             let until = now.patient + self.out.timing.lease;
             self.cosigned.make(now.patient, lease, Release::Fence, |_| until);

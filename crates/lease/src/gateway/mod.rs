@@ -40,6 +40,8 @@ pub struct Gate {
     /// The newest epoch seen. Nothing older is obeyed.
     fence: Epoch,
     saved_fence: Option<Epoch>,
+    /// See [`Report::has_own_epoch`]. An earlier life may otherwise have obeyed a later era than any token's.
+    has_own_epoch: bool,
     /// While a write may still be sent to a device: what the fence was when it was accepted.
     unsettled: Option<Epoch>,
     /// The open window, which is always the fence's epoch's.
@@ -91,7 +93,7 @@ struct LastCommand {
 }
 
 impl Gate {
-    /// Starts a gateway, with the fence on its disk if it has one.
+    /// Starts a gateway, with the fence on its disk if it has one. One from a copied file is only [logged](Self::handle_logged).
     pub fn new(
         line: &Line,
         me: GatewayId,
@@ -109,6 +111,7 @@ impl Gate {
             newest_token: saved_fence.filter(|fence| fence.is_token()).unwrap_or_default(),
             fence: saved_fence.unwrap_or_default(),
             saved_fence,
+            has_own_epoch: saved_fence > Some(Epoch::NONE),
             unsettled: None,
             window: None,
             last_command: None,
@@ -317,6 +320,7 @@ impl Gate {
             ready: self.is_ready(),
             floor: self.floor(),
             start: self.start(),
+            has_own_epoch: self.has_own_epoch,
             // The gate keeps no actions and no outputs. Whoever does may know better.
             knows_its_actions: false,
             is_controlled: false,
@@ -366,7 +370,9 @@ impl Gate {
             && !self.bars.bar(epoch, date)
     }
 
+    /// A majority's `epoch` must have met our floor.
     fn raise_fence(&mut self, epoch: Epoch) {
+        self.has_own_epoch |= !epoch.is_token();
         if epoch > self.fence {
             self.close_window(Closure::Fenced);
             (self.fence, self.look) = (epoch, Look::None);
@@ -375,7 +381,10 @@ impl Gate {
                 // Its owner has nothing to answer until the next scan.
                 self.pulse.relieve(false);
             }
-            self.out.save(epoch);
+            // Our next life would take any that is saved for its own.
+            if self.has_own_epoch {
+                self.out.save(epoch);
+            }
         }
     }
 

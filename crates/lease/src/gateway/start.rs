@@ -73,7 +73,7 @@ impl Inquiry {
             .lowest_of_a_majority(self.answers.values().map(|it| (it.copy, it.promised)))
     }
 
-    /// A token that has opened a generation is in no era that the majority knows, so one that anybody names counts too.
+    /// A token's era may be one that a reseeded majority does not know, so one that anybody names counts too.
     /// Before a line's first election there is no era for a token to be in, and so no floor.
     fn floor(&self, token: Epoch) -> Option<Epoch> {
         let newest = self.promised().filter(|_| self.is_ready)?;
@@ -159,7 +159,7 @@ impl Gate {
 
     /// Whether anybody can command us. A token needs no floor.
     pub(super) fn is_ready(&self) -> bool {
-        self.floor().is_some() || self.token.is_some()
+        self.floor().is_some() || self.token.is_some() && self.has_own_epoch
     }
 
     pub(super) fn start(&self) -> Start {

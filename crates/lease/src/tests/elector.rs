@@ -259,6 +259,7 @@ fn a_token_beyond_the_sanity_limit_never_reaches_the_ceiling() {
     let (mut copy, asked) = (Copy::voting(Epoch::NONE), Stamp::new(OURS, at(0).local));
     let (epoch, stamps) = (Epoch::of_token(100_000, A), vec![(G1, asked)]);
     let terms = Terms {
+        blank: Default::default(),
         line: line().name,
         number: 1,
         epoch,

@@ -268,7 +268,8 @@ fn add_zeros(file: &File, length: usize) -> io::Result<()> {
     file.write_all_at(&vec![0; length.saturating_sub(end as usize)], end)
 }
 
-fn birth_of(path: &Path) -> u64 {
+/// When a file was made, in nanoseconds, or zero if that is not known.
+pub fn birth_of(path: &Path) -> u64 {
     let born = fs::metadata(path).and_then(|file| file.created()).ok();
     born.and_then(|at| at.duration_since(UNIX_EPOCH).ok()).map_or(0, |at| at.as_nanos() as u64)
 }

@@ -14,7 +14,7 @@ mod ration;
 mod receipt;
 mod writer;
 
-pub use self::file::{Disk, Extent, FileDisk, Provenance, lies_at};
+pub use self::file::{Disk, Extent, FileDisk, Provenance, birth_of, lies_at};
 pub use self::memory::MemoryDisk;
 pub use self::writer::Writer;
 

@@ -113,8 +113,17 @@ impl DriveThread {
         tracing::info!(fence = fence.map(|fence| fence.0), "gateway {} starts", self.node.name());
         let (notary, now) = (self.node.notary(), self.clock.now());
         let (ours, outputs) = ((line, self.readout.clone()), self.io.outputs());
-        let mut gateway = Gateway::with_readout(ours, self.me, boot, fence, outputs, notary, now);
-        if let Some(epoch) = log::last_epoch_obeyed(&self.log_dir, &self.node.line) {
+        let mut gateway = Gateway::with_readout(
+            ours,
+            self.me,
+            boot,
+            self.data.epoch_file.load_own(),
+            outputs,
+            notary,
+            now,
+        );
+        // Even a copied fence has an epoch that this gateway has seen.
+        if let Some(epoch) = fence.max(log::last_epoch_obeyed(&self.log_dir, &self.node.line)) {
             gateway.handle_logged(epoch);
         }
         gateway.handle_noted(baton_files::load::floor(&self.node.line_dir));

@@ -186,13 +186,64 @@ fn a_token_is_above_an_era_that_only_a_restarted_gateways_disk_knows() {
 }
 
 #[test]
-fn a_token_for_gateways_that_are_all_blank_opens_a_generation_above_all_that_they_forgot() {
+fn gateways_that_are_all_blank_get_no_token_and_the_next_majority_is_above_all_that_they_forgot() {
     let (mut story, last) = after_an_era_that_only_the_dead_know(Some(Damage::Empty));
-    story.make_survivor(C);
-    let token = story.epoch();
-    assert!(token > last && token.opens_generation());
+    assert_eq!(story.world.petition(copy(C), ms(60_000), false), None);
     story.start(&[A, B]);
-    story.within(5_000, |story| story.epoch_at(G1) > Some(token));
+    story.within(5_000, |story| story.epoch_at(G1) > Some(last));
+    story.end();
+}
+
+#[test]
+fn a_blank_gateway_obeys_no_token_in_any_life_and_its_sibling_is_driven() {
+    let mut story = Story::driven(Setup::default());
+    story.kill(&[A, B]);
+    story.restart_with(G1, Damage::Empty);
+    for _ in 0..2 {
+        story.wait(4_000);
+        let token = story.token_for(C, ms(60_000));
+        let epoch = token.terms.epoch;
+        story.world.present(copy(C), token);
+        story.wait(4_000);
+        assert_eq!((story.epoch_at(G1), story.epoch_at(G2)), (None, Some(epoch)));
+        story.restart(&[G1]);
+    }
+    story.start(&[A, B]);
+    story.within(5_000, |story| story.epoch_at(G1).is_some_and(|it| !it.is_token()));
+    story.end();
+}
+
+#[test]
+fn sound_disks_take_a_token_after_a_blackout_under_one() {
+    let mut story = Story::driven(Setup::default());
+    story.kill(&[A, B]);
+    story.wait(3_000);
+    story.make_survivor(C);
+    let first = story.epoch();
+    story.restart(&[C, G1, G2]);
+    story.wait(3_000);
+    story.make_survivor(C);
+    assert!([G1, G2].iter().all(|&it| story.epoch_at(it) > Some(first)));
+    story.end();
+}
+
+#[test]
+fn a_line_whose_every_disk_is_empty_is_reseeded_and_driven_above_all_that_it_forgot() {
+    let mut story = Story::driven(Setup::default());
+    story.respawn(G1);
+    story.wait(3_000);
+    let last = story.epoch();
+    story.inject_at(&[A, B, C, G1, G2], Fault::PowerCut);
+    for node in [A, B, C, G1, G2] {
+        story.world.damage(node, Damage::Empty);
+    }
+    story.start(&[A, B, C, G1, G2]);
+    story.wait(4_000);
+    let terms = story.world.petition(copy(C), ms(60_000), true).unwrap();
+    let token = story.world.grant(terms);
+    story.world.present(copy(C), token);
+    story.within(8_000, |story| story.epoch_at(G1).is_some());
+    assert!(story.epoch() > last && !story.epoch().is_token());
     story.end();
 }
 
@@ -212,23 +263,26 @@ fn a_token_and_the_next_majority_are_above_an_era_that_nobody_who_takes_part_rem
 }
 
 #[test]
-fn a_majority_is_above_a_generation_that_every_running_node_has_forgotten() {
+fn no_epoch_falls_at_a_gateway_that_is_emptied_before_and_after_a_token() {
     let mut story = Story::driven(with(1));
+    let first = story.epoch();
     story.part(&[A, B], &[C, G1]);
     story.restart(&[C]);
     story.restart_with(G1, Damage::Empty);
     story.wait(3_000);
-    story.make_survivor(C);
-    let token = story.epoch();
+    // The arbiter would refuse it, and the gateway must not rely on that.
+    let mut terms = story.world.petition(copy(C), ms(60_000), true).unwrap();
+    (terms.reseed, terms.epoch) = (false, Epoch::of_token(terms.number, copy(C)));
+    let token = story.world.grant(terms);
+    story.world.present(copy(C), token);
+    story.wait(4_000);
+    assert_eq!(story.epoch_at(G1), None);
     story.kill(&[C]);
     story.restart_with(G1, Damage::Empty);
     story.reconnect();
     story.wait(4_000);
-    let majority = story.epoch_at(G1).expect("it is driven");
-    assert!(token.opens_generation());
-    baton_known::still_fails("a-second-lost-disk-hides-a-generation", "the epoch fell", || {
-        assert!(majority > token, "the epoch fell")
-    });
+    assert!(story.epoch_at(G1) > Some(first));
+    story.end();
 }
 
 /// The only gateway starts twice on such a disk: once beside C alone, which gets a token, and once beside A and B alone.

@@ -651,6 +651,7 @@ mod tests {
         let line = baton_model::example(3);
         let stamp = Stamp::new(BootId(1), Default::default());
         let report = lease::Report {
+            has_own_epoch: true,
             quote: lease::Quote { gateway: GatewayId(0), stamp, fence: Epoch::NONE },
             ready: true,
             floor: None,
