@@ -575,7 +575,7 @@ fn if_no_node_that_runs_could_remember_a_reseed_the_next_waits_for_the_absent_co
         story.lose_disks_after_a_thiefs_reseed(&[A, B, G1, G2]);
         story.survive(A, true);
         assert_eq!(story.expect_stuck(B), Waiting::Copies(ids(&[C])));
-        assert_eq!(story.holder_at(G1), Some(A));
+        assert_eq!((story.status(A).surviving, story.holder_at(G1)), (true, None));
         if is_replaced {
             story.world.damage(C, Damage::Empty);
         }

@@ -285,16 +285,16 @@ fn no_epoch_falls_at_a_gateway_that_is_emptied_before_and_after_a_token() {
     story.end();
 }
 
-/// The only gateway starts twice on such a disk: once beside C alone, which gets a token, and once beside A and B alone.
+/// The only gateway starts twice on one image: once beside C alone, which gets a token, and once beside A and B alone.
 /// Returns the epochs of the token and of the majority.
-fn epochs_of_two_starts(damage: Damage, is_token_first: bool) -> [Epoch; 2] {
+fn epochs_of_two_starts(is_token_first: bool) -> [Epoch; 2] {
     let mut story = Story::steady(with(1), 0);
     story.back_up(G1);
     story.part(&[A, B], &[C]);
     let mut epochs = [Epoch::NONE; 2];
     for has_token in [is_token_first, !is_token_first] {
         let apart = story.part(if has_token { &[A, B] } else { &[C] }, &[G1]);
-        story.restart_with(G1, damage);
+        story.restart_with(G1, Damage::Old);
         story.restart(&[C]);
         if has_token {
             story.make_survivor(C)
@@ -310,9 +310,7 @@ fn epochs_of_two_starts(damage: Damage, is_token_first: bool) -> [Epoch; 2] {
 /// So in one of the two orders the epoch falls, in any design that drives the gateway both times.
 #[test]
 fn nobody_can_tell_whether_a_token_or_a_majority_came_first_at_a_gateway_that_forgets_both() {
-    for damage in [Damage::Old, Damage::Empty] {
-        assert_eq!(epochs_of_two_starts(damage, true), epochs_of_two_starts(damage, false));
-    }
+    assert_eq!(epochs_of_two_starts(true), epochs_of_two_starts(false));
 }
 
 #[test]

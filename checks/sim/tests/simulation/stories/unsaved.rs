@@ -19,7 +19,9 @@ impl Story {
     /// Waits for any lease to end, gives a copy a token, and runs until that has taken effect.
     pub(super) fn survive(&mut self, survivor: NodeId, reseed: bool) {
         self.wait(2_000);
-        let terms = self.world.petition(copy(survivor), ms(60_000), reseed).unwrap();
+        // The arbiter gives blank gateways only a token that reseeds. The nodes must not rely on that.
+        let mut terms = self.world.petition(copy(survivor), ms(60_000), true).unwrap();
+        terms.reseed = reseed;
         let token = self.world.grant(terms);
         self.world.present(copy(survivor), token);
         assert_eq!(self.until(Path::Surviving), survivor);
