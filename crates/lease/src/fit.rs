@@ -77,6 +77,7 @@ impl Message {
             | Self::TokenRefused { epoch, .. }
             | Self::Reminder { token: epoch, .. }
             | Self::Ceiling { epoch, .. }
+            | Self::Invited { epoch, .. }
             | Self::Invite { epoch, .. } => roster.could_draw(*epoch),
         }
     }
@@ -122,6 +123,7 @@ impl Message {
             | Self::TokenRefused { epoch, .. }
             | Self::Reminder { token: epoch, .. }
             | Self::Ceiling { epoch, .. }
+            | Self::Invited { epoch, .. }
             | Self::Invite { epoch, .. } => *epoch,
         }
     }

@@ -77,8 +77,10 @@ pub enum Message {
     /// The gateway will not co-sign for the token of this epoch.
     TokenRefused { epoch: Epoch, why: TokenError },
 
-    /// A copy is asked to replace this epoch.
-    Invite { epoch: Epoch, occasion: Occasion },
+    /// A copy is asked to replace this epoch. A person's order counts only with its `expiry`.
+    Invite { epoch: Epoch, occasion: Occasion, expiry: Option<Expiry> },
+    /// The invited copy's time, by which the order to replace this epoch is to be dated.
+    Invited { epoch: Epoch, stamp: Stamp },
     /// A gateway's command is surprisingly late. Its siblings are to ask for theirs again.
     Doubt(Epoch),
 
@@ -135,6 +137,16 @@ pub enum Message {
 
     /// A paired gateway tells what it can do with its devices.
     Statement(Statement),
+}
+
+/// When an order lapses, on the clock of the copy that is to obey it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Expiry {
+    /// A stamp of that copy's.
+    pub since: Stamp,
+    /// How long after that.
+    #[serde(with = "baton_model::bounded::nanos")]
+    pub after: Duration,
 }
 
 /// Why a copy is invited to take the line.

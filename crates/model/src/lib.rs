@@ -102,7 +102,7 @@ pub use witnesses::{DriveTime, Witnesses};
 #[allow(dead_code, reason = "only its shape is used")]
 pub struct Encodings(revision::StoredDeed);
 
-/// The same for what may follow a deed and its claims, since protocol 15.
+/// The same for what may follow a deed and its claims.
 #[derive(serde::Deserialize)]
 #[allow(dead_code, reason = "only its shape is used")]
-pub struct DeedsEnd(Meanings, revision::FormerDevices, bool);
+pub struct DeedsEnd(Meanings, revision::FormerDevices, bool, revision::FormerReadings);

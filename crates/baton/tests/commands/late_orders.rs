@@ -173,24 +173,22 @@ fn the_repeat_of_a_switch_that_failed_for_want_of_a_spare_says_so_and_changes_no
     assert_eq!(writer(plant), spare);
 }
 
-/// On a busy machine a fault can miss its moment, and the bug then does not show.
+/// On a busy machine a fault can miss its moment.
 const ATTEMPTS: usize = 20;
 
 #[test]
 fn a_handover_that_has_waited_in_a_paused_copys_socket_is_not_made_after_its_deadline() {
     let plant = &Plant::start("");
-    baton_known::still_fails("a-paused-copy-obeys-a-late-handover", "after its deadline", || {
-        for _ in 0..ATTEMPTS {
-            plant.site.wait_for_health("healthy");
-            insist(plant, "a", (HANDOVER, "a"), "");
-            plant.freeze("b");
-            let answer = ask(plant, "a", (HANDOVER, "b"), &deadline(plant, "a", 500));
-            assert!(!answer.starts_with("HTTP/1.1 200"), "{answer}");
-            plant.supervisor.resume(&id("b")).unwrap();
-            thread::sleep(Duration::from_secs(2));
-            assert_ne!(plant.site.status()["holder"], "b", "it was made after its deadline");
-        }
-    });
+    for _ in 0..ATTEMPTS {
+        plant.site.wait_for_health("healthy");
+        insist(plant, "a", (HANDOVER, "a"), "");
+        plant.freeze("b");
+        let answer = ask(plant, "a", (HANDOVER, "b"), &deadline(plant, "a", 500));
+        assert!(!answer.starts_with("HTTP/1.1 200"), "{answer}");
+        plant.supervisor.resume(&id("b")).unwrap();
+        thread::sleep(Duration::from_secs(2));
+        assert_ne!(plant.site.status()["holder"], "b", "it was made after its deadline");
+    }
 }
 
 #[test]

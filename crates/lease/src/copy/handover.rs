@@ -1,12 +1,14 @@
 //! Giving the line away: on an order, before stopping, or while our points are out of touch.
 
-use baton_model::{Copies, CopyId, Epoch, LocalTime, Now};
+use std::time::Duration;
+
+use baton_model::{Copies, CopyId, Epoch, LocalTime, Now, Stamp};
 
 use super::Elector;
 use super::succession::ring_from;
 use crate::Message;
 use crate::figures;
-use crate::message::Occasion;
+use crate::message::{Expiry, Occasion};
 use crate::outbox::Outbox;
 
 /// Why a handover was not begun.
@@ -35,6 +37,15 @@ pub(super) struct Handover {
     /// Nobody is invited from then on.
     deadline: Option<LocalTime>,
     next_invite: LocalTime,
+    answer: Option<Answer>,
+}
+
+/// An invited copy has told us its time.
+#[derive(Clone, Copy, Debug)]
+struct Answer {
+    copy: CopyId,
+    stamp: Stamp,
+    heard_at: LocalTime,
 }
 
 impl Handover {
@@ -47,7 +58,19 @@ impl Handover {
             ordered_at: now,
             deadline: None,
             next_invite: now,
+            answer: None,
         }
+    }
+
+    fn lapses_at(&self, lease: Duration) -> LocalTime {
+        let latest = self.ordered_at + lease;
+        self.deadline.map_or(latest, |deadline| deadline.min(latest))
+    }
+
+    /// The stamp was taken before we heard it, so the order lapses there no later than here.
+    fn expiry_at(&self, copy: CopyId, lease: Duration) -> Option<Expiry> {
+        let answer = self.answer.filter(|it| it.copy == copy)?;
+        Some(Expiry { since: answer.stamp, after: self.lapses_at(lease) - answer.heard_at })
     }
 
     /// Unless one is named, each copy that votes is given a few cycles, and then the next.
@@ -121,9 +144,7 @@ impl Elector {
                 .get_or_insert(Handover { is_offer, ..Handover::new(now, term.epoch, None) });
         }
         let stands = |handover: &Handover| {
-            self.detector.newest_fence() <= handover.epoch
-                && now - handover.ordered_at < timing.lease
-                && handover.deadline.is_none_or(|it| now < it)
+            self.detector.newest_fence() <= handover.epoch && now < handover.lapses_at(timing.lease)
         };
         member.handover.take_if(|handover| !stands(handover));
         let Some(handover) = &mut member.handover else { return };
@@ -135,7 +156,47 @@ impl Elector {
                 true => Occasion::Ordered,
                 false => Occasion::Leaving,
             };
-            self.out.send(successor, Message::Invite { epoch: handover.epoch, occasion });
+            let expiry = handover.expiry_at(successor, timing.lease);
+            self.out.send(successor, Message::Invite { epoch: handover.epoch, occasion, expiry });
+        }
+    }
+
+    /// An order may have waited in our socket through a pause, and its giver have been told that it failed.
+    pub(super) fn handle_invite(
+        &mut self,
+        now: LocalTime,
+        from: CopyId,
+        epoch: Epoch,
+        occasion: Occasion,
+        expiry: Option<Expiry>,
+    ) {
+        if occasion == Occasion::Ordered {
+            let Some(Expiry { since, after }) = expiry else {
+                let stamp = self.out.stamp(now);
+                return self.out.send(from, Message::Invited { epoch, stamp });
+            };
+            if since.age(self.out.boot, now).is_none_or(|age| age >= after) {
+                return;
+            }
+        }
+        self.home.ordered_from = (occasion == Occasion::Ordered).then_some(epoch);
+        if let Some(member) = self.role.member_mut() {
+            member.invitation = Some((epoch, now));
+        }
+    }
+
+    pub(super) fn handle_invited(
+        &mut self,
+        now: LocalTime,
+        copy: CopyId,
+        epoch: Epoch,
+        stamp: Stamp,
+    ) {
+        let handover = self.role.member_mut().and_then(|member| member.handover.as_mut());
+        if let Some(handover) = handover.filter(|it| it.epoch == epoch) {
+            handover.answer = Some(Answer { copy, stamp, heard_at: now });
+            handover.next_invite = now;
+            self.out.wake_at(now);
         }
     }
 }

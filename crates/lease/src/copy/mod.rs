@@ -513,14 +513,12 @@ impl Elector {
             }
             Message::AtHome => self.hear_from_home(now.local, from),
             Message::Invite { .. } if self.is_drained => {}
-            Message::Invite { epoch, occasion }
+            Message::Invite { epoch, occasion, expiry }
                 if is_in_touch || occasion != Occasion::OutOfTouch =>
             {
-                self.home.ordered_from = (occasion == Occasion::Ordered).then_some(epoch);
-                if let Some(member) = self.role.member_mut() {
-                    member.invitation = Some((epoch, now.local));
-                }
+                self.handle_invite(now.local, from, epoch, occasion, expiry)
             }
+            Message::Invited { epoch, stamp } => self.handle_invited(now.local, from, epoch, stamp),
             message => self.hear_as_candidate(now.local, from, message),
         }
     }

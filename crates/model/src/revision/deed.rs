@@ -230,6 +230,7 @@ impl Deed {
                 &self.meanings,
                 &self.former_devices,
                 self.is_unlogged,
+                &self.meanings.readings,
             )),
         };
         let plain = plain.expect("a deed is plain data");
@@ -267,15 +268,17 @@ impl Signed {
         let packed = text.strip_prefix(PURPOSE)?;
         let plain = decompress_to_vec_with_limit(packed, LARGEST_UNPACKED).ok()?;
         // Earlier deeds end sooner, and zeros stand for what they lack.
-        let ((mut deed, nodes, protocol), claims, meanings, former_devices, is_unlogged): (
+        let ((mut deed, nodes, protocol), claims, meanings, former_devices, is_unlogged, readings): (
             StoredDeed,
+_,
             _,
             _,
             _,
             _,
-        ) = postcard::from_bytes(&[&*plain, &[0; 8]].concat()).ok()?;
+        ) = postcard::from_bytes(&[&*plain, &[0; 16]].concat()).ok()?;
         (deed.revision.nodes, deed.protocol, deed.claims) = (nodes, protocol, claims);
-        let deed = Deed { meanings, former_devices, is_unlogged, ..deed };
+        let mut deed = Deed { meanings, former_devices, is_unlogged, ..deed };
+        deed.meanings.readings = readings;
         if is_finished { deed.finished() } else { Some(deed) }
     }
 }

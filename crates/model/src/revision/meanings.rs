@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::Refusal;
 use super::keeping::{check_members, choices, renumbered};
+use super::{FormerReadings, Refusal};
 use crate::catalog::{position_in, sort_key, spell};
 use crate::{Line, PointId, PointKind};
 
@@ -23,6 +23,9 @@ pub struct Meanings {
     edits: u32,
     /// Numbered tags that are alike, each run as its first and its length, in the order of [`sort_key`].
     runs: Vec<(String, u32, Past)>,
+    /// A deed carries these at its end.
+    #[serde(skip)]
+    pub(super) readings: FormerReadings,
 }
 
 /// The last change of a point's meaning. The log gives the point a new version for it, and writes nothing.
@@ -65,7 +68,7 @@ impl Meanings {
         for (tag, was) in before {
             all.entry(tag).or_default().left = Some((edit, Some(was)));
         }
-        Self::of(edit, all)
+        Self::of(edit, all, self.readings.after(old, new))
     }
 
     /// Notes those of these saved points that have left unrecorded, under release 0.2.0 or before the line's first revision.
@@ -84,7 +87,7 @@ impl Meanings {
         for tag in unrecorded {
             all.entry(tag.clone()).or_default().left = Some((0, known.remove(tag)));
         }
-        *self = Self::of(self.edits + 1, all);
+        *self = Self::of(self.edits + 1, all, self.readings.clone());
     }
 
     /// The points that come back as a choice, with a saved number of which nobody knows what it stood for.
@@ -100,12 +103,13 @@ impl Meanings {
         Some(&self.get(tag)?.left.as_ref()?.1.as_ref()?.unit)
     }
 
-    /// Refuses a line that brings a point back, if a member that it may hold has another number.
+    /// Refuses a line that brings a point back, if it was a reading, or a member that it may hold has another number.
     pub fn check_returning(
         &self,
         new: &Line,
         may_be_saved: impl Fn(&str, i32) -> bool,
     ) -> Result<(), Refusal> {
+        self.readings.check_returning(new)?;
         choices(new).into_iter().try_for_each(|(id, now)| {
             let tag = new.catalog.name(id);
             let was = self.get(&tag).and_then(|it| it.left.as_ref()?.1.as_ref());
@@ -137,7 +141,7 @@ impl Meanings {
         each.collect()
     }
 
-    fn of(edits: u32, all: BTreeMap<String, Past>) -> Self {
+    fn of(edits: u32, all: BTreeMap<String, Past>, readings: FormerReadings) -> Self {
         let (mut all, mut runs) = (Vec::from_iter(all), Vec::<(String, u32, Past)>::new());
         all.sort_by(|a, b| sort_key(&a.0).cmp(&sort_key(&b.0)));
         for (tag, past) in all {
@@ -152,7 +156,7 @@ impl Meanings {
         runs.sort_by_key(|it| Reverse(last_edit(&it.2)));
         runs.truncate(runs.partition_point(|it| last_edit(&it.2) == edits).max(MOST_RUNS));
         runs.sort_by(|a, b| sort_key(&a.0).cmp(&sort_key(&b.0)));
-        Self { edits, runs }
+        Self { edits, runs, readings }
     }
 }
 

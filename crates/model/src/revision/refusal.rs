@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::nodes::Place;
+use super::readings::check_kinds;
 use crate::{ConfigError, Line, Timing};
 
 /// Why a file cannot be a line's next revision.
@@ -66,6 +67,11 @@ pub enum Refusal {
         "{0} is forced, and would have another unit; nothing was changed: release it, and apply again"
     )]
     Forced(String),
+    #[error(
+        "{0} would change between a written point and a measured or computed one, whose versions have no common order; \
+         nothing was changed: give the new point another tag"
+    )]
+    Kind(String),
 }
 
 pub fn check(old: &Line, new: &Line) -> Result<(), Refusal> {
@@ -78,6 +84,7 @@ pub fn check(old: &Line, new: &Line) -> Result<(), Refusal> {
         return Err(Refusal::Timing);
     }
 
+    check_kinds(old, new)?;
     check_outputs(old, new)
 }
 

@@ -51,27 +51,17 @@ fn a_watch_shows_new_units_outlasts_a_removed_point_and_calls_a_lost_line_stale(
 }
 
 #[test]
-fn a_watch_follows_a_sensor_that_a_rollback_makes_a_written_point() {
+fn no_revision_makes_a_sensor_a_written_point_even_by_way_of_its_removal() {
     let skid = Skid::start();
-    let version = || {
-        eventually(|| {
-            let mut read = block_on(skid.plant.client("a").read(&["U-LT"])).unwrap().points;
-            read.remove("U-LT").and_then(|it| it.version).ok_or("a reading".into())
-        })
-    };
     let sensor = "[\"g2\"]\nsensors = [{ name = \"LT\", span";
     let written = "[\"g2\"]\npoints = [{ name = \"LT\", span";
-    skid.revise(sensor, written);
+    let renamed = "[\"g2\"]\npoints = [{ name = \"BY-HAND\", span";
+    skid.edit(sensor, written);
+    skid.site().fails(APPLY, "U-LT would change between a written point");
+    skid.revise(written, renamed);
+    skid.edit(renamed, written);
+    skid.site().fails(APPLY, "U-LT would change between a written point");
     skid.revise(written, sensor);
-    let (before, watch) = (version(), skid.site().spawn("watch U-LT"));
-    watch.wait_for("good");
-    skid.site().ok("rollback --yes");
-    skid.site().ok("set U-LT=987.25");
-    watch.wait_for("987.25");
-    let after = version();
-    baton_known::still_fails("a-sensor-that-becomes-written-lowers-its-version", "fell", || {
-        assert!(before < after, "its version fell from {before} to {after}");
-    });
 }
 
 #[test]
