@@ -223,7 +223,8 @@ fn a_holder_that_stands_again_does_not_take_its_own_unsaved_lines_for_saved() {
         let holder = kettle.story.epoch().owner();
         let rival = CopyId((holder.0 + 1) % 3);
         kettle.story.world.hand_over(holder, Some(rival));
-        kettle.story.wait(120);
+        // The order is dated in one round trip, and the rival is killed two later.
+        kettle.story.wait(180);
         kettle.story.kill(&[rival.into()]);
         kettle.run(4_000);
         let stood_again = kettle.story.times(Path::ElectedOutranked) > 0;
