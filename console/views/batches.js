@@ -23,7 +23,7 @@ import { choice, disarm, flag, guarded, link, noteTyping, panel, symbol, table, 
  * @typedef {{ line: number, step: string, text: string, min: number, max: number }} Question
  * @typedef {{ number: number, recipe: string | null, state: string, line: number, why: string | null,
  *   is_stranded: boolean, steps: Step[], questions: Question[] }} Batch
- * @typedef {{ unit: string, recipes: { name: string, parameters: Quantity[] }[], batches: Batch[],
+ * @typedef {{ unit: string, recipes: { name: string, parameters: Quantity[] }[], batches: Batch[], next: number,
  *   live_state: string | null, quality: string }} Unit
  * @typedef {{ first?: string, unit?: string, recipe?: string, number?: number, typed?: Texts, lost?: Texts }} Chosen
  */
@@ -75,10 +75,9 @@ export function batchesPage(line, signal, chosen) {
 }
 
 /** @param {Line} line @param {Unit} unit @param {Chosen} chosen */
-function starter(line, { unit, recipes, batches }, chosen) {
+function starter(line, { unit, recipes, next: number }, chosen) {
   if (!recipes.length) return notice(`${unit} has no recipes.`);
   chosen.recipe ??= recipes[0].name;
-  const number = (batches[0]?.number ?? 0) + 1;
   const choose = (/** @type {string} */ name) => name !== chosen.recipe && Object.assign(chosen, { recipe: name, typed: {}, lost: {} });
   const [title, tools] = [`Start batch ${number}`, choice(recipes.map(({ name }) => [name, name]), chosen.recipe, choose)];
   const typed = (chosen.typed ??= {});

@@ -14,6 +14,9 @@ pub struct BatchUnit {
     pub recipes: Vec<Recipe>,
     /// Its latest batches, newest first.
     pub batches: Vec<Batch>,
+    /// The number that a start must name. It goes on from the backup's, in a line that was made from one.
+    #[serde(default)]
+    pub next: u32,
     /// The number of the next batch, if its start is saved and the record has yet to show it. It can be held, stopped or aborted.
     pub starting: Option<u32>,
     /// The state of its batch as control last showed it, which may be ahead of what is saved.
@@ -42,7 +45,7 @@ pub struct RecipeParameter {
     pub min: f64,
     /// The most.
     pub max: f64,
-    /// What it is unless it is given.
+    /// What the next batch gets unless its start gives another: the recipe's, or what has been written for that batch.
     pub initial: f64,
 }
 
@@ -173,7 +176,7 @@ pub enum BatchOrder {
     Start {
         /// The recipe's name.
         recipe: String,
-        /// Any that are left out have their initial values.
+        /// Any that are left out have their recipe's amounts, or what has been written for this batch.
         #[serde(default)]
         parameters: BTreeMap<String, f64>,
         /// Nothing starts unless each of these parameters has that unit.

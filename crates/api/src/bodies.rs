@@ -285,7 +285,7 @@ pub struct CatalogPoint {
     /// An actuator that follows this written point, or is switched, limited or controlled by it, however indirectly.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moves: Option<String>,
-    /// What it is for, if it is a written point: a `setting`, a `mode` that can move machinery, a `trip`, or a `record` that no backup keeps.
+    /// What it is for, if it is a written point: a `setting`, a `mode` that can move machinery, a `trip`, or a `record` or a batch's `amount`, which no backup keeps.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub usage: Option<baton_model::Usage>,

@@ -35,6 +35,9 @@ pub struct Backup {
     /// The units that surely had no batch. In any other, a value that phases assign to may be a batch's.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub idle_units: BTreeSet<String>,
+    /// The number of each unit's last batch. A line that is made from this goes on from there.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub last_batches: BTreeMap<String, u32>,
 }
 
 impl Backup {
@@ -65,6 +68,7 @@ impl Backup {
             points,
             meanings,
             idle_units,
+            last_batches: BTreeMap::new(),
         })
     }
 
@@ -106,7 +110,8 @@ pub fn file_in(folder: &Path, line: &str) -> PathBuf {
 
 /// The points that a backup has.
 pub fn names_in(catalog: &Catalog) -> Vec<&str> {
-    let is_kept = |point: &&_| usage(point).is_some_and(|it| it != Usage::Record);
+    let is_kept =
+        |point: &&_| usage(point).is_some_and(|it| !matches!(it, Usage::Record | Usage::Amount));
     catalog.points.iter().filter(is_kept).map(|point| &*point.name).collect()
 }
 

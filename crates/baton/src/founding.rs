@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use baton_admin::files;
 use baton_admin::init::LineFile;
-use baton_model::{Command, Line, PointId, PointKind, Stop};
+use baton_model::{Command, Line, PointId, PointKind, Stop, Usage};
 
 use crate::backup::Backup;
 use crate::print;
@@ -36,6 +36,16 @@ pub fn take_backups(paths: &[PathBuf], lines: &mut [LineFile]) -> Result<()> {
         })?;
         let mut values = values_of(line, backup)?;
         end_batches(line, backup, &mut values);
+        for unit in &line.batch_units {
+            let Some(&last) = backup.last_batches.get(&unit.name) else { continue };
+            if let Err(misfit) = line.catalog.domain(unit.points.earlier).admit(last.into()) {
+                bail!(
+                    "the number of {}'s last batch {misfit}; correct the backup of {name}",
+                    unit.name
+                );
+            }
+            values.insert(unit.points.earlier, last.into());
+        }
         *saved = with_latches(line, values);
     }
     Ok(())
@@ -48,7 +58,11 @@ fn values_of(line: &Line, backup: &Backup) -> Result<BTreeMap<PointId, f64>> {
             bail!("{} cannot be given {name} = {value}: {why}; correct its backup", line.name)
         }
     };
-    backup.points.iter().map(value).collect()
+    // Such a value was one batch's, and must not become the next one's.
+    let is_amount = |name: &str| {
+        line.catalog.find(name).is_some_and(|point| line.catalog.usage(point) == Usage::Amount)
+    };
+    backup.points.iter().filter(|(name, _)| !is_amount(name)).map(value).collect()
 }
 
 fn point_for(line: &Line, backup: &Backup, name: &str, value: f64) -> Result<PointId, String> {

@@ -31,7 +31,7 @@ pub enum PointKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Usage {
-    /// A setpoint, a recipe, tuning or a program's input. It moves machinery only [if some goes by it](crate::Line::points_that_move).
+    /// A setpoint, tuning or a program's input. It moves machinery only [if some goes by it](crate::Line::points_that_move).
     Setting,
     /// A loop's mode or manual output, or a motor's command. It can always move machinery.
     Mode,
@@ -39,6 +39,8 @@ pub enum Usage {
     Trip,
     /// What was so or was ordered at one moment: a reading, an alarm, an order to one batch, or control's own notes. An old value would be a lie.
     Record,
+    /// A recipe's parameter, for the next batch alone. The line's file has the recipe's own amount.
+    Amount,
 }
 
 /// What the catalog says of one point.

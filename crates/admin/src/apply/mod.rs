@@ -198,7 +198,7 @@ impl Running {
             (applied_now(&next, author, plan.summary()), self.given_up()?);
         let mut deed = Deed::new(self.identity, self.newest, [self.revision, next], applied);
         for value in &plan.values {
-            if let Fate::Settled(to) = value.fate {
+            if let Fate::Settled(to) | Fate::Revised(to) = value.fate {
                 deed.settled.push(Settlement { point: value.point.clone(), from: value.now, to });
             }
         }

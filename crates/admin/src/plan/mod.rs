@@ -119,7 +119,7 @@ impl Plan {
     /// The values that must be saved in one step with the revision, and as no orders.
     pub fn settled(&self) -> impl Iterator<Item = (&str, f64)> {
         self.values.iter().filter_map(|it| match it.fate {
-            Fate::Settled(value) => Some((&*it.point, value)),
+            Fate::Settled(value) | Fate::Revised(value) => Some((&*it.point, value)),
             Fate::Takes(_) | Fate::Overrides(_) | Fate::Keeps(_) => None,
         })
     }

@@ -71,7 +71,9 @@ fn value(Value { point, now, fate, units }: &Value) -> (&String, String) {
     };
     let (now, then) = (shown(now, 0), |value| shown(value, 1));
     let words = match fate {
-        Fate::Takes(file) => format!("{now} becomes the file's {}", then(file)),
+        Fate::Takes(file) | Fate::Revised(file) => {
+            format!("{now} becomes the file's {}", then(file))
+        }
         Fate::Overrides(file) => format!("stays {now}, although the file says {}", then(file)),
         Fate::Settled(value) => format!("{now} no longer fits, and becomes {}", then(value)),
         Fate::Keeps(value) => format!("{now} IS NOT CONVERTED, and becomes {}", then(value)),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use baton_model::{Binding, Command, Line, PointId, PointKind, Steps};
+use baton_model::{Binding, Command, Line, PointId, PointKind, Steps, Usage};
 use serde::Serialize;
 
 use super::outputs::unstarted;
@@ -34,6 +34,8 @@ pub enum Fate {
     Overrides(f64),
     /// It no longer fits, and this one is saved in its place.
     Settled(f64),
+    /// It is the next batch's amount, and this new one of its recipe's is saved in its place.
+    Revised(f64),
     /// It keeps this number, in another unit.
     Keeps(f64),
 }
@@ -56,7 +58,25 @@ pub fn settled(old: &Line, new: &Line, present: &Present) -> Vec<(PointId, f64)>
     let unknown = present.meanings.unknown_choices(new).into_iter();
     let unknown = (unknown.map(|id| (id, new.catalog.initial(id))))
         .filter(|&(id, file)| present.value(new, id).is_some_and(|it| it != file));
-    BTreeMap::from_iter(all.chain(unknown)).into_iter().collect()
+    BTreeMap::from_iter(all.chain(unknown).chain(revised_amounts(old, new, present)))
+        .into_iter()
+        .collect()
+}
+
+/// A recipe whose amount changes gives the new one to its next batch, whatever has been saved for that.
+fn revised_amounts(old: &Line, new: &Line, present: &Present) -> Vec<(PointId, f64)> {
+    let mut revised = Vec::new();
+    for (was, id, now) in in_both(old, new, present) {
+        let file = new.catalog.initial(id);
+        if new.catalog.usage(id) == Usage::Amount
+            && (was != Some(file) || units(old, new, present, id).is_some())
+            && present.value(new, id).is_some()
+            && now != file
+        {
+            revised.push((id, file));
+        }
+    }
+    revised
 }
 
 /// The saved values of the points that come back from an earlier revision.
@@ -78,6 +98,9 @@ pub fn fates(
         let file = new.catalog.initial(id);
         let units = units(old, new, present, id);
         let fate = match settled.binary_search_by_key(&id, |it| it.0) {
+            Ok(at) if new.catalog.usage(id) == Usage::Amount && settled[at].1 == file => {
+                Fate::Revised(file)
+            }
             Ok(at) => Fate::Settled(settled[at].1),
             _ if units.is_some() && (file == now || present.value(new, id).is_some()) => {
                 Fate::Keeps(now)

@@ -79,7 +79,16 @@ fn take(target: &Target) -> Result<Backup> {
             bail!("copy {} does not know the saved value of {name}: try again", copy.id());
         }
         let idle = &idle_units(copy).await? & &idle_before;
-        Backup::now(&line, &catalog, points, idle.into_iter().map(|it| it.0).collect()).await
+        let idle = idle.into_iter().map(|it| it.0).collect();
+        let mut backup = Backup::now(&line, &catalog, points, idle).await?;
+        for unit in copy.batch_units(1).await? {
+            let last = unit.starting.or(unit.batches.first().map(|batch| batch.number));
+            let last = last.unwrap_or(unit.next.saturating_sub(1));
+            if last > 0 {
+                backup.last_batches.insert(unit.unit, last);
+            }
+        }
+        Ok(backup)
     })
 }
 

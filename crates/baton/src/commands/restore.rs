@@ -163,6 +163,13 @@ fn choose<'a>(args: &Args, backup: &'a Backup, catalog: &Catalog) -> Result<Vec<
     let known: BTreeMap<_, _> = catalog.points.iter().map(|point| (&point.name, point)).collect();
     let mut names = Vec::new();
     for (name, value) in &backup.points {
+        // It was one batch's, and must not become the next one's.
+        if known.get(name).is_some_and(|point| point.usage == Some(Usage::Amount)) {
+            print::warning(format!(
+                "leaving out {name} = {value}: a recipe's amounts are in the line's file"
+            ));
+            continue;
+        }
         match usage_if_fit(backup, known.get(name).copied(), *value) {
             // Any other cause of a trip would be a lie. It left its motor's command at stop.
             Ok(Usage::Trip) if Trip::of(*value) != Some(Trip::LockedOut) => {}

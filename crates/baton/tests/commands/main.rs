@@ -4,6 +4,7 @@ mod abandoned_writes;
 mod access;
 mod actuators;
 mod adapters;
+mod amounts;
 mod arbiter;
 mod backups;
 mod bad_input;

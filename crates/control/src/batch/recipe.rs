@@ -1,6 +1,9 @@
 //! What a batch remembers of its recipe.
+//!
+//! A parameter's point holds the next batch's amount: the recipe's, unless someone has written another. A start uses that
+//! up. See `journal/decisions/a-start-uses-up-its-amounts.md`.
 
-use baton_model::{BatchState, PointId, Recipe};
+use baton_model::{BatchState, PointId, Recipe, Writer};
 
 use super::Values;
 use crate::carry::Scope;
@@ -61,6 +64,41 @@ impl RecipeBlock {
     /// Those of its parameters, in their order.
     pub fn units(&self) -> Vec<String> {
         self.parameters.iter().map(|parameter| parameter.unit.clone()).collect()
+    }
+
+    /// A batch has been given what was written up to this turn, so the next gets the recipe's amounts again.
+    pub fn use_up_amounts(&self, scan: &mut Scan<'_>, started: Turn) {
+        for parameter in &self.parameters {
+            if scan.writes(parameter.next).all(|write| write.turn <= started) {
+                scan.reply(parameter.next, parameter.next.initial());
+            }
+        }
+    }
+
+    /// An amount that came with a start was meant for that start alone, even if it has lapsed or been beaten.
+    pub fn drop_amounts_of_starts(&self, scan: &mut Scan<'_>, batch: u64) {
+        let starts = Vec::from_iter(scan.writes(self.start).filter(|start| start.value != 0.0));
+        for parameter in &self.parameters {
+            let Some(last) = scan.writes(parameter.next).last() else { continue };
+            // A stopped line may have been revised since control put this back. On a running one, such an entry may be
+            // of a revision that this section has yet to take up.
+            let is_our_own = scan.is_start
+                && scan.step.offers.iter().any(|offer| {
+                    offer.index == parameter.next.index
+                        && offer.setting.position == last.turn.0
+                        && offer.setting.writer == Writer::Control
+                });
+            if is_our_own || starts.iter().any(|start| start.turn == last.turn) {
+                scan.reply(parameter.next, parameter.next.initial());
+            }
+        }
+        // The state that was lost may have begun this batch, and not yet saved what that did to the amounts.
+        if scan.is_start
+            && scan.get(self.is_chosen)
+            && let Some(start) = starts.last().filter(|start| start.value == batch as f64)
+        {
+            self.use_up_amounts(scan, start.turn);
+        }
     }
 
     /// The parameters that the batch began with.

@@ -2,6 +2,7 @@
 
 mod alarm_timing;
 mod alarms;
+mod amounts;
 mod batches;
 mod bindings;
 mod connections;

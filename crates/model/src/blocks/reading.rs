@@ -154,7 +154,9 @@ impl Line {
             id: BlockId::Batch(at),
             gateway: it.gateway,
             points: it.kept_points().collect(),
-            readings: values(externals.chain(parameters).chain([it.points.answer])),
+            readings: values(
+                externals.chain(parameters).chain([it.points.answer, it.points.earlier]),
+            ),
         }
     }
 

@@ -42,7 +42,7 @@ enum Command {
     Start {
         /// The recipe's name
         recipe: String,
-        /// Any that are left out have their initial values
+        /// Any that are left out have the recipe's amounts, or what `baton set` has given them for this batch
         #[arg(value_name = "PARAMETER=VALUE")]
         parameters: Vec<String>,
     },
@@ -148,7 +148,7 @@ impl Session<'_> {
                     ))
                 });
                 let parameters = parameters.collect::<Result<_>>()?;
-                let number = self.unit.batches.first().map_or(0, |it| it.number) + 1;
+                let number = self.unit.next;
                 let start = BatchOrder::Start { recipe, parameters, units: Default::default() };
                 return self.order(number, start).await;
             }

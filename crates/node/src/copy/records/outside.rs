@@ -14,7 +14,7 @@ use super::recent::Keyed;
 use super::render::{plain, unsaved_write};
 use super::{Remark, unix_ms};
 use crate::copy::point_thread::PointThread;
-use crate::copy::report::forces::{ending, name_of};
+use crate::copy::report::forces::{ending, name_of, with_first_name};
 use crate::transport::Payload;
 use crate::transport::records::RecordParcel;
 
@@ -86,7 +86,11 @@ impl PointThread {
 
     pub fn end_of(&self, force: &Force, phase: ForcePhase) -> Remark {
         let text = format!("ended: {}", ending(phase).unwrap_or_default());
-        Remark::new(RecordKind::Force, name_of(&self.line, force), text)
+        Remark::new(
+            RecordKind::Force,
+            name_of(&self.line, force),
+            with_first_name(&self.line, force, &text),
+        )
     }
 
     pub fn has_recorded_end_of(&self, force: &Force) -> bool {

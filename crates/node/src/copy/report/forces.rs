@@ -47,6 +47,17 @@ pub fn name_of(line: &Line, force: &Force) -> String {
     line.subject_of(force).map_or_else(|| force.subject.clone(), |it| it.0)
 }
 
+/// In the record of a bypass's end, this comes before the name under which it was made, if a revision has renumbered it.
+pub const FIRST_NAME: &str = "; it was bypassed as ";
+
+/// The text of the record of a force's end.
+pub fn with_first_name(line: &Line, force: &Force, text: &str) -> String {
+    if name_of(line, force) == force.subject {
+        return text.into();
+    }
+    format!("{text}{FIRST_NAME}{}", force.subject)
+}
+
 /// What its subject is: "forced to 80%".
 pub fn describe(line: &Line, force @ Force { value, .. }: &Force) -> String {
     match line.subject_of(force).map(|it| it.1.kind) {

@@ -13,7 +13,7 @@ use crate::access::{Caller, Role};
 use crate::copy::change_log::{Change, Outcome};
 use crate::copy::point_thread::PointThread;
 use crate::copy::records::{Remark, unix_ms};
-use crate::copy::report::forces::{describe, ending, name_of};
+use crate::copy::report::forces::{describe, ending, name_of, with_first_name};
 
 /// For control's word, which a takeover may hold up, and for a turn among others who change the table.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -42,13 +42,14 @@ impl Service {
     pub async fn force(&self, caller: &Caller, request: &ForceRequest, terms: &Terms) -> Standing {
         // A revision may get into the log ahead of it.
         let (service, mut pinned) = (self.latest(), request.clone());
-        if let ForceKind::Sensor(id) = find(service.line(), &request.subject)?.kind {
-            pinned.meant.get_or_insert_with(|| service.line().catalog.unit(id).into());
-        }
+        let key = self.key_for(caller, terms, ("force", request));
         let work = async {
-            let (mut id, key) = (None, self.key_for(caller, terms, ("force", request)));
+            if let ForceKind::Sensor(id) = find(service.line(), &request.subject)?.kind {
+                pinned.meant.get_or_insert_with(|| service.line().catalog.unit(id).into());
+            }
+            let mut id = None;
             let is_new = self
-                .edit_forces_once(terms, key, |thread, now, table| {
+                .edit_forces_once(terms, key.clone(), |thread, now, table| {
                     let force = draft(thread, now, caller, &pinned)?;
                     let span =
                         humantime::format_duration(Duration::from_millis(request.duration_ms));
@@ -69,30 +70,36 @@ impl Service {
             };
             self.await_taking(is_ours).await
         };
+        let work = self.remembering_refusal(key.clone(), work);
         self.on_behalf_of(caller, Role::Engineer, Change::Force(request), work, |_| Outcome::Done)
             .await
     }
 
     /// Ends a force. Control does so in its next cycle.
     pub async fn release(&self, caller: &Caller, subject: &str, terms: &Terms) -> Standing {
+        let key = self.key_for(caller, terms, ("release", subject));
         let work = async {
-            let key = self.key_for(caller, terms, ("release", subject));
             // A copy that has yet to hear of the force must not say that there is none.
             self.latest().confirm(&[]).await?;
-            self.edit_forces_once(terms, key, |thread, _, table| {
+            self.edit_forces_once(terms, key.clone(), |thread, _, table| {
                 let is_meant =
                     |it: &Force| name_of(&thread.line, it) == subject && it.phase.is_open();
                 let at = table.iter().position(is_meant);
                 let none =
                     || Refusal::Conflict(format!("{subject:.80} is neither forced nor bypassed"));
-                table.remove(at.ok_or_else(none)?);
-                Ok(Remark::new(RecordKind::Force, subject, "released")
-                    .by(caller)
-                    .note(Ledger::Changes))
+                let force = table.remove(at.ok_or_else(none)?);
+                Ok(Remark::new(
+                    RecordKind::Force,
+                    subject,
+                    with_first_name(&thread.line, &force, "released"),
+                )
+                .by(caller)
+                .note(Ledger::Changes))
             })
             .await?;
             self.forces()
         };
+        let work = self.remembering_refusal(key.clone(), work);
         let change = Change::Release { subject: &subject[..subject.floor_char_boundary(200)] };
         self.on_behalf_of(caller, Role::Operator, change, work, |_| Outcome::Done).await
     }

@@ -14,6 +14,7 @@ mod points;
 mod programs;
 mod recorder;
 mod records;
+mod refusals;
 mod revisions;
 mod roles;
 mod shelves;

@@ -21,14 +21,14 @@ impl Service {
         terms: &Terms,
     ) -> Result<(), Refusal> {
         let ShelveRequest { alarm, duration_ms } = request;
+        let key = self.key_for(caller, terms, ("shelve", request));
         let work = async {
-            let key = self.key_for(caller, terms, ("shelve", request));
             if self.is_repeat(key.as_ref())? {
                 return Ok(());
             }
             terms.check_deadline()?;
             let (raising, shelving) = self.latest().shelving(caller, request)?;
-            self.enter_in_alarms(terms, key, || {
+            self.enter_in_alarms(terms, key.clone(), || {
                 let books = alarms::books(&self.lock().replica);
                 let ([book, summaries], alarms) =
                     (books.map_err(|error| self.refusal(error))?, &mut self.recorder().alarms);
@@ -39,6 +39,7 @@ impl Service {
             })
             .await
         };
+        let work = self.remembering_refusal(key.clone(), work);
         let change = Change::Shelving {
             alarm: &alarm[..alarm.floor_char_boundary(200)],
             duration_ms: *duration_ms,

@@ -11,7 +11,7 @@ use baton_api::{FURTHEST_DEADLINE, PlaceInStream, WriteAnswer, WriteRequest};
 use baton_os::clock;
 use tokio::sync::Notify;
 
-use super::{Refusal, Service, Terms};
+use super::{Refusal, Service, Terms, refusals};
 use crate::access::Caller;
 
 /// A write waits no longer for an earlier one that has yet to arrive, since it may be a stop.
@@ -74,6 +74,30 @@ impl Streams {
 impl Service {
     /// Writes a batch, and waits until it is saved.
     pub async fn write(
+        &self,
+        caller: &Caller,
+        request: WriteRequest,
+        terms: Terms,
+    ) -> Result<WriteAnswer, Refusal> {
+        let key = refusals::key_with_body(caller, &terms, &request);
+        let Some(key) = key else { return self.write_in_turn(caller, request, terms).await };
+        if let Some(refusal) = self.earlier_refusal(&key) {
+            return Err(refusal);
+        }
+        let has_conditions = !request.conditions.is_empty();
+        let answer = self.write_in_turn(caller, request, terms).await;
+        // The log remembers those that it has judged itself: a failed condition, and a conflict.
+        match &answer {
+            Err(refusal @ Refusal::Invalid(_)) => self.save_refusal(&key, refusal).await,
+            Err(refusal @ Refusal::Changed(_)) if !has_conditions => {
+                self.save_refusal(&key, refusal).await
+            }
+            _ => {}
+        }
+        answer
+    }
+
+    async fn write_in_turn(
         &self,
         caller: &Caller,
         request: WriteRequest,

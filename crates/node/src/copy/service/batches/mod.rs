@@ -1,20 +1,18 @@
 //! Batches. All that is shown comes from their saved records, so any copy can answer, and an order is a write.
 
+mod amounts;
 mod record;
 mod rivals;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use baton_api::{
-    self as api, Batch, BatchOrder, BatchReceipt, BatchRecord, RecipeParameter, State, WriteRequest,
-};
-use baton_model::{BatchState, BatchUnit, Line, PointId, Recipe};
+use baton_api::{self as api, Batch, BatchOrder, BatchReceipt, BatchRecord, State, WriteRequest};
+use baton_model::{BatchState, BatchUnit, Line, PointId};
 use baton_points::Book;
 
 use super::points::open_state;
-use super::writes::check_meant;
-use super::{Refusal, Service, Terms};
+use super::{Refusal, Service, Terms, refusals};
 use crate::access::{Caller, Role};
 
 /// An order is taken in the next scan, and saved after the one that follows.
@@ -37,10 +35,12 @@ impl Service {
                 batches.insert(0, live);
                 batches.truncate(last);
             }
+            let next = self.next_number(unit, batches.first().map_or(newest, |it| it.number))?;
             Ok(api::BatchUnit {
                 unit: unit.name.clone(),
-                recipes: unit.recipes.iter().map(|it| listed(line, it)).collect(),
-                starting: self.starting(unit, batches.first().map_or(newest, |it| it.number))?,
+                next,
+                recipes: unit.recipes.iter().map(|it| self.listed(it)).collect::<Result<_, _>>()?,
+                starting: self.has_saved_start(unit, next)?.then_some(next),
                 batches,
                 live_state: live[0].latest().map(|it| BatchState::of(it).to_string()),
                 quality,
@@ -58,8 +58,8 @@ impl Service {
             let book = self.book_of(name)?;
             let batches = record::batches(&book).take(last).map(|it| it.summary(line, name));
             let (unit, batches) = (name.into(), batches.collect());
-            let (recipes, starting, live_state) = Default::default();
-            Ok(api::BatchUnit { unit, recipes, batches, starting, live_state, quality })
+            let (recipes, next, starting, live_state) = Default::default();
+            Ok(api::BatchUnit { unit, recipes, batches, next, starting, live_state, quality })
         };
         units.filter(|it| unit_named(line, it).is_err()).map(unit).collect()
     }
@@ -81,13 +81,26 @@ impl Service {
         order: &BatchOrder,
         terms: Terms,
     ) -> Result<BatchReceipt, Refusal> {
+        let work = self.give_order(caller, (unit, number), order, terms.clone());
+        let key = refusals::key_with_body(caller, &terms, &(unit, number, order));
+        self.remembering_refusal(key, work).await
+    }
+
+    async fn give_order(
+        &self,
+        caller: &Caller,
+        (unit, number): (&str, u32),
+        order: &BatchOrder,
+        terms: Terms,
+    ) -> Result<BatchReceipt, Refusal> {
         let is_stop =
             matches!(order, BatchOrder::Hold {} | BatchOrder::Stop {} | BatchOrder::Abort {});
         self.check_limits(&terms, || is_stop)?;
         self.require(caller, Role::Operator)?;
         let line = self.line();
         let config = unit_named(line, unit)?;
-        let values = values_for(line, config, number, order)?;
+        let order = &self.with_all_amounts(config, order).await?;
+        let values = values_for(config, number, order)?;
         let seen = self.batch_record(unit, number)?.map(|it| it.batch.line);
         let receipt = || {
             let its = self.batch_record(unit, number)?;
@@ -127,7 +140,7 @@ impl Service {
                 WriteRequest { points: points.collect(), conditions, meanings: meanings.collect() };
             // Any other order names what it is for, but a hold's repeat could undo a restart.
             let key = terms.key.clone().filter(|_| is_stop);
-            match self.write(caller, request, Terms { key, ..terms.clone() }).await {
+            match self.write_now(caller, request, Terms { key, ..terms.clone() }).await {
                 Err(Refusal::Changed(_)) if asked_at.elapsed() < PATIENCE * 2 => {
                     tokio::time::sleep(LOOK_EVERY).await
                 }
@@ -157,12 +170,11 @@ impl Service {
         let is_ahead =
             |it: &Batch| it.number > newest || it.number == newest && state == State::Survivor;
         let last = live.filter(|it| is_stop && is_ahead(it)).or(last);
-        if is_stop
-            && self.starting(config, last.as_ref().map_or(0, |it| it.number))? == Some(number)
-        {
+        let next = self.next_number(config, last.as_ref().map_or(0, |it| it.number))?;
+        if is_stop && number == next && self.has_saved_start(config, next)? {
             return Ok(());
         }
-        check(last.as_ref(), number, order).or_else(|refusal| {
+        check(last.as_ref(), next, number, order).or_else(|refusal| {
             let forestalled =
                 self.batch_record(unit, number)?.and_then(|it| rivals::winner(&it, order));
             Err(forestalled.map_or(refusal, Refusal::Conflict))
@@ -177,18 +189,28 @@ impl Service {
         Ok(halts.filter_map(|it| it.version).max())
     }
 
-    /// The number after the `newest`, if a start of that batch is saved.
-    fn starting(&self, unit: &BatchUnit, newest: u32) -> Result<Option<u32>, Refusal> {
+    /// The number after the `newest` that this line has given, or if it has given none, after that of its backup.
+    fn next_number(&self, unit: &BatchUnit, newest: u32) -> Result<u32, Refusal> {
+        if newest > 0 {
+            return Ok(newest.saturating_add(1));
+        }
+        let (_, earlier) = self.sample_at_once(&[unit.points.earlier])?;
+        Ok((earlier[0].latest().unwrap_or(0.0) as u32).saturating_add(1))
+    }
+
+    /// Whether a start of that batch is saved.
+    fn has_saved_start(&self, unit: &BatchUnit, next: u32) -> Result<bool, Refusal> {
         let (_, starts) =
             self.sample_at_once(&Vec::from_iter(unit.recipes.iter().map(|it| it.start)))?;
-        let next = newest.checked_add(1);
-        Ok(next.filter(|&next| starts.iter().any(|it| it.latest() == Some(next.into()))))
+        Ok(starts.iter().any(|it| it.latest() == Some(next.into())))
     }
 
     /// This copy's state, and the unit's last batch as control's own points show it.
     fn live_batch(&self, unit: &BatchUnit) -> Result<(State, Option<Batch>), Refusal> {
         let (ours, live) = self.sample_at_once(&[unit.points.number, unit.points.state])?;
         let shown = live[0].latest().filter(|&it| it > 0.0).zip(live[1].latest());
+        // An idle unit shows a number only if that is its backup's.
+        let shown = shown.filter(|&(_, state)| BatchState::of(state) != BatchState::Idle);
         let batch = shown.map(|(number, state)| Batch {
             number: number as u32,
             state: BatchState::of(state).to_string(),
@@ -244,17 +266,6 @@ fn unit_named<'a>(line: &'a Line, name: &str) -> Result<&'a BatchUnit, Refusal> 
     })
 }
 
-fn listed(line: &Line, recipe: &Recipe) -> api::Recipe {
-    let parameter = |(name, id): &(String, PointId)| {
-        let baton_model::Point { unit, min, max, initial, .. } = line.catalog.point(*id);
-        RecipeParameter { name: name.clone(), unit: unit.into(), min, max, initial }
-    };
-    api::Recipe {
-        name: recipe.name.clone(),
-        parameters: recipe.parameters.iter().map(parameter).collect(),
-    }
-}
-
 /// Someone else's batch of the same number, or their answer to the same question, is not ours.
 fn is_taken(record: &BatchRecord, order: &BatchOrder, caller: &str) -> bool {
     let (batch, lines) = (&record.batch, || record.lines.iter());
@@ -303,16 +314,16 @@ fn has_halted(order: &BatchOrder, state: &str) -> bool {
 }
 
 /// Refuses what control would ignore.
-fn check(last: Option<&Batch>, number: u32, order: &BatchOrder) -> Result<(), Refusal> {
+fn check(last: Option<&Batch>, next: u32, number: u32, order: &BatchOrder) -> Result<(), Refusal> {
     let refuse = |why: String| Err(Refusal::Conflict(why));
     match (order, last) {
         (BatchOrder::Start { .. }, Some(it)) if !it.has_ended() => {
             refuse(format!("batch {} is {}: let it end, or stop or abort it", it.number, it.state))
         }
-        (BatchOrder::Start { .. }, _) => match last.map_or(0, |it| it.number) + 1 {
-            next if next == number => Ok(()),
-            next => refuse(format!("the next batch is {next}, and not {number}")),
-        },
+        (BatchOrder::Start { .. }, _) if number == next => Ok(()),
+        (BatchOrder::Start { .. }, _) => {
+            refuse(format!("the next batch is {next}, and not {number}"))
+        }
         (_, None) => refuse("this unit has made no batch".into()),
         (_, Some(it)) if it.number != number => {
             refuse(format!("the unit's batch is {}, and not {number}", it.number))
@@ -353,8 +364,8 @@ fn check(last: Option<&Batch>, number: u32, order: &BatchOrder) -> Result<(), Re
     }
 }
 
+/// A start must have all its amounts.
 fn values_for(
-    line: &Line,
     unit: &BatchUnit,
     number: u32,
     order: &BatchOrder,
@@ -368,35 +379,10 @@ fn values_for(
         BatchOrder::Answer { line, value } => {
             vec![(points.prompt, *line as f64), (points.answer, *value)]
         }
-        BatchOrder::Start { recipe: name, parameters: given, units } => {
-            let recipe = unit.recipes.iter().find(|it| it.name == *name);
-            let recipe = recipe.ok_or_else(|| {
-                let known = Vec::from_iter(unit.recipes.iter().map(|it| &*it.name)).join(", ");
-                Refusal::Invalid(format!("{} has no recipe {name:.80}; it has {known}", unit.name))
-            })?;
-            let parameters = listed(line, recipe).parameters;
-            if let Some(unknown) = given
-                .keys()
-                .chain(units.keys())
-                .find(|&name| parameters.iter().all(|it| it.name != *name))
-            {
-                let known: Vec<_> = parameters.iter().map(|it| &*it.name).collect();
-                return Err(Refusal::Invalid(format!(
-                    "{name} has no parameter {unknown:.80}; it has {}",
-                    known.join(", ")
-                )));
-            }
-            let values = parameters.iter().map(|it| *given.get(&it.name).unwrap_or(&it.initial));
-            for (it, value) in parameters.iter().zip(values.clone()) {
-                check_meant(&it.name, value, &it.unit, units.get(&it.name).unwrap_or(&it.unit))?;
-            }
-            recipe
-                .parameters
-                .iter()
-                .map(|it| it.1)
-                .zip(values)
-                .chain([(recipe.start, number)])
-                .collect()
+        BatchOrder::Start { recipe, parameters, .. } => {
+            let recipe = amounts::recipe_named(unit, recipe)?;
+            let amounts = recipe.parameters.iter().map(|(name, point)| (*point, parameters[name]));
+            amounts.chain([(recipe.start, number)]).collect()
         }
     })
 }

@@ -1,0 +1,78 @@
+//! A batch gets the recipe's amounts, or those that were written for it, and never those of another start.
+
+use baton_model::Line;
+
+use crate::rig::{Rig, seeds};
+
+/// The phase shows the amount that it was given, and ends half a second later.
+fn rig(recipes_amount: f64) -> Rig {
+    let text = format!(
+        "name = 'line'
+         copy = [{{ name = 'a', address = '127.0.0.1' }}, {{ name = 'b', address = '127.0.0.2' }}, {{ name = 'c', address = '127.0.0.3' }}]
+         gateway = [{{ name = 'g1', address = '127.0.0.4', simulate = true }}]
+         [[unit]]
+         name = 'K'
+         gateways = ['g1']
+         points = [{{ name = 'GO', span = [0, 1] }}]
+         actuators = [{{ name = 'FEED', safe = 0 }}]
+         phases = [{{ name = 'P', file = 'k.st' }}]
+         [[unit.recipes]]
+         name = 'R'
+         parameters = [{{ name = 'Kg', span = [0, 500], initial = {recipes_amount} }}]
+         steps = [{{ name = 'P', with = {{ Amount = 'Kg' }} }}]"
+    );
+    let source = "PROGRAM P VAR_INPUT Amount : REAL; END_VAR VAR_OUTPUT Given : REAL; END_VAR
+        Given := Amount; Done := TRUE; END_PROGRAM";
+    Rig::of(Line::parse_with("k.toml", &text, &[("k.st".into(), source.into())].into()).unwrap())
+}
+
+/// Makes the next batch, with these values beside its start, and gives its amount.
+fn make(rig: &mut Rig, beside: &[(&str, f64)]) -> f64 {
+    let number = rig.get("K-BATCH.NUMBER") + 1.0;
+    rig.set_together(&[beside, &[("K-R.START", number)]].concat(), 0.0);
+    rig.run(2.0);
+    assert_eq!(rig.get("K-BATCH.NUMBER"), number);
+    rig.get("K-P.Given")
+}
+
+#[test]
+fn every_batch_gets_what_its_parameter_showed_or_its_start_said_and_nothing_of_another_start() {
+    for seed in seeds(40) {
+        let (mut rig, mut random) = (rig(100.0), fastrand::Rng::with_seed(seed));
+        rig.run(10.0);
+        let mut next = 100.0;
+        for _ in 0..20 {
+            let amount = f64::from(random.u32(1..500));
+            let number = rig.get("K-BATCH.NUMBER") + 1.0;
+            match random.u8(0..7) {
+                0 => assert_eq!(
+                    make(&mut rig, &[]),
+                    std::mem::replace(&mut next, 100.0),
+                    "seed {seed}"
+                ),
+                1 => {
+                    assert_eq!(make(&mut rig, &[("K-R.Kg", amount)]), amount, "seed {seed}");
+                    next = 100.0;
+                }
+                2 => {
+                    rig.set("K-R.Kg", amount);
+                    next = amount;
+                }
+                3 => {
+                    // It comes too late.
+                    rig.set_together(&[("K-R.Kg", amount), ("K-R.START", number)], 9.0);
+                    next = 100.0;
+                }
+                4 => {
+                    // It names the wrong batch.
+                    rig.set_together(&[("K-R.Kg", amount), ("K-R.START", number + 5.0)], 0.0);
+                    next = 100.0;
+                }
+                5 => rig.take_over(),
+                _ => rig.restart(),
+            }
+            rig.run(1.0);
+            assert_eq!(rig.get("K-R.Kg"), next, "seed {seed}");
+        }
+    }
+}

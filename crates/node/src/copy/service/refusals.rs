@@ -1,0 +1,107 @@
+//! A keyed request that has been refused is refused again. Its client may have missed the answer, and by the time of the
+//! repeat the request could act on something else: a later force, another alarm, a wider span.
+//!
+//! See `journal/bugs/a-refused-release-ends-a-later-force.md`.
+
+use std::time::Duration;
+
+use baton_api::State;
+use baton_points::Key;
+use serde::Serialize;
+
+use super::keys::key_of;
+use super::{Refusal, Service, Terms};
+use crate::access::{Caller, Role};
+
+/// A refusal waits no longer to be saved. Without a majority it is given all the same.
+const PATIENCE: Duration = Duration::from_millis(800);
+const LOOK_EVERY: Duration = Duration::from_millis(2);
+
+/// The refusals that are final. Any other asks for a repeat, or is for want of a role.
+#[derive(Clone, Copy)]
+enum Final {
+    Invalid = 1,
+    Conflict,
+    Changed,
+}
+
+impl Final {
+    fn of(refusal: &Refusal) -> Option<Self> {
+        match refusal {
+            Refusal::Invalid(_) => Some(Self::Invalid),
+            Refusal::Conflict(_) => Some(Self::Conflict),
+            Refusal::Changed(_) => Some(Self::Changed),
+            _ => None,
+        }
+    }
+
+    /// What the log keeps in place of the request's key. Its name is the same, so the log itself turns away a repeat
+    /// at a copy that has yet to hear of the refusal.
+    fn mark(self, key: &Key) -> Key {
+        Key { name: key.name.clone(), digest: key.digest ^ self as u32 }
+    }
+
+    fn again(self) -> Refusal {
+        let words = "the first request under this key was refused, and so is its repeat; nothing has changed. \
+                     To ask anew, use a new key".into();
+        match self {
+            Self::Invalid => Refusal::Invalid(words),
+            Self::Conflict => Refusal::Conflict(words),
+            Self::Changed => Refusal::Changed(words),
+        }
+    }
+}
+
+/// A key for remembering the refusal of just this body. The client's own key stays free for a corrected one.
+pub(super) fn key_with_body(caller: &Caller, terms: &Terms, body: &impl Serialize) -> Option<Key> {
+    if caller.role() < Role::Operator {
+        return None;
+    }
+    let Key { name, digest } = key_of(caller, terms.key.as_ref()?, body);
+    Some(Key { name: format!("{name}-{digest:x}"), digest })
+}
+
+impl Service {
+    /// Does the work, unless it has been refused under this key. If it is refused now, that is saved first.
+    pub(super) async fn remembering_refusal<T>(
+        &self,
+        key: Option<Key>,
+        work: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
+        let Some(key) = key else { return work.await };
+        if let Some(refusal) = self.earlier_refusal(&key) {
+            return Err(refusal);
+        }
+        let answer = work.await;
+        if let Err(refusal) = &answer {
+            self.save_refusal(&key, refusal).await;
+        }
+        answer
+    }
+
+    pub(super) fn earlier_refusal(&self, key: &Key) -> Option<Refusal> {
+        let replica = &self.lock().replica;
+        // Most keys are new.
+        _ = replica.first_answer(key)?;
+        let is_marked = |kind: &Final| matches!(replica.first_answer(&kind.mark(key)), Some(Ok(_)));
+        [Final::Invalid, Final::Conflict, Final::Changed]
+            .into_iter()
+            .find(is_marked)
+            .map(Final::again)
+    }
+
+    pub(super) async fn save_refusal(&self, key: &Key, refusal: &Refusal) {
+        let Some(kind) = Final::of(refusal) else { return };
+        let is_known = || self.lock().replica.first_answer(key).is_some();
+        if is_known() || self.look(|thread, now| thread.state(now)) != State::Serving {
+            return;
+        }
+        let deadline = self.change(|thread, now| {
+            thread.replica.handle_key(now, kind.mark(key), now.local + PATIENCE);
+            now.local + PATIENCE
+        });
+        while !is_known() && self.lock().clock.now().local < deadline {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+}
