@@ -26,4 +26,4 @@ All three were silent. The engineer believed that there was an emergency stop, a
 
 **Cost.** `PRESSURE > LIMIT` needs one more word in the file. A dozen of the project's own tests needed an edit, and no example did. A pulse of a setting in an expression can be missed while the holder takes a snapshot, where up to eight used to be kept.
 
-**A wrong guess.** That an alarm on the point makes it "open something". An alarm that no block reads moves nothing, and counting it would have warned of nearly every emergency stop.
+**Wrong guesses.** That a loop's `track` only stops things. An outside test had one track to 100%, and half a write opened a flush valve without its drain. Such a point now counts as opening something. And that an alarm on the point makes it "open something". An alarm that no block reads moves nothing, and counting it would have warned of nearly every emergency stop.

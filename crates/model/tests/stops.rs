@@ -88,3 +88,22 @@ fn a_stop_that_may_also_open_something_keeps_to_its_write_and_is_warned_of() {
         assert!(line.stop_warnings()[0].contains("A-ESD"), "{far}{more}");
     }
 }
+
+#[test]
+fn a_stop_that_makes_a_loop_track_goes_alone_only_if_that_is_to_the_safe_state() {
+    for (safe, output, goes_alone) in
+        [(0, 0, true), (0, 100, false), (100, 100, true), (100, 0, false)]
+    {
+        let unit = format!(
+            "[[unit]]
+             name = 'C'
+             gateways = ['g1']
+             actuators = [{{ name = 'V', safe = {safe} }}]
+             loops = [{{ name = 'LIC', pv = 'A-LT', actuator = 'V', setpoint = 50, gain = 1, track = {{ when = ['A-ESD > 50'], output = {output} }} }}]"
+        );
+        let line = line("", NEAR, "", &unit).unwrap();
+        let point = line.catalog.find("A-ESD").unwrap();
+        assert_eq!(Halts::new(&line).goes_alone(point, 200.0), goes_alone, "{safe} {output}");
+        assert_eq!(line.stop_warnings().is_empty(), goes_alone);
+    }
+}

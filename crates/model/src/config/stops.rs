@@ -6,7 +6,7 @@ use super::error::{Checked, Mistake};
 use super::file::{self, Name};
 use super::names::Pattern;
 use super::scope::{self, Unit};
-use crate::{BlockId, Condition, Line, PointId, PointKind, Purpose, Reading, StopPoint};
+use crate::{BlockId, Condition, Line, PointId, PointKind, Purpose, Reading, StopPoint, Target};
 
 /// A point that interlocks read, and that the file does not declare an ordinary setting.
 struct Candidate<'a> {
@@ -26,6 +26,14 @@ pub(super) fn resolve(units: &[Unit<'_>], line: &Line) -> Checked<BTreeMap<Point
     }
     if stops.is_empty() {
         return Ok(stops);
+    }
+    for pid in &line.loops {
+        let Some(tracking) = &pid.tracking else { continue };
+        for condition in &tracking.when {
+            if let Some(stop) = stops.get_mut(&condition.point) {
+                stop.may_also_open |= !is_safe_output(line, &pid.target, tracking.output);
+            }
+        }
     }
     let is_watched = line.watched_alarms();
     for block in line.every_block() {
@@ -119,6 +127,16 @@ impl Candidate<'_> {
         }
         Ok(StopPoint { comparison: first.comparison, limit: first.limit, may_also_open: false })
     }
+}
+
+/// Whether a loop that tracks this output puts all that it drives in the safe state, or shuts what has none.
+fn is_safe_output(line: &Line, target: &Target, output: f64) -> bool {
+    // Another loop may make anything of its setpoint.
+    let Target::Legs(legs) = target else { return false };
+    legs.iter().all(|leg| {
+        let safe = line.actuators[leg.actuator.index()].safe.unwrap_or(0.0);
+        leg.position(output) as f32 == safe
+    })
 }
 
 /// Whether a value that stops may fail to stand in this reader's way. An alarm is taken to do so while it is raised.
