@@ -20,7 +20,7 @@
 - An amount that came in one entry with a start belongs to that start, even if it lapses or is beaten. The copy applies the same rule until control's reply is saved (`node/src/copy/service/batches/amounts.rs`).
 - The reply can be lost in a blackout, so the first step after one applies the rules again, from the entries' positions. That also clears what earlier releases left in those points.
 - A revision of an amount, or of its unit, saves the file's value with it, and the plan says so.
-- Backups leave these points out. A restore would otherwise make an old batch's amount the next one's.
+- A backup keeps only an amount that differs from the recipe's, or a restore would bring back a recipe that has since been revised. Leaving them all out was built first, and reopened [an older bug](../bugs/a-backup-lacks-the-recipes.md). A restore names each.
 
 **What builds on it.** A formula is another set of values for a start to spell out. A lot number and a correction belong to the batch's own copy, and need no point.
 

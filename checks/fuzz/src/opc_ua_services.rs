@@ -130,6 +130,7 @@ async fn open_adapter() -> Client {
     let (name, unit, role) = ("U-A".into(), "%".into(), Some(Role::Operator));
     let point = CatalogPoint {
         steers_program: false,
+        in_recipe: None,
         moves: None,
         usage: None,
         name,

@@ -243,6 +243,7 @@ impl Catalog {
             choices: Vec::new(),
             states: BTreeMap::new(),
             steers_program: false,
+            in_recipe: None,
             moves: None,
             usage: None,
             role: None,
@@ -282,10 +283,13 @@ pub struct CatalogPoint {
     /// Whether it is a written point that a program or phase goes by or assigns to, so that a change of it may start anything.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub steers_program: bool,
+    /// What its recipe says, if it is the next batch's amount.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub in_recipe: Option<f64>,
     /// An actuator that follows this written point, or is switched, limited or controlled by it, however indirectly.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moves: Option<String>,
-    /// What it is for, if it is a written point: a `setting`, a `mode` that can move machinery, a `trip`, or a `record` or a batch's `amount`, which no backup keeps.
+    /// What it is for, if it is a written point: a `setting`, a `mode` that can move machinery, a `trip`, the next batch's `amount`, or a `record` that no backup keeps.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub usage: Option<baton_model::Usage>,

@@ -57,6 +57,12 @@ impl Backup {
                 points.remove(&trip.name);
             }
         }
+        // A recipe's own amounts are in the line's file, which may have others by the time of a restore.
+        for point in &meant {
+            if points.get(&point.name).copied() == point.in_recipe {
+                points.remove(&point.name);
+            }
+        }
         let meanings = meant.into_iter().filter_map(|it| {
             Some((it.name.clone(), meaning(it, *points.get(&it.name)?).to_owned()))
         });
@@ -98,6 +104,16 @@ impl Backup {
     }
 }
 
+/// A backup's amount was written for one batch, which may have been made since.
+pub fn warn_of_amount(point: &str, value: f64, in_recipe: f64) {
+    if value != in_recipe {
+        crate::print::warning(format!(
+            "the next batch gets {point} = {value}, and not its recipe's {in_recipe}; \
+             undo that with `baton set {point}={in_recipe}`"
+        ));
+    }
+}
+
 /// A value's name, or else its unit.
 pub fn meaning(point: &CatalogPoint, value: f64) -> &str {
     point.names().find(|it| f64::from(it.0) == value).map_or(&point.unit, |it| it.1)
@@ -110,8 +126,7 @@ pub fn file_in(folder: &Path, line: &str) -> PathBuf {
 
 /// The points that a backup has.
 pub fn names_in(catalog: &Catalog) -> Vec<&str> {
-    let is_kept =
-        |point: &&_| usage(point).is_some_and(|it| !matches!(it, Usage::Record | Usage::Amount));
+    let is_kept = |point: &&_| usage(point).is_some_and(|it| it != Usage::Record);
     catalog.points.iter().filter(is_kept).map(|point| &*point.name).collect()
 }
 

@@ -9,7 +9,7 @@ use baton_admin::files;
 use baton_admin::init::LineFile;
 use baton_model::{Command, Line, PointId, PointKind, Stop, Usage};
 
-use crate::backup::Backup;
+use crate::backup::{Backup, warn_of_amount};
 use crate::print;
 
 /// Gives each line its backup. One that was forgotten would leave its line to drive on the file's first values.
@@ -35,6 +35,11 @@ pub fn take_backups(paths: &[PathBuf], lines: &mut [LineFile]) -> Result<()> {
             format!("{name} has no backup: add it, or if the line has never run, one whose `points` is empty")
         })?;
         let mut values = values_of(line, backup)?;
+        for (&point, &value) in &values {
+            if line.catalog.usage(point) == Usage::Amount {
+                warn_of_amount(&line.catalog.name(point), value, line.catalog.initial(point));
+            }
+        }
         end_batches(line, backup, &mut values);
         for unit in &line.batch_units {
             let Some(&last) = backup.last_batches.get(&unit.name) else { continue };
@@ -58,11 +63,7 @@ fn values_of(line: &Line, backup: &Backup) -> Result<BTreeMap<PointId, f64>> {
             bail!("{} cannot be given {name} = {value}: {why}; correct its backup", line.name)
         }
     };
-    // Such a value was one batch's, and must not become the next one's.
-    let is_amount = |name: &str| {
-        line.catalog.find(name).is_some_and(|point| line.catalog.usage(point) == Usage::Amount)
-    };
-    backup.points.iter().filter(|(name, _)| !is_amount(name)).map(value).collect()
+    backup.points.iter().map(value).collect()
 }
 
 fn point_for(line: &Line, backup: &Backup, name: &str, value: f64) -> Result<PointId, String> {

@@ -128,6 +128,7 @@ mod tests {
             choices,
             states,
             steers_program: false,
+            in_recipe: None,
             moves: None,
             usage: None,
             role: None,

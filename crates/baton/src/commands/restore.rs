@@ -163,17 +163,15 @@ fn choose<'a>(args: &Args, backup: &'a Backup, catalog: &Catalog) -> Result<Vec<
     let known: BTreeMap<_, _> = catalog.points.iter().map(|point| (&point.name, point)).collect();
     let mut names = Vec::new();
     for (name, value) in &backup.points {
-        // It was one batch's, and must not become the next one's.
-        if known.get(name).is_some_and(|point| point.usage == Some(Usage::Amount)) {
-            print::warning(format!(
-                "leaving out {name} = {value}: a recipe's amounts are in the line's file"
-            ));
-            continue;
-        }
         match usage_if_fit(backup, known.get(name).copied(), *value) {
             // Any other cause of a trip would be a lie. It left its motor's command at stop.
             Ok(Usage::Trip) if Trip::of(*value) != Some(Trip::LockedOut) => {}
-            Ok(_) => names.push(name.as_str()),
+            Ok(_) => {
+                if let Some(in_recipe) = known[name].in_recipe {
+                    backup::warn_of_amount(name, *value, in_recipe);
+                }
+                names.push(name.as_str());
+            }
             Err(why) if args.skip_unfit => {
                 print::warning(format!("leaving out {name} = {value}: {why}"));
             }

@@ -93,7 +93,6 @@ fn a_batch_gets_its_recipes_amount_or_its_own_by_any_route_and_numbers_go_on_aft
     assert!(plan.contains("100 becomes the file's 300"), "{plan}");
     assert_eq!(amount(5, "set T-R.START=5"), 300.0);
     assert_eq!(amount(6, "batch start R"), 300.0);
-    plant.site.ok("set T-R.Kg=17");
     plant.site.ok("backup last.json");
 
     let site = Site::new();

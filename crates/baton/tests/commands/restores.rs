@@ -29,21 +29,16 @@ fn kettle_and_tank() -> Plant {
 }
 
 #[test]
-fn a_plain_restore_brings_back_a_setting_but_no_batchs_amount_and_nothing_that_machinery_goes_by() {
+fn a_plain_restore_brings_back_a_recipe_but_nothing_that_machinery_goes_by() {
     let Plant { site, .. } = &kettle_and_tank();
-    site.ok("set T-HEAT=110 K1-UF.Formalin=900 T-HAND=50 T-DEMAND=80");
+    site.ok("set K1-UF.Formalin=900 T-HAND=50 T-DEMAND=80");
     site.ok("backup backup.json");
-    // An earlier release's backup has the amounts of its last batch.
-    let text = fs::read_to_string(site.path("backup.json")).unwrap();
-    assert!(!text.contains("K1-UF.Formalin"));
-    let text = text.replacen(r#""T-HAND":"#, r#""K1-UF.Formalin": 900, "T-HAND":"#, 1);
-    fs::write(site.path("backup.json"), text).unwrap();
-    site.ok("set T-HEAT=0 K1-UF.Formalin=1600 T-HAND=0 T-DEMAND=0");
-    let values = || ["T-HEAT", "K1-UF.Formalin", "T-HAND", "T-DEMAND"].map(|it| site.value(it));
+    site.ok("set K1-UF.Formalin=1600 T-HAND=0 T-DEMAND=0");
+    let values = || ["K1-UF.Formalin", "T-HAND", "T-DEMAND"].map(|it| site.value(it));
     site.ok("restore backup.json");
-    assert_eq!(values(), [110.0, 1600.0, 0.0, 0.0]);
+    assert_eq!(values(), [900.0, 0.0, 0.0]);
     site.ok("restore backup.json --with-modes");
-    assert_eq!(values(), [110.0, 1600.0, 50.0, 80.0]);
+    assert_eq!(values(), [900.0, 50.0, 80.0]);
 }
 
 #[test]
