@@ -248,6 +248,6 @@ fn a_gateway_that_has_missed_two_revisions_is_driven_in_time() {
 #[test]
 fn restarted_copies_drive_in_time_while_another_is_down_in_a_change_of_copies() {
     baton_known::still_fails("rare-storms-are-late", "no computed command", || {
-        run_all([32_027_654].into_iter(), &Hazard::usual());
+        run_all([32_027_654, 32_029_594, 32_032_380, 32_047_762].into_iter(), &Hazard::usual());
     });
 }
