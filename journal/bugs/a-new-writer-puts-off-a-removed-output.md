@@ -8,4 +8,4 @@
 
 **Fix.** The writer's word is now [saved as a revision](../decisions/a-pair-owes-a-removed-output.md#a-second-revision), before the address may be put to another use. So a new writer that still has the debt can pay it, whoever answers.
 
-**Tests.** `a_partner_shuts_a_removed_valve_under_a_survivor`, and for the other side `a_partner_that_was_off_leaves_that_alone_under_a_survivor_that_has_restarted`.
+**Tests.** `a_partner_shuts_a_removed_valve_under_a_survivor`, and for the other side `a_partner_and_a_survivor_that_were_both_off_leave_alone_what_the_writer_has_made_safe`.

@@ -16,14 +16,14 @@ A writer that sees the output leave need not ask. If a word may be from before t
 
 ## A second revision
 
-At first a new writer waited for a majority's answer, so [under a survivor the pump ran on](../bugs/a-new-writer-puts-off-a-removed-output.md). It could not go by the survivor alone, since a word is kept only in the copies' memory.
+At first a new writer waited for a majority's answer, so [under a survivor the pump ran on](../bugs/a-new-writer-puts-off-a-removed-output.md). It could not go by the survivor alone, since a word is no entry of the log: a copy that was off when it was given never gets it, once the writer is gone.
 
-So the word is now made to last. Once a pair has given it, `baton apply` saves one more revision, with the same files, that *cedes* those devices. No gateway writes a ceded device by an earlier map, and no section goes back to an earlier revision.
+So the word now goes into the log. Once a pair has given it, `baton apply` saves one more revision, with the same files, that *cedes* those devices. No gateway writes a ceded device by an earlier map, and no section goes back to an earlier revision.
 A line that takes such a device has it ceded first, if the command was cut short or was a change of nodes. A writer that still has the debt therefore knows that nobody has been told to use the address.
 
 | Option | Verdict |
 |---|---|
-| Write on the survivor's word, and change nothing else | A partner that was off for the removal, and a survivor that has restarted since, would stop the address's next user. The second test shows that |
+| Write on the survivor's word, and change nothing else | A partner and a survivor that were both off for the removal would stop the address's next user. We first thought that a survivor's restart was enough, and that test passed without the second revision: a copy keeps the word on its disk |
 | Cede only when another line takes the device | It saves a revision, and protects no user outside the plant's lines |
 | Keep the output for one revision, pinned to its safe value, and drop it in the next. Ordinary commands then write it, and the debts could go | They could not go. A line that has had no revision takes edits at a restart, `apply --stopped` has no holder to command anything, and an actuator that is only rewired would need two terminals at once. Each of those still needs a gateway that remembers its last map. So the pin would have been a second mechanism, in control's last stage |
 | **Cede in a second revision** | Ceding was there already, for isolated gateways. It adds no stored form, and no rule to a gateway |
@@ -31,4 +31,4 @@ A line that takes such a device has it ceded first, if the command was cut short
 ## What remains
 
 - A survivor and a partner that have both missed the second revision write the safe value once more. Had they missed the first too, they would drive the output as before.
-- `apply --stopped` and a change of nodes save no second revision. Until another line takes the device, only the copies' memory protects its address.
+- `apply --stopped` and a change of nodes save no second revision. Until another line takes the device, only the copies that heard the word protect its address.

@@ -120,19 +120,28 @@ fn a_partner_shuts_a_removed_valve_under_a_survivor() {
     eventually(|| (works.valve(0) == 0).then_some(()).ok_or("the valve to shut".into()));
 }
 
-/// No node that runs has the writer's word. Only the revision that followed it says that the valve may be in another use.
+/// Neither has had the writer's word. Only the revision that followed it says that the valve may be in another use.
 #[test]
-fn a_partner_that_was_off_leaves_that_alone_under_a_survivor_that_has_restarted() {
+fn a_partner_and_a_survivor_that_were_both_off_leave_alone_what_the_writer_has_made_safe() {
     let mut works = Works::paired();
     works.kill_in_the_north(&["g1b"]);
     works.site.wait_for_health("degraded");
-    works.apply_paired(&one_skid()).unwrap();
-    works.kill_in_the_north(&["a", "b", "c", "g1"]);
+    eventually(|| works.run("handover --to b"));
+    works.kill_in_the_north(&["a"]);
+    eventually(|| works.apply_paired(&one_skid()));
+    works.kill_in_the_north(&["g1"]);
+    works.supervisor.start(&ProcessId::new("north", "a")).unwrap();
+    let revision_in = |node: &str| {
+        fs::read(works.site.path(&format!("plant/lines/north/{node}/data/revision"))).ok()
+    };
+    eventually(|| {
+        let is_level = revision_in("a").is_some() && revision_in("a") == revision_in("b");
+        is_level.then_some(()).ok_or("a to take up the last revision".into())
+    });
+    works.kill_in_the_north(&["b", "c"]);
     works.take_writers(0);
     works.take_writers(1);
-    for node in ["a", "g1b"] {
-        works.supervisor.start(&ProcessId::new("north", node)).unwrap();
-    }
+    works.supervisor.start(&ProcessId::new("north", "g1b")).unwrap();
     works.survive_with_the_partner();
     eventually(|| {
         let state = works.racks[1].state();
