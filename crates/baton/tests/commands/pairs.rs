@@ -87,3 +87,33 @@ fn a_survivor_drives_through_a_blank_gateway_whose_partner_is_isolated() {
     });
     plant.wait_for_command("g1", "a");
 }
+
+#[test]
+fn a_dead_new_rack_cuts_no_dose_on_its_neighbour_however_many_connections_it_takes() {
+    let plant = Plant::start("--paired");
+    plant.site.wait_for_health("healthy");
+    let actuators = block_on(plant.client("a").catalog()).unwrap().actuators;
+    let valve = &actuators.iter().find(|it| it.actions && it.gateway == "g1").unwrap().name;
+    let mut text = fs::read_to_string(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
+    // A simulated rack must be its gateway's only one. This one runs on all the same.
+    text = text.replacen("simulate = true", "", 1);
+    for (host, has_one_connection) in [(40, true), (41, false)] {
+        let address = plant.site.address(host);
+        text += &format!(
+            "\n[[unit]]\nname = 'NEW{host}'\ngateways = ['g1']\n\
+             actuators = [{{ name = 'PUMP', safe = 0 }}]\nmotors = [{{ actuator = 'PUMP' }}]\n\
+             [[modbus]]\nname = 'new-{host}'\ngateway = 'g1'\naddress = '{address}'\n\
+             heartbeat = 100\none_connection = {has_one_connection}\n\
+             outputs = [{{ tag = 'NEW{host}-PUMP', table = 'coil', address = 0 }}]\n"
+        );
+    }
+    fs::write(plant.site.path("with-dead-racks.toml"), text).unwrap();
+    let dose = format!("act {valve} 80 --duration-ms 8000 --id charge");
+    plant.site.ok(&dose);
+    plant.site.ok("apply plant with-dead-racks.toml --yes");
+    eventually(|| {
+        let dosing = block_on(plant.client("a").revisions()).unwrap().dosing;
+        dosing.is_empty().then_some(()).ok_or("the dose to end".into())
+    });
+    assert_eq!(plant.site.json(&dose)["state"], "done");
+}
