@@ -54,6 +54,13 @@ pub(super) struct Register {
     pub listed: Option<Override>,
 }
 
+impl Register {
+    /// A snapshot knows only who wrote a point last, so a client's write no longer counts once it is replaced.
+    fn is_written_since(self, base: u8) -> bool {
+        self.is_clients && self.client_at > base
+    }
+}
+
 impl Override {
     pub fn is_controls(self) -> bool {
         matches!(self.author, Author::Control { .. })
@@ -88,7 +95,7 @@ impl Overrides {
         if it.id <= log.replied && yields_to_control {
             return false;
         }
-        if log.client_at <= it.base {
+        if !log.is_written_since(it.base) {
             return true;
         }
         match it.author {
@@ -139,7 +146,7 @@ impl Overrides {
             return before;
         }
         let mut log = before;
-        let is_unopposed = log.client_at <= it.base || !self.keeps(Rule::SavingIsConditional);
+        let is_unopposed = !log.is_written_since(it.base) || !self.keeps(Rule::SavingIsConditional);
         // A holder has only what one gateway uses of a client's write, so it must not save that.
         let is_whole = is_from_table || it.value.is_stop && it.author == Author::Client;
         if is_unopposed && (is_whole || it.is_controls()) {
