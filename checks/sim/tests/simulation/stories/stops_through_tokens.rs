@@ -21,6 +21,9 @@ type Value = (&'static str, f64);
 
 /// Stands for the number of the write's call, by which the simulator's own judge knows a setting.
 const OWN_NUMBER: f64 = -1.0;
+/// And these for the number of the newest batch that any copy has shown, and the one after that.
+const THIS_BATCH: f64 = -2.0;
+const NEXT_BATCH: f64 = -3.0;
 
 const START: Value = ("T1-M.CMD", 1.0);
 const STOP: Value = ("T1-M.CMD", 0.0);
@@ -31,6 +34,48 @@ const INTERLOCK: Value = ("T1-RCP0001", 100_000.0);
 const OPEN: Value = ("T1-HS", OWN_NUMBER);
 /// The station is safe at the top of its span.
 const SHUT: Value = ("T1-HS", 100_000.0);
+const BEGIN: Value = ("K-R.START", NEXT_BATCH);
+const ABORT: Value = ("K-BATCH.ABORT", THIS_BATCH);
+
+/// A batch feeds until it is aborted, and its abort gives one dose of quench.
+const KETTLE: &str = "[[unit]]
+    name = 'K'
+    gateways = ['g1']
+    actuators = [{ name = 'FEED', safe = 0 }, { name = 'QUENCH', safe = 0 }]
+    phases = [{ name = 'CHARGE', file = 'tank.st' }, { name = 'KILL', file = 'tank.st', on = ['abort'] }]
+    recipes = [{ name = 'R', steps = [{ name = 'CHARGE' }] }]
+    [[copy]]";
+const PHASES: &str = "
+    PROGRAM Charge
+    VAR_EXTERNAL FEED : BOOL; END_VAR
+    VAR Wait : TON; END_VAR
+        IF State <> Running THEN Done := TRUE; RETURN; END_IF;
+        Wait(IN := TRUE, PT := T#1h);
+        Done := Wait.Q;
+        FEED := NOT Done;
+    END_PROGRAM
+    PROGRAM Kill
+    VAR_EXTERNAL QUENCH : BOOL; END_VAR
+    VAR Wait : TON; END_VAR
+        IF State <> Running THEN Done := TRUE; RETURN; END_IF;
+        Wait(IN := TRUE, PT := T#2s);
+        Done := Wait.Q;
+        QUENCH := NOT Done;
+    END_PROGRAM";
+
+/// An actuator that needs an order of its own each time that it goes on.
+struct Start {
+    actuator: &'static str,
+    order: Value,
+    /// An abort is a stop, and counts however late it is.
+    lapses: bool,
+}
+
+const STARTS: [Start; 3] = [
+    Start { actuator: "T1-M", order: START, lapses: true },
+    Start { actuator: "K-FEED", order: BEGIN, lapses: true },
+    Start { actuator: "K-QUENCH", order: ABORT, lapses: false },
+];
 
 /// A write that stops something.
 struct Kind {
@@ -49,7 +94,11 @@ static KINDS: [Kind; 4] = [
 ];
 
 /// Starts come with all that they need half of the time, or the motor would seldom run.
-const WRITES: [&[Value]; 11] = [
+const WRITES: [&[Value]; 15] = [
+    &[BEGIN],
+    &[BEGIN],
+    &[ABORT],
+    &[ABORT],
     &[STOP],
     &[LOCK_OUT],
     &[INTERLOCK],
@@ -74,7 +123,9 @@ struct Call {
     reaches_control: bool,
     /// Whether its client was told that control has it, or will have.
     is_accepted: bool,
-    has_started_the_motor: bool,
+    /// The newest batch that its client knew of.
+    batch: f64,
+    has_started_something: bool,
 }
 
 /// How often each thing came about that these stories are for.
@@ -83,7 +134,8 @@ struct Reached {
     unsaved_stops: u32,
     survivors_writes: u32,
     late_returns: u32,
-    starts: u32,
+    /// For each of [`STARTS`].
+    starts: [u32; STARTS.len()],
 }
 
 struct Run {
@@ -94,7 +146,8 @@ struct Run {
     hidden: Vec<NodeId>,
     /// A survivor that died with its writes on its disk.
     dead: Option<NodeId>,
-    was_running: bool,
+    was_on: [bool; STARTS.len()],
+    batch: f64,
     reached: Reached,
     /// What has been done, to print with a failure.
     told: Vec<String>,
@@ -105,14 +158,17 @@ impl Run {
         let amendments = &[
             (r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['RCP0001 > 50000']"),
             (r#"safe = "hold", follows"#, "safe = 100, follows"),
+            ("[[copy]]", KETTLE),
         ];
+        let setup = Setup { has_logic: true, program: PHASES, amendments, ..Setup::default() };
         Self {
-            story: Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, seed),
+            story: Story::steady(setup, seed),
             rng: Rng::with_seed(seed),
             calls: Vec::new(),
             hidden: Vec::new(),
             dead: None,
-            was_running: false,
+            was_on: [false; STARTS.len()],
+            batch: 0.0,
             reached: Reached::default(),
             told: vec![format!("seed {seed}")],
         }
@@ -135,7 +191,7 @@ impl Run {
         for _ in 0..millis / TICK_MS {
             self.story.wait(TICK_MS);
             self.take_answers();
-            if let Err(broken) = self.judge_stops().and_then(|()| self.judge_start()) {
+            if let Err(broken) = self.judge_stops().and_then(|()| self.judge_starts()) {
                 self.tell(broken);
                 panic!("{}", self.told.join("\n"));
             }
@@ -173,9 +229,14 @@ impl Run {
     /// No stop is lifted without a client's later write.
     fn judge_stops(&mut self) -> Result<(), String> {
         let (now, outputs) = (self.story.world.now(), self.story.outputs(G1).to_vec());
+        let feeds = self.is_on("K-FEED");
         for (nth, call) in self.calls.iter().enumerate() {
             if !call.is_accepted || call.ended.is_none_or(|ended| now - ended < STOP_TAKES) {
                 continue;
+            }
+            let begins_another = |it: &Call| it.values.contains(&BEGIN) && it.batch >= call.batch;
+            if feeds && call.values.contains(&ABORT) && !self.calls.iter().any(begins_another) {
+                return Err(format!("the batch that write {nth} has aborted is still fed"));
             }
             for kind in KINDS.iter().filter(|kind| call.values.contains(&kind.stop)) {
                 let is_lifted = kind.lifted_by.iter().all(|&it| self.is_written_after(it, call));
@@ -187,26 +248,59 @@ impl Run {
         Ok(())
     }
 
-    /// Each start of the motor has a fresh order of its own.
-    fn judge_start(&mut self) -> Result<(), String> {
-        let (now, runs) = (self.story.world.now(), unsaved_halts::runs(&mut self.story));
-        let was_running = std::mem::replace(&mut self.was_running, runs);
-        if was_running || !runs {
-            return Ok(());
+    fn is_on(&mut self, actuator: &str) -> bool {
+        let behind_g1 = self.story.world.line().actuators_of(gateway(G1));
+        let position =
+            behind_g1.iter().position(|it| it.name == actuator).expect("it is behind g1");
+        self.story.outputs(G1)[position] > 0.0
+    }
+
+    /// Each start of the motor, and each dose, has a fresh order of its own.
+    fn judge_starts(&mut self) -> Result<(), String> {
+        let now = self.story.world.now();
+        for (nth, start) in STARTS.iter().enumerate() {
+            let is_on = self.is_on(start.actuator);
+            if std::mem::replace(&mut self.was_on[nth], is_on) || !is_on {
+                continue;
+            }
+            let is_fresh = |call: &Call| {
+                !call.has_started_something && (!start.lapses || now - call.begun < START_LASTS)
+            };
+            // An abort of an earlier batch must not pay for this one's second dose.
+            let is_ours = |call: &Call| start.order != ABORT || call.batch >= self.batch;
+            let mut orders =
+                self.calls.iter_mut().filter(|call| call.values.contains(&start.order));
+            let Some(order) = orders.find(|call| is_fresh(call) && is_ours(call)) else {
+                return Err(format!("{} starts with no fresh order", start.actuator));
+            };
+            order.has_started_something = true;
+            self.reached.starts[nth] += 1;
         }
-        let is_fresh = |call: &Call| now - call.begun < START_LASTS && !call.has_started_the_motor;
-        let order = self.calls.iter_mut().find(|it| it.values.contains(&START) && is_fresh(it));
-        order.ok_or("the motor starts with no fresh order")?.has_started_the_motor = true;
-        self.reached.starts += 1;
         Ok(())
+    }
+
+    fn look_for_a_new_batch(&mut self) {
+        let point = self.story.world.point("K-BATCH.NUMBER");
+        for node in self.living() {
+            for reading in self.story.world.look(copy(node), &[point]).unwrap_or_default() {
+                let number = reading.unsaved.or(reading.value).or(reading.last_known);
+                self.batch = self.batch.max(number.unwrap_or_default());
+            }
+        }
     }
 
     fn write(&mut self, at: NodeId, values: &'static [Value]) {
         self.tell(format!("write {} of {values:?} at {at:?}", self.calls.len()));
         let number = self.calls.len() as f64 + 1.0;
+        self.look_for_a_new_batch();
         let mut batch = Vec::new();
         for &(name, value) in values {
-            let value = if value == OWN_NUMBER { number } else { value };
+            let value = match value {
+                OWN_NUMBER => number,
+                THIS_BATCH => self.batch,
+                NEXT_BATCH => self.batch + 1.0,
+                _ => value,
+            };
             batch.push((self.story.world.point(name), value));
         }
         let id = self.story.world.write_audited(copy(at), &batch);
@@ -219,7 +313,8 @@ impl Run {
             at,
             reaches_control: !self.hidden.contains(&at),
             is_accepted: false,
-            has_started_the_motor: false,
+            batch: self.batch,
+            has_started_something: false,
         });
     }
 
@@ -337,16 +432,21 @@ impl Run {
 
 /// `STOP_SEEDS=2000` runs more of them.
 #[test]
-fn no_stop_is_lifted_but_by_a_later_write_and_no_motor_starts_without_a_fresh_order() {
+fn no_stop_is_lifted_but_by_a_later_write_and_nothing_starts_without_a_fresh_order() {
     let seeds = std::env::var("STOP_SEEDS").map_or(SEEDS, |it| it.parse().expect("a whole number"));
     let mut all = Reached::default();
     for reached in over_seeds(seeds, |seed| Run::new(seed).through_outages()) {
         all.unsaved_stops += reached.unsaved_stops;
         all.survivors_writes += reached.survivors_writes;
         all.late_returns += reached.late_returns;
-        all.starts += reached.starts;
+        for (all, starts) in all.starts.iter_mut().zip(reached.starts) {
+            *all += starts;
+        }
     }
     println!("{all:?}");
-    let counts = [all.unsaved_stops, all.survivors_writes, all.late_returns, all.starts];
-    assert!(counts.iter().all(|&count| count >= 5), "too little has happened: {all:?}");
+    let counts = [all.unsaved_stops, all.survivors_writes, all.late_returns];
+    assert!(
+        counts.iter().chain(&all.starts).all(|&count| count >= 5),
+        "too little has happened: {all:?}"
+    );
 }
