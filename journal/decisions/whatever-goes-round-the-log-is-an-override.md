@@ -46,20 +46,21 @@ It holds in 3.1 million states with two tokens, 2.8 million with logic and a los
 
 [`stops_through_tokens`](../../checks/sim/tests/simulation/stories/stops_through_tokens.rs) draws outages in the simulator: a holder that is cut from the log, full disks, tokens beside a hidden majority, dead survivors and their late return. It judges only by what clients were told and what the actuators did, so it holds for today's rules and must hold for these.
 
-With writes drawn purely at random it passed on a build whose pins did nothing. Chance seldom gives a missed lift and then its stop, so half of the cuts and tokens now end with that pair. It then fails on that build, and on one that takes every write for a fresh order. It passes 150 seeds on the real one.
+With writes drawn purely at random it passed on a build whose pins did nothing. Chance seldom gives a missed lift and then its stop, so half of the cuts and tokens now end with that pair. It then fails on that build, and on one that takes every write for a fresh order.
 The simulator's audit knew a write only by its call's number, and said that nobody had written the stops. `write_audited` tells it the values.
 
-It has a motor and a hand station. It has no batch, so no phase that doses on an abort.
+It has a motor, a hand station, and a batch whose abort doses a quench. I first required the batch's *feed* to open within its start's deadline, and some seeds failed. The test was wrong: a step waits until its record is saved. It now requires that of the batch's beginning, and an order of its own for each opening.
+CI runs 24 seeds. Of 400, one shows [an open bug of today's rules](../bugs/a-missed-start-passes-an-unsaved-interlock.md).
 
 ## Where it stands
 
-Built: the model, and that test. Nothing below is in the product. In the order in which to build it:
+The model and that test are built. Nothing below is in the product. Step 1, and the table of step 5 without its disk, are written and have unit tests, in the commit "Let the log judge overrides", whose changes are kept out of the product until something uses them. In the order in which to build it:
 
-1. **The log's judge** (`log/src/state`). For each register that has had an override: the last client's entry, the last entry that told of a stop, the two marks, and what is listed. One new operation carries a report or a table. Keep `Merge`, `Adopt`, `Spend` and `Witnessed` only to replay old files.
+1. **The log's judge** (`log/src/state`). For each register that has had an override: the last entry that told of a stop, the two marks, and what is listed. It need know only who wrote a point *last*, which the model confirms, so plain registers cost nothing. It knows no motors, so a report names the version of a saved value that stops as much. One new operation carries a report or a table. Keep `Merge`, `Adopt`, `Spend` and `Witnessed` only to replay old files.
 2. **Ids come from the driver,** for stops and survivors' writes alike. A step's `DriveTime` is already an epoch and a count, and orders a client's write beside control's own. The base is the furthest of the copy's log and every section's position.
-3. **A slot** (`control/src/layout.rs`) trades its serial for an id, a base and whether it is a stop. `Settings` then compares those with the log's marks, and `pins.rs` and `spent.rs` go. Two uses of pins need a new home: the date of the last unsaved stop, which voids older forces, and `Section::cutoff`.
+3. **A slot** (`control/src/layout.rs`) trades its serial for an id, a base and whether it is a stop. `Settings` then compares those with the log's marks, and `pins.rs` and `spent.rs` go. A motor's marks travel with its stop, and control must still be able to clear them. Two uses of pins need a new home: the date of the last unsaved stop, which voids older forces, and `Section::cutoff`.
 4. **One path to the holder** (`line/src/driver/halts.rs`), which already waits for each gateway to commit a stop. Its echo of a stamp stays, since it keeps a held-up stop from undoing a later write.
-5. **The table** replaces `log/src/writes/{unsaved,slips,adoption,old_keys}.rs` and most of `points/src/replica/survivor.rs`. Keep the probe of the disk before control takes a write. A survivor records its own write, as it does an unsaved stop. `migrate` refuses a survivor's unsaved writes, so old tables need no conversion.
+5. **The table** replaces `log/src/writes/{unsaved,slips,adoption,old_keys}.rs` and most of `points/src/replica/survivor.rs`. Values go by name, so 5,000 points with 1,024 long keys can outgrow an entry: bound clients' settings in bytes too, and let stops and control's writes spill into a second. Keep the probe of the disk before control takes a write. A survivor records its own write, as it does an unsaved stop. `migrate` refuses a survivor's unsaved writes, so old tables need no conversion.
 6. **Witnesses go,** with their messages.
 7. Reads, the status, an alarm, `baton overrides` with `--keep` and `--drop`, the simulator's judge, the audit, the outside check, the stories and the guides. Then the models `merges`, `adoptions`, `pins` and `witnesses` go.
 
