@@ -14,8 +14,8 @@ const OUTAGES: usize = 4;
 const TICK_MS: u64 = 20;
 /// A stop that has been accepted reaches its actuator within this.
 const STOP_TAKES: Duration = ms(500);
-/// A start lapses after this, counted from its request. The line's deadline is shorter.
-const START_LASTS: Duration = ms(5_000);
+/// An order that control has taken in time shows within this.
+const START_TAKES: Duration = ms(200);
 
 type Value = (&'static str, f64);
 
@@ -67,13 +67,13 @@ const PHASES: &str = "
 struct Start {
     actuator: &'static str,
     order: Value,
-    /// An abort is a stop, and counts however late it is.
+    /// An abort counts however late it is. A batch must begin in time, but its step waits for its record to be saved.
     lapses: bool,
 }
 
 const STARTS: [Start; 3] = [
     Start { actuator: "T1-M", order: START, lapses: true },
-    Start { actuator: "K-FEED", order: BEGIN, lapses: true },
+    Start { actuator: "K-FEED", order: BEGIN, lapses: false },
     Start { actuator: "K-QUENCH", order: ABORT, lapses: false },
 ];
 
@@ -257,17 +257,29 @@ impl Run {
 
     /// Each start of the motor, and each dose, has a fresh order of its own.
     fn judge_starts(&mut self) -> Result<(), String> {
-        let now = self.story.world.now();
+        let (now, last_batch) = (self.story.world.now(), self.batch);
+        let deadline = self.story.world.line().timing.action_deadline + START_TAKES;
+        self.look_for_a_new_batch();
+        let begins_it = |call: &Call| {
+            call.values.contains(&BEGIN) && call.batch == last_batch && now - call.begun < deadline
+        };
+        if self.batch > last_batch && !self.calls.iter().any(begins_it) {
+            return Err("a batch begins with no fresh order".into());
+        }
         for (nth, start) in STARTS.iter().enumerate() {
             let is_on = self.is_on(start.actuator);
             if std::mem::replace(&mut self.was_on[nth], is_on) || !is_on {
                 continue;
             }
             let is_fresh = |call: &Call| {
-                !call.has_started_something && (!start.lapses || now - call.begun < START_LASTS)
+                !call.has_started_something && (!start.lapses || now - call.begun < deadline)
             };
-            // An abort of an earlier batch must not pay for this one's second dose.
-            let is_ours = |call: &Call| start.order != ABORT || call.batch >= self.batch;
+            // An order for an earlier batch must not pay for this one's second dose.
+            let is_ours = |call: &Call| match start.order {
+                BEGIN => call.batch + 1.0 >= self.batch,
+                ABORT => call.batch >= self.batch,
+                _ => true,
+            };
             let mut orders =
                 self.calls.iter_mut().filter(|call| call.values.contains(&start.order));
             let Some(order) = orders.find(|call| is_fresh(call) && is_ours(call)) else {
@@ -292,7 +304,6 @@ impl Run {
     fn write(&mut self, at: NodeId, values: &'static [Value]) {
         self.tell(format!("write {} of {values:?} at {at:?}", self.calls.len()));
         let number = self.calls.len() as f64 + 1.0;
-        self.look_for_a_new_batch();
         let mut batch = Vec::new();
         for &(name, value) in values {
             let value = match value {

@@ -47,6 +47,33 @@ fn an_earlier_start_does_not_undo_an_unsaved_stop() {
     assert_that_it_stays_at_zero(halted_after_a_missed_write("T1-M.CMD", [1.0, 0.0]), MOTOR);
 }
 
+/// Whether the motor runs, once the interlock is cleared so long after the holder is reconnected.
+fn runs_after_a_missed_start_and_an_unsaved_interlock(cleared_after_ms: u64) -> bool {
+    let mut story = line();
+    let cut = story.part(&[A], &[B, C]);
+    assert!(unsaved_halts::answer_to(&mut story, B, &[unsaved_halts::START]).saved().is_some());
+    story.wait(300);
+    let halt = unsaved_halts::answer_to(&mut story, A, &[("T1-RCP0001", 1.0)]);
+    assert_eq!(halt, Answer::Failed(Error::HaltedUnsaved));
+    if cleared_after_ms > 0 {
+        story.heal(cut.clone());
+        story.wait(cleared_after_ms);
+    }
+    assert!(unsaved_halts::answer_to(&mut story, B, &[("T1-RCP0001", 0.0)]).saved().is_some());
+    story.reconnect();
+    story.wait(2_000);
+    unsaved_halts::runs(&mut story)
+}
+
+#[test]
+fn to_clear_an_unsaved_interlock_lets_no_earlier_start_through() {
+    assert!(!runs_after_a_missed_start_and_an_unsaved_interlock(1_000));
+    let runs = runs_after_a_missed_start_and_an_unsaved_interlock(0);
+    baton_known::still_fails("a-missed-start-passes-an-unsaved-interlock", "has started", || {
+        assert!(!runs, "the motor has started");
+    });
+}
+
 #[test]
 fn an_earlier_write_does_not_open_a_valve_that_an_unsaved_halt_has_shut() {
     assert_that_it_stays_at_zero(halted_after_a_missed_write("T1-HS", [1.0, 0.0]), STATION);
