@@ -1,6 +1,6 @@
 # A saved move is the last word at its device
 
-Code: `crates/line/src/gateway/pair/progress.rs`, `Actuators::find`, `driver/pair/outputs.rs`, and `move_for_a_lost_device` in `crates/control`.
+Code: `crates/line/src/gateway/pair/progress.rs`, `Actuators::find`, `driver/pair/outputs.rs`, and `crates/control/src/pid_loop/rest.rs`.
 
 ## The problem
 
@@ -35,14 +35,15 @@ The loop now takes any move, and the gateway alone decides what is too late, sin
 | Toward the safe value | For good. Before, it lapsed after `action_deadline_ms` like any other |
 | Any other | For `action_deadline_ms`, as an order does |
 
-The holder applies the same rule when the device comes back only to the spare. And a read-back that finds an output at the value of a write that was given up no longer takes that for somebody else's move.
+A new writer or a restarted gateway knows nothing of that move. So the loop keeps it until its device has been in reach for 2 s, and makes it again if the device comes back further from safe. A read-back that finds an output at the value of a write that was given up no longer takes that for somebody else's move.
 
 To let the later move only *withdraw* the earlier was the other option. It leaves the valve at 60% if the bridge lost the write, but at 5% if it delivered that.
 
 ## What went wrong on the way
 
 - We thought that the gateway's deadline already covered a lost device. The test of a long outage opened the valve after 6 s: an output that has refused a write stays lost, is still written, and control ignores its read-back. That hole was there before, for a move just ahead of the loss. Control is now told at once that such an order has lapsed.
-- The holder's first rule put back any lost output that was found more open than commanded. A story showed that this undid a move by hand, with no order at all. It now needs a command that has come nearer to safe than the last that arrived.
+- The holder's first rule put back any lost output that was found more open than commanded. A story showed that this undid a move by hand, with no order at all.
+- The gateway and the holder then each kept a note of an undelivered stop. An outside test showed that a switch, a takeover or a restart during the outage lost it, 7 times of 7. Control's state is all that outlasts those, so the note moved there, and both rules went.
 
 ## What is left
 

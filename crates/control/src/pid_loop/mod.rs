@@ -91,6 +91,9 @@ pub struct LoopBlock {
     is_faulted: Cell<bool>,
     /// Whether logic or the sweep has sent it to its safe state, and nothing has been told to move it since.
     is_resting: Cell<bool>,
+    /// Its last move in manual, until its device has been in reach for long enough to have taken that.
+    undelivered: Cell<Option<f32>>,
+    in_reach: Timer,
     /// Whether that may have been so when control lost its memory.
     may_rest: Cell<bool>,
     /// Whether its own actuators have been seen out of their safe states since then, and since it last rested.
@@ -147,6 +150,8 @@ impl LoopBlock {
             is_sound: layout.soundness(config.points.output),
             is_faulted: layout.cell(),
             is_resting: layout.cell(),
+            undelivered: layout.cell(),
+            in_reach: Timer::new(layout),
             may_rest: if has_legs { Cell::ABSENT } else { layout.cell() },
             is_astir: if has_legs && config.remote.is_some() {
                 layout.cell()
@@ -333,6 +338,7 @@ impl LoopBlock {
             Mode::Tracking => self.tracked_output,
         };
         let moved = self.with_kept_move(scan, moved);
+        let moved = self.with_undelivered_move(scan, mode, moved);
         if matches!(mode, Mode::Auto | Mode::Cascade) {
             moved.into_iter().for_each(|output| self.steer(scan, output));
         } else {

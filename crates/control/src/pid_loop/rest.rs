@@ -3,7 +3,7 @@
 
 use baton_model::Mode;
 
-use super::{Downstream, LoopBlock, Stance};
+use super::{Downstream, GRACE_S, LoopBlock, Stance};
 use crate::owners::Output;
 use crate::scan::{Scan, Upset};
 
@@ -19,6 +19,41 @@ impl LoopBlock {
         // It has yet to learn where its actuators stand.
         scan.read(self.output)?;
         self.manual_move(scan)
+    }
+
+    /// Makes the last move again if a device that was lost is found further from its safe state than that.
+    /// Only control can remember it through a switch, a takeover or a gateway's restart.
+    pub(super) fn with_undelivered_move(
+        &self,
+        scan: &mut Scan<'_>,
+        mode: Mode,
+        moved: Option<f64>,
+    ) -> Option<f64> {
+        let Downstream::Legs(legs) = &self.downstream else { return moved };
+        let upset = legs.upset(scan);
+        let is_by_hand = self.target(scan) == Mode::Manual
+            && mode != Mode::Tracking
+            && upset.forced_to.is_none();
+        let mut moved = moved;
+        if is_by_hand
+            && moved.is_none()
+            && upset.is_moved
+            && !scan.before.get(self.is_sound)
+            && let Some(ordered) = scan.get(self.undelivered).map(f64::from)
+            && let Some(found) = scan.read(self.output)
+            && legs.distance_from_safe(ordered) < legs.distance_from_safe(found)
+        {
+            moved = Some(ordered);
+        }
+        let awaits_delivery = scan.get(self.undelivered).is_some() && moved.is_none();
+        let is_delivered =
+            self.in_reach.has_lasted(scan, awaits_delivery && !upset.is_lost, GRACE_S);
+        if !is_by_hand || is_delivered {
+            scan.set(self.undelivered, None);
+        } else if let Some(output) = moved {
+            scan.set(self.undelivered, Some(output as f32));
+        }
+        moved
     }
 
     /// A move of a loop that holds while those below are interrupted. No order for more may lie in wait for a device.

@@ -60,8 +60,6 @@ struct Actuator {
     commanded_at: LocalTime,
     /// Whether its device has yet to be looked at for that change, once it is overdue.
     is_unchecked: bool,
-    /// Whether that change was toward its safe value, and came while its device was out of reach.
-    is_owed_a_stop: bool,
     /// Whether it went to the safe state, and no command has moved it since.
     stays_safe: bool,
     /// Since the last command: whether something else has placed it, and whether that was the safe
@@ -99,7 +97,6 @@ impl Actuators {
             commanded: config.fallback().filter(|_| config.actions).unwrap_or(found),
             commanded_at: now,
             is_unchecked: false,
-            is_owed_a_stop: false,
             stays_safe: false,
             is_upset: true,
             was_safe: false,
@@ -197,8 +194,6 @@ impl Actuators {
         for (actuator, value) in self.each.iter_mut().zip(values) {
             if actuator.commanded != value {
                 (actuator.commanded_at, actuator.is_unchecked) = (now, true);
-                actuator.is_owed_a_stop =
-                    actuator.is_lost && actuator.is_safer(value, actuator.commanded);
             }
             actuator.stays_safe &= actuator.safe == Some(value);
             (actuator.commanded, actuator.is_upset, actuator.was_safe) = (value, false, false);
@@ -252,10 +247,7 @@ impl Actuators {
         for &Found { position, value, has_moved } in found {
             let actuator = &mut self.each[position];
             let is_untold = std::mem::take(&mut actuator.is_untold);
-            // A stop that could not be delivered is later than whatever has moved it meanwhile.
-            let is_owed_a_stop = std::mem::take(&mut actuator.is_owed_a_stop)
-                && actuator.is_safer(actuator.commanded, value);
-            let has_moved = (has_moved || is_untold) && !is_owed_a_stop;
+            let has_moved = has_moved || is_untold;
             // A command that never arrived is given again, but not past the deadline of an order.
             let is_overdue = now - actuator.commanded_at >= self.timing.action_deadline
                 && actuator.can_be_too_late_for(value);
@@ -457,14 +449,11 @@ impl Actuators {
 }
 
 impl Actuator {
-    /// Whether `one` is nearer to its safe value than `other`. None is, if it is to hold.
-    fn is_safer(&self, one: f32, other: f32) -> bool {
-        self.safe.is_some_and(|safe| (one - safe).abs() < (other - safe).abs())
-    }
-
     /// Whether its command would move it from where it `stands`, other than toward its safe value.
     fn can_be_too_late_for(&self, stands: f32) -> bool {
-        (stands - self.commanded).abs() > ROUNDING && !self.is_safer(self.commanded, stands)
+        let is_toward_safe =
+            self.safe.is_some_and(|safe| (self.commanded - safe).abs() < (stands - safe).abs());
+        (stands - self.commanded).abs() > ROUNDING && !is_toward_safe
     }
 
     fn is_told_lost(&self) -> bool {

@@ -47,6 +47,20 @@ fn a_move_toward_the_safe_value_outlasts_a_long_outage_of_a_bridge() {
 }
 
 #[test]
+fn a_move_toward_the_safe_value_outlasts_its_gateway_and_its_holder() {
+    let rig = Rig::idle();
+    rig.lose_the_bridge_with_a_move(60, 95);
+    rig.plant.site.ok("set T-FIC.MAN=10");
+    rig.wait_for_cycles(3);
+    rig.plant.site.ok("handover");
+    rig.wait_for_cycles(3);
+    rig.plant.restart(&["g1"]);
+    rig.wait_for_cycles(5);
+    rig.rack.mend();
+    rig.wait_for_output(VALVE, 1_000);
+}
+
+#[test]
 fn a_move_for_more_does_not_lie_in_wait_through_a_long_outage() {
     let rig = Rig::idle();
     rig.lose_the_bridge_with_a_move(60, 5);

@@ -163,7 +163,6 @@ impl Context<'_> {
         let mut stops = Vec::from_iter(actuators.zip(ids).map(|(it, id)| Stop {
             at: it.fallback().unwrap_or(0.0),
             may_lag: false,
-            is_safe: it.safe.is_some(),
             is_a_motors: motors.contains(&id),
         }));
         let stated = self.heard(gateway).and_then(|it| self.elector.accounts().behind(&it.report));
@@ -326,7 +325,7 @@ impl Pair {
         let goes_on = is_called && !task.would_begin_afresh(scan.state);
         task.keep_readback(&scan.sample);
         if !is_called {
-            self.outputs.note_lost(&scan.sample.lost);
+            self.outputs.lost.clone_from(&scan.sample.lost);
         }
         if let Some(readback) = scan.sample.readback.as_mut().filter(|_| goes_on) {
             let last = task.relieved_at(scan.sample.taken.boot());

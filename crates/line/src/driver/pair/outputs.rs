@@ -3,7 +3,7 @@
 //! A spare that is called reads the outputs while its partner may still be writing, and cannot tell that from
 //! a watchdog's work. The holder can: control hears only of an output that none of its commands explains.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_control::Readback;
@@ -27,8 +27,7 @@ pub(super) struct Outputs {
     /// When an earlier holder's last command was written. We know nothing of those before it.
     inherited_at: Option<LocalTime>,
     /// The positions that were out of the writer's reach at its last scan. No earlier holder's command moved those.
-    /// Each has the value of the last of ours that reached it, if any did.
-    lost: BTreeMap<usize, Option<f32>>,
+    pub lost: Vec<u16>,
 }
 
 #[derive(Debug)]
@@ -45,8 +44,6 @@ pub(super) struct Stop {
     pub at: f32,
     pub may_lag: bool,
     pub is_a_motors: bool,
-    /// Whether that place is its safe value. One that is to hold has none.
-    pub is_safe: bool,
 }
 
 impl Stop {
@@ -69,23 +66,6 @@ impl Outputs {
         }
     }
 
-    /// Takes the positions that the writer's scan has as out of reach.
-    pub fn note_lost(&mut self, positions: &[u16]) {
-        self.lost.retain(|&at, _| positions.contains(&(at as u16)));
-        let written = self.sent.iter().find(|it| Some(it.id) == self.written);
-        for &at in positions {
-            let stood = written.and_then(|it| it.outputs.get(usize::from(at)).copied());
-            self.lost.entry(at.into()).or_insert(stood);
-        }
-    }
-
-    /// Whether `wanted` is a move toward the safe value that has yet to reach an output, and would still be one from where that is `found`.
-    fn is_owed_a_stop(&self, position: usize, stop: &Stop, wanted: f32, found: f32) -> bool {
-        let Some(&Some(stood)) = self.lost.get(&position) else { return false };
-        let distance = |value: f32| (value - stop.at).abs();
-        stop.is_safe && distance(wanted) < distance(stood).min(distance(found)) - ROUNDING
-    }
-
     /// A dropped command moved nothing. If it had seen a watchdog's work, it would explain that to a state that has not.
     pub fn forget(&mut self, is_dropped: impl Fn(StateId) -> bool) {
         self.sent.retain(|it| !is_dropped(it.id));
@@ -93,7 +73,7 @@ impl Outputs {
 
     /// No command explains where a new actuator stands.
     pub fn renumber(&mut self, positions: &[Option<usize>]) {
-        let moved = |(&at, &stood): (&usize, _)| Some(((*positions.get(at)?)?, stood));
+        let moved = |&at: &u16| Some((*positions.get(usize::from(at))?)? as u16);
         self.lost = self.lost.iter().filter_map(moved).collect();
         let count = positions.iter().flatten().max().map_or(0, |last| last + 1);
         for Sent { outputs, .. } in &mut self.sent {
@@ -160,7 +140,7 @@ impl Outputs {
             |since| sent.clone().filter(move |it| it.replaced_at.is_none_or(|at| at >= since));
         for (position, output) in found.outputs.iter_mut().enumerate() {
             let stop = stops.get(position).filter(|it| stands_safe(*output, it.at));
-            let is_lost = self.lost.contains_key(&position);
+            let is_lost = self.lost.contains(&(position as u16));
             let since = match stop {
                 Some(stop) => read_at - timing.cycle - stop.lag(),
                 // No command has reached it of late, and an order stands until its deadline.
@@ -171,13 +151,7 @@ impl Outputs {
             let is_ours = given.any(|given| (given - *output).abs() <= ROUNDING);
             let is_an_earlier_holders =
                 stop.is_none() && !is_lost && self.inherited_at.is_some_and(|at| at >= since);
-            // A move toward the safe value has no deadline.
-            let wanted = sent.clone().next_back().and_then(|it| it.outputs.get(position));
-            let is_owed_a_stop =
-                (wanted.zip(stops.get(position))).is_some_and(|(&wanted, stop)| {
-                    self.is_owed_a_stop(position, stop, wanted, *output)
-                });
-            if is_ours || is_an_earlier_holders || is_owed_a_stop {
+            if is_ours || is_an_earlier_holders {
                 *output = f32::NAN;
             }
         }
@@ -219,7 +193,7 @@ mod tests {
 
     fn is_explained(outputs: &Outputs, cycle: u64, value: f32) -> bool {
         is_explained_with(
-            Stop { at: 0.0, may_lag: true, is_a_motors: false, is_safe: true },
+            Stop { at: 0.0, may_lag: true, is_a_motors: false },
             outputs,
             cycle,
             value,
@@ -241,12 +215,7 @@ mod tests {
     #[test]
     fn a_stop_just_after_a_start_is_believed_of_a_device_that_shows_writes_at_once() {
         let explained = |may_lag| {
-            is_explained_with(
-                Stop { at: 80.0, may_lag, is_a_motors: false, is_safe: true },
-                &shut(5),
-                5,
-                80.0,
-            )
+            is_explained_with(Stop { at: 80.0, may_lag, is_a_motors: false }, &shut(5), 5, 80.0)
         };
         assert_eq!([true, false].map(explained), [true, false]);
     }
@@ -255,10 +224,8 @@ mod tests {
     fn a_motor_that_reads_as_off_is_read_again_until_its_start_must_have_shown() {
         let may_hide = |(may_lag, cycle)| {
             let found = Readback { outputs: vec![80.0], safe: Vec::new(), latches: None };
-            let (stop, timing) = (
-                Stop { at: 80.0, may_lag, is_a_motors: true, is_safe: true },
-                baton_model::example(3).timing,
-            );
+            let (stop, timing) =
+                (Stop { at: 80.0, may_lag, is_a_motors: true }, baton_model::example(3).timing);
             shut(1).may_hide_a_stop(at(cycle), &found, at(cycle), &[stop], &timing)
         };
         let cases = [(false, 1), (false, 3), (true, 11), (true, 13)];
@@ -266,12 +233,12 @@ mod tests {
     }
 
     #[test]
-    fn an_order_to_a_lost_device_stands_until_its_deadline_and_a_stop_for_good() {
+    fn an_order_to_a_lost_device_stands_until_its_deadline() {
         let stands = |(cycles, ordered)| {
-            let outputs = Outputs { lost: [(0, Some(80.0))].into(), ..moved(cycles, ordered) };
+            let outputs = Outputs { lost: vec![0], ..moved(cycles, ordered) };
             is_explained(&outputs, cycles, 80.0)
         };
-        assert_eq!([(40, 95.0), (55, 95.0), (55, 10.0)].map(stands), [true, false, true]);
+        assert_eq!([(40, 95.0), (55, 95.0)].map(stands), [true, false]);
     }
 
     #[test]

@@ -29,7 +29,6 @@ impl Actuators {
             if !actuator.takes_actions {
                 actuator.commanded = actuator.safe.filter(|_| is_safe).unwrap_or(value);
             }
-            actuator.is_owed_a_stop = false;
             (actuator.was_safe, actuator.is_lost, actuator.is_untold) = (is_safe, false, false);
         }
         self.upsets = self.upsets.wrapping_add(is_news.into());

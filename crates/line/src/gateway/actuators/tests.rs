@@ -191,17 +191,6 @@ fn a_move_toward_the_safe_value_is_never_too_late() {
 }
 
 #[test]
-fn a_move_toward_the_safe_value_of_a_lost_device_outlasts_whatever_has_opened_it_meanwhile() {
-    for (ordered, found, output) in [(10.0, 95.0, 10.0), (10.0, 5.0, 5.0), (50.0, 95.0, 95.0)] {
-        let mut actuators = driven(50.0);
-        actuators.lose(&[0]);
-        actuators.command(at(100), at(100), vec![ordered, 0.0], Vec::new(), &[]);
-        actuators.find(at(60_000), &valve(found, true));
-        assert_eq!(actuators.outputs()[0], output);
-    }
-}
-
-#[test]
 fn a_pause_in_the_commands_after_the_read_back_adds_nothing_to_that_time() {
     for (stands, now, output) in [(50.0, 4_999, 80.0), (50.0, 5_000, 50.0), (80.0, 5_000, 80.0)] {
         let mut actuators = driven(80.0);
