@@ -22,9 +22,9 @@ A second test ran the gateway as process 1 of a container. Linux drops a timer's
 | For ARP, to the device or to a router | `SIOCGARP` before each write |
 | For ARP, if the neighbour goes between that question and the write | The recall. If the gateway dies too, the unit's two sysctls |
 | In the interface's queue, or its driver's, as behind pause frames | The recall |
+| For ARP in the host of a container, where the question cannot see | The recall. If the gateway dies too, the sysctls on that host |
 
-**The recall.** A write is sent by `sendfile` from a page of memory, so a queued packet only points to it. When the connection is given up, the gateway resets it and asks whether any packet still counts against the socket.
-If so, it changes the function code in that page to a read's. The checksum is made only as the packet leaves, so the device gets a valid segment.
+**The recall.** A write is sent by `sendfile` from a page of memory, so a queued packet only points to it. When the connection is given up, the gateway changes the function code in that page to a read's. The checksum is made only as the packet leaves, so the device gets a valid segment.
 A second step zeroes the values, since some servers go by the function and not by the stated length, and would take them for a request.
 
 ## Options
@@ -42,7 +42,7 @@ The first six were run with a small client and a virtual cable, before any of th
 | Ask by netlink | | | | It knows IPv6 and policy routing, but the sandbox would have to allow it. With policy routing the main table may name the wrong neighbour, and then only the recall and the sysctls protect |
 | Ask again just after the write | | | | Older kernels take the lock on all links for that question, and a process that waits for it cannot be killed |
 | `MSG_ZEROCOPY` for the recall | | | | It needs the error queue, and counts against the limit on locked memory |
-| Always spoil, without asking | | | | On one machine the *rack's* queue points to the same page, so a stalled rack or a router in a test would be mended too, and a real one would not |
+| Spoil only if a packet still counts against the socket | | | | Built first, so that no test's rack or router on the same machine would be mended too. An outside test then put the gateway in a container's own network. Its host held the write, which no longer counted, in 4 runs of 8. The tests' cables now copy their packets instead |
 | Have the kernel spoil the page, by putting it in an AIO ring that a timer completes | | | | Not tried. It might cover a dead gateway and the old freezer too, but rests on a layout that nobody promises |
 
 For process 1, refusing to start would break `docker run` until somebody added `--init`. So it forks, and the parent only passes signals on, reaps, and exits as the child does.

@@ -31,21 +31,10 @@ pub fn time_to_a_repeat(socket: RawFd) -> Option<Duration> {
 /// Connecting to no address makes TCP forget all that it has yet to send, and leaves the file open.
 /// A signal handler may do so.
 #[allow(unsafe_code)]
-pub fn reset(socket: RawFd) {
+pub(crate) fn reset(socket: RawFd) {
     let nowhere = libc::sockaddr { sa_family: libc::AF_UNSPEC as _, sa_data: [0; 14] };
     // SAFETY: the kernel reads that many bytes of `nowhere`, which has them.
     unsafe { libc::connect(socket, &nowhere, size_of_val(&nowhere) as _) };
-}
-
-/// Whether a packet that TCP has sent is still in this host. Each counts against its socket until it has left.
-#[allow(unsafe_code)]
-pub fn is_any_packet_held(socket: RawFd) -> bool {
-    const HELD: usize = libc::SK_MEMINFO_WMEM_ALLOC as usize;
-    let mut counts = [0_u32; HELD + 1];
-    let (place, mut length) = (counts.as_mut_ptr().cast(), size_of_val(&counts) as libc::socklen_t);
-    // SAFETY: the kernel writes at most `length` bytes to `counts`, which has that many.
-    unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_MEMINFO, place, &mut length) };
-    counts[HELD] > 0
 }
 
 /// Gives a peer that hung up long ago the time to say so.

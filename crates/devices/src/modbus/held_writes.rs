@@ -10,7 +10,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -19,7 +19,6 @@ use anyhow::{Context as _, Result, ensure};
 use baton_model::Deadline;
 use baton_os::next_hop::NextHop;
 use baton_os::outbox::Outbox;
-use baton_os::tcp;
 use baton_os::tripwire::Tripwire;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -88,7 +87,6 @@ impl Guard {
 #[derive(Debug)]
 pub struct Recallable {
     stream: TcpStream,
-    device: SocketAddr,
     outbox: Outbox,
     /// The last request, if that was a write.
     last_write: Option<SentWrite>,
@@ -103,27 +101,20 @@ struct SentWrite {
 
 impl Recallable {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
-        Ok(Self { device: stream.peer_addr()?, stream, outbox: Outbox::new()?, last_write: None })
+        Ok(Self { stream, outbox: Outbox::new()?, last_write: None })
     }
 }
 
 impl Drop for Recallable {
     fn drop(&mut self) {
         let Some(SentWrite { length, read }) = self.last_write else { return };
-        tcp::reset(self.stream.as_raw_fd());
-        if !tcp::is_any_packet_held(self.stream.as_raw_fd()) {
-            return;
-        }
+        // Nothing tells whether it has left. A container's packet no longer counts as its own while the host holds it.
         // This one byte makes it harmless, so it goes first and alone.
         self.outbox.overwrite(FUNCTION_AT, &[read]);
         // A device that ignores a frame's stated length would take the values for its next request.
         let mut count_of_one = vec![0; length - COUNT_AT];
         count_of_one[1] = 1;
         self.outbox.overwrite(COUNT_AT, &count_of_one);
-        tracing::warn!(
-            "this host still held packets for {}; any write among them leaves as a read",
-            self.device
-        );
     }
 }
 

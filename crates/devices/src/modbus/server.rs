@@ -24,7 +24,7 @@ use self::turns::Turns;
 use super::frames;
 use super::held_writes::{Guard, Recallable};
 use super::serial::Port;
-use super::stream::{Shared, Stream, connect};
+use super::stream::{Shared, Stream, connect, is_local};
 
 /// A server that takes one connection must have seen the last one go.
 const PAUSE_AFTER_RESET: Duration = Duration::from_millis(2);
@@ -194,11 +194,12 @@ impl Wire {
                     connect(self.caller.address, self.sources.next(), socket, timeout, timer)
                         .await?;
                 self.sources.latest = Some(stream.local_addr()?);
-                if self.caller.is_paired {
-                    let guard = Guard::new(&stream)?;
-                    self.attach(Recallable::new(stream)?, Some(guard));
+                let guard = self.caller.is_paired.then(|| Guard::new(&stream)).transpose()?;
+                // A device on this machine has each write at once, and must be left to carry it out as any other would.
+                if self.caller.is_paired && !is_local(socket) {
+                    self.attach(Recallable::new(stream)?, guard);
                 } else {
-                    self.attach(stream, None);
+                    self.attach(stream, guard);
                 }
                 wait_until(deadline_in(self.connect_pause), timer).await;
             }

@@ -132,6 +132,19 @@ fn a_write_that_waits_in_the_interfaces_queue_arrives_as_a_read() {
 }
 
 #[test]
+fn a_write_that_waits_for_arp_in_a_containers_host_arrives_as_a_read() {
+    Site::apart(|| {
+        let mut writer = Writer::start(Way::FromAContainer, "single_writes = true");
+        writer.wiring.rack.run("echo 8 > /proc/sys/net/ipv4/conf/port0/arp_ignore");
+        writer.wiring.next_hop().run("ip neighbour flush dev far0");
+        writer.command(80.0);
+        writer.wiring.rack.run("echo 0 > /proc/sys/net/ipv4/conf/port0/arp_ignore");
+        let [request] = &writer.requests()[..] else { panic!("{:?}", writer.requests()) };
+        assert!(request.reads(Table::Holding, HEARTBEAT), "{request:?}");
+    });
+}
+
+#[test]
 fn a_write_of_several_registers_is_called_back_too() {
     Site::apart(|| {
         let mut writer = Writer::start(Way::Direct, "turn = 110");

@@ -2,9 +2,12 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::net::UdpSocket;
+use std::os::fd::AsRawFd;
 use std::process::Command;
 use std::thread;
 
+use nix::libc;
 use nix::sched::{CloneFlags, setns};
 
 use super::gateways_at;
@@ -18,6 +21,8 @@ pub const RACK: [&str; 2] = ["192.168.1.9", "192.168.2.9"];
 pub enum Way {
     Direct,
     ThroughARouter,
+    /// The gateways are in a container, whose host forwards their packets. No cable lies between those two.
+    FromAContainer,
 }
 
 /// An empty network, which lasts as long as the process that waits in it.
@@ -75,10 +80,28 @@ fn succeed(command: &mut Command) -> String {
     text(output.stdout)
 }
 
+/// A virtual cable passes on a pointer to the sender's memory, which could then change a packet that has left.
+/// Without scatter-gather it passes on a copy, as a real one does.
+#[allow(unsafe_code)]
+fn copy_packets_at(interface: &str) {
+    const SET_SCATTER_GATHER: u32 = 0x19;
+    let mut command = [SET_SCATTER_GATHER, 0];
+    let mut ifr_name = [0; libc::IFNAMSIZ];
+    for (place, byte) in ifr_name.iter_mut().zip(interface.bytes()) {
+        *place = byte as _;
+    }
+    let ifr_ifru = libc::__c_anonymous_ifr_ifru { ifru_data: command.as_mut_ptr().cast() };
+    let socket = UdpSocket::bind("0.0.0.0:0").unwrap();
+    let mut request = libc::ifreq { ifr_name, ifr_ifru };
+    // SAFETY: the kernel reads the request and the command, which both outlive the call.
+    let result = unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCETHTOOL as _, &mut request) };
+    assert_eq!(result, 0, "{}", std::io::Error::last_os_error());
+}
+
 impl Wiring {
     pub fn lay(site: &Site, way: Way) -> Self {
         assert!(site.address(0).starts_with("10."), "the test has no network of its own");
-        let router = (way == Way::ThroughARouter).then(|| Machine::new(site));
+        let router = (way != Way::Direct).then(|| Machine::new(site));
         let wiring = Self { rack: Machine::new(site), router };
         for (cable, gateway) in gateways_at(site).iter().enumerate() {
             // The kernel notices a lost carrier at once only if the two ends have different numbers.
@@ -89,6 +112,11 @@ impl Wiring {
             match &wiring.router {
                 None => wiring.join_directly(cable, gateway),
                 Some(router) => wiring.join_through(router, cable, gateway),
+            }
+            if way == Way::FromAContainer {
+                wiring.next_hop().make(|| copy_packets_at(&format!("far{cable}")));
+            } else {
+                copy_packets_at(&format!("nic{cable}"));
             }
             wiring.set_carrier(cable, true);
         }
