@@ -7,7 +7,8 @@ import { announce } from "./tasks.js";
  * @typedef {import("./line.js").Line} Line
  * @typedef {[time: number, value: number | null, quality?: string, isKept?: boolean]} Sample
  * @typedef {Record<string, Sample[]>} Samples
- * @typedef {{ points: Samples, units?: Record<string, [number, string | null][]>, thinned?: true, incomplete?: true }} Answer
+ * @typedef {{ points: Samples, units?: Record<string, [number, string | null][]>, thinned?: true, incomplete?: true,
+ *   states?: Record<string, [number, Record<number, string>][]> }} Answer
  * @typedef {{ min: number, max: number }} Times
  */
 
@@ -42,6 +43,12 @@ export const askHistory = async (line, points, { min, max }, most) => {
  * @type {(answer: Answer | undefined, name: string, time: number) => string | undefined}
  */
 export const unitAt = (answer, name, time) => answer?.units?.[name]?.findLast(([from]) => from <= time)?.[1] ?? undefined;
+
+/**
+ * The names that a point's values had at a time, if its history says.
+ * @type {(answer: Answer | undefined, name: string, time: number) => Record<number, string> | undefined}
+ */
+export const statesAt = (answer, name, time) => answer?.states?.[name]?.findLast(([from]) => from <= time)?.[1];
 
 /** @type {(line: Line) => boolean} */
 export const keepsHistory = (line) => line.copies.some((copy) => historyOf(line, copy));
@@ -147,7 +154,7 @@ export function within(samples, { min, max }) {
 /**
  * A row for each moment at which any of the points has a sample, with the values then in force.
  * @param {Samples} points
- * @param {(name: string, time: number) => string} unitOf
+ * @param {(name: string, time: number, value: number | null) => string} unitOf its unit, or the name of its value
  */
 export function asCsv(points, unitOf = () => "") {
   const names = Object.keys(points);
@@ -155,7 +162,10 @@ export function asCsv(points, unitOf = () => "") {
   samples.sort((a, b) => a.sample[0] - b.sample[0]);
   const cells = names.map(() => ",,");
   const rows = [...Map.groupBy(samples, ({ sample }) => sample[0])].map(([time, changes]) => {
-    for (const { column, sample } of changes) cells[column] = String([sample[1], sample[2], text(unitOf(names[column], time))]);
+    for (const { column, sample } of changes) {
+      const [name, [, value, quality]] = [names[column], sample];
+      cells[column] = String([value, quality, text(unitOf(name, time, value))]);
+    }
     return [new Date(time).toISOString(), ...cells];
   });
   const heading = ["time", ...names.flatMap((name) => [name, `${name} quality`, `${name} unit`])].map(text);

@@ -13,6 +13,12 @@ const BYPASS = /^(.*)\.(?:INTERLOCK|PERMISSIVE)\d+$/;
 const OF_A_BLOCK = /\.(STATE|ACTUAL)$/;
 
 /**
+ * A history's sample does not say which of the two marked a block.
+ * @type {(point: string, quality?: string) => string | undefined}
+ */
+export const pastQuality = (point, quality) => (quality === "forced" && OF_A_BLOCK.test(point) ? "forced or bypassed" : quality);
+
+/**
  * Adds the words that must go with a reading: its quality unless that is good, and whether it is forced or bypassed.
  * A quality says only the worst of these, and calls a bypass a force.
  * @template {Reading} R

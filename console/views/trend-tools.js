@@ -1,8 +1,9 @@
 // Which time a trend shows, the ways to move it, and its export.
 
 import { h, saveFile } from "../dom.js";
-import { clamp, unit } from "../format.js";
-import { asCsv, askHistory, unitAt, within } from "../model/history.js";
+import { clamp, nameOf, unit } from "../format.js";
+import { asCsv, askHistory, statesAt, unitAt, within } from "../model/history.js";
+import { pastQuality } from "../model/shown.js";
 import { announce } from "../model/tasks.js";
 import { choice } from "./widgets.js";
 
@@ -139,8 +140,15 @@ export function selection({ drag }) {
 export const download = async (line, live, fields, times) => {
   const names = fields.map(({ point }) => point);
   const kept = await askHistory(line, names, times);
-  const points = Object.fromEntries(names.map((name) => [name, kept?.points[name] ?? within(live.past(name), times)]));
-  const csv = asCsv(points, (name, time) => unit({ unit: unitAt(kept, name, time) ?? fields[names.indexOf(name)].unit }));
+  /** @type {(name: string) => import("../model/history.js").Sample[]} */
+  const samplesOf = (name) =>
+    kept?.points[name]?.map(([time, value, quality]) => [time, value, pastQuality(name, quality)]) ?? within(live.past(name), times);
+  const points = Object.fromEntries(names.map((name) => [name, samplesOf(name)]));
+  const csv = asCsv(points, (name, time, value) => {
+    const field = fields[names.indexOf(name)];
+    const states = statesAt(kept, name, time);
+    return nameOf(value, states ? { states } : field) ?? unit({ unit: unitAt(kept, name, time) ?? field.unit });
+  });
   const stamp = new Date(times.min).toISOString().slice(0, 19).replaceAll(":", "");
   const remark = kept ? (kept.thinned ? " peaks only" : "") + (kept.incomplete ? " incomplete" : "") : " as this page saw it";
   // Without the mark, a spreadsheet misreads a unit such as °C.

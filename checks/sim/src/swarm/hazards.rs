@@ -228,10 +228,10 @@ impl Hazards {
         if setup.is_paired {
             setup.gateways = setup.gateways.min((MOST_NODES as u8 - setup.copies) / 2);
         }
-        let has_journal = setup.has_logic || setup.has_programs;
-        // The alarm journal alone is fifty times the points of a line without logic.
+        let has_blocks = setup.has_logic || setup.has_programs;
+        // Blocks bring many points of their own. Recorded seeds depend on this factor.
         setup.catch_up_rate =
-            setup.catch_up_rate.map(|rate| rate * if has_journal { 50 } else { 1 });
+            setup.catch_up_rate.map(|rate| rate * if has_blocks { 50 } else { 1 });
         if self.drawn.contains(&Hazard::RealState) {
             (setup.more_loops, setup.has_more_meters, setup.noise_percent) =
                 (90, true, NOISE_PERCENT);

@@ -59,8 +59,15 @@ pub fn run(
     let query = RecordQuery { prefix, who, kinds: kind, from_ms, to_ms, bulk, limit };
     let found = block_on(gather(&target, &query, now.as_millis() as u64))?;
     let rows = found.records.iter().rev().flat_map(rows);
-    format.report(&found, print::table("TIME\tKIND\tWHO\tSUBJECT\tWHAT", rows))?;
-    warn_of_what_is_missing(&found);
+    let table = print::table("TIME\tKIND\tWHO\tSUBJECT\tWHAT", rows);
+    // A person sees the end of a long list, and a program may read only the last line.
+    if format.json {
+        warn_of_what_is_missing(&found);
+    }
+    format.report(&found, table)?;
+    if !format.json {
+        warn_of_what_is_missing(&found);
+    }
     Ok(ExitCode::SUCCESS)
 }
 

@@ -86,6 +86,9 @@ def marks(plant, page):
     go(page, "line-01/loops/T-STIRRER")
     expect(shown(page, "T-STIRRER.STATE")).to_have_text("Runningbypassed")
     expect(page.locator(".row", has_text="TEMP > 110")).to_have_text(["BypassedTEMP > 110"])
+    eventually(lambda: export(page)[-1]["T-STIRRER.STATE quality"] == "bypassed", "the mark in the export")
+    last = export(page)[-1]
+    assert last["T-STIRRER.STATE unit"] == "Running", last
     go(page, "line-01/loops/T-TIC")
     expect(page.locator(".detail .mode")).to_have_text("AUTObypassed")
     eventually(lambda: export(page)[-1]["T-TEMP quality"] == "forced", "the mark in the export")
@@ -94,7 +97,37 @@ def marks(plant, page):
     plant.baton("force", "release", "T-TEMP")
     go(page, "line-01/alarms")
     entries = page.get_by_role("region", name="Journal").locator("tr", has_text="T-TAH")
-    expect(entries).to_have_text([re.compile(r"\dReturned"), re.compile("115.5forcedRaised")])
+    expect(entries).to_have_text([re.compile(r"\d°CReturned"), re.compile("115.5°CforcedRaised")])
+
+
+def kept_states(plant, page):
+    run_stirrer(plant, page)
+    plant.baton("force", "bypass", "T-STIRRER.INTERLOCK1", "--for", "1h")
+
+    def is_told():
+        time.sleep(1)
+        rows = [(row["T-STIRRER.STATE unit"].lower(), row["T-STIRRER.STATE quality"]) for row in export(page)]
+        return ("running", "forced or bypassed") in rows
+
+    eventually(is_told, "the state's name and mark in the export")
+
+
+def causes_and_units(plant, page):
+    plant.baton("set", "T-PUMP.CMD=1", "T-DOSE=12")
+    go(page, "line-01/loops/T-PUMP")
+    expect(shown(page, "T-PUMP.STATE")).to_have_text("Running")
+    plant.baton("force", "set", "T-PT", "9", "--for", "1h")
+    go(page, "line-01/alarms")
+    journal = page.get_by_role("region", name="Journal")
+    expect(journal.locator("tr", has_text="T-BOTH")).to_contain_text("DOSE > 10 AND PT > 8 is trueforcedRaised")
+
+    plant.kill("g2")
+    cause = "a bad reading in the interlock U-TEMP > 90"
+    expect(journal.locator("tr", has_text="SYS-TRIP-T-PUMP")).to_contain_text(cause)
+    go(page, "line-01/loops/T-PUMP")
+    expect(page.locator(".row", has_text="First out")).to_contain_text(cause)
+    go(page, "line-01/records")
+    expect(page.locator("tr", has_text="T-DOSE")).to_contain_text("0 → 12 kg")
 
 
 def digits(plant, page):

@@ -79,3 +79,18 @@ impl Entry {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stored_first_line_without_units_is_read() {
+        let body = [&[0, 7, 1, b'R', 9, 1, 1, b'A'][..], &2.5_f64.to_le_bytes()].concat().into();
+        let entry = Entry::of(&BookLine { number: 1, unix_ms: 0, body });
+        let Some(Entry::Begun { number: 7, parameters, units, .. }) = entry else {
+            panic!("{entry:?}")
+        };
+        assert_eq!((parameters, units), (vec![("A".into(), 2.5)], vec![]));
+    }
+}

@@ -34,7 +34,27 @@ fn an_alarms_value_is_stale_in_both_lists_once_its_gateway_is_dead() {
 
 #[test]
 fn a_faceplate_names_a_permissive_whose_sensor_is_behind_a_dead_gateway() {
-    in_a_browser_at("values.py", "unread_permissive", |site| {
+    let unit = "motors = [{ actuator = 'PUMP', permissives = ['U-LT > 10'] }]";
+    beside_another_gateway("unread_permissive", unit, "LT");
+}
+
+#[test]
+fn a_trip_by_a_lost_sensor_an_expressions_alarm_and_a_write_are_told_in_words_and_units() {
+    let unit = "points = [{ name = 'DOSE', unit = 'kg', span = [0, 99], initial = 0 }]
+sensors = [{ name = 'PT', span = [0, 10], simulate = { start = 1 } }]
+alarms = [{ name = 'BOTH', when = 'DOSE > 10 AND PT > 8', text = 'Both' }]
+motors = [{ actuator = 'PUMP', interlocks = ['U-TEMP > 90'] }]";
+    beside_another_gateway("causes_and_units", unit, "TEMP");
+}
+
+#[test]
+fn an_export_from_the_history_names_a_motors_states_and_calls_no_bypass_a_force() {
+    at_the_skid("values.py", "kept_states", "--history");
+}
+
+/// The unit `T` has a pump and these tables. `U`, behind another gateway, has this sensor.
+fn beside_another_gateway(story: &str, tables: &str, sensor: &str) {
+    in_a_browser_at("values.py", story, |site| {
         let node =
             |(name, host)| format!("{{ name = '{name}', address = '{}' }}", site.address(host));
         let copies = [("a", 1), ("b", 2), ("c", 3)].map(node).join(", ");
@@ -46,11 +66,11 @@ fn a_faceplate_names_a_permissive_whose_sensor_is_behind_a_dead_gateway() {
 name = 'T'
 gateways = ['g1']
 actuators = [{{ name = 'PUMP', safe = 0 }}]
-motors = [{{ actuator = 'PUMP', permissives = ['U-LT > 10'] }}]
+{tables}
 [[unit]]
 name = 'U'
 gateways = ['g2']
-sensors = [{{ name = 'LT', span = [0, 100], simulate = {{ start = 50 }} }}]"
+sensors = [{{ name = '{sensor}', span = [0, 100], simulate = {{ start = 50 }} }}]"
         );
         fs::write(site.path("line.toml"), file).unwrap();
         "--from line.toml".into()

@@ -252,6 +252,10 @@ fn history_keeps_the_names_that_values_had() {
     plant.site.ok("set T-SP=80");
     eventually(|| has("SP > 70"));
     plant.site.apply_with(&[("SP > 70", "SP > 75")]);
+    // The standing trip was not by the new condition, and the next one is.
+    eventually(|| has("an interlock that a revision has changed"));
+    has("SP > 75").unwrap_err();
+    plant.site.ok("set T-PUMP.TRIP=0 T-PUMP.CMD=1");
     eventually(|| has("SP > 75"));
     has("SP > 70").unwrap();
     assert_eq!(plant.site.json("history T-PUMP.TRIP").get("units"), None);
