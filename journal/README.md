@@ -32,7 +32,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [One table of links](decisions/one-table-of-links.md): one table holds what is known of each peer, the holder's lateness is summed over its gateways, and a claimant's time follows its round trip to its voters. *Partly replaced by [a takeover before the scan](decisions/a-takeover-before-the-scan.md): how a gateway learns its timeout.*
 - [The gaps that were left](decisions/the-gaps-that-were-left.md): four changes that take 25 to 35 ms off the median gap on lossy networks and in pairs are kept in the history, and not shipped. *Current.*
 - [A takeover before the scan](decisions/a-takeover-before-the-scan.md): one gateway asks after the holder between scans, and loss is repaired within milliseconds without making the line more patient. *Current.*
-- [Every gateway takes a floor](decisions/floors.md): a gateway starts on any disk once it reaches a majority, and tokens stay in an era that a majority has won. *Current.*
+- [Every gateway takes a floor](decisions/floors.md): a gateway starts on any disk once it reaches a majority, and tokens stay in an era that a majority has won. *Partly replaced by [a gateway obeys a token only with an epoch of its own](decisions/a-token-needs-an-own-epoch.md).*
 - [Floors, reviewed](decisions/floors-reviewed.md): floors stay; of five faults, three are mended, one in part, and one is a stated cost. *Current.*
 - [Evidence for an exact state](decisions/evidence-for-an-exact-state.md): only a node that ran throughout can rule out a token, and no disk can. It replaces rule 10 of floors. *Current.*
 - [What unaided starts cost](decisions/what-unaided-starts-cost.md): two limits on epochs stay, with the proof that they must, and a gateway that has rebooted takes nobody's word that it was quick. *Current.*
@@ -43,20 +43,22 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A fence and a write in flight](decisions/a-fence-and-a-write-in-flight.md): a gateway shows a new fence only once its Modbus writes have settled, and the safe state needs no permit. *Current.*
 - [Gateways in pairs](decisions/gateways-in-pairs.md): the holder chooses which of two gateways writes, by short permits, so that a switch needs no election. *Current.*
 - [A pair's devices](decisions/a-pairs-devices.md): each command feeds the watchdog, looks and then writes, all under its permit, to which two kernel timers hold a frozen writer. *Partly replaced by [reading first](decisions/a-new-writer-reads-first.md): its timers' times.*
-- [A new writer reads first](decisions/a-new-writer-reads-first.md): a turn's first write waits for the answer to a read, so a device that serves its connections in turn may stall for any time. *Current.*
+- [A new writer reads first](decisions/a-new-writer-reads-first.md): a turn's first write waits for the answer to a read, so a device that serves its connections in turn may stall for any time. *Partly replaced by [a host holds no write](decisions/a-host-holds-no-write.md).*
 - [Draining a machine](decisions/draining-a-machine.md): a drained node gives its work away once and then goes last, until it restarts. *Current.*
 - [A second reading of pairs](decisions/a-second-reading-of-pairs.md): devices count by what control needs of them, and a spare's lead that is in doubt must last before it brings a switch. *Current.*
 - [The order of leases shows a switch](decisions/the-order-of-leases-shows-a-switch.md): beside an unheard partner, a state is exact only if no later lease quoted that partner, whatever the copies' clocks say. *Replaced by [leaving a silent spare out](decisions/a-silent-spare-is-left-out.md): it was taken back, since batches were held after single faults.*
 - [A silent spare is left out](decisions/a-silent-spare-is-left-out.md): the holder stops quoting it, and pledges not to switch, so the order of leases alone shows that the writer's state is the last. *Current.*
 - [No provisional restarts](decisions/no-provisional-restarts.md): the setting is deleted, since it could lose a saved write. *Current.*
-- [One account of each device](decisions/one-account-of-each-device.md): a pair's writer, alarms and drains go by what each gateway has proven of each device. *Current.*
+- [One account of each device](decisions/one-account-of-each-device.md): a pair's writer, alarms and drains go by what each gateway has proven of each device. *Partly replaced by [a pair switches on proof](decisions/a-pair-switches-on-proof.md).*
 - [A pair owes a removed output](decisions/a-pair-owes-a-removed-output.md): both gateways owe its safe value until the copies say that it was taken. *Current.*
 - [A blank gateway needs a voucher](decisions/a-blank-gateway-needs-a-voucher.md): a wait that keeps epochs from falling. *Built and not kept, since it left a line dark.*
 - [Whose answer it is, and whose turn](decisions/whose-answer-it-is.md): a gateway lists the answers that a unit owes, and serves written units first. *Current.*
 - [A host holds no write](decisions/a-host-holds-no-write.md): a paired gateway asks for its next hop before each write, turns one that is still queued into a read, and never runs as process 1. *Current.*
-- [A pair switches on proof](decisions/a-pair-switches-on-proof.md) (amends one-account-of-each-device.md: no accounts are guessed from sums)
-- [One stop, for a release that speaks one protocol](decisions/one-stop-for-one-protocol.md)
-- [The file defines a stop](decisions/the-file-defines-a-stop.md)
+- [A saved move is the last word](decisions/a-saved-move-is-the-last-word.md): a pair's writer reports the command that its devices have taken, and a lost device gets the last move until its deadline, or for good if that is toward safe. *Current.*
+- [A signed heartbeat](decisions/a-signed-heartbeat.md): the heartbeat follows a scrambled sequence, which alone shows another gateway, and a 0 in it shows a reset. *Current.*
+- [A pair switches on proof](decisions/a-pair-switches-on-proof.md): only devices that both gateways have tried count, and a dose makes the spare prove itself for longer. *Current.*
+- [A revision behind a majority](decisions/a-revision-behind-a-majority.md): a holder computes under a revision only once a majority has heard of it. *Current.*
+- [A gateway obeys a token only with an epoch of its own](decisions/a-token-needs-an-own-epoch.md): no token opens a range of epochs, so no empty disk lets one fall. *Current.*
 
 ## What is true
 
@@ -97,6 +99,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [History that lasts](decisions/history-that-lasts.md): a new history fetches the past before it counts, and records by most clocks. *Current.*
 - [Records are made once, and fetched](decisions/records-are-made-once-and-fetched.md): a record is rendered as its entry is applied. *Current.*
 - [History is mended point by point](decisions/history-is-mended-by-point.md)
+- [A client's writes keep their order](decisions/a-clients-writes-keep-their-order.md): one OPC UA connection numbers its writes, and the copy takes them in turn. *Current.*
+- [Whatever goes round the log is an override](decisions/whatever-goes-round-the-log-is-an-override.md): one id and one position in place of pins, witnesses and merges. *Decided and modelled, and not yet built.*
 
 ## Control
 
@@ -115,7 +119,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Latches and alarms are just points](decisions/latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the alarm journal are written points. *Partly replaced by [the committed state](decisions/state-travels-with-the-command.md): where a latch lives.*
 - [Batches on the log](decisions/batches-on-the-log.md): records are bounded books in the log's state, and a state that meets a line which it did not enter recalls its batch and holds. *Current.*
 - [Batches, with a record in points](decisions/batches-in-points.md): a batch changes only by a line of its record, and a phase moves nothing until that is saved. *Partly replaced by [batches on the log](decisions/batches-on-the-log.md): the ring of points, and the timed recall.*
-- [Structured Text](decisions/structured-text.md): a compiler and a counting machine of our own, with a program's memory in the state. *Current.*
+- [Structured Text](decisions/structured-text.md): a compiler and a counting machine of our own, with a program's memory in the state. *Partly replaced by [structured Text runs as it does elsewhere, or is refused](decisions/as-it-runs-elsewhere.md).*
 - [Tags are the stable ids](decisions/tags-are-the-stable-ids.md): other ids are positions in one revision, joined by a table, and only nodes keep a number. *Current.*
 - [Carrying state, and planning with it](decisions/carrying-state.md): a word is named by the place that asks for it, and the plan tries both revisions with control's own code. *Current; the plan is now shown by `baton apply --dry-run`.*
 - [Joining revisions to the log](decisions/joining-revisions-to-the-log.md): a sketch of `baton apply`. *Replaced by [applying a revision](decisions/applying-a-revision.md).*
@@ -127,13 +131,19 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Which revision a node trusts](decisions/which-revision-a-node-trusts.md): the newest that the plant's key has signed, and a gateway writes by it only after asking the copies. *Current.*
 - [Blocks that connect](decisions/blocks-that-connect.md): a loop without an output reads its users' points, so no wire back is ever drawn or forgotten. *Current.*
 - [Blocks run in the order of their dependencies](decisions/blocks-run-in-order.md): sort them and cut each circle once, so that a start waits only for links that lag. *Current.*
-- [Every output has an owner](decisions/every-output-has-an-owner.md): one sweep puts to rest what no logic claims, and a phase has one account of time. *Current.*
-- [Rest travels down a chain](decisions/rest-travels-down-a-chain.md): each link passes rest on, but a program is no link. *Current.*
-- [A phase's checkpoint](decisions/a-phases-checkpoint.md): its memory is saved every second, in the place of interim reports. *Current.*
+- [Every output has an owner](decisions/every-output-has-an-owner.md): one sweep puts to rest what no logic claims, and a phase has one account of time. *Partly replaced by [equipment has declared owners](decisions/equipment-has-declared-owners.md).*
+- [Rest travels down a chain](decisions/rest-travels-down-a-chain.md): each link passes rest on, but a program is no link. *Partly replaced by [equipment has declared owners](decisions/equipment-has-declared-owners.md).*
+- [A phase's checkpoint](decisions/a-phases-checkpoint.md): its memory is saved every second, in the place of interim reports. *Partly replaced by [a dose is an interval](decisions/a-dose-is-an-interval.md).*
 - [Alarms keep their own time](decisions/alarms-keep-their-own-time.md). *Current.*
 - [Why a loop does not listen](decisions/why-a-loop-does-not-listen.md). *Current.*
 - [A loop says that it has left](decisions/a-loop-says-that-it-has-left.md)
-- [A change of an alarm is numbered when it is saved](decisions/an-alarm-is-numbered-when-it-is-saved.md)
+- [A change of an alarm is numbered when it is saved](decisions/an-alarm-is-numbered-when-it-is-saved.md). *Replaced by [records are made where things happen](decisions/records-are-made-where-things-happen.md).*
+- [Equipment has declared owners](decisions/equipment-has-declared-owners.md): an owned actuator is safe unless an owner is at work. *Current.*
+- [A dose is an interval](decisions/a-dose-is-an-interval.md): its clock counts what devices have confirmed, and doubt holds the batch. *Current.*
+- [The file defines a stop](decisions/the-file-defines-a-stop.md): a written point that an interlock reads is one. *Current.*
+- [A start uses up its amounts](decisions/a-start-uses-up-its-amounts.md): a batch gets its amounts once, by any route. *Current.*
+- [Structured Text runs as it does elsewhere, or is refused](decisions/as-it-runs-elsewhere.md): where other systems disagree, Baton does not guess. *Current.*
+- [Retained variables](decisions/retained-variables.md): they are saved as a phase's checkpoint is. *Current.*
 
 ## Running it
 
@@ -173,7 +183,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [No limit keeps a stop out](decisions/no-limit-keeps-a-stop-out.md): a stop is exempt from its token's limits, and a panic fails only its request. *Current.*
 - [What a revision keeps](decisions/what-a-revision-keeps.md): the plan runs on the holder's state, and what cannot be carried is refused. *Current.*
 - [What the fixes of 0.3.0 cost](decisions/what-the-fixes-of-0-3-cost.md). *Current.*
-- [A gateway keeps silent until it is confirmed](decisions/a-gateway-keeps-silent.md)
+- [A gateway keeps silent until it is confirmed](decisions/a-gateway-keeps-silent.md). *Partly replaced by [a signed heartbeat](decisions/a-signed-heartbeat.md).*
 - [A generation is noted in the shares](decisions/a-generation-is-noted-in-the-shares.md)
 - [A pair's safe state](decisions/a-pairs-safe-state.md)
 - [A replaced writer closes its dose](decisions/a-replaced-writer-closes-its-dose.md)
@@ -181,6 +191,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A value keeps its meaning](decisions/a-value-keeps-its-meaning.md)
 - [A write has witnesses](decisions/a-write-has-witnesses.md)
 - [Doubt what is not proven](decisions/doubt-what-is-not-proven.md)
+- [One stop, for a release that speaks one protocol](decisions/one-stop-for-one-protocol.md): a line stops once for 0.4.0, which imitates no earlier release. *Current.*
 
 ## What operators see
 
@@ -188,12 +199,13 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [What the console may claim](decisions/what-the-console-may-claim.md): it parses text itself, follows each write until its fate is known, and moves no control into the place of another. *Current.*
 - [Alarms that nobody configures](decisions/alarms-that-nobody-configures.md): each copy works them out, and the log remembers when each was raised and who acknowledged it. *Current.*
 - [Shelving system alarms](decisions/shelving-system-alarms.md): a shelf is a line of the ledger, for listed kinds only, and adapters get counts. *Current.*
-- [Records from the log](decisions/records-from-the-log.md): a write's entry carries its author, small ledgers hold the latest, and each copy archives them. *Current.*
+- [Records from the log](decisions/records-from-the-log.md): a write's entry carries its author, small ledgers hold the latest, and each copy archives them. *Partly replaced by [records are made where things happen](decisions/records-are-made-where-things-happen.md).*
 - [History](decisions/history.md): one process beside each copy takes a feed of changes each second, and fetches what it missed from the others. *Current.*
 - [Asking gateways for actuators](decisions/asking-gateways-for-actuators.md): a copy asks where they stand only while a client reads them. *Current.*
 - [Graphics are rebuilt](decisions/graphics-are-rebuilt.md): a browser gets a tree made from our own lists, and never the file. *Current.*
 - [Forces as orders](decisions/forces-as-orders.md): the log keeps one table, and control keeps each force and its end in the state. *Current.*
 - [One way to show a value](decisions/one-way-to-show-a-value.md): one piece of code gives every view its digits, quality and marks. *Current.*
+- [Records are made where things happen](decisions/records-are-made-where-things-happen.md): what has no entry in the log is recorded by the copy that sees it, and the alarm journal is a view of those records. *Current.*
 
 ## Checking it
 
@@ -232,6 +244,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [What the fixes cost](decisions/what-the-fixes-cost.md): keep each fix even where it costs speed. It lists every difference between the four releases numbered 0.1.0. *Partly replaced by [the changelog](../CHANGELOG.md): its use as a guide.*
 - [A second reading of members, ceilings and pins](decisions/a-second-reading-of-members-ceilings-and-pins.md): one paused node no longer gives a false alibi, a check is strict again, and three known issues are named. *Current.*
 - [Breaking the ordered log](decisions/breaking-the-ordered-log.md): stories placed by hand, not more seeds, since the random runs never reseed or merge. *Current.*
+- [The edit-test loop](decisions/the-edit-test-loop.md): line tables, and not optimisation, made an edit dear, and CI waited in one queue. *Current.*
 
 ## Baselines
 

@@ -891,6 +891,15 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [An empty volume was called a used disk](an-empty-volume-is-called-a-used-disk.md)
 - [Any user of a host could read the recipes](any-user-can-read-the-recipes.md)
 - [Thirty minutes became thirty months](thirty-minutes-become-thirty-months.md)
+- [A batch's record misses what people did](a-batchs-record-misses-what-people-did.md)
+- [A bridge delivers a corrected order](a-bridge-delivers-a-corrected-order.md)
+- [A program that faulted was rolled out to every line](a-faulting-program-passes-the-first-line.md)
+- [A missed start passes an unsaved interlock](a-missed-start-passes-an-unsaved-interlock.md) (open)
+- [A plan takes an unheard batch for none](a-plan-takes-an-unheard-batch-for-none.md)
+- [A refused release ends a later force](a-refused-release-ends-a-later-force.md)
+- [A restored line repeats batch numbers](a-restored-line-repeats-batch-numbers.md)
+- [A switch undoes a move at a slow rack](a-switch-undoes-a-move-at-a-slow-rack.md)
+- [A trip is given the wrong cause](a-trip-is-given-the-wrong-cause.md)
 
 ## Security, crashes and hangs
 
