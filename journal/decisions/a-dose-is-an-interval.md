@@ -41,7 +41,10 @@ So the phase runs that stretch again in real time, with its feeds kept shut. It 
 - A dose was complete in the scan that shut its valve. A device can miss that command, so it now waits one scan for the confirmation.
 - An overrun was looked for only at `Done`. A settling time hides it, so each feed's end is judged.
 - What the phase asked for was not in its checkpoint. The generated test's seed 17 fed 5.9 s of 4 before the safe state, had a blackout, and completed without a word.
+- An opening that was sent to a silent device counted from its scan, if the next scan had the device's word. Five of the first 300 fresh seeds were a cycle short by that. Such a cycle is now doubt.
+- The holder's measure of a restarted gateway's downtime can lack a cycle, which put seed 106285's count just outside its interval. That cycle is now doubt too.
 - A phase that is `Restarting` in the record may have fed, since its `Running` waits for no save.
+- `Restarting` could last while the logic said so, though its time stands, so a timed wait there never ended. It now lasts one scan. A phase that never reads `State` does not wait in `Starting` either.
 - We meant to refuse `MEMORY_LOST()` in a dose, whose logic would make up for the blackout a second time. To give it `FALSE` needs no edit.
 
 ## What remains

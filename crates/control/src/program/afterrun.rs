@@ -15,7 +15,7 @@ pub struct Guarded {
     pub safe: f32,
     /// These are its device's, if it has one.
     pub device: Option<Patience>,
-    is_paired: bool,
+    pub is_paired: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

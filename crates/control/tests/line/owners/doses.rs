@@ -62,8 +62,20 @@ fn last_interval(rig: &Rig) -> [f64; 2] {
 }
 
 #[test]
+fn a_phase_that_never_reads_its_state_waits_neither_to_start_nor_to_go_on() {
+    let mut rig = Rig::of(line("T(TRUE, T#4s); Done := T.Q; FEED := NOT Done;", &[]));
+    rig.set("K-R.START", 1.0);
+    let mut on_s = seconds_on(&mut rig, "K-FEED", 2);
+    give(&mut rig, "K-BATCH.HOLD", 1.0, 5.0);
+    resume(&mut rig);
+    on_s += seconds_on(&mut rig, "K-FEED", 5);
+    assert_near(on_s, 4.0, 0.01);
+    assert_eq!(state(&rig), Complete);
+}
+
+#[test]
 fn a_dose_whose_timer_would_run_out_while_it_is_starting_holds_and_says_so() {
-    let mut rig = started("T(TRUE, T#1s); FEED := NOT T.Q; Done := T.Q;", &[]);
+    let mut rig = started("T(TRUE, T#1s); FEED := NOT T.Q; Done := T.Q; On := State = Held;", &[]);
     rig.run(3.0);
     assert!(state(&rig) == Held && has_held_for(&rig, "still `Starting`"));
 }
