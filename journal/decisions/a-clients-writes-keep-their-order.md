@@ -21,6 +21,8 @@ There are three places where the second can pass. Each write is an HTTP request 
 
 A stop that waits in the log behind a large write goes to the holder after half its time, as any slow stop does.
 
+**What the first build missed.** A write that could lift a halt waits for its witnesses, and a later halt of that point refused it, stop and all. An outside test left a pump running in 8 rounds of 20. Within one stream the later halt now waits its turn.
+
 **Numbers.** In the simulator, 16 writes that wait for stalled disks are all saved within 20 ms of the disks' return, at the leader or a follower. So a row still shares its syncs.
 
 **What it does not order.** Writes on two connections, even of one session. And an earlier write that is refused does not refuse the later ones: values that belong together go in one request.

@@ -22,6 +22,8 @@ All three were silent. The engineer believed that there was an emergency stop, a
 - If some other reader may open something at a stopping value, the stop keeps to its write, and `check` warns. Half a write could otherwise open a dump valve without the setting that was to go with it.
 - Of a stop, the log remembers only stopping values. A value that merely raised an alarm could otherwise push the stop out, which forty writes showed.
 
+The log's list of a point's last eight halting values was to go too. It has stayed: no stop depends on its length now, but a point that two alarms read, and `.ABORT` with its batch's number, still have halting values that differ.
+
 **What it does not cover.** A block's own points, such as `TIC.SP` or `XA.LIMIT`, have no table in which to say `stops = false`. They are never refused, and count as before. A point that reaches an interlock through a calculation is a setting. A revision that is already saved is not refused, since the line must still open: a point of it that breaks the rule is a setting.
 
 **Cost.** `PRESSURE > LIMIT` needs one more word in the file. A dozen of the project's own tests needed an edit, and no example did. A pulse of a setting in an expression can be missed while the holder takes a snapshot, where up to eight used to be kept.

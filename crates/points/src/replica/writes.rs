@@ -125,7 +125,7 @@ impl Writes {
         let may_be_halts =
             write.key.is_some() && !write.values.iter().any(|it| cx.halts.is_plain(it.0));
         let kept = may_be_halts.then(|| write.clone());
-        let Write { values, key, conditions, deadline, sent, note, stream: _ } = write;
+        let Write { values, key, conditions, deadline, sent, note, stream } = write;
         let mut values = BTreeMap::from_iter(values);
         if !are_plain(cx, &values) {
             values.extend(cx.line.marks(|point| values.get(&point).copied()));
@@ -154,7 +154,7 @@ impl Writes {
             revision: Some(cx.revisions.settled()),
             operation,
         };
-        let ticket = self.submit(cx, request, deadline)?;
+        let ticket = self.submit_in(cx, sent.and(stream), request, deadline)?;
         self.keys.extend(key.map(|it| (ticket, it)));
         self.keyed.extend(kept.map(|it| (ticket, it)));
         Ok(ticket)
@@ -175,6 +175,16 @@ impl Writes {
         request: Request,
         deadline: Option<LocalTime>,
     ) -> Result<Ticket, Error> {
+        self.submit_in(cx, None, request, deadline)
+    }
+
+    fn submit_in(
+        &mut self,
+        cx: &mut Context,
+        stream: Option<u64>,
+        request: Request,
+        deadline: Option<LocalTime>,
+    ) -> Result<Ticket, Error> {
         let longest = cx.now.local + LONGEST_WAIT;
         let deadline = deadline.map_or(longest, |it| it.min(longest));
         let is_repeat =
@@ -182,7 +192,12 @@ impl Writes {
         if is_repeat || witnesses::lifting(&request).is_empty() {
             let overtaken =
                 if is_repeat { Vec::new() } else { self.hearings.overtaken_by(cx, &request) };
-            overtaken.into_iter().for_each(|(ticket, error)| self.answer(cx, ticket, Err(error)));
+            for (ticket, error) in overtaken {
+                // It overtakes no earlier write of its own stream, which may have another stop.
+                if stream.is_none() || self.dated.stream_of(ticket) != stream {
+                    self.answer(cx, ticket, Err(error));
+                }
+            }
             let ticket = cx.ticket();
             return self.pass_on(cx, ticket, request, deadline);
         }

@@ -45,3 +45,18 @@ fn a_row_of_writes_shares_one_wait_for_the_disks() {
         assert!(took < ms(20), "{took:?}");
     }
 }
+
+#[test]
+fn a_later_halt_does_not_cost_an_earlier_write_of_its_stream_its_stop() {
+    for at in [A, B, C] {
+        let mut story = unsaved_halts::running_on(Setup::default());
+        let (interlock, command) = (story.recipe(0), story.world.point("T1-M.CMD"));
+        let calls = [&[(interlock, 0.0), (command, 0.0)][..], &[(interlock, 9.0)]].map(|values| {
+            let sent = story.world.time_at_copy(copy(at));
+            let terms = Write { sent, stream: Some(1), ..Write::default() };
+            story.world.write_values_on(copy(at), values, terms)
+        });
+        let versions = calls.map(|call| story.await_answer(call).saved());
+        assert!(versions[0].is_some() && versions[0] < versions[1], "{versions:?}");
+    }
+}
