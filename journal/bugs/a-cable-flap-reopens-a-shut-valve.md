@@ -10,4 +10,4 @@
 
 **Test.** `crates/baton/tests/commands/cables/{held_writes,flaps}.rs`.
 
-**Cost.** Three more system calls for each write behind a pair. A pair's device needs `turn` for a `timeout_ms` over 100, or for IPv6.
+**Cost.** A few more system calls for each write behind a pair. A pair's device needs `turn` for a `timeout_ms` over 100, or for IPv6.

@@ -56,6 +56,7 @@ Half had a router before the rack. The audit judged each rack's log. The machine
 |---|--:|--:|--:|--:|--:|
 | 0.3.0 | 1,000 | 840 | **69** | **93** | 20 |
 | With the question and the recall | 1,000 | 840 | 0 | 0 | 0 |
+| The same, with the recall always made and cables that copy, at a load of 100 | 1,000 | 807 | 0 | 0 | 0 |
 
 The audit needed no change. It was clean in the first report only because that rack kept no log for it.
 `BATON_FLAPS=50 BATON_FLAP_SEED=n` repeats one line, with n from 1 to 20.
