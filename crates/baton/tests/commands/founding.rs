@@ -57,7 +57,15 @@ fn run_the_larger(site: &Site) -> Plant {
     let manifest = fs::read_to_string(larger.path("plant/processes.json")).unwrap();
     let [old, new] = [site.path("larger"), larger.path("plant")].map(|it| it.display().to_string());
     fs::write(larger.path("plant/processes.json"), manifest.replace(&old, &new)).unwrap();
-    Plant::run(larger)
+    // Its program waits for an operator, so the line is not healthy.
+    let plant = Plant::run_until(larger, r#""driven":true"#);
+    eventually(|| {
+        let status = plant.site.status();
+        let copies = status["copies"].as_array();
+        let is_serving = |copy: &serde_json::Value| copy["status"]["state"] == "serving";
+        if copies.unwrap().iter().all(is_serving) { Ok(()) } else { Err(status.to_string()) }
+    });
+    plant
 }
 
 fn wait_for(site: &Site, point: &str, value: f64) {
