@@ -122,8 +122,9 @@ impl DriveThread {
             notary,
             now,
         );
-        // Even a copied fence has an epoch that this gateway has seen.
-        if let Some(epoch) = fence.max(log::last_epoch_obeyed(&self.log_dir, &self.node.line)) {
+        // Even a copied fence has an epoch that this gateway has seen. That of a new disk is none.
+        let seen = fence.filter(|&fence| fence > baton_model::Epoch::NONE);
+        if let Some(epoch) = seen.max(log::last_epoch_obeyed(&self.log_dir, &self.node.line)) {
             gateway.handle_logged(epoch);
         }
         gateway.handle_noted(baton_files::load::floor(&self.node.line_dir));
