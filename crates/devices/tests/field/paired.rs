@@ -102,21 +102,37 @@ fn writes(rack: &Rack) -> Vec<Request> {
 
 #[test]
 fn an_uncalled_spare_reads_one_register_now_and_then_from_its_own_address_and_tells_of_no_sensor() {
-    let (rack, [_, mut spare]) = pair("");
+    // An answer that a busy machine delays past the timeout is a failure, after which a spare rightly reads everything.
+    let (rack, [_, spare]) = pair("");
+    let mut line = spare.line.clone();
+    drop(spare);
+    for device in line.gateways.iter_mut().flat_map(|gateway| &mut gateway.devices) {
+        device.timeout = PATIENCE;
+    }
+    let mut spare = Gateway::start_as(line, GatewayId(1));
     let began = Instant::now();
     spare.io.retreat(&[(VALVE, 0.0), (DOSE, 0.0)]);
-    // At first it reads the heartbeat as well.
-    let probes = || rack.state().requests.iter().filter(|it| it.first != HEARTBEAT).count();
+    let probes = || rack.state().requests.iter().filter(|it| it.reads(Holding, 0)).count();
     spare.idle_until(|_| probes() >= 3);
     assert!(began.elapsed() > Duration::from_millis(900));
-    for Request { function, count, origin, .. } in &rack.state().requests {
-        assert_eq!((*function, *count, origin.from), (3, 1, IpAddr::from([127, 0, 0, 6])));
+    // At first it reads the heartbeat as well. One marker goes before that, to rule out an earlier client's answer.
+    for (nth, Request { function, count, origin, .. }) in rack.state().requests.iter().enumerate() {
+        let expected = if nth == 1 { 1 } else { 3 };
+        assert_eq!((*function, *count, origin.from), (expected, 1, IpAddr::from([127, 0, 0, 6])));
     }
     assert_eq!(
         (spare.readings.len(), spare.io.account().unreached().written, spare.io.faults()),
         (0, 0, vec![])
     );
+}
 
+#[test]
+fn an_uncalled_spare_tells_of_a_device_that_stops_answering() {
+    let (rack, [_, mut spare]) = pair("");
+    let probes = || rack.state().requests.iter().filter(|it| it.first != HEARTBEAT).count();
+    spare.idle_until(|it| {
+        probes() >= 3 && it.io.account().unreached().written == 0 && it.io.faults().is_empty()
+    });
     rack.reply(|_| Reply::Ignore);
     spare.idle_until(|it| it.io.account().unreached().written == 1 && !it.io.faults().is_empty());
 }
