@@ -31,6 +31,14 @@ Each link begins at a random place, so that two gateways do not take each other'
 | Accept the old counter as well | That keeps the first bug. A line stops for this upgrade, so only a gateway that was replaced before it could still count |
 | Count the minute for each output, from its first write | A motor that the successor starts an hour later would be stopped |
 
+## A register that the device overwrites
+
+At first any reading counted as proof. An outside test had a device clear the register to 0, which hid the successor: a replaced gateway shut its valve 146 times in 80 s, and would never have stopped.
+Now one reading outside the sequence makes the gateway blind until it is next confirmed, so it writes as to a device with neither key.
+To judge each reading by itself is not enough, since half of all numbers are in the sequence, and a register that toggles or counts would give proof in every other round.
+Such a device is not left to its watchdog, since a sound register also reads 0 after a reset, and the outputs should then go to rest at once.
+The cost: after such a reset, an output that comes on later than that minute stays on. A device that holds the register at one number of the sequence, such as 1, still hides a successor.
+
 ## A reset shows
 
 A pair's new writer finds a motor off whose start nobody has confirmed. If the start never arrived it must be written, and if a reset has stopped it, it must not.

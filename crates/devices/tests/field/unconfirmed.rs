@@ -149,3 +149,28 @@ fn with_neither_key_the_writes_beside_a_successor_come_to_an_end() {
     let writes = rack.moves(Holding, 0).len();
     assert!((1..=6).contains(&writes), "{writes}");
 }
+
+#[test]
+fn so_do_those_to_a_device_that_hides_its_successors_heartbeat() {
+    let clears: Habit = |it, _| {
+        it.set(Holding, 0, &[4_000]);
+        it.set(Holding, HEARTBEAT, &[0]);
+    };
+    // Every other reading is of the sequence.
+    let toggles: Habit = |it, n| {
+        it.set(Holding, 0, &[4_000]);
+        it.set(Holding, HEARTBEAT, &[n % 2]);
+    };
+    std::thread::scope(|scope| {
+        for habit in [clears, toggles] {
+            scope.spawn(move || {
+                let keys = "heartbeat = 100\nwatchdog_ms = 3000";
+                let rack = run(keys, habit, |_, cycle| cycle == END * 5 - 1).unwrap();
+                let shuts =
+                    |it: &&Request| !it.written.is_empty() && (it.table, it.first) == (Holding, 0);
+                let writes = rack.state().requests.iter().filter(shuts).count();
+                assert!((1..=7).contains(&writes), "{writes}");
+            });
+        }
+    });
+}

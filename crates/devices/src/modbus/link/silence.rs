@@ -6,7 +6,7 @@
 //! |---|---|
 //! | a heartbeat that can be read | leaves it alone once that shows another gateway: see [`pulse`] |
 //! | none, but a stated watchdog | leaves it to that watchdog |
-//! | neither | cannot see a successor, and so writes for a minute at most |
+//! | neither, or a heartbeat that it overwrites | cannot see a successor, and so writes for a minute at most |
 
 mod pulse;
 
@@ -45,6 +45,8 @@ pub(super) struct Watch {
     ignored_reads: u32,
     /// Whether the device has no heartbeat that can be read, so that no successor would show.
     is_blind: bool,
+    /// Whether the heartbeat has read as no gateway writes it. A device that overwrites it may hide a successor.
+    is_overwritten: bool,
     /// When it first read the outputs, and when it last looked for a writer.
     first_read_at: Option<Deadline>,
     looked_at: Deadline,
@@ -82,6 +84,7 @@ impl Watch {
             pulse: Pulse::default(),
             ignored_reads: 0,
             is_blind: true,
+            is_overwritten: false,
             first_read_at: None,
             looked_at: moment(),
             readings: 0,
@@ -190,13 +193,14 @@ impl Link {
         let may_have_a_successor = !self.has_just_been_commanded();
         let watch = self.watch.as_mut().expect("it has begun");
         watch.ignored_reads = if answer.is_some() { 0 } else { ignored_reads.saturating_add(1) };
-        watch.is_blind = word.is_none();
+        let beat = word.and_then(Beat::of);
+        watch.is_overwritten |= word.is_some() && beat.is_none();
+        watch.is_blind = word.is_none() || watch.is_overwritten;
         if left_until(watch.until).is_zero() {
             watch.readings = 0;
         }
         watch.readings = watch.readings.saturating_add(1);
         // The last may have landed unanswered. A stranger's sequence passes ours, but has been seen on its way.
-        let beat = word.and_then(Beat::of);
         let is_ours = self.last_beat_taken.is_some()
             && (beat == self.last_beat_taken || beat == Some(self.beat));
         if is_ours {
