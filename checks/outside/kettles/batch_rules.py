@@ -130,6 +130,16 @@ def contents(record: Any) -> list[dict[str, Any]]:
     return [line | {"by": None} for line in record.get("lines", ())]
 
 
+def without_latecomers(kept: list[dict[str, Any]], shown: list[dict[str, Any]]) -> list[dict[str, Any]]:
+    """An ended batch also shows the line's records. One of its last second may still have been on its way to the copy."""
+    last_ms = max((line["unix_ms"] or 0 for line in shown), default=0)
+
+    def is_late(line: dict[str, Any]) -> bool:
+        return line["kind"] in ("force", "write", "action") and line["unix_ms"] > last_ms - 1000 and line not in shown
+
+    return [line for line in kept if not is_late(line)]
+
+
 @promise("B8 A line of a record that was shown is never lost or changed", "comparisons")
 def records_keep_their_lines(record: Record, kettle: Kettle, tally: Any) -> None:
     sights = [(shown, shown.record["batch"]["number"], contents(shown.record)) for shown in kettle.all("shown")]
@@ -139,7 +149,8 @@ def records_keep_their_lines(record: Record, kettle: Kettle, tally: Any) -> None
             # Two copies may differ for a moment.
             if shown.ended < audit.begun - 1000 * MS and number >= min(kept, default=0):
                 tally.exercised += 1
-                if kept.get(number, [])[:len(lines)] != lines:
+                later = kept.get(number, [])
+                if later[:len(lines)] != lines and without_latecomers(later, lines)[:len(lines)] != lines:
                     lost = [line for line in lines if line not in kept.get(number, ())]
                     require(tally, False, shown.ended, kettle.unit, record.episode_at(audit.begun), audit.copy, "lacks", lost)
 

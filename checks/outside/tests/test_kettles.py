@@ -10,6 +10,7 @@ import unittest
 from pathlib import Path
 from random import Random
 
+from kettles.batch_rules import without_latecomers
 from kettles.judge import RULES, check_all, judge
 from kettles.record import ACTUATORS, Record, mark_of
 from kettles.volumes import SECTOR, Volume, build_library
@@ -104,6 +105,12 @@ def passes(entries):
 
 
 class KettleRules(unittest.TestCase):
+    def test_only_a_record_of_the_last_second_may_join_the_lines_that_were_shown(self):
+        shown = [{"kind": "begun", "unix_ms": 1000}, {"kind": "state", "unix_ms": 9000}]
+        for kind, unix_ms, may_join in (("force", 8700, True), ("force", 7000, False), ("phase", 8700, False)):
+            kept = [shown[0], {"kind": kind, "unix_ms": unix_ms}, shown[1]]
+            self.assertEqual(without_latecomers(kept, shown) == shown, may_join)
+
     def test_a_sound_record_exercises_every_rule_and_breaks_none(self):
         tallies = check_all(Record(sound()))
         self.assertEqual([breach for tally in tallies.values() for breach in tally.breaches], [])
