@@ -245,6 +245,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A second reading of members, ceilings and pins](decisions/a-second-reading-of-members-ceilings-and-pins.md): one paused node no longer gives a false alibi, a check is strict again, and three known issues are named. *Current.*
 - [Breaking the ordered log](decisions/breaking-the-ordered-log.md): stories placed by hand, not more seeds, since the random runs never reseed or merge. *Current.*
 - [The edit-test loop](decisions/the-edit-test-loop.md): line tables, and not optimisation, made an edit dear, and CI waited in one queue. *Current.*
+- [A second reading of the redesigns' tests](decisions/a-second-reading-of-the-redesigns.md): which were weakened, and which known issues may become limits.
 
 ## Baselines
 

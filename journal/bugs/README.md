@@ -900,6 +900,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A restored line repeats batch numbers](a-restored-line-repeats-batch-numbers.md)
 - [A switch undoes a move at a slow rack](a-switch-undoes-a-move-at-a-slow-rack.md)
 - [A trip is given the wrong cause](a-trip-is-given-the-wrong-cause.md)
+- [A line's first start counted as lost memory](a-first-start-counts-as-lost-memory.md)
 
 ## Security, crashes and hangs
 
