@@ -72,15 +72,26 @@ fn a_writer_that_has_a_devices_only_connection_and_no_spare_lives_through_a_free
 }
 
 #[test]
-fn a_survivor_drives_through_a_blank_gateway_whose_partner_is_isolated() {
+fn a_survivor_drives_through_a_gateway_whose_partner_is_isolated_if_that_has_just_its_own_fence() {
     let plant = Plant::start("--paired");
     plant.site.wait_for_health("healthy");
     plant.kill(&["b", "c", "g1", "g1b", "g2", "g2b"]);
     let blank = plant.process("g1");
-    fs::remove_dir_all(&blank.data).unwrap();
     fs::remove_dir_all(blank.log.as_ref().unwrap()).unwrap();
+    let (fence, aside) = (blank.data.join("fence"), plant.site.path("fence"));
+    plant.forget_all_but_the_fence("g1");
+    fs::rename(&fence, &aside).unwrap();
     plant.restart(&["g1"]);
     let grant = "arbiter grant plant --line line-01 --survivor a --yes --isolated g1b,g2,g2b";
+    eventually(|| {
+        let refusal = String::from_utf8_lossy(&plant.site.output(grant).stderr).into_owned();
+        refusal.contains("none has an epoch of its own").then_some(()).ok_or(refusal)
+    });
+    plant.kill(&["g1"]);
+    fs::remove_dir_all(blank.log.as_ref().unwrap()).unwrap();
+    plant.forget_all_but_the_fence("g1");
+    fs::rename(&aside, &fence).unwrap();
+    plant.restart(&["g1"]);
     eventually(|| {
         let output = plant.site.output(grant);
         output.status.success().then_some(()).ok_or(String::from_utf8_lossy(&output.stderr).into())

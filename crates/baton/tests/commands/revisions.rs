@@ -474,14 +474,14 @@ fn a_blank_gateway_that_hears_no_copy_leaves_the_safe_state_to_the_watchdogs() {
 }
 
 #[test]
-fn a_blank_gateway_that_hears_only_a_survivor_is_driven_by_the_newest_map() {
+fn a_gateway_with_only_its_fence_that_hears_only_a_survivor_is_driven_by_the_newest_map() {
     let plant = Plant::start("--modbus");
     let first = plant.rewire();
     plant.kill(&["a", "b", "g1"]);
     plant.put_back(&first);
     let (g1, heater) = (plant.process("g1"), plant.watch_the_heater());
-    let lost = [&g1.data, g1.log.as_ref().unwrap()];
-    lost.into_iter().for_each(|it| fs::remove_dir_all(it).unwrap());
+    fs::remove_dir_all(g1.log.as_ref().unwrap()).unwrap();
+    plant.forget_all_but_the_fence("g1");
     plant.restart(&["g1"]);
     eventually(|| match plant.site.output("arbiter grant plant --survivor c --yes") {
         it if it.status.success() => Ok(()),
@@ -502,7 +502,9 @@ fn a_survivor_drives_an_old_revision_only_on_the_operators_word() {
         plant.add_unit("X");
         plant.kill(&["a", "b", "g1", "g2"]);
         plant.put_back(&first);
-        emptied.iter().for_each(|it| fs::remove_dir_all(&plant.process(it).data).unwrap());
+        for gateway in emptied {
+            plant.forget_all_but_the_fence(gateway);
+        }
         plant.restart(&["c", "g1", "g2"]);
         eventually(|| match plant.site.output("revisions") {
             it if text(it.stdout.clone()).contains(&format!("runs revision {driven}")) => Ok(()),

@@ -86,6 +86,15 @@ impl Plant {
         nodes.iter().for_each(|node| self.supervisor.restart(&self.id(node)).unwrap());
     }
 
+    /// Empties a stopped gateway's data directory, but for what lets it obey a token.
+    pub fn forget_all_but_the_fence(&self, gateway: &str) {
+        for entry in std::fs::read_dir(&self.process(gateway).data).unwrap().map(Result::unwrap) {
+            if entry.file_name() != "fence" {
+                std::fs::remove_file(entry.path()).unwrap();
+            }
+        }
+    }
+
     /// Returns once the node has stopped. On a busy host its threads run on for a moment after the signal.
     pub fn freeze(&self, node: &str) {
         self.supervisor.pause(&self.id(node)).unwrap();
