@@ -901,6 +901,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A switch undoes a move at a slow rack](a-switch-undoes-a-move-at-a-slow-rack.md)
 - [A trip is given the wrong cause](a-trip-is-given-the-wrong-cause.md)
 - [A line's first start counted as lost memory](a-first-start-counts-as-lost-memory.md)
+- [A hold's logic is dropped, and no edit is named](a-holds-logic-is-dropped-unnamed.md)
+- [A hold's pump starts at the resume](a-holds-pump-starts-at-the-resume.md)
+- [A resume skips its wait](a-resume-skips-its-wait.md)
+- [An overrun is taken from the next feed](an-overrun-is-taken-from-the-next-feed.md)
 
 ## Security, crashes and hangs
 

@@ -10,6 +10,7 @@ mod orders;
 mod passing;
 mod refusals;
 mod rest;
+mod resumed;
 mod stops;
 mod timed;
 
