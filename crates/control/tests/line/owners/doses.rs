@@ -167,6 +167,78 @@ fn after_a_blackout_a_timed_dose_gives_just_the_rest_however_it_counts() {
     }
 }
 
+/// How long a dose of 30 s feeds in all, if two blackouts come after 22 s. Its phase also starts a pump.
+fn through_a_blackout_with_a_pump(dose: &str) -> f64 {
+    let body = format!("IF State = Running THEN {dose} Pump := TRUE; END_IF;");
+    let mut rig = Rig::of(line(&body, &[]));
+    rig.set("K-R.START", 1.0);
+    let mut on_s = seconds_on(&mut rig, "K-FEED", 22);
+    for _ in 0..2 {
+        rig.restart();
+        on_s += seconds_on(&mut rig, "K-FEED", 1);
+    }
+    give(&mut rig, "D-PUMP.TRIP", 0.0, 0.2);
+    say_what_was_fed(&mut rig, on_s);
+    resume(&mut rig);
+    on_s + seconds_on(&mut rig, "K-FEED", 40)
+}
+
+#[test]
+fn after_a_blackout_a_dose_whose_timer_waits_for_its_pump_gives_just_the_rest() {
+    for dose in [
+        "IF Pump THEN T(TRUE, T#30s); FEED := NOT T.Q; Done := T.Q; END_IF;",
+        "IF Pump THEN IF NOT Once THEN Since := REAL_TO_TIME(Out); END_IF; Once := TRUE; T(TRUE, T#1h);
+            Out := TIME_TO_REAL(Since + T.ET); Done := Out >= 3E4; FEED := NOT Done; END_IF;",
+        "T(Pump, T#30s); FEED := Pump AND NOT T.Q; Out := TIME_TO_REAL(T.ET);",
+        "Pulse(TRUE, T#30s); FEED := Pulse.Q;",
+    ] {
+        let on_s = through_a_blackout_with_a_pump(dose);
+        assert!((30.0..33.0).contains(&on_s), "{on_s} s with {dose}");
+    }
+}
+
+/// For how long the feed is on in so many seconds, while its flow follows it.
+fn seconds_flowing(rig: &mut Rig, seconds: u32) -> f64 {
+    let mut cycles = 0;
+    for _ in 0..seconds * 10 {
+        rig.force("K-FT", if rig.output("K-FEED") > 0.0 { 50.0 } else { 0.0 });
+        rig.run(0.1);
+        cycles += u32::from(rig.output("K-FEED") > 0.0);
+    }
+    f64::from(cycles) / 10.0
+}
+
+#[test]
+fn after_a_blackout_a_dose_whose_timer_waits_for_its_flow_gives_just_the_rest() {
+    let body =
+        "IF State = Running THEN T(Flow > 20.0, T#30s); Done := T.Q; FEED := NOT Done; END_IF;";
+    let source = program(body, true).replace("Far AT", "Flow AT \"FT\" : REAL; Far AT");
+    let keys = keys_for(body, "");
+    let line =
+        parse(&edited(&[UNIT, RECIPE].concat(), &[("P_KEYS", &keys), ("Q_KEYS", &keys)]), source);
+    let fed_s = |has_a_blackout| {
+        let mut rig = Rig::of(line.clone());
+        rig.set("K-R.START", 1.0);
+        let mut on_s = seconds_flowing(&mut rig, 22);
+        if has_a_blackout {
+            rig.restart();
+            on_s += seconds_flowing(&mut rig, 1);
+            say_what_was_fed(&mut rig, on_s);
+            resume(&mut rig);
+        }
+        on_s + seconds_flowing(&mut rig, 60)
+    };
+    assert_near(fed_s(false), 30.0, 0.25);
+    let on_s = fed_s(true);
+    baton_known::still_fails(
+        "a-dose-that-waits-for-flow-is-repeated",
+        "it has fed for 51.9",
+        || {
+            assert!((30.0..33.0).contains(&on_s), "it has fed for {on_s} s of 30");
+        },
+    );
+}
+
 #[test]
 fn a_blackout_repeats_nothing_that_was_dosed_while_nothing_could_be_saved() {
     // It has two stages, and the record knows only the first.
