@@ -341,7 +341,7 @@ fn a_stream_of_recipes_is_saved_whichever_copy_gets_no_long_datagrams() {
     });
 }
 
-const LATE_SEED: u64 = 349;
+const LATE_SEED: u64 = 3_458;
 
 fn assert_in_time_under_recipes(seed: u64) {
     let (wait, _) = under_recipes_at(&[A, C, D, E], seed);
@@ -351,7 +351,7 @@ fn assert_in_time_under_recipes(seed: u64) {
 /// About one in 80 was late while a copy that lacked several recipes could be elected.
 #[test]
 fn no_takeover_under_a_stream_of_recipes_is_late_at_a_restarted_gateway() {
-    over_seeds(800, |seed| (seed != LATE_SEED).then(|| assert_in_time_under_recipes(seed)));
+    over_seeds(800, assert_in_time_under_recipes);
 }
 
 #[test]
