@@ -387,7 +387,7 @@ impl Story {
 #[test]
 fn nothing_is_on_without_an_owner_and_each_dose_is_whole_or_its_interval_says_how_much() {
     let (mut doses, mut intervals) = (0, 0);
-    let seeds = crate::rig::seeds(100);
+    let seeds = crate::rig::seeds(528);
     for seed in seeds.clone() {
         let mut story = Story::new(seed);
         for _ in 0..80 {
@@ -404,5 +404,6 @@ fn nothing_is_on_without_an_owner_and_each_dose_is_whole_or_its_interval_says_ho
         (doses, intervals) = (doses + story.doses, intervals + story.intervals);
     }
     println!("{doses} doses, {intervals} intervals");
+    assert!(doses as usize >= 10 * seeds.clone().count(), "only {doses} doses were judged");
     assert!(seeds.count() < 50 || intervals >= 50, "hardly any dose was in doubt");
 }
