@@ -12,17 +12,7 @@ impl Judge {
     /// `devices` are as they stand before the record takes effect.
     pub fn logged(&mut self, t: Time, gateway: GatewayId, record: Record, devices: &Devices) {
         let section = self.line.section_of(gateway);
-        if let (Some(_), &Record::Cycle { epoch, cycle, is_approximate, .. }) =
-            (self.line.partner(gateway), &record)
-        {
-            let is_a_start = is_approximate || !self.written.contains_key(&section);
-            let next = Written { t, epoch, by: gateway, is_a_start, cycle, word: Word::Awaited };
-            let next = self.written.get(&section).map_or(next, |last| last.followed_by(next));
-            let last = self.written.insert(section, next);
-            if is_approximate && last.is_none_or(|last| self.pair_may_forget(last, next)) {
-                self.forget_state(section);
-            }
-        }
+        self.watch_pair(t, gateway, &record);
         self.watch_outputs(t, section, &record, devices);
         self.watch_doses(t, section, &record, devices);
         self.watch_commands(t, section, &record);
@@ -80,6 +70,24 @@ impl Judge {
             Record::SafeState => LogEvent::SafeState,
         };
         self.records.push_log(self.line.name_of(gateway), LogRecord { t, event });
+    }
+
+    fn watch_pair(&mut self, t: Time, gateway: GatewayId, record: &Record) {
+        let section = self.line.section_of(gateway);
+        if let (Some(_), &Record::Cycle { epoch, cycle, is_approximate, .. }) =
+            (self.line.partner(gateway), record)
+        {
+            let is_a_start = is_approximate || !self.written.contains_key(&section);
+            let next =
+                Written { t, began: t, epoch, by: gateway, is_a_start, cycle, word: Word::Awaited };
+            let lease = self.line.timing.lease;
+            let next =
+                self.written.get(&section).map_or(next, |last| last.followed_by(next, lease));
+            let last = self.written.insert(section, next);
+            if is_approximate && last.is_none_or(|last| self.pair_may_forget(last, next)) {
+                self.forget_state(section);
+            }
+        }
     }
 
     /// When `epoch` is obeyed anywhere, no older one has a window left at any of these gateways.

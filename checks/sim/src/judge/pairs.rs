@@ -16,6 +16,8 @@ const RESUMPTION: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy)]
 pub(super) struct Written {
     pub t: Time,
+    /// When it was obeyed, though later steps have become part of it.
+    pub began: Time,
     pub epoch: Epoch,
     pub by: GatewayId,
     /// Whether it came from the blank state, as a new line's first does too.
@@ -26,10 +28,12 @@ pub(super) struct Written {
 
 impl Written {
     /// To the holder, the steps that follow a start are part of it until it has word of one.
-    pub fn followed_by(self, next: Self) -> Self {
+    /// That lasts a lease at most, or a start that was given up would excuse every later one.
+    pub fn followed_by(self, next: Self, lease: Duration) -> Self {
         let is_unconfirmed_start = self.is_a_start && self.word != Word::Confirmed;
         let goes_on = (self.epoch, self.by) == (next.epoch, next.by) && !next.is_a_start;
-        if is_unconfirmed_start && goes_on { Self { t: next.t, ..self } } else { next }
+        let is_soon = next.t - self.began <= lease;
+        if is_unconfirmed_start && goes_on && is_soon { Self { t: next.t, ..self } } else { next }
     }
 }
 

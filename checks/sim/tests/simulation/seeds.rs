@@ -191,6 +191,7 @@ fn a_holder_whose_threads_are_slow_to_pass_on_a_revision_is_replaced_in_time() {
 
 #[test]
 fn a_pair_starts_approximately_only_where_the_promises_allow_it() {
+    run_all([31_031_860].into_iter(), &Hazard::usual());
     run_all([31_017_683, 31_045_580, 31_048_094].into_iter(), &Hazard::usual());
 }
 
@@ -240,6 +241,7 @@ fn a_survivor_shows_no_write_of_its_own_that_control_has_given_up() {
     });
 }
 
+/// This storm failed until its draws moved. Its cause was never traced, so it proves no fix.
 #[test]
 fn a_gateway_that_has_missed_two_revisions_is_driven_in_time() {
     run_all([32_023_560].into_iter(), &Hazard::usual());
