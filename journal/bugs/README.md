@@ -905,6 +905,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A hold's pump starts at the resume](a-holds-pump-starts-at-the-resume.md)
 - [A resume skips its wait](a-resume-skips-its-wait.md)
 - [An overrun is taken from the next feed](an-overrun-is-taken-from-the-next-feed.md)
+- [A dose that waits for its flow is repeated](a-dose-that-waits-for-flow-is-repeated.md) (open)
+- [A hold's order outlasts the resume](a-holds-order-outlasts-the-resume.md)
+- [An answer stops the hold's stirrer](an-answer-stops-the-holds-stirrer.md)
 
 ## Security, crashes and hangs
 

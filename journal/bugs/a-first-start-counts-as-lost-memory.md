@@ -9,3 +9,5 @@
 **Test.** `a_blackout_is_on_record_as_a_stop_and_the_first_start_is_not`.
 
 **Cost.** None.
+
+A first disk's fence also named its own birth, so one that was carried to its host counted as copied, with the same result. It now names none. That showed as a recorded format which differed at every run.

@@ -99,6 +99,7 @@ fn a_finished_batch_a_force_records_and_history_outlast_the_migration() {
         let status = old(site, "batch status")?;
         status.contains("is aborted").then_some(()).ok_or(status)
     });
+    old(site, "set K1-UF.SecondUrea=77").unwrap();
     old(site, "force set K1-PH 7.5 --for 1h").unwrap();
     old(site, "backup old.json").unwrap();
     let history = "history K1-WEIGHT --since 1h --json";
@@ -116,7 +117,11 @@ fn a_finished_batch_a_force_records_and_history_outlast_the_migration() {
     assert_has_every_line_of(&batch, &site.ok("batch record --csv"));
     assert_has_every_line_of(&records, &site.ok("records"));
     assert_eq!(eventually(|| first_good_sample(text(site.output(history).stdout))), sample);
-    assert_eq!(site.value("K1-UF.Urea"), 333.0);
+    // The last batch has used up its amount, and one that was written for the next still stands.
+    eventually(|| {
+        let amounts = ["K1-UF.Urea", "K1-UF.SecondUrea"].map(|it| site.value(it));
+        if amounts == [540.0, 77.0] { Ok(()) } else { Err(format!("{amounts:?}")) }
+    });
     site.ok("restore old.json --dry-run");
     // As at any restart of its gateway.
     eventually(|| {

@@ -30,7 +30,11 @@ impl DataDir {
             make_private(path)?;
             match node {
                 NodeId::Copy(copy) => Store::init(FileDisk::new(path), line, copy)?,
-                NodeId::Gateway(_) => EpochFile::new(path, line, node).save(Epoch::NONE)?,
+                NodeId::Gateway(_) => {
+                    // It may yet be carried to its host, so it names no birth.
+                    let fence = EpochFile::new(path, line, node);
+                    super::checked::replace(fence.path(), &fence.text(Epoch::NONE))?;
+                }
             }
             sync_entry(path)
         };
@@ -146,6 +150,15 @@ mod tests {
         assert_eq!(fence(), None);
         fs::remove_dir_all(&path).unwrap();
         assert_eq!(fence(), None);
+    }
+
+    #[test]
+    fn a_gateways_first_disk_is_its_own_though_it_was_carried_to_its_host() {
+        let (root, path, line) = marked(G1);
+        // A file system's clock moves in ticks.
+        std::thread::sleep(std::time::Duration::from_millis(30));
+        fs::copy(path.join("fence"), root.path().join("fence")).unwrap();
+        assert_eq!(EpochFile::new(root.path(), &line, G1).load_own(), Some(Epoch::NONE));
     }
 
     #[test]

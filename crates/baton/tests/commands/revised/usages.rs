@@ -9,10 +9,11 @@ fn parameters_and_inputs_with_the_names_of_blocks_points_are_backed_up_and_resto
     let more = ["TRIP", "MODE", "MAN"].map(|it| format!("{{ name = '{it}', span = [0, 9] }}, "));
     skid.edit("Feed : Stuff;", "Feed : Stuff; TRIP : INT;");
     skid.revise("parameters = [", &format!("parameters = [{}", more.concat()));
+    site.ok("set T-GLUE.TRIP=2");
     site.ok("backup saved.json");
     site.ok("set T-GLUE.TRIP=3 T-MIX.TRIP=4");
     site.ok("restore saved.json");
-    assert_eq!(["T-GLUE.TRIP", "T-MIX.TRIP"].map(|it| site.value(it)), [0.0, 4.0]);
+    assert_eq!(["T-GLUE.TRIP", "T-MIX.TRIP"].map(|it| site.value(it)), [2.0, 4.0]);
     site.ok("restore saved.json --with-modes");
     assert_eq!(site.value("T-MIX.TRIP"), 0.0);
 }
