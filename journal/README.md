@@ -246,6 +246,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Breaking the ordered log](decisions/breaking-the-ordered-log.md): stories placed by hand, not more seeds, since the random runs never reseed or merge. *Current.*
 - [The edit-test loop](decisions/the-edit-test-loop.md): line tables, and not optimisation, made an edit dear, and CI waited in one queue. *Current.*
 - [A second reading of the redesigns' tests](decisions/a-second-reading-of-the-redesigns.md): which were weakened, and which known issues may become limits.
+- [An outside check of the redesigns](decisions/an-outside-check-of-the-redesigns.md): no regression in the promises or the earlier stories, and one old fault.
 
 ## Baselines
 

@@ -65,3 +65,19 @@ G1's exception is narrower. G12 now promises what the gateway's own host does, a
 
 The product's code, and whatever came after 52c02c45, which includes the log's judging of overrides. Tests that were only added, and the new models `overrides` and `backing`. The language's tests, the tests of the console and the package, `migrate/tests/releases.rs`, `field/paired.rs`, and unit tests inside source files, such as the arbiter's.
 Of `chains.rs`, `rest.rs` and `batches.rs`, only names and assertions were read, and of `called.rs` and the journal's new tests only names. Nobody has run edited copies of the four outside scripts whose files or verdicts the new owners contradict.
+
+## Afterwards
+
+The judge's excuse is now bounded to a lease. Seed 31031860 is back, and passes for no traced reason. The generated doses have their 528 stories and their floor again, but no forces or removals.
+The doses that wait for a pump are back, and one that waits for a flow is a known issue. The other remedies above have not been made, and no known issue has been moved to the limits.
+
+Another model, which wrote none of it, read the changes to tests from there to a031c27f. It found them as strict, or right for 0.4.0, but for these:
+
+| Test | What is left |
+|---|---|
+| The outside check's B8 | It now excuses a force, a write or an action of a batch's last second that reaches a copy late. That needs a deadline, and should cover only ended batches |
+| `no_type_that_can_be_decoded_is_left_out` | `AlarmState` is exempt as text. A batch's entries store its number, so a reordering would go unnoticed |
+| `a_finished_batch_a_force_records_and_history_outlast_the_migration` | It waits for the used amount to go, so a brief stale one would pass |
+| `parameters_and_inputs_with_the_names_of_blocks_points…` | It no longer shows what a restore does to an amount that the backup omits. That amount stays as it is |
+| `an_uncalled_spare_reads_one_register…` | Its quiet half runs with a timeout of 20 s |
+| `recipes-can-delay-a-start` | Its seed went from 349 to 3458, since the draws moved |

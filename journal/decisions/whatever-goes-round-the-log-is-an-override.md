@@ -65,3 +65,5 @@ The model and that test are built. Nothing below is in the product. Step 1, and 
 7. Reads, the status, an alarm, `baton overrides` with `--keep` and `--drop`, the simulator's judge, the audit, the outside check, the stories and the guides. Then the models `merges`, `adoptions`, `pins` and `witnesses` go.
 
 Steps 3 to 6 cannot land apart. Pins order survivors' stops too, so survivors alone would keep pins and witnesses beside the new ids, and need rules between them.
+
+The unfinished work is commit 0e735be4, which is in the history though none of its changes is. `git cherry-pick 0e735be4` brings it back: the rule for overrides, the log's judge, and the survivor's table without its disk.

@@ -6,7 +6,7 @@ use super::*;
 
 fn hold(rig: &mut Rig) {
     give(rig, "K-BATCH.HOLD", 1.0, 2.0);
-    assert!(matches!(state(rig), BatchState::Holding | BatchState::Held));
+    assert_eq!(state(rig), BatchState::Held);
 }
 
 #[test]
@@ -91,7 +91,7 @@ fn a_pump_that_a_holds_phase_has_run_is_as_the_batch_left_it_after_the_resume() 
     let sources = Vec::from_iter(sources.iter().map(|(name, text)| (*name, text.as_str())));
     let mut rig = start(try_parse(&text, &sources).unwrap());
     rig.run(2.0);
-    hold(&mut rig);
+    give(&mut rig, "K-BATCH.HOLD", 1.0, 2.0);
     assert!(rig.output("D-PUMP") > 0.0);
     rig.run(3.0);
     resume(&mut rig);
@@ -111,7 +111,7 @@ fn an_answer_about_a_dose_leaves_the_stirrer_of_a_holds_phase_running() {
     rig.restart();
     rig.run(2.0);
     give(&mut rig, "D-PUMP.TRIP", 0.0, 0.5);
-    hold(&mut rig);
+    give(&mut rig, "K-BATCH.HOLD", 1.0, 2.0);
     assert!(rig.output("D-PUMP") > 0.0 && doubt(&rig).is_some());
     say_what_was_fed(&mut rig, 6.0);
     rig.run(3.0);
