@@ -11,3 +11,8 @@
 and on real processes `a_write_whose_client_hung_up_is_not_saved_when_a_majority_answers_after_all`.
 
 **Cost.** A client that sends a write and closes its connection without waiting can no longer count on it.
+
+## Seen again
+
+`a_write_whose_client_hung_up_is_not_saved_when_a_majority_answers_after_all` failed once in about 30 runs, in the first seconds of a whole test run on a loaded machine: the abandoned write was saved. Alone it passed 25 times.
+It was not traced, and the test is unchanged. There are two guesses. The copy led the log in that run, and may append a write after it has begun to call its values stale. Or another test's child process held the client's socket open between its fork and its exec.
