@@ -81,3 +81,6 @@ Another model, which wrote none of it, read the changes to tests from there to a
 | `parameters_and_inputs_with_the_names_of_blocks_points…` | It no longer shows what a restore does to an amount that the backup omits. That amount stays as it is |
 | `an_uncalled_spare_reads_one_register…` | Its quiet half runs with a timeout of 20 s |
 | `recipes-can-delay-a-start` | Its seed went from 349 to 3458, since the draws moved |
+
+One later change has had no second reading. The simulator's judge took a recipe's parameter for a point that only clients write, and so failed five stories once a start used up its amounts.
+It now lets control hold a parameter's initial value, and no other. It does not check that a start came first.

@@ -94,11 +94,22 @@ impl Prefix {
                 && step.through.is_some_and(|it| Some(it) < section.position(parent))
                 && earlier().any(|(_, &it)| line.catalog.as_used(own, it) == used)
                 && section.read(parent, own) == Some(used);
-            if used != owed && !may_be_written && !self.excused.contains(&(point, used.to_bits())) {
+            // A start uses up its amounts: control puts back the recipe's own, and saves that afterwards.
+            let is_used_up = used == line.catalog.initial(own) && is_an_amount(line, own);
+            if used != owed
+                && !may_be_written
+                && !is_used_up
+                && !self.excused.contains(&(point, used.to_bits()))
+            {
                 let name = first.catalog.point(point).name;
                 return Err(format!("has {used} for {name}, and the log {owed} at {position:?}"));
             }
         }
         Ok(())
     }
+}
+
+fn is_an_amount(line: &Line, point: PointId) -> bool {
+    let recipes = line.batch_units.iter().flat_map(|unit| &unit.recipes);
+    recipes.flat_map(|recipe| &recipe.parameters).any(|&(_, parameter)| parameter == point)
 }
