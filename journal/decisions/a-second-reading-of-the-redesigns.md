@@ -84,3 +84,6 @@ Another model, which wrote none of it, read the changes to tests from there to a
 
 One later change has had no second reading. The simulator's judge took a recipe's parameter for a point that only clients write, and so failed five stories once a start used up its amounts.
 It now lets control hold a parameter's initial value, and no other. It does not check that a start came first.
+
+Nor has this. `the_record_of_a_survivors_write_that_gave_way…` failed in 2 runs of 22. By reading, a cycle can fall between its saved write and its kill, and the survivor's later write then rightly wins.
+The test now pauses the gateways for that moment, with the same assertions, and passed 80 runs of 80.

@@ -41,3 +41,5 @@ So CI was waiting, and not computing. Within `commands`, 14 tests that must run 
 
 Now `commands` has a lane of its own, with 192 threads and 16 plants at once. The drills, the other crates and the outside checks run beside it. No test was dropped or changed.
 `cargo nextest` was not tried: each test would be a process of its own, so the three limits that are kept in the process would have to be written again.
+
+One whole run from a fresh clone then took 16.6 minutes, against 24 before, on a machine that had other work for its first half. The aim of 15 is not shown. The 14 tests that run alone take about five of those minutes.

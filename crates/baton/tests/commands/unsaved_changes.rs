@@ -51,8 +51,16 @@ fn the_record_of_a_survivors_write_that_gave_way_has_its_own_value_and_names_the
     let plant = Plant::start("");
     let (site, point) = (&plant.site, crate::harness::RECIPE);
     plant.kill(&["c"]);
+    // If a gateway's state heard of the saved write, the survivor's would be known to be later, and would win.
+    let gateways = ["g1", "g2"].map(crate::harness::id);
+    for gateway in &gateways {
+        plant.supervisor.pause(gateway).unwrap();
+    }
     site.ok(&format!("set {point}=20"));
     plant.kill(&["a", "b"]);
+    for gateway in &gateways {
+        plant.supervisor.resume(gateway).unwrap();
+    }
     plant.restart(&["c"]);
     site.wait_for_health("no_output");
     site.ok("arbiter grant plant --survivor c --yes");
