@@ -8,7 +8,9 @@ use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::message::LARGE;
-use crate::{Adoption, Halting, InSync, Note, Reply, Revise, Terms, UsedIds, Version, View};
+use crate::{
+    Adoption, Halting, InSync, Note, Reply, Report, Revise, Terms, UsedIds, Version, View,
+};
 
 /// Something that has a value: a written point, or a stream's era. A register is
 /// [declared](Operation::Declare) by name and keeps its number for good, whatever the configuration says later.
@@ -120,6 +122,8 @@ pub enum Operation {
     /// Keeps values as the revision of this number reads them, unless a later one is known. Each has the version that
     /// it must still have, and keeps.
     Fit(u64, Vec<(Register, Version, f64)>),
+    /// Saves, lists or ends values that have reached control without the log.
+    Override(Box<Report>),
 }
 
 /// One write that a survivor took without a majority.
@@ -231,7 +235,7 @@ impl Operation {
 
     /// Whether it saves what a survivor took, so that no client waits for it.
     pub(crate) fn is_merge(&self) -> bool {
-        matches!(self, Self::Merge(_) | Self::Adopt(_))
+        matches!(self, Self::Merge(_) | Self::Adopt(_) | Self::Override(_))
     }
 
     /// The registers that it names by number.
@@ -265,6 +269,7 @@ impl Operation {
             Self::Act(_, dose) => Box::new([dose.actuator].into_iter()),
             Self::Adopt(it) => Box::new(it.writes.iter().flat_map(|it| &it.values).map(|it| it.0)),
             Self::Merge(_)
+            | Self::Override(_)
             | Self::ConfirmAll
             | Self::Declare(_)
             | Self::Report(..)

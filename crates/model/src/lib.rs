@@ -27,6 +27,7 @@ mod journal;
 mod line;
 mod logic_warnings;
 mod network;
+mod overrides;
 mod owner;
 mod pair_warnings;
 mod pairs;
@@ -76,6 +77,7 @@ pub use io::{DeviceFault, Duty, Finding, Found, Io, Move, ROUNDING, SHOWN_WITHIN
 pub use journal::{AlarmChange, Wording};
 pub use line::{Actuator, CopyConfig, GatewayConfig, Line, Takeover};
 pub use network::{Network, Sockets};
+pub use overrides::{Override, OverrideId, OverrideKind, OverrideMarks};
 pub use owner::{Foreign, Identity, Owner};
 pub use precision::as_shown;
 pub use release::Release;

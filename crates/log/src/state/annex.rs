@@ -11,6 +11,7 @@ use super::halts::LastHalts;
 use super::keys::Keys;
 use super::lost_merges::LostMerges;
 use super::merges::EnteredSlips;
+use super::overrides::Overridden;
 use super::renewals::Renewals;
 use super::spent::SpentKeys;
 use crate::{Position, Register};
@@ -29,6 +30,7 @@ pub(super) struct Annex {
     pub made_up_keys: Keys,
     /// The newest revision to which values have been [fitted](crate::Operation::Fit), or zero.
     pub fitted: u64,
+    pub overridden: Overridden,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,11 +53,23 @@ enum Part {
     Halts(LastHalts),
     MadeUpKeys(Keys),
     Fitted(u64),
+    Overridden(Overridden),
 }
 
 impl From<Annex> for Stored {
     fn from(
-        Annex { revision, books, spent, lost_merges, slips, renewals, halts, made_up_keys, fitted }: Annex,
+        Annex {
+            revision,
+            books,
+            spent,
+            lost_merges,
+            slips,
+            renewals,
+            halts,
+            made_up_keys,
+            fitted,
+            overridden,
+        }: Annex,
     ) -> Self {
         let parts = [
             (books != Books::default()).then_some(Part::Books(books)),
@@ -66,6 +80,7 @@ impl From<Annex> for Stored {
             (!halts.is_empty()).then_some(Part::Halts(halts)),
             (made_up_keys.len() > 0).then_some(Part::MadeUpKeys(made_up_keys)),
             (fitted > 0).then_some(Part::Fitted(fitted)),
+            (!overridden.is_empty()).then_some(Part::Overridden(overridden)),
         ];
         match Vec::from_iter(parts.into_iter().flatten()) {
             parts if parts.is_empty() => revision.map_or(Self::Empty, Self::Revision),
@@ -91,6 +106,7 @@ impl From<Stored> for Annex {
                 Part::Halts(halts) => annex.halts = halts,
                 Part::MadeUpKeys(keys) => annex.made_up_keys = keys,
                 Part::Fitted(revision) => annex.fitted = revision,
+                Part::Overridden(overridden) => annex.overridden = overridden,
                 Part::Slips(slips) => annex.slips = slips,
                 Part::Renewals(renewals) => annex.renewals = renewals,
             }

@@ -12,6 +12,7 @@ mod merges;
 mod names;
 mod notes;
 mod orders;
+mod overrides;
 mod recent;
 mod renewals;
 mod revisions;
@@ -41,6 +42,7 @@ use self::names::Names;
 pub use self::notes::{Ledger, Note, Replacement};
 use self::orders::Orders;
 pub use self::orders::{LogTime, Replied, Reply, Terms};
+pub use self::overrides::{Report, Reported};
 use self::recent::Recent;
 pub use self::revisions::{Bounds, Revise};
 pub use self::spent::Spent;
@@ -165,6 +167,8 @@ pub struct Change {
     pub is_merge: bool,
     /// A survivor's values that gave way to a later write.
     pub lost: Vec<(Register, f64)>,
+    /// The registers whose overrides it saved, listed or ended.
+    pub overridden: Vec<Register>,
     /// The action that it recorded, or whose outcome it changed.
     pub action: Option<ActionId>,
     /// The book that it added to.
@@ -324,6 +328,7 @@ impl State {
             + self.revision().map_or(0, |(_, signed)| signed.0.len())
             + (self.annex.lost_merges.tokens().len() + self.annex.renewals.len()) * 40
             + self.annex.slips.values_aside() * 16
+            + self.annex.overridden.len() * 120
             + self.annex.books.weight()
     }
 
@@ -374,6 +379,7 @@ impl State {
             own_versions: BTreeMap::new(),
             is_merge: false,
             lost: Vec::new(),
+            overridden: Vec::new(),
             action: None,
             book: None,
             entered: Vec::new(),
@@ -467,12 +473,17 @@ impl State {
             Operation::Write { values, conditions } => {
                 self.check(conditions)?;
                 change.values.reserve(values.len());
-                values.iter().for_each(|&(register, value)| self.write(register, value, change));
+                self.write_for_client(values, change);
             }
             Operation::Order { values, conditions, terms }
             | Operation::Halting { values, conditions, terms, .. } => {
                 self.check(conditions)?;
-                self.order(values, conditions.iter().map(|it| it.1).max(), terms, change)?;
+                let named = conditions.iter().map(|&(_, version)| version).max();
+                self.check_later_than_stops(&terms.orders, named, terms)?;
+                if let Operation::Halting { halting, .. } = operation {
+                    self.check_later_than_stops(&halting.lifting, named, terms)?;
+                }
+                self.order(values, named, terms, change)?;
                 if let Operation::Halting { halting, .. } = operation {
                     self.note_halting(halting, change.position);
                 }
@@ -503,6 +514,7 @@ impl State {
                 self.reply(reply, change);
                 self.spend(reply, keys);
             }
+            Operation::Override(report) => self.take_report(report, change),
             Operation::Merge(merge) => self.merge(merge, change),
             Operation::Adopt(adoption) => self.adopt(adoption, change),
             Operation::Declare(names) => {
@@ -542,9 +554,17 @@ impl State {
         })
     }
 
+    fn write_for_client(&mut self, values: &[(Register, f64)], change: &mut Change) {
+        for &(register, value) in values {
+            self.end_listed(register, change);
+            self.write(register, value, change);
+        }
+    }
+
     fn write(&mut self, register: Register, value: f64, change: &mut Change) {
         self.cells.set(register, Cell { version: Version::of(change.position), value });
         self.orders.note_written(register);
+        self.forget_saved_override(register);
         if let Some((_, saved_by)) = self.merges.get_mut(&register) {
             *saved_by = None;
         }

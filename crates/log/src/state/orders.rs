@@ -88,9 +88,9 @@ impl Origin {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Halt {
-    position: Position,
-    time: u64,
+pub(super) struct Halt {
+    pub position: Position,
+    pub time: u64,
 }
 
 impl Orders {
@@ -102,6 +102,12 @@ impl Orders {
         self.origins.insert(register, Origin::SurvivorsReply);
     }
 
+    /// The epoch of the reply that wrote a register's value, if one did.
+    pub fn replied_in(&self, register: Register) -> Option<Epoch> {
+        let &Origin::Reply((epoch, _)) = self.origins.get(&register)? else { return None };
+        Some(epoch)
+    }
+
     pub fn note_written(&mut self, register: Register) {
         self.origins.remove(&register);
     }
@@ -109,7 +115,7 @@ impl Orders {
 
 impl Halt {
     /// Whether a client has named it or a later version, or its order was `given` no more than so long before.
-    fn precedes(self, named: Option<Version>, given: LogTime, overlap_ms: u32) -> bool {
+    pub fn precedes(self, named: Option<Version>, given: LogTime, overlap_ms: u32) -> bool {
         Some(Version::of(self.position)) <= named
             || LogTime(self.position.view, self.time)
                 <= LogTime(given.0, given.1.saturating_add(overlap_ms.into()))
@@ -197,7 +203,7 @@ impl State {
                     .ok_or(Refusal::Halted(*register))?;
             }
         }
-        values.iter().for_each(|&(register, value)| self.write(register, value, change));
+        self.write_for_client(values, change);
         let halt = Halt { position: change.position, time: self.time };
         for (register, date) in dates.into_iter().chain(reckoned) {
             let add = |it: &mut Origin| *it = Origin::Dates([it.dates(), &[date]].concat().into());
@@ -216,6 +222,7 @@ impl State {
                 change.unchanged.push((register, value));
                 continue;
             }
+            let follows = follows || self.is_from_a_table_before(register, reply.number.0);
             if self.written_at(register) > Version::of(reply.seen) && !follows {
                 continue;
             }

@@ -7,6 +7,7 @@ mod books;
 mod generated;
 mod notes;
 mod orders;
+mod overrides;
 mod renewals;
 mod revisions;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_model::{
     ActionId, Append, BookLine, BootId, CopyId, Cut, Domain, Epoch, Identity, Issued, KeyId, Line,
-    LocalTime, Outcome, Signed, Stamp,
+    LocalTime, LogPosition, Outcome, Override, OverrideId, OverrideKind, Signed, Stamp,
 };
 
 use super::earlier::*;
@@ -185,6 +185,27 @@ fn format_9_has_no_operation_that_its_sample_lacks() {
         postcard::from_bytes::<Operation>(&[&[variant][..], &[0; 64]].concat()).is_ok()
     };
     let unsampled = ["Adopt", "ConfirmAll", "Renew", "Halting", "ReviseUnlessForced", "Fit"];
-    let known = operations(View::default()).len() + unsampled.len();
+    let pinned_below = ["Override"];
+    let known = operations(View::default()).len() + unsampled.len() + pinned_below.len();
     assert_eq!((0..).take_while(decodes).count(), known);
+}
+
+#[test]
+fn a_report_of_overrides_keeps_its_bytes() {
+    let id = |count| OverrideId { epoch: Epoch(1), count };
+    let kinds =
+        [OverrideKind::Stop, OverrideKind::Setting, OverrideKind::Control { follows: id(2) }];
+    let mut table = Table::default();
+    for (name, kind) in ["x", "y", "z"].into_iter().zip(kinds) {
+        let it = Override { id: id(3), value: 0.0, base: LogPosition { view: 4, index: 5 }, kind };
+        let reported = Reported::new(name.into(), it).voiding(vec!["v".into()]);
+        let key = (name == "x").then(|| Key { name: "k".into(), digest: 6 });
+        table.keep(vec![reported.matched_by(Version(7, 0, 8, 0))], key);
+    }
+    let value = |name: u8, kind: &[u8]| {
+        [&[1, name, 1, 3][..], &[0; 8], &[4, 5], kind, &[1, 1, b'v'], &[1, 7, 0, 8, 0]].concat()
+    };
+    let values = [value(b'y', &[1]), value(b'x', &[0]), value(b'z', &[2, 1, 2])].concat();
+    let expected = [&[21, 1, 3][..], &values, &[1, 1, b'k', 6, 1, 3]].concat();
+    assert_eq!(postcard::to_stdvec(&Operation::Override(table.report().into())).unwrap(), expected);
 }

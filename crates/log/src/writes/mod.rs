@@ -4,6 +4,7 @@ mod adoption;
 mod large;
 mod old_keys;
 mod slips;
+mod table;
 mod unsaved;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use baton_model::{Copies, CopyId, LocalTime, Stamp};
 use self::large::Convoy;
 pub(crate) use self::large::Large;
 pub(crate) use self::slips::SavedSlips;
+pub use self::table::{MOST_TABLE_KEYS, MOST_TABLE_POINTS, Table};
 pub use self::unsaved::LoneWrite;
 pub(crate) use self::unsaved::MEMO;
 pub(crate) use self::unsaved::Unsaved;

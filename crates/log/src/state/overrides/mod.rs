@@ -1,0 +1,231 @@
+//! How the log judges [overrides](baton_model::Override): it saves each, lists it, or says that it is over.
+//!
+//! `checks/modelcheck/src/overrides` models these rules.
+
+mod stored;
+
+use std::collections::BTreeMap;
+
+use baton_model::{Epoch, Override, OverrideId, OverrideKind, OverrideMarks};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::stored::{StoredId, StoredOverride};
+use super::orders::Halt;
+use super::{Cell, Change, Refusal, State, Terms, Verdict};
+use crate::{Key, Register, Version};
+
+/// Overrides for the log to judge in one entry: a holder's, or a survivor's table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// A table has whole writes. A holder has only what its sections use of them, so its settings are never saved.
+    pub(crate) is_table: bool,
+    pub(crate) values: Vec<Reported>,
+    /// The keys of a survivor's writes, each with that write's id.
+    pub(crate) keys: Vec<(Key, StoredId)>,
+}
+
+/// One point's override.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reported {
+    /// By name, since a survivor's disk may be empty, and a reseed may give up the entry that declared a register.
+    pub(crate) name: String,
+    stored: StoredOverride,
+    /// If it stops something: the points that take no write from before this entry, unless that is a stop too.
+    voids: Vec<String>,
+    /// The version of a saved value that stops as much. The log knows no motors, so it cannot tell that itself.
+    matched_by: Option<Version>,
+}
+
+/// By register, for those that have ever had an override.
+pub(super) type Overridden = BTreeMap<Register, Past>;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Past {
+    ended: StoredId,
+    replied: StoredId,
+    listed: Option<StoredOverride>,
+    /// The override that the saved value came from, if it came from one.
+    saved_from: Option<StoredOverride>,
+    /// The last entry that told of a stop which makes this register's earlier writes void.
+    stop: Option<Halt>,
+}
+
+impl Report {
+    /// What a holder's sections use.
+    pub fn of_holder(values: Vec<Reported>) -> Self {
+        Self { is_table: false, values, keys: Vec::new() }
+    }
+}
+
+impl Reported {
+    /// An override that stops nothing.
+    pub fn new(name: String, it: Override) -> Self {
+        Self { name, stored: it.into(), voids: Vec::new(), matched_by: None }
+    }
+
+    /// The same, for one that makes void the earlier writes of these points. A stop's own point is among them.
+    #[must_use]
+    pub fn voiding(self, voids: Vec<String>) -> Self {
+        Self { voids, ..self }
+    }
+
+    /// The same, for a stop that is needless while the point has this version.
+    #[must_use]
+    pub fn matched_by(self, version: Version) -> Self {
+        Self { matched_by: Some(version), ..self }
+    }
+
+    /// The override.
+    pub fn get(&self) -> Override {
+        self.stored.into()
+    }
+}
+
+impl State {
+    /// What the log says of a declared register's overrides.
+    pub fn override_marks(&self, register: Register) -> OverrideMarks {
+        let unknown = Past::default();
+        let past = self.annex.overridden.get(&register).unwrap_or(&unknown);
+        let mut marks = OverrideMarks {
+            client_entry: None,
+            ended: past.ended.into(),
+            replied: past.replied.into(),
+            listed: None,
+        };
+        if let Some(epoch) = self.orders.replied_in(register) {
+            marks.replied = marks.replied.max(OverrideId::start_of(epoch));
+        } else if past.saved_from.is_none() {
+            marks.client_entry = self.written_at(register).position().map(Into::into);
+        }
+        marks.listed = past.listed.map(Override::from).filter(|listed| listed.stands(&marks));
+        marks
+    }
+
+    /// The overrides that stand, and that only a client's write can end.
+    pub fn listed_overrides(&self) -> impl Iterator<Item = (Register, Override)> {
+        let registers = self.annex.overridden.keys();
+        registers.filter_map(|&register| Some((register, self.override_marks(register).listed?)))
+    }
+
+    pub(super) fn take_report(&mut self, report: &Report, change: &mut Change) {
+        change.is_merge = true;
+        let mut beaten = BTreeMap::new();
+        for reported in &report.values {
+            let register = self.declare(&reported.name, Cell::default());
+            let (it, marks) = (reported.get(), self.override_marks(register));
+            let is_void = self.is_void(register, it.value, Version::of(it.base.into()));
+            // A renewal may change what a setting means, but a stop is carried out all the same.
+            if it.stands(&marks) && (!is_void || it.kind == OverrideKind::Stop) {
+                self.judge_override(register, reported, report.is_table, change);
+            } else if report.is_table && self.is_lost(register, &it, &marks) {
+                change.lost.push((register, it.value));
+                beaten.entry(it.id).or_insert(register);
+            }
+        }
+        for (key, id) in &report.keys {
+            if self.verdict_under(key).is_none() {
+                let refusal = beaten.get(&OverrideId::from(*id)).copied().map(Refusal::Beaten);
+                self.remember_key(
+                    key,
+                    Verdict { position: change.position, refusal, is_repeat: false },
+                );
+            }
+        }
+    }
+
+    /// Whether a client's value that is over has given way to another. One that was saved, or listed and then
+    /// replaced, has had its turn.
+    fn is_lost(&self, register: Register, it: &Override, marks: &OverrideMarks) -> bool {
+        it.kind == OverrideKind::Setting
+            && it.id > marks.ended
+            && self.at(register).value != it.value
+    }
+
+    fn judge_override(
+        &mut self,
+        register: Register,
+        reported: &Reported,
+        is_from_table: bool,
+        change: &mut Change,
+    ) {
+        let (it, before) = (reported.get(), self.override_marks(register));
+        let (mut marks, saved) = (before, self.at(register));
+        let is_whole = is_from_table || it.kind != OverrideKind::Setting;
+        let stops_as_much = saved.value == it.value || reported.matched_by == Some(saved.version);
+        if is_whole && !it.is_opposed(&marks) {
+            marks.end(&it);
+            self.write(register, it.value, change);
+            self.past(register).saved_from = Some(it.into());
+            if matches!(it.kind, OverrideKind::Control { .. }) {
+                self.orders.note_survivors_reply(register);
+            }
+        } else if it.kind == OverrideKind::Stop && stops_as_much {
+            marks.end(&it);
+        } else if marks.listed.is_none_or(|listed| it.outranks(&listed)) {
+            marks.listed = Some(it);
+        }
+        // A holder repeats its report until it sees the entry. That must not refuse a write that came in between.
+        if marks == before {
+            return;
+        }
+        self.keep_marks(register, &marks, change);
+        let stop = Halt { position: change.position, time: self.time };
+        for name in &reported.voids {
+            let voided = self.declare(name, Cell::default());
+            self.past(voided).stop = Some(stop);
+        }
+    }
+
+    /// Refuses a write of these registers whose request came before the entry that told of a stop.
+    pub(super) fn check_later_than_stops(
+        &self,
+        lifting: &[Register],
+        named: Option<Version>,
+        terms: &Terms,
+    ) -> Result<(), Refusal> {
+        for &register in lifting {
+            let stop = self.annex.overridden.get(&register).and_then(|past| past.stop);
+            if stop.is_some_and(|stop| !stop.precedes(named, terms.given, 0)) {
+                return Err(Refusal::Halted(register));
+            }
+        }
+        Ok(())
+    }
+
+    /// A client is about to write this register, and could have seen whatever is listed.
+    pub(super) fn end_listed(&mut self, register: Register, change: &mut Change) {
+        if !self.annex.overridden.contains_key(&register) {
+            return;
+        }
+        let mut marks = self.override_marks(register);
+        if let Some(listed) = marks.listed.take() {
+            marks.end(&listed);
+            self.keep_marks(register, &marks, change);
+        }
+    }
+
+    /// Whether the saved value is only a late table's, from before this epoch, and is no stop.
+    pub(super) fn is_from_a_table_before(&self, register: Register, epoch: Epoch) -> bool {
+        let saved_from = self.annex.overridden.get(&register).and_then(|past| past.saved_from);
+        let Some(it) = saved_from.map(Override::from) else { return false };
+        it.kind != OverrideKind::Stop && it.id.epoch < epoch
+    }
+
+    pub(super) fn forget_saved_override(&mut self, register: Register) {
+        if let Some(past) = self.annex.overridden.get_mut(&register) {
+            past.saved_from = None;
+        }
+    }
+
+    fn keep_marks(&mut self, register: Register, marks: &OverrideMarks, change: &mut Change) {
+        let past = self.past(register);
+        past.ended = marks.ended.into();
+        past.replied = marks.replied.into();
+        past.listed = marks.listed.map(Into::into);
+        change.overridden.push(register);
+    }
+
+    fn past(&mut self, register: Register) -> &mut Past {
+        self.annex.overridden.entry(register).or_default()
+    }
+}
