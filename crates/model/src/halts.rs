@@ -96,11 +96,6 @@ impl Halts {
         !self.special.contains(point.index())
     }
 
-    /// Whether these are the points of a write of one point, with any [mark](Line::marks) that it leaves.
-    pub fn is_single(&self, points: impl Iterator<Item = PointId>) -> bool {
-        points.filter(|it| !matches!(self.roles.get(it), Some(Role::Mark))).nth(1).is_none()
-    }
-
     /// Forgets the other points.
     pub fn retain(&mut self, is_wanted: impl Fn(PointId) -> bool) {
         self.roles.retain(|&point, _| is_wanted(point));

@@ -89,7 +89,7 @@ pub use revision::{
 pub use roster::{Roster, Voters};
 pub use sanity_limit::SanityLimit;
 pub use sets::{Copies, Gateways, Loops};
-pub use setting::{Issued, KeyId, LogPosition, Reply, Serial, Setting, Writer, Writes};
+pub use setting::{Issued, KeyId, LogPosition, Reply, Setting, Writer, Writes};
 pub use shared_devices::SharedDevice;
 pub use simulation::{Influence, Reactor, Response, Simulation};
 pub use stops::StopPoint;

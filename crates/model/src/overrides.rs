@@ -3,10 +3,12 @@
 //! The log and control both go by [`Override::stands`], so they agree on every entry.
 //! `journal/decisions/whatever-goes-round-the-log-is-an-override.md` has the reasons.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Epoch, LogPosition};
 
 /// Orders the overrides of one point. Only an epoch's holder gives out its counts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct OverrideId {
     /// The holder's.
     pub epoch: Epoch,

@@ -3,29 +3,20 @@
 //! Control takes writes in the order of the line's log. It also changes points that clients write too, as when it
 //! records a trip. Such a *reply* acts at once, and is saved only where no client has written since.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Alarm, Command, Epoch, GatewayId, Line, PointId, Stamp, Witnesses};
+use crate::{Alarm, Command, GatewayId, Line, OverrideId, OverrideMarks, PointId, Stamp};
 
 /// An entry's place in the line's log. Committed entries sort as they were applied.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogPosition {
     /// The view that appended it.
     pub view: u64,
     /// How many entries there are up to it.
     pub index: u64,
-}
-
-/// Orders the writes that survivors take, which have no place in the log. All other writes have the default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Serial {
-    /// The number of the survivor's token.
-    pub token: u32,
-    /// The write's place among those under that token.
-    pub count: u64,
 }
 
 /// Stands for a write's key, together with what it asked for.
@@ -57,12 +48,10 @@ pub struct Setting {
     pub value: f64,
     /// Its entry, if it has one.
     pub position: LogPosition,
-    /// Its place among survivors' writes, if one took it.
-    pub serial: Serial,
+    /// The override that it was, if it came round the log. All other writes have the default.
+    pub origin: OverrideId,
     /// Who wrote it.
     pub writer: Writer,
-    /// Whether that write is known to have had no other point, but for [marks](crate::Line::marks).
-    pub is_single: bool,
 }
 
 /// What some whole entries have written.
@@ -72,12 +61,10 @@ pub struct Writes {
     pub through: LogPosition,
     /// Oldest first. A write may be left out if a later one is of the same point.
     pub settings: Vec<(PointId, Setting)>,
-    /// Those of each point's last write among them, if it has any.
-    pub witnesses: BTreeMap<PointId, Witnesses>,
     /// Each of those points' last [halts that a later write could hide](crate::Halts::is_fleeting), oldest first.
     pub halts: BTreeMap<PointId, Vec<Setting>>,
-    /// The points on which these end what a survivor ran on beyond the log.
-    pub lifted: BTreeSet<PointId>,
+    /// What the log now says of each point that has ever had an override, if these entries write it or change that.
+    pub marks: BTreeMap<PointId, OverrideMarks>,
 }
 
 /// Values in use that control wants saved, as one batch.
@@ -85,25 +72,23 @@ pub struct Writes {
 pub struct Reply {
     /// Control had taken every write up to here. No later write of a client's is replaced.
     pub seen: LogPosition,
-    /// Orders the replies of one point: the holder's epoch, and a number that rises within it.
-    pub number: (Epoch, u64),
+    /// Orders the replies of one point, among themselves and beside overrides.
+    pub id: OverrideId,
     /// For each point whose orders one of those makes void, as a trip does: the date from which they count again.
     pub cutoffs: BTreeMap<PointId, Issued>,
-    /// The keys of clients' unsaved halts. Each point is among the values, or has been written again since.
-    pub keys: Vec<(PointId, KeyId)>,
-    /// The points and their values, each with its serial if it is a survivor's.
-    pub values: Vec<(PointId, f64, Serial)>,
+    /// The points and their values, each with the last client's override that it replaces, or the default.
+    pub values: Vec<(PointId, f64, OverrideId)>,
 }
 
 impl LogPosition {
-    /// That of a survivor's write which has no entry yet. It is later than any that has.
+    /// That of an override, which has no entry. It is later than any that has.
     pub const UNSAVED: Self = Self { view: u64::MAX, index: u64::MAX };
 }
 
 impl Setting {
-    /// A write in the log that no survivor took.
+    /// A write that has come by the log.
     pub fn new(value: f64, position: LogPosition, writer: Writer) -> Self {
-        Self { value, position, serial: Serial::default(), writer, is_single: false }
+        Self { value, position, origin: OverrideId::default(), writer }
     }
 
     /// The same write, which now starts nothing.

@@ -1,12 +1,9 @@
 //! All that passes between the two planes of one copy, in order, through two one-way queues.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
-
 use baton_model::{
-    Action, ActionId, AlarmChange, Append, Copies, CopyId, DriveTime, Epoch, ForcePhase, Forces,
-    GatewayId, KeyId, LoggedCeiling, OpenBooks, Outcome, PointId, Reply, RevisionId, Stamp,
-    Transition, Writes,
+    Action, ActionId, AlarmChange, Append, Copies, Epoch, ForcePhase, Forces, GatewayId, Issued,
+    LogPosition, LoggedCeiling, OpenBooks, Outcome, Override, OverrideId, PointId, Reply,
+    RevisionId, Stamp, Transition, Writes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,41 +19,29 @@ pub enum Standing {
     Serving,
 }
 
-/// A client's write that can only stop something, and that has not been saved in time.
+/// A client's write that goes straight to the holder, to become an [`Override`]: any write at a survivor, and
+/// elsewhere the stops of one that has not been saved in time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Halt {
-    /// A stamp of the copy that took it, which no other halt has.
-    pub id: Stamp,
-    /// The key of its write.
-    pub key: KeyId,
+pub struct DirectWrite {
+    /// A stamp of the copy that took it, which no other has.
+    pub asked: Stamp,
     /// The revision that its ids are of.
     pub revision: RevisionId,
-    /// Its values.
-    pub values: Vec<(PointId, f64)>,
+    /// With their [marks](baton_model::Line::marks).
+    pub values: Vec<DirectValue>,
 }
 
-/// News of the keys that the log honours. Entries go by their index.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct SavedKeys {
-    /// Whether these are the keys that no client has chosen, which expire apart from the others.
-    pub are_made_up: bool,
-    /// Of the keys that were told before, only those of these entries still count.
-    pub kept: Range<u64>,
-    /// Those of later entries that may be halts, oldest first.
-    pub new: Vec<(u64, KeyId)>,
-}
-
-/// Where one copy's control stands, for a write's [`Witnesses`](baton_model::Witnesses).
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Testimony {
-    /// The stamp of the [question](Notice::WantWitnesses).
-    pub asked: Stamp,
-    /// All the steps that the copy has made, in any life, lie before this. None that it will make does.
-    pub time: DriveTime,
-    /// Whether it drives under a token.
-    pub is_surviving: bool,
-    /// By gateway, its last step that has been obeyed.
-    pub obeyed: Vec<DriveTime>,
+/// One point of a [`DirectWrite`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DirectValue {
+    /// The point.
+    pub point: PointId,
+    /// Its value.
+    pub value: f64,
+    /// Whether it can only stop something. A holder takes no other value, except from its own copy under a token.
+    pub is_stop: bool,
+    /// When it was given, if it is an order.
+    pub issued: Option<Issued>,
 }
 
 /// From the point plane to the side of the copy that drives.
@@ -78,30 +63,25 @@ pub enum Notice {
     HeldUp,
     /// The point plane is running and level with a majority, so settings are current. It says so at every tick.
     InTouch,
-    /// A copy in reach is still saving what it took as a survivor. This too comes at every tick.
-    Merging,
+    /// This copy, or one in reach, has a survivor's table that the log has yet to judge. This too comes at every tick.
+    TablePending,
     /// The next committed entries, whole and in order.
     Settings(Writes),
     /// The table of forces as the next [`Self::Settings`] leave it.
     Forces(Forces),
     /// From now on ids are those of the next revision that the driver has been given. These are all its settings.
     Revised(Writes),
-    /// What a survivor runs on beyond those: the rest of its log, and the writes that it has taken alone.
+    /// These are now all the entries beyond those that a survivor runs on, though it cannot tell that they are saved.
     Alone(Writes),
+    /// All the values of this copy's table that the log leaves standing. It comes before any standing above
+    /// CatchingUp, after each change, and after [`Self::Revised`].
+    Table(Vec<(PointId, Override)>),
     /// These are now all the committed lines that are in use. It comes before the settings of the same entries.
     Books(OpenBooks),
     /// The token has ended, and with it all that came as [`Self::Alone`].
     Rejoined,
-    /// These are now all the halts whose clients wait. Have the holder carry them out.
-    Halts(Vec<Halt>),
-    /// Tells which halts have an entry. It comes before the settings that those entries bring.
-    Keys(SavedKeys),
-    /// These are now all the unsaved halts of which the log knows that they have been carried out.
-    Spent(BTreeSet<(PointId, KeyId)>),
-    /// Ask every copy for its [`Testimony`].
-    WantWitnesses(Stamp),
-    /// That copy has asked for ours by the point plane.
-    Summons(CopyId, Stamp),
+    /// These are now all the direct writes whose clients wait, oldest first. Have the holder carry them out.
+    Direct(Vec<DirectWrite>),
     /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings.
     Refreshed(Epoch),
     /// The same, for the writes that these copies helped to save. They are not yet a majority.
@@ -141,16 +121,22 @@ pub enum Request {
     Journal(Vec<AlarmChange>),
     /// Control has brought the forces of these ids so far. It says so until it sees that in the table.
     Forces(Vec<(u32, ForcePhase)>),
-    /// A survivor's control runs on these. They came with a gateway's state, and bear its position.
+    /// A survivor's control runs on these, from entries that this copy lacks. They bear their state's position.
     InUse(Writes),
+    /// These are now all the clients' overrides in this gateway's committed state. Show them, and tell the log of
+    /// those that stand and are not listed. It comes at each change, and again every few seconds while there are any.
+    Overrides(GatewayId, Vec<(PointId, Override)>),
     /// Answers [`Notice::Revised`]. The requests that follow have the new ids.
     Revised,
-    /// The [`Halt`] of this id has been carried out.
-    Halted(Stamp),
-    /// A copy's answer to a [`Notice::WantWitnesses`].
-    Testimony(CopyId, Testimony),
-    /// Our answer to that copy's [`Notice::Summons`].
-    Testify(CopyId, Testimony),
+    /// Control has a [`DirectWrite`]. Under a token that goes by the gateways that are being driven.
+    Taken {
+        /// Its stamp.
+        asked: Stamp,
+        /// The id of all its overrides.
+        id: OverrideId,
+        /// Their base.
+        base: LogPosition,
+    },
     /// What the network can spare has changed.
     Room(baton_wire::Room),
     /// A gateway has said how an action ended.
@@ -180,13 +166,13 @@ impl Request {
                     .filter_map(|it| Some((transition.streamed(it.0)?, it.1)))
                     .collect();
             }
-            Self::Save(Reply { cutoffs, keys, values, .. }) => {
-                *keys = ids.keys(std::mem::take(keys));
+            Self::Save(Reply { cutoffs, values, .. }) => {
                 *cutoffs = ids.keys(std::mem::take(cutoffs));
                 *values =
                     values.iter().filter_map(|it| Some((ids.point(it.0)?, it.1, it.2))).collect();
             }
             Self::InUse(writes) => *writes = ids.writes(writes),
+            Self::Overrides(_, all) => *all = ids.keys(std::mem::take(all)),
             _ => {}
         }
         self

@@ -51,9 +51,8 @@ impl Renumbering {
         Writes {
             through: writes.through,
             settings: self.keys(writes.settings.iter().copied()),
-            witnesses: self.keys(writes.witnesses.clone()),
+            marks: self.keys(writes.marks.clone()),
             halts: self.keys(writes.halts.clone()),
-            lifted: writes.lifted.iter().filter_map(|&it| self.point(it)).collect(),
         }
     }
 
