@@ -1,5 +1,5 @@
 // What became of a write after its copy took it. Control can take an order back, a motor may not
-// start, and a survivor's write is saved or beaten later.
+// start, an unsaved stop can outlast it, and a survivor's write is saved or beaten later.
 
 import { number } from "../format.js";
 import { PROMPTLY_MS, call } from "./api.js";
@@ -21,7 +21,8 @@ const FOLLOW_MS = 7000;
 const LOOK_EVERY_MS = 200;
 
 const SAVED = { state: "saved", detail: "A majority of the copies has it on disk." };
-const UNSAVED = { state: "unsaved", detail: "It is in effect at the survivor, and is lost if that fails." };
+const UNSAVED = { state: "unsaved", detail: "It is in effect at the survivor, and is saved when a majority returns." };
+const OVERRIDDEN = { state: "undone", detail: "It is saved, but a stop that was not saved still stands. Write it again to lift that." };
 
 /** @type {(reading?: Reading) => number | null | undefined} */
 const latest = (reading) => reading?.unsaved ?? reading?.value ?? reading?.last_known;
@@ -43,6 +44,7 @@ export async function* outcomes(line, taken) {
   for (; ; await sleep(LOOK_EVERY_MS)) {
     const replaced = names.find((name) => isReplaced(taken, name, readings[name]));
     if (replaced) return yield await undone(line, replaced, latest(readings[replaced]), value === RUN && motor);
+    if (names.some((name) => isOverridden(taken, name, readings[name]))) return yield OVERRIDDEN;
     isSaved ||= Object.keys(taken.points).every((name) => readings[name]?.quality === "good");
     const state = readings[`${motor}.STATE`];
     hasObeyed ||= !motor || (!["stale", "bad"].includes(state?.quality) && OBEDIENT[value].includes(latest(state) ?? -1));
@@ -64,6 +66,12 @@ async function read(line, copy, points) {
 function isReplaced({ points, versions, saved }, name, reading) {
   if (!reading || !(name in points) || latest(reading) === points[name]) return false;
   return !saved || (reading.version ?? "") > (versions?.[name] ?? "");
+}
+
+/** @type {(taken: Taken, name: string, reading?: Reading) => boolean} */
+function isOverridden({ points, versions, saved }, name, reading) {
+  if (!saved || reading?.unsaved === undefined || !(name in points)) return false;
+  return reading.version === versions?.[name] && reading.unsaved !== points[name];
 }
 
 /** @type {(isOverdue: boolean) => News} */

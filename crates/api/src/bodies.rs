@@ -413,7 +413,7 @@ pub struct Reading {
     pub quality: Quality,
     /// How old it is.
     pub age_ms: Option<u64>,
-    /// Something newer that a survivor took, and of which no majority knows. Control uses it.
+    /// What control uses in place of `value`: a survivor's write, or an override that could not be saved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unsaved: Option<f64>,
     /// In place of `value`, something that may be older than what this copy showed before it restarted.
@@ -470,7 +470,7 @@ pub enum Quality {
     Stale,
     /// This copy is provisional or a survivor, and may lack a saved write.
     Unconfirmed,
-    /// The newest is in `unsaved`: a survivor took it, and no majority has it.
+    /// Control uses what is in `unsaved`, which no majority has saved.
     Unsaved,
     /// A force or a bypass stands on it, or on its block.
     Forced,

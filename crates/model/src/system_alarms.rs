@@ -43,6 +43,7 @@ pub enum SystemAlarmKind {
     Network,
     Adapter,
     LateCycle,
+    Override,
 }
 
 impl SystemAlarmKind {

@@ -171,6 +171,11 @@ impl CopyClient {
         self.get("/v1/revisions").await
     }
 
+    /// `GET /v1/overrides`.
+    pub async fn overrides(&self) -> Result<Vec<crate::ListedOverride>, Error> {
+        self.get("/v1/overrides").await
+    }
+
     /// What the next revision is planned from.
     pub async fn what_runs(&self) -> Result<crate::WhatRuns, Error> {
         self.get("/v1/revisions/running").await

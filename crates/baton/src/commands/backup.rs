@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, bail, ensure};
-use baton_admin::client::{CopyClient, State};
+use baton_admin::client::{CopyClient, Error, State};
 use baton_api::Batch;
 
 use super::batch::text::unsaved_state;
@@ -75,6 +75,18 @@ fn take(target: &Target) -> Result<Backup> {
             copy.id(),
             if state == State::Survivor { "a survivor" } else { "provisional" }
         );
+        let overrides = match copy.overrides().await {
+            // An upgrade begins with a backup, from copies that have no such list.
+            Err(Error::Refused { status: 404, .. }) => Vec::new(),
+            listed => listed?,
+        };
+        if let Some(it) = overrides.first() {
+            bail!(
+                "control does not use the saved value of {}: choose between the two with `baton \
+                 overrides`, or keep the values in use with `baton export`",
+                it.point
+            );
+        }
         if let Some(name) = names.iter().find(|&&name| !points.contains_key(name)) {
             bail!("copy {} does not know the saved value of {name}: try again", copy.id());
         }

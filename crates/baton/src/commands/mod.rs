@@ -29,6 +29,7 @@ mod init;
 mod line;
 mod load;
 mod monitor;
+mod overrides;
 mod records;
 mod renew;
 mod replace;
@@ -102,6 +103,8 @@ pub enum Command {
     History(history::Args),
     /// Force a sensor or an actuator, or bypass an interlock, for a stated time
     Force(force::Args),
+    /// List the values that control uses in place of saved ones, and keep or drop them
+    Overrides(overrides::Args),
     /// Move a line to another copy without a gap
     Handover(handover::Args),
     /// Make the other gateway of a pair its writer, without a gap
@@ -174,6 +177,7 @@ impl Command {
             Self::Records(args) => records::run(args),
             Self::History(args) => history::run(args),
             Self::Force(args) => force::run(args),
+            Self::Overrides(args) => overrides::run(args),
             Self::Handover(args) => handover::run(args),
             Self::Switch(args) => switch::run(args),
             Self::Drain(args) => drain::run(args),

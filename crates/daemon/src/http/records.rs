@@ -1,9 +1,9 @@
-//! Records, acknowledgements and forces.
+//! Records, acknowledgements, forces and overrides.
 
 use axum::extract::State;
 use axum::{Extension, Json};
 use baton_api::{
-    AcknowledgeRequest, ForceRequest, Interlocks, Overview, Problem, RecordQuery, Records,
+    AcknowledgeRequest, ForceRequest, Interlocks, ListedOverride, Overview, Problem, RecordQuery, Records,
     ReleaseRequest, ShelveRequest, StandingForce,
 };
 use baton_node::access::Caller;
@@ -26,6 +26,7 @@ pub fn documented() -> OpenApiRouter<Served> {
         .routes(routes!(forces, force))
         .routes(routes!(release))
         .routes(routes!(interlocks))
+        .routes(routes!(overrides))
 }
 
 /// Who changed what, with the line's alarms, takeovers and revisions.
@@ -111,4 +112,13 @@ async fn release(
 )]
 async fn interlocks(State(service): State<Service>) -> Json<Interlocks> {
     Json(service.latest().interlocks())
+}
+
+/// The values that control uses in place of saved ones, and that only a write of their points ends.
+#[utoipa::path(
+    get, path = "/v1/overrides",
+    responses((status = OK, body = [ListedOverride], description = "By their points' names.")),
+)]
+async fn overrides(State(service): State<Service>) -> Result<Json<Vec<ListedOverride>>, Problem> {
+    Ok(Json(service.overrides()?))
 }

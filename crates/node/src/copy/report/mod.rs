@@ -17,6 +17,7 @@ mod logic;
 mod machines;
 mod metrics;
 mod networks;
+mod overrides;
 mod pairs;
 mod status;
 pub mod waits;

@@ -1,13 +1,13 @@
 //! Notices when the cause of an alarm that stands has come again. An acknowledgement of the first must not cover the second.
 //!
 //! A motor or a loop can be reset and fail again between two looks, a force can replace another, one alarm can stand
-//! for many sensors or motors, and that of a loss of memory stands for minutes.
+//! for many sensors, motors or overrides, and that of a loss of memory stands for minutes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use baton_api::SystemAlarm;
-use baton_model::Now;
+use baton_model::{Now, OverrideId};
 use baton_points::Version;
 
 use super::failures::BadSensors;
@@ -41,6 +41,7 @@ enum Cause {
     Failure(String, Version),
     Sensor(String),
     Force(u32),
+    Override(String, OverrideId),
 }
 
 impl Recurrences {
@@ -90,6 +91,9 @@ fn causes(thread: &PointThread, bad: &BadSensors, now: Now) -> BTreeMap<String, 
     }
     for force in thread.replica.forces().iter().filter(|it| it.phase.is_open()) {
         note(format!("SYS-FORCE-{}", force.subject), Cause::Force(force.id));
+    }
+    for (point, it) in thread.replica.overrides() {
+        note("SYS-OVERRIDE".into(), Cause::Override(name_of(point), it.id));
     }
     for &sensor in &bad.twice {
         note("SYS-SENSORS".into(), Cause::Sensor(name_of(sensor)));

@@ -96,6 +96,7 @@ impl PointThread {
         let is_uncounted = self.viewed_at - self.counted_at > line.timing.renewal_interval() * 2;
         let drive = DriveTroubles { is_stuck, is_uncounted };
         status.waiting = waits::all(line, &status, &points, &self.view.lease, drive);
+        status.waiting.extend(super::overrides::wait(line, &self.replica.overrides()));
         status.waiting.extend(self.unanswered_pings(now.local, &status));
         status.waiting.extend(super::files::wait_for_change_of_nodes(line));
         status.networks = self.networks(&status, now.local);

@@ -10,6 +10,7 @@ mod interventions;
 mod keys;
 mod operator;
 mod orders;
+mod overrides;
 mod points;
 mod programs;
 mod recorder;
