@@ -9,7 +9,7 @@ from paired.record import MS
 from paired.rules import require
 
 from .promise import promise
-from .record import FEEDS, Kettle, Record, lines_of, number_of
+from .record import ENDED, FEEDS, Kettle, Record, lines_of, number_of
 
 STAGE = {"FIRST": 1, "SECOND": 2, "MIXER": 2, "LAST": 3}
 AFTER = {"FEED1": [], "FEED2": ["FEED1"], "MIX": ["FEED1"], "TASTE": ["FEED2", "MIX"], "FEED3": ["TASTE"]}
@@ -130,18 +130,18 @@ def contents(record: Any) -> list[dict[str, Any]]:
     return [line | {"by": None} for line in record.get("lines", ())]
 
 
-def without_latecomers(kept: list[dict[str, Any]], shown: list[dict[str, Any]]) -> list[dict[str, Any]]:
-    """An ended batch also shows the line's records. One of its last second may still have been on its way to the copy."""
-    last_ms = max((line["unix_ms"] or 0 for line in shown), default=0)
+def without_latecomers(kept: list[dict[str, Any]], shown: list[dict[str, Any]], asked_ms: float) -> list[dict[str, Any]]:
+    """An ended batch also shows the line's records. One that was under a second old may have been on its way to the copy."""
 
     def is_late(line: dict[str, Any]) -> bool:
-        return line["kind"] in ("force", "write", "action") and line["unix_ms"] > last_ms - 1000 and line not in shown
+        return line["kind"] in ("force", "write", "action") and line["unix_ms"] > asked_ms - 1000 and line not in shown
 
     return [line for line in kept if not is_late(line)]
 
 
 @promise("B8 A line of a record that was shown is never lost or changed", "comparisons")
 def records_keep_their_lines(record: Record, kettle: Kettle, tally: Any) -> None:
+    to_ours = record.all["end"][0].t - record.all["end"][0].unix_ns
     sights = [(shown, shown.record["batch"]["number"], contents(shown.record)) for shown in kettle.all("shown")]
     for audit in kettle.all("audit"):
         kept = {it["batch"]["number"]: contents(it) for it in audit.records if "batch" in it}
@@ -150,7 +150,9 @@ def records_keep_their_lines(record: Record, kettle: Kettle, tally: Any) -> None
             if shown.ended < audit.begun - 1000 * MS and number >= min(kept, default=0):
                 tally.exercised += 1
                 later = kept.get(number, [])
-                if later[:len(lines)] != lines and without_latecomers(later, lines)[:len(lines)] != lines:
+                if shown.record["batch"]["state"] in ENDED:
+                    later = without_latecomers(later, lines, (shown.begun - to_ours) / MS)
+                if later[:len(lines)] != lines:
                     lost = [line for line in lines if line not in kept.get(number, ())]
                     require(tally, False, shown.ended, kettle.unit, record.episode_at(audit.begun), audit.copy, "lacks", lost)
 

@@ -10,7 +10,6 @@ import unittest
 from pathlib import Path
 from random import Random
 
-from kettles.batch_rules import without_latecomers
 from kettles.judge import RULES, check_all, judge
 from kettles.record import ACTUATORS, Record, mark_of
 from kettles.volumes import SECTOR, Volume, build_library
@@ -106,10 +105,13 @@ def passes(entries):
 
 class KettleRules(unittest.TestCase):
     def test_only_a_record_of_the_last_second_may_join_the_lines_that_were_shown(self):
-        shown = [{"kind": "begun", "unix_ms": 1000}, {"kind": "state", "unix_ms": 9000}]
-        for kind, unix_ms, may_join in (("force", 8700, True), ("force", 7000, False), ("phase", 8700, False)):
-            kept = [shown[0], {"kind": kind, "unix_ms": unix_ms}, shown[1]]
-            self.assertEqual(without_latecomers(kept, shown) == shown, may_join)
+        # The first batch is shown as ended at 8 s, and the second as held at 18 s.
+        for nth, kind, unix_ms, may_join in ((0, "force", 7300, True), (0, "force", 6900, False), (0, "phase", 7300, False),
+                                             (1, "force", 17_500, False)):
+            entries = sound()
+            lines = last(entries, "audit", ("records", nth, "lines"))
+            lines.insert(1, lines[0] | {"kind": kind, "unix_ms": unix_ms, "text": "late"})
+            self.assertEqual("B8" not in broken(entries), may_join, (nth, kind, unix_ms))
 
     def test_a_sound_record_exercises_every_rule_and_breaks_none(self):
         tallies = check_all(Record(sound()))
