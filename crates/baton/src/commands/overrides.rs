@@ -62,7 +62,8 @@ pub fn run(Args { points, keep, drop, target, format }: Args) -> Result<ExitCode
         let saved =
             serde_json::Map::from_iter(ended.iter().map(|it| (it.0.point.clone(), it.1.into())));
         let lines = ended.iter().map(|(it, value)| format!("{} = {value}  saved", it.point));
-        format.report(&json!({ "saved": saved, "left": left }), Vec::from_iter(lines).join("\n"))?;
+        format
+            .report(&json!({ "saved": saved, "left": left }), Vec::from_iter(lines).join("\n"))?;
         Ok(if left.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     })
 }

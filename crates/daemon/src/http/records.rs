@@ -3,8 +3,8 @@
 use axum::extract::State;
 use axum::{Extension, Json};
 use baton_api::{
-    AcknowledgeRequest, ForceRequest, Interlocks, ListedOverride, Overview, Problem, RecordQuery, Records,
-    ReleaseRequest, ShelveRequest, StandingForce,
+    AcknowledgeRequest, ForceRequest, Interlocks, ListedOverride, Overview, Problem, RecordQuery,
+    Records, ReleaseRequest, ShelveRequest, StandingForce,
 };
 use baton_node::access::Caller;
 use baton_node::copy::Service;
