@@ -124,7 +124,7 @@ impl Judge {
         self.control.references[section.index()].revision
     }
 
-    pub(super) fn setting_in_use(&self, section: GatewayId, point: PointId) -> Option<f64> {
+    pub fn setting_in_use(&self, section: GatewayId, point: PointId) -> Option<f64> {
         self.control.references[section.index()].read(&self.line, point)
     }
 
@@ -452,7 +452,7 @@ mod tests {
         let step = Step {
             sample,
             sample_age: Duration::ZERO,
-            made_at: Default::default(),
+            epoch: id.epoch,
             downtime: Duration::ZERO,
             remote: Vec::new(),
             offers: Vec::new(),
@@ -460,8 +460,6 @@ mod tests {
             books: Default::default(),
             is_confirmed: true,
             unsettled: Vec::new(),
-            placed: Vec::new(),
-            keys: Vec::new(),
             forces: Default::default(),
             is_survivors: false,
         };

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_audit::Time;
-use baton_model::{GatewayId, Halts, KeyId, Line, LogPosition, PointId, Writer};
+use baton_model::{GatewayId, Halts, KeyId, Line, LogPosition, OverrideId, PointId, Writer};
 use baton_points::{Error, Notice, Version, Write, Written};
 
 use super::{Answer, CallId, Judge};
@@ -15,7 +15,7 @@ pub(super) struct Halted {
     /// Each with whether it repeats a key.
     writes: BTreeMap<PointId, Vec<(CallId, f64, bool)>>,
     keys: BTreeSet<KeyId>,
-    /// What control has saved.
+    /// What has been saved other than by a client's own entry: control's writes, and overrides.
     replies: BTreeMap<(PointId, LogPosition), f64>,
     /// The values behind each gateway's last command.
     in_use: BTreeMap<(GatewayId, PointId), f64>,
@@ -35,9 +35,12 @@ impl Halted {
 
     pub fn told(&mut self, notice: &Notice) {
         let Notice::Settings(writes) = notice else { return };
-        let replies = writes.settings.iter().filter(|it| it.1.writer == Writer::Control);
-        let replies = replies.filter(|it| self.writes.contains_key(&it.0));
-        self.replies.extend(replies.map(|&(point, it)| ((point, it.position), it.value)));
+        for &(point, it) in &writes.settings {
+            let is_indirect = it.writer == Writer::Control || it.origin != OverrideId::default();
+            if is_indirect && self.writes.contains_key(&point) {
+                self.replies.insert((point, it.position), it.value);
+            }
+        }
     }
 }
 

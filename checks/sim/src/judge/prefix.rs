@@ -1,10 +1,13 @@
-//! Every step's settings are those of a prefix of the log, and that prefix never shrinks.
+//! Every step's settings are those of a prefix of the log, and that prefix never shrinks. Only an override excuses
+//! another value, and only one that a client has written and that no client's later entry has ended.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_control::{Route, Section, State, Step};
-use baton_model::{Line, LogPosition, PointId, PointKind};
+use baton_model::{
+    Line, LogPosition, Override, OverrideId, OverrideKind, PointId, PointKind, Writer,
+};
 use baton_points::Notice;
 
 use crate::revising::renamed;
@@ -17,7 +20,13 @@ pub(super) struct Prefix {
     kept: BTreeSet<PointId>,
     /// Every write that any copy has applied.
     log: BTreeMap<(PointId, LogPosition), f64>,
-    /// The values that may be in use out of their turn: survivors' writes, and halts.
+    /// Those of them that clients have made in the ordinary way.
+    clients_entries: BTreeSet<(PointId, LogPosition)>,
+    /// The overrides that the log has saved, and where.
+    saved_overrides: BTreeMap<(PointId, OverrideId), LogPosition>,
+    /// The values that clients have sent round the log.
+    direct: BTreeSet<(PointId, u64)>,
+    /// The values that may be in use out of their turn: a survivor's entries in doubt, and saved halts that go ahead.
     excused: BTreeSet<(PointId, u64)>,
     /// What each revision's file gives each written point.
     initial: BTreeMap<(PointId, u64), f64>,
@@ -28,6 +37,9 @@ impl Prefix {
         let mut prefix = Self {
             kept: line.keepers().map(|it| it.0).collect(),
             log: BTreeMap::new(),
+            clients_entries: BTreeSet::new(),
+            saved_overrides: BTreeMap::new(),
+            direct: BTreeSet::new(),
             excused: BTreeSet::new(),
             initial: BTreeMap::new(),
         };
@@ -45,9 +57,18 @@ impl Prefix {
     pub fn told(&mut self, notice: &Notice) {
         match notice {
             Notice::Settings(writes) => {
-                self.log.extend(
-                    writes.settings.iter().map(|&(point, it)| ((point, it.position), it.value)),
-                );
+                for &(point, it) in &writes.settings {
+                    self.log.insert((point, it.position), it.value);
+                    if it.origin != OverrideId::default() {
+                        self.saved_overrides.insert((point, it.origin), it.position);
+                    } else if it.writer != Writer::Control {
+                        self.clients_entries.insert((point, it.position));
+                    }
+                }
+            }
+            Notice::Direct(writes) => {
+                let values = writes.iter().flat_map(|write| &write.values);
+                self.direct.extend(values.map(|it| (it.point, it.value.to_bits())));
             }
             Notice::Alone(writes) => {
                 self.excused
@@ -63,6 +84,19 @@ impl Prefix {
         last.map(|(&(_, position), &value)| (position, value))
     }
 
+    /// Whether a section that has taken the log up to here may still use this override.
+    fn may_stand(&self, point: PointId, it: &Override, through: LogPosition) -> bool {
+        let last_entry = self
+            .clients_entries
+            .range((point, LogPosition::default())..=(point, through))
+            .next_back();
+        let is_opposed = last_entry.is_some_and(|&(_, position)| position > it.base);
+        let is_saved = self.saved_overrides.get(&(point, it.id)).is_some_and(|&at| at <= through);
+        self.direct.contains(&(point, it.value.to_bits()))
+            && !is_saved
+            && (it.kind == OverrideKind::Stop || !is_opposed)
+    }
+
     pub fn check(
         &mut self,
         [first, line]: [&Line; 2],
@@ -70,12 +104,10 @@ impl Prefix {
         step: &Step,
         [parent, next]: [&State; 2],
     ) -> Result<(), String> {
-        for offer in
-            step.offers.iter().filter(|it| matches!(it.route, Route::Ahead | Route::Unsaved(_)))
-        {
+        for offer in step.offers.iter().filter(|it| it.route == Route::Ahead) {
             let point = renamed(section.point_of(offer), line, first);
             self.excused.extend(point.map(|it| (it, offer.setting.value.to_bits())));
-            if offer.route == Route::Ahead && section.behind(parent) < LEAST_BEHIND {
+            if section.behind(parent) < LEAST_BEHIND {
                 return Err("let a halt go ahead too soon".into());
             }
         }
@@ -96,7 +128,11 @@ impl Prefix {
                 && section.read(parent, own) == Some(used);
             // A start uses up its amounts: control puts back the recipe's own, and saves that afterwards.
             let is_used_up = used == line.catalog.initial(own) && is_an_amount(line, own);
+            let is_overridden = section.override_of(next, own).is_some_and(|it| {
+                line.catalog.as_used(own, it.value) == used && self.may_stand(point, &it, position)
+            });
             if used != owed
+                && !is_overridden
                 && !may_be_written
                 && !is_used_up
                 && !self.excused.contains(&(point, used.to_bits()))

@@ -66,6 +66,7 @@ paths! {
     WriteUnsaved: "a survivor takes a write",
     WrittenAgain: "a survivor's writes go to a majority",
     WriteConflict: "a survivor's write meets a majority's",
+    OverrideListed: "an override outlasts a storm, and an operator ends it",
     ViewOpened: "a copy begins to lead the log",
     ViewEnded: "a leader ends its view, and drops what it had not committed",
     DiskFoundEmpty: "a copy finds its disk empty",

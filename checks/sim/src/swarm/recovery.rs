@@ -45,6 +45,7 @@ pub(super) fn require(world: &mut World, dead: Option<GatewayId>, dice: &mut Dic
         .and_then(|()| runs_one_revision(world, &copies, &gateways))
         .and_then(|()| doses(world, dice.pick(&copies), dice.pick(&gateways), storm_ended))
         .and_then(|()| settles(world, &copies))
+        .and_then(|()| ends_its_overrides(world, &copies, &gateways))
         .map_err(|what| format!("stuck with all healed: {what}"))
 }
 
@@ -160,7 +161,8 @@ fn works(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) -> Progre
 fn follows_setpoint(world: &mut World, copy: CopyId, gateway: GatewayId, output: f64) -> Progress {
     let station = world.tanks[world.line.section_of(gateway).index()].station;
     let readings = world.read(copy).unwrap_or_default();
-    let shown = readings.iter().find(|(point, _)| *point == station).and_then(|(_, r)| r.value);
+    let shown =
+        readings.iter().find(|it| it.0 == station).and_then(|(_, it)| it.unsaved.or(it.value));
     check(shown == Some(output), || format!("{copy:?} shows {shown:?} but {output} is driven"))
 }
 
@@ -251,13 +253,13 @@ fn doses(world: &mut World, copy: CopyId, gateway: GatewayId, storm_ended: Time)
     })
 }
 
-/// Every reading is good, and the copies agree. The audit then checks what they agree on.
+/// Every reading is good or has a listed override, and the copies agree. The audit then checks what they agree on.
 fn settles(world: &mut World, copies: &[CopyId]) -> Progress {
     let line = world.line.clone();
     let written = |readings: Vec<(PointId, Reading)>| -> Vec<_> {
         let written =
             readings.into_iter().filter(|(p, _)| line.catalog.kind(*p) == PointKind::Written);
-        written.map(|(_, reading)| reading.version).collect()
+        written.map(|(_, reading)| (reading.version, reading.unsaved)).collect()
     };
     eventually(world, |world| {
         let mut agreed = None;
@@ -266,7 +268,10 @@ fn settles(world: &mut World, copies: &[CopyId]) -> Progress {
             let is_at_rest = status.as_ref().is_some_and(|s| s.pending == 0 && !s.surviving);
             check(is_at_rest, || format!("{copy:?} is not at rest: {status:?}"))?;
             let readings = world.read(copy).ok_or(format!("{copy:?} does not answer"))?;
-            let poor = readings.iter().find(|(_, reading)| reading.quality != Quality::Good);
+            let listed = world.overridden(copy);
+            let owed =
+                |point| if listed.contains(point) { Quality::Unsaved } else { Quality::Good };
+            let poor = readings.iter().find(|(point, reading)| reading.quality != owed(point));
             check(poor.is_none(), || format!("{copy:?} shows {poor:?}"))?;
             let versions = written(readings);
             let agrees = *agreed.get_or_insert_with(|| versions.clone()) == versions;
@@ -278,6 +283,33 @@ fn settles(world: &mut World, copies: &[CopyId]) -> Progress {
         world.read_as(copy, true);
     }
     Ok(())
+}
+
+/// One write of its point ends each listed override, at every copy and in control.
+fn ends_its_overrides(world: &mut World, copies: &[CopyId], gateways: &[GatewayId]) -> Progress {
+    let listed = world.overridden(copies[0]);
+    if listed.is_empty() {
+        return Ok(());
+    }
+    world.reach(Path::OverrideListed, copies[0].into());
+    for point in listed {
+        let call = if world.writable_points().contains(&point) {
+            world.write(copies[0], &[point])
+        } else {
+            let shown = world.look(copies[0], &[point]).ok().and_then(|it| it[0].unsaved);
+            let in_use = shown.ok_or(format!("the override of {point:?} is not shown"))?;
+            world.write_values(copies[0], &[(point, in_use)])
+        };
+        eventually(world, |world| check(world.answer(call).is_some(), || "no answer".into()))?;
+    }
+    eventually(world, |world| {
+        for &copy in copies {
+            let listed = world.overridden(copy);
+            check(listed.is_empty(), || format!("{copy:?} still lists {listed:?}"))?;
+        }
+        Ok(())
+    })?;
+    works(world, copies, gateways).and_then(|()| settles(world, copies))
 }
 
 fn eventually(world: &mut World, mut holds: impl FnMut(&mut World) -> Progress) -> Progress {

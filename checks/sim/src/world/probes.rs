@@ -1,9 +1,10 @@
 //! Ways into a copy that no client has, for stories about its points.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{CopyId, NodeId, PointId};
+use baton_model::{CopyId, GatewayId, NodeId, PointId, PointKind};
 use baton_points::{Book, Error, Notice, Reading, Request};
 
 use super::World;
@@ -23,6 +24,27 @@ impl World {
         let points = self.hosts[at].ids_of(points);
         let (replica, now) = self.hosts[at].replica(self.now).expect("the copy runs");
         replica.read(now, &points)
+    }
+
+    /// The points whose overrides a copy lists.
+    pub fn overridden(&mut self, copy: CopyId) -> Vec<PointId> {
+        let written = Vec::from_iter(
+            self.line.catalog.range_of(PointKind::Written).map(|it| PointId(it as u32)),
+        );
+        let own_ids = self.hosts[copy.index()].ids_of(&written);
+        let (replica, _) = self.hosts[copy.index()].replica(self.now).expect("the copy runs");
+        let listed = BTreeSet::from_iter(replica.overrides().into_iter().map(|it| it.0));
+        written
+            .into_iter()
+            .zip(own_ids)
+            .filter(|it| listed.contains(&it.1))
+            .map(|it| it.0)
+            .collect()
+    }
+
+    /// What control uses for a written point behind this gateway, by the last command that was obeyed there.
+    pub fn in_use(&self, gateway: GatewayId, point: PointId) -> Option<f64> {
+        self.judge.setting_in_use(self.line.section_of(gateway), point)
     }
 
     /// One of a copy's books, if the copy answers.
