@@ -46,6 +46,7 @@ impl Halted {
 
 impl Judge {
     pub fn write_begun(&mut self, call: CallId, write: &Write) {
+        self.control.prefix.write_begun(&write.values);
         let Halted { halts, kept, writes, keys, .. } = &mut self.halted;
         let is_repeat = write.key.as_ref().is_some_and(|it| !keys.insert(it.id()));
         for &(point, value) in &write.values {

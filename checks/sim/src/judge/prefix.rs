@@ -24,8 +24,8 @@ pub(super) struct Prefix {
     clients_entries: BTreeSet<(PointId, LogPosition)>,
     /// The overrides that the log has saved, and where.
     saved_overrides: BTreeMap<(PointId, OverrideId), LogPosition>,
-    /// The values that clients have sent round the log.
-    direct: BTreeSet<(PointId, u64)>,
+    /// The values that clients have asked for.
+    asked: BTreeSet<(PointId, u64)>,
     /// The values that may be in use out of their turn: a survivor's entries in doubt, and saved halts that go ahead.
     excused: BTreeSet<(PointId, u64)>,
     /// What each revision's file gives each written point.
@@ -39,7 +39,7 @@ impl Prefix {
             log: BTreeMap::new(),
             clients_entries: BTreeSet::new(),
             saved_overrides: BTreeMap::new(),
-            direct: BTreeSet::new(),
+            asked: BTreeSet::new(),
             excused: BTreeSet::new(),
             initial: BTreeMap::new(),
         };
@@ -54,6 +54,10 @@ impl Prefix {
         }));
     }
 
+    pub fn write_begun(&mut self, values: &[(PointId, f64)]) {
+        self.asked.extend(values.iter().map(|&(point, value)| (point, value.to_bits())));
+    }
+
     pub fn told(&mut self, notice: &Notice) {
         match notice {
             Notice::Settings(writes) => {
@@ -65,10 +69,6 @@ impl Prefix {
                         self.clients_entries.insert((point, it.position));
                     }
                 }
-            }
-            Notice::Direct(writes) => {
-                let values = writes.iter().flat_map(|write| &write.values);
-                self.direct.extend(values.map(|it| (it.point, it.value.to_bits())));
             }
             Notice::Alone(writes) => {
                 self.excused
@@ -92,7 +92,7 @@ impl Prefix {
             .next_back();
         let is_opposed = last_entry.is_some_and(|&(_, position)| position > it.base);
         let is_saved = self.saved_overrides.get(&(point, it.id)).is_some_and(|&at| at <= through);
-        self.direct.contains(&(point, it.value.to_bits()))
+        self.asked.contains(&(point, it.value.to_bits()))
             && !is_saved
             && (it.kind == OverrideKind::Stop || !is_opposed)
     }
