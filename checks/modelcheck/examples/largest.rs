@@ -7,13 +7,11 @@ use std::time::Instant;
 
 use baton_modelcheck::Budget::{AtMost, Unlimited};
 use baton_modelcheck::action::Actions;
-use baton_modelcheck::adoptions::Adoptions;
 use baton_modelcheck::ceiling::Ceilings;
 use baton_modelcheck::eras::Eras;
 use baton_modelcheck::lease::{Leases, SlowWrites};
 use baton_modelcheck::log::reads::Reads;
 use baton_modelcheck::log::{Log, Strides, Trust};
-use baton_modelcheck::merges::Merges;
 use baton_modelcheck::token::Tokens;
 use baton_modelcheck::{Clocks, Disks, Specification, explore};
 
@@ -75,8 +73,6 @@ fn main() -> ExitCode {
         check("ceiling-two-elections", Ceilings { log: Log::BASE, without: None }),
         check("log-four-copy-reseed", Strides(Log { copies: 4, ..reseed })),
         check("reads-two-elections", Reads { log: Log::BASE, copy: 0, without: None }),
-        check("adoptions-three-writes", Adoptions { writes: 3, without: None }),
-        check("merges-five-writes", Merges { writes: 5, counts_lost_disks: false, without: None }),
         check("action-three-ballots", Actions { ballots: 3, lost_disks: Unlimited, without: None }),
     ];
     if verdicts.contains(&Some(false)) || !verdicts.contains(&Some(true)) {

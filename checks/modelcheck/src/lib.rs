@@ -8,7 +8,6 @@
 
 pub mod accounts;
 pub mod action;
-pub mod adoptions;
 pub mod backing;
 pub mod bequest;
 pub mod ceiling;
@@ -27,11 +26,9 @@ pub mod lease;
 pub mod lineage;
 pub mod log;
 pub mod members;
-pub mod merges;
 pub mod overrides;
 pub mod pair;
 pub mod partners;
-pub mod pins;
 pub mod revision;
 pub mod rollback;
 pub mod silence;
@@ -39,7 +36,6 @@ pub mod standing_in;
 pub mod surveys;
 pub mod token;
 pub mod vouching;
-pub mod witnesses;
 
 mod explore;
 mod faults;

@@ -1,7 +1,7 @@
 //! The same log with a reader at one copy, whose values must never go back, whatever befalls that copy's disk.
 //!
 //! The copy may hear of any view's commits, from anybody, at any time. What a survivor shows apart from its values is
-//! in [`merges`](crate::merges).
+//! in [`overrides`](crate::overrides).
 
 use super::{Entries, Log};
 use crate::set::pairs;
