@@ -60,8 +60,6 @@ pub enum Guarantee {
     ReadsNeverGoBack,
     /// G7: a write begun after another was saved, or was over in any other way, is later in the order.
     LaterWriteWins,
-    /// G7: no copy shows only a part of a batch.
-    BatchIsSeenWhole,
     /// G8: an action is accepted at most once.
     ActionRunsOnce,
     /// G8: an id has one record, so that its action cannot run at two gateways.

@@ -236,9 +236,7 @@ fn a_new_holder_waits_for_the_writer_that_takes_its_fence_just_after_the_spare()
 
 #[test]
 fn a_survivor_shows_no_write_of_its_own_that_control_has_given_up() {
-    baton_known::still_fails("a-survivor-shows-a-beaten-write", "= 99, after 93", || {
-        run_all([32_015_017].into_iter(), &Hazard::usual());
-    });
+    run_all([32_015_017].into_iter(), &Hazard::usual());
 }
 
 /// This storm failed until its draws moved. Its cause was never traced, so it proves no fix.

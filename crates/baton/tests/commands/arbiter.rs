@@ -325,7 +325,7 @@ fn copies_with_lost_disks_start_from_the_survivor_only_with_reseed() {
 }
 
 #[test]
-fn a_reseed_gives_up_a_missed_batch_whole_if_that_only_closes_and_keeps_a_setpoint() {
+fn a_reseed_saves_no_part_of_a_missed_batch_and_lists_what_control_uses_of_it() {
     const FOLLOWED: &str = "LINE-BURST";
     const SETPOINT: &str = "R01-FIC101.SP";
     let plant = Plant::start("");
@@ -353,8 +353,16 @@ fn a_reseed_gives_up_a_missed_batch_whole_if_that_only_closes_and_keeps_a_setpoi
         let granted = plant.site.output(&format!("{GRANT} --yes --reseed"));
         granted.status.success().then_some(()).ok_or(text(granted.stderr))
     });
-    plant.site.wait_for_health("healthy");
     wait_for_value_at_every_copy(&plant, 77.0);
+    eventually(|| {
+        let listed = block_on(plant.client("a").overrides()).map_err(|it| it.to_string())?;
+        let in_use = Vec::from_iter(listed.iter().map(|it| (&*it.point, it.in_use.value)));
+        (in_use == [(FOLLOWED, 1.5), (SETPOINT, 35.0)]).then_some(()).ok_or(format!("{listed:?}"))
+    });
+    plant.site.wait_for_health("degraded");
+    plant.site.ok(&format!("overrides --drop {FOLLOWED}"));
+    plant.site.ok("overrides --keep");
+    plant.site.wait_for_health("healthy");
     let read = block_on(plant.client("a").read(&[FOLLOWED, SETPOINT])).unwrap();
     assert_eq!([FOLLOWED, SETPOINT].map(|it| read.points[it].value), [1.25, 35.0].map(Some));
     plant.assert_audit_is_clean();

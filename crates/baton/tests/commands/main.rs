@@ -58,6 +58,7 @@ mod opc_ua_shares;
 mod opc_ua_subscriptions;
 mod operate;
 mod output;
+mod overrides;
 mod own_files;
 mod pairs;
 mod programs;

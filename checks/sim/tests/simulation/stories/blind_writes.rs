@@ -1,4 +1,4 @@
-//! A saved write lifts every earlier unsaved halt and no later one. Where nobody can tell which, it is not saved.
+//! A write lifts an unsaved halt only once the log has heard of that. Before then it is saved, and the halt is listed.
 
 use super::undone_halts::surviving;
 use super::*;
@@ -29,12 +29,25 @@ fn pause(story: &mut Story, nodes: &[NodeId], ms: u64) {
     story.heal(frozen);
 }
 
+/// The value that control then uses, which every copy that runs must show.
+#[track_caller]
 fn once_healed(mut story: Story, cut: Vec<FaultId>) -> f64 {
     story.heal(cut);
     story.wait(10_000);
-    let value = story.value_at(A, POINT).expect("the line has healed");
+    let value = story.world.in_use(gateway(G1), story.world.point(POINT)).expect("it is read");
+    story.assert_in_use(&[A, B, C], POINT, value);
     story.end();
     value
+}
+
+/// The write that the log had before the halt is not taken back, and the next one is obeyed.
+#[track_caller]
+fn assert_that_it_takes_a_second_write(mut story: Story, cut: Vec<FaultId>, copies: &[NodeId]) {
+    story.heal(cut);
+    story.wait(10_000);
+    story.assert_listed(copies, POINT, [LIFTED, HALTED]);
+    story.end_override(copies, POINT, LIFTED);
+    story.end();
 }
 
 fn try_to_lift_at(story: &mut Story, copy: NodeId) -> Answer {
@@ -42,7 +55,7 @@ fn try_to_lift_at(story: &mut Story, copy: NodeId) -> Answer {
 }
 
 #[test]
-fn a_write_lifts_an_earlier_halt_though_its_copy_has_never_heard_the_gateway() {
+fn a_write_is_saved_beside_an_unsaved_halt_though_its_copy_has_never_heard_the_gateway() {
     let mut story = unsaved_halts::running();
     story.plane = Some(Plane::Lease);
     story.cut(&[G1], &[B]);
@@ -53,24 +66,30 @@ fn a_write_lifts_an_earlier_halt_though_its_copy_has_never_heard_the_gateway() {
     halt(&mut story);
     story.wait(2_000);
     lift_at(&mut story, B);
-    assert_eq!(once_healed(story, cut), LIFTED);
+    assert_that_it_takes_a_second_write(story, cut, &[A, B, C]);
 }
 
 #[test]
-fn a_hidden_majority_saves_halts_and_settings_but_nothing_that_could_lift_a_survivors_halt() {
-    let (mut story, cut) = surviving();
-    halt(&mut story);
-    story.wait(2_000);
-    for lift in [(POINT, LIFTED), ("T1-HS", 1.0), ("T1-FIC.MODE", 1.0)] {
-        let answer = unsaved_halts::answer_to(&mut story, B, &[lift]);
-        assert_eq!(answer, Answer::Failed(Error::Unwitnessed), "{lift:?}");
+fn a_hidden_majority_saves_every_write_and_none_lifts_a_survivors_halt() {
+    let others = [("T1-HS", 1.0), ("T1-FIC.MODE", 1.0), ("T1-M.CMD", 0.0), ("T1-FIC.SP", 70.0)];
+    for later in [LIFTED, 2.0] {
+        let (mut story, cut) = surviving();
+        halt(&mut story);
+        story.wait(2_000);
+        for write in others.into_iter().chain([(POINT, later)]) {
+            assert!(
+                unsaved_halts::answer_to(&mut story, B, &[write]).saved().is_some(),
+                "{write:?}"
+            );
+        }
+        story.heal(cut);
+        story.wait(10_000);
+        if later == LIFTED {
+            story.assert_listed(&[A, B, C], POINT, [LIFTED, HALTED]);
+        } else {
+            story.assert_in_use(&[A, B, C], POINT, later);
+        }
     }
-    for other in [(POINT, 2.0), ("T1-M.CMD", 0.0), ("T1-FIC.MODE", 0.0), ("T1-FIC.SP", 70.0)] {
-        assert!(unsaved_halts::answer_to(&mut story, B, &[other]).saved().is_some(), "{other:?}");
-    }
-    story.heal(cut);
-    story.wait(10_000);
-    assert_eq!(story.value_at(A, POINT), Some(2.0), "the later halt was taken back");
 }
 
 /// The holder is cut off from the log, and has taken the halt.
@@ -85,23 +104,23 @@ fn halted_round_the_log() -> (Story, Vec<FaultId>) {
 }
 
 #[test]
-fn a_write_lifts_an_earlier_halt_whoever_is_paused_before_control_hears_of_it() {
+fn a_write_is_kept_beside_an_earlier_halt_whoever_is_paused_before_control_hears_of_it() {
     for paused in [&[G1][..], &[A, G1, G2], &[B, C]] {
         let (mut story, cut) = halted_round_the_log();
         lift_at(&mut story, B);
         pause(&mut story, paused, 2_500);
         story.wait(500);
-        assert_eq!(once_healed(story, cut), LIFTED, "{paused:?}");
+        assert_that_it_takes_a_second_write(story, cut, &[A, B, C]);
     }
 }
 
 #[test]
-fn a_write_lifts_an_earlier_halt_though_its_copy_or_its_leader_dies_before_control_hears_of_it() {
+fn a_write_is_kept_beside_an_earlier_halt_though_its_copy_or_its_leader_dies() {
     for (writer, dead) in [(B, B), (B, C), (C, B), (C, C)] {
         let (mut story, cut) = halted_round_the_log();
         lift_at(&mut story, writer);
         story.kill(&[dead]);
-        assert_eq!(once_healed(story, cut), LIFTED, "{writer:?} {dead:?}");
+        assert_that_it_takes_a_second_write(story, cut, &[A, if dead == B { C } else { B }]);
     }
 }
 
@@ -123,14 +142,14 @@ fn a_write_that_failed_before_a_halt_does_not_lift_it_by_being_saved_afterwards(
 }
 
 #[test]
-fn a_write_lifts_an_earlier_halt_though_its_gateway_is_cut_off_and_the_holder_has_restarted() {
+fn a_write_is_kept_beside_a_halt_that_only_a_gateway_which_is_cut_off_remembers() {
     let (mut story, cut) = halted_round_the_log();
     let unheard = story.part(&[G1, G2], &[A, B, C]);
     story.restart(&[A]);
     story.heal(cut);
     story.wait(20_000);
     lift_at(&mut story, B);
-    assert_eq!(once_healed(story, unheard), LIFTED);
+    assert_that_it_takes_a_second_write(story, unheard, &[A, B, C]);
 }
 
 #[test]
@@ -174,8 +193,8 @@ fn a_write_that_the_survivor_missed_lifts_no_halt_after_a_gateways_pause_even_if
 }
 
 #[test]
-fn such_a_write_is_saved_without_a_copy_or_without_the_gateways_and_a_stop_without_both() {
-    for dead in [&[A][..], &[C], &[G1], &[G1, G2], &[C, G2]] {
+fn a_write_that_could_lift_a_halt_needs_no_absent_copy_or_gateway() {
+    for dead in [&[A][..], &[C], &[G1], &[G1, G2], &[C, G2], &[A, G1], &[C, G1, G2]] {
         let mut story = unsaved_halts::running();
         story.kill(dead);
         story.wait(5_000);
@@ -185,8 +204,8 @@ fn such_a_write_is_saved_without_a_copy_or_without_the_gateways_and_a_stop_witho
     story.kill(&[C, G2]);
     let answer =
         unsaved_halts::answer_to(&mut story, B, &[("T2-FIC.MODE", 1.0), unsaved_halts::STOP]);
-    assert_eq!(answer, Answer::Failed(Error::HaltedUnsaved));
-    assert!(!unsaved_halts::runs(&mut story));
+    assert!(answer.saved().is_some());
+    story.within(300, |story| !unsaved_halts::runs(story));
 }
 
 #[test]
@@ -197,12 +216,12 @@ fn such_a_write_is_saved_at_a_copy_whose_lease_plane_is_cut_off() {
 }
 
 #[test]
-fn a_write_that_waits_for_its_witnesses_does_not_land_after_the_next_halt() {
+fn a_write_does_not_land_after_a_halt_that_follows_it_at_once() {
     let mut story = unsaved_halts::running();
     story.kill(&[C]);
     let lift = story.order(A, &[(POINT, LIFTED)]);
     halt(&mut story);
-    assert_eq!(story.await_answer(lift), Answer::Failed(Error::Halted(story.world.point(POINT))));
+    assert!(story.await_answer(lift).saved().is_some());
     assert_eq!(once_healed(story, Vec::new()), HALTED);
 }
 

@@ -67,6 +67,7 @@ mod blind_writes;
 mod devices;
 mod ordered_writes;
 mod orders;
+mod overrides;
 mod overtaking;
 mod reseeded_batches;
 mod reseeded_orders;

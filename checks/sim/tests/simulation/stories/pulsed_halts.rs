@@ -133,10 +133,7 @@ fn a_halt_that_has_acted_says_so_though_the_gateway_of_a_higher_limit_is_away() 
     for (value, halts_only_here) in [(10.0, true), (60.0, false)] {
         let mut story = running_beside_a_higher_limit();
         story.plane = Some(Plane::Points);
-        if !halts_only_here {
-            // It would be saved, since it frees nothing.
-            story.part(&[A], &[B]);
-        }
+        story.part(&[A], &[B]);
         story.kill(&[C, G2]);
         story.wait(5_000);
         let answer = answer_to(&mut story, B, &[(PULSE[0].0, value)]);
@@ -145,9 +142,8 @@ fn a_halt_that_has_acted_says_so_though_the_gateway_of_a_higher_limit_is_away() 
     }
 }
 
-// Limit: a-lifting-write-needs-witnesses
 #[test]
-fn a_halt_acts_at_once_though_its_write_could_lift_another_and_gets_no_witnesses() {
+fn a_halt_acts_at_once_and_is_saved_though_its_write_could_lift_another_at_an_absent_gateway() {
     // The judge would take a 1 for the value of the first call.
     for write in [&[(PULSE[0].0, 10.0)][..], &[STOP, PULSE[1]]] {
         let mut story = running_beside_a_higher_limit();
@@ -155,7 +151,7 @@ fn a_halt_acts_at_once_though_its_write_could_lift_another_and_gets_no_witnesses
         story.wait(5_000);
         let call = story.order(B, write);
         story.within(300, |it| !runs(it));
-        assert!(story.await_answer(call).saved().is_none());
+        assert!(story.await_answer(call).saved().is_some());
         story.start(&[C, G2]);
         story.wait(6_000);
         assert_eq!((runs(&mut story), story.value_at(C, write[0].0)), (false, Some(write[0].1)));
@@ -163,15 +159,15 @@ fn a_halt_acts_at_once_though_its_write_could_lift_another_and_gets_no_witnesses
     }
 }
 
-// Limit: a-lifting-write-needs-witnesses
 #[test]
-fn a_write_that_could_lift_a_halt_is_refused_while_its_gateway_and_a_copy_are_away() {
+fn a_write_that_could_lift_a_halt_is_saved_while_its_gateway_and_a_copy_are_away() {
     let mut story = line(PLAIN);
     story.kill(&[C, G1]);
     story.wait(5_000);
-    assert!(answer_to(&mut story, B, &PULSE[..1]).saved().is_some());
-    assert!(answer_to(&mut story, B, &PULSE[1..]).saved().is_none());
-    story.start(&[C]);
-    story.wait(5_000);
-    assert!(answer_to(&mut story, B, &PULSE[1..]).saved().is_some());
+    for write in PULSE {
+        assert!(answer_to(&mut story, B, &[write]).saved().is_some());
+    }
+    story.start(&[C, G1]);
+    story.wait(6_000);
+    story.assert_in_use(&[A, B, C], PULSE[1].0, 0.0);
 }

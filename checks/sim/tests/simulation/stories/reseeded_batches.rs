@@ -59,11 +59,11 @@ fn reseed(story: &mut Story) {
 }
 
 #[test]
-fn a_reseed_gives_up_the_whole_of_a_missed_batch_and_keeps_a_write_of_one_point() {
+fn a_reseed_saves_no_part_of_a_missed_batch_and_moves_nothing() {
     for restarts_first in [false, true] {
         let (mut story, before, cut) = without_c();
         save(&mut story, &[(POINTS[1], 45.0)]);
-        write_batch(&mut story, A);
+        let missed = write_batch(&mut story, A);
         lose_the_other_disks(&mut story, cut);
         if restarts_first {
             story.survive(C, false);
@@ -72,8 +72,10 @@ fn a_reseed_gives_up_the_whole_of_a_missed_batch_and_keeps_a_write_of_one_point(
             story.wait(3_000);
         }
         reseed(&mut story);
-        assert_eq!(values(&mut story, A), [before, 45.0, before].map(Some));
-        assert_eq!(followed(&mut story), before);
+        assert_eq!(values(&mut story, A), [before, SETPOINT, before].map(Some));
+        assert_eq!(followed(&mut story), missed);
+        story.assert_listed(&[A, B, C], POINTS[0], [before, missed]);
+        story.assert_listed(&[A, B, C], POINTS[1], [SETPOINT, 45.0]);
         story.end();
     }
 }
@@ -91,15 +93,10 @@ fn a_reseed_that_gives_up_a_batch_keeps_its_halts() {
             assert_eq!(story.outputs(G1)[MOTOR], 0.0, "it has started again");
         }
         story.expect_all(Standing::Serving);
-        let [followed, setpoint, unused] = values(&mut story, A);
-        assert_eq!([followed, unused], [Some(before); 2]);
-        baton_known::still_fails("a-reseed-saves-half-a-batch", "left: Some(45.0)", || {
-            assert_eq!(setpoint, Some(SETPOINT), "half a batch");
-        });
-        assert_eq!(
-            [halt.0, "T1-FIC.MODE"].map(|it| story.value_at(A, it)),
-            [halt.1, 0.0].map(Some)
-        );
+        assert_eq!(values(&mut story, A), [before, SETPOINT, before].map(Some), "half a batch");
+        for (point, value) in [halt, ("T1-FIC.MODE", 0.0), others[0], others[1]] {
+            story.assert_in_use(&[A, B, C], point, value);
+        }
         story.end();
     }
 }
@@ -158,7 +155,8 @@ fn a_reseed_opens_no_valve_that_a_missed_batch_has_shut() {
     ] {
         let mut story = reseeded_after(follows, writes);
         assert_eq!(story.outputs(G1)[STATION], 0.0, "it has opened again");
-        assert_eq!([WANT, POINTS[1]].map(|it| story.value_at(A, it)), [Some(0.0); 2]);
+        story.assert_listed(&[A, B, C], WANT, [70.0, 0.0]);
+        story.assert_in_use(&[A, B, C], POINTS[1], 0.0);
         story.end();
     }
 }
@@ -167,7 +165,6 @@ fn a_reseed_opens_no_valve_that_a_missed_batch_has_shut() {
 fn a_reseed_keeps_a_missed_batch_that_feeds_a_calculation_whole_or_not_at_all() {
     let mut story = reseeded_after(CALCULATED, &[&[(WANT, 80.0), (POINTS[2], 2.0)]]);
     let left = [WANT, POINTS[2]].map(|it| story.value_at(A, it).unwrap());
-    baton_known::still_fails("a-reseed-saves-half-a-batch", "half a batch", || {
-        assert!([[70.0, 1.0], [80.0, 2.0]].contains(&left), "half a batch");
-    });
+    assert!([[70.0, 1.0], [80.0, 2.0]].contains(&left), "half a batch");
+    story.assert_in_use(&[A, B, C], WANT, 80.0);
 }

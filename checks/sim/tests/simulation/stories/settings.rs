@@ -1,6 +1,6 @@
 //! What the driving side asks of its copy's points.
 
-use baton_model::{PointId, Reply, Serial};
+use baton_model::{OverrideId, PointId, Reply};
 use baton_points::{Notice, Request};
 
 use super::clients::*;
@@ -9,11 +9,10 @@ use super::*;
 
 /// Control answers the initial value of these points with 9.
 fn reply(points: &[PointId]) -> Request {
-    let values = points.iter().map(|&point| (point, 9.0, Serial::default())).collect();
+    let values = points.iter().map(|&point| (point, 9.0, OverrideId::default())).collect();
     Request::Save(Reply {
-        keys: [].into(),
         seen: Default::default(),
-        number: Default::default(),
+        id: OverrideId::start_of(Epoch(8)),
         cutoffs: Default::default(),
         values,
     })

@@ -413,6 +413,18 @@ impl Run {
         }
     }
 
+    /// Nothing that has gone round the log stays hidden, and nothing is shown in its place that control has given up.
+    fn require_that_what_is_in_use_is_shown(&mut self) {
+        for (name, _) in [STOP, LOCK_OUT, INTERLOCK, SHUT] {
+            let point = self.story.world.point(name);
+            let in_use = self.story.world.in_use(gateway(G1), point);
+            for at in [A, B, C] {
+                let shown = self.story.read(at, point).unwrap().latest();
+                assert_eq!(shown, in_use, "{name} at {at:?}\n{}", self.told.join("\n"));
+            }
+        }
+    }
+
     fn through_outages(mut self) -> Reached {
         self.write_a_few();
         for _ in 0..OUTAGES {
@@ -436,6 +448,7 @@ impl Run {
         }
         self.bring_back_the_dead();
         self.wait(10_000);
+        self.require_that_what_is_in_use_is_shown();
         self.story.end();
         self.reached
     }

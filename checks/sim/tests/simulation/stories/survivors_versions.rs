@@ -178,9 +178,6 @@ fn a_valve_stays_where_a_survivor_has_put_it_while_that_copy_is_away() {
     story.heal(cut);
     let [at_first, meanwhile] = [4_000, 6_000].map(|it| valve_after(&mut story, it));
     story.heal(down);
-    assert_eq!([at_first, valve_after(&mut story, 8_000)], [put; 2]);
+    assert_eq!([at_first, meanwhile, valve_after(&mut story, 8_000)], [put; 3]);
     story.end();
-    baton_known::still_fails("a-dead-survivors-setpoints-go-back", "went back", || {
-        assert_eq!(meanwhile, put, "it went back");
-    });
 }

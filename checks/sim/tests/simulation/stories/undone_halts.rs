@@ -5,7 +5,7 @@ use baton_sim::{Answer, FaultId, MOTOR, STATION};
 
 use super::*;
 
-fn line() -> Story {
+pub(super) fn line() -> Story {
     let amendments = &[
         (r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['RCP0001 > 0.5']"),
         (r#"safe = "hold", follows"#, "safe = 0, follows"),
@@ -68,10 +68,7 @@ fn runs_after_a_missed_start_and_an_unsaved_interlock(cleared_after_ms: u64) -> 
 #[test]
 fn to_clear_an_unsaved_interlock_lets_no_earlier_start_through() {
     assert!(!runs_after_a_missed_start_and_an_unsaved_interlock(1_000));
-    let runs = runs_after_a_missed_start_and_an_unsaved_interlock(0);
-    baton_known::still_fails("a-missed-start-passes-an-unsaved-interlock", "has started", || {
-        assert!(!runs, "the motor has started");
-    });
+    assert!(!runs_after_a_missed_start_and_an_unsaved_interlock(0));
 }
 
 #[test]
@@ -83,16 +80,15 @@ fn an_earlier_write_does_not_open_a_valve_that_an_unsaved_halt_has_shut() {
 fn an_earlier_write_does_not_undo_an_unsaved_lock_out_interlock_or_change_to_manual() {
     let halts =
         [("T1-M.TRIP", [0.0, 1.0]), ("T1-RCP0001", [0.0, 1.0]), ("T1-FIC.MODE", [1.0, 0.0])];
-    let is_undone = |&(point, values): &(&str, [f64; 2])| {
+    for (point, values) in halts {
         let mut story = halted_after_a_missed_write(point, values);
         story.wait(5_000);
-        story.value_at(B, point) != Some(values[1])
-    };
-    assert_eq!(Vec::from_iter(halts.into_iter().filter(is_undone)), [], "the halt was undone");
+        story.assert_listed(&[A, B, C], point, values);
+    }
 }
 
 #[test]
-fn a_write_that_is_saved_after_an_unsaved_halt_replaces_it() {
+fn a_write_that_is_saved_before_the_log_hears_of_a_halt_is_kept_and_the_next_lifts_that() {
     let mut story = line();
     let cut = story.part(&[A], &[B, C]);
     let halt = story.order(A, &[("T1-RCP0001", 1.0)]);
@@ -101,7 +97,8 @@ fn a_write_that_is_saved_after_an_unsaved_halt_replaces_it() {
     assert!(story.await_answer(later).saved().is_some());
     story.heal(cut);
     story.wait(5_000);
-    assert_eq!(story.value_at(A, "T1-RCP0001"), Some(0.0));
+    story.assert_listed(&[A, B, C], "T1-RCP0001", [0.0, 1.0]);
+    story.end_override(&[B, A, C], "T1-RCP0001", 0.0);
     story.order(B, &[("T1-M.CMD", 1.0)]);
     story.within(500, |story| story.outputs(G1)[MOTOR] == 100.0);
 }
@@ -120,16 +117,17 @@ fn assert_that_a_later_write_stands(mut story: Story, late_ms: u64) {
     story.heal(cut);
     story.heal(second_cut);
     story.wait(5_000);
-    assert_eq!(story.value_at(B, "T1-RCP0001"), Some(0.0), "the later write was taken back");
+    story.assert_listed(&[A, B, C], "T1-RCP0001", [0.0, 1.0]);
+    story.end_override(&[B, A, C], "T1-RCP0001", 0.0);
 }
 
 #[test]
-fn a_write_that_is_saved_after_an_unsaved_halt_replaces_it_however_late_the_holder_hears() {
+fn a_write_that_is_saved_after_an_unsaved_halt_is_kept_however_late_the_holder_hears() {
     assert_that_a_later_write_stands(line(), 6_000);
 }
 
 #[test]
-fn a_write_that_is_saved_after_an_unsaved_halt_replaces_it_behind_two_gateways() {
+fn a_write_that_is_saved_after_an_unsaved_halt_is_kept_behind_two_gateways() {
     // Both tanks' motors then read the first tank's point.
     const SHARED: (&str, &str) =
         (r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['T1-RCP0001 > 0.5']");
@@ -214,7 +212,7 @@ fn an_earlier_write_does_not_undo_a_survivors_halt_of_a_station_an_interlock_or_
             story.wait(late_ms);
             story.heal(cut);
             story.wait(10_000);
-            assert_eq!(story.value_at(B, point), Some(halt), "the halt of {point} was undone");
+            story.assert_listed(&[A, B, C], point, [lifted, halt]);
             story.end();
         }
     }
@@ -254,8 +252,7 @@ fn an_earlier_write_does_not_undo_a_survivors_halt_though_the_gateway_was_paused
     assert_eq!(story.holder(), Some(A));
     story.heal(cut);
     story.wait(10_000);
-    let value = story.value_at(B, "T1-RCP0001").expect("the line has healed");
-    assert_eq!(value, 1.0, "the halt was undone");
+    story.assert_listed(&[A, B, C], "T1-RCP0001", [0.0, 1.0]);
 }
 
 #[test]
@@ -307,10 +304,7 @@ fn a_survivors_write_lifts_a_majoritys_halt_though_control_gets_it_only_once_it_
     assert_eq!(story.value_at(B, "T1-RCP0001"), Some(0.0));
     story.heal(unheard);
     story.wait(10_000);
-    let value = story.value_at(B, "T1-RCP0001");
-    baton_known::still_fails("a-merged-write-yields-to-an-earlier-halt", "taken back", || {
-        assert_eq!(value, Some(0.0), "the later write was taken back");
-    });
+    story.assert_in_use(&[A, B, C], "T1-RCP0001", 0.0);
 }
 
 /// A hidden majority saves a reset and a start. The survivor halts the motor, and hears of them within their deadline.
@@ -409,10 +403,10 @@ fn an_earlier_reset_does_not_undo_a_survivors_lock_out() {
 }
 
 #[test]
-fn a_survivors_stop_that_lost_its_merge_is_saved_and_a_later_start_counts() {
+fn a_survivors_stop_beside_a_missed_start_is_shown_and_a_later_start_counts() {
     let mut story = halted_by_a_survivor_after_a_missed_start(("T1-M.CMD", 0.0));
     story.wait(2_000);
-    assert_eq!(story.value_at(B, "T1-M.CMD"), Some(0.0));
+    story.assert_in_use(&[A, B, C], "T1-M.CMD", 0.0);
     story.order(B, &[("T1-M.CMD", 1.0)]);
     story.within(500, |story| story.outputs(G1)[MOTOR] == 100.0);
     story.end();
@@ -462,12 +456,15 @@ fn a_saved_start_or_reset_outlasts_the_same_order_to_a_dead_survivor() {
 }
 
 #[test]
-fn a_dead_survivors_start_or_reset_that_nobody_repeats_gives_way_to_the_saved_halt() {
-    for halt in [("T1-M.CMD", 0.0), ("T1-M.TRIP", 1.0)] {
-        let mut story = after_a_dead_survivors(halt, &[("T1-M.TRIP", 0.0), ("T1-M.CMD", 1.0)]);
-        assert_eq!(story.outputs(G1)[MOTOR], 100.0);
+fn a_dead_survivors_start_or_reset_is_listed_until_the_saved_halt_is_written_again() {
+    for (point, halt) in [("T1-M.CMD", 0.0), ("T1-M.TRIP", 1.0)] {
+        let orders = [("T1-M.TRIP", 0.0), ("T1-M.CMD", 1.0)];
+        let mut story = after_a_dead_survivors((point, halt), &orders);
         story.wait(8_000);
-        assert_eq!(story.value_at(B, halt.0), Some(halt.1));
+        assert_eq!(story.outputs(G1)[MOTOR], 100.0);
+        story.assert_listed(&[B, C], point, [halt, 1.0 - halt]);
+        story.end_override(&[B, C], point, halt);
+        story.start(&[A]);
         assert_that_it_stays_at_zero(story, MOTOR);
     }
 }
@@ -496,11 +493,7 @@ fn a_majority_shows_at_once_the_alarm_that_a_dead_survivor_raised_before_a_black
     story.heal(cut);
     story.wait(3_000);
     assert_ne!(story.holder_at(G1), Some(A));
-    let shown = story.value_at(B, "T1-XA.ACTIVE");
-    baton_known::still_fails("a-restarted-survivors-alarm-shows-late", "it is hidden", || {
-        assert_eq!(shown, Some(1.0), "it is hidden");
-    });
-    story.within(8_000, |story| story.value_at(B, "T1-XA.ACTIVE") == Some(1.0));
+    assert_eq!(story.value_at(B, "T1-XA.ACTIVE"), Some(1.0), "it is hidden");
 }
 
 #[test]

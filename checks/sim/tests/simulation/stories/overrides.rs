@@ -1,0 +1,161 @@
+//! What has reached control without the log, and cannot be saved, is shown at every copy until a client writes its point.
+
+use baton_points::{Error, Quality, Standing};
+use baton_sim::{Answer, MOTOR, STATION};
+
+use super::undone_halts::{line, surviving};
+use super::unsaved_halts::{START, answer_to, runs};
+use super::*;
+
+const INTERLOCK: &str = "T1-RCP0001";
+const HAND: &str = "T1-HS";
+
+impl Story {
+    /// Control uses this value behind the first gateway, and each of these copies says so.
+    #[track_caller]
+    pub(super) fn assert_in_use(&mut self, copies: &[NodeId], name: &str, value: f64) {
+        let point = self.world.point(name);
+        assert_eq!(self.world.in_use(gateway(G1), point), Some(value), "control's {name}");
+        for &at in copies {
+            assert_eq!(self.read(at, point).unwrap().latest(), Some(value), "{name} at {at:?}");
+        }
+    }
+
+    /// The same, and they list it beside the saved one.
+    #[track_caller]
+    pub(super) fn assert_listed(&mut self, copies: &[NodeId], name: &str, [saved, used]: [f64; 2]) {
+        self.assert_in_use(copies, name, used);
+        let point = self.world.point(name);
+        for &at in copies {
+            let reading = self.read(at, point).unwrap();
+            assert_eq!((reading.value, reading.quality), (Some(saved), Quality::Unsaved), "{name}");
+            assert!(self.world.overridden(copy(at)).contains(&point), "{at:?} lists no {name}");
+        }
+    }
+
+    /// One write of this value is saved, is used, and leaves no override of its point.
+    #[track_caller]
+    pub(super) fn end_override(&mut self, copies: &[NodeId], name: &str, value: f64) {
+        let point = self.world.point(name);
+        let write = self.world.write_audited(copy(copies[0]), &[(point, value)]);
+        assert!(self.await_answer(write).saved().is_some());
+        self.wait(500);
+        self.assert_in_use(copies, name, value);
+        for &at in copies {
+            assert_eq!(self.read(at, point).unwrap().unsaved, None);
+            assert!(!self.world.overridden(copy(at)).contains(&point), "{at:?} lists {name}");
+        }
+    }
+
+    fn black_out_and_return(&mut self, copies: &[NodeId]) {
+        self.restart(&[copies, &[G1, G2]].concat());
+        for &at in copies {
+            self.expect(at, Standing::Serving);
+        }
+        self.wait(5_000);
+    }
+}
+
+/// The holder has set the interlock round the log, and has then heard of a write that cleared it.
+fn with_a_listed_stop() -> Story {
+    let mut story = line();
+    let cut = story.part(&[A], &[B, C]);
+    let set = story.world.write_audited(copy(A), &[(story.world.point(INTERLOCK), 7.0)]);
+    assert_eq!(story.await_answer(set), Answer::Failed(Error::HaltedUnsaved));
+    let clear = story.world.write_audited(copy(B), &[(story.world.point(INTERLOCK), 0.0)]);
+    assert!(story.await_answer(clear).saved().is_some());
+    story.heal(cut);
+    story.wait(3_000);
+    story
+}
+
+#[test]
+fn a_listed_stop_outlasts_time_its_holder_and_a_blackout_and_lets_no_start_through() {
+    let mut story = with_a_listed_stop();
+    let troubles: [fn(&mut Story); 3] = [
+        |story| story.wait(60_000),
+        |story| {
+            story.restart(&[A]);
+            story.wait(5_000);
+        },
+        |story| story.black_out_and_return(&[A, B, C]),
+    ];
+    for trouble in troubles {
+        trouble(&mut story);
+        story.assert_listed(&[A, B, C], INTERLOCK, [0.0, 7.0]);
+        answer_to(&mut story, B, &[START]);
+        story.wait(500);
+        assert!(!runs(&mut story));
+    }
+    story.end_override(&[C, A, B], INTERLOCK, 0.0);
+    assert!(!runs(&mut story), "an earlier start has waited for the interlock");
+    assert!(answer_to(&mut story, B, &[("T1-M.TRIP", 0.0), START]).saved().is_some());
+    story.within(500, runs);
+    story.end();
+}
+
+#[test]
+fn to_keep_a_listed_stop_saves_it_and_moves_nothing() {
+    let mut story = with_a_listed_stop();
+    story.end_override(&[B, A, C], INTERLOCK, 7.0);
+    assert_eq!((story.value_at(C, INTERLOCK), story.outputs(G1)[MOTOR]), (Some(7.0), 0.0));
+    story.end();
+}
+
+#[test]
+fn a_write_that_the_network_held_up_until_a_stop_was_listed_does_not_lift_it() {
+    let mut story = line();
+    let cut = story.part(&[A], &[B, C]);
+    assert!(answer_to(&mut story, B, &[(INTERLOCK, 0.25)]).saved().is_some());
+    assert_eq!(answer_to(&mut story, A, &[(INTERLOCK, 7.0)]), Answer::Failed(Error::HaltedUnsaved));
+    let leader = NodeId::from(story.status(B).view.leader());
+    let follower = if leader == B { C } else { B };
+    let queue = story.clog(&[follower], &[A, leader]);
+    let early = story.order(follower, &[(INTERLOCK, 0.0)]);
+    story.heal(cut);
+    story.within(1_800, |story| !story.world.overridden(copy(leader)).is_empty());
+    story.heal(queue);
+    assert!(story.await_answer(early).saved().is_none());
+    story.wait(2_000);
+    story.assert_listed(&[A, B, C], INTERLOCK, [0.25, 7.0]);
+}
+
+/// A has opened the station as a survivor, and is lost as the others return. Gives the value.
+fn with_a_dead_survivors_setting() -> (Story, f64) {
+    let (mut story, cut) = surviving();
+    story.wait(2_000);
+    let (value, answer) = story.write(A, &[story.world.point(HAND)]);
+    assert!(!answer.unwrap().saved);
+    story.kill(&[A]);
+    story.heal(cut);
+    story.wait(8_000);
+    (story, value)
+}
+
+#[test]
+fn a_dead_survivors_setting_is_listed_through_a_blackout_and_is_saved_when_it_returns() {
+    let (mut story, value) = with_a_dead_survivors_setting();
+    story.wait(UNTIL_OUT_OF_SYNC);
+    story.assert_listed(&[B, C], HAND, [0.0, value]);
+    story.black_out_and_return(&[B, C]);
+    story.assert_listed(&[B, C], HAND, [0.0, value]);
+    story.start(&[A]);
+    story.wait(8_000);
+    story.assert_in_use(&[A, B, C], HAND, value);
+    assert_eq!((story.value_at(B, HAND), story.world.overridden(copy(B))), (Some(value), vec![]));
+    story.end();
+}
+
+#[test]
+fn a_setting_that_has_been_dropped_does_not_come_back_with_its_survivor() {
+    let (mut story, value) = with_a_dead_survivors_setting();
+    story.assert_listed(&[B, C], HAND, [0.0, value]);
+    story.end_override(&[B, C], HAND, 0.0);
+    story.start(&[A]);
+    for _ in 0..160 {
+        story.wait(50);
+        assert_eq!(story.outputs(G1)[STATION], 0.0);
+    }
+    story.assert_in_use(&[A, B, C], HAND, 0.0);
+    story.end();
+}
