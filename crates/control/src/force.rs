@@ -103,8 +103,8 @@ impl Forces {
         // The table is as old as the entries that this step takes, unless it leaves some for later.
         // One that is older than the state would end a later force, or bring back one that was released.
         // A survivor's is empty on purpose, however old its log is.
-        let Step { through, is_survivors, .. } = *scan.step;
-        if through.is_some() && (through >= taken_through || is_survivors) {
+        let Step { through, epoch, .. } = *scan.step;
+        if through.is_some() && (through >= taken_through || epoch.is_token()) {
             self.take_table(scan, date);
         }
         for seat in self.seats {

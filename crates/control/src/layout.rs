@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use baton_logic::Role;
 use baton_model::{
-    ActuatorId, ForceKey, GatewayId, Line, PointId, PointKind, Serial, Target, as_shown, value_of,
+    ActuatorId, Epoch, ForceKey, GatewayId, Line, LogPosition, Override, OverrideId, OverrideKind,
+    PointId, PointKind, Setting, Target, Usage, as_shown, value_of,
 };
 
 use crate::carry::{Naming, Scope};
@@ -54,6 +55,10 @@ pub struct Slot {
     pub is_kept: bool,
     /// Whether its block is shown each write, and not only the last before a step.
     pub shows_each: bool,
+    /// Whether it is a [record](Usage::Record), which nobody could be asked to keep or drop.
+    pub is_record: bool,
+    /// Whether a stop in it has done its work once it is taken, so that control may write over that.
+    pub is_cleared_by_control: bool,
 }
 
 /// What a slot holds.
@@ -61,10 +66,10 @@ pub struct Slot {
 pub struct Held {
     pub value: f64,
     pub author: Author,
-    /// That of the last write by a survivor that it has had.
-    pub serial: Serial,
-    /// Whether the value is all of its write, so that a reseed can save it.
-    pub is_single: bool,
+    /// That of the last client's override that it has had.
+    pub id: OverrideId,
+    /// And that one's base.
+    pub base: LogPosition,
 }
 
 /// Where a slot's value has come from. If that is not the log, the holder sees to it that the log gets it.
@@ -73,7 +78,10 @@ pub enum Author {
     #[default]
     Log,
     Control,
-    Survivor,
+    /// A client's override that can only stop something,
+    Stop,
+    /// or any other.
+    Setting,
 }
 
 /// A point of another section, as last learned, and when that was read on the clock of this section's gateway.
@@ -109,14 +117,33 @@ impl Signal {
     }
 }
 
+impl Held {
+    /// The override that its value is, if it is a client's.
+    pub fn clients_override(self) -> Option<Override> {
+        let kind = match self.author {
+            Author::Stop => OverrideKind::Stop,
+            Author::Setting => OverrideKind::Setting,
+            Author::Log | Author::Control => return None,
+        };
+        Some(Override { id: self.id, value: self.value, base: self.base, kind })
+    }
+
+    /// Whether this entry only saves an override that it has had, or one that this replaced.
+    pub fn has_had(self, entry: &Setting) -> bool {
+        entry.origin != OverrideId::default() && entry.origin <= self.id
+    }
+}
+
 impl Slot {
-    /// The second word, from its low bits up. The token's number has the rest.
-    const AUTHOR_BITS: u32 = 2;
-    const COUNT_BITS: u32 = 36;
-    /// The highest of the count's bits, which no count reaches.
-    const SINGLE: u64 = 1 << (Self::COUNT_BITS - 1);
-    /// In the author's bits, where it reads as [`Author::Log`].
-    const OUTDATED: u64 = (1 << Self::AUTHOR_BITS) - 1;
+    /// The bit of its second word that lies above the author.
+    const OUTDATED: u64 = 4;
+    /// An id and a base. Few points ever have an override, so these lie at the end of a state, where zeros take no room.
+    pub const OVERRIDE_WORDS: usize = 4;
+
+    #[must_use]
+    pub fn cleared_by_control(self) -> Self {
+        Self { is_cleared_by_control: true, ..self }
+    }
 
     pub fn initial(self) -> f64 {
         f64::from_ne_bytes(self.initial)
@@ -127,20 +154,28 @@ impl Slot {
     }
 
     pub fn get(self, state: &State) -> Held {
-        let word = state.get(self.provenance());
-        let author =
-            Author::from_repr(word as usize % (1 << Self::AUTHOR_BITS)).unwrap_or_default();
-        let rest = word >> Self::AUTHOR_BITS;
-        let serial =
-            Serial { token: (rest >> Self::COUNT_BITS) as u32, count: rest % Self::SINGLE };
-        Held { value: self.value(state), author, serial, is_single: rest & Self::SINGLE != 0 }
+        let author = state.get(self.provenance()) % Self::OUTDATED;
+        let [epoch, count, view, index] = self.override_cells(state).map(|cell| state.get(cell));
+        Held {
+            value: self.value(state),
+            author: Author::from_repr(author as usize).unwrap_or_default(),
+            id: OverrideId { epoch: Epoch(epoch), count },
+            base: LogPosition { view, index },
+        }
     }
 
-    pub fn set(self, state: &mut State, Held { value, author, serial, is_single }: Held) {
+    pub fn set(self, state: &mut State, Held { value, author, id, base }: Held) {
         state.set(self.moved, value.to_bits() ^ u64::from_ne_bytes(self.initial));
-        let count = serial.count.min(Self::SINGLE - 1) | if is_single { Self::SINGLE } else { 0 };
-        let serial = u64::from(serial.token) << Self::COUNT_BITS | count;
-        state.set(self.provenance(), serial << Self::AUTHOR_BITS | author as u64);
+        state.set(self.provenance(), author as u64);
+        let words = [id.epoch.0, id.count, base.view, base.index];
+        for (cell, word) in self.override_cells(state).into_iter().zip(words) {
+            state.set(cell, word);
+        }
+    }
+
+    fn override_cells(self, state: &State) -> [Cell<u64>; Self::OVERRIDE_WORDS] {
+        let first = state.words() - (self.index as usize + 1) * Self::OVERRIDE_WORDS;
+        std::array::from_fn(|nth| Cell((first + nth) as u32, PhantomData))
     }
 
     /// Whether its value is that of an earlier revision's file, and it has not been set since.
@@ -389,6 +424,8 @@ impl<'a> Layout<'a> {
             initial: self.line.catalog.initial(point).to_ne_bytes(),
             is_kept,
             shows_each: false,
+            is_record: self.line.catalog.usage(point) == Usage::Record,
+            is_cleared_by_control: false,
         };
         self.words = slot.provenance().0 + 1;
         self.settings.push((point, slot));

@@ -49,7 +49,7 @@ pub struct Halt {
 impl Halt {
     pub fn new(layout: &mut Layout<'_>, point: PointId, mark: PointId) -> Self {
         let cutoff = Cutoff::new(layout, point);
-        let (point, mark) = (layout.slot(point), layout.slot(mark));
+        let (point, mark) = (layout.slot(point), layout.slot(mark).cleared_by_control());
         Self { point, mark, cutoff }
     }
 

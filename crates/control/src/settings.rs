@@ -1,18 +1,20 @@
-//! The written points that one section uses, as this copy's log has them.
+//! The written points that one section uses, as this copy's log has them, and the overrides that it knows of.
 //!
-//! A section runs on the settings in its state, which are those of the log up to the state's position, and its own
-//! replies. This is where a holder finds what the state lacks of the log, and what the log lacks of the state.
+//! A section runs on the settings in its state: the log's up to the state's position, the overrides that the log has
+//! not ended, and its own replies. This is where a holder finds what the state lacks, and what the log lacks of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod overrides;
+
+use std::collections::BTreeMap;
 
 use baton_model::{
-    Catalog, Halts, KeyId, LogPosition, PointId, Serial, Setting, Witnesses, Writer, Writes,
+    Catalog, LogPosition, Override, OverrideId, OverrideMarks, PointId, Setting, Writer, Writes,
 };
 use fixedbitset::FixedBitSet;
 
-use crate::layout::{Author, Slot};
+pub use self::overrides::Dated;
+use crate::layout::{Author, Held, Slot};
 use crate::scan::Turn;
-use crate::spent::MOST_SPENT;
 use crate::{Section, State};
 
 /// How many writes of one value in a row are remembered, before the last.
@@ -29,34 +31,23 @@ pub struct Offer {
     pub setting: Setting,
     /// How it has come.
     pub route: Route,
+    /// Whether the state has had this write, and learns only what has become of it.
+    pub(crate) is_echo: bool,
     /// The first write that it only repeats, if the section has missed that one too.
     pub(crate) repeats: Option<Turn>,
     /// The clients' writes that it has replaced before the section could take them, if the point's block is shown those.
     pub(crate) hidden: Vec<Setting>,
-    /// Its place among the steps, if it could lift a halt.
-    pub(crate) witnesses: Option<Witnesses>,
-}
-
-/// How the log has come to hold a point's halt that went round it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Placed {
-    /// Under its client's key.
-    Written(PointId),
-    /// As control's reply, or a survivor's merge.
-    Afterwards(PointId),
 }
 
 /// How a write reaches a section.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Route {
     /// In its turn, with every entry before it.
     Log,
-    /// From a survivor, which cannot append to the log.
-    Survivor,
     /// It is a halt in the log, and goes ahead of entries that cannot reach the gateway yet.
     Ahead,
-    /// It is a halt that could not be saved. It has its write's key.
-    Unsaved(KeyId),
+    /// Round the log.
+    Override(Override),
 }
 
 /// One copy's view of one section's written points.
@@ -73,30 +64,26 @@ pub struct Settings {
     each: BTreeMap<u32, Vec<Setting>>,
     /// The last halts of such points, which the log keeps however many writes have followed.
     fleeting: BTreeMap<u32, Vec<Setting>>,
-    /// The witnesses of each point's last write.
-    witnesses: BTreeMap<u32, Witnesses>,
-    /// The indices of the last entries that may be halts.
-    halts: BTreeSet<u64>,
-    /// What a survivor runs on beyond those, and the last entry that it holds.
+    /// For the points that have ever had an override.
+    marks: BTreeMap<u32, OverrideMarks>,
+    /// Those of this copy's table, and of the writes that have just come straight to it, oldest first.
+    overrides: BTreeMap<u32, Vec<Dated>>,
+    /// The entries that a survivor runs on beyond those, and the last that it holds.
     alone: Option<(LogPosition, BTreeMap<u32, Setting>)>,
-    /// Whether any survivor has had time to save its writes. Those that the log still lacks then give way to it.
-    pub is_complete: bool,
     /// Whether this copy drives under a token. Its log may then lack saved writes, so it corrects only an earlier file's values.
     pub is_surviving: bool,
 }
 
 impl Offer {
-    /// A halt that could not be saved, if the section uses its point.
-    pub fn unsaved(section: &Section, point: PointId, value: f64, key: KeyId) -> Option<Self> {
-        let setting = Setting::new(value, LogPosition::UNSAVED, Writer::Client(None));
-        Some(Self {
-            index: section.index_of(point)?,
+    fn new(slot: Slot, setting: Setting, route: Route) -> Self {
+        Self {
+            index: slot.index,
             setting,
-            route: Route::Unsaved(key),
-            witnesses: None,
+            route,
+            is_echo: false,
             repeats: None,
             hidden: Vec::new(),
-        })
+        }
     }
 }
 
@@ -110,10 +97,9 @@ impl Settings {
             repeated: BTreeMap::new(),
             each: BTreeMap::new(),
             fleeting: BTreeMap::new(),
-            witnesses: BTreeMap::new(),
-            halts: BTreeSet::new(),
+            marks: BTreeMap::new(),
+            overrides: BTreeMap::new(),
             alone: None,
-            is_complete: false,
             is_surviving: false,
         }
     }
@@ -123,39 +109,21 @@ impl Settings {
         self.through = writes.through;
         for (index, setting) in self.used(section, catalog, writes) {
             let point = section.settings[index as usize].0;
-            // No step may pass an entry while something that it ends still hides it.
-            if let Some((_, alone)) = self.alone.as_mut().filter(|_| writes.lifted.contains(&point))
-            {
-                alone.remove(&index);
-            }
             self.note_repeat(index, setting);
             self.note_each(section, index, setting);
             self.saved[index as usize] = Some(setting.into());
-            if setting.writer != Writer::Control && section.pins.may_halt(point, setting.value) {
-                self.halts.insert(setting.position.index);
-                (self.halts.len() > MOST_SPENT).then(|| self.halts.pop_first());
-            }
             self.fleeting.extend(writes.halts.get(&point).map(|it| (index, it.clone())));
-            _ = match writes.witnesses.get(&point) {
-                Some(witnesses) => self.witnesses.insert(index, witnesses.clone()),
-                None => self.witnesses.remove(&index),
-            };
+        }
+        self.update_marks(section, catalog, writes);
+        if let Some((_, alone)) = &mut self.alone {
+            alone.retain(|_, entry| entry.position > writes.through);
         }
     }
 
-    /// Takes what a survivor runs on though it is not committed. A setting that is committed ends that.
+    /// These are now all the entries that a survivor runs on though they are not committed.
     pub fn update_alone(&mut self, section: &Section, catalog: &Catalog, writes: &Writes) {
-        for (index, setting) in self.used(section, catalog, writes) {
-            self.note_repeat(index, setting);
-            self.note_each(section, index, setting);
-            let (_, alone) = self.alone.get_or_insert_default();
-            _ = if setting.position <= self.through {
-                alone.remove(&index)
-            } else {
-                alone.insert(index, setting)
-            };
-        }
-        self.alone.get_or_insert_default().0 = writes.through;
+        let entries = self.used(section, catalog, writes);
+        self.alone = Some((writes.through, entries.into_iter().collect()));
     }
 
     /// A value that was saved under wider limits is brought within the present ones, and so is whatever else a peer or
@@ -168,9 +136,14 @@ impl Settings {
         }))
     }
 
-    /// Forgets all of that, since the token has ended.
+    /// Forgets those entries, since the token has ended.
     pub fn rejoin(&mut self) {
         self.alone = None;
+    }
+
+    /// The last entry that this copy gives to control.
+    pub fn newest(&self) -> LogPosition {
+        self.alone.as_ref().map_or(self.through, |it| it.0.max(self.through))
     }
 
     /// How far the log is covered once `state` has taken its [offers](Self::offers). A successor that lacks a halt
@@ -178,187 +151,70 @@ impl Settings {
     pub fn through(&self, section: &Section, state: &State) -> Option<LogPosition> {
         let ahead = section.ahead(state);
         match &self.alone {
-            Some((held, _)) => ahead.max(Some(self.through.max(*held))),
+            Some(_) => ahead.max(Some(self.newest())),
             None => Some(self.through).filter(|&through| Some(through) >= ahead),
         }
     }
 
     /// All that `state` lacks.
     pub fn offers(&self, section: &Section, state: &State) -> Vec<Offer> {
-        if self.through(section, state).is_none() {
-            return Vec::new();
-        }
-        let held = self.alone.as_ref().map_or(self.through, |it| it.0.max(self.through));
-        let position = section.position(state).max(section.ahead(state).filter(|&it| it > held));
-        let offer = |&(_, slot): &(_, Slot)| {
-            let (setting, route) = self.lacked_by(slot, state, position)?;
-            let taken = (position.unwrap_or_default(), slot.get(state).serial);
-            let is_missed = |turn: &Turn| turn.0 > taken.0 || turn.1 > taken.1;
-            let repeats =
-                self.repeated.get(&slot.index).into_iter().flatten().copied().find(is_missed);
-            let is_hidden = |it: &&Setting| {
-                let is_new = if it.serial == Serial::default() {
-                    it.position > taken.0
-                } else {
-                    it.serial > taken.1
-                };
-                is_new && (it.position, it.serial) < (setting.position, setting.serial)
-            };
-            let each = self.each.get(&slot.index).into_iter().flatten();
-            let is_untold = |halt: &&Setting| each.clone().all(|it| it.position != halt.position);
-            let untold = self.fleeting.get(&slot.index).into_iter().flatten().filter(is_untold);
-            let mut hidden = Vec::from_iter(untold.chain(each.clone()).filter(is_hidden).copied());
-            hidden.sort_by_key(|it| (it.position, it.serial));
-            let witnesses = self
-                .witnesses
-                .get(&slot.index)
-                .filter(|_| setting.position <= self.through)
-                .cloned();
-            Some(Offer { index: slot.index, setting, route, repeats, hidden, witnesses })
-        };
-        section.settings.iter().filter_map(offer).collect()
+        let reader = Reader::new(self, section, state);
+        section.settings.iter().filter_map(|&(_, slot)| reader.offer(slot)).collect()
     }
 
-    /// The indices of the halts that `state` has yet to take. A blank one cannot tell their age.
-    pub fn untaken_halts(&self, section: &Section, state: &State) -> impl Iterator<Item = u64> {
-        let taken = self.through(section, state).and(section.position(state));
-        taken.into_iter().flat_map(|it| self.halts.range(it.index.saturating_add(1)..)).copied()
-    }
-
-    /// The halts in `state` that have gone round the log, and that it now holds. `index_of` finds a key's entry.
-    pub fn placed(
-        &self,
-        section: &Section,
-        state: &State,
-        index_of: impl Fn(KeyId) -> Option<u64>,
-    ) -> Vec<Placed> {
-        let placed = |(point, key): (_, Option<KeyId>)| {
-            self.through(section, state)?;
-            if key.and_then(&index_of).is_some_and(|index| index <= self.through.index) {
-                return Some(Placed::Written(point));
+    /// Control's replies in `state` that the log lacks, each with the last client's override that it replaces.
+    pub fn unsaved(&self, section: &Section, state: &State) -> Vec<(PointId, f64, OverrideId)> {
+        let (reader, mut unsaved) = (Reader::new(self, section, state), Vec::new());
+        for &(point, slot) in &section.settings {
+            let held = slot.get(state);
+            if held.author != Author::Control || self.has_reply(slot, held) {
+                continue;
             }
-            let index = section.index_of(point)? as usize;
-            let (held, saved) = (section.settings[index].1.get(state), self.saved[index].as_ref()?);
-            let is_merge = saved.serial != Serial::default() && saved.serial >= held.serial;
-            let is_news = Some(saved.position) > section.position(state);
-            (is_news && saved.value == held.value && (is_merge || saved.writer == Writer::Control))
-                .then_some(Placed::Afterwards(point))
-        };
-        section.pins.held(state).filter_map(placed).collect()
+            // A client's write that it has yet to take will replace it.
+            if reader.offer(slot).is_none_or(|it| it.setting.writer == Writer::Control) {
+                unsaved.push((point, held.value, held.id));
+            }
+        }
+        unsaved
     }
 
-    /// What the log lacks of `state`, and must get: control's replies, and the halts of a survivor that may be dead.
-    pub fn unsaved(
-        &self,
-        section: &Section,
-        state: &State,
-        halts: &Halts,
-    ) -> Vec<(PointId, f64, Serial)> {
-        let position = section.position(state);
-        let unsaved = |&(point, slot): &(_, Slot)| {
-            let (held, saved) = (slot.get(state), self.value(slot));
-            // An unsaved halt resists other writes until its own entry comes, so it needs one.
-            let is_owed = (held.value != saved || held.author == Author::Control && !slot.is_kept)
-                && (held.author == Author::Control
-                    || held.author == Author::Survivor && halts.halts(point, saved, held.value))
-                && self
-                    .lacked_by(slot, state, position)
-                    .is_none_or(|it| it.0.writer == Writer::Control);
-            // Another section may have had that serial too, and would take an unsaved halt for the survivor's write.
-            let hides_serial =
-                held.author == Author::Control && !slot.is_kept && self.alone.is_none();
-            is_owed.then_some((
-                point,
-                held.value,
-                if hides_serial { Serial::default() } else { held.serial },
-            ))
-        };
-        section.settings.iter().filter_map(unsaved).collect()
-    }
-
-    /// What `state` has from entries that this copy lacks, or from another survivor.
+    /// What `state` has from entries that this copy lacks.
     pub fn missed(&self, section: &Section, state: &State) -> Vec<(PointId, Setting)> {
-        let position = section.position(state);
-        let missed = |&(point, slot): &(_, Slot)| {
-            let (held, saved) = (slot.get(state), self.saved[slot.index as usize].as_ref());
-            let used = Setting::new(held.value, position?, Writer::Client(None));
-            let used = Setting { is_single: held.is_single, ..used };
-            let missed = match held.author {
-                Author::Log if used.position > self.through => used,
-                Author::Survivor => {
-                    Setting { position: LogPosition::UNSAVED, serial: held.serial, ..used }
-                }
-                Author::Log | Author::Control => return None,
-            };
-            let differs =
-                [saved.map_or(slot.initial(), |it| it.value), self.value(slot)] != [held.value; 2];
-            (differs && self.lacked_by(slot, state, position).is_none()).then_some((point, missed))
+        let (reader, mut missed) = (Reader::new(self, section, state), Vec::new());
+        let Some(position) = section.position(state).filter(|&it| it > self.through) else {
+            return missed;
         };
-        section.settings.iter().filter_map(missed).collect()
-    }
-
-    /// A blank state has no `position`, and lacks every write.
-    fn lacked_by(
-        &self,
-        slot: Slot,
-        state: &State,
-        position: Option<LogPosition>,
-    ) -> Option<(Setting, Route)> {
-        let held = slot.get(state);
-        let is_our_reply =
-            |it: Setting| it.writer == Writer::Control && slot.is_kept && position.is_some();
-        // What came with another state lies beyond our log, so taking it does not raise the position.
-        let lacks = |entry: Setting| {
-            let is_within =
-                self.alone.as_ref().is_some_and(|it| entry.position <= it.0) || position.is_none();
-            Some(entry.position) > position
-                && !is_our_reply(entry)
-                && (is_within || held.author == Author::Log && held.value != entry.value)
-        };
-        match self.alone(slot.index).copied() {
-            Some(alone) if alone.serial > held.serial => return Some((alone, Route::Survivor)),
-            Some(entry) if entry.serial == Serial::default() && lacks(entry) => {
-                return Some((entry, Route::Log));
+        for &(point, slot) in &section.settings {
+            let held = slot.get(state);
+            let values = [self.committed(slot).value, self.latest(slot).value];
+            if held.author == Author::Log
+                && values != [held.value; 2]
+                && reader.offer(slot).is_none()
+            {
+                missed.push((point, Setting::new(held.value, position, Writer::Client(None))));
             }
-            // It has taken this, which is later than any entry of the point.
-            Some(alone) if alone.value == held.value => return None,
-            _ => {}
         }
-        let written = self.saved[slot.index as usize].as_deref().copied();
-        let initial = Setting::new(slot.initial(), LogPosition::default(), Writer::Client(None));
-        let saved = written.or((held.value != initial.value).then_some(initial))?;
-        let is_echo = is_our_reply(saved)
-            || saved.serial != Serial::default()
-                && saved.serial <= held.serial
-                && (held.author != Author::Log || held.value == saved.value);
-        let newest = self.alone.as_ref().map_or(self.through, |it| it.0.max(self.through));
-        let knows_better =
-            Some(self.through) >= position && self.alone.is_none() && !self.is_surviving
-                || Some(newest) >= position
-                    && slot.is_outdated(state)
-                    && self.latest(slot.index).is_none()
-                || slot.is_unread(state) && self.alone(slot.index).is_none();
-        // The log has given up an entry that the state took, or has a reply from a state that was lost.
-        let has_strayed = (held.author == Author::Log
-            || held.author == Author::Survivor && self.is_complete)
-            && held.value != saved.value
-            && knows_better;
-        let is_new = Some(saved.position) > position;
-        // An order that the state has passed once must not be carried out again.
-        let saved = if is_new { saved } else { saved.undated() };
-        (is_new && !is_echo || has_strayed).then_some((saved, Route::Log))
+        missed
     }
 
-    fn alone(&self, index: u32) -> Option<&Setting> {
-        self.alone.as_ref()?.1.get(&index)
+    /// The last committed write. A point that has had none has its initial value, from before any entry.
+    fn committed(&self, slot: Slot) -> Setting {
+        match &self.saved[slot.index as usize] {
+            Some(saved) => **saved,
+            None => Setting::new(slot.initial(), LogPosition::default(), Writer::Client(None)),
+        }
     }
 
-    fn latest(&self, index: u32) -> Option<&Setting> {
-        self.alone(index).or(self.saved[index as usize].as_deref())
+    fn alone(&self, slot: Slot) -> Option<Setting> {
+        self.alone.as_ref()?.1.get(&slot.index).copied()
     }
 
-    fn value(&self, slot: Slot) -> f64 {
-        self.latest(slot.index).map_or(slot.initial(), |it| it.value)
+    fn latest(&self, slot: Slot) -> Setting {
+        self.alone(slot).unwrap_or_else(|| self.committed(slot))
+    }
+
+    fn is_written(&self, slot: Slot) -> bool {
+        self.saved[slot.index as usize].is_some() || self.alone(slot).is_some()
     }
 
     fn note_each(&mut self, section: &Section, index: u32, setting: Setting) {
@@ -370,13 +226,100 @@ impl Settings {
     }
 
     fn note_repeat(&mut self, index: u32, next: Setting) {
-        match self.latest(index).filter(|it| it.issued().is_some() && it.value == next.value) {
-            Some(&Setting { position, serial, .. }) => {
+        match self.saved[index as usize].as_deref() {
+            Some(last) if last.issued().is_some() && last.value == next.value => {
                 let turns = self.repeated.entry(index).or_default();
-                turns.push((position, serial));
+                turns.push(last.turn());
                 turns.drain(..turns.len().saturating_sub(MOST_REPEATS));
             }
-            None => _ = self.repeated.remove(&index),
+            _ => _ = self.repeated.remove(&index),
         }
+    }
+}
+
+/// Compares one state with the settings.
+struct Reader<'a> {
+    settings: &'a Settings,
+    section: &'a Section,
+    state: &'a State,
+    /// How far the state has the log. A blank one has no position, and lacks every write.
+    position: Option<LogPosition>,
+    /// Whether it may be given entries at all: see [`Settings::through`].
+    takes_entries: bool,
+    /// Whether this copy has all the entries that it has.
+    is_level: bool,
+}
+
+impl<'a> Reader<'a> {
+    fn new(settings: &'a Settings, section: &'a Section, state: &'a State) -> Self {
+        let (newest, ahead) = (settings.newest(), section.ahead(state));
+        let position = section.position(state).max(ahead.filter(|&ahead| ahead > newest));
+        let takes_entries = settings.through(section, state).is_some();
+        Self {
+            settings,
+            section,
+            state,
+            position,
+            takes_entries,
+            is_level: Some(newest) >= position,
+        }
+    }
+
+    fn offer(&self, slot: Slot) -> Option<Offer> {
+        let held = slot.get(self.state);
+        if let Some(offer) = self.new_override(slot, held) {
+            return Some(offer);
+        }
+        if !self.takes_entries {
+            return None;
+        }
+        match held.clients_override() {
+            Some(it) => self.end_of_override(slot, it),
+            None => self.new_entry(slot, held).or_else(|| self.correction(slot, held)),
+        }
+    }
+
+    /// The point's last entry, if it lies beyond the state's position and is news to it.
+    fn new_entry(&self, slot: Slot, held: Held) -> Option<Offer> {
+        let entry = self.settings.latest(slot);
+        let is_new = Some(entry.position) > self.position && self.settings.is_written(slot);
+        let is_our_reply =
+            entry.writer == Writer::Control && slot.is_kept && self.position.is_some();
+        (is_new && !is_our_reply && !held.has_had(&entry)).then(|| self.with_earlier(slot, entry))
+    }
+
+    /// The state has an entry that the log has given up, or an earlier file's value. Or the log has a reply from a
+    /// state that was lost.
+    fn correction(&self, slot: Slot, held: Held) -> Option<Offer> {
+        let (settings, entry) = (self.settings, self.settings.latest(slot));
+        if held.author != Author::Log || held.value == entry.value {
+            return None;
+        }
+        let is_outdated = slot.is_outdated(self.state);
+        if !is_outdated && let Some(offer) = self.given_up_by_a_reseed(slot, held) {
+            return Some(offer);
+        }
+        let knows_better = self.is_level && settings.alone.is_none() && !settings.is_surviving
+            || self.is_level && is_outdated && !settings.is_written(slot)
+            || slot.is_unread(self.state);
+        // An order that the state has passed once must not be carried out again.
+        knows_better.then(|| Offer::new(slot, entry.undated(), Route::Log))
+    }
+
+    /// An entry, with those of its point that it hides.
+    fn with_earlier(&self, slot: Slot, entry: Setting) -> Offer {
+        let (settings, held) = (self.settings, slot.get(self.state));
+        let taken = self.position.unwrap_or_default();
+        let mut repeated = settings.repeated.get(&slot.index).into_iter().flatten();
+        let each = settings.each.get(&slot.index).into_iter().flatten();
+        let is_untold = |halt: &&Setting| each.clone().all(|it| it.position != halt.position);
+        let untold = settings.fleeting.get(&slot.index).into_iter().flatten().filter(is_untold);
+        let is_hidden = |it: &&Setting| {
+            it.position > taken && it.position < entry.position && !held.has_had(it)
+        };
+        let mut hidden = Vec::from_iter(untold.chain(each.clone()).filter(is_hidden).copied());
+        hidden.sort_by_key(Setting::turn);
+        let repeats = repeated.find(|turn| turn.0 > taken).copied();
+        Offer { repeats, hidden, ..Offer::new(slot, entry, Route::Log) }
     }
 }

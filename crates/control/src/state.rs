@@ -8,8 +8,18 @@ use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
 
 /// A section's memory. Its first words are its outputs. All zeros is the state before any step.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct State(Vec<u64>);
+#[derive(Clone, Debug, Eq)]
+pub struct State {
+    /// Its first words. The rest are zero.
+    stored: Vec<u64>,
+    words: usize,
+}
+
+impl PartialEq for State {
+    fn eq(&self, other: &Self) -> bool {
+        self.words == other.words && self.significant() == other.significant()
+    }
+}
 
 /// What turns one [`State`] into another: runs of words, each with how far the word has moved.
 ///
@@ -95,53 +105,78 @@ const DEFLATE_LEVEL: u8 = 3;
 impl State {
     /// The state before any step, of so many words.
     pub fn blank(words: usize) -> Self {
-        Self(vec![0; words])
+        Self { stored: Vec::new(), words }
     }
 
     /// A blank one of the same section.
     #[must_use]
     pub fn blanked(&self) -> Self {
-        Self::blank(self.0.len())
+        Self::blank(self.words)
+    }
+
+    pub(crate) fn words(&self) -> usize {
+        self.words
     }
 
     /// The outputs of the first so many actuators, in percent of span.
     pub fn outputs(&self, actuators: usize) -> Vec<f32> {
-        self.0.iter().take(actuators).map(|&word| f32::of_word(word)).collect()
+        (0..actuators.min(self.words)).map(|at| f32::of_word(self.word(at))).collect()
     }
 
     pub(crate) fn get<T: Word>(&self, cell: Cell<T>) -> T {
-        T::of_word(if cell.exists() { self.0[cell.0 as usize] } else { 0 })
+        T::of_word(self.word(cell.0 as usize))
     }
 
     /// Returns whether that has changed the word.
     pub(crate) fn set<T: Word>(&mut self, cell: Cell<T>, value: T) -> bool {
-        let word = value.to_word();
-        cell.exists() && std::mem::replace(&mut self.0[cell.0 as usize], word) != word
+        let (at, word) = (cell.0 as usize, value.to_word());
+        if word == self.word(at) || !cell.exists() {
+            return false;
+        }
+        self.store_up_to(at + 1);
+        self.stored[at] = word;
+        true
+    }
+
+    fn word(&self, at: usize) -> u64 {
+        self.stored.get(at).copied().unwrap_or(0)
+    }
+
+    fn store_up_to(&mut self, end: usize) {
+        if end > self.stored.len() {
+            assert!(end <= self.words, "a word of another section's");
+            self.stored.resize(end, 0);
+        }
+    }
+
+    /// Its words up to the last that is not zero.
+    fn significant(&self) -> &[u64] {
+        &self.stored[..self.stored.iter().rposition(|&word| word != 0).map_or(0, |at| at + 1)]
     }
 
     /// Tells two states apart. It catches mistakes, not forgeries.
     pub fn digest(&self) -> u64 {
         baton_model::fingerprint_of_bytes(&Vec::from_iter(
-            self.0.iter().flat_map(|it| it.to_le_bytes()),
+            self.significant().iter().flat_map(|it| it.to_le_bytes()),
         ))
     }
 
     /// No patch to a state of this size has more bytes.
     pub fn largest_patch(&self) -> usize {
-        (self.0.len() + 1) * LONGEST_NUMBER
+        (self.words + 1) * LONGEST_NUMBER
     }
 
     /// What turns `base`, another state of the same section, into this one.
     pub fn since(&self, base: &Self) -> Patch {
-        assert_eq!(self.0.len(), base.0.len(), "compared the states of two sections");
-        let differs = |&at: &usize| self.0[at] != base.0[at];
-        let (mut bytes, mut done, len) = (Vec::new(), 0, self.0.len());
+        assert_eq!(self.words, base.words, "compared the states of two sections");
+        let differs = |&at: &usize| self.word(at) != base.word(at);
+        let (mut bytes, mut done, len) = (Vec::new(), 0, self.stored.len().max(base.stored.len()));
         while let Some(start) = (done..len).find(differs) {
             let mut end = start + 1;
             while let Some(next) = (end..len.min(end + SHORTEST_GAP)).find(differs) {
                 end = next + 1;
             }
-            let moves = (start..end).map(|at| fold_sign(self.0[at].wrapping_sub(base.0[at])));
+            let moves = (start..end).map(|at| fold_sign(self.word(at).wrapping_sub(base.word(at))));
             let header = [start - done, end - start].map(|count| count as u64);
             header.into_iter().chain(moves).for_each(|number| write_number(&mut bytes, number));
             done = end;
@@ -152,22 +187,25 @@ impl State {
     /// This state with a patch applied, unless the patch is not for a state of this size.
     pub fn patched(&self, patch: &Patch) -> Option<Self> {
         let (mut patched, runs) = (self.clone(), patch.runs(self.largest_patch())?);
-        let (mut rest, mut bytes) = (&mut patched.0[..], runs.iter());
+        let (mut done, mut bytes) = (0_usize, runs.iter());
         while bytes.len() > 0 {
-            let (gap, run) = (read_number(&mut bytes)?, read_number(&mut bytes)?);
-            let after_gap = rest.get_mut(usize::try_from(gap).ok()?..)?;
-            let (words, after) = after_gap.split_at_mut_checked(run.try_into().ok()?)?;
-            for word in words {
+            let start = done.checked_add(read_number(&mut bytes)?.try_into().ok()?)?;
+            done = start.checked_add(read_number(&mut bytes)?.try_into().ok()?)?;
+            if done > self.words {
+                return None;
+            }
+            patched.store_up_to(done);
+            for word in &mut patched.stored[start..done] {
                 *word = word.wrapping_add(unfold_sign(read_number(&mut bytes)?));
             }
-            rest = after;
         }
         Some(patched)
     }
 
     /// A state of the same size with any words at all, for tests of what a step can be given.
     pub fn scrambled(&self, scramble: impl FnMut(u64) -> u64) -> Self {
-        Self(self.0.iter().copied().map(scramble).collect())
+        let stored = (0..self.words).map(|at| self.word(at)).map(scramble).collect();
+        Self { stored, words: self.words }
     }
 }
 

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use baton_model::{DriveTime, Forces, KeyId, LogPosition, Loops, OpenBooks, PointId, Stamp};
+use baton_model::{Epoch, Forces, LogPosition, Loops, OpenBooks, PointId, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Offer, Placed, State};
+use crate::{Offer, State};
 
 /// What a gateway found in one scan. Actuators are named by their positions in its order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -153,18 +153,14 @@ pub struct Step {
     pub sample: Sample,
     /// The longest ago that it can have been taken.
     pub sample_age: Duration,
-    /// When the holder makes it.
-    pub made_at: DriveTime,
+    /// The holder's.
+    pub epoch: Epoch,
     /// The time since the state's last scan, on the holder's clock, if that is known.
     pub downtime: Duration,
     /// The newest that is known of each of [`Section::remote_points`](crate::Section::remote_points).
     pub remote: Vec<Option<Aged>>,
     /// Settings to take in place of those in the state.
     pub offers: Vec<Offer>,
-    /// The halts that have gone round the log, and whose entries are among those.
-    pub placed: Vec<Placed>,
-    /// The keys of the saved halts that it passes, even if a later write hides them.
-    pub keys: Vec<KeyId>,
     /// How far those cover the log. It is `None` if the step leaves entries for later.
     pub through: Option<LogPosition>,
     /// What the log has of each unit's present or last batch.
@@ -175,8 +171,6 @@ pub struct Step {
     pub unsettled: Vec<PointId>,
     /// The log's table of forces, as it is at [`Self::through`].
     pub forces: Forces,
-    /// Whether a survivor makes it, under a token.
-    pub is_survivors: bool,
 }
 
 /// The outcome of a step.

@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use baton_control::{Patch, Sample};
 use baton_lease::{Cause, Proof, Report};
-use baton_model::{Action, ActionId, BootId, Epoch, GatewayId, Loops, Outcome, RevisionId, Stamp};
-use baton_points::{Halt, Refill, Testimony};
+use baton_model::{
+    Action, ActionId, BootId, Epoch, GatewayId, LogPosition, Loops, Outcome, OverrideId,
+    RevisionId, Stamp,
+};
+use baton_points::{DirectWrite, Refill};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
@@ -63,10 +66,10 @@ pub enum Message {
     /// From the copy that claims this epoch to a last holder that may not hear the restarted gateways:
     /// the life of each gateway that has obeyed nobody.
     WantStates(Epoch, Vec<(GatewayId, BootId)>),
-    /// From a copy that cannot save a halt, and whose client still waits, to every copy. It echoes the holder's stamp.
-    Halt(Halt, Option<Stamp>),
-    /// The holder's answer for the halt of this id.
-    Halted(Stamp, HaltAnswer),
+    /// From a copy that cannot save a stop, and whose client still waits, to every other. It echoes the holder's stamp.
+    Direct(DirectWrite, Option<Stamp>),
+    /// The holder's answer for the write that has this stamp.
+    Answer(Stamp, DirectAnswer),
     /// From the holder to a paired gateway that is not to write.
     Heartbeat(Box<Heartbeat>),
     /// From the holder, with its own stamp, to a pair's writer that is late.
@@ -79,19 +82,15 @@ pub enum Message {
     Parcel(Parcel),
     /// Between two copies: which revision have you heard of?
     Hearsay(Hearsay),
-    /// From a copy that has a write which could lift a halt, to every copy.
-    WantWitnesses(Stamp),
-    /// The answer.
-    Testimony(Testimony),
 }
 
-/// How far the holder has got with a halt that could not be saved.
+/// How far the holder has got with a write that has come straight to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum HaltAnswer {
+pub enum DirectAnswer {
     /// It acts, or goes on acting, if this comes back.
     Echo(Stamp),
-    /// Every gateway that it concerns has obeyed a command that has it.
-    Done,
+    /// Every gateway that it concerns has obeyed a command that has it. Its overrides have this id and base.
+    Done(OverrideId, LogPosition),
 }
 
 /// One reading of a gateway's inputs. It is sent again until its command comes.

@@ -15,7 +15,7 @@ pub struct View(#[serde(deserialize_with = "bounded::count")] pub u64);
 impl View {
     const LEADER_BITS: u32 = 3;
     const BRANCH_SHIFT: u32 = 28;
-    const RESEED_SHIFT: u32 = 44;
+    const RESEED_SHIFT: u32 = baton_model::LogPosition::RESEED_SHIFT;
 
     /// No reseed can have a higher number.
     pub const LAST_RESEED: u32 = (1 << (62 - Self::RESEED_SHIFT)) - 1;

@@ -61,6 +61,12 @@ impl OverrideId {
     pub fn start_of(epoch: Epoch) -> Self {
         Self { epoch, count: 0 }
     }
+
+    /// The first after this one.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self { count: self.count.saturating_add(1), ..self }
+    }
 }
 
 impl Override {

@@ -83,12 +83,25 @@ pub struct Reply {
 impl LogPosition {
     /// That of an override, which has no entry. It is later than any that has.
     pub const UNSAVED: Self = Self { view: u64::MAX, index: u64::MAX };
+
+    /// The number of the last reseed lies above so many bits of a view.
+    pub const RESEED_SHIFT: u32 = 44;
+
+    /// The number of the last reseed before it.
+    pub fn reseed(self) -> u64 {
+        self.view >> Self::RESEED_SHIFT
+    }
 }
 
 impl Setting {
     /// A write that has come by the log.
     pub fn new(value: f64, position: LogPosition, writer: Writer) -> Self {
         Self { value, position, origin: OverrideId::default(), writer }
+    }
+
+    /// Its place among the writes that one step takes.
+    pub fn turn(&self) -> (LogPosition, OverrideId) {
+        (self.position, self.origin)
     }
 
     /// The same write, which now starts nothing.

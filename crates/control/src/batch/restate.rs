@@ -62,7 +62,7 @@ impl BatchBlock {
         (1..=saved).contains(&from)
             && up_to(saved) - up_to(from - 1) <= saved - from
             && step.is_confirmed
-            && !step.made_at.epoch.is_token()
+            && !step.epoch.is_token()
             && step.through >= scan.section.position(scan.before)
     }
 

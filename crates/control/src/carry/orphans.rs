@@ -57,7 +57,7 @@ impl Orphans {
         for &(slot, value) in &self.requests {
             let held = slot.get(state);
             if held.value != value {
-                slot.set(state, Held { value, author: Author::Control, is_single: false, ..held });
+                slot.set(state, Held { value, author: Author::Control, ..held });
             }
         }
     }

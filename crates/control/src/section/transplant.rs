@@ -11,7 +11,8 @@ impl Section {
         state.set(header.life, sample.taken.boot().0);
         state.set(header.taken, sample.taken.millis());
         state.set(header.upsets, sample.upsets.into());
-        for cell in [header.view, header.index, header.ahead_view, header.ahead_index] {
+        for cell in [header.view, header.index, header.epoch, header.ahead_view, header.ahead_index]
+        {
             state.set(cell, 0);
         }
         state

@@ -84,14 +84,19 @@ impl Chains {
     }
 
     pub fn note_writes(&mut self, writes: &Writes) {
-        let turn = |it: &(_, baton_model::Setting)| (it.1.position, it.1.serial);
-        for entry in writes.settings.chunk_by(|a, b| turn(a) == turn(b)) {
-            self.moment.0 += 1;
-            for &(point, setting) in entry.iter().filter(|it| it.1.writer != Writer::Control) {
-                self.links.takers(point).for_each(|at| self.written[at] = self.moment);
-                if let Some(&at) = self.links.motors.get(&point) {
-                    self.note_command(at, Command::of(setting.value));
-                }
+        for entry in writes.settings.chunk_by(|a, b| a.1.position == b.1.position) {
+            let clients = entry.iter().filter(|it| it.1.writer != Writer::Control);
+            self.note_write(clients.map(|it| (it.0, it.1.value)));
+        }
+    }
+
+    /// Control has been given one write of a client's.
+    pub fn note_write(&mut self, values: impl Iterator<Item = (PointId, f64)>) {
+        self.moment.0 += 1;
+        for (point, value) in values {
+            self.links.takers(point).for_each(|at| self.written[at] = self.moment);
+            if let Some(&at) = self.links.motors.get(&point) {
+                self.note_command(at, Command::of(value));
             }
         }
     }

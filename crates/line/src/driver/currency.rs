@@ -2,34 +2,36 @@
 
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, Epoch, LocalTime, Roster, Timing};
+use baton_model::{Copies, CopyId, Epoch, LocalTime, Roster};
 
 /// The point plane says at every tick that it is in touch. After this long without, it is not.
 const IN_TOUCH_FOR: Duration = Duration::from_secs(1);
+/// It says as often that a table is pending.
+const PENDING_FOR: Duration = Duration::from_millis(250);
+/// Nothing is driven meanwhile.
+const TABLE_AWAITED_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct Currency {
-    /// The newest epoch for which the point plane has delivered every saved write, and when it did.
+    /// The newest epoch for which the point plane has delivered every saved write.
     pub refreshed: Epoch,
-    refreshed_at: LocalTime,
     /// Until it has for an epoch, whose saved writes it has delivered so far.
     pub sources: (Epoch, Copies),
     in_touch_at: Option<LocalTime>,
-    /// When a survivor was last known to be saving its writes.
-    pub merging_at: LocalTime,
+    /// When a survivor's table was last known to be on its way to the log.
+    pub table_pending_at: Option<LocalTime>,
 }
 
 impl Currency {
-    pub fn note_refreshed(&mut self, now: LocalTime, epoch: Epoch) {
+    pub fn note_refreshed(&mut self, epoch: Epoch) {
         assert!(epoch > self.refreshed, "an epoch is refreshed once");
-        (self.refreshed, self.refreshed_at) = (epoch, now);
+        self.refreshed = epoch;
     }
 
-    /// Whether a survivor that is back has had time to save its writes.
-    pub fn is_complete(&self, now: LocalTime, epoch: Epoch, timing: &Timing) -> bool {
-        let has_waited = now - self.refreshed_at.max(self.merging_at)
-            >= timing.on_another_clock(timing.action_deadline);
-        self.refreshed >= epoch && !epoch.is_token() && has_waited && self.is_confirmed(now, epoch)
+    /// Whether a holder that has lost a state, and made its epoch known at `claimed_at`, is to wait for such a table.
+    pub fn awaits_a_table(&self, now: LocalTime, claimed_at: LocalTime) -> bool {
+        self.table_pending_at.is_some_and(|at| now - at < PENDING_FOR)
+            && now - claimed_at < TABLE_AWAITED_FOR
     }
 
     pub fn note_in_touch(&mut self, now: LocalTime) {

@@ -5,8 +5,8 @@ pub(crate) mod bequest;
 mod chains;
 mod claim;
 mod currency;
+mod direct;
 mod forces;
-mod halts;
 mod lineage;
 mod links;
 mod pair;
@@ -23,10 +23,10 @@ use std::time::Duration;
 use baton_control::{Journal, Section, Settings, Step};
 use baton_lease::{self as lease, Cause, Certificate, Elector, Event, Notary, Report};
 use baton_model::{
-    Action, BootId, CopyId, DriveTime, Duty, Epoch, GatewayId, Halts, Line, LocalTime, NodeId, Now,
-    OpenBooks, PointId, PointKind, Reply, RevisionId, Stamp, Timing, Writes,
+    Action, BootId, CopyId, Duty, Epoch, GatewayId, Halts, Line, LocalTime, NodeId, Now, OpenBooks,
+    PointId, PointKind, Reply, RevisionId, Stamp, Timing, Writes,
 };
-use baton_points::{Halt, Notice, Request, Standing, Testimony};
+use baton_points::{Notice, Request, Standing};
 use baton_wire::{Packet, Room};
 
 use self::backing::Backing;
@@ -35,15 +35,15 @@ use self::bequest::{Awaiting, Bequest, Giving};
 use self::chains::Chains;
 use self::claim::Claim;
 use self::currency::Currency;
+use self::direct::{Asking, Taking};
 use self::forces::ForceTable;
-use self::halts::{Asking, Taking};
 use self::lineage::Named;
 use self::pair::Pair;
 use self::pending_actions::PendingActions;
 pub use self::revision::DriverRevision;
 use self::task::{Context, Followed, Task};
 use crate::transfer::{self, Transfers};
-use crate::{HaltAnswer, HolderHistory, Message, Scan, StateId};
+use crate::{DirectAnswer, HolderHistory, Message, Scan, StateId};
 
 /// Something that a driver needs done.
 #[derive(Clone, Debug, PartialEq)]
@@ -246,21 +246,15 @@ impl Driver {
                 self.handle_bequests(now.local, (copy, life), packet);
             }
             (NodeId::Copy(copy), Message::Hearsay(it)) => self.handle_hearsay(now, copy, it),
-            (NodeId::Copy(copy), Message::Halt(halt, echo)) => {
-                self.handle_halt(now, copy, halt, echo)
-            }
-            (NodeId::Copy(copy), Message::Halted(id, answer)) => match answer {
-                HaltAnswer::Echo(stamp) => self.asking.note_stamp(id, copy, stamp),
-                HaltAnswer::Done => self.request(Request::Halted(id)),
-            },
-            (NodeId::Copy(copy), Message::WantWitnesses(asked)) => {
-                if let Some(testimony) = self.testimony(now.local, asked) {
-                    self.tell_copy(now, copy, Message::Testimony(testimony));
+            (NodeId::Copy(copy), Message::Direct(write, echo)) => {
+                if let Some(answer) = self.take_direct_write(now, copy, &write, echo) {
+                    self.tell_copy(now, copy, Message::Answer(write.asked, answer));
                 }
             }
-            (NodeId::Copy(copy), Message::Testimony(it)) => {
-                self.request(Request::Testimony(copy, it))
-            }
+            (NodeId::Copy(copy), Message::Answer(asked, answer)) => match answer {
+                DirectAnswer::Echo(stamp) => self.asking.note_stamp(asked, copy, stamp),
+                DirectAnswer::Done(id, base) => self.request(Request::Taken { asked, id, base }),
+            },
             (NodeId::Gateway(_), Message::Outcome(id, outcome))
                 if self.pending_actions.hear(&id, outcome) =>
             {
@@ -296,7 +290,7 @@ impl Driver {
                 self.backing.has_caught_up = true;
                 self.elector.handle_points_in_touch(now);
             }
-            Notice::Merging => self.currency.merging_at = now.local,
+            Notice::TablePending => self.currency.table_pending_at = Some(now.local),
             Notice::Forces(forces) => self.forces.stage(forces),
             Notice::Settings(writes) => {
                 self.forces.take_up();
@@ -305,7 +299,7 @@ impl Driver {
             }
             Notice::Alone(writes) => {
                 self.tasks.iter_mut().for_each(|task| task.update(&writes, Settings::update_alone));
-                self.note_writes(&writes);
+                self.chains.note_writes(&writes);
             }
             Notice::Books(books) => self.books = books,
             Notice::Revised(writes) => self.revise(now, &writes),
@@ -315,21 +309,13 @@ impl Driver {
                     task.successor.iter_mut().for_each(|it| it.settings.rejoin());
                 }
             }
-            Notice::Halts(halts) => self.asking.replace(halts),
-            Notice::Keys(keys) => self.taking.note_keys(keys),
-            Notice::WantWitnesses(asked) => {
-                for copy in self.line.roster().copy_ids() {
-                    self.tell_copy(now, copy, Message::WantWitnesses(asked));
-                }
+            Notice::Table(table) => self.taking.set_table(table),
+            Notice::Direct(writes) => {
+                self.asking.replace(writes);
+                self.has_work = true;
             }
-            Notice::Summons(copy, asked) => {
-                if let Some(testimony) = self.testimony(now.local, asked) {
-                    self.request(Request::Testify(copy, testimony));
-                }
-            }
-            Notice::Spent(keys) => self.taking.spent = keys,
             Notice::Refreshed(epoch) if epoch > self.currency.refreshed => {
-                self.currency.note_refreshed(now.local, epoch);
+                self.currency.note_refreshed(epoch);
                 self.has_work |= self.follows_a_survivor();
             }
             Notice::Refreshed(_) => {}
@@ -359,15 +345,16 @@ impl Driver {
         self.elector.set_in_flight_for(self.in_flight_for(now.local) / share, longest);
         self.elector.handle_timeout(now);
         self.drain_elector();
-        self.ask_for_halts(now);
         let epoch = self.elector.leased_epoch(now.local);
         if let Some(epoch) = epoch {
             self.choose_writers(now, epoch);
             // Sections read each other, so all are brought up to date before any runs.
             self.line.roster().gateway_ids().for_each(|id| self.follow(now.local, epoch, id));
+            self.tend_direct_writes(now);
             self.line.roster().gateway_ids().for_each(|id| self.drive(now, id));
             self.ask_for_inputs(now.local);
         } else {
+            self.tend_direct_writes(now);
             self.chains.stand_by(now.local);
         }
         self.tend_pairs(now, epoch);
@@ -421,35 +408,6 @@ impl Driver {
     fn note_writes(&mut self, writes: &Writes) {
         self.chains.note_writes(writes);
         self.taking.note_writes(writes);
-    }
-
-    fn ask_for_halts(&mut self, now: Now) {
-        self.taking.expire(now.local);
-        for (copy, message) in self.asking.poll(now.local, self.line.roster()) {
-            self.tell_copy(now, copy, message);
-        }
-    }
-
-    fn handle_halt(&mut self, now: Now, from: CopyId, halt: Halt, echo: Option<Stamp>) {
-        let catalog = &self.line.catalog;
-        let fits = |&(point, value): &(PointId, f64)| {
-            point.index() < catalog.len() && catalog.as_used(point, value) == value
-        };
-        if self.elector.leased_epoch(now.local).is_some()
-            && halt.revision == self.line.revision
-            && halt.values.iter().all(fits)
-        {
-            let (id, time) = (halt.id, (now.local, Stamp::new(self.boot, now.local)));
-            let answer = self.taking.answer(time, (&self.line, &self.tasks), (from, halt), echo);
-            self.tell_copy(now, from, Message::Halted(id, answer));
-        }
-    }
-
-    /// A copy that is starting cannot yet say what its earlier lives may have done.
-    fn testimony(&self, now: LocalTime, asked: Stamp) -> Option<Testimony> {
-        let time = self.elector.drive_time(now)?;
-        let obeyed = self.tasks.iter().map(|task| task.obeyed).collect();
-        Some(Testimony { asked, time, is_surviving: self.elector.has_token(), obeyed })
     }
 
     /// That may be this one.
@@ -556,7 +514,6 @@ impl Driver {
             Some(Followed::Committed(states)) => {
                 if let Some(made_at) = states.last().and_then(|state| state.made_at) {
                     self.elector.handle_obeyed(writer, epoch, made_at);
-                    self.tasks[gateway.index()].obeyed = DriveTime::new(epoch, made_at);
                 }
                 for state in &states {
                     let task = &self.tasks[gateway.index()];
@@ -595,7 +552,6 @@ impl Driver {
             };
             let context = self.context(now, epoch, gateway, unsettled);
             let task = &mut self.tasks[gateway.index()];
-            task.settings.is_complete = self.currency.is_complete(now, epoch, timing);
             task.settings.is_surviving = epoch.is_token();
             let trace = task.answer(now, timing, context, &mut self.transfers);
             let trace = trace.filter(|_| self.is_traced);
@@ -620,10 +576,12 @@ impl Driver {
         let awaits_a_state =
             self.awaiting.waits(now, self.claim, last_driver, self.elector.network_is_quiet(now))
                 && task.could_inherit_from(last_driver);
+        let awaits_a_table =
+            !epoch.is_token() && self.currency.awaits_a_table(now, self.claim.announced_at);
         let may_follow =
             |survivor| self.currency.may_follow(now, epoch, survivor, self.line.roster());
-        self.currency.refreshed < epoch && task.is_approximate()
-            || awaits_a_state && task.is_approximate()
+        (self.currency.refreshed < epoch || awaits_a_state || awaits_a_table)
+            && task.is_approximate()
             || !self.backing.may_start(epoch, &self.line) && task.may_forget_a_revision()
             || !self.backing.backs(epoch, task.line.revision)
             || !task.last_survivor().is_none_or(may_follow)
@@ -744,9 +702,6 @@ impl Driver {
             moment: self.chains.moment,
             remote: remote.map(tell).collect(),
             unsettled,
-            unsaved_halts: self.taking.offers(gateway, task),
-            placed: self.taking.placed(task),
-            keys: self.taking.untaken_keys(task),
             lacks_settings: self.lacks_settings(now, epoch, task),
             is_newest_backed: self.backing.backs(epoch, self.line.revision),
             is_refreshed: self.currency.refreshed >= epoch,
@@ -758,20 +713,13 @@ impl Driver {
     /// Tells the point plane what a committed state shows, and what it has replied.
     fn report(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId, committed: &Named) {
         let time_of_day = self.time_of_day(now);
-        let Task { section, settings, reporter, halts, successor, .. } =
-            &mut self.tasks[gateway.index()];
+        let Task { section, settings, reporter, halts, .. } = &mut self.tasks[gateway.index()];
         let Named { id: Some(id), state, .. } = committed else { return };
-        let values = reporter.replies(now, settings.unsaved(section, state, halts));
+        let values = reporter.replies(now, settings.unsaved(section, state));
         let voided = values.iter().flat_map(|&(point, value, _)| halts.voids(point, value));
         let cutoffs = voided.filter_map(|it| Some((it, section.cutoff(state, it)?))).collect();
         let seen = section.position(state).unwrap_or_default();
-        let mut keys = section.unsaved_keys(state, &Vec::from_iter(values.iter().map(|it| it.0)));
-        let newest = |id| successor.as_ref().map_or(Some(id), |it| it.transition.ids.point(id));
-        keys.retain(|&(point, key)| {
-            newest(point).is_some_and(|it| !self.taking.is_logged(it, key))
-        });
-        let keys = reporter.keys(now, keys, !values.is_empty());
-        let reply = Reply { seen, number: (id.epoch, id.cycle), cutoffs, keys, values };
+        let overrides = reporter.overrides(now, section.overrides(state));
         let lines = reporter.lines(now, section.unsaved_lines(state, time_of_day));
         let is_inherited = epoch.is_token() && committed.made_at.is_none();
         let missed = is_inherited.then(|| settings.missed(section, state));
@@ -790,8 +738,12 @@ impl Driver {
         if let Some(settings) = missed {
             self.request_for(gateway, Request::InUse(Writes::new(seen, settings)));
         }
-        if !reply.values.is_empty() || !reply.keys.is_empty() {
-            self.request_for(gateway, Request::Save(reply));
+        if let Some(overrides) = overrides {
+            self.request_for(gateway, Request::Overrides(gateway, overrides));
+        }
+        if !values.is_empty() {
+            let id = self.taking.next_id(epoch);
+            self.request_for(gateway, Request::Save(Reply { seen, id, cutoffs, values }));
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_control::{Section, State};
-use baton_model::{Append, KeyId, LocalTime, PointId, Serial};
+use baton_model::{Append, LocalTime, Override, OverrideId, PointId};
 
 /// How long a reply may go unsaved before it is made again.
 pub(super) const REPEAT_AFTER: Duration = Duration::from_secs(2);
@@ -15,10 +15,10 @@ pub(super) struct Reporter {
     /// The computed points as last shown, in the section's order.
     shown: Vec<Option<f32>>,
     /// What was unsaved in the last committed state.
-    replied: Vec<(PointId, f64, Serial)>,
+    replied: Vec<(PointId, f64, OverrideId)>,
     repeats_at: LocalTime,
-    /// The keys that we last told of, and when to do so again.
-    keys: (Vec<(PointId, KeyId)>, LocalTime),
+    /// The clients' overrides that we last told of, and when to do so again.
+    overrides: Option<(Vec<(PointId, Override)>, LocalTime)>,
     /// By book: the last line that we have asked to have saved, and when to ask again.
     appended: BTreeMap<String, (Option<u64>, LocalTime)>,
 }
@@ -53,26 +53,28 @@ impl Reporter {
         unsaved
     }
 
-    /// The keys that the log lacks, if they can go with a reply, have changed, or have waited for long.
-    pub fn keys(
+    /// All of a state's overrides, if they have changed, or have stood for long.
+    pub fn overrides(
         &mut self,
         now: LocalTime,
-        keys: Vec<(PointId, KeyId)>,
-        has_reply: bool,
-    ) -> Vec<(PointId, KeyId)> {
-        if !has_reply && keys == self.keys.0 && now < self.keys.1 {
-            return Vec::new();
+        all: Vec<(PointId, Override)>,
+    ) -> Option<Vec<(PointId, Override)>> {
+        if let Some((told, repeats_at)) = &self.overrides
+            && *told == all
+            && (all.is_empty() || now < *repeats_at)
+        {
+            return None;
         }
-        self.keys = (keys.clone(), now + REPEAT_AFTER);
-        keys
+        self.overrides = Some((all.clone(), now + REPEAT_AFTER));
+        Some(all)
     }
 
     /// Those of the `unsaved` values that are new, and now and then all.
     pub fn replies(
         &mut self,
         now: LocalTime,
-        mut unsaved: Vec<(PointId, f64, Serial)>,
-    ) -> Vec<(PointId, f64, Serial)> {
+        mut unsaved: Vec<(PointId, f64, OverrideId)>,
+    ) -> Vec<(PointId, f64, OverrideId)> {
         unsaved.sort_unstable_by_key(|it| it.0);
         let replied = std::mem::replace(&mut self.replied, unsaved.clone());
         if replied.is_empty() || now >= self.repeats_at {

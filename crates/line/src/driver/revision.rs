@@ -88,9 +88,9 @@ impl Driver {
         self.backing.revise(now, &self.line);
         self.has_work = true;
         (self.chains, self.journal) = (next.chains, next.journal);
-        // The point plane tells of the actions and halts again.
+        // The point plane tells of the actions again.
         self.pending_actions.revise();
-        self.taking.drop_open();
+        self.taking.revise();
         self.chains.stand_by(now);
         self.note_writes(writes);
         self.request(Request::Revised);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::{Route, Section, State, Step};
-use baton_model::{Halts, Line, Setting, Writer};
+use baton_model::{Halts, Line, OverrideKind, Setting, Writer};
 
 use crate::StateId;
 
@@ -50,7 +50,8 @@ impl Arrears {
 
 /// Leaves a step's entries for later, but for a few halts that `state` has yet to take, once it is well behind.
 pub(super) fn keep_halts(step: &mut Step, halts: &Halts, section: &Section, state: &State) {
-    (step.through, step.placed, step.keys) = (None, Vec::new(), Vec::new());
+    step.through = None;
+    let is_survivors = step.epoch.is_token();
     let mut room = if section.behind(state) >= HALTS_GO_AHEAD_AFTER { MOST_HALTS } else { 0 };
     step.offers.retain_mut(|offer| {
         let (point, Setting { value, writer, .. }) = (section.point_of(offer), offer.setting);
@@ -61,7 +62,8 @@ pub(super) fn keep_halts(step: &mut Step, halts: &Halts, section: &Section, stat
         if offer.route == Route::Log {
             offer.route = Route::Ahead;
         }
-        goes || matches!(offer.route, Route::Unsaved(_))
+        // A stop that could not be saved has left the rest of its write behind anyway.
+        goes || matches!(offer.route, Route::Override(it) if it.kind == OverrideKind::Stop && !is_survivors)
     });
 }
 

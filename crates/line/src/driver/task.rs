@@ -1,16 +1,17 @@
 //! The holder's work for one gateway: one command for each scan.
 
+mod overrides;
 mod relief;
 mod revision;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_control::{Aged, Offer, Placed, Section, Settings, State, Step, Stepped};
+use baton_control::{Aged, Section, Settings, State, Step, Stepped};
 use baton_lease::{Cause, Certificate, Lease, Proof, Report, Start};
 use baton_model::{
-    BootId, CopyId, DriveTime, Epoch, Forces, GatewayId, Halts, KeyId, Line, LocalTime,
-    LogPosition, OpenBooks, PointId, Stamp, Timing,
+    BootId, CopyId, Epoch, Forces, GatewayId, Halts, Line, LocalTime, LogPosition, OpenBooks,
+    PointId, Stamp, Timing,
 };
 
 pub(super) use self::revision::Successor;
@@ -97,8 +98,6 @@ pub(super) struct Task {
     staging: Staging,
     arrears: Arrears,
     pub reporter: Reporter,
-    /// When we made the last of our steps that the gateway has obeyed.
-    pub obeyed: DriveTime,
     /// The last name that we gave to a command or a snapshot.
     last_id: StateId,
     last: Option<Answer>,
@@ -121,9 +120,6 @@ pub(super) struct Context {
     pub moment: Moment,
     pub remote: Vec<Option<Aged>>,
     pub unsettled: Vec<PointId>,
-    pub unsaved_halts: Vec<Offer>,
-    pub placed: Vec<Placed>,
-    pub keys: Vec<KeyId>,
     pub forces: Forces,
     /// Whether nothing may be computed until the point plane has brought more.
     pub lacks_settings: bool,
@@ -180,7 +176,6 @@ impl Task {
             staging: Staging::Idle,
             arrears: Arrears::default(),
             reporter: Reporter::default(),
-            obeyed: DriveTime::default(),
             last_id: StateId { epoch: Epoch::NONE, cycle: 0 },
             last: None,
         }
@@ -605,18 +600,15 @@ impl Task {
         let mut step = Step {
             sample: scan.sample.clone(),
             sample_age: age.unwrap_or(Duration::MAX).max(now - *came),
-            made_at: DriveTime::new(epoch, now),
+            epoch,
             downtime: parent.age(now).or(self.inherited_at.map(|at| now - at)).unwrap_or_default(),
             books: context.books,
             remote: context.remote,
             offers: self.settings.offers(&self.section, &parent.state),
-            placed: context.placed,
-            keys: context.keys,
             through: self.settings.through(&self.section, &parent.state),
             is_confirmed: context.is_confirmed,
             unsettled: context.unsettled,
             forces: context.forces,
-            is_survivors: epoch.is_token(),
         };
         // A stop that a survivor cannot hear may have followed any order that it has inherited.
         self.survives_from = self.survives_from.or(step.through).filter(|_| epoch.is_token());
@@ -624,7 +616,6 @@ impl Task {
         offered
             .filter(|it| Some(it.position) <= self.survives_from)
             .for_each(|it| *it = it.undated());
-        step.offers.extend(context.unsaved_halts);
         let stepped = self.section.step(&parent.state, &step);
         let to = (self.writer.into(), epoch);
         let (timeout, is_lossy) = (scan.report.response_timeout, scan.in_flight_for.is_zero());

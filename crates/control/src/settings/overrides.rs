@@ -1,0 +1,157 @@
+//! Which [override](Override) a state is to take, and when it goes back to the log's value.
+
+use baton_model::{
+    Catalog, Issued, LogPosition, Override, OverrideId, OverrideKind, OverrideMarks, PointId,
+    Setting, Writer, Writes,
+};
+
+use super::{MOST_HIDDEN, Offer, Reader, Route, Settings};
+use crate::Section;
+use crate::layout::{Author, Held, Slot};
+
+/// An override, with the date of its order while its write is new. One from a table or a list starts nothing.
+pub type Dated = (Override, Option<Issued>);
+
+impl Settings {
+    /// These are now all the overrides that this copy has for control, oldest first.
+    pub fn set_overrides(
+        &mut self,
+        section: &Section,
+        catalog: &Catalog,
+        all: impl IntoIterator<Item = (PointId, Dated)>,
+    ) {
+        self.overrides.clear();
+        for (point, (it, issued)) in all {
+            if let Some(index) = section.index_of(point) {
+                let it = Override { value: catalog.as_used(point, it.value), ..it };
+                self.overrides.entry(index).or_default().push((it, issued));
+            }
+        }
+    }
+
+    pub(super) fn update_marks(&mut self, section: &Section, catalog: &Catalog, writes: &Writes) {
+        for (&point, &(mut marks)) in &writes.marks {
+            if let Some(listed) = &mut marks.listed {
+                listed.value = catalog.as_used(point, listed.value);
+            }
+            self.marks.extend(section.index_of(point).map(|index| (index, marks)));
+        }
+    }
+
+    /// Whether the log, or else a survivor's table, has this reply of control's.
+    pub(super) fn has_reply(&self, slot: Slot, held: Held) -> bool {
+        let marks = self.marks_of(slot);
+        if let Some((last, _)) = self.overrides.get(&slot.index).and_then(|all| all.last())
+            && last.stands(&marks)
+        {
+            let is_controls = last.kind == OverrideKind::Control { follows: held.id };
+            return self.is_surviving && is_controls && last.value == held.value;
+        }
+        let may_stand = held.id > marks.ended && !self.is_surviving;
+        self.latest(slot).value == held.value && !may_stand
+    }
+
+    fn marks_of(&self, slot: Slot) -> OverrideMarks {
+        let mut marks = self.marks.get(&slot.index).copied().unwrap_or_default();
+        let entry = self.latest(slot);
+        let is_told = self.marks.contains_key(&slot.index) && self.alone(slot).is_none();
+        if !is_told && entry.writer != Writer::Control && entry.origin == OverrideId::default() {
+            marks.client_entry = Some(entry.position);
+        }
+        marks
+    }
+}
+
+impl Reader<'_> {
+    /// The override that counts, if the state has yet to take it.
+    pub(super) fn new_override(&self, slot: Slot, held: Held) -> Option<Offer> {
+        let Settings { marks, overrides, .. } = self.settings;
+        if !overrides.contains_key(&slot.index) && marks.get(&slot.index)?.listed.is_none() {
+            return None;
+        }
+        let marks = self.settings.marks_of(slot);
+        let mut untaken = Vec::new();
+        // A log that lags may list what the state has seen end.
+        if let Some(listed) = marks.listed.filter(|_| self.is_level) {
+            let has_later = held.author == Author::Control
+                || held.clients_override().is_some_and(|it| it.stands(&marks));
+            if listed.id > held.id || !has_later {
+                untaken.push((listed, None));
+            }
+        }
+        for &(it, issued) in overrides.get(&slot.index).into_iter().flatten() {
+            if self.has_missed(slot, held, &it) {
+                untaken.push((it, issued));
+            }
+        }
+        untaken.retain(|(it, _)| it.stands(&marks));
+        let last = untaken.iter().copied().reduce(|a, b| if a.0.outranks(&b.0) { a } else { b })?;
+
+        let mut earlier = Vec::from_iter(untaken.into_iter().filter(|it| it.0.id < last.0.id));
+        earlier.sort_by_key(|it| it.0.id);
+        let earlier = Vec::from_iter(earlier.into_iter().map(as_setting));
+        let mut offer = Offer::new(slot, as_setting(last), Route::Override(last.0));
+        let is_repeated = |it: &&Setting| it.issued().is_some() && it.value == last.0.value;
+        offer.repeats = earlier.iter().rev().take_while(is_repeated).last().map(Setting::turn);
+        if slot.shows_each {
+            offer.hidden = earlier[earlier.len().saturating_sub(MOST_HIDDEN)..].to_vec();
+        }
+        Some(offer)
+    }
+
+    /// Whether one of this copy's overrides is later than all that the state has. If another holder has driven the
+    /// state since, that may have given it a later entry, which this copy cannot know.
+    fn has_missed(&self, slot: Slot, held: Held, it: &Override) -> bool {
+        if matches!(it.kind, OverrideKind::Control { .. }) {
+            return self.position.is_none();
+        }
+        it.id > held.id
+            && (it.id.epoch >= self.section.epoch(self.state) || slot.is_unread(self.state))
+    }
+
+    /// The log's value, if the log has ended the state's override.
+    pub(super) fn end_of_override(&self, slot: Slot, it: Override) -> Option<Offer> {
+        if !self.is_level || it.stands(&self.settings.marks_of(slot)) {
+            return None;
+        }
+        let entry = self.settings.latest(slot);
+        let is_new = Some(entry.position) > self.position && entry.origin != it.id;
+        if !is_new {
+            let is_echo = entry.value == it.value;
+            return Some(Offer { is_echo, ..Offer::new(slot, entry.undated(), Route::Log) });
+        }
+        let mut offer = self.with_earlier(slot, entry);
+        // The stop has stood until this entry, so an earlier start that the same step takes has met it.
+        if it.kind == OverrideKind::Stop && slot.shows_each && entry.value != it.value {
+            let index = entry.position.index.saturating_sub(1);
+            let position = LogPosition { index, ..entry.position };
+            offer.hidden.push(Setting { position, ..as_setting((it, None)) });
+        }
+        Some(offer)
+    }
+
+    /// A reseed moves nothing: a value in use that it has given up becomes an override.
+    pub(super) fn given_up_by_a_reseed(&self, slot: Slot, held: Held) -> Option<Offer> {
+        let base = self.settings.newest();
+        if self.position?.reseed() >= base.reseed() || slot.is_record {
+            return None;
+        }
+        // The survivor's own writes are later, whenever its table lands.
+        let marks = self.settings.marks_of(slot);
+        let id = OverrideId::start_of(self.section.epoch(self.state))
+            .max(marks.ended.max(marks.replied).max(held.id).next());
+        let it = Override { id, value: held.value, base, kind: OverrideKind::Setting };
+        Some(Offer {
+            is_echo: true,
+            ..Offer::new(slot, as_setting((it, None)), Route::Override(it))
+        })
+    }
+}
+
+fn as_setting((it, issued): Dated) -> Setting {
+    let writer = match it.kind {
+        OverrideKind::Stop | OverrideKind::Setting => Writer::Client(issued),
+        OverrideKind::Control { .. } => Writer::Control,
+    };
+    Setting { origin: it.id, ..Setting::new(it.value, LogPosition::UNSAVED, writer) }
+}

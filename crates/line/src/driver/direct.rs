@@ -1,0 +1,298 @@
+//! The one path round the log. A survivor's write, or a stop that cannot be saved, goes straight to the holder, which
+//! makes an [`Override`] of each value and answers once its gateways have obeyed a command that has them.
+//!
+//! A stop that the network has held up must not undo what its client has written since. So the holder first answers
+//! another copy with a stamp, which that echoes only while its client still waits. The stamp lapses when a client's
+//! write of those points reaches the holder.
+
+use std::time::Duration;
+
+use baton_control::Dated;
+use baton_model::{
+    CopyId, Epoch, GatewayId, LocalTime, LogPosition, Now, Override, OverrideId, OverrideKind,
+    PointId, Stamp, Writer, Writes,
+};
+use baton_points::{DirectValue, DirectWrite, Request};
+
+use super::Driver;
+use super::lineage::Named;
+use super::task::Task;
+use crate::{DirectAnswer, Message};
+
+/// Another copy is asked again after so long.
+const REPEAT_AFTER: Duration = Duration::from_millis(50);
+
+/// The holder forgets a write this long after its client was last known to wait.
+const KEPT_FOR: Duration = Duration::from_secs(2);
+
+/// A survivor waits no longer for a gateway that it hears and does not drive. That gets the write from the table.
+const SURVIVORS_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The side of the copy whose clients wait.
+#[derive(Debug, Default)]
+pub(super) struct Asking {
+    open: Vec<DirectWrite>,
+    /// By a write's stamp and a copy, that copy's last stamp. For a while, two copies may think that they hold the line.
+    stamps: Vec<((Stamp, CopyId), Stamp)>,
+    due: LocalTime,
+}
+
+impl Asking {
+    /// These are now all whose clients wait.
+    pub fn replace(&mut self, writes: Vec<DirectWrite>) {
+        self.stamps.retain(|&((asked, _), _)| writes.iter().any(|it| it.asked == asked));
+        self.open = writes;
+    }
+
+    /// The stamp goes with the next repeat. So no answer draws a message, and no two holders can start a storm.
+    pub fn note_stamp(&mut self, asked: Stamp, from: CopyId, stamp: Stamp) {
+        self.stamps.retain(|it| it.0 != (asked, from));
+        if self.open.iter().any(|it| it.asked == asked) {
+            self.stamps.push(((asked, from), stamp));
+        }
+    }
+
+    /// What to ask of the `others` now. Only the holder answers, and it takes only stops.
+    fn poll(&mut self, now: LocalTime, others: &[CopyId]) -> Vec<(CopyId, Message)> {
+        let mut messages = Vec::new();
+        if now < self.due {
+            return messages;
+        }
+        for write in &self.open {
+            self.due = now + REPEAT_AFTER;
+            if !has_only_stops(write) {
+                continue;
+            }
+            for &copy in others {
+                let echo = self.stamps.iter().find(|it| it.0 == (write.asked, copy));
+                messages.push((copy, Message::Direct(write.clone(), echo.map(|it| it.1))));
+            }
+        }
+        messages
+    }
+
+    pub fn deadline(&self) -> Option<LocalTime> {
+        (!self.open.is_empty()).then_some(self.due)
+    }
+}
+
+fn has_only_stops(write: &DirectWrite) -> bool {
+    write.values.iter().all(|it| it.is_stop)
+}
+
+/// The holder's side.
+#[derive(Debug, Default)]
+pub(super) struct Taking {
+    /// Oldest first.
+    open: Vec<Asked>,
+    table: Vec<(PointId, Override)>,
+    last_id: OverrideId,
+    /// Whether the sections have yet to be told of a change in those.
+    has_changed: bool,
+}
+
+#[derive(Debug)]
+struct Asked {
+    from: (CopyId, Stamp),
+    values: Vec<DirectValue>,
+    /// It was drawn when the write first came, and this is when.
+    stamp: (Stamp, LocalTime),
+    heard_at: LocalTime,
+    given: Option<Given>,
+}
+
+/// A write that has become overrides.
+#[derive(Debug)]
+struct Given {
+    id: OverrideId,
+    base: LogPosition,
+    at: LocalTime,
+    /// The gateways that have yet to commit it.
+    awaited: Vec<GatewayId>,
+}
+
+impl Taking {
+    /// It orders all that this holder puts round the log, control's replies included.
+    pub fn next_id(&mut self, epoch: Epoch) -> OverrideId {
+        self.last_id = self.last_id.max(OverrideId::start_of(epoch)).next();
+        self.last_id
+    }
+
+    pub fn set_table(&mut self, table: Vec<(PointId, Override)>) {
+        (self.table, self.has_changed) = (table, true);
+    }
+
+    /// The point plane tells of the table and the writes again, under the new ids.
+    pub fn revise(&mut self) {
+        self.set_table(Vec::new());
+        self.open.clear();
+    }
+
+    /// A survivor's own writes are held up by nothing, and are in order whatever the log brings.
+    pub fn note_writes(&mut self, writes: &Writes) {
+        let is_clients = |point| {
+            let mut settings = writes.settings.iter().filter(|it| it.0 == point);
+            settings
+                .any(|(_, it)| it.writer != Writer::Control && it.origin == OverrideId::default())
+        };
+        self.retain(|asked| {
+            asked.given.as_ref().is_some_and(|it| it.id.epoch.is_token())
+                || !asked.values.iter().any(|it| is_clients(it.point))
+        });
+    }
+
+    pub fn note_commit(&mut self, gateway: GatewayId, task: &Task, committed: &Named) {
+        let (section, state) = (&task.section, &committed.state);
+        for Asked { values, given, .. } in &mut self.open {
+            let Some(given) = given.as_mut().filter(|it| it.awaited.contains(&gateway)) else {
+                continue;
+            };
+            let is_taken = |it: &DirectValue| {
+                let Some(point) = task.own_id(it.point) else { return true };
+                // Another gateway may have had the stop saved, so that this one takes it from the log.
+                let is_stopped = it.is_stop
+                    && committed.made_at > Some(given.at)
+                    && section.read(state, point) == Some(it.value);
+                section.has_taken(state, point, given.id) || is_stopped
+            };
+            if values.iter().all(is_taken) {
+                given.awaited.retain(|&it| it != gateway);
+            }
+        }
+    }
+
+    fn retain(&mut self, is_kept: impl Fn(&Asked) -> bool) {
+        let before = self.open.len();
+        self.open.retain(is_kept);
+        self.has_changed |= self.open.len() != before;
+    }
+
+    /// The table's values, and then those of the open writes, which alone have dates.
+    fn overrides(&self) -> Vec<(PointId, Dated)> {
+        let mut all = Vec::new();
+        for Asked { values, given, .. } in &self.open {
+            let Some(Given { id, base, .. }) = *given else { continue };
+            for &DirectValue { point, value, is_stop, issued } in values {
+                let kind = if is_stop { OverrideKind::Stop } else { OverrideKind::Setting };
+                // Only a survivor knows a repeat by its key. Elsewhere one must not pass for a new order.
+                let issued = if id.epoch.is_token() { issued } else { None };
+                all.push((point, (Override { id, value, base, kind }, issued)));
+            }
+        }
+        all.extend(self.table.iter().map(|&(point, it)| (point, (it, None))));
+        all.sort_by_key(|&(point, (it, _))| (it.id, point));
+        all.dedup_by_key(|&mut (point, (it, _))| (it.id, point));
+        all
+    }
+}
+
+impl Driver {
+    /// Has our own clients' writes carried out, and tells the sections of every override that we have for them.
+    pub(super) fn tend_direct_writes(&mut self, now: Now) {
+        let epoch = self.elector.leased_epoch(now.local);
+        self.taking.retain(|asked| {
+            let is_outdated =
+                asked.given.as_ref().zip(epoch).is_some_and(|it| it.0.id.epoch != it.1);
+            now.local - asked.heard_at < KEPT_FOR && !is_outdated
+        });
+        let mut open = std::mem::take(&mut self.asking.open);
+        open.retain(|write| match self.take_direct_write(now, self.me, write, None) {
+            Some(DirectAnswer::Done(id, base)) => {
+                self.request(Request::Taken { asked: write.asked, id, base });
+                false
+            }
+            Some(DirectAnswer::Echo(_)) | None => true,
+        });
+        self.asking.open = open;
+        let others = Vec::from_iter(self.line.roster().copy_ids().filter(|&it| it != self.me));
+        for (copy, message) in self.asking.poll(now.local, &others) {
+            self.tell_copy(now, copy, message);
+        }
+        if std::mem::take(&mut self.taking.has_changed) {
+            let all = self.taking.overrides();
+            self.tasks.iter_mut().for_each(|task| task.set_overrides(&all));
+        }
+    }
+
+    /// How far a write has got, if we hold the line and may take it.
+    pub(super) fn take_direct_write(
+        &mut self,
+        Now { local: now, .. }: Now,
+        from: CopyId,
+        write: &DirectWrite,
+        echo: Option<Stamp>,
+    ) -> Option<DirectAnswer> {
+        let epoch = self.elector.leased_epoch(now)?;
+        let is_survivors = from == self.me && epoch.is_token();
+        let at = match self.taking.open.iter().position(|it| it.from == (from, write.asked)) {
+            Some(at) => at,
+            None if self.fits(write) && (is_survivors || has_only_stops(write)) => {
+                self.taking.open.push(Asked {
+                    from: (from, write.asked),
+                    values: write.values.clone(),
+                    stamp: (Stamp::new(self.boot, now), now),
+                    heard_at: now,
+                    given: None,
+                });
+                self.taking.open.len() - 1
+            }
+            None => return None,
+        };
+        let (stamp, came_at) = self.taking.open[at].stamp;
+        if from != self.me && echo != Some(stamp) {
+            return Some(DirectAnswer::Echo(stamp));
+        }
+        self.taking.open[at].heard_at = now;
+        let is_patient = now - came_at < SURVIVORS_PATIENCE;
+        if self.taking.open[at].given.is_none() {
+            // The base must cover what the gateways' states have taken, and those may have yet to be fetched.
+            let is_fetching = |id: GatewayId| !self.tasks[id.index()].is_followed_in(epoch);
+            let mut gateways = self.line.roster().gateway_ids();
+            if is_survivors
+                && is_patient
+                && gateways.any(|it| self.is_heard(now, it) && is_fetching(it))
+            {
+                return None;
+            }
+            self.give(now, epoch, at);
+        }
+        let Asked { values, given, .. } = &self.taking.open[at];
+        let given = given.as_ref()?;
+        let is_excused = |&gateway: &GatewayId| match is_survivors {
+            true => !self.is_heard(now, gateway) || now - given.at >= SURVIVORS_PATIENCE,
+            false => self.tasks[gateway.index()].is_spared_by(values),
+        };
+        let is_done = given.awaited.iter().all(is_excused);
+        Some(if is_done {
+            DirectAnswer::Done(given.id, given.base)
+        } else {
+            DirectAnswer::Echo(stamp)
+        })
+    }
+
+    fn fits(&self, write: &DirectWrite) -> bool {
+        let catalog = &self.line.catalog;
+        let fits = |it: &DirectValue| {
+            it.point.index() < catalog.len() && catalog.as_used(it.point, it.value) == it.value
+        };
+        write.revision == self.line.revision && write.values.iter().all(fits)
+    }
+
+    fn is_heard(&self, now: LocalTime, gateway: GatewayId) -> bool {
+        self.tasks[gateway.index()].in_flight_for(now, &self.line.timing).is_some()
+    }
+
+    /// Makes overrides of the open write at this position.
+    fn give(&mut self, now: LocalTime, epoch: Epoch, at: usize) {
+        let id = self.taking.next_id(epoch);
+        let base = self.tasks.iter().map(Task::furthest).max().unwrap_or_default();
+        let asked = &mut self.taking.open[at];
+        let uses = |gateway: &GatewayId| {
+            asked.values.iter().any(|it| self.tasks[gateway.index()].uses(it.point))
+        };
+        let awaited = self.line.roster().gateway_ids().filter(uses).collect();
+        asked.given = Some(Given { id, base, at: now, awaited });
+        self.chains.note_write(asked.values.iter().map(|it| (it.point, it.value)));
+        self.taking.has_changed = true;
+    }
+}

@@ -1,0 +1,41 @@
+//! What a section has to do with the writes that go round the log. Points have the newest revision's ids.
+
+use baton_control::Dated;
+use baton_model::{Epoch, LogPosition, PointId};
+use baton_points::DirectValue;
+
+use super::Task;
+
+impl Task {
+    /// These are now all the overrides that we have for control, oldest first.
+    pub fn set_overrides(&mut self, all: &[(PointId, Dated)]) {
+        let own = Vec::from_iter(all.iter().filter_map(|it| Some((self.own_id(it.0)?, it.1))));
+        self.settings.set_overrides(&self.section, &self.line.catalog, own);
+        if let Some(next) = &mut self.successor {
+            let catalog = &next.transition.new.catalog;
+            next.settings.set_overrides(&next.section, catalog, all.iter().copied());
+        }
+    }
+
+    pub fn uses(&self, point: PointId) -> bool {
+        self.own_id(point).is_some_and(|point| self.section.uses(point))
+    }
+
+    /// Whether these values stop nothing here. The gateway is offered them all the same, but may be away.
+    pub fn is_spared_by(&self, values: &[DirectValue]) -> bool {
+        let own = values.iter().filter_map(|it| Some((self.own_id(it.point)?, it.value)));
+        let mut used = own.filter(|it| self.section.uses(it.0));
+        used.all(|(point, value)| self.halts.spares(self.gateway, point, value))
+    }
+
+    /// Whether we have the state from which this epoch's steps go on.
+    pub fn is_followed_in(&self, epoch: Epoch) -> bool {
+        self.lineage.as_ref().is_some_and(|it| it.epoch == epoch)
+    }
+
+    /// The furthest entry that this copy or the section's state has.
+    pub fn furthest(&self) -> LogPosition {
+        let taken = self.parent().map(|state| self.section.furthest(state));
+        taken.unwrap_or_default().max(self.settings.newest())
+    }
+}
