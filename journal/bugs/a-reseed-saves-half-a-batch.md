@@ -22,3 +22,5 @@ We first took this for a limit, since the rest of the write is on no running nod
 **Tests.** `a_reseed_keeps_a_missed_batch_whole_or_not_at_all`, and the stories in `reseeded_batches.rs`.
 
 **Cost.** A valve that a missed write of several points has opened closes at the reseed, even if control uses all of those points.
+
+**Ended** by [overrides](../decisions/whatever-goes-round-the-log-is-an-override.md). A reseed now saves no part of a missed write, and moves nothing. What control uses of it is listed beside the saved values, until a person writes those points. The choice between an opened valve and half a write was false: it assumed that control must use what is saved.

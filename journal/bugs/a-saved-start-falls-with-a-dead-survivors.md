@@ -17,5 +17,5 @@ So the log kept the old `.HELD` or `.LOCKED`, which came back as a new halt, and
 
 **Cost.** A few more entries as a majority returns.
 
-**Still open.** A survivor remembers which of its writes were control's only while it runs. If a blackout takes that and the state too, the old behaviour remains for the replies from before it.
-That is `a-restarted-survivors-alarm-shows-late`, and `a_majority_shows_at_once_the_alarm_that_a_dead_survivor_raised_before_a_blackout` is expected to fail. The survivor's file would have to mark its replies, which has not been tried.
+**What was left.** A survivor remembers which of its writes were control's only while it runs. If a blackout takes that and the state too, the old behaviour remains for the replies from before it.
+That is `a-restarted-survivors-alarm-shows-late`, and `a_majority_shows_at_once_the_alarm_that_a_dead_survivor_raised_before_a_blackout` shows it. With [overrides](../decisions/whatever-goes-round-the-log-is-an-override.md), the survivor's table marks control's writes, and that ended it.

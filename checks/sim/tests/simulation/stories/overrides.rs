@@ -159,3 +159,23 @@ fn a_setting_that_has_been_dropped_does_not_come_back_with_its_survivor() {
     story.assert_in_use(&[A, B, C], HAND, 0.0);
     story.end();
 }
+
+/// The story of seed 32015017. The survivor hears of the later write, and restarts before its table has been judged.
+#[test]
+fn a_survivor_shows_the_saved_write_that_has_beaten_its_own() {
+    let (mut story, cut) = surviving();
+    story.wait(2_000);
+    let hand = story.world.point(HAND);
+    assert!(!story.write(A, &[hand]).1.unwrap().saved);
+    let (later, answer) = story.write(B, &[hand]);
+    assert!(answer.unwrap().saved);
+    let before = story.status(A).position;
+    story.heal(cut);
+    story.the_moment(5_000, |story| story.status(A).position > before);
+    story.kill(&[B, C]);
+    story.wait(200);
+    story.restart(&[A]);
+    story.make_survivor(A);
+    story.assert_in_use(&[A], HAND, later);
+    story.end();
+}
