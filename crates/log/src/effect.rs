@@ -2,7 +2,7 @@
 
 use baton_model::{CopyId, LocalTime};
 
-use crate::{Change, Message, Register, Save, Subject, Verdict, View};
+use crate::{Change, Message, Save, Subject, Verdict, View};
 
 /// Something to do, in the order given.
 #[derive(Clone, Debug)]
@@ -21,8 +21,6 @@ pub enum Effect {
     Replaced,
     /// A request's one answer.
     Answer(Ticket, Result<Verdict, Error>),
-    /// A survivor's write is on its own disk. It has no verdict until it is merged.
-    Kept(Ticket),
     /// The state has every write that was saved before that time, at which a [survey](crate::Replica::survey) began.
     Level(LocalTime),
     /// Log or count this.
@@ -43,8 +41,6 @@ pub enum Event {
     Forked,
     /// It had writes of a survivor from before a reseed that it has missed, and has given them up.
     GaveUpUnsaved,
-    /// These values, which it took as a survivor, have given way to saved writes that it had not seen.
-    Beaten(Vec<(Register, f64)>),
     /// The disk has begun to refuse saves, so this copy acknowledges nothing.
     DiskFailing(String),
     /// The disk takes saves again.

@@ -67,7 +67,7 @@ pub enum Operation {
     },
     /// Changes nothing. No write of these registers that had failed before can take effect after it.
     Confirm(Vec<Register>),
-    /// Saves what a survivor wrote, wherever nothing later has been saved.
+    /// Only on older disks. It saves what a survivor wrote, wherever nothing later has been saved.
     Merge(Merge),
     /// Gives a register to each of these names that has none.
     Declare(Vec<String>),
@@ -98,9 +98,9 @@ pub enum Operation {
     RaiseCeiling(Epoch),
     /// Only on older disks. It counts as a [`Self::Reply`], since the entries after it were not judged by its keys.
     KeyedReply(Box<Reply>, Vec<(Register, KeyId)>),
-    /// A [`Self::Reply`], with the keys under which control has carried out clients' halts of these registers.
+    /// Only on older disks. It is a [`Self::Reply`], with the keys under which control has carried out clients' halts of these registers.
     Spend(Box<Reply>, Vec<(Register, KeyId)>),
-    /// Saves a survivor's next writes as a [`Self::Merge`] of each would, with their keys and records.
+    /// Only on older disks. It saves a survivor's next writes as a [`Self::Merge`] of each would, with their keys and records.
     Adopt(Box<Adoption>),
     /// A [`Self::Confirm`] of every register.
     ConfirmAll,
@@ -233,9 +233,9 @@ impl Operation {
         Some(values)
     }
 
-    /// Whether it saves what a survivor took, so that no client waits for it.
-    pub(crate) fn is_merge(&self) -> bool {
-        matches!(self, Self::Merge(_) | Self::Adopt(_) | Self::Override(_))
+    /// Whether it tells of overrides, so that no client waits for it.
+    pub(crate) fn is_report(&self) -> bool {
+        matches!(self, Self::Override(_))
     }
 
     /// The registers that it names by number.

@@ -57,8 +57,8 @@ pub use replica::{Replica, Status};
 pub use state::{
     ALL_BOOKS_BYTES, Adoption, BOOK_BYTES, Book, Bounds, Cell, Change, Halting, KEY_HONOURED,
     Ledger, LogTime, MOST_ACTIONS, MOST_KEYS, Note, RETENTION, Refusal, Replacement, Replied,
-    Reply, Report, Reported, Revise, Slip, Spent, State, Terms, UsedIds, Verdict, Winners,
+    Reply, Report, Reported, Revise, State, Terms, UsedIds, Verdict, Winners,
 };
 pub use store::{Loss, OpenError, Recovered, Save, Store, earlier};
 pub use versions::Versions;
-pub use writes::{LONGEST_KEY, LONGEST_WAIT, LoneWrite, MOST_TABLE_KEYS, MOST_TABLE_POINTS, Table};
+pub use writes::{LONGEST_KEY, LONGEST_WAIT, MOST_TABLE_KEYS, MOST_TABLE_POINTS, Table};

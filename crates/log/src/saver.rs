@@ -1,6 +1,7 @@
 //! What is on the disk, and what to save next. One save is in flight at a time, and takes all that has changed.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::LocalTime;
@@ -21,8 +22,6 @@ const GROWTH: usize = 8;
 const LEAST_WEIGHT: usize = 2 << 10;
 /// What a frame adds to its entries, roughly.
 const FRAME_BYTES: usize = 50;
-/// What the key and the record of a survivor's write take, roughly.
-const SLIP_BYTES: usize = 200;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A disk that takes longer is not waited for: the others are asked too.
 const LONGEST_USUAL_SYNC: Duration = Duration::from_millis(25);
@@ -34,7 +33,7 @@ const MOST_PUT_OFF: usize = ROOM / 2;
 pub(crate) struct Contents {
     pub label: Label,
     pub tip: Mark,
-    /// How often a survivor's writes had changed.
+    /// How often a survivor's table had changed.
     pub unsaved: u64,
 }
 
@@ -127,19 +126,18 @@ impl Saver {
         }
         self.put_off_at = None;
         (self.in_flight, self.wants_probe) = (Some((contents, timer.now.local)), false);
-        let weight = history.state().weight() + unsaved.slips().len() * SLIP_BYTES;
+        let weight = history.state().weight() + size_of(unsaved.table());
         let most = weight.max(LEAST_WEIGHT) * GROWTH;
         let appended = self.appended.filter(|&bytes| bytes < most);
         let unchanged = history.take_unchanged().filter(|_| appended.is_some());
         let after = unchanged.and_then(|it| history.mark_at(it)).unwrap_or(history.committed());
         let entries = history.after(after.index());
-        let stored = unchanged.and(self.synced).map(|it| it.unsaved);
-        let slips = unsaved.slips_to_save(stored);
-        let unsaved = (stored != Some(contents.unsaved)).then(|| unsaved.merges_to_save());
-        let bytes = FRAME_BYTES
-            + size_of(&unsaved)
-            + slips.as_ref().map_or(0, size_of)
-            + entries.clone().map(|it| it.size).sum::<usize>();
+        let has_table = match unchanged.and(self.synced) {
+            Some(synced) => synced.unsaved != contents.unsaved,
+            None => !unsaved.table().is_empty(),
+        };
+        let table = has_table.then(|| Arc::new(unsaved.table().clone()));
+        let bytes = FRAME_BYTES + size_of(&table) + entries.clone().map(|it| it.size).sum::<usize>();
         self.appended = Some(unchanged.and(appended).map_or(0, |before| before + bytes));
         self.sets_aside = (false, self.sets_aside.0);
         Some(Save {
@@ -150,8 +148,8 @@ impl Saver {
             entries: entries.map(|it| it.entry.clone()).collect(),
             committed: history.committed().index(),
             open,
-            unsaved,
-            slips,
+            merges: None,
+            table,
         })
     }
 

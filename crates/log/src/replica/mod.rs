@@ -16,7 +16,7 @@ mod leader;
 mod progress;
 mod sequencer;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 use std::{io, mem};
 
@@ -36,8 +36,8 @@ use crate::survey::Surveys;
 use crate::timer::Timer;
 use crate::writes::{LONGEST_WAIT, Large, Moment, Requests, Unsaved};
 use crate::{
-    Effect, Error, Event, InSync, LogTime, LoneWrite, Loss, Mark, Merge, Message, Options,
-    Position, Recovered, Register, Request, Slip, State, Ticket, Trust, Version, View,
+    Effect, Error, Event, InSync, Key, LogTime, Loss, Mark, Message, Options,
+    Position, Recovered, Reported, Request, State, Table, Ticket, Trust, Version, View,
 };
 
 /// One copy's log.
@@ -94,7 +94,7 @@ pub struct Status {
 impl Replica {
     /// A replica that begins to catch up, from whatever its disk held.
     pub fn new(options: Options, me: CopyId, boot: BootId, recovered: Recovered, now: Now) -> Self {
-        let Recovered { label, mut history, open, unsaved, slips } = recovered;
+        let Recovered { label, mut history, open, table, .. } = recovered;
         history.take_unchanged();
         let me = Life { copy: me, boot };
         let node = Node {
@@ -122,7 +122,7 @@ impl Replica {
             belief: Belief::new(now.local, label.promised, node.history.tip(), node.history.time()),
             node,
             requests: Requests::default(),
-            unsaved: Unsaved::new(unsaved, slips),
+            unsaved: Unsaved::new(table),
             fetcher: Fetcher::default(),
             surveys: Surveys::default(),
             was_serving: false,
@@ -186,7 +186,8 @@ impl Replica {
             self.follow(self.node.peers.courtesy(from.copy));
         }
         if news.open.reseed() > self.node.label.promised.reseed()
-            && self.unsaved.give_up_before(news.open.reseed())
+            && !self.table().is_empty()
+&& self.unsaved.table_mut().give_up_before(news.open.reseed())
         {
             self.node.report(Event::GaveUpUnsaved);
         }
@@ -329,7 +330,6 @@ impl Replica {
         };
         let is_routine = node.saver.only_appends().is_some() && node.saver.is_saving(all);
         let awaits = !is_routine
-            || self.unsaved.awaits_disk()
             || match &self.role {
                 Role::Follower(follower) => follower.owes_ack(all.tip),
                 Role::Candidate(_) => true,
@@ -470,75 +470,35 @@ impl Replica {
         }
     }
 
-    /// Takes a write as the survivor of the token of this number. Its [`Effect::Kept`] comes when our own disk has it, or else an error.
-    /// It is merged as soon as there is a leader.
-    pub fn write_alone(
-        &mut self,
-        now: Now,
-        token: u32,
-        values: &[(Register, f64)],
-    ) -> Result<Ticket, Error> {
-        let values: BTreeMap<_, _> = values.iter().copied().collect();
-        let named = |(name, register): (&str, _)| Some((name.into(), *values.get(&register)?));
-        let named: BTreeMap<_, _> = self.state().names().filter_map(named).collect();
-        if named.len() < values.len() {
-            return Err(Error::CatchingUp);
-        }
-        let deadline = Some(now.local + LONGEST_WAIT);
-        let write = LoneWrite {
-            values: named,
-            after: Version::INITIAL,
-            is_restoring: false,
-            deadline,
-            slip: None,
-        };
-        self.write_alone_by_name(now, token, write).map(|it| it.0)
+    /// What this copy has taken as a survivor, and the log has yet to judge. It is handed in as soon as there is a leader.
+    pub fn table(&self) -> &Table {
+        self.unsaved.table()
     }
 
-    /// The same, with all that such a write can have. Returns its version too.
-    pub fn write_alone_by_name(
-        &mut self,
-        now: Now,
-        token: u32,
-        write: LoneWrite,
-    ) -> Result<(Ticket, Version), Error> {
+    /// [Adds](Table::keep) to that, under the token of this number.
+    pub fn keep(&mut self, now: Now, token: u32, write: Vec<Reported>, key: Option<(Key, Version)>) {
         self.handle_timeout(now);
-        let ticket = self.requests.ticket();
-        self.unsaved.write(&mut self.node, ticket, token, write).map(|it| (ticket, it))
+        self.unsaved.table_mut().keep(token, write, key);
     }
 
-    /// The survivors' writes that this copy holds and that are not yet judged, oldest first.
-    pub fn unsaved(&self) -> &[Merge] {
-        self.unsaved.split().1
+    /// How often the table has changed in this life.
+    pub fn table_changes(&self) -> u64 {
+        self.unsaved.changes()
     }
 
-    /// Their keys and records that the log lacks, oldest first.
-    pub fn slips(&self) -> impl ExactSizeIterator<Item = &Slip> {
-        self.unsaved.slips()
+    /// Whether our disk has so many of those changes.
+    pub fn has_synced_table(&self, changes: u64) -> bool {
+        self.node.saver.synced().is_some_and(|synced| synced.unsaved >= changes)
     }
 
-    /// Keeps on our disk the values that a survivor runs on and did not write. Their token is zero, and they are never merged.
-    pub fn set_inherited(&mut self, now: Now, inherited: Vec<Merge>) {
-        self.handle_timeout(now);
-        self.unsaved.set_inherited(inherited);
+    /// How many saves have succeeded in this life.
+    pub fn saves(&self) -> u64 {
+        self.node.saver.successes()
     }
 
-    /// What was last [so kept](Self::set_inherited).
-    pub fn inherited(&self) -> &[Merge] {
-        self.unsaved.split().0
-    }
-
-    /// Keeps these numbers on our own disk, in place of the last. No other copy gets them.
-    pub fn set_memo(&mut self, now: Now, memo: Vec<f64>) {
-        if memo != self.memo() {
-            self.handle_timeout(now);
-            self.unsaved.set_memo(memo);
-        }
-    }
-
-    /// What was last [so kept](Self::set_memo).
-    pub fn memo(&self) -> &[f64] {
-        self.unsaved.memo()
+    /// Whether the disk has completed all that it was given, but so slowly that a write may have no time for two saves.
+    pub fn is_disk_idle_and_slow(&self) -> bool {
+        self.node.saver.is_idle_and_slow()
     }
 
     /// The entries that may or may not be committed, with what each asks for. A reader should doubt the registers
@@ -640,7 +600,7 @@ impl Replica {
             leader.count(&mut self.node);
         }
         self.requests.answer(&mut self.node);
-        self.unsaved.advance(&mut self.node);
+        self.unsaved.take_answer(&mut self.node, &self.requests);
         self.forward();
         while self.advance_role() {}
 

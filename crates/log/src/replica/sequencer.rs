@@ -118,7 +118,7 @@ impl Sequencer {
         let last_rival = rivals.filter(|it| !arrival.knows_of(it.1.id)).map(|it| *it.0).next_back();
         let taken = registers.clone().filter_map(|it| self.numbers.get(it.0 as usize)?.as_deref());
         let taken = taken.map(|it| it.against(&arrival)).max();
-        // A confirmed read replaces nothing, and a merge goes by versions, so those may be as late as they like.
+        // A confirmed read replaces nothing, and an override goes by its base, so those may be as late as they like.
         let is_write = arrival.request.operation.written().is_some();
         let is_overtaken = is_write && taken.max(last_rival) > Some(seen);
         if !is_overtaken && !has_rival {
@@ -182,12 +182,12 @@ fn registers_of(node: &Node, request: &Request) -> Vec<Register> {
         Operation::Write { values, .. }
         | Operation::Order { values, .. }
         | Operation::Halting { values, .. } => values.iter().map(|it| it.0).collect(),
-        Operation::Confirm(_) | Operation::Adopt(_) => request.operation.registers().collect(),
+        Operation::Confirm(_) => request.operation.registers().collect(),
         Operation::ConfirmAll => {
             (0..node.history.state().registers() as u32).map(Register).collect()
         }
-        Operation::Merge(merge) => {
-            merge.values.iter().filter_map(|it| node.history.state().register(&it.0)).collect()
+        Operation::Override(report) => {
+            report.values.iter().filter_map(|it| node.history.state().register(&it.name)).collect()
         }
         _ => Vec::new(),
     }

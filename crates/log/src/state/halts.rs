@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{Setting, Witnesses, Writer};
+use baton_model::{CopyId, Epoch, Setting, Writer};
 use serde::{Deserialize, Serialize};
 
 use super::State;
@@ -22,8 +22,18 @@ pub struct Halting {
     pub fleeting: Vec<Register>,
     /// Those whose values could lift a halt.
     pub lifting: Vec<Register>,
-    /// It has them if there are any of those.
-    pub witnesses: Option<Witnesses>,
+    /// Only on older disks.
+    witnesses: Option<Witnesses>,
+}
+
+/// By these an earlier release ordered a write beside an unsaved stop. Nothing goes by them.
+pub(super) type Witnesses = (Vec<(CopyId, Epoch, u64)>, u32);
+
+impl Halting {
+    /// That of a write with these fleeting and lifting registers.
+    pub fn new(fleeting: Vec<Register>, lifting: Vec<Register>) -> Self {
+        Self { fleeting, lifting, witnesses: None }
+    }
 }
 
 impl State {
@@ -46,6 +56,8 @@ impl State {
             halts.push((position, value));
             halts.drain(..halts.len().saturating_sub(MOST_VALUES));
         }
-        halting.witnesses.iter().for_each(|it| self.note_witnesses(&halting.lifting, it));
+        if let Some(witnesses) = &halting.witnesses {
+            self.note_witnesses(&halting.lifting, witnesses);
+        }
     }
 }

@@ -30,8 +30,7 @@ impl LostMerges {
         self.0.iter().filter(move |it| it.1.0 == serial).map(|it| *it.0)
     }
 
-    /// The token of each register's highest serial.
-    pub fn tokens(&self) -> impl ExactSizeIterator<Item = u32> {
-        self.0.values().map(|&((token, _), _)| token)
+    pub fn len(&self) -> usize {
+        self.0.len()
     }
 }

@@ -1,4 +1,4 @@
-//! How a survivor's writes enter the state: their values, and with them their keys and records.
+//! How the survivors' writes of earlier releases enter the state. Their entries are only replayed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -54,7 +54,7 @@ impl Adopted {
 
 /// What must outlast a client's write to a survivor, even if later ones replace all its values.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Slip {
+pub(crate) struct Slip {
     /// What its client was told, which has its serial. The log fills that in.
     pub version: Version,
     /// As in a [`Request`](crate::Request).
@@ -86,10 +86,6 @@ impl EnteredSlips {
         self.aside.values().flatten().map(|it| it.values.len()).sum()
     }
 
-    pub fn tokens(&self) -> impl Iterator<Item = u32> {
-        self.last.keys().copied()
-    }
-
     pub fn expire(&mut self, time: u64) {
         expire_as_keys(&mut self.versions, time);
     }
@@ -103,7 +99,7 @@ impl State {
     }
 
     /// The serial of the last write that waits for more of this copy's.
-    pub(crate) fn set_aside_by(&self, copy: CopyId) -> Option<(u32, u64)> {
+    fn set_aside_by(&self, copy: CopyId) -> Option<(u32, u64)> {
         Some(self.annex.slips.aside.get(&copy)?.last()?.serial)
     }
 
@@ -114,7 +110,7 @@ impl State {
     }
 
     /// The saved values to which this slip's write has given way. A slip need not list all of its points.
-    pub fn winners_over(&self, slip: &Slip) -> Winners {
+    fn winners_over(&self, slip: &Slip) -> Winners {
         // A slip may come many entries after its values. What has replaced those since has not beaten them.
         let (token, count) = slip.version.serial();
         let was_saved = |it| {

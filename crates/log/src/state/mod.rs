@@ -36,16 +36,16 @@ pub use self::gap::UsedIds;
 pub use self::halts::Halting;
 use self::keys::Keys;
 pub use self::keys::{KEY_HONOURED, MOST_KEYS};
-pub(crate) use self::merges::Adopted;
-pub use self::merges::{Adoption, Slip, Winners};
+pub(crate) use self::merges::Slip;
+pub use self::merges::{Adoption, Winners};
 use self::names::Names;
 pub use self::notes::{Ledger, Note, Replacement};
 use self::orders::Orders;
 pub use self::orders::{LogTime, Replied, Reply, Terms};
+pub(crate) use self::overrides::StoredId;
 pub use self::overrides::{Report, Reported};
 use self::recent::Recent;
 pub use self::revisions::{Bounds, Revise};
-pub use self::spent::Spent;
 use self::writers::Writers;
 use crate::entry::{Content, Entry, RequestId, checksum_after};
 use crate::{
@@ -289,17 +289,6 @@ impl State {
         })
     }
 
-    /// The number of the latest token whose writes have been judged, or zero.
-    pub fn last_token(&self) -> u32 {
-        self.merges
-            .values()
-            .map(|it| it.0.0)
-            .chain(self.annex.lost_merges.tokens())
-            .chain(self.annex.slips.tokens())
-            .max()
-            .unwrap_or_default()
-    }
-
     /// The copies from which quorums were drawn after the last entry.
     pub fn in_sync(&self) -> InSync {
         self.in_sync
@@ -326,7 +315,7 @@ impl State {
                 + self.actions.len())
                 * 60
             + self.revision().map_or(0, |(_, signed)| signed.0.len())
-            + (self.annex.lost_merges.tokens().len() + self.annex.renewals.len()) * 40
+            + (self.annex.lost_merges.len() + self.annex.renewals.len()) * 40
             + self.annex.slips.values_aside() * 16
             + self.annex.overridden.len() * 120
             + self.annex.books.weight()
@@ -587,16 +576,8 @@ impl State {
         self.merged(register).map_or(self.at(register).version, |it| it.1)
     }
 
-    /// The register of one of a merge's values, if that value would now lose.
-    pub(crate) fn beaten(
-        &self,
-        (name, value, replaced): &(String, f64, Version),
-    ) -> Option<Register> {
-        self.register(name).filter(|&it| self.beats(it, *value, *replaced))
-    }
-
     /// Whether a survivor's write of this register has been judged, by itself or with a later one.
-    pub fn has_judged_at(&self, register: Register, serial: (u32, u64), replaced: Version) -> bool {
+    fn has_judged_at(&self, register: Register, serial: (u32, u64), replaced: Version) -> bool {
         self.merges.get(&register).is_some_and(|&(saved, _)| saved >= serial)
             || self.annex.lost_merges.includes(register, serial, replaced)
     }

@@ -4,9 +4,10 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{Epoch, Issued, LogPosition, Serial, Setting, Witnesses, Writer};
+use baton_model::{Epoch, Issued, LogPosition, Serial, Setting, Writer};
 use serde::{Deserialize, Serialize};
 
+use super::halts::Witnesses;
 use super::{Change, Refusal, State};
 use crate::{Position, Register, Version, View};
 
@@ -72,7 +73,7 @@ enum Origin {
     Dates(Box<[Issued]>),
     /// What control wrote under a token.
     SurvivorsReply,
-    /// A client's write that could lift a halt, and its date if it is an order.
+    /// Only on older disks: a client's write that could lift a halt, and its date if it is an order.
     Witnessed(Option<Issued>, Box<Witnesses>),
 }
 
@@ -154,14 +155,6 @@ impl State {
                 }
             },
         })
-    }
-
-    /// Those of a register's last write.
-    pub fn witnesses(&self, register: Register) -> Option<&Witnesses> {
-        let Origin::Witnessed(_, witnesses) = self.orders.origins.get(&register)? else {
-            return None;
-        };
-        Some(witnesses)
     }
 
     /// These registers have just been written.

@@ -1,4 +1,4 @@
-//! The keys of halts that control has carried out, though their clients could not have them saved.
+//! The keys of halts that the control of an earlier release carried out unsaved. Their entries are only replayed.
 //!
 //! Such a key is *spent* for each point that it has halted. Its write may still land, but not over a later value of one.
 
@@ -13,7 +13,7 @@ pub(super) type SpentKeys = Recent<(KeyId, Register), Spent>;
 
 /// What has become of one point's halt.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Spent {
+pub(super) struct Spent {
     /// The entry that told of it.
     pub noted: Position,
     /// The value that control saved for it, and where. There is none if a later write came first.
@@ -22,13 +22,8 @@ pub struct Spent {
 
 impl State {
     /// Whether a halt of this register has been carried out under this key, while the key is honoured.
-    pub fn spent(&self, key: KeyId, register: Register) -> Option<Spent> {
+    pub(super) fn spent(&self, key: KeyId, register: Register) -> Option<Spent> {
         self.annex.spent.get(&(key, register)).copied()
-    }
-
-    /// All of those, oldest first.
-    pub fn spent_keys(&self) -> impl DoubleEndedIterator<Item = (KeyId, Register)> {
-        self.annex.spent.oldest_first().map(|it| *it.0)
     }
 
     /// A value that was passed over is not saved, and control has yet to judge the write in its way. So its key stays free.

@@ -23,7 +23,7 @@ pub fn convert_format_7(
     owner.accept(&found)?;
     let added = postcard::to_allocvec(&(ceiling,)).expect("it has no limit");
     let mut log = Recovered::of(State::first(roster, []).into());
-    let loss = replay(&mut reader, &mut log, None, |save| with_fields(save, &added))?;
+    let loss = replay(&mut reader, &mut log, |save| Ok((with_fields(save, &added)?, None)))?;
     log.label.loss = loss.or(log.label.loss);
     let mut disk = MemoryDisk::default();
     Store::install(&mut disk, owner, log)?;

@@ -3,9 +3,9 @@
 use baton_model::{Owner, Roster};
 use serde::Serialize;
 
-use super::{FORMAT, Loss, OpenError, Recovered, Store, decode, read, replay};
+use super::{FORMAT, Loss, OpenError, Recovered, Store, decode, read, read_save, replay};
 use crate::disk::{Disk, MemoryDisk, frames};
-use crate::{Mark, Save, State, View};
+use crate::{Mark, State, View};
 
 /// A file's format and owner, and the birth that it names.
 type Heading = (u32, Owner, u64);
@@ -65,7 +65,7 @@ impl Progress {
         reader.frame()?;
         // The first save replaces this state.
         let mut log = Recovered::of(State::first(Roster::of(1, 0), []).into());
-        let damage = replay(&mut reader, &mut log, None, Save::from_stored).ok()?;
+        let damage = replay(&mut reader, &mut log, read_save).ok()?;
         let loss = damage.or(log.loss());
         Some(Self { extent: log.extent(), has_unsaved: log.has_unsaved(), loss })
     }

@@ -98,8 +98,8 @@ fn image() -> Save {
         entries,
         committed: after.index(),
         open: view,
-        unsaved: Some(vec![merge()]),
-        slips: None,
+        merges: Some(vec![merge()]),
+        table: None,
         sets_aside: false,
     }
 }
@@ -128,7 +128,7 @@ fn format_7_is_refused_until_it_is_converted_and_then_has_all_that_it_had() {
     );
     assert_eq!((found.label.promised, found.loss()), (image().label.promised, Some(Loss::Old)));
     assert_eq!((state.cell(Y).unwrap().value, state.revision().unwrap().0), (19.0, 2));
-    assert_eq!(found.unsaved, [merge()]);
+    assert_eq!(found.merges, [merge()]);
     assert_eq!(converted(&old[..old.len() / 2]).loss(), Some(Loss::Corrupt));
 }
 
@@ -136,7 +136,7 @@ fn format_7_is_refused_until_it_is_converted_and_then_has_all_that_it_had() {
 fn format_9_is_written_and_read_as_it_always_was() {
     let (image, (mut store, _)) = (image(), open(MemoryDisk::default()));
     store.save(&image).unwrap();
-    store.save(&Save { snapshot: None, unsaved: None, ..image.clone() }).unwrap();
+    store.save(&Save { snapshot: None, merges: None, ..image.clone() }).unwrap();
     let written = store.disk.read().unwrap();
     if std::env::var_os("UPDATE_GOLDENFILES").is_some() {
         fs::write(SAMPLE, &written).unwrap();
@@ -175,7 +175,7 @@ fn format_8_from_before_spent_keys_still_opens() {
     let state = found.state();
     assert_eq!((state.mark().index(), found.position().index), (15, 30));
     assert_eq!((state.cell(Y).unwrap().value, state.revision().unwrap().0), (19.0, 2));
-    assert_eq!((found.loss(), &found.unsaved[..]), (Some(Loss::Old), &[merge()][..]));
+    assert_eq!((found.loss(), &found.merges[..]), (Some(Loss::Old), &[merge()][..]));
 }
 
 /// One more variant changes no byte of the sample, and is still more than an earlier release can read.
@@ -199,8 +199,8 @@ fn a_report_of_overrides_keeps_its_bytes() {
     for (name, kind) in ["x", "y", "z"].into_iter().zip(kinds) {
         let it = Override { id: id(3), value: 0.0, base: LogPosition { view: 4, index: 5 }, kind };
         let reported = Reported::new(name.into(), it).voiding(vec!["v".into()]);
-        let key = (name == "x").then(|| Key { name: "k".into(), digest: 6 });
-        table.keep(vec![reported.matched_by(Version(7, 0, 8, 0))], key);
+        let key = (name == "x").then(|| (Key { name: "k".into(), digest: 6 }, Version::INITIAL));
+        table.keep(1, vec![reported.matched_by(Version(7, 0, 8, 0))], key);
     }
     let value = |name: u8, kind: &[u8]| {
         [&[1, name, 1, 3][..], &[0; 8], &[4, 5], kind, &[1, 1, b'v'], &[1, 7, 0, 8, 0]].concat()

@@ -21,8 +21,8 @@ use crate::disk::{Disk, Extent, Provenance, Writer, frames, is_old};
 use crate::entry::Entry;
 use crate::history::{History, Run};
 use crate::message::Ending;
-use crate::writes::{MEMO, SavedSlips};
-use crate::{Mark, Merge, Position, Slip, State, View};
+use crate::state::Slip;
+use crate::{Mark, Merge, Position, State, Table, View};
 
 /// What the migration needs of earlier formats.
 pub mod earlier {
@@ -70,20 +70,30 @@ pub struct Save {
     /// As in [`News`](crate::message::News). A commit alone is worth no save.
     pub(crate) committed: u64,
     pub(crate) open: View,
-    /// A survivor's writes that are not yet merged, if they have changed.
-    pub(crate) unsaved: Option<Vec<Merge>>,
-    /// Their slips. If there are any, they follow the rest in its frame.
+    /// Only on older disks: a survivor's writes, if they have changed.
+    pub(crate) merges: Option<Vec<Merge>>,
+    /// A survivor's table, if it has changed. It follows the rest in its frame.
     #[serde(skip)]
-    pub(crate) slips: Option<SavedSlips>,
+    pub(crate) table: Option<Arc<Table>>,
     /// Whether the file that it replaces has a history that the line has given up, and so is kept for a person.
     #[serde(skip)]
     pub(crate) sets_aside: bool,
 }
 
+/// What may follow a save in its frame.
+#[derive(Serialize, Deserialize)]
+enum Trailer {
+    /// Only on older disks: the keys and records of a survivor's newest writes.
+    MoreSlips(Vec<Slip>),
+    /// The same, of all of them.
+    AllSlips(Vec<Slip>),
+    Table(Arc<Table>),
+}
+
 impl Save {
     /// Whether it holds nothing but the label, as a promise or a probe does.
     pub fn is_label_only(&self) -> bool {
-        self.snapshot.is_none() && self.entries.is_empty() && self.unsaved.is_none()
+        self.snapshot.is_none() && self.entries.is_empty() && self.table.is_none()
     }
 
     fn as_stored(&self) -> impl Serialize {
@@ -91,26 +101,18 @@ impl Save {
         #[serde(untagged)]
         enum Frame<'a> {
             Bare(&'a Save),
-            WithSlips(&'a Save, &'a SavedSlips),
+            Followed(&'a Save, Trailer),
         }
-        self.slips.as_ref().map_or(Frame::Bare(self), |slips| Frame::WithSlips(self, slips))
+        match &self.table {
+            Some(table) => Frame::Followed(self, Trailer::Table(table.clone())),
+            None => Frame::Bare(self),
+        }
     }
+}
 
-    fn from_stored(payload: &[u8]) -> Result<Self, OpenError> {
-        let (save, rest) = postcard::take_from_bytes(payload).map_err(|_| OpenError::Unreadable)?;
-        Ok(Self { slips: (!rest.is_empty()).then(|| decode(rest)).transpose()?, ..save })
-    }
-
-    /// Leaves out a survivor's writes that are not among these.
-    fn keep_only(&mut self, earlier: &[Merge]) {
-        let is_earlier = |serial: (u32, u64)| {
-            serial.0 == 0 || earlier.binary_search_by_key(&serial, |it| it.serial).is_ok()
-        };
-        let merges =
-            self.unsaved.iter_mut().flat_map(|it| it.extract_if(.., |it| !is_earlier(it.serial)));
-        let new = Vec::from_iter(merges.map(|it| it.serial));
-        self.slips.iter_mut().for_each(|it| it.1.retain(|it| !new.contains(&it.version.serial())));
-    }
+fn read_save(payload: &[u8]) -> Result<(Save, Option<Trailer>), OpenError> {
+    let (save, rest) = postcard::take_from_bytes(payload).map_err(|_| OpenError::Unreadable)?;
+    Ok((save, if rest.is_empty() { None } else { Some(decode(rest)?) }))
 }
 
 /// What a disk held when it was opened.
@@ -119,14 +121,16 @@ pub struct Recovered {
     pub(crate) label: Label,
     pub(crate) history: History,
     pub(crate) open: View,
-    pub(crate) unsaved: Vec<Merge>,
-    pub(crate) slips: Vec<Slip>,
+    pub(crate) table: Table,
+    /// What the survivor of an earlier release has left. The migration refuses it, unless the log has it too.
+    merges: Vec<Merge>,
+    slips: Vec<Slip>,
 }
 
 impl Recovered {
     fn of(state: Arc<State>) -> Self {
-        let (label, open, unsaved, slips) = Default::default();
-        Self { label, history: History::new(state), open, unsaved, slips }
+        let (label, open, table, merges, slips) = Default::default();
+        Self { label, history: History::new(state), open, table, merges, slips }
     }
 
     /// Whether the disk is known to have lost data.
@@ -153,19 +157,21 @@ impl Recovered {
     pub fn has_unsaved(&self) -> bool {
         let state = self.latest_state();
         let is_owed = |merge: &Merge| match merge.serial {
-            MEMO => true,
+            // Changes of alarms.
+            (0, u64::MAX) => true,
             // The rest under this token is what a survivor has only inherited.
             (0, _) => false,
             _ => !state.has_judged(merge),
         };
-        self.unsaved.iter().any(is_owed) || self.slips.iter().any(|it| !state.has_entered(it))
+        !self.table.is_empty() || self.merges.iter().any(is_owed) || self.slips.iter().any(|it| !state.has_entered(it))
     }
 
     /// Whether its copy has joined a view, or has taken a write as a survivor.
     pub fn has_run(&self) -> bool {
         self.label.joined != View::default()
             || self.history.tip().index() > 0
-            || !self.unsaved.is_empty()
+            || !self.table.is_empty()
+|| !self.merges.is_empty()
     }
 
     /// Its [extent](Self::extent) as one position: that view, and the number of entries.
@@ -175,11 +181,11 @@ impl Recovered {
 
     /// Whether it is as `init` left it, but for saves that bound its copy to nothing.
     pub fn is_untouched(&self) -> bool {
-        self.label == Label::default() && self.unsaved.is_empty()
+        self.label == Label::default() && self.table.is_empty() && self.merges.is_empty()
     }
 
     /// Returns false if the save does not follow from those before it.
-    fn replay(&mut self, save: Save) -> bool {
+    fn replay(&mut self, save: Save, trailer: Option<Trailer>) -> bool {
         let (history, run) = (&mut self.history, Run::new(save.after, save.entries));
         let end = run.end().index();
         if !(history.committed().index()..=end).contains(&save.committed) || !history.splice(run) {
@@ -188,12 +194,14 @@ impl Recovered {
         history.truncate(end);
         while history.commit_toward(save.committed).is_some() {}
         (self.label, self.open) = (save.label, save.open);
-        self.unsaved = save.unsaved.unwrap_or(std::mem::take(&mut self.unsaved));
-        if let Some((are_all, slips)) = save.slips {
-            if are_all {
-                self.slips.clear();
-            }
-            self.slips.extend(slips);
+        if let Some(merges) = save.merges {
+            self.merges = merges;
+        }
+        match trailer {
+            None => {}
+            Some(Trailer::MoreSlips(slips)) => self.slips.extend(slips),
+            Some(Trailer::AllSlips(slips)) => self.slips = slips,
+            Some(Trailer::Table(table)) => self.table = Arc::unwrap_or_clone(table),
         }
         true
     }
@@ -253,7 +261,7 @@ impl<D: Disk> Store<D> {
         if !disk.read()?.is_empty() {
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, "it already has a log"));
         }
-        let Recovered { label, history, open, unsaved, slips } = log;
+        let Recovered { label, history, open, merges, .. } = log;
         let image = Save {
             label,
             snapshot: Some(history.state().clone()),
@@ -261,8 +269,8 @@ impl<D: Disk> Store<D> {
             entries: history.uncommitted().map(|it| it.entry.clone()).collect(),
             committed: history.committed().index(),
             open,
-            unsaved: Some(unsaved),
-            slips: (!slips.is_empty()).then_some((true, slips)),
+            merges: Some(merges),
+table: None,
             sets_aside: false,
         };
         // It names no birth, since it has yet to be carried to its host.
@@ -343,29 +351,23 @@ fn recover(
         return Ok(Some(if file.is_empty() { Loss::Empty } else { Loss::Corrupt }));
     };
     let born = read_heading(heading, format, owner)?;
-    let last_save = provenance.last_save.filter(|it| born > 0 && it.born == born);
-    let damage = replay(&mut reader, recovered, last_save.map(|it| it.length), Save::from_stored)?;
+    let damage = replay(&mut reader, recovered, read_save)?;
     Ok(damage.or(is_old(Extent { born, length: reader.offset() }, provenance).then_some(Loss::Old)))
 }
 
-/// Takes the saves that follow the heading, and says whether they are damaged. None after `synced` is known to have succeeded.
+/// Takes the saves that follow the heading, and says whether they are damaged.
 fn replay(
     reader: &mut frames::Reader,
     recovered: &mut Recovered,
-    synced: Option<usize>,
-    decode: impl Fn(&[u8]) -> Result<Save, OpenError>,
+    decode: impl Fn(&[u8]) -> Result<(Save, Option<Trailer>), OpenError>,
 ) -> Result<Option<Loss>, OpenError> {
     let mut has_image = false;
     while let Some(payload) = reader.frame() {
-        let mut save = decode(payload)?;
-        if synced.is_some_and(|it| reader.offset() > it) {
-            // Their clients were told that they had failed, or nothing.
-            save.keep_only(&recovered.unsaved);
-        }
+        let (mut save, trailer) = decode(payload)?;
         if let Some(state) = save.snapshot.take() {
             (*recovered, has_image) = (Recovered::of(state), true);
         }
-        if !has_image || !recovered.replay(save) {
+        if !has_image || !recovered.replay(save, trailer) {
             return Ok(Some(Loss::Corrupt));
         }
         reader.skip_seal();

@@ -134,20 +134,6 @@ fn a_first_disk_may_be_carried_to_its_host() {
     assert_eq!(open(disk).1.loss(), None);
 }
 
-#[test]
-fn a_survivors_write_is_not_taken_from_a_save_that_never_ended() {
-    let Some((_machine, mut store)) = Machine::new() else { return };
-    let write = |count| Merge {
-        serial: (1, count),
-        values: vec![("x".into(), 1.0, crate::Version::INITIAL)],
-    };
-    store.save(&Save { unsaved: Some(vec![write(1)]), ..save(false) }).unwrap();
-    let hung = Save { unsaved: Some(vec![write(1), write(2)]), ..save(false) };
-    store.writer.append(&mut store.disk, &hung).unwrap();
-    let (_, found) = open(store.disk);
-    assert_eq!((found.loss(), found.unsaved), (None, vec![write(1)]));
-}
-
 /// Nothing is mapped at the start of a process's memory, so reading it fails as a bad sector does.
 #[test]
 fn a_file_that_the_disk_cannot_read_is_a_corrupt_one() {

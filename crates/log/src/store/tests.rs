@@ -36,8 +36,8 @@ pub(super) fn joining(view: u64, length: u64, is_image: bool) -> Save {
         entries: (0..length).map(entry).collect(),
         committed: 0,
         open: View::default(),
-        unsaved: None,
-        slips: None,
+        merges: None,
+        table: None,
         sets_aside: false,
     }
 }

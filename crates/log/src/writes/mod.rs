@@ -1,9 +1,6 @@
 //! A request's way from the copy that takes it to the leader, and back to its answer.
 
-mod adoption;
 mod large;
-mod old_keys;
-mod slips;
 mod table;
 mod unsaved;
 
@@ -15,10 +12,7 @@ use baton_model::{Copies, CopyId, LocalTime, Stamp};
 
 use self::large::Convoy;
 pub(crate) use self::large::Large;
-pub(crate) use self::slips::SavedSlips;
 pub use self::table::{MOST_TABLE_KEYS, MOST_TABLE_POINTS, Table};
-pub use self::unsaved::LoneWrite;
-pub(crate) use self::unsaved::MEMO;
 pub(crate) use self::unsaved::Unsaved;
 use crate::entry::{RequestId, size_of};
 use crate::message::{Body, LARGE, Proposal, ROOM, Serials, count_fitting};
@@ -29,8 +23,8 @@ use crate::{Effect, Error, LogTime, Operation, Request, Ticket, Verdict, View};
 /// Every request is answered within this, which leaves its client 2 s even on a slow clock.
 pub const LONGEST_WAIT: Duration = Duration::from_millis(1_750);
 
-/// No client waits for a merge, and a large one would only begin again. So it has this long to cross a slow link.
-const LONGEST_MERGE: Duration = Duration::from_secs(60);
+/// No client waits for a report of overrides, and a large one would only begin again. So it has this long to cross a slow link.
+const LONGEST_REPORT: Duration = Duration::from_secs(60);
 
 /// A request may take so many times as long as those before it.
 const LEEWAY: f64 = 1.25;
@@ -157,7 +151,7 @@ enum Flight {
 }
 
 impl Requests {
-    pub fn ticket(&mut self) -> Ticket {
+    fn ticket(&mut self) -> Ticket {
         self.serial += 1;
         Ticket(self.serial)
     }
@@ -262,9 +256,7 @@ impl Requests {
             if answer.is_ok() {
                 self.flow.get_or_insert((now, now)).1 = now;
             }
-            if !open.request.operation.is_merge() {
-                node.effects.push_back(Effect::Answer(Ticket(serial), answer));
-            }
+            node.effects.push_back(Effect::Answer(Ticket(serial), answer));
             false
         });
         // Any message tells them of the commit, and any answer tells us that they know.
@@ -367,7 +359,7 @@ impl Requests {
 }
 
 fn longest_wait(request: &Request, size: usize) -> Duration {
-    if request.operation.is_merge() && size > LARGE { LONGEST_MERGE } else { LONGEST_WAIT }
+    if request.operation.is_report() && size > LARGE { LONGEST_REPORT } else { LONGEST_WAIT }
 }
 
 /// The bytes of some requests.
@@ -408,10 +400,10 @@ impl Open {
         self.set_out.is_some_and(|it| it.0 == view)
     }
 
-    /// An election, or a merge of any size, says nothing of what the next request will take.
+    /// An election, or a report of any size, says nothing of what the next request will take.
     fn under_way_for(&self, node: &Node) -> Option<Duration> {
         let (view, since) = self.set_out?;
-        (view == node.label.promised && !self.request.operation.is_merge())
+        (view == node.label.promised && !self.request.operation.is_report())
             .then(|| node.now() - since)
     }
 

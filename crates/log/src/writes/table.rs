@@ -5,10 +5,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use baton_model::{OverrideId, OverrideKind};
+use serde::{Deserialize, Serialize};
 
 use super::LARGEST_REQUEST;
 use crate::entry::size_of;
-use crate::{Error, Key, Report, Reported};
+use crate::state::StoredId;
+use crate::{Error, Key, Report, Reported, Version};
 
 /// Clients' settings take no more points than this. Stops and control's writes are never refused.
 pub const MOST_TABLE_POINTS: usize = 5_000;
@@ -20,11 +22,20 @@ pub const MOST_TABLE_KEYS: usize = 1_024;
 const ENTRY_OVERHEAD: usize = 64;
 
 /// What a survivor has taken, under any tokens, and the log has yet to judge.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Table {
-    values: BTreeMap<String, Reported>,
+    /// Each with the number of its token.
+    values: BTreeMap<String, (Reported, u32)>,
     /// Oldest first.
-    keys: VecDeque<(Key, OverrideId)>,
+    keys: VecDeque<KeptKey>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct KeptKey {
+    key: Key,
+    id: StoredId,
+    /// What its client was told. That names its token.
+    version: Version,
 }
 
 fn is_setting(reported: &Reported) -> bool {
@@ -39,12 +50,23 @@ impl Table {
 
     /// A point's last value.
     pub fn get(&self, name: &str) -> Option<&Reported> {
-        self.values.get(name)
+        Some(&self.values.get(name)?.0)
     }
 
-    /// The key that has this name, if a write has been taken under it.
-    pub fn key_named(&self, name: &str) -> Option<&Key> {
-        self.keys.iter().map(|(key, _)| key).find(|key| key.name == name)
+    /// That of every point.
+    pub fn values(&self) -> impl ExactSizeIterator<Item = &Reported> {
+        self.values.values().map(|(reported, _)| reported)
+    }
+
+    /// If a write has been taken under this name: its key, and the version that its client was told.
+    pub fn key_named(&self, name: &str) -> Option<(&Key, Version)> {
+        self.keys.iter().find(|kept| kept.key.name == name).map(|kept| (&kept.key, kept.version))
+    }
+
+    /// The number of the latest token under which anything in it was taken, or zero.
+    pub fn last_token(&self) -> u32 {
+        let of_keys = self.keys.iter().map(|kept| kept.version.serial().0);
+        self.values.values().map(|&(_, token)| token).chain(of_keys).max().unwrap_or_default()
     }
 
     /// Ask this before control takes a write, since nothing can take it back afterwards.
@@ -53,7 +75,7 @@ impl Table {
             return Ok(());
         }
         let mut after = BTreeMap::new();
-        for reported in self.values.values().chain(write) {
+        for reported in self.values().chain(write) {
             after.insert(&reported.name, reported);
         }
         let (mut points, mut bytes) = (0, 0);
@@ -68,26 +90,34 @@ impl Table {
     }
 
     /// Keeps a write that control has taken. Gateways may confirm writes out of their order.
-    pub fn keep(&mut self, write: Vec<Reported>, key: Option<Key>) {
-        if let (Some(key), Some(first)) = (key, write.first()) {
-            self.keys.push_back((key, first.get().id));
+    pub fn keep(&mut self, token: u32, write: Vec<Reported>, key: Option<(Key, Version)>) {
+        if let Some((key, version)) = key {
+            let id = write.first().map_or(OverrideId::default(), |first| first.get().id).into();
+            self.keys.push_back(KeptKey { key, id, version });
             if self.keys.len() > MOST_TABLE_KEYS {
                 self.keys.pop_front();
             }
         }
         for reported in write {
-            let kept = self.values.get(&reported.name);
-            if kept.is_none_or(|kept| reported.get().outranks(&kept.get())) {
-                self.values.insert(reported.name.clone(), reported);
+            if self.get(&reported.name).is_none_or(|kept| reported.get().outranks(&kept.get())) {
+                self.values.insert(reported.name.clone(), (reported, token));
             }
         }
     }
 
+    /// The reseed of this number went without us, and what it gave up must not come back. Returns whether any value has gone.
+    pub(crate) fn give_up_before(&mut self, reseed: u32) -> bool {
+        let before = self.values.len();
+        self.values.retain(|_, (_, token)| *token > reseed);
+        self.keys.retain(|kept| kept.version.serial().0 > reseed);
+        self.values.len() < before
+    }
+
     /// The next entry. Only stops and control's writes can be too many for it, and the rest of those go in the next.
     pub fn report(&self) -> Report {
-        let keys = self.keys.iter().map(|(key, id)| (key.clone(), (*id).into())).collect();
+        let keys = self.keys.iter().map(|kept| (kept.key.clone(), kept.id)).collect();
         let (values, others): (Vec<_>, Vec<_>) =
-            self.values.values().cloned().partition(is_setting);
+            self.values().cloned().partition(is_setting);
         let mut report = Report { is_table: true, values, keys };
         let mut bytes = size_of(&report) + ENTRY_OVERHEAD;
         for reported in others {
@@ -103,11 +133,11 @@ impl Table {
     /// The log has judged this report. Whatever has been taken since stays.
     pub fn forget(&mut self, judged: &Report) {
         for reported in &judged.values {
-            if self.values.get(&reported.name) == Some(reported) {
+            if self.get(&reported.name) == Some(reported) {
                 self.values.remove(&reported.name);
             }
         }
-        self.keys.retain(|(key, _)| judged.keys.iter().all(|(told, _)| told != key));
+        self.keys.retain(|kept| judged.keys.iter().all(|(told, _)| *told != kept.key));
     }
 }
 
@@ -133,7 +163,7 @@ mod tests {
         let mut table = Table::default();
         let recipe = settings(0..MOST_TABLE_POINTS, 24);
         assert_eq!(table.check_room(&recipe), Ok(()));
-        table.keep(recipe.clone(), None);
+        table.keep(1, recipe.clone(), None);
         assert_eq!(table.check_room(&recipe), Ok(()));
         assert_eq!(table.check_room(&[value("other", 2, OverrideKind::Setting)]), Err(Error::Busy));
         assert_eq!(table.check_room(&[value("other", 2, OverrideKind::Stop)]), Ok(()));
@@ -144,12 +174,12 @@ mod tests {
         let mut table = Table::default();
         let mut taken = 0;
         while table.check_room(&settings(taken..taken + 50, 100)).is_ok() {
-            table.keep(settings(taken..taken + 50, 100), None);
+            table.keep(1, settings(taken..taken + 50, 100), None);
             taken += 50;
         }
         for nth in 0..4_000 {
             let key = Key { name: format!("{nth:LONGEST_KEY$}"), digest: u32::MAX };
-            table.keep(vec![value(format!("stop {nth:100}"), 2, OverrideKind::Stop)], Some(key));
+            table.keep(1, vec![value(format!("stop {nth:100}"), 2, OverrideKind::Stop)], Some((key, Version::INITIAL)));
         }
         let first = table.report();
         assert_eq!(first.values.iter().filter(|it| is_setting(it)).count(), taken);
@@ -171,11 +201,11 @@ mod tests {
         let mut table = Table::default();
         let [first, second, third] =
             [1, 2, 3].map(|count| value("x", count, OverrideKind::Setting));
-        table.keep(vec![second.clone()], None);
-        table.keep(vec![first], None);
+        table.keep(1, vec![second.clone()], None);
+        table.keep(1, vec![first], None);
         assert_eq!(table.get("x"), Some(&second));
         let report = table.report();
-        table.keep(vec![third.clone()], None);
+        table.keep(1, vec![third.clone()], None);
         table.forget(&report);
         assert_eq!(table.get("x"), Some(&third));
     }

@@ -75,6 +75,11 @@ impl Reported {
         Self { matched_by: Some(version), ..self }
     }
 
+    /// Its point's.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
     /// The override.
     pub fn get(&self) -> Override {
         self.stored.into()

@@ -54,7 +54,7 @@ fn of_x(it: Override) -> Reported {
 
 fn table_of(it: Override) -> Table {
     let mut table = Table::default();
-    table.keep(vec![of_x(it)], None);
+    table.keep(1, vec![of_x(it)], None);
     table
 }
 
@@ -172,9 +172,9 @@ fn the_repeat_of_a_survivors_write_changes_nothing_and_learns_whether_it_was_bea
     let mut log = running();
     let mut table = Table::default();
     let [for_x, for_y] = [keyed("x", 5.0), keyed("y", 6.0)];
-    table.keep(vec![of_x(log.made(1, 1, 5.0, OverrideKind::Setting))], for_x.key.clone());
+    table.keep(1, vec![of_x(log.made(1, 1, 5.0, OverrideKind::Setting))], for_x.key.clone());
     let of_y = Reported::new("y".into(), log.made(1, 2, 6.0, OverrideKind::Setting));
-    table.keep(vec![of_y], for_y.key.clone());
+    table.keep(1, vec![of_y], for_y.key.clone());
     log.apply(write(&[(X, 2.0)], &[]));
     let change = log.land(&table);
     assert_eq!((change.values, change.lost), (vec![(Y, 6.0)], vec![(X, 5.0)]));
