@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{ActionId, Append, CopyId, Epoch, KeyId, Outcome, Stamp, bounded};
+use baton_model::{ActionId, Append, CopyId, Epoch, KeyId, Outcome, OverrideId, Stamp, bounded};
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
@@ -124,6 +124,8 @@ pub enum Operation {
     Fit(u64, Vec<(Register, Version, f64)>),
     /// Saves, lists or ends values that have reached control without the log.
     Override(Box<Report>),
+    /// A [`Self::Reply`] whose values for these registers replace clients' overrides, up to these.
+    ReplyOver(Box<Reply>, Vec<(Register, OverrideId)>),
 }
 
 /// One write that a survivor took without a majority.
@@ -259,6 +261,9 @@ impl Operation {
             Self::Reply(reply) => Box::new(reply.values.iter().map(|it| it.register)),
             Self::KeyedReply(reply, keys) | Self::Spend(reply, keys) => Box::new(
                 reply.values.iter().map(|it| it.register).chain(keys.iter().map(|it| it.0)),
+            ),
+            Self::ReplyOver(reply, replaced) => Box::new(
+                reply.values.iter().map(|it| it.register).chain(replaced.iter().map(|it| it.0)),
             ),
             Self::Revise(revise) | Self::ReviseUnlessForced(revise, _) => {
                 Box::new(revise.registers())

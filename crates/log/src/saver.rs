@@ -137,7 +137,8 @@ impl Saver {
             None => !unsaved.table().is_empty(),
         };
         let table = has_table.then(|| Arc::new(unsaved.table().clone()));
-        let bytes = FRAME_BYTES + size_of(&table) + entries.clone().map(|it| it.size).sum::<usize>();
+        let bytes =
+            FRAME_BYTES + size_of(&table) + entries.clone().map(|it| it.size).sum::<usize>();
         self.appended = Some(unchanged.and(appended).map_or(0, |before| before + bytes));
         self.sets_aside = (false, self.sets_aside.0);
         Some(Save {

@@ -96,6 +96,11 @@ impl Halts {
         !self.special.contains(point.index())
     }
 
+    /// Whether this point is one of the [marks](Line::marks) that a stop leaves.
+    pub fn is_mark(&self, point: PointId) -> bool {
+        matches!(self.roles.get(&point), Some(Role::Mark))
+    }
+
     /// Forgets the other points.
     pub fn retain(&mut self, is_wanted: impl Fn(PointId) -> bool) {
         self.roles.retain(|&point, _| is_wanted(point));

@@ -81,7 +81,7 @@ pub struct Reading {
     pub quality: Quality,
     /// How long ago this copy last knew it to be current. A steady value stays young.
     pub age: Option<Duration>,
-    /// Something newer that a survivor took, and of which no majority knows.
+    /// What control uses in place of `value`: an override, or something that a survivor cannot tell to be saved.
     pub unsaved: Option<f64>,
     /// In place of `value`, something that may be older than what this copy showed before a restart.
     pub last_known: Option<f64>,
@@ -126,7 +126,7 @@ pub enum Quality {
     Forced,
     /// The copy is cut off from its majority, or from the point's source.
     Stale,
-    /// A survivor took it, and no majority has it yet.
+    /// It is an override or a survivor's, and the log has not saved it.
     Unsaved,
     /// There is no value.
     Bad,
@@ -177,12 +177,6 @@ pub enum Error {
          take effect"
     )]
     HaltedUnsaved,
-    /// Control has carried out this write's halt of this point, under the same key, and a later write has lifted it.
-    #[error(
-        "this stop was carried out when it was first sent, and the point has been written since; nothing was \
-         changed. Use a new key if you want the write now"
-    )]
-    Spent(PointId),
     /// A survivor took the first write under this key, and its value for this point has given way to a saved one.
     #[error(
         "a survivor took this write when it was first sent, and it has given way here to a value that a majority \
@@ -225,12 +219,6 @@ pub enum Error {
         "the block's gateway is not heard; nothing was changed, give the order when it is back"
     )]
     OrderTooLate,
-    /// The batch could lift a halt, and nobody can say whether it comes before or after one.
-    #[error(
-        "this write could lift a stop that is hidden from this copy, since its gateway is not driven and a copy \
-         does not answer; nothing was changed, write it again when either is back"
-    )]
-    Unwitnessed,
     /// Only written points take writes.
     #[error("the point is measured or computed, and cannot be written")]
     NotWritable(PointId),

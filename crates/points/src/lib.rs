@@ -10,7 +10,7 @@
 //! |---|---|
 //! | saved | committed, and known to be so at a majority |
 //! | shown | committed and on this copy's disk, and so given to readers |
-//! | unsaved | used by a survivor without a majority, and given to readers apart from the value |
+//! | unsaved | used by control in place of the log's value, and given to readers apart from the value |
 //! | stream | one gateway's sensors, or what its cycles compute |
 //! | era | a stream's origin: a gateway's incarnation, or a holder's epoch |
 

@@ -1,11 +1,11 @@
 //! What travels on the point plane.
 
-use baton_model::{BootId, RevisionId, Stamp};
+use baton_model::{BootId, RevisionId};
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
 use crate::stream::{Delivery, Mark, Receipt};
-use crate::{Landmarks, Position, Standing, Testimony};
+use crate::{Landmarks, Position, Standing};
 
 /// Everything that one node has to say to another at one moment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,10 +79,6 @@ pub(crate) enum Part {
     Remembered { positions: Vec<Position>, vouches: bool, landmarks: Landmarks },
     /// From a gateway, with every scan: I have not heard you for a while.
     Unheard,
-    /// From a copy that has yet to get a write's witnesses by the lease plane.
-    WantWitnesses(Stamp),
-    /// The answer.
-    Testimony(Box<Testimony>),
 }
 
 impl Part {
@@ -101,6 +97,6 @@ pub(crate) struct Condition {
     /// Whether it has joined an open view.
     pub has_joined: bool,
     pub has_lost_data: bool,
-    /// Whether it holds writes of a survivor that have yet to be saved.
-    pub is_merging: bool,
+    /// Whether it has a survivor's table that the log has yet to judge.
+    pub has_table: bool,
 }

@@ -46,8 +46,10 @@ pub struct Status {
     pub position: u64,
     /// Entries that it holds and does not know to be committed.
     pub pending: usize,
-    /// Points that it shows with a survivor's unsaved value.
+    /// Points for which it has a survivor's value that the log has yet to judge.
     pub unsaved: usize,
+    /// Points whose overrides the log lists.
+    pub overrides: usize,
     /// Action ids that it remembers.
     pub actions: usize,
 }

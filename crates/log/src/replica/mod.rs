@@ -36,8 +36,8 @@ use crate::survey::Surveys;
 use crate::timer::Timer;
 use crate::writes::{LONGEST_WAIT, Large, Moment, Requests, Unsaved};
 use crate::{
-    Effect, Error, Event, InSync, Key, LogTime, Loss, Mark, Message, Options,
-    Position, Recovered, Reported, Request, State, Table, Ticket, Trust, Version, View,
+    Effect, Error, Event, InSync, Key, LogTime, Loss, Mark, Message, Options, Position, Recovered,
+    Reported, Request, State, Table, Ticket, Trust, Version, View,
 };
 
 /// One copy's log.
@@ -187,7 +187,7 @@ impl Replica {
         }
         if news.open.reseed() > self.node.label.promised.reseed()
             && !self.table().is_empty()
-&& self.unsaved.table_mut().give_up_before(news.open.reseed())
+            && self.unsaved.table_mut().give_up_before(news.open.reseed())
         {
             self.node.report(Event::GaveUpUnsaved);
         }
@@ -476,7 +476,13 @@ impl Replica {
     }
 
     /// [Adds](Table::keep) to that, under the token of this number.
-    pub fn keep(&mut self, now: Now, token: u32, write: Vec<Reported>, key: Option<(Key, Version)>) {
+    pub fn keep(
+        &mut self,
+        now: Now,
+        token: u32,
+        write: Vec<Reported>,
+        key: Option<(Key, Version)>,
+    ) {
         self.handle_timeout(now);
         self.unsaved.table_mut().keep(token, write, key);
     }

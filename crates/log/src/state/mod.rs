@@ -42,7 +42,6 @@ use self::names::Names;
 pub use self::notes::{Ledger, Note, Replacement};
 use self::orders::Orders;
 pub use self::orders::{LogTime, Replied, Reply, Terms};
-pub(crate) use self::overrides::StoredId;
 pub use self::overrides::{Report, Reported};
 use self::recent::Recent;
 pub use self::revisions::{Bounds, Revise};
@@ -163,7 +162,7 @@ pub struct Change {
     pub values: Vec<(Register, f64)>,
     /// The version of each that does not have the entry's.
     pub own_versions: BTreeMap<Register, Version>,
-    /// Whether those are a survivor's, and so are no new order to start anything.
+    /// Whether those have come round the log, and so are no new order to start anything.
     pub is_merge: bool,
     /// A survivor's values that gave way to a later write.
     pub lost: Vec<(Register, f64)>,
@@ -497,12 +496,13 @@ impl State {
             Operation::Refill(ids) => {
                 self.refill(ids).then_some(()).ok_or(Refusal::TooManyActions)?
             }
-            Operation::Reply(reply) => self.reply(reply, change),
-            Operation::KeyedReply(reply, _) => self.reply(reply, change),
+            Operation::Reply(reply) => self.reply(reply, &[], change),
+            Operation::KeyedReply(reply, _) => self.reply(reply, &[], change),
             Operation::Spend(reply, keys) => {
-                self.reply(reply, change);
+                self.reply(reply, &[], change);
                 self.spend(reply, keys);
             }
+            Operation::ReplyOver(reply, replaced) => self.reply_over(reply, replaced, change),
             Operation::Override(report) => self.take_report(report, change),
             Operation::Merge(merge) => self.merge(merge, change),
             Operation::Adopt(adoption) => self.adopt(adoption, change),

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{Epoch, Issued, LogPosition, Serial, Setting, Writer};
+use baton_model::{Epoch, Issued, LogPosition, OverrideId, Setting, Writer};
 use serde::{Deserialize, Serialize};
 
 use super::halts::Witnesses;
@@ -50,7 +50,7 @@ pub struct Replied {
     pub register: Register,
     /// What.
     pub value: f64,
-    /// The serial of its [`Merge`](crate::Merge), if a survivor wrote it.
+    /// Only on older disks: the serial of its [`Merge`](crate::Merge), if a survivor wrote it.
     pub serial: Option<(u32, u64)>,
     /// If it is a trip: the registers that take no order from before it, and its date on their gateway's clock.
     pub voids: Vec<(Register, Issued)>,
@@ -103,10 +103,10 @@ impl Orders {
         self.origins.insert(register, Origin::SurvivorsReply);
     }
 
-    /// The epoch of the reply that wrote a register's value, if one did.
-    pub fn replied_in(&self, register: Register) -> Option<Epoch> {
-        let &Origin::Reply((epoch, _)) = self.origins.get(&register)? else { return None };
-        Some(epoch)
+    /// The id of the reply that wrote a register's value, if one did.
+    pub fn replied_by(&self, register: Register) -> Option<OverrideId> {
+        let &Origin::Reply((epoch, count)) = self.origins.get(&register)? else { return None };
+        Some(OverrideId { epoch, count })
     }
 
     pub fn note_written(&mut self, register: Register) {
@@ -141,12 +141,8 @@ impl State {
         let cell = self.cell(register).filter(|it| it.version != Version::INITIAL)?;
         Some(Setting {
             value: cell.value,
-            is_single: false,
             position: self.written_at(register).position().unwrap_or_default().into(),
-            serial: self
-                .merged(register)
-                .map(|((token, count), _)| Serial { token, count })
-                .unwrap_or_default(),
+            origin: self.saved_override(register).map_or(OverrideId::default(), |it| it.id),
             writer: match self.orders.origins.get(&register) {
                 None => Writer::Client(None),
                 Some(Origin::Reply(_) | Origin::SurvivorsReply) => Writer::Control,
@@ -207,7 +203,13 @@ impl State {
     }
 
     /// Control has yet to take a later write of a client's, and will reply again if it must.
-    pub(super) fn reply(&mut self, reply: &Reply, change: &mut Change) {
+    pub(super) fn reply(
+        &mut self,
+        reply: &Reply,
+        replaced: &[(Register, OverrideId)],
+        change: &mut Change,
+    ) {
+        let id = OverrideId { epoch: reply.number.0, count: reply.number.1 };
         for &Replied { register, value, serial, ref voids } in &reply.values {
             let follows = matches!(self.orders.origins.get(&register), Some(&Origin::Reply(last)) if last < reply.number);
             let is_replied = matches!(self.orders.origins.get(&register), Some(Origin::Reply(_)));
@@ -215,7 +217,7 @@ impl State {
                 change.unchanged.push((register, value));
                 continue;
             }
-            let follows = follows || self.is_from_a_table_before(register, reply.number.0);
+            let follows = follows || self.yields_to_reply(register, id, replaced);
             if self.written_at(register) > Version::of(reply.seen) && !follows {
                 continue;
             }

@@ -191,7 +191,6 @@ fn a_merge_that_gives_way_ends_only_those_earlier_ones_that_would_have_too() {
     assert_eq!(log.merge((1, 2), 12.0, saved), 12.0);
     assert_eq!(log.merge((2, 1), 21.0, Version::INITIAL), 12.0);
     assert_eq!(log.merge((3, 1), 31.0, Version::INITIAL), 12.0);
-    assert_eq!(log.state().last_token(), 3);
     let bytes = postcard::to_stdvec(log.state()).unwrap();
     let part = postcard::to_stdvec(&(3_u8, vec![(X, 3_u32, 1_u64, saved)])).unwrap();
     assert!(bytes.ends_with(&part), "disks hold the annex's part in this form");

@@ -184,7 +184,8 @@ fn format_9_has_no_operation_that_its_sample_lacks() {
     let decodes = |&variant: &u8| {
         postcard::from_bytes::<Operation>(&[&[variant][..], &[0; 64]].concat()).is_ok()
     };
-    let unsampled = ["Adopt", "ConfirmAll", "Renew", "Halting", "ReviseUnlessForced", "Fit"];
+    let unsampled =
+        ["Adopt", "ConfirmAll", "Renew", "Halting", "ReviseUnlessForced", "Fit", "ReplyOver"];
     let pinned_below = ["Override"];
     let known = operations(View::default()).len() + unsampled.len() + pinned_below.len();
     assert_eq!((0..).take_while(decodes).count(), known);

@@ -163,7 +163,9 @@ impl Recovered {
             (0, _) => false,
             _ => !state.has_judged(merge),
         };
-        !self.table.is_empty() || self.merges.iter().any(is_owed) || self.slips.iter().any(|it| !state.has_entered(it))
+        !self.table.is_empty()
+            || self.merges.iter().any(is_owed)
+            || self.slips.iter().any(|it| !state.has_entered(it))
     }
 
     /// Whether its copy has joined a view, or has taken a write as a survivor.
@@ -171,7 +173,7 @@ impl Recovered {
         self.label.joined != View::default()
             || self.history.tip().index() > 0
             || !self.table.is_empty()
-|| !self.merges.is_empty()
+            || !self.merges.is_empty()
     }
 
     /// Its [extent](Self::extent) as one position: that view, and the number of entries.
@@ -270,7 +272,7 @@ impl<D: Disk> Store<D> {
             committed: history.committed().index(),
             open,
             merges: Some(merges),
-table: None,
+            table: None,
             sets_aside: false,
         };
         // It names no birth, since it has yet to be carried to its host.

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use super::LARGEST_REQUEST;
 use crate::entry::size_of;
-use crate::state::StoredId;
 use crate::{Error, Key, Report, Reported, Version};
 
 /// Clients' settings take no more points than this. Stops and control's writes are never refused.
@@ -33,7 +32,7 @@ pub struct Table {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct KeptKey {
     key: Key,
-    id: StoredId,
+    id: OverrideId,
     /// What its client was told. That names its token.
     version: Version,
 }
@@ -92,7 +91,7 @@ impl Table {
     /// Keeps a write that control has taken. Gateways may confirm writes out of their order.
     pub fn keep(&mut self, token: u32, write: Vec<Reported>, key: Option<(Key, Version)>) {
         if let Some((key, version)) = key {
-            let id = write.first().map_or(OverrideId::default(), |first| first.get().id).into();
+            let id = write.first().map_or(OverrideId::default(), |first| first.get().id);
             self.keys.push_back(KeptKey { key, id, version });
             if self.keys.len() > MOST_TABLE_KEYS {
                 self.keys.pop_front();
@@ -116,8 +115,7 @@ impl Table {
     /// The next entry. Only stops and control's writes can be too many for it, and the rest of those go in the next.
     pub fn report(&self) -> Report {
         let keys = self.keys.iter().map(|kept| (kept.key.clone(), kept.id)).collect();
-        let (values, others): (Vec<_>, Vec<_>) =
-            self.values().cloned().partition(is_setting);
+        let (values, others): (Vec<_>, Vec<_>) = self.values().cloned().partition(is_setting);
         let mut report = Report { is_table: true, values, keys };
         let mut bytes = size_of(&report) + ENTRY_OVERHEAD;
         for reported in others {
@@ -179,7 +177,11 @@ mod tests {
         }
         for nth in 0..4_000 {
             let key = Key { name: format!("{nth:LONGEST_KEY$}"), digest: u32::MAX };
-            table.keep(1, vec![value(format!("stop {nth:100}"), 2, OverrideKind::Stop)], Some((key, Version::INITIAL)));
+            table.keep(
+                1,
+                vec![value(format!("stop {nth:100}"), 2, OverrideKind::Stop)],
+                Some((key, Version::INITIAL)),
+            );
         }
         let first = table.report();
         assert_eq!(first.values.iter().filter(|it| is_setting(it)).count(), taken);

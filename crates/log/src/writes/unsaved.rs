@@ -37,7 +37,8 @@ impl Unsaved {
         let Some((ours, report)) = self.in_flight.take_if(|it| !requests.is_open(it.0)) else {
             return;
         };
-        let is_ours = |effect: &Effect| matches!(effect, Effect::Answer(ticket, _) if *ticket == ours);
+        let is_ours =
+            |effect: &Effect| matches!(effect, Effect::Answer(ticket, _) if *ticket == ours);
         let place = node.effects.iter().rposition(is_ours).expect("it has just been answered");
         if let Some(Effect::Answer(_, Ok(_))) = node.effects.remove(place) {
             self.table_mut().forget(&report);

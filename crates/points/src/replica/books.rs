@@ -36,7 +36,7 @@ impl Replica {
     pub fn handle_key(&mut self, now: Now, key: Key, deadline: LocalTime) {
         self.take_input(now);
         if self.cx.is_surviving() {
-            return self.survivor.keep_key(&mut self.cx, key, deadline);
+            return self.survivor.keep_key(&mut self.cx, key);
         }
         let request = Request { key: Some(key), ..Operation::Confirm(Vec::new()).into() };
         _ = self.cx.log.submit(now, request, deadline);
@@ -50,8 +50,7 @@ impl Replica {
                 writes::accepted(cx, Ok(first)).map(|it| writes::written(cx, Some(key), it)),
             );
         }
-        let (version, is_same) = survivor.first_under(cx, key)?;
-        if is_same { survivor.answer_again(cx, version) } else { Some(Err(Error::KeyReused)) }
+        survivor.first_answer(cx, key)
     }
 
     /// The register by which a line of a book names a written point.

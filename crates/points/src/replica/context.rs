@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_log::{Cell, Options, Spent};
+use baton_log::{Cell, Options};
 use baton_model::{
-    BootId, CopyId, Halts, KeyId, Line, LocalTime, LogPosition, Now, PointId, PointKind, Roster,
-    Setting, Writer,
+    BootId, CopyId, Halts, Line, LocalTime, LogPosition, Now, OverrideMarks, PointId, PointKind,
+    Roster, Setting, Stamp, Writer,
 };
 
 use super::chores::Chores;
@@ -39,6 +39,7 @@ pub(super) struct Context {
     pub chores: Chores,
     pub effects: Effects,
     tickets: u64,
+    last_stamp: Option<Stamp>,
 }
 
 impl Context {
@@ -62,6 +63,7 @@ impl Context {
             chores: Chores::default(),
             effects: Effects::default(),
             tickets: 0,
+            last_stamp: None,
             halts: Halts::new(&line).into(),
             line,
         }
@@ -97,6 +99,15 @@ impl Context {
     pub fn ticket(&mut self) -> Ticket {
         self.tickets += 1;
         Ticket(self.tickets)
+    }
+
+    /// One of the present, and later than the last.
+    pub fn stamp(&mut self) -> Stamp {
+        let stamp = match (self.last_stamp, Stamp::new(self.boot, self.now.local)) {
+            (Some(last), present) if !last.precedes(present) => last.next(),
+            (_, present) => present,
+        };
+        *self.last_stamp.insert(stamp)
     }
 
     /// They have the lowest ids.
@@ -136,8 +147,10 @@ impl Context {
         written.collect()
     }
 
-    pub fn spent(&self, key: KeyId, point: PointId) -> Option<Spent> {
-        self.log.state().spent(key, self.registers.of(Purpose::Point(point))?)
+    /// What the committed entries say of a point's overrides.
+    pub fn marks(&self, point: PointId) -> OverrideMarks {
+        let register = self.registers.of(Purpose::Point(point));
+        register.map_or(OverrideMarks::default(), |it| self.log.state().override_marks(it))
     }
 
     pub fn written_point(&self, name: &str) -> Option<PointId> {

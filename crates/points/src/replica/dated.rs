@@ -67,11 +67,6 @@ impl Dated {
         self.streams.insert(ticket, stream);
     }
 
-    /// The stream of a write that has yet to go to the log.
-    pub fn stream_of(&self, ticket: Ticket) -> Option<u64> {
-        self.streams.get(&ticket).copied()
-    }
-
     /// The stream of a write that goes to the log now.
     pub fn take_stream(&mut self, ticket: Ticket) -> Option<u64> {
         self.streams.remove(&ticket)

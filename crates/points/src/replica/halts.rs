@@ -1,16 +1,15 @@
-//! Clients' halts that are not saved in time. The driving side takes those straight to the holder.
+//! Clients' stops that are not saved in time. The driving side takes those straight to the holder, as overrides.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_log::Refusal;
-use baton_model::{LocalTime, PointId, Stamp, Transition, fingerprint_of_bytes};
+use baton_model::{LocalTime, PointId, Stamp, Transition};
 
 use super::context::Context;
 use super::writes;
-use crate::{Effect, Error, Halt, Key, Note, Notice, Ticket, Unsaved, Write};
+use crate::{DirectValue, DirectWrite, Effect, Error, Key, Note, Ticket, Unsaved, Write};
 
-/// Sooner, it might race a halt that is only slow, and make void an order that follows that.
+/// Sooner, it might race a stop that is only slow, and outlast an order that follows that.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 
 /// One that this copy cannot even try to save waits so long for the holder.
@@ -22,109 +21,112 @@ const MOST_AT_ONCE: usize = 64;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Halts {
     open: BTreeMap<Ticket, Open>,
-    last_id: Option<Stamp>,
-    /// Those that the driving side has.
-    told: Vec<Stamp>,
 }
 
 #[derive(Clone, Debug)]
 struct Open {
-    halt: Halt,
+    write: DirectWrite,
     /// Its write's note and key, until it has been recorded.
     unrecorded: Option<(Box<Note>, Option<Key>)>,
     due: LocalTime,
     /// Why the log has not taken the write, if it has not.
     refusal: Option<Error>,
-    is_done: bool,
+    is_sent: bool,
+    is_taken: bool,
 }
 
-/// A halt, with what its record needs.
+/// The stops of a write, with what their record needs.
 pub(super) struct Found {
-    halt: Halt,
+    stops: Vec<(PointId, f64)>,
     unrecorded: Option<(Box<Note>, Option<Key>)>,
 }
 
 /// The part of a write that must get through. A setting goes only if that leaves no half of a batch behind.
-fn among(cx: &Context, write: &Write) -> Vec<(PointId, f64)> {
-    if write.values.iter().all(|it| cx.halts.is_plain(it.0)) {
+pub(super) fn stops_among(cx: &Context, values: &[(PointId, f64)]) -> Vec<(PointId, f64)> {
+    if values.iter().all(|it| cx.halts.is_plain(it.0)) {
         return Vec::new();
     }
-    let first = writes::first_verdict(cx, write);
-    let is_open = first.is_none_or(|it| matches!(it.refusal, Some(Refusal::Spent(_))));
-    let is_kept = write.key.is_some() && cx.log.slips().any(|it| it.key == write.key);
-    let is_plain = write.conditions.is_empty() && is_open && !is_kept;
-    let mut values = BTreeMap::from_iter(write.values.iter().copied().filter(|_| is_plain));
+    let mut values = BTreeMap::from_iter(values.iter().copied());
     if !values.iter().all(|(&point, &value)| cx.halts.halts(point, cx.cell(point).value, value)) {
         values.retain(|&point, value| cx.halts.goes_alone(point, *value));
     }
     values.into_iter().collect()
 }
 
+/// Those of a write that is meant for the log, unless it has conditions or is a repeat.
+pub(super) fn find(cx: &Context, write: &Write) -> Option<Found> {
+    let stops = stops_among(cx, &write.values);
+    if stops.is_empty() || cx.is_surviving() || !write.conditions.is_empty() {
+        return None;
+    }
+    if let Some(key) = &write.key
+        && (cx.log.state().verdict_under(key).is_some()
+            || cx.log.table().key_named(&key.name).is_some())
+    {
+        return None;
+    }
+    Some(Found { stops, unrecorded: write.note.clone().map(|note| (note, write.key.clone())) })
+}
+
+/// When the stops of a write that comes now cease to wait for the rest of it.
+pub(super) fn overdue_at(cx: &Context, deadline: Option<LocalTime>) -> LocalTime {
+    let left = deadline.map_or(Duration::MAX, |it| it - cx.now.local);
+    cx.now.local + OVERDUE_AFTER.min(left / 2)
+}
+
+/// The same write under a later revision's ids.
+pub(super) fn renumber(write: &mut DirectWrite, transition: &Transition) {
+    let values = write.values.iter().filter_map(|&value| {
+        Some(DirectValue { point: transition.ids.point(value.point)?, ..value })
+    });
+    (write.values, write.revision) = (values.collect(), transition.new.revision);
+}
+
 impl super::Replica {
     /// The part of a write that goes straight to the holder, should the log fail it.
     pub fn halts_among(&self, values: &[(PointId, f64)]) -> Vec<(PointId, f64)> {
-        among(&self.cx, &values.to_vec().into())
+        stops_among(&self.cx, values)
     }
 }
 
 impl Halts {
-    /// The halt in a write, if it has one. That write needs a key, by which the holder will know its entry.
-    pub fn find(&mut self, cx: &Context, write: &mut Write) -> Option<Found> {
-        let values = Some(among(cx, write)).filter(|it| !it.is_empty())?;
-        let stamp = Stamp::new(cx.boot, cx.now.local);
-        let id = self.last_id.filter(|it| !it.precedes(stamp)).map_or(stamp, Stamp::next);
-        self.last_id = Some(id);
-        let key = write.key.get_or_insert_with(|| {
-            let name = fingerprint_of_bytes(format!("{:?}", (cx.me, id)).as_bytes());
-            Key { name: format!("{name:x}"), digest: 0 }.made_up()
-        });
-        let halt = Halt { id, key: key.id(), revision: cx.line.revision, values };
-        Some(Found { halt, unrecorded: write.note.clone().map(|note| (note, write.key.clone())) })
-    }
-
-    /// Follows a write that has this halt, and that has `begun` or been refused.
+    /// Follows a write that has these stops, and that has `begun` or been refused.
     pub fn follow(
         &mut self,
         cx: &mut Context,
-        halt: Option<Found>,
+        found: Option<Found>,
         deadline: Option<LocalTime>,
         begun: Result<Ticket, Error>,
     ) -> Result<Ticket, Error> {
-        let (now, left) = (cx.now.local, deadline.map_or(Duration::MAX, |it| it - cx.now.local));
-        let Some(Found { halt, unrecorded }) = halt.filter(|_| !left.is_zero()) else {
+        let Some(Found { stops, unrecorded }) = found else { return begun };
+        if deadline.is_some_and(|it| it <= cx.now.local) {
             return begun;
-        };
+        }
         let (ticket, due) = match begun {
-            Ok(ticket) => (ticket, now + OVERDUE_AFTER.min(left / 2)),
-            Err(Error::CatchingUp | Error::Busy | Error::Swamped | Error::Unwitnessed)
+            Ok(ticket) => (ticket, overdue_at(cx, deadline)),
+            Err(Error::CatchingUp | Error::Busy | Error::Swamped)
                 if self.open.len() < MOST_AT_ONCE =>
             {
-                (cx.ticket(), now)
+                (cx.ticket(), cx.now.local)
             }
             Err(_) => return begun,
         };
-        self.open
-            .insert(ticket, Open { halt, unrecorded, due, refusal: begun.err(), is_done: false });
+        let stop = |(point, value)| DirectValue { point, value, is_stop: true, issued: None };
+        let values = writes::with_marks(cx, stops).into_iter().map(stop).collect();
+        let write = DirectWrite { asked: cx.stamp(), revision: cx.line.revision, values };
+        let refusal = begun.err();
+        let open = Open { write, unrecorded, due, refusal, is_sent: false, is_taken: false };
+        self.open.insert(ticket, open);
         Ok(ticket)
     }
 
-    /// This write is not about to be saved, so any halt in it waits no longer.
-    pub fn hurry(&mut self, cx: &Context, ticket: Ticket) {
-        self.open.entry(ticket).and_modify(|it| it.due = it.due.min(cx.now.local));
+    pub fn renumber(&mut self, transition: &Transition) {
+        self.open.values_mut().for_each(|open| renumber(&mut open.write, transition));
     }
 
-    pub fn revise(&mut self, cx: &mut Context, transition: &Transition) {
-        for Open { halt, .. } in self.open.values_mut() {
-            halt.values = transition.ids.keys(std::mem::take(&mut halt.values));
-            halt.revision = transition.new.revision;
-        }
-        let told = self.open.values().map(|it| &it.halt).filter(|it| self.told.contains(&it.id));
-        cx.effects.notify(Notice::Halts(told.cloned().collect()));
-    }
-
-    pub fn note_done(&mut self, id: Stamp) {
-        for open in self.open.values_mut().filter(|it| it.halt.id == id && !it.is_done) {
-            open.is_done = true;
+    pub fn note_taken(&mut self, asked: Stamp) {
+        for open in self.open.values_mut().filter(|open| open.write.asked == asked) {
+            open.is_taken = true;
         }
     }
 
@@ -134,60 +136,51 @@ impl Halts {
         }
     }
 
-    /// The log refuses a write whole if one of its halts is spent, or if it has no room for the key. Any other halt
-    /// has yet to get through.
-    fn keep_unspent(&mut self, cx: &mut Context) {
-        let answers = cx.effects.answers().filter_map(|it| Some((it.0, it.1.err()?)));
-        for (ticket, error) in
-            Vec::from_iter(answers.filter(|it| matches!(it.1, Error::Spent(_) | Error::Busy)))
-        {
-            let Some(Open { halt, due, refusal: refusal @ None, .. }) = self.open.get_mut(&ticket)
-            else {
-                continue;
-            };
-            halt.values.retain(|it| cx.spent(halt.key, it.0).is_none());
-            if halt.values.is_empty() {
-                self.open.remove(&ticket);
-            } else {
-                (*due, *refusal) = (cx.now.local, Some(error));
+    /// The log refuses a write whole if it has no room for the key. Its stops have yet to get through.
+    fn keep_refused(&mut self, cx: &mut Context) {
+        let refused = cx.effects.answers().filter(|it| *it.1 == Err(Error::Busy));
+        for ticket in Vec::from_iter(refused.map(|it| it.0)) {
+            if let Some(Open { due, refusal: refusal @ None, .. }) = self.open.get_mut(&ticket) {
+                (*due, *refusal) = (cx.now.local, Some(Error::Busy));
                 cx.effects.withhold(ticket);
             }
         }
     }
 
-    /// Puts right the answers that are about to be given, and tells the driving side whose clients still wait.
+    /// Puts right the answers that are about to be given, and sends the stops that are overdue.
     pub fn advance(&mut self, cx: &mut Context) {
         let now = cx.now.local;
-        self.keep_unspent(cx);
+        self.keep_refused(cx);
         for (&ticket, open) in &self.open {
-            let refusal = open.refusal.filter(|_| open.is_done || now - open.due >= PATIENCE);
-            refusal
-                .into_iter()
-                .for_each(|error| cx.effects.push(Effect::Written(ticket, Err(error))));
+            if let Some(error) = open.refusal
+                && (open.is_taken || now - open.due >= PATIENCE)
+            {
+                cx.effects.push(Effect::Written(ticket, Err(error)));
+            }
         }
         for (ticket, result) in cx.effects.answers() {
             match (self.open.remove(&ticket), result) {
-                (Some(open), Err(error)) if open.is_done => *error = Error::HaltedUnsaved,
+                (Some(open), Err(error)) if open.is_taken => *error = Error::HaltedUnsaved,
                 // It can no longer be said that nothing has changed.
-                (Some(open), Err(error)) if self.told.contains(&open.halt.id) => {
-                    *error = Error::NoMajority
-                }
+                (Some(open), Err(error)) if open.is_sent => *error = Error::NoMajority,
                 _ => {}
             }
         }
-        // It may act though no answer comes back, so it is recorded as it is sent.
-        for open in self.open.values_mut().filter(|open| open.due <= now) {
-            let Some((note, key)) = open.unrecorded.take() else { continue };
-            let with_old = |&(point, value): &(_, f64)| (point, cx.cell(point).value, value);
-            let values = open.halt.values.iter().map(with_old).collect();
-            cx.effects.push(Effect::Unsaved(Unsaved { note, key, values, are_stops: true }));
+        let overdue = self.open.values_mut().filter(|open| open.due <= now && !open.is_taken);
+        for open in overdue.take(MOST_AT_ONCE) {
+            open.is_sent = true;
+            // It may act though no answer comes back, so it is recorded as it is sent.
+            if let Some((note, key)) = open.unrecorded.take() {
+                let asked = open.write.values.iter().filter(|it| !cx.halts.is_mark(it.point));
+                let values =
+                    asked.map(|it| (it.point, cx.cell(it.point).value, it.value)).collect();
+                cx.effects.push(Effect::Unsaved(Unsaved { note, key, values, are_stops: true }));
+            }
         }
-        let overdue =
-            self.open.values().filter(|it| it.due <= now && !it.is_done).take(MOST_AT_ONCE);
-        let ids = Vec::from_iter(overdue.clone().map(|it| it.halt.id));
-        if ids != self.told {
-            self.told = ids;
-            cx.effects.notify(Notice::Halts(overdue.map(|it| it.halt.clone()).collect()));
-        }
+    }
+
+    /// Those that the holder has yet to take.
+    pub fn overdue(&self) -> impl Iterator<Item = &DirectWrite> {
+        self.open.values().filter(|open| open.is_sent && !open.is_taken).map(|open| &open.write)
     }
 }

@@ -4,7 +4,8 @@
 //! | Role | Owns |
 //! |---|---|
 //! | [`writes`], [`dated`], [`actions`] | the clients that wait for the log |
-//! | [`halts`], [`witnesses`] | their stops, which get through even if the log fails them, and what may lift those |
+//! | [`halts`] | their stops, which get through even if the log fails them |
+//! | [`overrides`] | what control uses in place of the log's values, for readers and for the log |
 //! | [`chores`] | our own operations, until they are saved |
 //! | [`shown`], [`freshness`], [`reads`] | what readers get, and how old it may be |
 //! | [`control`], [`forces`], [`ceiling`] | what control and the lease have been told |
@@ -32,6 +33,7 @@ mod freshness;
 mod halts;
 mod link;
 mod opening;
+mod overrides;
 mod peers;
 mod raisings;
 mod reads;
@@ -47,14 +49,15 @@ mod streams;
 mod survivor;
 #[cfg(test)]
 mod tests;
-mod witnesses;
 mod writes;
 
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use baton_model::{ActionId, BootId, CopyId, Line, LocalTime, NodeId, Now, PointId, Stamp};
+use baton_model::{
+    ActionId, BootId, CopyId, Line, LocalTime, NodeId, Now, PointId, RevisionId, Stamp,
+};
 
 use self::actions::Actions;
 pub use self::actions::Command;
@@ -68,6 +71,7 @@ use self::eras::Eras;
 use self::freshness::Freshness;
 use self::halts::Halts;
 use self::opening::Opening;
+use self::overrides::Overrides;
 use self::refills::Refills;
 use self::reports::Reports;
 use self::reseeds::Reseed;
@@ -90,6 +94,9 @@ pub struct Replica {
     cx: Context,
     writes: Writes,
     halts: Halts,
+    overrides: Overrides,
+    /// The direct writes that the driving side has.
+    direct: Vec<(Stamp, RevisionId)>,
     actions: Actions,
     shown: Shown,
     freshness: Freshness,
@@ -124,6 +131,8 @@ impl Replica {
         let mut replica = Self {
             writes: Writes::default(),
             halts: Halts::default(),
+            overrides: Overrides::default(),
+            direct: Vec::new(),
             actions: Actions::default(),
             shown: Shown::new(&cx),
             freshness: Freshness::new(now.local),
@@ -167,9 +176,9 @@ impl Replica {
         if cx.is_surviving() && cx.log.status().loss.is_some() {
             survivor.follow(disk.remembered()[cx.me.index()].into());
         }
-        let mut write = write.into();
+        let write = write.into();
         writes::check(&cx.line, &write.values)?;
-        let (halt, deadline) = (self.halts.find(cx, &mut write), write.deadline);
+        let (halt, deadline) = (halts::find(cx, &write), write.deadline);
         let begun = self
             .opening
             .check_answering(cx)
@@ -178,20 +187,17 @@ impl Replica {
     }
 
     /// Refuses a write because the rest of the copy is still catching up, but passes its stops on.
-    pub fn handle_early_write(&mut self, now: Now, mut write: Write) -> Result<Ticket, Error> {
+    pub fn handle_early_write(&mut self, now: Now, write: Write) -> Result<Ticket, Error> {
         self.take_input(now);
         writes::check(&self.cx.line, &write.values)?;
-        let halt = self.halts.find(&self.cx, &mut write);
+        let halt = halts::find(&self.cx, &write);
         self.halts.follow(&mut self.cx, halt, write.deadline, Err(Error::CatchingUp))
     }
 
     /// Whether this write's key has been used, so that it will change nothing.
     pub fn knows_key_of(&self, write: &Write) -> bool {
         writes::first_verdict(&self.cx, write).is_some()
-            || write
-                .key
-                .as_ref()
-                .is_some_and(|key| self.survivor.first_under(&self.cx, key).is_some())
+            || write.key.as_ref().is_some_and(|key| self.survivor.knows(&self.cx, key))
     }
 
     /// Begins to save an entry that changes nothing. By its [`Effect::Written`], this copy has every write that was
@@ -208,6 +214,7 @@ impl Replica {
         self.take_input(now);
         self.writes.abandon(&mut self.cx, ticket);
         self.halts.abandon(&mut self.cx, ticket);
+        self.survivor.abandon(&mut self.cx, ticket);
     }
 
     /// Saves an action under its id, or finds the one that is saved. `heard` is from the
@@ -257,7 +264,7 @@ impl Replica {
 
     /// Whether anything waits for the result of the save in flight. If not, a success may be handed in with the next input.
     pub fn awaits_save(&mut self) -> bool {
-        self.cx.log.awaits_save() || self.cx.standing < Standing::Serving
+        self.cx.log.awaits_save() || self.survivor.is_busy() || self.cx.standing < Standing::Serving
     }
 
     /// Call this at the [deadline](Self::deadline). An early call does no harm.
@@ -282,7 +289,7 @@ impl Replica {
         log.into_iter()
             .chain(start)
             .chain(self.writes.dated.deadline())
-            .chain(self.writes.hearings.deadline())
+            .chain(self.survivor.deadline())
             .chain(self.cx.link.deadline())
             .chain(self.cx.log.pacer().deadline())
             .fold(self.next_tick, LocalTime::min)
@@ -378,7 +385,8 @@ impl Replica {
             view: log.joined,
             position: log.committed.index,
             pending: (log.tip.index - log.committed.index) as usize,
-            unsaved: self.survivor.points(),
+            unsaved: cx.log.table().values().len(),
+            overrides: self.overrides.listed().len(),
             actions: cx.log.state().actions().len(),
         }
     }

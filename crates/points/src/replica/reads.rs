@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_log::{Cell, Version};
-use baton_model::{LocalTime, Now, PointId};
+use baton_model::{LocalTime, Now, OverrideId, PointId};
 
 use super::Replica;
 use crate::stream::Sample;
@@ -80,16 +80,13 @@ impl Replica {
     }
 
     fn unsaved(&self, point: PointId) -> Option<f64> {
-        // A survivor's write that has just been merged, or the one that has beaten it, is not shown as saved until our
-        // disk has that.
-        if self.cx.is_surviving() && self.survivor.get(point).is_none() {
-            self.shown.withheld_since(point)?;
-            return Some(self.cx.setting(point).value);
+        if let Some(in_use) = self.overrides.get(point) {
+            return Some(in_use.value);
         }
-        let (unsaved, saved) = (self.survivor.get(point)?, self.cx.setting(point));
-        let is_merged = saved.position >= unsaved.position
-            || unsaved.serial.token > 0 && saved.serial >= unsaved.serial;
-        (!is_merged || self.shown.withheld_since(point).is_some()).then_some(unsaved.value)
+        // What has just been saved is not shown as that until our disk has it, and must not vanish meanwhile.
+        self.shown.withheld_since(point)?;
+        let saved = self.cx.setting(point);
+        (self.cx.is_surviving() || saved.origin != OverrideId::default()).then_some(saved.value)
     }
 
     fn best_at(&self, age: Duration) -> Quality {
@@ -120,7 +117,7 @@ impl Replica {
                 self.best_at(age)
             };
             Reading { value: Some(value), version: Some(version), quality, ..Reading::NONE }
-        } else if unsaved.is_some() && self.survivor.has_only_found(point) {
+        } else if self.overrides.get(point).is_some_and(|it| !it.is_override) {
             // No survivor has written it: it is the last that the line is known to have had.
             return Reading {
                 last_known: unsaved,

@@ -78,14 +78,11 @@ impl Reports {
         }
     }
 
-    /// The number under which a token's writes are merged. It is the arbiter's, unless the line knows of that one
+    /// The number that tells a token's writes from those before a reseed. It is the arbiter's, unless the line knows of that one
     /// or a later: the arbiter may have lost its record, or a stolen key have made one up.
     pub fn number_token(&mut self, cx: &mut Context, sources: Sources<'_>, given: u32) -> u32 {
-        let ours = cx.log.unsaved().last().map_or(0, |it| it.serial.0);
-        let slips = cx.log.slips().last().map_or(0, |it| it.version.serial().0);
-        for token in [ours, slips, cx.log.state().last_token()] {
-            self.landmarks.hear(cx.now.local, &mut self.limit, Landmarks { reseed: 0, token });
-        }
+        let ours = Landmarks { reseed: 0, token: cx.log.table().last_token() };
+        self.landmarks.hear(cx.now.local, &mut self.limit, ours);
         self.landmarks.token = given.max(self.landmarks.token.max(self.landmarks.reseed) + 1);
         cx.roster().gateway_ids().for_each(|gateway| self.report_to(cx, sources, gateway));
         self.landmarks.token

@@ -1,49 +1,28 @@
 //! A reseed: an election that the arbiter excuses from making sure of every saved write.
 
 use baton_log::{Trust, View};
-use baton_model::{GatewayId, Gateways, LocalTime};
 
 use super::context::Context;
 use super::reports::Reports;
-use super::survivor::Survivor;
 
 /// How far our token's reseed has come.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) enum Reseed {
     #[default]
     NotAllowed,
-    /// It has no number until we are sure to know of every earlier one, and have had the gateways' states.
-    Allowed {
-        since: LocalTime,
-        /// The sections that control has run since.
-        driven: Gateways,
-    },
+    /// It has no number until we are sure to know of every earlier one.
+    Allowed,
     Numbered(u32),
 }
 
 impl Reseed {
-    pub fn new(cx: &Context, is_allowed: bool) -> Self {
-        let allowed = Self::Allowed { since: cx.now.local, driven: Gateways::default() };
-        if is_allowed { allowed } else { Self::NotAllowed }
+    pub fn new(is_allowed: bool) -> Self {
+        if is_allowed { Self::Allowed } else { Self::NotAllowed }
     }
 
-    /// Control runs this section under a token, so it has told us what its state has and our log lacks.
-    pub fn note_driven(&mut self, section: GatewayId) {
-        if let Self::Allowed { driven, .. } = self {
-            *driven = driven.iter().chain([section]).collect();
-        }
-    }
-
-    pub fn tick(&mut self, cx: &mut Context, reports: &Reports, survivor: &mut Survivor) {
+    pub fn tick(&mut self, cx: &mut Context, reports: &Reports) {
         let (Some(token), log) = (cx.token, cx.log.status()) else { return };
-        if !matches!(self, Self::NotAllowed) {
-            survivor.restore_borrowed(cx);
-        }
-        if let Self::Allowed { since, driven } = *self
-            && (cx.line.sections().all(|it| driven.contains(it))
-                || cx.now.local - since >= cx.line.timing.lease)
-            && would_know_of_every_reseed(cx, reports)
-        {
+        if matches!(self, Self::Allowed) && would_know_of_every_reseed(cx, reports) {
             // A stolen key may have told the line of a later one than the arbiter has reached.
             let latest = reports.landmarks.reseed.max(log.promised.reseed());
             *self = Self::Numbered(token.max(latest + 1).min(View::LAST_RESEED));

@@ -97,8 +97,11 @@ impl Replica {
         self.shown.revise(&self.cx, &transition);
         self.writes.dated.renumber(ids);
         self.control.revise(&mut self.cx);
-        self.survivor.renumber(&mut self.cx, ids);
-        self.halts.revise(&mut self.cx, &transition);
+        self.overrides.renumber(ids);
+        self.survivor.renumber(&transition);
+        self.halts.renumber(&transition);
+        self.refresh_overrides();
+        self.tell_direct_writes();
         self.actions.renumber(&mut self.cx, ids);
         self.cx.revisions.unheard.push_back(transition);
         self.settle(self.cx.line.revision.number);

@@ -6,7 +6,7 @@ use baton_log::{Cell, Change, Operation};
 use baton_model::{BootId, CopyId, GatewayId};
 
 use super::reseeds::Reseed;
-use super::{Replica, control, writes};
+use super::{Replica, control, overrides, writes};
 use crate::message::{Condition, Message, Part};
 use crate::registers::{Purpose, Registers};
 use crate::stream::{Delivery, Mark};
@@ -84,8 +84,6 @@ impl Replica {
             }
             Part::Page { stream, delivery } => self.take_page(stream, &delivery),
             Part::Newest { stream, mark } => self.take_newest(stream, mark),
-            Part::WantWitnesses(asked) => cx.effects.notify(Notice::Summons(from, asked)),
-            Part::Testimony(it) => self.writes.hearings.hear(cx, from, &it),
             Part::Report { .. } | Part::Remembered { .. } | Part::Unheard => {
                 cx.effects.report(Event::Misfit(from.into()))
             }
@@ -135,34 +133,32 @@ impl Replica {
             }
             Request::Revised => cx.revisions.note_driver_revised(),
             Request::RaiseCeiling(to) => self.ceiling.raise(cx, to),
-            Request::Testimony(from, it) => self.writes.hearings.hear(cx, from, &it),
-            Request::Testify(to, it) => cx.link.send(to, Part::Testimony(it.into())),
-            Request::Halted(id) => self.halts.note_done(id),
+            Request::Taken { asked, id, base } => {
+                self.halts.note_taken(asked);
+                survivor.note_taken(cx, asked, id, base);
+            }
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);
-                if epoch.is_token() {
-                    self.reseed.note_driven(cx.line.section_of(gateway));
-                }
             }
             Request::Save(reply) => control::save(cx, survivor, reply),
             Request::Append(lines) => super::books::append(cx, lines),
             Request::Journal(changes) => super::raisings::pass_on(cx, changes),
             Request::Forces(news) => self.control.forces.save_news(cx, &news),
-            Request::InUse(in_use) => {
-                survivor.inherit_from_state(cx, in_use);
-                self.refresh_survivor();
-            }
+            Request::InUse(in_use) => self.overrides.note_missed(in_use),
+            Request::Overrides(gateway, all) => self.overrides.note_held(cx, gateway, all),
             Request::Room(room) => cx.log.pacer_mut().room = room,
             Request::Outcome(id, outcome) => self.actions.take_outcome(cx, id, outcome),
             Request::Refill(from, refill) => self.refills.take(cx, from, refill),
             Request::Survive { number, reseed } => {
                 let number = self.reports.number_token(cx, (&self.eras, &self.disk), number);
-                survivor.begin(cx, number);
-                self.reseed = Reseed::new(cx, reseed);
+                cx.token = Some(number);
+                self.reseed = Reseed::new(reseed);
                 self.refresh_survivor();
             }
             Request::StopSurviving => {
-                survivor.stop(cx);
+                cx.token = None;
+                cx.effects.notify(Notice::Rejoined);
+                self.overrides.rejoin();
                 self.reseed.stop(cx);
             }
         }
@@ -177,16 +173,15 @@ impl Replica {
         self.actions.tick(cx);
         self.start.tick(cx, reports);
 
-        self.reseed.tick(cx, reports, &mut self.survivor);
+        self.reseed.tick(cx, reports);
         self.refills.tick(cx);
         reports.tick(cx, (&self.eras, &self.disk));
         if self.freshness.is_in_touch(cx, cx.now.local) {
             cx.effects.push(Effect::Notice(Notice::InTouch));
         }
-        if !cx.log.unsaved().is_empty()
-            || !cx.peers.those(cx.now.local, |it| it.is_merging).is_empty()
-        {
-            cx.effects.push(Effect::Notice(Notice::Merging));
+        self.overrides.tick(cx);
+        if overrides::is_table_pending(cx) {
+            cx.effects.push(Effect::Notice(Notice::TablePending));
         }
         if self.ticks.is_multiple_of(HEARTBEAT_TICKS * u64::from(cx.log.thrift()))
             || !(cx.is_caught_up() || cx.log.is_sparing())
@@ -218,7 +213,7 @@ impl Replica {
         if !self.start.has_begun() {
             self.advance_start(&self.cx.log.status());
         }
-        self.writes.advance(&mut self.cx);
+        self.survivor.advance(&mut self.cx, &mut self.overrides);
         // The rest of a start waits for our disk.
         let is_starting = self.condition.public_standing < Standing::Serving;
         if is_starting && self.cx.log.has_input() && self.cx.log.status().is_serving {
@@ -226,6 +221,7 @@ impl Replica {
         }
         while self.start.has_begun() {
             let cx = &mut self.cx;
+            self.overrides.report(cx);
             cx.chores.submit(cx.now, &mut cx.log);
             if cx.log.is_relaxed() {
                 cx.log.set_present(self.start.present(cx));
@@ -244,8 +240,23 @@ impl Replica {
         super::revisions::announce(&mut self.cx);
         self.actions.answer(&mut self.cx);
         self.control.list_sources(&mut self.cx);
-        self.writes.hearings.stuck(&self.cx).for_each(|it| self.halts.hurry(&self.cx, it));
         self.halts.advance(&mut self.cx);
+        self.refresh_overrides();
+        self.tell_direct_writes();
+    }
+
+    pub(super) fn refresh_overrides(&mut self) {
+        self.overrides.refresh(&mut self.cx, self.survivor.unfinished_points());
+    }
+
+    pub(super) fn tell_direct_writes(&mut self) {
+        let mut all = Vec::from_iter(self.halts.overdue().chain(self.survivor.sent()));
+        all.sort_by(|a, b| b.asked.precedes(a.asked).cmp(&a.asked.precedes(b.asked)));
+        let names = Vec::from_iter(all.iter().map(|it| (it.asked, it.revision)));
+        if names != self.direct {
+            self.cx.effects.notify(Notice::Direct(all.into_iter().cloned().collect()));
+            self.direct = names;
+        }
     }
 
     /// The survivor tells control how far the log goes, so control must first have the entries that the inputs so far have committed.
@@ -254,7 +265,7 @@ impl Replica {
             let effects = self.cx.log.take_ready_effects();
             self.perform_all(effects);
         }
-        self.survivor.refresh(&mut self.cx);
+        self.refresh_overrides();
     }
 
     fn perform_all(&mut self, effects: Vec<baton_log::Effect>) -> baton_log::Status {
@@ -263,7 +274,7 @@ impl Replica {
         if !cx.registers.undeclared.is_empty() && !cx.registers.are_all_of(cx.log.state()) {
             self.renumber();
         }
-        self.control.follow(&mut self.cx, &mut self.survivor, &effects);
+        self.control.follow(&mut self.cx, &effects);
         effects.into_iter().for_each(|effect| self.perform(effect, &log));
         log
     }
@@ -291,16 +302,11 @@ impl Replica {
                 cx.chores.take_answer(ticket, answer.is_ok());
                 self.writes.take_answer(cx, ticket, result);
                 self.actions.take_answer(cx, ticket, result);
-                self.survivor.take_answer(cx, ticket, result.map(drop));
-            }
-            Kept(ticket) => {
-                self.survivor.take_answer(cx, ticket, Ok(()));
-                self.survivor.refresh(&mut self.cx);
+                self.overrides.take_answer(cx, ticket, answer.is_ok());
             }
             Level(at) => {
                 self.freshness.note_level(cx.now.local, at);
                 self.shown.note_level(at);
-                self.survivor.note_level(cx);
                 self.control.note_level(cx, at);
             }
             Event(event) => self.take_event(event),
@@ -317,7 +323,6 @@ impl Replica {
                 Event::MissedReseed
             }
             baton_log::Event::GaveUpUnsaved => Event::MissedReseed,
-            baton_log::Event::Beaten(lost) => return self.report_conflicts(lost),
             baton_log::Event::DiskFailing(error) => Event::DiskFailing(error),
             baton_log::Event::DiskRecovered => Event::DiskRecovered,
         };
@@ -326,6 +331,7 @@ impl Replica {
 
     fn apply(&mut self, change: Change) {
         super::books::announce_records(&mut self.cx, &change);
+        self.overrides.note_change(&self.cx, &change);
         let Change { position, through, values, own_versions, is_merge, lost, action, .. } = change;
         let current_at = self.freshness.current_at(&self.cx);
         let current_at =
@@ -382,7 +388,7 @@ impl Replica {
     pub(super) fn take_whole_state(&mut self) {
         self.disk.note_replaced();
         let Self { cx, disk, .. } = self;
-        self.survivor.refresh(cx);
+        self.overrides.note_replaced();
         let wait = (disk.next_save(), self.freshness.current_at(cx));
         for point in cx.written_points() {
             self.shown.show(disk, wait, point, cx.as_read(point));
@@ -392,6 +398,7 @@ impl Replica {
         super::renewals::ask(cx);
         super::fits::ask(cx);
         cx.effects.push(Effect::Recorded(crate::Recorded::Unknown));
+        self.refresh_overrides();
     }
 
     pub(super) fn renumber(&mut self) {
@@ -440,7 +447,7 @@ impl Replica {
             has_joined,
             has_lost_data: log.loss.is_some(),
             // One that is heard and hears too few can save nothing, and control must not wait for it.
-            is_merging: !cx.log.unsaved().is_empty()
+            has_table: !cx.log.table().is_empty()
                 && (cx.log.status().leader.is_some()
                     || !cx.peers.is_cut_off(cx.now.local, cx.roster(), cx.me)),
         };

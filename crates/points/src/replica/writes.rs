@@ -11,7 +11,6 @@ use baton_model::{Issued, Line, LocalTime, PointId, PointKind, Stamp};
 use super::context::Context;
 use super::dated::Dated;
 use super::survivor::Survivor;
-use super::witnesses::{self, Hearings};
 use crate::registers::Purpose;
 use crate::{Effect, Error, MAX_BATCH, Ticket, Version, Write, Written};
 
@@ -19,18 +18,15 @@ use crate::{Effect, Error, MAX_BATCH, Ticket, Version, Write, Written};
 const OVERLAP_CYCLES: u32 = 2;
 
 /// Each gateway's newest stamp, and how long ago it came.
-type Stamps = [Option<(Stamp, Duration)>];
+pub(super) type Stamps = [Option<(Stamp, Duration)>];
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Writes {
     /// The clients', by the log's.
     tickets: BTreeMap<baton_log::Ticket, Ticket>,
-    /// Those that may be the repeats of halts which control has saved.
-    keyed: BTreeMap<Ticket, Write>,
     /// The keys of all that have one.
     keys: BTreeMap<Ticket, Key>,
     pub dated: Dated,
-    pub hearings: Hearings,
 }
 
 impl Writes {
@@ -43,10 +39,10 @@ impl Writes {
     ) -> Result<Ticket, Error> {
         let (first, sent, stream) = (first_verdict(cx, &write), write.sent, write.stream);
         let key = write.key.as_ref();
-        if let Some((version, is_same)) =
-            key.filter(|_| first.is_none()).and_then(|it| survivor.first_under(cx, it))
+        if first.is_none()
+            && let Some(repeated) = key.and_then(|key| survivor.repeat(cx, key))
         {
-            return is_same.then(|| survivor.repeat(cx, version)).ok_or(Error::KeyReused);
+            return repeated;
         }
         if let Some(first) = first.filter(|it| cx.is_surviving() || !it.is_repeat) {
             let (answer, ticket) = (written(cx, key, accepted(cx, Ok(first))?), cx.ticket());
@@ -99,11 +95,7 @@ impl Writes {
 
     fn answer(&mut self, cx: &mut Context, ticket: Ticket, result: Result<Written, Error>) {
         self.dated.close(ticket);
-        self.hearings.close(ticket);
         self.keys.remove(&ticket);
-        let write = self.keyed.remove(&ticket).filter(|_| matches!(result, Err(Error::Spent(_))));
-        let first = write.and_then(|it| replied_verdict(cx, &it));
-        let result = first.map_or(result, |it| Ok(written(cx, None, it)));
         cx.effects.push(Effect::Written(ticket, result));
     }
 
@@ -119,26 +111,11 @@ impl Writes {
         write: Write,
         heard: &Stamps,
     ) -> Result<Ticket, Error> {
-        if let Some(key) = write.key.as_ref().filter(|_| cx.is_surviving()) {
-            survivor.check_unspent(cx, key.id(), &write.values)?;
-        }
-        let may_be_halts =
-            write.key.is_some() && !write.values.iter().any(|it| cx.halts.is_plain(it.0));
-        let kept = may_be_halts.then(|| write.clone());
-        let Write { values, key, conditions, deadline, sent, note, stream } = write;
-        let mut values = BTreeMap::from_iter(values);
-        if !are_plain(cx, &values) {
-            values.extend(cx.line.marks(|point| values.get(&point).copied()));
-        }
         if cx.is_surviving() {
-            if !conditions.is_empty() {
-                return Err(Error::ConditionAtSurvivor);
-            }
-            let mut dates = dates(cx, &values, heard);
-            let lifting = values.iter().filter(|it| cx.halts.may_lift(*it.0, *it.1));
-            dates.extend(lifting.filter_map(|it| Some((*it.0, last_date(cx, *it.0, heard)?.0))));
-            return survivor.write(cx, &values, &dates, (key, note, deadline));
+            return survivor.write(cx, write, heard);
         }
+        let Write { values, key, conditions, deadline, sent, note, .. } = write;
+        let values = with_marks(cx, values);
         let is_outdated = |it: &&(PointId, _)| super::renewals::owed(cx, it.0).is_some();
         conditions.iter().find(is_outdated).map_or(Ok(()), |it| Err(Error::Condition(it.0)))?;
         (!super::fits::is_untold(cx)).then_some(()).ok_or(Error::CatchingUp)?;
@@ -154,9 +131,8 @@ impl Writes {
             revision: Some(cx.revisions.settled()),
             operation,
         };
-        let ticket = self.submit_in(cx, sent.and(stream), request, deadline)?;
+        let ticket = self.submit(cx, request, deadline)?;
         self.keys.extend(key.map(|it| (ticket, it)));
-        self.keyed.extend(kept.map(|it| (ticket, it)));
         Ok(ticket)
     }
 
@@ -175,53 +151,8 @@ impl Writes {
         request: Request,
         deadline: Option<LocalTime>,
     ) -> Result<Ticket, Error> {
-        self.submit_in(cx, None, request, deadline)
-    }
-
-    fn submit_in(
-        &mut self,
-        cx: &mut Context,
-        stream: Option<u64>,
-        request: Request,
-        deadline: Option<LocalTime>,
-    ) -> Result<Ticket, Error> {
         let longest = cx.now.local + LONGEST_WAIT;
-        let deadline = deadline.map_or(longest, |it| it.min(longest));
-        let is_repeat =
-            request.key.as_ref().is_some_and(|it| cx.log.state().verdict_under(it).is_some());
-        if is_repeat || witnesses::lifting(&request).is_empty() {
-            let overtaken =
-                if is_repeat { Vec::new() } else { self.hearings.overtaken_by(cx, &request) };
-            for (ticket, error) in overtaken {
-                // It overtakes no earlier write of its own stream, which may have another stop.
-                if stream.is_none() || self.dated.stream_of(ticket) != stream {
-                    self.answer(cx, ticket, Err(error));
-                }
-            }
-            let ticket = cx.ticket();
-            return self.pass_on(cx, ticket, request, deadline);
-        }
-        self.hearings.open(cx, request, deadline)
-    }
-
-    /// Passes on the writes that have their witnesses, and asks for the others'.
-    pub fn advance(&mut self, cx: &mut Context) {
-        for (ticket, request, deadline) in self.hearings.take_ended(cx) {
-            if let Err(error) = request.and_then(|it| self.pass_on(cx, ticket, it, deadline)) {
-                self.answer(cx, ticket, Err(error));
-            }
-            self.release(cx);
-        }
-        self.hearings.ask(cx);
-    }
-
-    fn pass_on(
-        &mut self,
-        cx: &mut Context,
-        ticket: Ticket,
-        request: Request,
-        deadline: LocalTime,
-    ) -> Result<Ticket, Error> {
+        let (ticket, deadline) = (cx.ticket(), deadline.map_or(longest, |it| it.min(longest)));
         if request.since.is_some() {
             return self.dated.hold(ticket, request, deadline);
         }
@@ -233,7 +164,7 @@ impl Writes {
     pub fn abandon(&mut self, cx: &mut Context, ticket: Ticket) {
         let submitted = self.tickets.extract_if(.., |_, ours| *ours == ticket).next();
         submitted.iter().for_each(|it| cx.log.handle_hang_up(it.0));
-        if submitted.is_some() || self.dated.holds(ticket) || self.hearings.holds(ticket) {
+        if submitted.is_some() || self.dated.holds(ticket) {
             self.answer(cx, ticket, Err(Error::NoMajority));
             self.release(cx);
         }
@@ -262,24 +193,16 @@ pub(super) fn written(cx: &Context, key: Option<&Key>, verdict: Verdict) -> Writ
 }
 
 pub(super) fn first_verdict(cx: &Context, write: &Write) -> Option<Verdict> {
-    match cx.log.state().verdict_under(write.key.as_ref()?) {
-        first @ (None | Some(Verdict { refusal: Some(Refusal::Spent(_)), .. })) => {
-            replied_verdict(cx, write).or(first)
-        }
-        first => first,
-    }
+    cx.log.state().verdict_under(write.key.as_ref()?)
 }
 
-/// If control has saved all of this write, and it would now undo a later one. Until then it may land, with its note.
-fn replied_verdict(cx: &Context, write: &Write) -> Option<Verdict> {
-    let key = cx.log.state().spent_keys().next().and(write.key.as_ref())?.id();
-    let replied = |&(point, value): &(_, _)| {
-        cx.spent(key, point)?.saved.filter(|it| it.0 == value).map(|it| it.1)
-    };
-    let positions: Vec<_> = write.values.iter().map(replied).collect::<Option<_>>()?;
-    let position = positions.into_iter().max_by_key(|it| it.index)?;
-    let is_lifted = write.values.iter().any(|&(point, value)| cx.cell(point).value != value);
-    is_lifted.then_some(Verdict { position, refusal: None, is_repeat: true })
+/// Each point's last value, and the [marks](Line::marks) that those leave.
+pub(super) fn with_marks(cx: &Context, values: Vec<(PointId, f64)>) -> BTreeMap<PointId, f64> {
+    let mut values = BTreeMap::from_iter(values);
+    if !are_plain(cx, &values) {
+        values.extend(cx.line.marks(|point| values.get(&point).copied()));
+    }
+    values
 }
 
 /// The log's answer, with a refusal as an error.
@@ -293,11 +216,8 @@ pub(super) fn accepted(
         Some(Refusal::Condition(register)) => {
             cx.registers.point(register).map_or(Error::CatchingUp, Error::Condition)
         }
-        Some(Refusal::Halted(register)) => {
+        Some(Refusal::Halted(register) | Refusal::Spent(register)) => {
             cx.registers.point(register).map_or(Error::CatchingUp, Error::Halted)
-        }
-        Some(Refusal::Spent(register)) => {
-            cx.registers.point(register).map_or(Error::CatchingUp, Error::Spent)
         }
         Some(Refusal::Beaten(register)) => {
             cx.registers.point(register).map_or(Error::CatchingUp, Error::Beaten)
@@ -334,25 +254,18 @@ fn register_of(cx: &Context, point: PointId) -> Result<Register, Error> {
 }
 
 /// When each of a batch's orders was given. One gets no date if its gateway has not been `heard`, and is then too late
-/// from the start. A survivor's stop keeps even an old date, which shows that no state from before that has had it.
-fn dates(
+/// from the start.
+pub(super) fn dates(
     cx: &Context,
     values: &BTreeMap<PointId, f64>,
     heard: &Stamps,
 ) -> BTreeMap<PointId, Issued> {
     let deadline = cx.line.timing.on_another_clock(cx.line.timing.action_deadline);
-    let date = |(&point, &value): (&PointId, &f64)| {
+    let date = |&point: &PointId| {
         let (stamp, age) = (*heard.get(cx.registers.dated_by(point)?.index())?)?;
-        let is_dated = age < deadline || cx.is_surviving() && cx.halts.stops(point, value);
-        is_dated.then(|| (point, Issued::after(stamp)))
+        (age < deadline).then(|| (point, Issued::after(stamp)))
     };
-    values.iter().filter_map(date).collect()
-}
-
-/// The last stamp of the gateway where a write of this point could lift a halt, and how long ago it came.
-fn last_date(cx: &Context, point: PointId, heard: &Stamps) -> Option<(Issued, Duration)> {
-    let (stamp, age) = (*heard.get(cx.halts.readers_of(point).next()?.index())?)?;
-    Some((Issued::after(stamp), age))
+    values.keys().filter_map(date).collect()
 }
 
 fn are_plain(cx: &Context, batch: &BTreeMap<PointId, f64>) -> bool {
@@ -376,11 +289,10 @@ fn operation(
     let fleeting = batch.iter().filter(|it| cx.halts.is_fleeting(*it.0, *it.1));
     let (dates, mut halting) = (dates(cx, batch, heard), None);
     if lifting.clone().chain(fleeting.clone()).next().is_some() {
-        halting = Some(Halting {
-            fleeting: fleeting.filter_map(|it| register(*it.0)).collect(),
-            lifting: lifting.filter_map(|it| register(*it.0)).collect(),
-            witnesses: None,
-        });
+        halting = Some(Halting::new(
+            fleeting.filter_map(|it| register(*it.0)).collect(),
+            lifting.filter_map(|it| register(*it.0)).collect(),
+        ));
     }
     if halting.is_none() && dates.is_empty() && dated.clone().next().is_none() {
         return Ok(Operation::Write { values, conditions });

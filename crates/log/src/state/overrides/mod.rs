@@ -6,12 +6,12 @@ mod stored;
 
 use std::collections::BTreeMap;
 
-use baton_model::{Epoch, Override, OverrideId, OverrideKind, OverrideMarks};
+use baton_model::{Override, OverrideId, OverrideKind, OverrideMarks};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::stored::{StoredId, StoredOverride};
+use self::stored::StoredOverride;
 use super::orders::Halt;
-use super::{Cell, Change, Refusal, State, Terms, Verdict};
+use super::{Cell, Change, Refusal, Reply, State, Terms, Verdict};
 use crate::{Key, Register, Version};
 
 /// Overrides for the log to judge in one entry: a holder's, or a survivor's table.
@@ -21,7 +21,7 @@ pub struct Report {
     pub(crate) is_table: bool,
     pub(crate) values: Vec<Reported>,
     /// The keys of a survivor's writes, each with that write's id.
-    pub(crate) keys: Vec<(Key, StoredId)>,
+    pub(crate) keys: Vec<(Key, OverrideId)>,
 }
 
 /// One point's override.
@@ -41,8 +41,8 @@ pub(super) type Overridden = BTreeMap<Register, Past>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Past {
-    ended: StoredId,
-    replied: StoredId,
+    ended: OverrideId,
+    replied: OverrideId,
     listed: Option<StoredOverride>,
     /// The override that the saved value came from, if it came from one.
     saved_from: Option<StoredOverride>,
@@ -93,12 +93,12 @@ impl State {
         let past = self.annex.overridden.get(&register).unwrap_or(&unknown);
         let mut marks = OverrideMarks {
             client_entry: None,
-            ended: past.ended.into(),
-            replied: past.replied.into(),
+            ended: past.ended,
+            replied: past.replied,
             listed: None,
         };
-        if let Some(epoch) = self.orders.replied_in(register) {
-            marks.replied = marks.replied.max(OverrideId::start_of(epoch));
+        if let Some(id) = self.orders.replied_by(register) {
+            marks.replied = marks.replied.max(id);
         } else if past.saved_from.is_none() {
             marks.client_entry = self.written_at(register).position().map(Into::into);
         }
@@ -106,10 +106,20 @@ impl State {
         marks
     }
 
+    /// The registers that have ever had one.
+    pub fn overridden(&self) -> impl Iterator<Item = Register> {
+        self.annex.overridden.keys().copied()
+    }
+
+    /// Whether this is one of those.
+    pub fn was_overridden(&self, register: Register) -> bool {
+        self.annex.overridden.contains_key(&register)
+    }
+
     /// The overrides that stand, and that only a client's write can end.
     pub fn listed_overrides(&self) -> impl Iterator<Item = (Register, Override)> {
-        let registers = self.annex.overridden.keys();
-        registers.filter_map(|&register| Some((register, self.override_marks(register).listed?)))
+        self.overridden()
+            .filter_map(|register| Some((register, self.override_marks(register).listed?)))
     }
 
     pub(super) fn take_report(&mut self, report: &Report, change: &mut Change) {
@@ -129,7 +139,7 @@ impl State {
         }
         for (key, id) in &report.keys {
             if self.verdict_under(key).is_none() {
-                let refusal = beaten.get(&OverrideId::from(*id)).copied().map(Refusal::Beaten);
+                let refusal = beaten.get(id).copied().map(Refusal::Beaten);
                 self.remember_key(
                     key,
                     Verdict { position: change.position, refusal, is_repeat: false },
@@ -199,7 +209,7 @@ impl State {
 
     /// A client is about to write this register, and could have seen whatever is listed.
     pub(super) fn end_listed(&mut self, register: Register, change: &mut Change) {
-        if !self.annex.overridden.contains_key(&register) {
+        if !self.was_overridden(register) {
             return;
         }
         let mut marks = self.override_marks(register);
@@ -209,11 +219,38 @@ impl State {
         }
     }
 
-    /// Whether the saved value is only a late table's, from before this epoch, and is no stop.
-    pub(super) fn is_from_a_table_before(&self, register: Register, epoch: Epoch) -> bool {
-        let saved_from = self.annex.overridden.get(&register).and_then(|past| past.saved_from);
-        let Some(it) = saved_from.map(Override::from) else { return false };
-        it.kind != OverrideKind::Stop && it.id.epoch < epoch
+    /// The override that a register's saved value came from, if it came from one.
+    pub(super) fn saved_override(&self, register: Register) -> Option<Override> {
+        self.annex.overridden.get(&register)?.saved_from.map(Override::from)
+    }
+
+    /// Whether the saved value is only an earlier override's, and is no stop that control has yet to hear of.
+    pub(super) fn yields_to_reply(
+        &self,
+        register: Register,
+        id: OverrideId,
+        replaced: &[(Register, OverrideId)],
+    ) -> bool {
+        let Some(saved) = self.saved_override(register) else { return false };
+        let is_known = replaced.iter().any(|&(it, last)| it == register && saved.id <= last);
+        saved.id < id && (saved.kind != OverrideKind::Stop || is_known)
+    }
+
+    /// What control has replaced is over, even where a client's later write keeps its reply out.
+    pub(super) fn reply_over(
+        &mut self,
+        reply: &Reply,
+        replaced: &[(Register, OverrideId)],
+        change: &mut Change,
+    ) {
+        self.reply(reply, replaced, change);
+        for &(register, last) in replaced {
+            let mut marks = self.override_marks(register);
+            if marks.ended < last {
+                marks.ended = last;
+                self.keep_marks(register, &marks, change);
+            }
+        }
     }
 
     pub(super) fn forget_saved_override(&mut self, register: Register) {
@@ -224,8 +261,8 @@ impl State {
 
     fn keep_marks(&mut self, register: Register, marks: &OverrideMarks, change: &mut Change) {
         let past = self.past(register);
-        past.ended = marks.ended.into();
-        past.replied = marks.replied.into();
+        past.ended = marks.ended;
+        past.replied = marks.replied;
         past.listed = marks.listed.map(Into::into);
         change.overridden.push(register);
     }

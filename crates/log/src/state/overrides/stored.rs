@@ -1,19 +1,13 @@
 //! Overrides as entries and snapshots hold them. Checksums chain these bytes, so a new variant goes last.
 
-use baton_model::{Epoch, Override, OverrideId, OverrideKind};
+use baton_model::{Override, OverrideId, OverrideKind};
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct StoredId {
-    epoch: Epoch,
-    count: u64,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct StoredOverride {
-    id: StoredId,
+pub(super) struct StoredOverride {
+    id: OverrideId,
     value: f64,
     base: Position,
     kind: StoredKind,
@@ -23,19 +17,7 @@ pub(crate) struct StoredOverride {
 enum StoredKind {
     Stop,
     Setting,
-    Control(StoredId),
-}
-
-impl From<OverrideId> for StoredId {
-    fn from(OverrideId { epoch, count }: OverrideId) -> Self {
-        Self { epoch, count }
-    }
-}
-
-impl From<StoredId> for OverrideId {
-    fn from(StoredId { epoch, count }: StoredId) -> Self {
-        Self { epoch, count }
-    }
+    Control(OverrideId),
 }
 
 impl From<Override> for StoredOverride {
@@ -43,9 +25,9 @@ impl From<Override> for StoredOverride {
         let kind = match kind {
             OverrideKind::Stop => StoredKind::Stop,
             OverrideKind::Setting => StoredKind::Setting,
-            OverrideKind::Control { follows } => StoredKind::Control(follows.into()),
+            OverrideKind::Control { follows } => StoredKind::Control(follows),
         };
-        Self { id: id.into(), value, base: base.into(), kind }
+        Self { id, value, base: base.into(), kind }
     }
 }
 
@@ -54,8 +36,8 @@ impl From<StoredOverride> for Override {
         let kind = match kind {
             StoredKind::Stop => OverrideKind::Stop,
             StoredKind::Setting => OverrideKind::Setting,
-            StoredKind::Control(follows) => OverrideKind::Control { follows: follows.into() },
+            StoredKind::Control(follows) => OverrideKind::Control { follows },
         };
-        Self { id: id.into(), value, base: base.into(), kind }
+        Self { id, value, base: base.into(), kind }
     }
 }

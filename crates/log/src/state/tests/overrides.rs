@@ -30,7 +30,7 @@ impl Log {
     fn lift(&mut self, value: f64, given: LogTime) -> Option<Refusal> {
         let (orders, dates, voids) = (Vec::new(), Vec::new(), Vec::new());
         let terms = Terms { given, recounted: None, overlap_ms: 200, orders, dates, voids }.into();
-        let halting = Halting { fleeting: Vec::new(), lifting: vec![X], witnesses: None }.into();
+        let halting = Halting::new(Vec::new(), vec![X]).into();
         let (values, conditions) = (vec![(X, value)], Vec::new());
         self.apply(Operation::Halting { values, conditions, terms, halting }).0.refusal
     }
@@ -168,13 +168,31 @@ fn control_ends_only_a_stop_whose_lift_it_has_replaced() {
 }
 
 #[test]
+fn controls_reply_ends_the_stop_that_it_has_replaced_in_whichever_order_they_land() {
+    for stop_lands_first in [false, true] {
+        let mut log = running();
+        let (stop, seen) =
+            (log.made(1, 1, STOPPED, OverrideKind::Stop), log.state().mark().position);
+        if stop_lands_first {
+            log.report(of_x(stop));
+        }
+        let values = vec![Replied { register: X, value: 7.0, serial: None, voids: Vec::new() }];
+        let reply = Reply { seen, number: (Epoch(1), 2), values };
+        log.apply(Operation::ReplyOver(reply.into(), vec![(X, stop.id)]));
+        log.report(of_x(stop));
+        assert_eq!(log.shown(), (7.0, None));
+    }
+}
+
+#[test]
 fn the_repeat_of_a_survivors_write_changes_nothing_and_learns_whether_it_was_beaten() {
     let mut log = running();
     let mut table = Table::default();
+    let told = |request: &Request| Some((request.key.clone()?, Version::INITIAL));
     let [for_x, for_y] = [keyed("x", 5.0), keyed("y", 6.0)];
-    table.keep(1, vec![of_x(log.made(1, 1, 5.0, OverrideKind::Setting))], for_x.key.clone());
+    table.keep(1, vec![of_x(log.made(1, 1, 5.0, OverrideKind::Setting))], told(&for_x));
     let of_y = Reported::new("y".into(), log.made(1, 2, 6.0, OverrideKind::Setting));
-    table.keep(1, vec![of_y], for_y.key.clone());
+    table.keep(1, vec![of_y], told(&for_y));
     log.apply(write(&[(X, 2.0)], &[]));
     let change = log.land(&table);
     assert_eq!((change.values, change.lost), (vec![(Y, 6.0)], vec![(X, 5.0)]));

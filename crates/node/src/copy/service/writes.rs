@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use baton_api::{MAX_BATCH, RecordKind, State, WriteAnswer, WriteRequest, meaning_of};
 use baton_model::{Now, PointId, PointKind, Stamp};
-use baton_os::random;
 use baton_points::{self as points, Error, LONGEST_WAIT, Ledger, Version, Write};
 
 use super::keys::key_of;
@@ -136,13 +135,7 @@ impl Service {
         let (began, timeliness, mut deadline) = (Instant::now(), terms.check_deadline(), None);
         let changes = self.changes_in(&batch);
         let ledger = ledger_of(caller, &changes);
-        // Even a stop that its client gave no key may land after it has been recorded as unsaved.
-        let unnamed = || self.has_stop(&batch).then(|| random::number().to_string());
-        let name = terms.key.clone().or_else(unnamed);
-        let key = name.as_ref().map(|name| match key_of(caller, name, request) {
-            key if terms.key.is_some() => key,
-            key => key.made_up(),
-        });
+        let key = terms.key.as_ref().map(|name| key_of(caller, name, request));
         let result = loop {
             self.check_meanings(request)?;
             let values = batch.iter().map(|&(point, value)| Ok((point, self.fit(point, value)?)));

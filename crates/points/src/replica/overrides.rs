@@ -1,0 +1,280 @@
+//! What control uses in place of the log's values. Readers get it apart from those, and the log is told of it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_log::{Change, LONGEST_WAIT, Operation, Report, Reported};
+use baton_model::{
+    GatewayId, LocalTime, Override, OverrideKind, PointId, Renumbering, Setting, Writes,
+};
+
+use super::context::Context;
+use super::{Replica, control};
+use crate::{DirectValue, Notice, Position};
+
+/// The driving side repeats what its states hold sooner than this, for as long as it drives.
+const HELD_LASTS: Duration = Duration::from_secs(5);
+
+/// A table saves whole writes, and a holder knows only parts of them. So its report waits so long for one in reach.
+const WAITS_FOR_TABLE: Duration = Duration::from_secs(1);
+
+/// So many fit in one entry, however long their names are.
+const MOST_REPORTED: usize = 1_000;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Overrides {
+    /// The clients' overrides in each section that we drive, and when we heard that.
+    held: BTreeMap<GatewayId, (LocalTime, Vec<(PointId, Override)>)>,
+    /// Since when the log has had to be told of those.
+    owed_since: Option<LocalTime>,
+    in_flight: Option<baton_log::Ticket>,
+    /// What a survivor's sections have from entries that it lacks.
+    missed: BTreeMap<PointId, Setting>,
+    /// What its last entries write. Nobody can tell it whether they were saved, so they are the best that it has.
+    uncommitted: BTreeMap<PointId, Setting>,
+    /// The last commit, and the last entry that may be one, when those were found.
+    extent: Option<(Position, Position)>,
+    /// The last value of each point among a survivor's writes that are on their way to control and its disk.
+    sent: BTreeMap<PointId, f64>,
+    listed: Vec<(PointId, Override)>,
+    /// What control has been told of our table.
+    told: Vec<(PointId, Override)>,
+    /// What all of that adds up to.
+    in_use: BTreeMap<PointId, InUse>,
+    /// The changes of the table that it has, unless anything else has changed since.
+    current_to: Option<u64>,
+}
+
+/// A value that control uses, and that is not the saved one.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct InUse {
+    pub value: f64,
+    /// Otherwise it is from an entry that a survivor lacks, or cannot tell to be committed.
+    pub is_override: bool,
+}
+
+/// An override as the log needs it, which knows no motors.
+pub(super) fn reported(cx: &Context, point: PointId, it: Override) -> Reported {
+    let mut voids = Vec::from_iter(cx.halts.voids(point, it.value));
+    if it.kind == OverrideKind::Stop && !voids.contains(&point) {
+        voids.push(point);
+    }
+    let voids = voids.into_iter().map(|voided| cx.line.catalog.name(voided)).collect();
+    let reported = Reported::new(cx.line.catalog.name(point), it).voiding(voids);
+    if is_matched(cx, point, &it) { reported.matched_by(cx.cell(point).version) } else { reported }
+}
+
+/// Whether it is a stop, and the saved value stops as much.
+fn is_matched(cx: &Context, point: PointId, it: &Override) -> bool {
+    it.kind == OverrideKind::Stop && cx.halts.halts(point, it.value, cx.cell(point).value)
+}
+
+/// Whether this copy, or one in reach, has a table that the log has yet to judge.
+pub(super) fn is_table_pending(cx: &Context) -> bool {
+    !cx.log.table().is_empty() || !cx.peers.those(cx.now.local, |it| it.has_table).is_empty()
+}
+
+impl Replica {
+    /// The overrides that the log lists. Each stands until a client writes its point.
+    pub fn overrides(&self) -> Vec<(PointId, Override)> {
+        self.overrides.listed().to_vec()
+    }
+}
+
+impl Overrides {
+    pub fn get(&self, point: PointId) -> Option<InUse> {
+        self.in_use.get(&point).copied()
+    }
+
+    pub fn listed(&self) -> &[(PointId, Override)] {
+        &self.listed
+    }
+
+    pub fn note_held(&mut self, cx: &Context, gateway: GatewayId, all: Vec<(PointId, Override)>) {
+        self.held.insert(gateway, (cx.now.local, all));
+        self.owed_since.get_or_insert(cx.now.local);
+        self.current_to = None;
+    }
+
+    pub fn note_missed(&mut self, writes: Writes) {
+        self.missed.extend(writes.settings);
+        self.current_to = None;
+    }
+
+    /// A survivor sends this value to control. Returns the unsaved one that it replaces.
+    pub fn note_sent(&mut self, point: PointId, value: f64) -> Option<f64> {
+        self.sent.insert(point, value).or(self.get(point).map(|it| it.value))
+    }
+
+    /// That write is over, so readers get all of it.
+    pub fn show_write(&mut self, values: &[DirectValue]) {
+        for &DirectValue { point, value, .. } in values {
+            self.in_use.insert(point, InUse { value, is_override: true });
+        }
+        self.current_to = None;
+    }
+
+    pub fn note_change(&mut self, cx: &Context, change: &Change) {
+        let is_in_use =
+            |register| cx.registers.point(register).is_some_and(|it| self.in_use.contains_key(&it));
+        if !change.overridden.is_empty()
+            || !self.in_use.is_empty() && change.values.iter().any(|it| is_in_use(it.0))
+        {
+            self.current_to = None;
+        }
+    }
+
+    pub fn note_replaced(&mut self) {
+        self.current_to = None;
+    }
+
+    /// The token has ended.
+    pub fn rejoin(&mut self) {
+        self.missed.clear();
+        self.uncommitted.clear();
+        (self.extent, self.current_to) = (None, None);
+    }
+
+    pub fn renumber(&mut self, ids: &Renumbering) {
+        for (_, all) in self.held.values_mut() {
+            *all = ids.keys(std::mem::take(all));
+        }
+        self.missed = ids.keys(std::mem::take(&mut self.missed));
+        self.sent = ids.keys(std::mem::take(&mut self.sent));
+        self.in_use = ids.keys(std::mem::take(&mut self.in_use));
+        self.told.clear();
+        (self.extent, self.current_to) = (None, None);
+    }
+
+    pub fn tick(&mut self, cx: &Context) {
+        if self
+            .held
+            .extract_if(.., |_, (heard_at, _)| cx.now.local - *heard_at >= HELD_LASTS)
+            .count()
+            > 0
+        {
+            self.current_to = None;
+        }
+    }
+
+    /// Of each point, the foremost that a section holds and the log leaves standing.
+    fn standing(&self, cx: &Context) -> BTreeMap<PointId, Override> {
+        let mut standing = BTreeMap::new();
+        for &(point, held) in self.held.values().flat_map(|(_, all)| all) {
+            if held.stands(&cx.marks(point)) {
+                keep_foremost(&mut standing, point, held);
+            }
+        }
+        standing
+    }
+
+    /// Tells the log of those that it does not list, or could now end.
+    pub fn report(&mut self, cx: &mut Context) {
+        let Some(since) = self.owed_since else { return };
+        let awaits_table = is_table_pending(cx) && cx.now.local - since < WAITS_FOR_TABLE;
+        if self.in_flight.is_some() || cx.is_surviving() || awaits_table {
+            return;
+        }
+        let mut owed = Vec::new();
+        for (point, held) in self.standing(cx) {
+            let is_news = cx.marks(point).listed.is_none_or(|listed| held.outranks(&listed));
+            if is_news || is_matched(cx, point, &held) {
+                owed.push(reported(cx, point, held));
+            }
+        }
+        let is_all = owed.len() <= MOST_REPORTED;
+        owed.truncate(MOST_REPORTED);
+        if !owed.is_empty() {
+            let request = Operation::Override(Report::of_holder(owed).into()).into();
+            let Ok(ticket) = cx.log.submit(cx.now, request, cx.now.local + LONGEST_WAIT) else {
+                return;
+            };
+            self.in_flight = Some(ticket);
+        }
+        if is_all {
+            self.owed_since = None;
+        }
+    }
+
+    pub fn take_answer(&mut self, cx: &Context, ticket: baton_log::Ticket, is_saved: bool) {
+        if self.in_flight.take_if(|ours| *ours == ticket).is_some() && !is_saved {
+            self.owed_since.get_or_insert(cx.now.local);
+        }
+    }
+
+    /// Brings what readers get up to date, but for the `unfinished` points, and tells control what has changed.
+    pub fn refresh(&mut self, cx: &mut Context, unfinished: impl Iterator<Item = PointId>) {
+        if cx.is_surviving() {
+            self.follow_uncommitted(cx);
+        }
+        if self.current_to.replace(cx.log.table_changes()) == Some(cx.log.table_changes()) {
+            return;
+        }
+        let listed = cx.log.state().listed_overrides();
+        self.listed =
+            listed.filter_map(|(it, listed)| Some((cx.registers.point(it)?, listed))).collect();
+        let table =
+            cx.log.table().values().filter_map(|it| Some((cx.written_point(it.name())?, it.get())));
+        let table = Vec::from_iter(table.filter(|(point, it)| it.stands(&cx.marks(*point))));
+        if table != self.told {
+            cx.effects.notify(Notice::Table(table.clone()));
+            self.told = table;
+        }
+
+        // Sections take a write one by one, and readers must get no part of it.
+        let (mut in_use, mut sent) = (self.add_up(cx), BTreeMap::new());
+        for point in unfinished {
+            in_use.remove(&point);
+            in_use.extend(self.get(point).map(|shown| (point, shown)));
+            sent.extend(self.sent.get_key_value(&point));
+        }
+        (self.in_use, self.sent) = (in_use, sent);
+    }
+
+    fn add_up(&self, cx: &Context) -> BTreeMap<PointId, InUse> {
+        let mut entries = self.uncommitted.clone();
+        for (&point, &missed) in &self.missed {
+            let known = entries.get(&point).copied().unwrap_or(cx.setting(point));
+            if missed.position > known.position && missed.value != known.value {
+                entries.insert(point, missed);
+            }
+        }
+        let mut overrides = self.standing(cx);
+        for &(point, it) in self.listed.iter().chain(&self.told) {
+            // A state that has gone on to a later entry would hold this override if it still stood.
+            if entries.get(&point).is_none_or(|entry| entry.position <= it.base) {
+                keep_foremost(&mut overrides, point, it);
+            }
+        }
+        let entries = entries
+            .into_iter()
+            .map(|(point, it)| (point, InUse { value: it.value, is_override: false }));
+        let overrides = overrides
+            .into_iter()
+            .map(|(point, it)| (point, InUse { value: it.value, is_override: true }));
+        entries.chain(overrides).collect()
+    }
+
+    fn follow_uncommitted(&mut self, cx: &mut Context) {
+        let extent = (cx.log.status().committed, cx.log.last_in_doubt());
+        if self.extent.replace(extent) == Some(extent) {
+            return;
+        }
+        self.uncommitted = cx.uncommitted();
+        self.current_to = None;
+        let mut settings =
+            Vec::from_iter(self.uncommitted.iter().map(|(&point, it)| (point, it.undated())));
+        settings.sort_by_key(|it| it.1.position);
+        let presumed = cx.log.presumed_state();
+        let mut marks = control::marks_of(cx, &presumed, presumed.overridden());
+        marks.retain(|&point, marks| *marks != cx.marks(point));
+        cx.effects
+            .notify(Notice::Alone(Writes { marks, ..Writes::new(extent.1.into(), settings) }));
+    }
+}
+
+fn keep_foremost(all: &mut BTreeMap<PointId, Override>, point: PointId, it: Override) {
+    if all.get(&point).is_none_or(|other| it.outranks(other)) {
+        all.insert(point, it);
+    }
+}
