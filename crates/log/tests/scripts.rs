@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use baton_log::disk::MemoryDisk;
 use baton_log::{
-    Cell, Effect, Message, Operation, Options, Register, Replica, Request, Save, State, Store,
-    Ticket, Trust, Version,
+    Cell, Effect, Message, Operation, Options, Register, Replica, Reported, Request, Save, State,
+    Store, Ticket, Trust, Version,
 };
-use baton_model::{BootId, CopyId, Now, Owner, Roster};
+use baton_model::{BootId, CopyId, Epoch, Now, Override, OverrideId, OverrideKind, Owner, Roster};
 use goldenscript::{Argument, Command, Context, Runner};
 
 const REGISTERS: [&str; 2] = ["x", "y"];
@@ -165,15 +165,18 @@ impl Line {
         let values =
             values.collect::<Vec<_>>().repeat(keys.get("times").map_or(Ok(1), |it| it.parse())?);
         let conditions = keys.get("if_unwritten").map(|name| (register(name), Version::INITIAL));
-        let ticket = if let Some(token) = keys.get("token") {
-            replica.write_alone(now, token.parse()?, &values)
-        } else {
-            let operation =
-                Operation::Write { values, conditions: conditions.into_iter().collect() };
-            let request = Request::named(keys.get("key").map(|&it| it.into()), operation);
-            replica.submit(now, request, now.local + Duration::from_secs(2))
-        };
-        match ticket {
+        if let Some(token) = keys.get("token") {
+            let id = OverrideId { epoch: Epoch(token.parse()?), count: 1 };
+            let (base, kind) = (replica.status().tip.into(), OverrideKind::Setting);
+            let reported = |(Register(at), value)| {
+                Reported::new(REGISTERS[at as usize].into(), Override { id, value, base, kind })
+            };
+            replica.keep(now, token.parse()?, values.into_iter().map(reported).collect(), None);
+            return Ok(());
+        }
+        let operation = Operation::Write { values, conditions: conditions.into_iter().collect() };
+        let request = Request::named(keys.get("key").map(|&it| it.into()), operation);
+        match replica.submit(now, request, now.local + Duration::from_secs(2)) {
             Ok(ticket) => self.last_ticket = Some((copy, ticket)),
             Err(error) => self.output.push(format!("{} refuses: {error}", name(copy))),
         }
@@ -246,7 +249,6 @@ impl Line {
                 Effect::Event(baton_log::Event::Ended(view)) => format!("ends {view}"),
                 Effect::Event(event) => format!("reports {event:?}"),
                 Effect::Replaced => "takes a snapshot".into(),
-                Effect::Kept(_) => "keeps the write".into(),
                 Effect::Level(_) => "has every saved write".into(),
             };
             self.output.push(format!("{} {what}", name(copy)));

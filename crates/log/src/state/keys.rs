@@ -53,25 +53,19 @@ pub(super) fn expire_as_keys<K: Clone + Ord, V>(recent: &mut Recent<K, V>, time:
 }
 
 impl Key {
-    /// Marks it as one that no client has chosen, so that it pushes out none of theirs.
-    #[must_use]
-    pub fn made_up(self) -> Self {
-        Self { name: format!("~{}", self.name), ..self }
-    }
-
-    /// Whether it has that mark.
+    /// Whether an earlier release made it up for a stop, and so kept it apart from clients' keys.
     pub(crate) fn is_made_up(&self) -> bool {
         self.name.starts_with('~')
     }
 
-    /// As [`State::keys`] gives it.
+    /// What stands for it, and for what it asks.
     pub fn id(&self) -> KeyId {
         id_of(&digest_of(&self.name), self.digest)
     }
 
     /// The key for the note of the `nth` point of a write that has only halts, which were carried out unsaved.
     /// Either those notes are entered, or the write's own. No other key's name has a space.
-    pub fn of_halt(&self, nth: usize) -> Self {
+    fn of_halt(&self, nth: usize) -> Self {
         Self { name: format!("{} {nth}", self.name), ..*self }
     }
 }
@@ -96,8 +90,11 @@ impl State {
         other.is_some_and(|it| it.0 == key.digest && it.1.refusal.is_none() && !it.1.is_repeat)
     }
 
-    /// The clients' keys that are honoured, or the [made-up](Key::made_up) ones: oldest first, each with its first verdict.
-    pub fn keys(&self, are_made_up: bool) -> impl DoubleEndedIterator<Item = (KeyId, Verdict)> {
+    /// The clients' keys that are honoured, or the made-up ones: oldest first, each with its first verdict.
+    pub(super) fn keys(
+        &self,
+        are_made_up: bool,
+    ) -> impl DoubleEndedIterator<Item = (KeyId, Verdict)> {
         self.room(are_made_up)
             .0
             .oldest_first()

@@ -91,7 +91,9 @@ impl Survivor {
         } else if !stops.is_empty() {
             until = until.min(halts::overdue_at(cx, deadline));
         }
-        cx.log.probe_disk(cx.now);
+        if !cx.log.is_disk_idle_and_slow() {
+            cx.log.probe_disk(cx.now);
+        }
         let (ticket, stage) = (cx.ticket(), Stage::Probing { saves: cx.log.saves(), until });
         self.pending.push(Pending {
             note,

@@ -1,20 +1,20 @@
 //! Three replicas on a perfect network, for what the simulator cannot place or see: single messages, saves and notices.
 
-mod adopting;
-mod merging;
+mod overriding;
 mod reading;
 mod recording;
 mod slow_disks;
 mod starting;
 mod streams;
 mod surviving;
+mod tables;
 mod writing;
 
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use baton_model::{BootId, CopyId, GatewayId, Line, NodeId, Now, PointId};
+use baton_model::{BootId, CopyId, Epoch, GatewayId, Line, NodeId, Now, OverrideId, PointId};
 
 use crate::message::{Message, Part};
 use crate::*;
@@ -31,6 +31,8 @@ struct Trio {
     now: Now,
     copies: Vec<Member>,
     lives: u64,
+    /// That of the last write that control has taken.
+    last_id: OverrideId,
 }
 
 struct Member {
@@ -39,6 +41,8 @@ struct Member {
     /// What it would send or receive is kept in its recipient's `missed`.
     is_cut_off: bool,
     missed: Vec<(NodeId, Message)>,
+    /// Whether its control takes each write at once, while it is the survivor.
+    has_control: bool,
     disk: Health,
     saving: Option<Effect>,
     /// All else that it has done.
@@ -58,8 +62,13 @@ impl Trio {
     }
 
     fn on(line: Line, init: impl Fn(&mut MemoryDisk, &Line, CopyId)) -> Self {
-        let mut trio =
-            Self { line: line.into(), now: Now::default(), copies: Vec::new(), lives: 0 };
+        let mut trio = Self {
+            line: line.into(),
+            now: Now::default(),
+            copies: Vec::new(),
+            lives: 0,
+            last_id: OverrideId::start_of(Epoch(1)),
+        };
         for at in [A, B, C] {
             let mut disk = MemoryDisk::default();
             init(&mut disk, &trio.line, CopyId(at as u8));
@@ -84,6 +93,7 @@ impl Trio {
             store,
             is_cut_off: self.copies.get(at).is_some_and(|it| it.is_cut_off),
             missed: Vec::new(),
+            has_control: true,
             disk: Health::Sound,
             saving: None,
             done: Vec::new(),
@@ -128,6 +138,15 @@ impl Trio {
                 then_send
                     .into_iter()
                     .for_each(|(to, message)| self.perform(at, Effect::Send { to, message }));
+            }
+            (Effect::Notice(Notice::Direct(all)), _)
+                if copy.replica.cx.is_surviving() && copy.has_control =>
+            {
+                for DirectWrite { asked, .. } in all {
+                    self.last_id.count += 1;
+                    let (id, base) = (self.last_id, copy.replica.cx.log.last_in_doubt().into());
+                    copy.replica.handle_request(self.now, Request::Taken { asked, id, base });
+                }
             }
             (other, _) => copy.done.push(other),
         }

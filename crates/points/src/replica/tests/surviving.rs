@@ -1,6 +1,6 @@
 //! What a survivor runs on.
 
-use baton_model::{LogPosition, Serial, Setting, Writer, Writes};
+use baton_model::{LogPosition, Setting, Writer, Writes};
 
 use super::*;
 
@@ -49,26 +49,6 @@ fn a_survivor_that_has_not_caught_up_gives_no_value() {
 }
 
 #[test]
-fn an_earlier_survivors_write_in_a_gateways_state_hides_no_entry_that_comes_later() {
-    let mut trio = Trio::serving();
-    let [leader, _, survivor] = trio.roles();
-    trio.survive(survivor);
-    let setting = Setting::new(7.0, LogPosition::UNSAVED, Writer::Client(None));
-    let setting = Setting { serial: Serial { token: 1, count: 1 }, ..setting };
-    let in_use = Writes::new(LogPosition::default(), vec![(POINT, setting)]);
-    trio.request(survivor, Request::InUse(in_use));
-    trio.copies[survivor].is_cut_off = false;
-    trio.run(1_000);
-    assert_eq!(trio.read(survivor, POINT).unsaved, Some(7.0));
-    trio.begin(leader, vec![(POINT, 8.0)]).unwrap();
-    for (health, unsaved) in [(Health::Hung, Some(8.0)), (Health::Sound, None)] {
-        trio.copies.iter_mut().for_each(|it| it.disk = health);
-        trio.run(450);
-        assert_eq!(trio.read(survivor, POINT).unsaved, unsaved);
-    }
-}
-
-#[test]
 fn a_survivor_whose_write_is_beaten_does_not_go_back_while_its_disk_lacks_the_winner() {
     let mut trio = Trio::serving();
     let [leader, _, survivor] = trio.roles();
@@ -81,7 +61,7 @@ fn a_survivor_whose_write_is_beaten_does_not_go_back_while_its_disk_lacks_the_wi
 }
 
 #[test]
-fn a_survivor_shows_an_uncommitted_write_that_follows_a_merge() {
+fn a_survivor_shows_an_uncommitted_write_that_follows_its_saved_table() {
     let mut trio = Trio::serving();
     let [leader, _, survivor] = trio.roles();
     trio.request(survivor, Request::Survive { number: 1, reseed: false });
@@ -92,4 +72,74 @@ fn a_survivor_shows_an_uncommitted_write_that_follows_a_merge() {
     trio.run(450);
     let Reading { value, unsaved, .. } = trio.read(survivor, POINT);
     assert_eq!((value, unsaved), (Some(7.0), Some(8.0)));
+}
+
+impl Trio {
+    /// A gateway's state brings the survivor a saved value of [`POINT`].
+    fn inherit(&mut self, survivor: usize, value: f64, written: Written) {
+        let position = LogPosition::from(written.version.position().unwrap());
+        let setting = Setting::new(value, position, Writer::Client(None));
+        self.request(survivor, Request::InUse(Writes::new(position, vec![(POINT, setting)])));
+        self.run(3);
+    }
+}
+
+#[test]
+fn a_survivor_that_has_missed_a_batch_shows_it_whole_or_not_at_all() {
+    let mut trio = Trio::serving();
+    let [leader, _, survivor] = trio.roles();
+    trio.write(survivor, vec![(POINT, 1.0), (OTHER, 1.0)]).unwrap();
+    trio.survive(survivor);
+    let missed = trio.write(leader, vec![(POINT, 0.0), (OTHER, 0.0)]).unwrap();
+    trio.inherit(survivor, 0.0, missed);
+    let [used, other] = [POINT, OTHER].map(|it| trio.read(survivor, it));
+    assert_eq!((used.value, other.value, used.unsaved), (Some(1.0), Some(1.0), Some(0.0)));
+    baton_known::still_fails("a-survivor-shows-half-a-batch", "half a batch", || {
+        assert_eq!(used.latest(), other.latest(), "half a batch");
+    });
+}
+
+/// What a reseed leaves of a batch of 2s, of which only a gateway has a part. The survivor's disk had a batch of 1s.
+fn batch_after_a_reseed(has_survivor_its_disk: bool) -> [f64; 2] {
+    let mut trio = Trio::serving();
+    let [leader, other, survivor] = trio.roles();
+    trio.write(survivor, vec![(POINT, 1.0), (OTHER, 1.0)]).unwrap();
+    trio.survive(survivor);
+    let missed = trio.write(leader, vec![(POINT, 2.0), (OTHER, 2.0)]).unwrap();
+    trio.copies[survivor].is_cut_off = false;
+    for at in [leader, other].into_iter().chain((!has_survivor_its_disk).then_some(survivor)) {
+        trio.copies[at] = trio.start(at, MemoryDisk::default());
+        trio.vouch(at, Position::default());
+    }
+    trio.request(survivor, Request::Survive { number: 3, reseed: true });
+    trio.inherit(survivor, 2.0, missed);
+    trio.run(9_000);
+    assert!(trio.status(other).leader.is_some());
+    [POINT, OTHER].map(|it| trio.copies[other].replica.saved_value(it))
+}
+
+#[test]
+fn a_reseed_with_every_disk_lost_returns_to_the_configured_values() {
+    let new = Trio::serving();
+    let configured = [POINT, OTHER].map(|it| new.copies[A].replica.saved_value(it));
+    assert_eq!(batch_after_a_reseed(false), configured);
+}
+
+#[test]
+fn a_reseed_keeps_a_missed_batch_whole_or_not_at_all() {
+    assert_eq!(batch_after_a_reseed(true), [1.0; 2]);
+}
+
+#[test]
+fn a_restarted_survivor_shows_no_write_of_its_own_that_a_saved_one_has_beaten() {
+    let mut trio = Trio::serving();
+    let [leader, _, survivor] = trio.roles();
+    trio.survive(survivor);
+    trio.write(survivor, vec![(POINT, 7.0)]).unwrap();
+    let missed = trio.write(leader, vec![(POINT, 8.0)]).unwrap();
+    trio.restart(survivor);
+    trio.survive(survivor);
+    assert_eq!(trio.read(survivor, POINT).latest(), Some(7.0));
+    trio.inherit(survivor, 8.0, missed);
+    assert_eq!(trio.read(survivor, POINT).latest(), Some(8.0));
 }

@@ -98,23 +98,3 @@ fn writes_of_one_point_that_are_held_up_at_every_copy_do_not_wait_for_each_other
     let answers = writes.map(|(at, ticket)| trio.answer(at, ticket).unwrap());
     assert!(answers.iter().any(Result::is_ok), "{answers:?}");
 }
-
-/// Whether a client's key is still known after more writes than its room holds, whose keys are marked by `mark`.
-fn outlasts_many_keys(mark: impl Fn(Key) -> Key) -> bool {
-    let mut trio = Trio::serving();
-    trio.write(A, super::merging::keyed(8.0)).unwrap();
-    for nth in 0..17_000 {
-        let key = Some(mark(Key { name: nth.to_string(), digest: 0 }));
-        trio.begin(A, Write { key, ..vec![(OTHER, 1.0)].into() }).unwrap();
-        trio.run(if nth % 50 == 0 { 20 } else { 0 });
-    }
-    trio.run(13_000);
-    trio.save(A, 1.0);
-    trio.write(A, super::merging::keyed(8.0)).unwrap().is_repeat
-}
-
-#[test]
-fn only_clients_keys_push_out_a_clients_key() {
-    assert!(!outlasts_many_keys(|it| it));
-    assert!(outlasts_many_keys(Key::made_up));
-}
