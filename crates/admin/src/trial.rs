@@ -10,7 +10,7 @@ use std::time::Duration;
 use baton_control::batch::Entry;
 use baton_control::{Aged, Readback, Sample, Section, Settings, State, Step};
 use baton_model::{
-    BatchUnit, Binding, BootId, Forces, GatewayId, Halts, Io, Issued, Line, LocalTime, LogPosition,
+    BatchUnit, Binding, BootId, Forces, GatewayId, Io, Issued, Line, LocalTime, LogPosition,
     OpenBooks, PointId, PointKind, Setting, Stamp, Writer, Writes, as_shown,
 };
 use baton_plant::Simulator;
@@ -23,7 +23,6 @@ pub struct Trial<'a> {
     values: HashMap<PointId, f64>,
     /// Sensors that read a given value, whatever the process does.
     forced: HashMap<PointId, f64>,
-    halts: Halts,
     saved: HashMap<PointId, Setting>,
     books: OpenBooks,
     forces: Forces,
@@ -68,7 +67,6 @@ impl<'a> Trial<'a> {
             parts: line.roster().gateway_ids().map(part).collect(),
             values,
             forced,
-            halts: Halts::new(line),
             saved,
             books: OpenBooks::default(),
             forces: Forces::default(),
@@ -159,7 +157,7 @@ impl<'a> Trial<'a> {
                 .unsaved_lines(state, None)
                 .into_iter()
                 .for_each(|it| it.add_to(&mut self.books));
-            let replies = settings.unsaved(section, state, &self.halts).into_iter();
+            let replies = settings.unsaved(section, state).into_iter();
             self.save(Writer::Control, replies.map(|(id, value, _)| (id, value)).collect());
         }
         self.cycles += 1;
@@ -210,7 +208,7 @@ impl<'a> Trial<'a> {
                 is_new: self.life == 1,
             },
             sample_age: Duration::ZERO,
-            made_at: Default::default(),
+            epoch: Default::default(),
             downtime: Duration::ZERO,
             remote: section.remote_points().map(tell).collect(),
             offers: settings.offers(section, state),
@@ -218,10 +216,7 @@ impl<'a> Trial<'a> {
             books: self.books.clone(),
             is_confirmed: true,
             unsettled: Vec::new(),
-            placed: Vec::new(),
-            keys: Vec::new(),
             forces: self.forces.clone(),
-            is_survivors: false,
         }
     }
 }

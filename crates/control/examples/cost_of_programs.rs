@@ -74,7 +74,7 @@ impl Gateway {
                 is_new: true,
             },
             sample_age: Duration::ZERO,
-            made_at: Default::default(),
+            epoch: Default::default(),
             downtime: Duration::ZERO,
             remote: vec![None::<Aged>; self.section.remote_points().count()],
             offers: Vec::new(),
@@ -82,10 +82,7 @@ impl Gateway {
             is_confirmed: true,
             through: Some(Default::default()),
             unsettled: Vec::new(),
-            placed: Vec::new(),
-            keys: Vec::new(),
             forces: Default::default(),
-            is_survivors: false,
         };
         let began = Instant::now();
         let next = self.section.step(&self.state, &step).state;

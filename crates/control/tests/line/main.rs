@@ -18,6 +18,7 @@ mod memory;
 mod motors;
 mod orders;
 mod outages;
+mod overrides;
 mod owners;
 mod programs;
 mod reactor;

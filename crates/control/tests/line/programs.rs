@@ -422,3 +422,19 @@ fn a_program_cannot_give_half_a_command_or_mode() {
         assert!(error.contains("takes only whole numbers"), "{error}");
     }
 }
+
+#[test]
+fn a_program_never_lifts_a_clients_unsaved_stop() {
+    let mut rig = rig(r#"VAR_EXTERNAL Go : BOOL; Pump AT "M.CMD" : BOOL; END_VAR"#, "Pump := Go;");
+    let ask_anew = |rig: &mut Rig| {
+        for go in [0.0, 1.0] {
+            rig.set("U-Go", go);
+            rig.run(1.0);
+        }
+        rig.output("U-M")
+    };
+    let stop = rig.go_round("U-M.CMD", 0.0);
+    assert_eq!(ask_anew(&mut rig), 0.0);
+    rig.end(&stop);
+    assert_eq!(ask_anew(&mut rig), 100.0);
+}

@@ -1,6 +1,7 @@
 //! A holder, its gateways and its points, reduced to what control can tell apart.
 
 mod forces;
+mod overrides;
 mod revise;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +40,7 @@ pub struct Rig {
     cycles: u64,
     /// For how long the gateways were down before their present lives.
     downtime: Duration,
+    view: u64,
     counter: u64,
     epoch: Epoch,
     gateways: Vec<Gateway>,
@@ -149,6 +151,7 @@ impl Rig {
             sections: ids.clone().map(|id| Section::new(&line, id)).collect(),
             cycles: 0,
             downtime: Duration::ZERO,
+            view: 1,
             counter: 0,
             epoch: Epoch::NONE,
             gateways: ids.map(gateway).collect(),
@@ -250,9 +253,9 @@ impl Rig {
     /// Control is told of a survivor's write of this date.
     pub fn merge_dated(&mut self, name: &str, value: f64, date: Option<Issued>) {
         self.counter += 1;
-        let serial = baton_model::Serial { token: 1, count: 1 };
+        let origin = baton_model::OverrideId { epoch: Epoch(1), count: 1 };
         let setting =
-            Setting { serial, ..Setting::new(value, self.position(), Writer::Client(date)) };
+            Setting { origin, ..Setting::new(value, self.position(), Writer::Client(date)) };
         self.saved.insert(self.id(name), setting);
         self.tell(&Writes::new(self.position(), vec![(self.id(name), setting)]));
     }
@@ -370,7 +373,7 @@ impl Rig {
     }
 
     fn position(&self) -> LogPosition {
-        LogPosition { view: 1, index: self.counter }
+        LogPosition { view: self.view, index: self.counter }
     }
 
     fn save(&mut self, writer: Writer, values: impl IntoIterator<Item = (PointId, f64)>) {
@@ -400,7 +403,7 @@ impl Rig {
         self.computed.extend(shown.map(|it| (it.point, it.value.unwrap_or(f32::NAN))));
 
         let time = Duration::from_secs(1_800_000_000) + self.line.timing.cycle * self.cycles as u32;
-        let mut replies = self.settings[at].unsaved(section, &next.state, &self.halts);
+        let mut replies = self.settings[at].unsaved(section, &next.state);
         for change in self.journal.note(&self.line, section, &next.state, Some(time)) {
             let last = self.entries.iter().rfind(|it| it.wording.name == change.wording.name);
             if change.is_news_after(last.map(|it| it.state)) {
@@ -449,7 +452,7 @@ impl Rig {
                 is_new: gateway.life == 1,
             },
             sample_age: Duration::ZERO,
-            made_at: Default::default(),
+            epoch: self.epoch,
             downtime: self.downtime,
             remote: section.remote_points().map(remote).collect(),
             offers: self.settings[at].offers(section, &self.last[at].state),
@@ -457,10 +460,7 @@ impl Rig {
             books: self.books.clone(),
             is_confirmed: true,
             unsettled: Vec::new(),
-            placed: Vec::new(),
-            keys: Vec::new(),
             forces: self.forces.as_slice().into(),
-            is_survivors: false,
         }
     }
 
