@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, DriveTime, Epoch, GatewayId, Line, LocalTime, NodeId, Now};
+use baton_model::{Copies, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now};
 
 use super::role::Role;
 use super::{Accounts, Elector};
@@ -89,18 +89,6 @@ impl Elector {
     /// What the paired gateways have said of their devices.
     pub fn accounts(&self) -> &Accounts {
         &self.detector.accounts
-    }
-
-    /// A time after every step that any life of this copy has made, and no later than its next.
-    pub fn drive_time(&self, now: LocalTime) -> Option<DriveTime> {
-        let claimed = self.role.campaign().and_then(|it| it.epoch());
-        match self.terms().map(|term| term.epoch).chain(claimed).min() {
-            Some(epoch) => Some(DriveTime::new(epoch, now)),
-            None => {
-                let newest = self.newest_epoch().max(self.token_used.unwrap_or_default());
-                self.role.voter().map(|_| DriveTime::after(newest))
-            }
-        }
     }
 
     /// Whether this copy is the survivor.
