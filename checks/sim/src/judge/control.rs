@@ -461,7 +461,6 @@ mod tests {
             is_confirmed: true,
             unsettled: Vec::new(),
             forces: Default::default(),
-            is_survivors: false,
         };
         judge.stepped(
             now.into(),

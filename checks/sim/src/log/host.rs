@@ -1,17 +1,19 @@
 //! One copy's machine, and what its process does around the replica.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use baton_audit::Time;
 use baton_log::disk::MemoryDisk;
 use baton_log::{
-    Effect, Message, Options, Register, Replica, Request, Save, State, Store, Subject, Ticket,
-    Trust,
+    Effect, Message, Options, Register, Replica, Reported, Request, Save, State, Store, Subject,
+    Ticket, Trust,
 };
-use baton_model::{BootId, Clock, CopyId, LocalTime, NodeId, Now, Owner};
+use baton_model::{
+    BootId, Clock, CopyId, Epoch, LocalTime, NodeId, Now, Override, OverrideId, OverrideKind, Owner,
+};
 use baton_wire::{Outlook, Packet, ReliableTransport};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
@@ -79,7 +81,6 @@ struct Process {
     /// The latest life of each peer that has sent a piece or a receipt.
     lives: BTreeMap<CopyId, u32>,
     calls: BTreeMap<Ticket, usize>,
-    alone: BTreeSet<Ticket>,
     /// Calls whose clients have gone, which the thread has yet to see.
     hung_up: Vec<usize>,
     surveys: BTreeMap<LocalTime, Time>,
@@ -155,7 +156,6 @@ impl Host {
             life: self.lives,
             lives: BTreeMap::new(),
             calls: BTreeMap::new(),
-            alone: BTreeSet::new(),
             hung_up: Vec::new(),
             surveys: BTreeMap::new(),
         });
@@ -245,9 +245,7 @@ impl Host {
             }
             Input::Relax(trust) => it.replica.relax(it.now, trust),
             Input::OldDisk => it.replica.handle_old_disk(it.now),
-            Input::WriteAlone(token, values) => {
-                it.alone.extend(it.replica.write_alone(it.now, token, &values))
-            }
+            Input::WriteAlone(token, values) => it.write_alone(token, &values),
         }
         for (ticket, _) in it.calls.extract_if(.., |_, call| it.hung_up.contains(call)) {
             it.replica.handle_hang_up(ticket);
@@ -303,13 +301,10 @@ impl Host {
         Input::Synced(it.boot)
     }
 
-    /// Its call, unless it was a survivor's write.
-    pub fn answered(&mut self, ticket: Ticket) -> Option<(usize, &Replica)> {
+    /// Its call.
+    pub fn answered(&mut self, ticket: Ticket) -> (usize, &Replica) {
         let it = self.process();
-        if it.alone.remove(&ticket) {
-            return None;
-        }
-        Some((it.calls.remove(&ticket).expect("a request has one answer"), &it.replica))
+        (it.calls.remove(&ticket).expect("a request has one answer"), &it.replica)
     }
 
     /// The true time at which a survey began.
@@ -320,6 +315,20 @@ impl Host {
 }
 
 impl Process {
+    /// The token's number stands for its epoch. A register that the line lacks gets a name of its own.
+    fn write_alone(&mut self, token: u32, values: &[(Register, f64)]) {
+        let state = self.replica.state();
+        let id = OverrideId { epoch: Epoch(token.into()), count: self.replica.table_changes() + 1 };
+        let base = state.mark().position.into();
+        let reported = |&(register, value): &(Register, f64)| {
+            let name = state.names().find(|it| it.1 == register);
+            let name = name.map_or(format!("{register:?}"), |it| it.0.into());
+            Reported::new(name, Override { id, value, base, kind: OverrideKind::Setting })
+        };
+        let write = values.iter().map(reported).collect();
+        self.replica.keep(self.now, token, write, None);
+    }
+
     fn receive(&mut self, from: CopyId, bytes: &[u8]) {
         let message = match decode(bytes) {
             Payload::Whole(message) => Some(message),

@@ -428,7 +428,7 @@ impl Plant {
                 self.agenda.push(done, (at, host.begin_save(save)));
             }
             Effect::Answer(ticket, answer) => {
-                let Some((call, replica)) = host.answered(ticket) else { return };
+                let (call, replica) = host.answered(ticket);
                 judge.answer(self.now, call, answer, Some(replica.state()));
             }
             Effect::Level(begun) => {
@@ -442,7 +442,6 @@ impl Plant {
                 host.is_damaged |= event == Event::Forked;
                 self.events.push((at, event));
             }
-            Effect::Kept(_) => {}
         }
     }
 }

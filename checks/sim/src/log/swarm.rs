@@ -70,7 +70,7 @@ pub fn run_with_tokens(seed: u64, is_traced: bool) {
     swarm.storm();
     swarm.calm();
     let replicas = Vec::from_iter(swarm.plant.everyone().filter_map(|at| swarm.plant.replica(at)));
-    assert!(replicas.iter().all(|it| it.unsaved().is_empty()), "broken: every merge is judged");
+    assert!(replicas.iter().all(|it| it.table().is_empty()), "broken: every table is judged");
     let (state, branch) = (replicas[0].state(), replicas[0].status().joined.branch());
     for call in swarm.plant.calls(0) {
         let Some(Ok(Verdict { position, refusal: None, .. })) = call.answer else { continue };

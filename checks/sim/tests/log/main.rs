@@ -5,9 +5,9 @@ mod garbled;
 mod in_sync;
 mod late_messages;
 mod linearizable;
-mod merges;
 mod progress;
 mod steps;
+mod tables;
 
 use baton_sim::log::run;
 

@@ -18,7 +18,7 @@ fn a_survivors_writes_outlast_its_power_and_lose_only_to_later_ones() {
     plant.start(a);
     expect_one_state(&mut plant);
     assert_eq!([0, 1].map(|register| value(&plant, b, register)), [-2.0, later]);
-    assert_eq!(replica(&plant, a).unsaved(), []);
+    assert!(replica(&plant, a).table().is_empty());
 }
 
 #[test]
@@ -35,16 +35,16 @@ fn an_earlier_survivor_that_returns_last_does_not_replace_a_later_one() {
 
 /// So it is when a reseed has given up the entry that declared the register.
 #[test]
-fn a_merge_of_a_register_that_the_line_lacks_is_not_appended_for_ever() {
+fn a_table_of_a_register_that_the_line_lacks_is_not_appended_for_ever() {
     let (mut plant, [_, b, _]) = line();
     plant.write_alone(b, 1, &[(Register(0), -1.0), (Register(9_999), -1.0)]);
     plant.run_for(ms(1_000));
     let entries = status(&plant, b).tip.index;
-    assert!(entries <= 1, "one merge has taken {entries} entries in a second");
+    assert!(entries <= 1, "one table has taken {entries} entries in a second");
 }
 
 #[test]
-fn a_write_that_was_given_up_does_not_replace_a_later_merge() {
+fn a_write_that_was_given_up_does_not_replace_a_later_table() {
     let (mut plant, [a, b, c]) = line();
     mute(&mut plant, b);
     let held_up = plant.record(|plant| {
@@ -58,11 +58,11 @@ fn a_write_that_was_given_up_does_not_replace_a_later_merge() {
     assert_eq!(value(&plant, a, 0), -1.0);
     held_up.iter().for_each(|it| plant.replay(it));
     expect_one_state(&mut plant);
-    assert_eq!(value(&plant, a, 0), -1.0, "a write that was given up has replaced a merge");
+    assert_eq!(value(&plant, a, 0), -1.0, "a write that was given up has replaced a table");
 }
 
 #[test]
-fn a_merge_does_not_land_on_another_point_that_a_reseeded_line_gave_its_number() {
+fn a_table_does_not_land_on_another_point_that_a_reseeded_line_gave_its_number() {
     let (mut plant, [a, b, c]) = line();
     let declare = |name: &str| Operation::Declare(vec![name.into()]).into();
     isolate(&mut plant, b);
