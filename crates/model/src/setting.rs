@@ -52,6 +52,8 @@ pub struct Setting {
     pub origin: OverrideId,
     /// Who wrote it.
     pub writer: Writer,
+    /// Whether that write is known to have had no other point, but for [marks](crate::Line::marks).
+    pub is_single: bool,
 }
 
 /// What some whole entries have written.
@@ -96,7 +98,7 @@ impl LogPosition {
 impl Setting {
     /// A write that has come by the log.
     pub fn new(value: f64, position: LogPosition, writer: Writer) -> Self {
-        Self { value, position, origin: OverrideId::default(), writer }
+        Self { value, position, origin: OverrideId::default(), writer, is_single: false }
     }
 
     /// Its place among the writes that one step takes.

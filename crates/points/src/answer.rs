@@ -81,8 +81,10 @@ pub struct Reading {
     pub quality: Quality,
     /// How long ago this copy last knew it to be current. A steady value stays young.
     pub age: Option<Duration>,
-    /// What control uses in place of `value`: an override, or something that a survivor cannot tell to be saved.
+    /// Something newer that a survivor has, and cannot tell to be saved. Its write is shown whole.
     pub unsaved: Option<f64>,
+    /// What control uses instead of all the others. It is known only from a gateway's state, which lacks the rest of its write.
+    pub in_use: Option<f64>,
     /// In place of `value`, something that may be older than what this copy showed before a restart.
     pub last_known: Option<f64>,
     /// What control reads in a forced sensor's place. A replica leaves this to whoever shows it.
@@ -97,20 +99,22 @@ impl Reading {
         quality: Quality::Bad,
         age: None,
         unsaved: None,
+        in_use: None,
         last_known: None,
         forced: None,
     };
 
     /// As control takes a written point, which may have been saved under a wider span.
     pub(crate) fn as_used(self, catalog: &Catalog, point: PointId) -> Self {
-        let [value, unsaved, last_known] = [self.value, self.unsaved, self.last_known]
-            .map(|value| value.map(|value| catalog.as_used(point, value)));
-        Self { value, unsaved, last_known, ..self }
+        let [value, unsaved, in_use, last_known] =
+            [self.value, self.unsaved, self.in_use, self.last_known]
+                .map(|value| value.map(|value| catalog.as_used(point, value)));
+        Self { value, unsaved, in_use, last_known, ..self }
     }
 
     /// The newest that this copy has. For a written point, it is what control uses here.
     pub fn latest(&self) -> Option<f64> {
-        self.unsaved.or(self.value).or(self.last_known)
+        self.in_use.or(self.unsaved).or(self.value).or(self.last_known)
     }
 }
 

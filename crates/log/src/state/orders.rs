@@ -141,6 +141,7 @@ impl State {
         let cell = self.cell(register).filter(|it| it.version != Version::INITIAL)?;
         Some(Setting {
             value: cell.value,
+            is_single: false,
             position: self.written_at(register).position().unwrap_or_default().into(),
             origin: self.saved_override(register).map_or(OverrideId::default(), |it| it.id),
             writer: match self.orders.origins.get(&register) {

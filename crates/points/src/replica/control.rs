@@ -161,11 +161,13 @@ fn applied(cx: &Context, effects: &[Effect]) -> Vec<(PointId, Setting)> {
         effects.iter().filter_map(|it| if let Effect::Applied(it) = it { Some(it) } else { None });
     let mut settings = Vec::with_capacity(changes.clone().map(|it| it.values.len()).sum());
     for change in changes {
+        let points = change.values.iter().filter_map(|it| cx.registers.point(it.0));
+        let is_single = points.filter(|&it| !cx.halts.is_mark(it)).nth(1).is_none();
         settings.extend(change.values.iter().filter_map(|&(register, value)| {
             let (point, position) = (cx.registers.point(register)?, change.position.into());
             let last = Some(cx.setting(point)).filter(|last| last.value == value);
             let other = Setting::new(value, position, Writer::Client(None));
-            Some((point, Setting { position, ..last.unwrap_or(other) }))
+            Some((point, Setting { position, is_single, ..last.unwrap_or(other) }))
         }));
     }
     settings

@@ -39,15 +39,16 @@ pub(super) struct Overrides {
     listed: Vec<(PointId, Override)>,
     /// What control has been told of our table.
     told: Vec<(PointId, Override)>,
-    /// What all of that adds up to.
-    in_use: BTreeMap<PointId, InUse>,
+    /// What all of that adds up to for readers: whole writes, and what control uses instead.
+    unsaved: BTreeMap<PointId, Unsaved>,
+    in_use: BTreeMap<PointId, f64>,
     /// The changes of the table that it has, unless anything else has changed since.
     current_to: Option<u64>,
 }
 
-/// A value that control uses, and that is not the saved one.
+/// A survivor's value, of a write that it has whole.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct InUse {
+pub(super) struct Unsaved {
     pub value: f64,
     /// Otherwise it is from an entry that a survivor lacks, or cannot tell to be committed.
     pub is_override: bool,
@@ -82,7 +83,11 @@ impl Replica {
 }
 
 impl Overrides {
-    pub fn get(&self, point: PointId) -> Option<InUse> {
+    pub fn unsaved(&self, point: PointId) -> Option<Unsaved> {
+        self.unsaved.get(&point).copied()
+    }
+
+    pub fn in_use(&self, point: PointId) -> Option<f64> {
         self.in_use.get(&point).copied()
     }
 
@@ -103,23 +108,31 @@ impl Overrides {
 
     /// A survivor sends this value to control. Returns the unsaved one that it replaces.
     pub fn note_sent(&mut self, point: PointId, value: f64) -> Option<f64> {
-        self.sent.insert(point, value).or(self.get(point).map(|it| it.value))
+        self.sent
+            .insert(point, value)
+            .or(self.in_use(point))
+            .or(self.unsaved(point).map(|it| it.value))
     }
 
     /// That write is over, so readers get all of it.
     pub fn show_write(&mut self, values: &[DirectValue]) {
         for &DirectValue { point, value, .. } in values {
-            self.in_use.insert(point, InUse { value, is_override: true });
+            self.unsaved.insert(point, Unsaved { value, is_override: true });
+            self.in_use.remove(&point);
         }
         self.current_to = None;
     }
 
     pub fn note_change(&mut self, cx: &Context, change: &Change) {
-        let is_in_use =
-            |register| cx.registers.point(register).is_some_and(|it| self.in_use.contains_key(&it));
-        if !change.overridden.is_empty()
-            || !self.in_use.is_empty() && change.values.iter().any(|it| is_in_use(it.0))
-        {
+        let has_any =
+            !self.unsaved.is_empty() || !self.in_use.is_empty() || !self.missed.is_empty();
+        let is_shown = |point| {
+            self.unsaved.contains_key(&point)
+                || self.in_use.contains_key(&point)
+                || self.missed.contains_key(&point)
+        };
+        let mut points = change.values.iter().filter_map(|it| cx.registers.point(it.0));
+        if !change.overridden.is_empty() || has_any && points.any(is_shown) {
             self.current_to = None;
         }
     }
@@ -141,6 +154,7 @@ impl Overrides {
         }
         self.missed = ids.keys(std::mem::take(&mut self.missed));
         self.sent = ids.keys(std::mem::take(&mut self.sent));
+        self.unsaved = ids.keys(std::mem::take(&mut self.unsaved));
         self.in_use = ids.keys(std::mem::take(&mut self.in_use));
         self.told.clear();
         (self.extent, self.current_to) = (None, None);
@@ -222,37 +236,64 @@ impl Overrides {
         }
 
         // Sections take a write one by one, and readers must get no part of it.
-        let (mut in_use, mut sent) = (self.add_up(cx), BTreeMap::new());
+        let (mut unsaved, mut sent) = (self.whole_writes(cx), BTreeMap::new());
+        let mut in_use = self.in_place_of(cx, &unsaved);
         for point in unfinished {
+            unsaved.remove(&point);
+            unsaved.extend(self.unsaved.get_key_value(&point));
             in_use.remove(&point);
-            in_use.extend(self.get(point).map(|shown| (point, shown)));
+            in_use.extend(self.in_use.get_key_value(&point));
             sent.extend(self.sent.get_key_value(&point));
         }
-        (self.in_use, self.sent) = (in_use, sent);
+        (self.unsaved, self.in_use, self.sent) = (unsaved, in_use, sent);
     }
 
-    fn add_up(&self, cx: &Context) -> BTreeMap<PointId, InUse> {
+    /// What a survivor has beyond its commits, of each point: its last entry, or a later one that it has missed.
+    fn entries(
+        &self,
+        cx: &Context,
+        counts: impl Fn(&Setting) -> bool,
+    ) -> BTreeMap<PointId, Setting> {
         let mut entries = self.uncommitted.clone();
-        for (&point, &missed) in &self.missed {
+        for (&point, missed) in &self.missed {
             let known = entries.get(&point).copied().unwrap_or(cx.setting(point));
-            if missed.position > known.position && missed.value != known.value {
-                entries.insert(point, missed);
+            if counts(missed) && missed.position > known.position && missed.value != known.value {
+                entries.insert(point, *missed);
             }
         }
-        let mut overrides = self.standing(cx);
+        entries
+    }
+
+    fn whole_writes(&self, cx: &Context) -> BTreeMap<PointId, Unsaved> {
+        let (entries, mut all) = (self.entries(cx, |missed| missed.is_single), BTreeMap::new());
+        for (&point, entry) in &entries {
+            all.insert(point, Unsaved { value: entry.value, is_override: false });
+        }
+        for &(point, it) in &self.told {
+            if entries.get(&point).is_none_or(|entry| entry.position <= it.base) {
+                all.insert(point, Unsaved { value: it.value, is_override: true });
+            }
+        }
+        all
+    }
+
+    /// What control uses, wherever that is neither among these nor saved.
+    fn in_place_of(
+        &self,
+        cx: &Context,
+        whole: &BTreeMap<PointId, Unsaved>,
+    ) -> BTreeMap<PointId, f64> {
+        let (entries, mut overrides) = (self.entries(cx, |_| true), self.standing(cx));
         for &(point, it) in self.listed.iter().chain(&self.told) {
             // A state that has gone on to a later entry would hold this override if it still stood.
             if entries.get(&point).is_none_or(|entry| entry.position <= it.base) {
                 keep_foremost(&mut overrides, point, it);
             }
         }
-        let entries = entries
-            .into_iter()
-            .map(|(point, it)| (point, InUse { value: it.value, is_override: false }));
-        let overrides = overrides
-            .into_iter()
-            .map(|(point, it)| (point, InUse { value: it.value, is_override: true }));
-        entries.chain(overrides).collect()
+        let mut used = BTreeMap::from_iter(entries.iter().map(|(&point, it)| (point, it.value)));
+        used.extend(overrides.iter().map(|(&point, it)| (point, it.value)));
+        used.retain(|point, value| whole.get(point).is_none_or(|it| it.value != *value));
+        used
     }
 
     fn follow_uncommitted(&mut self, cx: &mut Context) {

@@ -55,9 +55,10 @@ impl Replica {
         let read = |&point: &PointId| {
             self.shown.get(point)?;
             let later = self.unsaved(point).or(uncommitted.get(&point).map(|it| it.value));
+            let in_use = self.overrides.in_use(point);
             let last_known = later.or(Some(self.cx.cell(point).value));
             Some(
-                Reading { last_known, quality: Quality::Stale, ..Reading::NONE }
+                Reading { last_known, in_use, quality: Quality::Stale, ..Reading::NONE }
                     .as_used(&self.cx.line.catalog, point),
             )
         };
@@ -80,8 +81,8 @@ impl Replica {
     }
 
     fn unsaved(&self, point: PointId) -> Option<f64> {
-        if let Some(in_use) = self.overrides.get(point) {
-            return Some(in_use.value);
+        if let Some(unsaved) = self.overrides.unsaved(point) {
+            return Some(unsaved.value);
         }
         // What has just been saved is not shown as that until our disk has it, and must not vanish meanwhile.
         self.shown.withheld_since(point)?;
@@ -105,7 +106,7 @@ impl Replica {
         current_at: LocalTime,
     ) -> Reading {
         let withheld = self.shown.withheld_since(point);
-        let (age, unsaved) =
+        let (age, mut unsaved) =
             (now - withheld.unwrap_or(current_at).min(current_at), self.unsaved(point));
         let saved = if self.cx.is_caught_up() {
             let quality = if self.cx.is_surviving() {
@@ -117,19 +118,16 @@ impl Replica {
                 self.best_at(age)
             };
             Reading { value: Some(value), version: Some(version), quality, ..Reading::NONE }
-        } else if self.overrides.get(point).is_some_and(|it| !it.is_override) {
+        } else if self.overrides.unsaved(point).is_some_and(|it| !it.is_override) {
             // No survivor has written it: it is the last that the line is known to have had.
-            return Reading {
-                last_known: unsaved,
-                quality: Quality::Stale,
-                age: Some(age),
-                ..Reading::NONE
-            };
+            unsaved = None;
+            Reading { last_known: self.unsaved(point), quality: Quality::Stale, ..Reading::NONE }
         } else {
             Reading { last_known: Some(value), quality: Quality::Stale, ..Reading::NONE }
         };
-        let quality = unsaved.map_or(saved.quality, |_| Quality::Unsaved);
-        Reading { unsaved, quality, age: Some(age), ..saved }
+        let in_use = self.overrides.in_use(point);
+        let quality = unsaved.or(in_use).map_or(saved.quality, |_| Quality::Unsaved);
+        Reading { unsaved, in_use, quality, age: Some(age), ..saved }
     }
 
     /// A survivor is cut off by definition, and hears its gateways as well as ever.

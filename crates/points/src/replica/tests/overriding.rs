@@ -17,7 +17,8 @@ impl Trio {
 
     fn shown(&self, at: usize, point: PointId) -> (Option<f64>, Option<f64>) {
         let reading = self.read(at, point);
-        (reading.value, reading.unsaved)
+        assert_eq!(reading.unsaved, None, "nothing says that its write is whole");
+        (reading.value, reading.in_use)
     }
 }
 

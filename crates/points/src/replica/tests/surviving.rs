@@ -76,9 +76,9 @@ fn a_survivor_shows_an_uncommitted_write_that_follows_its_saved_table() {
 
 impl Trio {
     /// A gateway's state brings the survivor a saved value of [`POINT`].
-    fn inherit(&mut self, survivor: usize, value: f64, written: Written) {
+    fn inherit(&mut self, survivor: usize, value: f64, written: Written, is_single: bool) {
         let position = LogPosition::from(written.version.position().unwrap());
-        let setting = Setting::new(value, position, Writer::Client(None));
+        let setting = Setting { is_single, ..Setting::new(value, position, Writer::Client(None)) };
         self.request(survivor, Request::InUse(Writes::new(position, vec![(POINT, setting)])));
         self.run(3);
     }
@@ -91,12 +91,12 @@ fn a_survivor_that_has_missed_a_batch_shows_it_whole_or_not_at_all() {
     trio.write(survivor, vec![(POINT, 1.0), (OTHER, 1.0)]).unwrap();
     trio.survive(survivor);
     let missed = trio.write(leader, vec![(POINT, 0.0), (OTHER, 0.0)]).unwrap();
-    trio.inherit(survivor, 0.0, missed);
+    trio.inherit(survivor, 0.0, missed, false);
     let [used, other] = [POINT, OTHER].map(|it| trio.read(survivor, it));
-    assert_eq!((used.value, other.value, used.unsaved), (Some(1.0), Some(1.0), Some(0.0)));
-    baton_known::still_fails("a-survivor-shows-half-a-batch", "half a batch", || {
-        assert_eq!(used.latest(), other.latest(), "half a batch");
-    });
+    for reading in [used, other] {
+        assert_eq!((reading.value, reading.unsaved, reading.last_known), (Some(1.0), None, None));
+    }
+    assert_eq!((used.in_use, used.quality), (Some(0.0), Quality::Unsaved));
 }
 
 /// What a reseed leaves of a batch of 2s, of which only a gateway has a part. The survivor's disk had a batch of 1s.
@@ -112,7 +112,7 @@ fn batch_after_a_reseed(has_survivor_its_disk: bool) -> [f64; 2] {
         trio.vouch(at, Position::default());
     }
     trio.request(survivor, Request::Survive { number: 3, reseed: true });
-    trio.inherit(survivor, 2.0, missed);
+    trio.inherit(survivor, 2.0, missed, false);
     trio.run(9_000);
     assert!(trio.status(other).leader.is_some());
     [POINT, OTHER].map(|it| trio.copies[other].replica.saved_value(it))
@@ -139,7 +139,8 @@ fn a_restarted_survivor_shows_no_write_of_its_own_that_a_saved_one_has_beaten() 
     let missed = trio.write(leader, vec![(POINT, 8.0)]).unwrap();
     trio.restart(survivor);
     trio.survive(survivor);
-    assert_eq!(trio.read(survivor, POINT).latest(), Some(7.0));
-    trio.inherit(survivor, 8.0, missed);
-    assert_eq!(trio.read(survivor, POINT).latest(), Some(8.0));
+    assert_eq!(trio.read(survivor, POINT).unsaved, Some(7.0));
+    trio.inherit(survivor, 8.0, missed, true);
+    let Reading { last_known, unsaved, in_use, .. } = trio.read(survivor, POINT);
+    assert_eq!((last_known, unsaved, in_use), (Some(8.0), None, None));
 }
