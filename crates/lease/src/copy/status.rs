@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, Epoch, GatewayId, Line, LocalTime, NodeId, Now};
+use baton_model::{Copies, CopyId, Epoch, GatewayId, Line, NodeId, Now};
 
 use super::role::Role;
 use super::{Accounts, Elector};

@@ -95,6 +95,8 @@ pub(super) struct Taking {
 struct Asked {
     from: (CopyId, Stamp),
     values: Vec<DirectValue>,
+    /// Whether it is our own client's under a token, so that our table will keep it.
+    is_survivors: bool,
     /// It was drawn when the write first came, and this is when.
     stamp: (Stamp, LocalTime),
     heard_at: LocalTime,
@@ -111,6 +113,13 @@ struct Given {
     awaited: Vec<GatewayId>,
 }
 
+impl Asked {
+    /// A survivor's write keeps its id whatever happens. With a later one it might lift a stop that has followed it.
+    fn is_final(&self) -> bool {
+        self.is_survivors && self.given.is_some()
+    }
+}
+
 impl Taking {
     /// It orders all that this holder puts round the log, control's replies included.
     pub fn next_id(&mut self, epoch: Epoch) -> OverrideId {
@@ -125,10 +134,12 @@ impl Taking {
     /// The point plane tells of the table and the writes again, under the new ids.
     pub fn revise(&mut self) {
         self.set_table(Vec::new());
-        self.open.clear();
+        self.open.retain(Asked::is_final);
+        for asked in &mut self.open {
+            asked.values.clear();
+        }
     }
 
-    /// A survivor's own writes are held up by nothing, and are in order whatever the log brings.
     pub fn note_writes(&mut self, writes: &Writes) {
         let is_clients = |point| {
             let mut settings = writes.settings.iter().filter(|it| it.0 == point);
@@ -136,8 +147,7 @@ impl Taking {
                 .any(|(_, it)| it.writer != Writer::Control && it.origin == OverrideId::default())
         };
         self.retain(|asked| {
-            asked.given.as_ref().is_some_and(|it| it.id.epoch.is_token())
-                || !asked.values.iter().any(|it| is_clients(it.point))
+            asked.is_final() || !asked.values.iter().any(|it| is_clients(it.point))
         });
     }
 
@@ -170,12 +180,12 @@ impl Taking {
     /// The table's values, and then those of the open writes, which alone have dates.
     fn overrides(&self) -> Vec<(PointId, Dated)> {
         let mut all = Vec::new();
-        for Asked { values, given, .. } in &self.open {
+        for Asked { values, given, is_survivors, .. } in &self.open {
             let Some(Given { id, base, .. }) = *given else { continue };
             for &DirectValue { point, value, is_stop, issued } in values {
                 let kind = if is_stop { OverrideKind::Stop } else { OverrideKind::Setting };
                 // Only a survivor knows a repeat by its key. Elsewhere one must not pass for a new order.
-                let issued = if id.epoch.is_token() { issued } else { None };
+                let issued = if *is_survivors { issued } else { None };
                 all.push((point, (Override { id, value, base, kind }, issued)));
             }
         }
@@ -191,9 +201,8 @@ impl Driver {
     pub(super) fn tend_direct_writes(&mut self, now: Now) {
         let epoch = self.elector.leased_epoch(now.local);
         self.taking.retain(|asked| {
-            let is_outdated =
-                asked.given.as_ref().zip(epoch).is_some_and(|it| it.0.id.epoch != it.1);
-            now.local - asked.heard_at < KEPT_FOR && !is_outdated
+            let is_current = asked.given.as_ref().is_none_or(|it| Some(it.id.epoch) == epoch);
+            now.local - asked.heard_at < KEPT_FOR && (is_current || asked.is_final())
         });
         let mut open = std::mem::take(&mut self.asking.open);
         open.retain(|write| match self.take_direct_write(now, self.me, write, None) {
@@ -214,7 +223,7 @@ impl Driver {
         }
     }
 
-    /// How far a write has got, if we hold the line and may take it.
+    /// How far a write has got, if we may take it.
     pub(super) fn take_direct_write(
         &mut self,
         Now { local: now, .. }: Now,
@@ -222,52 +231,43 @@ impl Driver {
         write: &DirectWrite,
         echo: Option<Stamp>,
     ) -> Option<DirectAnswer> {
-        let epoch = self.elector.leased_epoch(now)?;
-        let is_survivors = from == self.me && epoch.is_token();
+        let is_own = from == self.me;
         let at = match self.taking.open.iter().position(|it| it.from == (from, write.asked)) {
             Some(at) => at,
-            None if self.fits(write) && (is_survivors || has_only_stops(write)) => {
+            None => {
+                let is_survivors = self.elector.leased_epoch(now)?.is_token() && is_own;
+                if !self.fits(write) || !is_survivors && !has_only_stops(write) {
+                    return None;
+                }
                 self.taking.open.push(Asked {
                     from: (from, write.asked),
                     values: write.values.clone(),
+                    is_survivors,
                     stamp: (Stamp::new(self.boot, now), now),
                     heard_at: now,
                     given: None,
                 });
                 self.taking.open.len() - 1
             }
-            None => return None,
         };
-        let (stamp, came_at) = self.taking.open[at].stamp;
-        if from != self.me && echo != Some(stamp) {
-            return Some(DirectAnswer::Echo(stamp));
+        let (stamp, _) = self.taking.open[at].stamp;
+        if is_own || echo == Some(stamp) {
+            self.taking.open[at].heard_at = now;
+            self.give(now, at);
         }
-        self.taking.open[at].heard_at = now;
-        let is_patient = now - came_at < SURVIVORS_PATIENCE;
-        if self.taking.open[at].given.is_none() {
-            // The base must cover what the gateways' states have taken, and those may have yet to be fetched.
-            let is_fetching = |id: GatewayId| !self.tasks[id.index()].is_followed_in(epoch);
-            let mut gateways = self.line.roster().gateway_ids();
-            if is_survivors
-                && is_patient
-                && gateways.any(|it| self.is_heard(now, it) && is_fetching(it))
-            {
-                return None;
-            }
-            self.give(now, epoch, at);
-        }
-        let Asked { values, given, .. } = &self.taking.open[at];
-        let given = given.as_ref()?;
-        let is_excused = |&gateway: &GatewayId| match is_survivors {
-            true => !self.is_heard(now, gateway) || now - given.at >= SURVIVORS_PATIENCE,
-            false => self.tasks[gateway.index()].is_spared_by(values),
+        Some(self.done(now, &self.taking.open[at]).unwrap_or(DirectAnswer::Echo(stamp)))
+    }
+
+    /// The last answer to a write, once no gateway is to be waited for.
+    fn done(&self, now: LocalTime, asked: &Asked) -> Option<DirectAnswer> {
+        let given = asked.given.as_ref()?;
+        let is_over = self.elector.leased_epoch(now) != Some(given.id.epoch)
+            || now - given.at >= SURVIVORS_PATIENCE;
+        let is_excused = |&gateway: &GatewayId| match asked.is_survivors {
+            true => is_over || !self.is_heard(now, gateway),
+            false => self.tasks[gateway.index()].is_spared_by(&asked.values),
         };
-        let is_done = given.awaited.iter().all(is_excused);
-        Some(if is_done {
-            DirectAnswer::Done(given.id, given.base)
-        } else {
-            DirectAnswer::Echo(stamp)
-        })
+        given.awaited.iter().all(is_excused).then_some(DirectAnswer::Done(given.id, given.base))
     }
 
     fn fits(&self, write: &DirectWrite) -> bool {
@@ -282,8 +282,22 @@ impl Driver {
         self.tasks[gateway.index()].in_flight_for(now, &self.line.timing).is_some()
     }
 
-    /// Makes overrides of the open write at this position.
-    fn give(&mut self, now: LocalTime, epoch: Epoch, at: usize) {
+    /// Makes overrides of the open write at this position, if that is due.
+    fn give(&mut self, now: LocalTime, at: usize) {
+        let (Some(epoch), asked) = (self.elector.leased_epoch(now), &self.taking.open[at]) else {
+            return;
+        };
+        if asked.given.is_some() || asked.is_survivors && !epoch.is_token() {
+            return;
+        }
+        // The base must cover what the gateways' states have taken, and a new survivor has yet to fetch those.
+        let is_fetching = |gateway: GatewayId| {
+            self.is_heard(now, gateway) && !self.tasks[gateway.index()].is_followed_in(epoch)
+        };
+        let is_patient = asked.is_survivors && now - asked.stamp.1 < SURVIVORS_PATIENCE;
+        if is_patient && self.line.roster().gateway_ids().any(is_fetching) {
+            return;
+        }
         let id = self.taking.next_id(epoch);
         let base = self.tasks.iter().map(Task::furthest).max().unwrap_or_default();
         let asked = &mut self.taking.open[at];
