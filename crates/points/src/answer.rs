@@ -181,6 +181,12 @@ pub enum Error {
          take effect"
     )]
     HaltedUnsaved,
+    /// Control has carried out this write's stop of this point, under the same key, and a later write has lifted it.
+    #[error(
+        "this stop was carried out when it was first sent, and the point has been written since; nothing was \
+         changed. Use a new key if you want the write now"
+    )]
+    Spent(PointId),
     /// A survivor took the first write under this key, and its value for this point has given way to a saved one.
     #[error(
         "a survivor took this write when it was first sent, and it has given way here to a value that a majority \

@@ -1,11 +1,15 @@
 //! Clients' stops that are not saved in time. The driving side takes those straight to the holder, as overrides.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_model::{LocalTime, PointId, Stamp, Transition};
+use baton_log::{Operation, Report, Reported};
+use baton_model::{
+    KeyId, LocalTime, LogPosition, Override, OverrideId, OverrideKind, PointId, Stamp, Transition,
+};
 
 use super::context::Context;
+use super::overrides::reported;
 use super::writes;
 use crate::{DirectValue, DirectWrite, Effect, Error, Key, Note, Ticket, Unsaved, Write};
 
@@ -18,16 +22,32 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// Each is sent again and again on the leases' sockets, so only so many go at a time, the oldest first.
 const MOST_AT_ONCE: usize = 64;
 
+/// The keys of so many that control has taken are remembered.
+const MOST_REMEMBERED: usize = 1_024;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Halts {
     open: BTreeMap<Ticket, Open>,
+    /// Oldest first.
+    carried_out: VecDeque<CarriedOut>,
+}
+
+/// The stops of a write with a key. Its repeat must not undo a later write.
+#[derive(Clone, Debug)]
+struct CarriedOut {
+    key: Key,
+    stops: Vec<Reported>,
+    at: LocalTime,
 }
 
 #[derive(Clone, Debug)]
 struct Open {
     write: DirectWrite,
-    /// Its write's note and key, until it has been recorded.
-    unrecorded: Option<(Box<Note>, Option<Key>)>,
+    key: Option<Key>,
+    /// Until it has been recorded.
+    note: Option<Box<Note>>,
+    /// Whether its client's write had nothing else.
+    is_whole: bool,
     due: LocalTime,
     /// Why the log has not taken the write, if it has not.
     refusal: Option<Error>,
@@ -38,7 +58,9 @@ struct Open {
 /// The stops of a write, with what their record needs.
 pub(super) struct Found {
     stops: Vec<(PointId, f64)>,
-    unrecorded: Option<(Box<Note>, Option<Key>)>,
+    key: Option<Key>,
+    note: Option<Box<Note>>,
+    is_whole: bool,
 }
 
 /// The part of a write that must get through. A setting goes only if that leaves no half of a batch behind.
@@ -65,7 +87,8 @@ pub(super) fn find(cx: &Context, write: &Write) -> Option<Found> {
     {
         return None;
     }
-    Some(Found { stops, unrecorded: write.note.clone().map(|note| (note, write.key.clone())) })
+    let is_whole = stops.len() == write.values.len();
+    Some(Found { stops, key: write.key.clone(), note: write.note.clone(), is_whole })
 }
 
 /// When the stops of a write that comes now cease to wait for the rest of it.
@@ -90,6 +113,35 @@ impl super::Replica {
 }
 
 impl Halts {
+    fn first_under(&self, key: Option<&Key>) -> Option<&CarriedOut> {
+        self.carried_out.iter().find(|first| Some(&first.key) == key)
+    }
+
+    /// Refuses the repeat of a write whose stop has been carried out and lifted, unless the log can answer it.
+    pub fn check_repeat(&self, cx: &Context, write: &Write) -> Result<(), Error> {
+        let Some(first) = self.first_under(write.key.as_ref()) else { return Ok(()) };
+        if writes::first_verdict(cx, write).is_some() {
+            return Ok(());
+        }
+        for stop in &first.stops {
+            let Some(point) = cx.written_point(stop.name()) else { continue };
+            let (it, marks) = (stop.get(), cx.marks(point));
+            let later = match cx.log.table().get(stop.name()).map(Reported::get) {
+                Some(kept) if kept.outranks(&it) => kept.value,
+                _ if !it.stands(&marks) => cx.cell(point).value,
+                _ => continue,
+            };
+            if later != it.value && !cx.halts.is_mark(point) {
+                return Err(Error::Spent(point));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn tick(&mut self, cx: &Context) {
+        self.carried_out.retain(|first| cx.now.local - first.at < KeyId::USUALLY_HONOURED);
+    }
+
     /// Follows a write that has these stops, and that has `begun` or been refused.
     pub fn follow(
         &mut self,
@@ -98,7 +150,7 @@ impl Halts {
         deadline: Option<LocalTime>,
         begun: Result<Ticket, Error>,
     ) -> Result<Ticket, Error> {
-        let Some(Found { stops, unrecorded }) = found else { return begun };
+        let Some(Found { stops, key, note, is_whole }) = found else { return begun };
         if deadline.is_some_and(|it| it <= cx.now.local) {
             return begun;
         }
@@ -115,7 +167,8 @@ impl Halts {
         let values = writes::with_marks(cx, stops).into_iter().map(stop).collect();
         let write = DirectWrite { asked: cx.stamp(), revision: cx.line.revision, values };
         let refusal = begun.err();
-        let open = Open { write, unrecorded, due, refusal, is_sent: false, is_taken: false };
+        let is_taken = self.first_under(key.as_ref()).is_some();
+        let open = Open { write, key, note, is_whole, due, refusal, is_sent: false, is_taken };
         self.open.insert(ticket, open);
         Ok(ticket)
     }
@@ -124,10 +177,31 @@ impl Halts {
         self.open.values_mut().for_each(|open| renumber(&mut open.write, transition));
     }
 
-    pub fn note_taken(&mut self, asked: Stamp) {
-        for open in self.open.values_mut().filter(|open| open.write.asked == asked) {
-            open.is_taken = true;
+    /// Control has a write, which may be ours. Only we can tell the log its key.
+    pub fn note_taken(
+        &mut self,
+        cx: &mut Context,
+        asked: Stamp,
+        id: OverrideId,
+        base: LogPosition,
+    ) {
+        let is_it = |open: &&mut Open| open.write.asked == asked && !open.is_taken;
+        let Some(open) = self.open.values_mut().find(is_it) else { return };
+        open.is_taken = true;
+        let Some(key) = open.key.clone() else { return };
+        let stop = |it: &DirectValue| {
+            reported(cx, it.point, Override { id, value: it.value, base, kind: OverrideKind::Stop })
+        };
+        let stops = Vec::from_iter(open.write.values.iter().map(stop));
+        // By then the write's own entry has landed, or never will.
+        if open.is_whole && cx.chores.operations().count() < MOST_AT_ONCE {
+            let report = Report::of_stops(stops.clone(), key.clone());
+            cx.chores.add_from(cx.now.local + OVERDUE_AFTER, Operation::Override(report.into()));
         }
+        if self.carried_out.len() == MOST_REMEMBERED {
+            self.carried_out.pop_front();
+        }
+        self.carried_out.push_back(CarriedOut { key, stops, at: cx.now.local });
     }
 
     pub fn abandon(&mut self, cx: &mut Context, ticket: Ticket) {
@@ -170,7 +244,8 @@ impl Halts {
         for open in overdue.take(MOST_AT_ONCE) {
             open.is_sent = true;
             // It may act though no answer comes back, so it is recorded as it is sent.
-            if let Some((note, key)) = open.unrecorded.take() {
+            if let Some(note) = open.note.take() {
+                let key = open.key.clone();
                 let asked = open.write.values.iter().filter(|it| !cx.halts.is_mark(it.point));
                 let values =
                     asked.map(|it| (it.point, cx.cell(it.point).value, it.value)).collect();

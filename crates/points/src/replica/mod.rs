@@ -178,6 +178,7 @@ impl Replica {
         }
         let write = write.into();
         writes::check(&cx.line, &write.values)?;
+        self.halts.check_repeat(cx, &write)?;
         let (halt, deadline) = (halts::find(cx, &write), write.deadline);
         let begun = self
             .opening

@@ -134,7 +134,7 @@ impl Replica {
             Request::Revised => cx.revisions.note_driver_revised(),
             Request::RaiseCeiling(to) => self.ceiling.raise(cx, to),
             Request::Taken { asked, id, base } => {
-                self.halts.note_taken(asked);
+                self.halts.note_taken(cx, asked, id, base);
                 survivor.note_taken(cx, asked, id, base);
             }
             Request::Computed { epoch, gateway, cycle, values } => {
@@ -180,6 +180,7 @@ impl Replica {
             cx.effects.push(Effect::Notice(Notice::InTouch));
         }
         self.overrides.tick(cx);
+        self.halts.tick(cx);
         if overrides::is_table_pending(cx) {
             cx.effects.push(Effect::Notice(Notice::TablePending));
         }

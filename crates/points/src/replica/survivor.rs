@@ -292,8 +292,8 @@ impl Pending {
                     );
                     return false;
                 }
+                self.is_reduced = self.write.values.iter().any(|value| !value.is_stop);
                 self.write.values.retain(|value| value.is_stop);
-                self.is_reduced = true;
                 self.send(cx, overrides);
             }
             Stage::Probing { saves, .. } => {

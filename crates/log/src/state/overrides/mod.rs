@@ -20,7 +20,7 @@ pub struct Report {
     /// A table has whole writes. A holder has only what its sections use of them, so its settings are never saved.
     pub(crate) is_table: bool,
     pub(crate) values: Vec<Reported>,
-    /// The keys of a survivor's writes, each with that write's id.
+    /// The keys of whole writes, each with that write's id.
     pub(crate) keys: Vec<(Key, OverrideId)>,
 }
 
@@ -54,6 +54,12 @@ impl Report {
     /// What a holder's sections use.
     pub fn of_holder(values: Vec<Reported>) -> Self {
         Self { is_table: false, values, keys: Vec::new() }
+    }
+
+    /// A write of stops alone, which control has taken. Its key is used up, unless one has to be listed.
+    pub fn of_stops(values: Vec<Reported>, key: Key) -> Self {
+        let keys = values.first().map(|first| (key, first.get().id)).into_iter().collect();
+        Self { is_table: false, values, keys }
     }
 }
 
@@ -136,10 +142,14 @@ impl State {
                 change.lost.push((register, it.value));
                 beaten.entry(it.id).or_insert(register);
             }
+            if self.override_marks(register).listed.is_some_and(|listed| listed.id == it.id) {
+                beaten.entry(it.id).or_insert(register);
+            }
         }
         for (key, id) in &report.keys {
-            if self.verdict_under(key).is_none() {
-                let refusal = beaten.get(id).copied().map(Refusal::Beaten);
+            let refusal = beaten.get(id).copied().map(Refusal::Beaten);
+            // The repeat of a stop that is only listed may still save it.
+            if self.verdict_under(key).is_none() && (report.is_table || refusal.is_none()) {
                 self.remember_key(
                     key,
                     Verdict { position: change.position, refusal, is_repeat: false },

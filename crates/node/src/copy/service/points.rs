@@ -207,12 +207,14 @@ impl Service {
         let words = error.to_string();
         match error {
             // The point's id may be a later revision's.
-            Error::Halted(_) | Error::Beaten(_) if !self.is_latest() => Refusal::Conflict(words),
+            Error::Halted(_) | Error::Spent(_) | Error::Beaten(_) if !self.is_latest() => {
+                Refusal::Conflict(words)
+            }
             Error::Condition(_) if !self.is_latest() => Refusal::Changed(words),
             Error::NotWritable(id) => {
                 Refusal::Invalid(format!("{}: {words}", self.line().catalog.point(id).name))
             }
-            Error::Halted(id) | Error::Beaten(id) => {
+            Error::Halted(id) | Error::Spent(id) | Error::Beaten(id) => {
                 Refusal::Conflict(format!("{}: {words}", self.line().catalog.point(id).name))
             }
             Error::OutOfRange(id) => {

@@ -208,7 +208,11 @@ impl Watcher {
 type Gist = (Option<f64>, Option<f64>, Quality);
 
 fn gist(reading: &Reading) -> Gist {
-    (reading.forced.or(reading.latest()), reading.unsaved.and(reading.value), reading.quality)
+    (
+        reading.forced.or(reading.latest()),
+        reading.in_use.or(reading.unsaved).and(reading.value),
+        reading.quality,
+    )
 }
 
 #[cfg(test)]
