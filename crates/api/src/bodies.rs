@@ -413,9 +413,12 @@ pub struct Reading {
     pub quality: Quality,
     /// How old it is.
     pub age_ms: Option<u64>,
-    /// What control uses in place of `value`: a survivor's write, or an override that could not be saved.
+    /// Something newer that a survivor has, and that no majority is known to have saved. Its write is shown whole.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unsaved: Option<f64>,
+    /// What control uses instead, such as a listed override. The rest of its write may be missing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub in_use: Option<f64>,
     /// In place of `value`, something that may be older than what this copy showed before it restarted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_known: Option<f64>,
@@ -427,7 +430,12 @@ pub struct Reading {
 impl Reading {
     /// The newest that the copy has, which is what a display shows beside the `quality`.
     pub fn latest(&self) -> Option<f64> {
-        self.forced.or(self.unsaved).or(self.value).or(self.last_known)
+        self.forced.or(self.beyond_saved()).or(self.value).or(self.last_known)
+    }
+
+    /// What control uses in place of a written point's `value`.
+    pub fn beyond_saved(&self) -> Option<f64> {
+        self.in_use.or(self.unsaved)
     }
 }
 
@@ -439,6 +447,7 @@ impl From<baton_points::Reading> for Reading {
             quality: reading.quality.into(),
             age_ms: reading.age.map(|age| age.as_millis() as u64),
             unsaved: reading.unsaved,
+            in_use: reading.in_use,
             last_known: reading.last_known,
             forced: reading.forced,
         }
@@ -470,7 +479,7 @@ pub enum Quality {
     Stale,
     /// This copy is provisional or a survivor, and may lack a saved write.
     Unconfirmed,
-    /// Control uses what is in `unsaved`, which no majority has saved.
+    /// Control uses what is in `in_use` or `unsaved`, which no majority has saved.
     Unsaved,
     /// A force or a bypass stands on it, or on its block.
     Forced,

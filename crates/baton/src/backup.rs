@@ -155,14 +155,16 @@ pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<(State, BTreeMap<
     let read = async || Ok(points::read(copy, names).await?);
     let readings =
         if names.len() > points::POINTS_PER_READ { at_rest(read).await? } else { read().await? };
-    let used = |(name, it): (_, Reading)| Some((name, it.unsaved.or(it.value)?));
+    let used = |(name, it): (_, Reading)| Some((name, it.beyond_saved().or(it.value)?));
     Ok((readings.state, readings.points.into_iter().filter_map(used).collect()))
 }
 
 /// A batch that is written between two parts of a reading is caught in part. Versions never go back, so
 /// two readings that agree show the line as it was in between.
 async fn at_rest(mut read: impl AsyncFnMut() -> Result<Readings>) -> Result<Readings> {
-    let is_same = |(a, b): (&Reading, &Reading)| (&a.version, a.unsaved) == (&b.version, b.unsaved);
+    let is_same = |(a, b): (&Reading, &Reading)| {
+        (&a.version, a.beyond_saved()) == (&b.version, b.beyond_saved())
+    };
     let mut last = read().await?;
     for _ in 0..REREADS {
         let next = read().await?;

@@ -90,7 +90,7 @@ pub fn value(reading: &Reading, point @ CatalogPoint { unit, .. }: &CatalogPoint
 
 pub fn quality(reading: &Reading) -> String {
     let word = match reading.last_known {
-        Some(_) if reading.unsaved.is_none() => "last known, may be old".into(),
+        Some(_) if reading.beyond_saved().is_none() => "last known, may be old".into(),
         _ => format!("{:?}", reading.quality).to_lowercase(),
     };
     let word = if reading.forced.is_some() && reading.quality != Quality::Forced {

@@ -268,7 +268,7 @@ async fn warn_of_outputs_that_stay(
     let names: Vec<_> = outputs.keys().map(String::as_str).collect();
     for (name, reading) in crate::points::read(copy, &names).await?.points {
         if let Some(Change { point, to, .. }) = outputs.get(&name)
-            && let Some(output) = reading.unsaved.or(reading.value)
+            && let Some(output) = reading.beyond_saved().or(reading.value)
             && (output - to).abs() > OUTPUT_STEP
         {
             print::warning(format!(

@@ -224,7 +224,7 @@ fn stale(reading: Reading) -> Reading {
 
 /// The copy that we fall back on may lag the one that died, and we must not show time going back.
 fn is_behind(shown: &Reading, new: &Reading) -> bool {
-    new.version < shown.version && new.unsaved.or(new.last_known).is_none()
+    new.version < shown.version && new.beyond_saved().or(new.last_known).is_none()
 }
 
 fn is_news(shown: Option<&Reading>, new: &Reading) -> bool {
@@ -263,6 +263,7 @@ mod tests {
             quality,
             age_ms: None,
             unsaved: None,
+            in_use: None,
             last_known: None,
             forced: None,
         }
