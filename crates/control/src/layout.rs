@@ -70,6 +70,8 @@ pub struct Held {
     pub id: OverrideId,
     /// And that one's base.
     pub base: LogPosition,
+    /// Whether it is from an entry that [wrote nothing else](Setting::is_single).
+    pub is_single: bool,
 }
 
 /// Where a slot's value has come from. If that is not the log, the holder sees to it that the log gets it.
@@ -135,8 +137,9 @@ impl Held {
 }
 
 impl Slot {
-    /// The bit of its second word that lies above the author.
+    /// The bits of its second word that lie above the author.
     const OUTDATED: u64 = 4;
+    const SINGLE: u64 = 8;
     /// An id and a base. Few points ever have an override, so these lie at the end of a state, where zeros take no room.
     pub const OVERRIDE_WORDS: usize = 4;
 
@@ -154,19 +157,20 @@ impl Slot {
     }
 
     pub fn get(self, state: &State) -> Held {
-        let author = state.get(self.provenance()) % Self::OUTDATED;
+        let provenance = state.get(self.provenance());
         let [epoch, count, view, index] = self.override_cells(state).map(|cell| state.get(cell));
         Held {
             value: self.value(state),
-            author: Author::from_repr(author as usize).unwrap_or_default(),
+            author: Author::from_repr((provenance % Self::OUTDATED) as usize).unwrap_or_default(),
             id: OverrideId { epoch: Epoch(epoch), count },
             base: LogPosition { view, index },
+            is_single: provenance & Self::SINGLE != 0,
         }
     }
 
-    pub fn set(self, state: &mut State, Held { value, author, id, base }: Held) {
+    pub fn set(self, state: &mut State, Held { value, author, id, base, is_single }: Held) {
         state.set(self.moved, value.to_bits() ^ u64::from_ne_bytes(self.initial));
-        state.set(self.provenance(), author as u64);
+        state.set(self.provenance(), author as u64 | if is_single { Self::SINGLE } else { 0 });
         let words = [id.epoch.0, id.count, base.view, base.index];
         for (cell, word) in self.override_cells(state).into_iter().zip(words) {
             state.set(cell, word);

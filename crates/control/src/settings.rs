@@ -191,7 +191,8 @@ impl Settings {
                 && values != [held.value; 2]
                 && reader.offer(slot).is_none()
             {
-                missed.push((point, Setting::new(held.value, position, Writer::Client(None))));
+                let used = Setting::new(held.value, position, Writer::Client(None));
+                missed.push((point, Setting { is_single: held.is_single, ..used }));
             }
         }
         missed

@@ -1,8 +1,11 @@
 //! All that passes between the two planes of one copy, in order, through two one-way queues.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
 use baton_model::{
     Action, ActionId, AlarmChange, Append, Copies, Epoch, ForcePhase, Forces, GatewayId, Issued,
-    LogPosition, LoggedCeiling, OpenBooks, Outcome, Override, OverrideId, PointId, Reply,
+    KeyId, LogPosition, LoggedCeiling, OpenBooks, Outcome, Override, OverrideId, PointId, Reply,
     RevisionId, Stamp, Transition, Writes,
 };
 use serde::{Deserialize, Serialize};
@@ -27,6 +30,8 @@ pub struct DirectWrite {
     pub asked: Stamp,
     /// The revision that its ids are of.
     pub revision: RevisionId,
+    /// That of its client's write, if that has one and its copy is no survivor. The holder passes over a repeat.
+    pub key: Option<KeyId>,
     /// With their [marks](baton_model::Line::marks).
     pub values: Vec<DirectValue>,
 }
@@ -42,6 +47,15 @@ pub struct DirectValue {
     pub is_stop: bool,
     /// When it was given, if it is an order.
     pub issued: Option<Issued>,
+}
+
+/// News of the clients' keys that the log honours. Entries go by their index.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SavedKeys {
+    /// Of the keys that were told before, only those of these entries still count.
+    pub kept: Range<u64>,
+    /// Those of later entries that may be stops, oldest first.
+    pub new: Vec<(u64, KeyId)>,
 }
 
 /// From the point plane to the side of the copy that drives.
@@ -82,6 +96,10 @@ pub enum Notice {
     Rejoined,
     /// These are now all the direct writes whose clients wait, oldest first. Have the holder carry them out.
     Direct(Vec<DirectWrite>),
+    /// Tells which stops have an entry. It comes before the settings that those entries bring.
+    Keys(SavedKeys),
+    /// These are now all the stops that are known to have been carried out without their entries.
+    Spent(BTreeSet<(PointId, KeyId)>),
     /// Every write saved before the [`Request::Refresh`] of this epoch has been sent as settings.
     Refreshed(Epoch),
     /// The same, for the writes that these copies helped to save. They are not yet a majority.
@@ -137,6 +155,8 @@ pub enum Request {
         /// Their base.
         base: LogPosition,
     },
+    /// Control has carried out the stops of these points under this key. See to it that the log hears of that.
+    Spent(KeyId, Vec<PointId>),
     /// What the network can spare has changed.
     Room(baton_wire::Room),
     /// A gateway has said how an action ended.

@@ -3,16 +3,17 @@
 //!
 //! A stop that the network has held up must not undo what its client has written since. So the holder first answers
 //! another copy with a stamp, which that echoes only while its client still waits. The stamp lapses when a client's
-//! write of those points reaches the holder.
+//! write of those points reaches the holder. Nor does the holder carry out a stop again whose key its copy knows.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use baton_control::Dated;
 use baton_model::{
-    CopyId, Epoch, GatewayId, LocalTime, LogPosition, Now, Override, OverrideId, OverrideKind,
-    PointId, Stamp, Writer, Writes,
+    CopyId, Epoch, GatewayId, KeyId, LocalTime, LogPosition, Now, Override, OverrideId,
+    OverrideKind, PointId, Stamp, Writer, Writes,
 };
-use baton_points::{DirectValue, DirectWrite, Request};
+use baton_points::{DirectValue, DirectWrite, Request, SavedKeys};
 
 use super::Driver;
 use super::lineage::Named;
@@ -89,11 +90,16 @@ pub(super) struct Taking {
     last_id: OverrideId,
     /// Whether the sections have yet to be told of a change in those.
     has_changed: bool,
+    /// The stops that the log has, each with the index of its entry, oldest first.
+    saved: VecDeque<(u64, KeyId)>,
+    /// Those that have been carried out without it.
+    pub spent: BTreeSet<(PointId, KeyId)>,
 }
 
 #[derive(Debug)]
 struct Asked {
     from: (CopyId, Stamp),
+    key: Option<KeyId>,
     values: Vec<DirectValue>,
     /// Whether it is our own client's under a token, so that our table will keep it.
     is_survivors: bool,
@@ -111,6 +117,8 @@ struct Given {
     at: LocalTime,
     /// The gateways that have yet to commit it.
     awaited: Vec<GatewayId>,
+    /// The points that have had it before, under its key, and do not get it again.
+    repeated: Vec<PointId>,
 }
 
 impl Asked {
@@ -151,9 +159,21 @@ impl Taking {
         });
     }
 
-    pub fn note_commit(&mut self, gateway: GatewayId, task: &Task, committed: &Named) {
+    pub fn note_keys(&mut self, SavedKeys { kept, new }: SavedKeys) {
+        self.saved.drain(..self.saved.partition_point(|it| !kept.contains(&it.0)));
+        self.saved.extend(new);
+    }
+
+    /// Returns the news of the keys that this has spent.
+    pub fn note_commit(
+        &mut self,
+        gateway: GatewayId,
+        task: &Task,
+        committed: &Named,
+    ) -> Vec<Request> {
+        let mut news = Vec::new();
         let (section, state) = (&task.section, &committed.state);
-        for Asked { values, given, .. } in &mut self.open {
+        for Asked { key, values, given, .. } in &mut self.open {
             let Some(given) = given.as_mut().filter(|it| it.awaited.contains(&gateway)) else {
                 continue;
             };
@@ -165,10 +185,28 @@ impl Taking {
                     && section.read(state, point) == Some(it.value);
                 section.has_taken(state, point, given.id) || is_stopped
             };
-            if values.iter().all(is_taken) {
-                given.awaited.retain(|&it| it != gateway);
+            if !values.iter().all(is_taken) {
+                continue;
+            }
+            given.awaited.retain(|&it| it != gateway);
+            let points = values.iter().map(|it| it.point);
+            let points =
+                Vec::from_iter(points.filter(|it| task.uses(*it) && !given.repeated.contains(it)));
+            if let Some(key) = *key
+                && !points.is_empty()
+            {
+                news.push(Request::Spent(key, points));
             }
         }
+        news
+    }
+
+    /// The points of a write that have had it before.
+    fn repeated(&self, asked: &Asked) -> Vec<PointId> {
+        let Some(key) = asked.key else { return Vec::new() };
+        let is_saved = self.saved.iter().any(|it| it.1 == key);
+        let points = asked.values.iter().map(|it| it.point);
+        points.filter(|&point| is_saved || self.spent.contains(&(point, key))).collect()
     }
 
     fn retain(&mut self, is_kept: impl Fn(&Asked) -> bool) {
@@ -181,10 +219,13 @@ impl Taking {
     fn overrides(&self) -> Vec<(PointId, Dated)> {
         let mut all = Vec::new();
         for Asked { values, given, is_survivors, .. } in &self.open {
-            let Some(Given { id, base, .. }) = *given else { continue };
+            let Some(Given { id, base, ref repeated, .. }) = *given else { continue };
             for &DirectValue { point, value, is_stop, issued } in values {
+                if repeated.contains(&point) {
+                    continue;
+                }
                 let kind = if is_stop { OverrideKind::Stop } else { OverrideKind::Setting };
-                // Only a survivor knows a repeat by its key. Elsewhere one must not pass for a new order.
+                // Its own entry may have been carried out, so a stop that could not be saved is no new order.
                 let issued = if *is_survivors { issued } else { None };
                 all.push((point, (Override { id, value, base, kind }, issued)));
             }
@@ -241,6 +282,7 @@ impl Driver {
                 }
                 self.taking.open.push(Asked {
                     from: (from, write.asked),
+                    key: write.key,
                     values: write.values.clone(),
                     is_survivors,
                     stamp: (Stamp::new(self.boot, now), now),
@@ -300,13 +342,15 @@ impl Driver {
         }
         let id = self.taking.next_id(epoch);
         let base = self.tasks.iter().map(Task::furthest).max().unwrap_or_default();
+        let repeated = self.taking.repeated(&self.taking.open[at]);
         let asked = &mut self.taking.open[at];
         let uses = |gateway: &GatewayId| {
             asked.values.iter().any(|it| self.tasks[gateway.index()].uses(it.point))
         };
         let awaited = self.line.roster().gateway_ids().filter(uses).collect();
-        asked.given = Some(Given { id, base, at: now, awaited });
-        self.chains.note_write(asked.values.iter().map(|it| (it.point, it.value)));
+        let new = asked.values.iter().filter(|it| !repeated.contains(&it.point));
+        self.chains.note_write(new.map(|it| (it.point, it.value)));
+        asked.given = Some(Given { id, base, at: now, awaited, repeated });
         self.taking.has_changed = true;
     }
 }

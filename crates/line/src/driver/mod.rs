@@ -309,6 +309,8 @@ impl Driver {
                     task.successor.iter_mut().for_each(|it| it.settings.rejoin());
                 }
             }
+            Notice::Keys(keys) => self.taking.note_keys(keys),
+            Notice::Spent(keys) => self.taking.spent = keys,
             Notice::Table(table) => self.taking.set_table(table),
             Notice::Direct(writes) => {
                 self.asking.replace(writes);
@@ -517,7 +519,8 @@ impl Driver {
                 }
                 for state in &states {
                     let task = &self.tasks[gateway.index()];
-                    self.taking.note_commit(gateway, task, state);
+                    let spent = self.taking.note_commit(gateway, task, state);
+                    self.effects.extend(spent.into_iter().map(DriverEffect::Points));
                     if task.successor.is_some() {
                         self.chains.note_step(gateway, now);
                     } else {

@@ -165,7 +165,12 @@ impl Halts {
         };
         let stop = |(point, value)| DirectValue { point, value, is_stop: true, issued: None };
         let values = writes::with_marks(cx, stops).into_iter().map(stop).collect();
-        let write = DirectWrite { asked: cx.stamp(), revision: cx.line.revision, values };
+        let write = DirectWrite {
+            asked: cx.stamp(),
+            revision: cx.line.revision,
+            key: key.as_ref().map(Key::id),
+            values,
+        };
         let refusal = begun.err();
         let is_taken = self.first_under(key.as_ref()).is_some();
         let open = Open { write, key, note, is_whole, due, refusal, is_sent: false, is_taken };

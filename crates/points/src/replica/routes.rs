@@ -140,6 +140,7 @@ impl Replica {
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);
             }
+            Request::Spent(..) => {}
             Request::Save(reply) => control::save(cx, survivor, reply),
             Request::Append(lines) => super::books::append(cx, lines),
             Request::Journal(changes) => super::raisings::pass_on(cx, changes),

@@ -259,7 +259,7 @@ impl Survivor {
 impl Pending {
     fn new(cx: &mut Context, values: Vec<DirectValue>, key: Option<Key>, stage: Stage) -> Self {
         Self {
-            write: DirectWrite { asked: cx.stamp(), revision: cx.line.revision, values },
+            write: DirectWrite { asked: cx.stamp(), revision: cx.line.revision, key: None, values },
             token: cx.token.unwrap_or_default(),
             key,
             note: None,
