@@ -47,7 +47,6 @@ mod system_alarms;
 mod text;
 mod time;
 mod timing;
-mod witnesses;
 pub mod words;
 
 pub use account::{Access, Account, Past, Proof, Sharing, Unreached};
@@ -97,7 +96,6 @@ pub use system_alarms::{AlarmTally, SystemAlarmKind};
 pub use text::read_text;
 pub use time::{Clock, Deadline, LocalTime, Now, PatientTime, Stamp};
 pub use timing::Timing;
-pub use witnesses::{DriveTime, Witnesses};
 
 /// What this crate decodes, for `checks/formats` to describe.
 #[derive(serde::Deserialize)]

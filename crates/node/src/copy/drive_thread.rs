@@ -57,7 +57,7 @@ impl Merge for ToDrive {
                 ours.merge(next).map(|next| Self::Notice(Notice::Settings(next)))
             }
             // Only a receiver that is stuck merges, and to that one this would be old news.
-            (_, Self::Notice(Notice::InTouch | Notice::Merging)) => None,
+            (_, Self::Notice(Notice::InTouch | Notice::TablePending)) => None,
             (_, next) => Some(next),
         }
     }
@@ -67,10 +67,8 @@ impl Merge for ToDrive {
 impl Merge for Writes {
     fn merge(&mut self, next: Self) -> Option<Self> {
         self.through = next.through;
-        next.settings.iter().for_each(|(point, _)| _ = self.witnesses.remove(point));
-        self.witnesses.extend(next.witnesses);
+        self.marks.extend(next.marks);
         self.halts.extend(next.halts);
-        self.lifted.extend(next.lifted);
         queue::merge_by_key(&mut self.settings, next.settings, |it| it.0);
         self.settings.sort_by_key(|it| it.1.position);
         None
@@ -179,24 +177,22 @@ impl DriveThread {
 
 #[cfg(test)]
 mod tests {
-    use baton_model::{LogPosition, PointId, Setting, Witnesses, Writer};
+    use baton_model::{LogPosition, OverrideMarks, PointId};
 
     use super::*;
 
     #[test]
-    fn writes_that_wait_for_a_stalled_drive_thread_keep_the_witnesses_of_each_points_last() {
-        let witnesses = Witnesses { times: Vec::new(), last_token: 1 };
-        let writes = |index, dated| {
-            let through = LogPosition { view: 1, index };
-            let setting = Setting::new(1.0, through, Writer::Client(None));
-            let settings = vec![(PointId(0), setting), (PointId(1), setting)];
-            Writes {
-                witnesses: [(PointId(dated), witnesses.clone())].into(),
-                ..Writes::new(through, settings)
-            }
+    fn writes_that_wait_for_a_stalled_drive_thread_keep_each_points_last_marks() {
+        let marks = |index| {
+            let client_entry = Some(LogPosition { view: 1, index });
+            OverrideMarks { client_entry, ..OverrideMarks::default() }
         };
-        let mut waiting = writes(1, 0);
-        assert_eq!(waiting.merge(writes(2, 1)), None);
-        assert_eq!(waiting.witnesses, writes(2, 1).witnesses);
+        let writes = |index, points: [u32; 2]| Writes {
+            marks: points.map(|point| (PointId(point), marks(index))).into(),
+            ..Writes::default()
+        };
+        let mut waiting = writes(1, [0, 1]);
+        assert_eq!(waiting.merge(writes(2, [1, 2])), None);
+        assert_eq!(Vec::from_iter(waiting.marks.into_values()), [1, 2, 2].map(marks));
     }
 }
