@@ -32,6 +32,8 @@ pub struct DirectWrite {
     pub revision: RevisionId,
     /// That of its client's write, if that has one and its copy is no survivor. The holder passes over a repeat.
     pub key: Option<KeyId>,
+    /// A survivor's write is later than the entries up to here, though control may not have them.
+    pub after: LogPosition,
     /// With their [marks](baton_model::Line::marks).
     pub values: Vec<DirectValue>,
 }

@@ -102,7 +102,8 @@ impl Reader<'_> {
     /// Whether one of this copy's overrides is later than all that the state has. If another holder has driven the
     /// state since, that may have given it a later entry, which this copy cannot know.
     fn has_missed(&self, slot: Slot, held: Held, it: &Override) -> bool {
-        if matches!(it.kind, OverrideKind::Control { .. }) {
+        // What has come from a state can be news only to a lost one.
+        if matches!(it.kind, OverrideKind::Control { .. }) || it.id.count == 0 {
             return self.position.is_none();
         }
         it.id > held.id

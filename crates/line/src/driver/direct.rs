@@ -88,6 +88,8 @@ pub(super) struct Taking {
     open: Vec<Asked>,
     table: Vec<(PointId, Override)>,
     last_id: OverrideId,
+    /// The epoch of our token. A survivor takes writes whether or not any gateway has given it a lease.
+    pub token: Option<Epoch>,
     /// Whether the sections have yet to be told of a change in those.
     has_changed: bool,
     /// The stops that the log has, each with the index of its entry, oldest first.
@@ -100,6 +102,7 @@ pub(super) struct Taking {
 struct Asked {
     from: (CopyId, Stamp),
     key: Option<KeyId>,
+    after: LogPosition,
     values: Vec<DirectValue>,
     /// Whether it is our own client's under a token, so that our table will keep it.
     is_survivors: bool,
@@ -276,13 +279,17 @@ impl Driver {
         let at = match self.taking.open.iter().position(|it| it.from == (from, write.asked)) {
             Some(at) => at,
             None => {
-                let is_survivors = self.elector.leased_epoch(now)?.is_token() && is_own;
+                let is_survivors = is_own && self.taking.token.is_some();
+                if !is_survivors {
+                    self.elector.leased_epoch(now)?;
+                }
                 if !self.fits(write) || !is_survivors && !has_only_stops(write) {
                     return None;
                 }
                 self.taking.open.push(Asked {
                     from: (from, write.asked),
                     key: write.key,
+                    after: write.after,
                     values: write.values.clone(),
                     is_survivors,
                     stamp: (Stamp::new(self.boot, now), now),
@@ -303,8 +310,8 @@ impl Driver {
     /// The last answer to a write, once no gateway is to be waited for.
     fn done(&self, now: LocalTime, asked: &Asked) -> Option<DirectAnswer> {
         let given = asked.given.as_ref()?;
-        let is_over = self.elector.leased_epoch(now) != Some(given.id.epoch)
-            || now - given.at >= SURVIVORS_PATIENCE;
+        let is_over =
+            self.taking.token != Some(given.id.epoch) || now - given.at >= SURVIVORS_PATIENCE;
         let is_excused = |&gateway: &GatewayId| match asked.is_survivors {
             true => is_over || !self.is_heard(now, gateway),
             false => self.tasks[gateway.index()].is_spared_by(&asked.values),
@@ -326,12 +333,10 @@ impl Driver {
 
     /// Makes overrides of the open write at this position, if that is due.
     fn give(&mut self, now: LocalTime, at: usize) {
-        let (Some(epoch), asked) = (self.elector.leased_epoch(now), &self.taking.open[at]) else {
-            return;
-        };
-        if asked.given.is_some() || asked.is_survivors && !epoch.is_token() {
-            return;
-        }
+        let asked = &self.taking.open[at];
+        let epoch =
+            if asked.is_survivors { self.taking.token } else { self.elector.leased_epoch(now) };
+        let (Some(epoch), None) = (epoch, &asked.given) else { return };
         // The base must cover what the gateways' states have taken, and a new survivor has yet to fetch those.
         let is_fetching = |gateway: GatewayId| {
             self.is_heard(now, gateway) && !self.tasks[gateway.index()].is_followed_in(epoch)
@@ -341,7 +346,7 @@ impl Driver {
             return;
         }
         let id = self.taking.next_id(epoch);
-        let base = self.tasks.iter().map(Task::furthest).max().unwrap_or_default();
+        let base = self.tasks.iter().map(Task::furthest).fold(self.taking.open[at].after, Ord::max);
         let repeated = self.taking.repeated(&self.taking.open[at]);
         let asked = &mut self.taking.open[at];
         let uses = |gateway: &GatewayId| {

@@ -802,10 +802,12 @@ impl Driver {
                 self.refresh(epoch);
             }
             Event::Surviving { epoch, number, reseed } => {
+                self.taking.token = Some(epoch);
                 self.request(Request::Survive { number, reseed });
                 self.refresh(epoch);
             }
             Event::Lost(epoch, _) if epoch.is_token() => {
+                self.taking.token = None;
                 self.request(Request::StopSurviving);
             }
             _ => {}

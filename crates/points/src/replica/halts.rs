@@ -169,6 +169,7 @@ impl Halts {
             asked: cx.stamp(),
             revision: cx.line.revision,
             key: key.as_ref().map(Key::id),
+            after: LogPosition::default(),
             values,
         };
         let refusal = begun.err();

@@ -95,11 +95,9 @@ impl Survivor {
             cx.log.probe_disk(cx.now);
         }
         let (ticket, stage) = (cx.ticket(), Stage::Probing { saves: cx.log.saves(), until });
-        self.pending.push(Pending {
-            note,
-            tickets: vec![ticket],
-            ..Pending::new(cx, values, key, stage)
-        });
+        let mut pending = Pending::new(cx, values, key, stage);
+        pending.write.after = pending.write.after.max(self.follows);
+        self.pending.push(Pending { note, tickets: vec![ticket], ..pending });
         Ok(ticket)
     }
 
@@ -183,7 +181,6 @@ impl Survivor {
     ) {
         let is_it = |it: &&mut Pending| it.write.asked == asked && it.stage == Stage::Sent;
         let Some(pending) = self.pending.iter_mut().find(is_it) else { return };
-        let base = base.max(self.follows);
         let after = Version::of(cx.log.status().tip.max(base.into())).max(self.version);
         let version = Version::of_survivor(after, (pending.token, self.version.serial().1 + 1));
         self.version = version;
@@ -259,7 +256,13 @@ impl Survivor {
 impl Pending {
     fn new(cx: &mut Context, values: Vec<DirectValue>, key: Option<Key>, stage: Stage) -> Self {
         Self {
-            write: DirectWrite { asked: cx.stamp(), revision: cx.line.revision, key: None, values },
+            write: DirectWrite {
+                asked: cx.stamp(),
+                revision: cx.line.revision,
+                key: None,
+                after: cx.log.status().tip.into(),
+                values,
+            },
             token: cx.token.unwrap_or_default(),
             key,
             note: None,
