@@ -130,14 +130,15 @@ fn a_survivors_batch_is_seen_whole_though_a_later_survivor_has_replaced_a_part()
 #[test]
 fn a_survivors_recipes_are_saved_over_a_long_link_before_its_later_setpoint_which_control_keeps() {
     let mut story = Story::driven(Setup { encodes: false, ..with_points(20_000) });
-    let points = story.world.writable_points();
+    let mut points = story.world.writable_points();
+    points.truncate(baton_log::MOST_TABLE_POINTS);
     let links =
         |from: &[NodeId], to: &[NodeId]| Links { from: from.into(), to: to.into(), only: None };
     story.inject(Fault::Delay(links(&[C], &[A, B]), ms(120)));
     story.inject(Fault::Delay(links(&[A, B], &[C]), ms(120)));
     let apart = [story.part(&[A], &story.nodes()), story.part(&[B], &story.nodes())].concat();
     story.make_survivor(C);
-    let recipes = Vec::from_iter(points[1..].chunks(5_000).map(|it| (it[0], story.write(C, it).0)));
+    let recipes = Vec::from_iter(points[1..].chunks(1_250).map(|it| (it[0], story.write(C, it).0)));
     let (setpoint, _) = story.write(C, &points[..1]);
     story.wait(300);
     story.heal(apart);
