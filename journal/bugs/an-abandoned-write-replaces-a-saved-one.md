@@ -15,4 +15,6 @@ and on real processes `a_write_whose_client_hung_up_is_not_saved_when_a_majority
 ## Seen again
 
 `a_write_whose_client_hung_up_is_not_saved_when_a_majority_answers_after_all` failed once in about 30 runs, in the first seconds of a whole test run on a loaded machine: the abandoned write was saved. Alone it passed 25 times.
-It was not traced, and the test is unchanged. There are two guesses. The copy led the log in that run, and may append a write after it has begun to call its values stale. Or another test's child process held the client's socket open between its fork and its exec.
+There were two guesses. One was that the copy led the log in that run, and may append a write after it has begun to call its values stale. That was wrong: with each copy alone in turn, 72 plants of 72 passed at a load of 60.
+The other stands, though it was not caught in the act. The test hung up by closing its socket, and a child of another test holds every socket from its fork to its exec. Some 190 tests fork in those first seconds, so the copy may have seen no hang-up at all.
+The test now shuts the connection down, which acts whoever holds it, and tries all three copies.
