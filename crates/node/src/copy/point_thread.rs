@@ -111,7 +111,7 @@ impl PointThread {
                 Payload::Tokens(parcel) => self.tokens.courier.handle_parcel(from, parcel),
                 Payload::Records(parcel) => {
                     if let NodeId::Copy(from) = from {
-                        self.hear_of_records(from, parcel);
+                        self.hear_of_records(now.local, from, parcel);
                     }
                 }
                 Payload::Filler(_) => {}

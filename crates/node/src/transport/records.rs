@@ -10,6 +10,14 @@ pub enum RecordParcel {
     Answer(u64, Bookmark, Vec<RecordId>, Vec<u8>),
     /// Records that the sender has just made, in the same form. Questions make up for any that is lost.
     News(Vec<u8>),
+    Key(KeyParcel),
+}
+
+/// Each has what its sender has on record under an order's key, packed as news is.
+#[derive(Serialize, Deserialize)]
+pub enum KeyParcel {
+    Question { question: u64, number: u64, records: Vec<Vec<u8>> },
+    Answer { question: u64, records: Vec<Vec<u8>> },
 }
 
 /// A position in another copy's archive.

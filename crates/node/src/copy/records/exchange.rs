@@ -104,7 +104,7 @@ impl Exchange {
                 reading.take_page(now, bookmark, &ids, archive);
             }
             // The point thread takes these.
-            Parcel::News(_) => {}
+            Parcel::News(_) | Parcel::Key(_) => {}
         }
         None
     }

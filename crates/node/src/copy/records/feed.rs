@@ -8,6 +8,7 @@ use baton_points::{Ledger, Recorded};
 
 use super::clock::{self, Clocks};
 use super::exchange::unpack;
+use super::keys::Answers;
 use super::marks::Marks;
 use super::render::plain;
 use super::{Archivist, Remark, old_journal, record};
@@ -20,6 +21,7 @@ pub struct Feed {
     pub archivist: Archivist,
     pub clocks: Clocks,
     pub(super) marks: Marks,
+    pub(super) answers: Answers,
     /// When our driver last began to say how it has found the alarms.
     pub(super) found_at: LocalTime,
     /// Whether the log may hold records that the archivist has not been given.
@@ -28,8 +30,8 @@ pub struct Feed {
 
 impl Feed {
     pub fn to(archivist: Archivist) -> Self {
-        let (clocks, marks, found_at) = Default::default();
-        Self { archivist, clocks, marks, found_at, is_in_doubt: true }
+        let (clocks, marks, answers, found_at) = Default::default();
+        Self { archivist, clocks, marks, answers, found_at, is_in_doubt: true }
     }
 }
 
@@ -43,9 +45,10 @@ impl PointThread {
         }
     }
 
-    pub fn hear_of_records(&mut self, from: CopyId, parcel: RecordParcel) {
+    pub fn hear_of_records(&mut self, now: LocalTime, from: CopyId, parcel: RecordParcel) {
         match parcel {
             RecordParcel::News(packed) => self.keep_records(unpack(&packed)),
+            RecordParcel::Key(parcel) => self.hear_of_key(now, from, parcel),
             parcel => self.records.archivist.hear(from, parcel),
         }
     }

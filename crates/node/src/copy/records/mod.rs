@@ -14,6 +14,7 @@ mod exchange;
 mod feed;
 mod gloss;
 pub mod journal;
+mod keys;
 mod marks;
 mod old_journal;
 pub mod order;

@@ -1,12 +1,14 @@
 //! The one path of a handover and a switch: role, key, deadline, one record, and the order itself.
 //!
-//! Neither has an entry in the log, since each must work while nothing can be saved. The record holds the key. It is
-//! made before the order is passed on, so a repeat changes nothing, even if this copy dies or the order is refused.
+//! Neither has an entry in the log, since each must work while nothing can be saved. The record holds the key. A
+//! majority has it before the order is passed on, so a repeat changes nothing, even if this copy dies or the order is refused.
 
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use baton_api::{Problem, Record, RecordKind, State};
 use baton_lease::HandoverError;
+use baton_os::random;
 use baton_points::{Error, Key};
 
 use super::{POLL, new_timer};
@@ -78,6 +80,10 @@ impl Service {
         let (service, caller) = (self.latest(), caller.clone());
         outliving_its_client(async move {
             let work = async {
+                if key.is_some() && !service.compare_key(number).await {
+                    let words = "no majority has heard of this order, so it was not passed on";
+                    return Err(Refusal::Unavailable(words.into()));
+                }
                 match &order {
                     Move::Handover(to) => service.move_line(to, &window).await,
                     Move::Switch(to) => service.ask_for_switch(to, &window).await,
@@ -150,17 +156,33 @@ impl Service {
             if key.is_none() {
                 return Ok(());
             }
-            if is_in_step {
-                self.await_others_records(self.line().timing.retry * 4).await;
-            }
-            let thread = self.lock();
-            let is_known = thread.recorded_under(Keyed::Order, number_of(key, &())).is_some();
-            if is_known || is_in_step && !thread.lacks_most_records() {
+            let number = number_of(key, &());
+            let is_sure = is_in_step && self.compare_key(number).await;
+            if is_sure || self.lock().recorded_under(Keyed::Order, number).is_some() {
                 return Ok(());
             }
             let words = "this copy is out of step with a majority, so it cannot tell whether that key is new";
             return Err(Refusal::Unavailable(format!("{words}; nothing has changed")));
         }
+    }
+
+    /// Says whether a majority now has on record what we have under this key, and we what it has. A survivor needs none.
+    async fn compare_key(&self, number: u64) -> bool {
+        let (line, question, began) = (self.line(), random::number(), Instant::now());
+        let mut ask_at = began;
+        while began.elapsed() < line.timing.lease {
+            if self.look(|thread, now| {
+                thread.state(now) == State::Survivor || thread.has_majoritys_answer(question)
+            }) {
+                return true;
+            }
+            if ask_at <= Instant::now() {
+                self.change(|thread, now| thread.ask_about_key(now.local, question, number));
+                ask_at = Instant::now() + line.timing.retry;
+            }
+            tokio::time::sleep(POLL).await;
+        }
+        false
     }
 }
 
