@@ -273,8 +273,8 @@ impl Operation {
             Self::Raise(register, _) => Box::new([*register].into_iter()),
             Self::Act(_, dose) => Box::new([dose.actuator].into_iter()),
             Self::Adopt(it) => Box::new(it.writes.iter().flat_map(|it| &it.values).map(|it| it.0)),
+            Self::Override(report) => Box::new(report.spent.iter().map(|it| it.0)),
             Self::Merge(_)
-            | Self::Override(_)
             | Self::ConfirmAll
             | Self::Declare(_)
             | Self::Report(..)

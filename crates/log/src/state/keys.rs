@@ -90,15 +90,9 @@ impl State {
         other.is_some_and(|it| it.0 == key.digest && it.1.refusal.is_none() && !it.1.is_repeat)
     }
 
-    /// The clients' keys that are honoured, or the made-up ones: oldest first, each with its first verdict.
-    pub(super) fn keys(
-        &self,
-        are_made_up: bool,
-    ) -> impl DoubleEndedIterator<Item = (KeyId, Verdict)> {
-        self.room(are_made_up)
-            .0
-            .oldest_first()
-            .map(|(name, &(asked, first))| (id_of(name, asked), first))
+    /// The clients' keys that are honoured: oldest first, each with its first verdict.
+    pub fn keys(&self) -> impl DoubleEndedIterator<Item = (KeyId, Verdict)> {
+        self.keys.0.oldest_first().map(|(name, &(asked, first))| (id_of(name, asked), first))
     }
 }
 

@@ -45,6 +45,7 @@ pub use self::orders::{LogTime, Replied, Reply, Terms};
 pub use self::overrides::{Report, Reported};
 use self::recent::Recent;
 pub use self::revisions::{Bounds, Revise};
+pub use self::spent::Spent;
 use self::writers::Writers;
 use crate::entry::{Content, Entry, RequestId, checksum_after};
 use crate::{

@@ -116,7 +116,7 @@ impl Table {
     pub fn report(&self) -> Report {
         let keys = self.keys.iter().map(|kept| (kept.key.clone(), kept.id)).collect();
         let (values, others): (Vec<_>, Vec<_>) = self.values().cloned().partition(is_setting);
-        let mut report = Report { is_table: true, values, keys };
+        let mut report = Report { is_table: true, values, keys, spent: Vec::new() };
         let mut bytes = size_of(&report) + ENTRY_OVERHEAD;
         for reported in others {
             bytes += size_of(&reported);

@@ -15,6 +15,7 @@ use super::effects::Effects;
 use super::link::Link;
 use super::peers::Peers;
 use super::revisions::Revisions;
+use super::spent::SpentKeys;
 use crate::registers::{Purpose, Registers};
 use crate::{OUT_OF_SYNC_AFTER, Recovered, Standing, Ticket};
 
@@ -36,6 +37,7 @@ pub(super) struct Context {
     pub revisions: Revisions,
     pub peers: Peers,
     pub link: Link,
+    pub spent: SpentKeys,
     pub chores: Chores,
     pub effects: Effects,
     tickets: u64,
@@ -60,6 +62,7 @@ impl Context {
             revisions: Revisions::new(&line),
             peers: Peers::new(now.local),
             link: Link::new(&line, boot),
+            spent: SpentKeys::default(),
             chores: Chores::default(),
             effects: Effects::default(),
             tickets: 0,

@@ -1,6 +1,6 @@
 //! Feeds control the committed entries, says when those are all that are saved, and saves its replies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use baton_log::{Effect, LONGEST_WAIT, Operation, Register, Replied, State, Versions};
 use baton_model::{
@@ -12,15 +12,17 @@ use super::books::Told;
 use super::context::Context;
 use super::forces::ForceTable;
 use super::survivor::Survivor;
-use super::writes;
+use super::{spent, writes};
 use crate::registers::Purpose;
-use crate::{Event, MAX_BATCH, Notice, Position};
+use crate::{Event, MAX_BATCH, Notice, Position, SavedKeys};
 
 #[derive(Clone, Debug)]
 pub(super) struct Control {
     /// By point, the last that it was told.
     told: Versions,
     through: LogPosition,
+    /// The entries whose keys it has, oldest first.
+    keyed: VecDeque<u64>,
     books: Told,
     /// What it is told once a survey has ended that began no sooner than this.
     refresh: Option<(Epoch, LocalTime)>,
@@ -37,6 +39,7 @@ impl Control {
         let mut control = Self {
             told,
             through: LogPosition::default(),
+            keyed: VecDeque::new(),
             books: Told::default(),
             refresh: None,
             level_at: None,
@@ -61,10 +64,32 @@ impl Control {
         let view = if has_all { log.open.max(log.committed.view) } else { log.committed.view };
         let through = LogPosition::from(Position { view, ..log.committed });
         if !settings.is_empty() || through != self.through {
+            self.tell_keys(cx, &settings, is_replaced);
+            spent::tell(cx, is_replaced);
             self.through = through;
             self.forces.follow(cx);
             let marks = if is_replaced { all_marks(cx) } else { changed_marks(cx, effects) };
             cx.effects.notify(Notice::Settings(Writes { marks, ..self.writes(cx, settings) }));
+        }
+    }
+
+    /// A snapshot does not say what each key has written, so all of its keys go.
+    fn tell_keys(&mut self, cx: &mut Context, settings: &[(PointId, Setting)], is_replaced: bool) {
+        let special = settings.iter().filter(|it| !cx.halts.is_plain(it.0));
+        let halting = special.filter(|it| cx.halts.halts(it.0, it.1.value, it.1.value));
+        let halting = BTreeSet::from_iter(halting.map(|it| it.1.position.index));
+        let (state, untold) =
+            (cx.log.state(), if is_replaced { 0 } else { self.through.index + 1 });
+        let kept = state.keys().next().map_or(untold, |it| it.1.position.index)..untold;
+        let new = state.keys().rev().take_while(|it| it.1.position.index >= untold);
+        let new = new.filter(|it| it.1.refusal.is_none()).map(|it| (it.1.position.index, it.0));
+        let mut new = Vec::from_iter(new.filter(|it| is_replaced || halting.contains(&it.0)));
+        new.reverse();
+        let expired = self.keyed.partition_point(|it| !kept.contains(it));
+        if expired > 0 || !new.is_empty() {
+            self.keyed.drain(..expired);
+            self.keyed.extend(new.iter().map(|it| it.0));
+            cx.effects.notify(Notice::Keys(SavedKeys { kept, new }));
         }
     }
 
@@ -84,6 +109,7 @@ impl Control {
             .for_each(|&(point, _)| self.told.set(point.index(), cx.cell(point).version));
         cx.effects
             .notify(Notice::Revised(Writes { marks: all_marks(cx), ..self.writes(cx, settings) }));
+        spent::tell(cx, true);
     }
 
     fn changed(&self, cx: &Context) -> Vec<(PointId, Setting)> {

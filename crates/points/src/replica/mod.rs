@@ -5,6 +5,7 @@
 //! |---|---|
 //! | [`writes`], [`dated`], [`actions`] | the clients that wait for the log |
 //! | [`halts`] | their stops, which get through even if the log fails them |
+//! | [`spent`] | the keys of those, so that no repeat undoes a later write |
 //! | [`overrides`] | what control uses in place of the log's values, for readers and for the log |
 //! | [`chores`] | our own operations, until they are saved |
 //! | [`shown`], [`freshness`], [`reads`] | what readers get, and how old it may be |
@@ -44,6 +45,7 @@ mod reseeds;
 mod revisions;
 mod routes;
 mod shown;
+mod spent;
 mod start;
 mod streams;
 mod survivor;
@@ -178,7 +180,6 @@ impl Replica {
         }
         let write = write.into();
         writes::check(&cx.line, &write.values)?;
-        self.halts.check_repeat(cx, &write)?;
         let (halt, deadline) = (halts::find(cx, &write), write.deadline);
         let begun = self
             .opening

@@ -9,7 +9,7 @@ use baton_model::{
 };
 
 use super::context::Context;
-use super::{Replica, control};
+use super::{Replica, control, spent};
 use crate::{DirectValue, Notice, Position};
 
 /// The driving side repeats what its states hold sooner than this, for as long as it drives.
@@ -198,8 +198,9 @@ impl Overrides {
         }
         let is_all = owed.len() <= MOST_REPORTED;
         owed.truncate(MOST_REPORTED);
-        if !owed.is_empty() {
-            let request = Operation::Override(Report::of_holder(owed).into()).into();
+        if !owed.is_empty() || !cx.spent.are_all_logged() {
+            let request =
+                Operation::Override(Report::of_holder(owed, spent::unlogged(cx)).into()).into();
             let Ok(ticket) = cx.log.submit(cx.now, request, cx.now.local + LONGEST_WAIT) else {
                 return;
             };

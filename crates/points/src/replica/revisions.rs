@@ -96,6 +96,7 @@ impl Replica {
         self.renumber();
         self.shown.revise(&self.cx, &transition);
         self.writes.dated.renumber(ids);
+        self.cx.spent.renumber(ids);
         self.control.revise(&mut self.cx);
         self.overrides.renumber(ids);
         self.survivor.renumber(&transition);

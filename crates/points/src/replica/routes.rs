@@ -6,7 +6,7 @@ use baton_log::{Cell, Change, Operation};
 use baton_model::{BootId, CopyId, GatewayId};
 
 use super::reseeds::Reseed;
-use super::{Replica, control, overrides, writes};
+use super::{Replica, control, overrides, spent, writes};
 use crate::message::{Condition, Message, Part};
 use crate::registers::{Purpose, Registers};
 use crate::stream::{Delivery, Mark};
@@ -134,13 +134,16 @@ impl Replica {
             Request::Revised => cx.revisions.note_driver_revised(),
             Request::RaiseCeiling(to) => self.ceiling.raise(cx, to),
             Request::Taken { asked, id, base } => {
-                self.halts.note_taken(cx, asked, id, base);
+                self.halts.note_taken(asked);
                 survivor.note_taken(cx, asked, id, base);
             }
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);
             }
-            Request::Spent(..) => {}
+            Request::Spent(key, points) => {
+                cx.spent.note(&cx.halts, key, points);
+                spent::tell(cx, false);
+            }
             Request::Save(reply) => control::save(cx, survivor, reply),
             Request::Append(lines) => super::books::append(cx, lines),
             Request::Journal(changes) => super::raisings::pass_on(cx, changes),
@@ -181,7 +184,6 @@ impl Replica {
             cx.effects.push(Effect::Notice(Notice::InTouch));
         }
         self.overrides.tick(cx);
-        self.halts.tick(cx);
         if overrides::is_table_pending(cx) {
             cx.effects.push(Effect::Notice(Notice::TablePending));
         }

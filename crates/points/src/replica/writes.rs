@@ -10,6 +10,7 @@ use baton_model::{Issued, Line, LocalTime, PointId, PointKind, Stamp};
 
 use super::context::Context;
 use super::dated::Dated;
+use super::spent;
 use super::survivor::Survivor;
 use crate::registers::Purpose;
 use crate::{Effect, Error, MAX_BATCH, Ticket, Version, Write, Written};
@@ -24,6 +25,8 @@ pub(super) type Stamps = [Option<(Stamp, Duration)>];
 pub(super) struct Writes {
     /// The clients', by the log's.
     tickets: BTreeMap<baton_log::Ticket, Ticket>,
+    /// Those that may be the repeats of stops which control has carried out.
+    keyed: BTreeMap<Ticket, Write>,
     /// The keys of all that have one.
     keys: BTreeMap<Ticket, Key>,
     pub dated: Dated,
@@ -96,6 +99,12 @@ impl Writes {
     fn answer(&mut self, cx: &mut Context, ticket: Ticket, result: Result<Written, Error>) {
         self.dated.close(ticket);
         self.keys.remove(&ticket);
+        let write = self.keyed.remove(&ticket);
+        let first = match (write, result) {
+            (Some(write), Err(Error::Spent(_))) => spent::verdict(cx, &write),
+            _ => None,
+        };
+        let result = first.map_or(result, |first| Ok(written(cx, None, first)));
         cx.effects.push(Effect::Written(ticket, result));
     }
 
@@ -112,8 +121,12 @@ impl Writes {
         heard: &Stamps,
     ) -> Result<Ticket, Error> {
         if cx.is_surviving() {
+            spent::check_at_survivor(cx, &write)?;
             return survivor.write(cx, write, heard);
         }
+        let may_be_stops =
+            write.key.is_some() && !write.values.iter().any(|it| cx.halts.is_plain(it.0));
+        let kept = may_be_stops.then(|| write.clone());
         let Write { values, key, conditions, deadline, sent, note, .. } = write;
         let values = with_marks(cx, values);
         let is_outdated = |it: &&(PointId, _)| super::renewals::owed(cx, it.0).is_some();
@@ -133,6 +146,7 @@ impl Writes {
         };
         let ticket = self.submit(cx, request, deadline)?;
         self.keys.extend(key.map(|it| (ticket, it)));
+        self.keyed.extend(kept.map(|it| (ticket, it)));
         Ok(ticket)
     }
 
@@ -193,7 +207,12 @@ pub(super) fn written(cx: &Context, key: Option<&Key>, verdict: Verdict) -> Writ
 }
 
 pub(super) fn first_verdict(cx: &Context, write: &Write) -> Option<Verdict> {
-    cx.log.state().verdict_under(write.key.as_ref()?)
+    match cx.log.state().verdict_under(write.key.as_ref()?) {
+        first @ (None | Some(Verdict { refusal: Some(Refusal::Spent(_)), .. })) => {
+            spent::verdict(cx, write).or(first)
+        }
+        first => first,
+    }
 }
 
 /// Each point's last value, and the [marks](Line::marks) that those leave.
@@ -216,7 +235,10 @@ pub(super) fn accepted(
         Some(Refusal::Condition(register)) => {
             cx.registers.point(register).map_or(Error::CatchingUp, Error::Condition)
         }
-        Some(Refusal::Halted(register) | Refusal::Spent(register)) => {
+        Some(Refusal::Spent(register)) => {
+            cx.registers.point(register).map_or(Error::CatchingUp, Error::Spent)
+        }
+        Some(Refusal::Halted(register)) => {
             cx.registers.point(register).map_or(Error::CatchingUp, Error::Halted)
         }
         Some(Refusal::Beaten(register)) => {

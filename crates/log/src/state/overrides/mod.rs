@@ -6,7 +6,7 @@ mod stored;
 
 use std::collections::BTreeMap;
 
-use baton_model::{Override, OverrideId, OverrideKind, OverrideMarks};
+use baton_model::{KeyId, Override, OverrideId, OverrideKind, OverrideMarks};
 use serde::{Deserialize, Serialize};
 
 use self::stored::StoredOverride;
@@ -20,8 +20,9 @@ pub struct Report {
     /// A table has whole writes. A holder has only what its sections use of them, so its settings are never saved.
     pub(crate) is_table: bool,
     pub(crate) values: Vec<Reported>,
-    /// The keys of whole writes, each with that write's id.
+    /// The keys of a survivor's writes, each with that write's id.
     pub(crate) keys: Vec<(Key, OverrideId)>,
+    pub(crate) spent: Vec<(Register, KeyId)>,
 }
 
 /// One point's override.
@@ -51,15 +52,9 @@ pub(super) struct Past {
 }
 
 impl Report {
-    /// What a holder's sections use.
-    pub fn of_holder(values: Vec<Reported>) -> Self {
-        Self { is_table: false, values, keys: Vec::new() }
-    }
-
-    /// A write of stops alone, which control has taken. Its key is used up, unless one has to be listed.
-    pub fn of_stops(values: Vec<Reported>, key: Key) -> Self {
-        let keys = values.first().map(|first| (key, first.get().id)).into_iter().collect();
-        Self { is_table: false, values, keys }
+    /// What a holder's sections use, and the keys of the stops that they have carried out.
+    pub fn of_holder(values: Vec<Reported>, spent: Vec<(Register, KeyId)>) -> Self {
+        Self { is_table: false, values, keys: Vec::new(), spent }
     }
 }
 
@@ -146,10 +141,14 @@ impl State {
                 beaten.entry(it.id).or_insert(register);
             }
         }
+        for &(register, key) in &report.spent {
+            let stop = self.saved_override(register).filter(|it| it.kind == OverrideKind::Stop);
+            let saved = stop.zip(self.at(register).version.position());
+            self.note_spent(key, register, saved.map(|(stop, position)| (stop.value, position)));
+        }
         for (key, id) in &report.keys {
             let refusal = beaten.get(id).copied().map(Refusal::Beaten);
-            // The repeat of a stop that is only listed may still save it.
-            if self.verdict_under(key).is_none() && (report.is_table || refusal.is_none()) {
+            if self.verdict_under(key).is_none() {
                 self.remember_key(
                     key,
                     Verdict { position: change.position, refusal, is_repeat: false },

@@ -14,7 +14,7 @@ impl Log {
 
     fn report(&mut self, reported: Reported) -> Change {
         self.time += Duration::from_millis(10);
-        self.apply(Operation::Override(Report::of_holder(vec![reported]).into())).1
+        self.apply(Operation::Override(Report::of_holder(vec![reported], Vec::new()).into())).1
     }
 
     fn land(&mut self, table: &Table) -> Change {
@@ -236,7 +236,9 @@ fn control_lifts_a_stop_only_for_a_later_write_and_ends_on_what_every_copy_shows
                         flying.push(table_of(it).report());
                     }
                 }
-                3 => flying.extend(held.map(|held| Report::of_holder(vec![of_x(held)]))),
+                3 => {
+                    flying.extend(held.map(|held| Report::of_holder(vec![of_x(held)], Vec::new())))
+                }
                 4 if !flying.is_empty() => {
                     let report = flying[rng.usize(..flying.len())].clone();
                     log.apply(Operation::Override(report.into()));

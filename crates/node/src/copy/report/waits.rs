@@ -565,6 +565,7 @@ mod tests {
             surviving: false,
             waiting: None,
             fetched: 0,
+            overrides: 0,
             points: 0,
             cut_off: false,
             age: Duration::from_secs(5),

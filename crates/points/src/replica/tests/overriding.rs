@@ -93,30 +93,15 @@ fn a_survivor_shows_no_part_of_a_write_that_only_one_section_has_taken() {
 }
 
 #[test]
-fn the_repeat_of_an_unsaved_stop_undoes_no_later_start_once_its_copy_is_back() {
+fn the_repeat_of_an_unsaved_stop_undoes_no_later_start() {
     let mut trio =
         with_unit("actuators = [{ name = 'M', safe = 0 }]\nmotors = [{ actuator = 'M' }]");
-    let (command, [leader, _, lone]) = (trio.line.catalog.find("U-M.CMD").unwrap(), trio.roles());
+    let command = trio.line.catalog.find("U-M.CMD").unwrap();
     let stop = Write { values: vec![(command, 0.0)], ..super::tables::keyed(0.0) };
-    let sent = |trio: &Trio| {
-        let all = trio
-            .notices(lone)
-            .filter_map(|it| if let Notice::Direct(all) = it { all.first() } else { None });
-        Vec::from_iter(all.map(|it| it.asked))
-    };
-    trio.copies[lone].is_cut_off = true;
-    let ticket = trio.begin(lone, stop.clone()).unwrap();
-    trio.run(1_200);
-    let Override { id, base, .. } = trio.hold(leader, command, 0.0, OverrideKind::Stop);
-    trio.request(lone, Request::Taken { asked: sent(&trio)[0], id, base });
-    trio.run(2_000);
-    assert_eq!(trio.answer(lone, ticket), Some(Err(Error::HaltedUnsaved)));
-    trio.write(leader, vec![(command, 1.0)]).unwrap();
-
-    assert_eq!(trio.write(lone, stop.clone()), Err(Error::HaltedUnsaved));
-    assert_eq!(sent(&trio).len(), 1);
-    trio.copies[lone].is_cut_off = false;
-    trio.run(3_000);
-    assert!(trio.write(leader, stop).unwrap().is_repeat);
-    assert_eq!(trio.shown(leader, command), (Some(1.0), None));
+    trio.request(A, Request::Spent(stop.key.as_ref().unwrap().id(), vec![command]));
+    trio.hold(A, command, 0.0, OverrideKind::Stop);
+    trio.run(300);
+    trio.write(B, vec![(command, 1.0)]).unwrap();
+    assert!(trio.write(C, stop).unwrap().is_repeat);
+    assert_eq!(trio.shown(C, command), (Some(1.0), None));
 }
