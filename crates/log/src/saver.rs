@@ -14,7 +14,7 @@ use crate::node::CYCLE;
 use crate::store::Label;
 use crate::timer::Timer;
 use crate::writes::{LONGEST_WAIT, Unsaved};
-use crate::{Event, Mark, Save, View};
+use crate::{Event, Mark, Save, Table, View};
 
 /// The file is rewritten when it has grown about so many times.
 const GROWTH: usize = 8;
@@ -134,7 +134,7 @@ impl Saver {
         let entries = history.after(after.index());
         let has_table = match unchanged.and(self.synced) {
             Some(synced) => synced.unsaved != contents.unsaved,
-            None => !unsaved.table().is_empty(),
+            None => *unsaved.table() != Table::default(),
         };
         let table = has_table.then(|| Arc::new(unsaved.table().clone()));
         let bytes =

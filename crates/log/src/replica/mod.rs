@@ -186,7 +186,7 @@ impl Replica {
             self.follow(self.node.peers.courtesy(from.copy));
         }
         if news.open.reseed() > self.node.label.promised.reseed()
-            && !self.table().is_empty()
+            && *self.table() != Table::default()
             && self.unsaved.table_mut().give_up_before(news.open.reseed())
         {
             self.node.report(Event::GaveUpUnsaved);
@@ -485,6 +485,22 @@ impl Replica {
     ) {
         self.handle_timeout(now);
         self.unsaved.table_mut().keep(token, write, key);
+    }
+
+    /// Keeps on our disk a value that a survivor runs on, and did not write.
+    pub fn inherit(&mut self, now: Now, reported: Reported) {
+        if self.table().lacks_inherited(&reported) {
+            self.handle_timeout(now);
+            self.unsaved.table_mut().inherit(reported);
+        }
+    }
+
+    /// Forgets all of those.
+    pub fn disinherit(&mut self, now: Now) {
+        if self.table().inherited().len() > 0 {
+            self.handle_timeout(now);
+            self.unsaved.table_mut().disinherit();
+        }
     }
 
     /// How often the table has changed in this life.

@@ -27,6 +27,9 @@ pub struct Table {
     values: BTreeMap<String, (Reported, u32)>,
     /// Oldest first.
     keys: VecDeque<KeptKey>,
+    /// What its control has from the gateways' states, which a blackout would lose. These are parts of others' writes,
+    /// so the log is never told of them.
+    inherited: BTreeMap<String, Reported>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +58,27 @@ impl Table {
     /// That of every point.
     pub fn values(&self) -> impl ExactSizeIterator<Item = &Reported> {
         self.values.values().map(|(reported, _)| reported)
+    }
+
+    /// What it has only [inherited](crate::Replica::inherit).
+    pub fn inherited(&self) -> impl ExactSizeIterator<Item = &Reported> {
+        self.inherited.values()
+    }
+
+    /// Whether this would replace what it has inherited of its point.
+    pub(crate) fn lacks_inherited(&self, reported: &Reported) -> bool {
+        let it = reported.get();
+        let known = self.inherited.get(&reported.name).map(Reported::get);
+        known
+            .is_none_or(|known| it.outranks(&known) || it.id == known.id && it.value != known.value)
+    }
+
+    pub(crate) fn inherit(&mut self, reported: Reported) {
+        self.inherited.insert(reported.name.clone(), reported);
+    }
+
+    pub(crate) fn disinherit(&mut self) {
+        self.inherited.clear();
     }
 
     /// If a write has been taken under this name: its key, and the version that its client was told.
@@ -107,6 +131,7 @@ impl Table {
     /// The reseed of this number went without us, and what it gave up must not come back. Returns whether any value has gone.
     pub(crate) fn give_up_before(&mut self, reseed: u32) -> bool {
         let before = self.values.len();
+        self.disinherit();
         self.values.retain(|_, (_, token)| *token > reseed);
         self.keys.retain(|kept| kept.version.serial().0 > reseed);
         self.values.len() < before

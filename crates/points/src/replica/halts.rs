@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_log::Refusal;
-use baton_model::{KeyId, LocalTime, PointId, Stamp, Transition};
+use baton_model::{KeyId, LocalTime, LogPosition, PointId, Stamp, Transition};
 
 use super::context::Context;
 use super::{spent, writes};
@@ -124,7 +124,13 @@ impl Halts {
             Err(_) => return begun,
         };
         let values = as_direct(cx, stops);
-        let write = DirectWrite { asked: cx.stamp(), revision: cx.line.revision, key, values };
+        let write = DirectWrite {
+            asked: cx.stamp(),
+            revision: cx.line.revision,
+            key,
+            after: LogPosition::default(),
+            values,
+        };
         let refusal = begun.err();
         let open = Open { write, unrecorded, due, refusal, is_sent: false, is_taken: false };
         self.open.insert(ticket, open);

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use baton_log::{Change, LONGEST_WAIT, Operation, Report, Reported};
 use baton_model::{
-    GatewayId, LocalTime, Override, OverrideKind, PointId, Renumbering, Setting, Writes,
+    Epoch, GatewayId, LocalTime, Override, OverrideId, OverrideKind, PointId, Renumbering, Setting,
+    Writes,
 };
 
 use super::context::Context;
@@ -28,6 +29,8 @@ pub(super) struct Overrides {
     /// Since when the log has had to be told of those.
     owed_since: Option<LocalTime>,
     in_flight: Option<baton_log::Ticket>,
+    /// That of our last token.
+    pub token_epoch: Epoch,
     /// What a survivor's sections have from entries that it lacks.
     missed: BTreeMap<PointId, Setting>,
     /// What its last entries write. Nobody can tell it whether they were saved, so they are the best that it has.
@@ -37,7 +40,9 @@ pub(super) struct Overrides {
     /// The last value of each point among a survivor's writes that are on their way to control and its disk.
     sent: BTreeMap<PointId, f64>,
     listed: Vec<(PointId, Override)>,
-    /// What control has been told of our table.
+    /// The values of our table that stand.
+    own: Vec<(PointId, Override)>,
+    /// What control has been told of those, and of the inherited ones.
     told: Vec<(PointId, Override)>,
     /// What all of that adds up to for readers: whole writes, and what control uses instead.
     unsaved: BTreeMap<PointId, Unsaved>,
@@ -95,13 +100,32 @@ impl Overrides {
         &self.listed
     }
 
-    pub fn note_held(&mut self, cx: &Context, gateway: GatewayId, all: Vec<(PointId, Override)>) {
+    pub fn note_held(
+        &mut self,
+        cx: &mut Context,
+        gateway: GatewayId,
+        all: Vec<(PointId, Override)>,
+    ) {
+        for &(point, it) in &all {
+            if cx.is_surviving() && it.id.epoch < self.token_epoch {
+                cx.log.inherit(cx.now, reported(cx, point, it));
+            }
+        }
         self.held.insert(gateway, (cx.now.local, all));
         self.owed_since.get_or_insert(cx.now.local);
         self.current_to = None;
     }
 
-    pub fn note_missed(&mut self, writes: Writes) {
+    /// Each lasts until our log has its entry.
+    pub fn note_missed(&mut self, cx: &mut Context, writes: Writes) {
+        if !cx.is_surviving() {
+            return;
+        }
+        let (id, base) = (OverrideId::start_of(self.token_epoch), cx.log.last_in_doubt().into());
+        for &(point, Setting { value, .. }) in &writes.settings {
+            let it = Override { id, value, base, kind: OverrideKind::Setting };
+            cx.log.inherit(cx.now, reported(cx, point, it));
+        }
         self.missed.extend(writes.settings);
         self.current_to = None;
     }
@@ -228,9 +252,12 @@ impl Overrides {
         let listed = cx.log.state().listed_overrides();
         self.listed =
             listed.filter_map(|(it, listed)| Some((cx.registers.point(it)?, listed))).collect();
-        let table =
-            cx.log.table().values().filter_map(|it| Some((cx.written_point(it.name())?, it.get())));
-        let table = Vec::from_iter(table.filter(|(point, it)| it.stands(&cx.marks(*point))));
+        self.own = standing_among(cx, cx.log.table().values());
+        let mut table = BTreeMap::from_iter(self.own.iter().copied());
+        for (point, it) in standing_among(cx, cx.log.table().inherited()) {
+            keep_foremost(&mut table, point, it);
+        }
+        let table = Vec::from_iter(table);
         if table != self.told {
             cx.effects.notify(Notice::Table(table.clone()));
             self.told = table;
@@ -270,7 +297,7 @@ impl Overrides {
         for (&point, entry) in &entries {
             all.insert(point, Unsaved { value: entry.value, is_override: false });
         }
-        for &(point, it) in &self.told {
+        for &(point, it) in &self.own {
             if entries.get(&point).is_none_or(|entry| entry.position <= it.base) {
                 all.insert(point, Unsaved { value: it.value, is_override: true });
             }
@@ -313,6 +340,14 @@ impl Overrides {
         cx.effects
             .notify(Notice::Alone(Writes { marks, ..Writes::new(extent.1.into(), settings) }));
     }
+}
+
+fn standing_among<'a>(
+    cx: &Context,
+    all: impl Iterator<Item = &'a Reported>,
+) -> Vec<(PointId, Override)> {
+    let all = all.filter_map(|it| Some((cx.written_point(it.name())?, it.get())));
+    all.filter(|(point, it)| it.stands(&cx.marks(*point))).collect()
 }
 
 fn keep_foremost(all: &mut BTreeMap<PointId, Override>, point: PointId, it: Override) {

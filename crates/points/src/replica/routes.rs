@@ -128,6 +128,9 @@ impl Replica {
         let Self { cx, survivor, .. } = self;
         match request {
             Request::Refresh(epoch) => {
+                if epoch.is_token() {
+                    self.overrides.token_epoch = epoch;
+                }
                 self.refresh_survivor();
                 self.control.refresh(&mut self.cx, epoch);
             }
@@ -148,7 +151,7 @@ impl Replica {
             Request::Append(lines) => super::books::append(cx, lines),
             Request::Journal(changes) => super::raisings::pass_on(cx, changes),
             Request::Forces(news) => self.control.forces.save_news(cx, &news),
-            Request::InUse(in_use) => self.overrides.note_missed(in_use),
+            Request::InUse(in_use) => self.overrides.note_missed(cx, in_use),
             Request::Overrides(gateway, all) => self.overrides.note_held(cx, gateway, all),
             Request::Room(room) => cx.log.pacer_mut().room = room,
             Request::Outcome(id, outcome) => self.actions.take_outcome(cx, id, outcome),
@@ -311,7 +314,12 @@ impl Replica {
             Level(at) => {
                 self.freshness.note_level(cx.now.local, at);
                 self.shown.note_level(at);
-                self.control.note_level(cx, at);
+                // The log now has whatever of that was saved.
+                if !cx.is_surviving() {
+                    cx.log.disinherit(cx.now);
+                    self.refresh_overrides();
+                }
+                self.control.note_level(&mut self.cx, at);
             }
             Event(event) => self.take_event(event),
         }

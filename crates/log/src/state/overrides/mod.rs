@@ -4,7 +4,7 @@
 
 mod stored;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_model::{KeyId, Override, OverrideId, OverrideKind, OverrideMarks};
 use serde::{Deserialize, Serialize};
@@ -141,6 +141,9 @@ impl State {
                 beaten.entry(it.id).or_insert(register);
             }
         }
+        if report.is_table {
+            self.keep_replaced_above(report, change);
+        }
         for &(register, key) in &report.spent {
             let stop = self.saved_override(register).filter(|it| it.kind == OverrideKind::Stop);
             let saved = stop.zip(self.at(register).version.position());
@@ -154,6 +157,28 @@ impl State {
                     Verdict { position: change.position, refusal, is_repeat: false },
                 );
             }
+        }
+    }
+
+    /// Where a part of a write that this entry saves has been replaced already, that must not pass for the older value.
+    fn keep_replaced_above(&mut self, report: &Report, change: &mut Change) {
+        let saved = change.values.iter().filter_map(|it| Some(self.saved_override(it.0)?.id));
+        let saved = BTreeSet::from_iter(saved);
+        for reported in report.values.iter().filter(|it| saved.contains(&it.get().id)) {
+            let register = self.declare(&reported.name, Cell::default());
+            if let Some(later) = self.saved_override(register)
+                && later.id > reported.get().id
+            {
+                self.save_override(register, later, change);
+            }
+        }
+    }
+
+    fn save_override(&mut self, register: Register, it: Override, change: &mut Change) {
+        self.write(register, it.value, change);
+        self.past(register).saved_from = Some(it.into());
+        if matches!(it.kind, OverrideKind::Control { .. }) {
+            self.orders.note_survivors_reply(register);
         }
     }
 
@@ -178,11 +203,7 @@ impl State {
         let stops_as_much = saved.value == it.value || reported.matched_by == Some(saved.version);
         if is_whole && !it.is_opposed(&marks) {
             marks.end(&it);
-            self.write(register, it.value, change);
-            self.past(register).saved_from = Some(it.into());
-            if matches!(it.kind, OverrideKind::Control { .. }) {
-                self.orders.note_survivors_reply(register);
-            }
+            self.save_override(register, it, change);
         } else if it.kind == OverrideKind::Stop && stops_as_much {
             marks.end(&it);
         } else if marks.listed.is_none_or(|listed| it.outranks(&listed)) {
