@@ -17,7 +17,7 @@ const UNKNOWN = { value: null, quality: "pending", marks: [] };
 const withLatest = (reading) =>
   reading && {
     ...reading,
-    value: reading.forced ?? reading.unsaved ?? reading.value ?? reading.last_known ?? null,
+    value: reading.forced ?? reading.in_use ?? reading.unsaved ?? reading.value ?? reading.last_known ?? null,
     heardAt: performance.now() - (reading.age_ms ?? Infinity),
   };
 

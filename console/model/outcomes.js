@@ -8,7 +8,7 @@ import { sleep } from "./tasks.js";
 /**
  * @typedef {import("./line.js").Line} Line
  * @typedef {{ state: string, detail: string }} News
- * @typedef {{ value: number | null, unsaved?: number, last_known?: number, version: string | null, quality: string }} Reading
+ * @typedef {{ value: number | null, in_use?: number, unsaved?: number, last_known?: number, version: string | null, quality: string }} Reading
  * @typedef {{ copy: string, points: Record<string, number>, versions?: Record<string, string>, saved: boolean }} Taken
  */
 
@@ -25,7 +25,7 @@ const UNSAVED = { state: "unsaved", detail: "It is in effect at the survivor, an
 const OVERRIDDEN = { state: "undone", detail: "It is saved, but a stop that was not saved still stands. Write it again to lift that." };
 
 /** @type {(reading?: Reading) => number | null | undefined} */
-const latest = (reading) => reading?.unsaved ?? reading?.value ?? reading?.last_known;
+const latest = (reading) => reading?.in_use ?? reading?.unsaved ?? reading?.value ?? reading?.last_known;
 
 /** @type {(point: string) => string | undefined} */
 export const motorCommandedBy = (point) => /^(.*)\.CMD$/.exec(point)?.[1];
@@ -70,8 +70,8 @@ function isReplaced({ points, versions, saved }, name, reading) {
 
 /** @type {(taken: Taken, name: string, reading?: Reading) => boolean} */
 function isOverridden({ points, versions, saved }, name, reading) {
-  if (!saved || reading?.unsaved === undefined || !(name in points)) return false;
-  return reading.version === versions?.[name] && reading.unsaved !== points[name];
+  if (!saved || reading?.in_use === undefined || !(name in points)) return false;
+  return reading.version === versions?.[name] && reading.in_use !== points[name];
 }
 
 /** @type {(isOverdue: boolean) => News} */

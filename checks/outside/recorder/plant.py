@@ -35,7 +35,7 @@ class Plant:
 def readings(body):
     """What a copy gives apart from a value comes fourth, and only if there is any."""
     def fields(point):
-        apart = {field: point[field] for field in ("unsaved", "last_known") if field in point}
+        apart = {field: point[field] for field in ("unsaved", "in_use", "last_known") if field in point}
         return [point["value"], point["version"], point["quality"], *([apart] if apart else [])]
 
     return {name: fields(point) for name, point in body.get("points", {}).items()}

@@ -130,7 +130,8 @@ impl Clients {
             };
             let origin = if index < written.len() { Origin::Written } else { Origin::Live };
             let (point, version) = (point.clone(), shown.version.as_ref().map(Name::from));
-            let (value, unsaved, last_known) = (shown.value, shown.unsaved, shown.last_known);
+            let (value, unsaved, last_known) =
+                (shown.value, shown.beyond_saved(), shown.last_known);
             points.push(audit::Reading { point, origin, value, version, unsaved, last_known });
         }
         Some(audit::Read { call, state: audited(answer.state), settled: false, points })

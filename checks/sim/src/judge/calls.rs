@@ -127,7 +127,7 @@ impl Judge {
             },
             value: reading.value,
             version: reading.version.map(spell),
-            unsaved: reading.unsaved,
+            unsaved: reading.in_use.or(reading.unsaved),
             last_known: reading.last_known,
         });
         let read =

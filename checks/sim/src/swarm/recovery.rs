@@ -162,7 +162,7 @@ fn follows_setpoint(world: &mut World, copy: CopyId, gateway: GatewayId, output:
     let station = world.tanks[world.line.section_of(gateway).index()].station;
     let readings = world.read(copy).unwrap_or_default();
     let shown =
-        readings.iter().find(|it| it.0 == station).and_then(|(_, it)| it.unsaved.or(it.value));
+        readings.iter().find(|it| it.0 == station).and_then(|(_, it)| it.in_use.or(it.value));
     check(shown == Some(output), || format!("{copy:?} shows {shown:?} but {output} is driven"))
 }
 
@@ -259,7 +259,7 @@ fn settles(world: &mut World, copies: &[CopyId]) -> Progress {
     let written = |readings: Vec<(PointId, Reading)>| -> Vec<_> {
         let written =
             readings.into_iter().filter(|(p, _)| line.catalog.kind(*p) == PointKind::Written);
-        written.map(|(_, reading)| (reading.version, reading.unsaved)).collect()
+        written.map(|(_, reading)| (reading.version, reading.in_use)).collect()
     };
     eventually(world, |world| {
         let mut agreed = None;
@@ -296,7 +296,7 @@ fn ends_its_overrides(world: &mut World, copies: &[CopyId], gateways: &[GatewayI
         let call = if world.writable_points().contains(&point) {
             world.write(copies[0], &[point])
         } else {
-            let shown = world.look(copies[0], &[point]).ok().and_then(|it| it[0].unsaved);
+            let shown = world.look(copies[0], &[point]).ok().and_then(|it| it[0].in_use);
             let in_use = shown.ok_or(format!("the override of {point:?} is not shown"))?;
             world.write_values(copies[0], &[(point, in_use)])
         };

@@ -49,7 +49,7 @@ fn a_lost_survivors_values_are_listed_until_they_are_kept_or_dropped() {
     let both = json!([[DROPPED, 1.5, 1.25], [KEPT, 35.0, 30.0]]);
     eventually(|| (listed(&plant) == both).then_some(()).ok_or("both to be listed".into()));
     let reading = &block_on(plant.client("b").read(&[KEPT])).unwrap().points[KEPT];
-    assert_eq!((reading.value, reading.unsaved), (Some(30.0), Some(35.0)));
+    assert_eq!((reading.value, reading.in_use), (Some(30.0), Some(35.0)));
     assert_eq!(reading.quality, Quality::Unsaved);
     assert!(site.wait_for_health("degraded").to_string().contains("baton overrides"));
     site.fails("backup backup.json", "baton overrides");

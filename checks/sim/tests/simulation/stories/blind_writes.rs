@@ -35,7 +35,9 @@ fn once_healed(mut story: Story, cut: Vec<FaultId>) -> f64 {
     story.heal(cut);
     story.wait(10_000);
     let value = story.world.in_use(gateway(G1), story.world.point(POINT)).expect("it is read");
-    story.assert_in_use(&[A, B, C], POINT, value);
+    let mut running = vec![A, B, C];
+    running.retain(|&it| story.world.status(copy(it)).is_some());
+    story.assert_in_use(&running, POINT, value);
     story.end();
     value
 }

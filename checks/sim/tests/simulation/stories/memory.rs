@@ -252,7 +252,7 @@ fn a_round_trip_of_two_and_a_half_cycles_loses_none() {
 }
 
 #[test]
-fn a_setpoint_that_was_lost_with_its_survivor_gives_way_to_the_saved_one() {
+fn a_setpoint_that_was_lost_with_its_survivor_is_listed_beside_the_saved_one() {
     let mut story = Story::driven(Setup::default());
     let saved = story.write_at(A);
     story.wait(500);
@@ -264,25 +264,25 @@ fn a_setpoint_that_was_lost_with_its_survivor_gives_way_to_the_saved_one() {
     story.wait(500);
     story.inject(Fault::PowerCut(C));
     story.heal(down);
-    let station = |story: &Story| story.world.last_accepted(gateway(G1)).unwrap().station;
-    assert_eq!(station(&story), unsaved.value());
-    story.within(15_000, |story| station(story) == saved.value());
+    story.wait(15_000);
+    story.assert_listed(&[A, B], "T1-HS", [saved.value(), unsaved.value()]);
+    story.end_override(&[A, B], "T1-HS", saved.value());
     story.end();
 }
 
 #[test]
-fn by_default_that_setpoint_gives_way_once_the_survivor_is_back_with_an_empty_disk() {
+fn that_setpoint_is_listed_too_if_the_survivor_is_back_with_an_empty_disk() {
     let mut story = Story::driven(Setup::default());
     let saved = story.write_at(A);
     story.wait(500);
     let down = story.kill(&[A, B]);
     story.make_survivor(C);
-    story.write_at(C);
+    let unsaved = story.write_at(C);
     story.wait(500);
     story.restart_with(C, Damage::Empty);
     story.heal(down);
-    let station = |story: &Story| story.world.last_accepted(gateway(G1)).unwrap().station;
-    story.within(15_000, |story| station(story) == saved.value());
+    story.wait(15_000);
+    story.assert_listed(&[A, B, C], "T1-HS", [saved.value(), unsaved.value()]);
     story.end();
 }
 

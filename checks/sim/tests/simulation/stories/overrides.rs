@@ -9,6 +9,8 @@ use super::*;
 
 const INTERLOCK: &str = "T1-RCP0001";
 const HAND: &str = "T1-HS";
+/// The number of the first call, by which the judge knows its write.
+const SAVED: f64 = 1.0;
 
 impl Story {
     /// Control uses this value behind the first gateway, and each of these copies says so.
@@ -28,7 +30,8 @@ impl Story {
         let point = self.world.point(name);
         for &at in copies {
             let reading = self.read(at, point).unwrap();
-            assert_eq!((reading.value, reading.quality), (Some(saved), Quality::Unsaved), "{name}");
+            let shown = (reading.value, reading.in_use, reading.quality);
+            assert_eq!(shown, (Some(saved), Some(used), Quality::Unsaved), "{name} at {at:?}");
             assert!(self.world.overridden(copy(at)).contains(&point), "{at:?} lists no {name}");
         }
     }
@@ -37,12 +40,16 @@ impl Story {
     #[track_caller]
     pub(super) fn end_override(&mut self, copies: &[NodeId], name: &str, value: f64) {
         let point = self.world.point(name);
-        let write = self.world.write_audited(copy(copies[0]), &[(point, value)]);
+        // The audit would take every earlier reading of the initial value for a sight of this write.
+        let write = match value == self.world.line().catalog.initial(point) {
+            true => self.world.write_values(copy(copies[0]), &[(point, value)]),
+            false => self.world.write_audited(copy(copies[0]), &[(point, value)]),
+        };
         assert!(self.await_answer(write).saved().is_some());
         self.wait(500);
         self.assert_in_use(copies, name, value);
         for &at in copies {
-            assert_eq!(self.read(at, point).unwrap().unsaved, None);
+            assert_eq!(self.read(at, point).unwrap().in_use, None);
             assert!(!self.world.overridden(copy(at)).contains(&point), "{at:?} lists {name}");
         }
     }
@@ -62,7 +69,7 @@ fn with_a_listed_stop() -> Story {
     let cut = story.part(&[A], &[B, C]);
     let set = story.world.write_audited(copy(A), &[(story.world.point(INTERLOCK), 7.0)]);
     assert_eq!(story.await_answer(set), Answer::Failed(Error::HaltedUnsaved));
-    let clear = story.world.write_audited(copy(B), &[(story.world.point(INTERLOCK), 0.0)]);
+    let clear = story.world.write_audited(copy(B), &[(story.world.point(INTERLOCK), 0.25)]);
     assert!(story.await_answer(clear).saved().is_some());
     story.heal(cut);
     story.wait(3_000);
@@ -82,12 +89,12 @@ fn a_listed_stop_outlasts_time_its_holder_and_a_blackout_and_lets_no_start_throu
     ];
     for trouble in troubles {
         trouble(&mut story);
-        story.assert_listed(&[A, B, C], INTERLOCK, [0.0, 7.0]);
+        story.assert_listed(&[A, B, C], INTERLOCK, [0.25, 7.0]);
         answer_to(&mut story, B, &[START]);
         story.wait(500);
         assert!(!runs(&mut story));
     }
-    story.end_override(&[C, A, B], INTERLOCK, 0.0);
+    story.end_override(&[C, A, B], INTERLOCK, 0.25);
     assert!(!runs(&mut story), "an earlier start has waited for the interlock");
     assert!(answer_to(&mut story, B, &[("T1-M.TRIP", 0.0), START]).saved().is_some());
     story.within(500, runs);
@@ -122,7 +129,11 @@ fn a_write_that_the_network_held_up_until_a_stop_was_listed_does_not_lift_it() {
 
 /// A has opened the station as a survivor, and is lost as the others return. Gives the value.
 fn with_a_dead_survivors_setting() -> (Story, f64) {
-    let (mut story, cut) = surviving();
+    let mut story = Story::steady(Setup::default(), 0);
+    assert_eq!(story.save(A), SAVED);
+    story.wait(500);
+    let cut = story.part(&[A, G1, G2], &[B, C]);
+    story.survive(A, false);
     story.wait(2_000);
     let (value, answer) = story.write(A, &[story.world.point(HAND)]);
     assert!(!answer.unwrap().saved);
@@ -136,9 +147,9 @@ fn with_a_dead_survivors_setting() -> (Story, f64) {
 fn a_dead_survivors_setting_is_listed_through_a_blackout_and_is_saved_when_it_returns() {
     let (mut story, value) = with_a_dead_survivors_setting();
     story.wait(UNTIL_OUT_OF_SYNC);
-    story.assert_listed(&[B, C], HAND, [0.0, value]);
+    story.assert_listed(&[B, C], HAND, [SAVED, value]);
     story.black_out_and_return(&[B, C]);
-    story.assert_listed(&[B, C], HAND, [0.0, value]);
+    story.assert_listed(&[B, C], HAND, [SAVED, value]);
     story.start(&[A]);
     story.wait(8_000);
     story.assert_in_use(&[A, B, C], HAND, value);
@@ -149,14 +160,14 @@ fn a_dead_survivors_setting_is_listed_through_a_blackout_and_is_saved_when_it_re
 #[test]
 fn a_setting_that_has_been_dropped_does_not_come_back_with_its_survivor() {
     let (mut story, value) = with_a_dead_survivors_setting();
-    story.assert_listed(&[B, C], HAND, [0.0, value]);
-    story.end_override(&[B, C], HAND, 0.0);
+    story.assert_listed(&[B, C], HAND, [SAVED, value]);
+    story.end_override(&[B, C], HAND, SAVED);
     story.start(&[A]);
     for _ in 0..160 {
         story.wait(50);
-        assert_eq!(story.outputs(G1)[STATION], 0.0);
+        assert_eq!(story.outputs(G1)[STATION], 0.001);
     }
-    story.assert_in_use(&[A, B, C], HAND, 0.0);
+    story.assert_in_use(&[A, B, C], HAND, SAVED);
     story.end();
 }
 

@@ -144,12 +144,12 @@ fn a_halt_that_has_acted_says_so_though_the_gateway_of_a_higher_limit_is_away() 
 
 #[test]
 fn a_halt_acts_at_once_and_is_saved_though_its_write_could_lift_another_at_an_absent_gateway() {
-    // The judge would take a 1 for the value of the first call.
-    for write in [&[(PULSE[0].0, 10.0)][..], &[STOP, PULSE[1]]] {
+    for write in [&[(PULSE[0].0, 10.0)][..], &[STOP, (PULSE[1].0, 0.25)]] {
         let mut story = running_beside_a_higher_limit();
         story.kill(&[C, G2]);
         story.wait(5_000);
-        let call = story.order(B, write);
+        let values = Vec::from_iter(write.iter().map(|it| (story.world.point(it.0), it.1)));
+        let call = story.world.write_audited(copy(B), &values);
         story.within(300, |it| !runs(it));
         assert!(story.await_answer(call).saved().is_some());
         story.start(&[C, G2]);

@@ -26,6 +26,6 @@ fn a_reseed_that_gives_up_a_stop_does_not_start_its_motor_again() {
         assert_eq!(story.outputs(G1)[MOTOR], 0.0, "it has started again");
     }
     story.expect_all(Standing::Serving);
-    assert_eq!(story.value_at(A, "T1-M.CMD"), Some(0.0));
+    story.assert_listed(&[A, B, C], "T1-M.CMD", [1.0, 0.0]);
     story.end();
 }

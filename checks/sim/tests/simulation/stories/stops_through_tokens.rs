@@ -295,7 +295,7 @@ impl Run {
         let point = self.story.world.point("K-BATCH.NUMBER");
         for node in self.living() {
             for reading in self.story.world.look(copy(node), &[point]).unwrap_or_default() {
-                let number = reading.unsaved.or(reading.value).or(reading.last_known);
+                let number = reading.latest();
                 self.batch = self.batch.max(number.unwrap_or_default());
             }
         }

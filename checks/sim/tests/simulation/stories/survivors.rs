@@ -92,7 +92,7 @@ fn a_survivor_whose_disk_is_empty_or_old_gives_a_setpoint_no_value_but_says_what
         );
 
         let after = story.write_at(C);
-        story.wait(100);
+        story.wait(200);
         let [station, ..] = story.readings_at(C);
         assert_eq!((station.value, station.unsaved), (None, Some(after.value())));
         story.wait(300);
@@ -131,7 +131,7 @@ fn a_survivor_that_lost_an_unsaved_value_shows_no_older_one_when_it_catches_up_u
     let parted = [parted, story.part(&[B], &[C, G1, G2])].concat();
     story.make_survivor(C);
     let unsaved = story.write_at(C);
-    story.wait(100);
+    story.wait(200);
     assert_eq!(story.readings_at(C)[0].unsaved, Some(unsaved.value()));
     story.wait(1);
 
@@ -235,7 +235,7 @@ fn a_survivors_write_is_shown_apart_until_it_is_saved_and_its_loss_takes_no_valu
     let down = story.inject_at(&[A, B], Fault::PowerCut);
     story.make_survivor(C);
     let unsaved = story.write_at(C);
-    story.wait(100);
+    story.wait(200);
     let [station, ..] = story.readings_at(C);
     assert_eq!((station.value, station.unsaved), (saved, Some(unsaved.value())));
     story.wait(1);
@@ -243,7 +243,10 @@ fn a_survivors_write_is_shown_apart_until_it_is_saved_and_its_loss_takes_no_valu
     story.heal(down);
     story.wait(8_000);
     let [station, ..] = story.readings_at(C);
-    assert_eq!((station.value, station.unsaved), (saved, None));
+    assert_eq!(
+        (station.value, station.unsaved, station.in_use),
+        (saved, None, Some(unsaved.value()))
+    );
     story.end();
 }
 

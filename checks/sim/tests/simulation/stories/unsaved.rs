@@ -33,7 +33,8 @@ impl Story {
         assert!(!answer.unwrap().saved);
         let reading = self.read(A, self.recipe(0)).unwrap();
         assert_eq!((reading.unsaved, reading.quality), (Some(value), Quality::Unsaved));
-        assert!(reading.value != Some(value) && self.setting(A) == Some(value));
+        assert_ne!(reading.value, Some(value));
+        assert_eq!(self.world.in_use(gateway(G1), self.recipe(0)), Some(value));
         value
     }
 
@@ -215,7 +216,7 @@ fn a_copy_whose_disk_hangs_shows_nothing_that_it_would_lack_as_a_survivor() {
 }
 
 #[test]
-fn control_goes_back_to_the_saved_value_beside_a_survivor_that_is_heard_and_hears_no_copy() {
+fn a_majority_lists_the_write_of_a_survivor_that_is_heard_and_hears_no_copy() {
     let mut story = Story::serving(small(3));
     let saved = story.save(B);
     story.isolate(A);
@@ -226,7 +227,7 @@ fn control_goes_back_to_the_saved_value_beside_a_survivor_that_is_heard_and_hear
     story.within(1_000, |story| is_driven(story, unsaved));
     story.reconnect();
     story.inject(Fault::Cut(Links { from: vec![B, C], to: vec![A], only: None }));
-    story.within(15_000, |story| is_driven(story, saved));
-    assert_eq!(story.shown(B).0, saved);
+    story.wait(15_000);
+    story.assert_listed(&[B, C], "T1-HS", [saved, unsaved]);
     story.end();
 }
