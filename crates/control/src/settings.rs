@@ -13,6 +13,7 @@ use baton_model::{
 use fixedbitset::FixedBitSet;
 
 pub use self::overrides::Dated;
+use self::overrides::marks_in;
 use crate::layout::{Author, Held, Slot};
 use crate::scan::Turn;
 use crate::{Section, State};
@@ -68,10 +69,18 @@ pub struct Settings {
     marks: BTreeMap<u32, OverrideMarks>,
     /// Those of this copy's table, and of the writes that have just come straight to it, oldest first.
     overrides: BTreeMap<u32, Vec<Dated>>,
-    /// The entries that a survivor runs on beyond those, and the last that it holds.
-    alone: Option<(LogPosition, BTreeMap<u32, Setting>)>,
+    alone: Option<Alone>,
     /// Whether this copy drives under a token. Its log may then lack saved writes, so it corrects only an earlier file's values.
     pub is_surviving: bool,
+}
+
+/// The entries that a survivor runs on beyond its commits.
+#[derive(Clone, Debug)]
+struct Alone {
+    through: LogPosition,
+    settings: BTreeMap<u32, Setting>,
+    /// Where they change what the log says of overrides.
+    marks: BTreeMap<u32, OverrideMarks>,
 }
 
 impl Offer {
@@ -114,16 +123,22 @@ impl Settings {
             self.saved[index as usize] = Some(setting.into());
             self.fleeting.extend(writes.halts.get(&point).map(|it| (index, it.clone())));
         }
-        self.update_marks(section, catalog, writes);
-        if let Some((_, alone)) = &mut self.alone {
-            alone.retain(|_, entry| entry.position > writes.through);
+        self.marks.extend(marks_in(section, catalog, writes));
+        if let Some(alone) = &mut self.alone {
+            alone.settings.retain(|_, entry| entry.position > writes.through);
+            if alone.through <= writes.through {
+                alone.marks.clear();
+            }
         }
     }
 
     /// These are now all the entries that a survivor runs on though they are not committed.
     pub fn update_alone(&mut self, section: &Section, catalog: &Catalog, writes: &Writes) {
-        let entries = self.used(section, catalog, writes);
-        self.alone = Some((writes.through, entries.into_iter().collect()));
+        self.alone = Some(Alone {
+            through: writes.through,
+            settings: self.used(section, catalog, writes).into_iter().collect(),
+            marks: marks_in(section, catalog, writes),
+        });
     }
 
     /// A value that was saved under wider limits is brought within the present ones, and so is whatever else a peer or
@@ -143,7 +158,7 @@ impl Settings {
 
     /// The last entry that this copy gives to control.
     pub fn newest(&self) -> LogPosition {
-        self.alone.as_ref().map_or(self.through, |it| it.0.max(self.through))
+        self.alone.as_ref().map_or(self.through, |it| it.through.max(self.through))
     }
 
     /// How far the log is covered once `state` has taken its [offers](Self::offers). A successor that lacks a halt
@@ -207,7 +222,7 @@ impl Settings {
     }
 
     fn alone(&self, slot: Slot) -> Option<Setting> {
-        self.alone.as_ref()?.1.get(&slot.index).copied()
+        self.alone.as_ref()?.settings.get(&slot.index).copied()
     }
 
     fn latest(&self, slot: Slot) -> Setting {

@@ -1,5 +1,7 @@
 //! Which [override](Override) a state is to take, and when it goes back to the log's value.
 
+use std::collections::BTreeMap;
+
 use baton_model::{
     Catalog, Issued, LogPosition, Override, OverrideId, OverrideKind, OverrideMarks, PointId,
     Setting, Writer, Writes,
@@ -29,15 +31,6 @@ impl Settings {
         }
     }
 
-    pub(super) fn update_marks(&mut self, section: &Section, catalog: &Catalog, writes: &Writes) {
-        for (&point, &(mut marks)) in &writes.marks {
-            if let Some(listed) = &mut marks.listed {
-                listed.value = catalog.as_used(point, listed.value);
-            }
-            self.marks.extend(section.index_of(point).map(|index| (index, marks)));
-        }
-    }
-
     /// Whether the log, or else a survivor's table, has this reply of control's.
     pub(super) fn has_reply(&self, slot: Slot, held: Held) -> bool {
         let marks = self.marks_of(slot);
@@ -51,22 +44,48 @@ impl Settings {
         self.latest(slot).value == held.value && !may_stand
     }
 
-    fn marks_of(&self, slot: Slot) -> OverrideMarks {
-        let mut marks = self.marks.get(&slot.index).copied().unwrap_or_default();
-        let entry = self.latest(slot);
-        let is_told = self.marks.contains_key(&slot.index) && self.alone(slot).is_none();
-        if !is_told && entry.writer != Writer::Control && entry.origin == OverrideId::default() {
-            marks.client_entry = Some(entry.position);
-        }
-        marks
+    /// What the log has said of a point's overrides, if it has ever had one.
+    fn told_marks(&self, slot: Slot) -> Option<&OverrideMarks> {
+        let presumed = self.alone.as_ref().and_then(|alone| alone.marks.get(&slot.index));
+        presumed.or(self.marks.get(&slot.index))
     }
+
+    fn marks_of(&self, slot: Slot) -> OverrideMarks {
+        if let Some(&marks) = self.told_marks(slot) {
+            return marks;
+        }
+        let entry = self.latest(slot);
+        let is_clients = entry.writer != Writer::Control && entry.origin == OverrideId::default();
+        OverrideMarks {
+            client_entry: is_clients.then_some(entry.position),
+            ..OverrideMarks::default()
+        }
+    }
+}
+
+/// Those of a section's points, by their positions.
+pub(super) fn marks_in(
+    section: &Section,
+    catalog: &Catalog,
+    writes: &Writes,
+) -> BTreeMap<u32, OverrideMarks> {
+    let mut used = BTreeMap::new();
+    for (&point, marks) in &writes.marks {
+        let within_limits =
+            |it: Override| Override { value: catalog.as_used(point, it.value), ..it };
+        if let Some(index) = section.index_of(point) {
+            used.insert(index, OverrideMarks { listed: marks.listed.map(within_limits), ..*marks });
+        }
+    }
+    used
 }
 
 impl Reader<'_> {
     /// The override that counts, if the state has yet to take it.
     pub(super) fn new_override(&self, slot: Slot, held: Held) -> Option<Offer> {
-        let Settings { marks, overrides, .. } = self.settings;
-        if !overrides.contains_key(&slot.index) && marks.get(&slot.index)?.listed.is_none() {
+        let overrides = &self.settings.overrides;
+        if !overrides.contains_key(&slot.index) && self.settings.told_marks(slot)?.listed.is_none()
+        {
             return None;
         }
         let marks = self.settings.marks_of(slot);
