@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use baton_control::Dated;
 use baton_model::{
-    CopyId, Epoch, GatewayId, KeyId, LocalTime, LogPosition, Now, Override, OverrideId,
+    CopyId, Epoch, GatewayId, KeyId, Line, LocalTime, LogPosition, Now, Override, OverrideId,
     OverrideKind, PointId, Stamp, Writer, Writes,
 };
 use baton_points::{DirectValue, DirectWrite, Request, SavedKeys};
@@ -204,12 +204,14 @@ impl Taking {
         news
     }
 
-    /// The points of a write that have had it before.
-    fn repeated(&self, asked: &Asked) -> Vec<PointId> {
+    /// The points of a write that have had it before, with their marks.
+    fn repeated(&self, line: &Line, asked: &Asked) -> Vec<PointId> {
         let Some(key) = asked.key else { return Vec::new() };
         let is_saved = self.saved.iter().any(|it| it.1 == key);
-        let points = asked.values.iter().map(|it| it.point);
-        points.filter(|&point| is_saved || self.spent.contains(&(point, key))).collect()
+        let mut repeated = asked.values.clone();
+        repeated.retain(|it| is_saved || self.spent.contains(&(it.point, key)));
+        let marks = line.marks(|point| Some(repeated.iter().find(|it| it.point == point)?.value));
+        repeated.iter().map(|it| it.point).chain(marks.into_iter().map(|it| it.0)).collect()
     }
 
     fn retain(&mut self, is_kept: impl Fn(&Asked) -> bool) {
@@ -347,7 +349,7 @@ impl Driver {
         }
         let id = self.taking.next_id(epoch);
         let base = self.tasks.iter().map(Task::furthest).fold(self.taking.open[at].after, Ord::max);
-        let repeated = self.taking.repeated(&self.taking.open[at]);
+        let repeated = self.taking.repeated(&self.line, &self.taking.open[at]);
         let asked = &mut self.taking.open[at];
         let uses = |gateway: &GatewayId| {
             asked.values.iter().any(|it| self.tasks[gateway.index()].uses(it.point))

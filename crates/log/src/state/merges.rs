@@ -98,6 +98,10 @@ impl State {
         told.map_or(Version::of(position), |it| it.1)
     }
 
+    pub(super) fn note_first_version(&mut self, key: &Key, version: Version) {
+        self.annex.slips.versions.insert(self.time, key.id(), (self.mark.index(), version));
+    }
+
     /// The serial of the last write that waits for more of this copy's.
     fn set_aside_by(&self, copy: CopyId) -> Option<(u32, u64)> {
         Some(self.annex.slips.aside.get(&copy)?.last()?.serial)
@@ -197,15 +201,7 @@ impl State {
             let present = self.at(register).version.max(self.renewed_at(register));
             let own = Version::of_survivor(replaced, serial);
             self.write(register, value, change);
-            // Its client has been told that version. But readers may have seen later ones that a reseed has given up.
-            let reseed = own.position().unwrap_or_default().view.reseed();
-            if present < own
-                && own < self.at(register).version
-                && reseed == change.position.view.reseed()
-            {
-                self.cells.set(register, Cell { version: own, value });
-                change.own_versions.insert(register, own);
-            }
+            self.keep_told_version(register, (present, own), change);
             self.merges.insert(register, (serial, Some(Version::of(change.position))));
         } else if self.at(register).value == value {
             // It has what it asked for, so no earlier survivor may change that.
@@ -233,7 +229,7 @@ impl State {
             let verdict = Verdict { position, refusal, is_repeat: false };
             self.remember_key(key, verdict);
             if !key.is_made_up() {
-                self.annex.slips.versions.insert(self.time, key.id(), (position.index, version));
+                self.note_first_version(key, version);
             }
         }
         if let Some(note) = note {

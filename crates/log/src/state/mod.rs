@@ -574,7 +574,24 @@ impl State {
 
     /// The version of the entry that last wrote a register.
     fn written_at(&self, register: Register) -> Version {
-        self.merged(register).map_or(self.at(register).version, |it| it.1)
+        let saved_at = self.override_saved_at(register).map(Version::of);
+        saved_at.or(self.merged(register).map(|it| it.1)).unwrap_or(self.at(register).version)
+    }
+
+    /// A survivor's value has just replaced the `present` version. It gets the one that its client was `told`, unless
+    /// readers may have seen later ones, as before a reseed.
+    fn keep_told_version(
+        &mut self,
+        register: Register,
+        (present, told): (Version, Version),
+        change: &mut Change,
+    ) {
+        let Cell { version, value } = self.at(register);
+        let reseed = told.position().unwrap_or_default().view.reseed();
+        if present < told && told < version && reseed == change.position.view.reseed() {
+            self.cells.set(register, Cell { version: told, value });
+            change.own_versions.insert(register, told);
+        }
     }
 
     /// Whether a survivor's write of this register has been judged, by itself or with a later one.

@@ -204,9 +204,10 @@ fn a_report_of_overrides_keeps_its_bytes() {
         table.keep(1, vec![reported.matched_by(Version(7, 0, 8, 0))], key);
     }
     let value = |name: u8, kind: &[u8]| {
-        [&[1, name, 1, 3][..], &[0; 8], &[4, 5], kind, &[1, 1, b'v'], &[1, 7, 0, 8, 0]].concat()
+        [&[1, 3, 4, 5][..], kind, &[0, 1, 1, name], &[0; 8], &[1, 1, b'v'], &[1, 7, 0, 8, 0]]
+            .concat()
     };
     let values = [value(b'y', &[1]), value(b'x', &[0]), value(b'z', &[2, 1, 2])].concat();
-    let expected = [&[21, 1, 3][..], &values, &[1, 1, b'k', 6, 1, 3], &[0]].concat();
+    let expected = [&[21, 1, 3][..], &values, &[1, 1, b'k', 6, 1, 3], &[0; 4], &[0]].concat();
     assert_eq!(postcard::to_stdvec(&Operation::Override(table.report().into())).unwrap(), expected);
 }

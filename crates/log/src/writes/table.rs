@@ -44,6 +44,13 @@ fn is_setting(reported: &Reported) -> bool {
     reported.get().kind == OverrideKind::Setting
 }
 
+/// Write by write.
+fn settings_among<'a>(all: impl Iterator<Item = &'a Reported>) -> Vec<Reported> {
+    let mut settings = Vec::from_iter(all.filter(|it| is_setting(it)).cloned());
+    settings.sort_by_key(|it| it.get().id);
+    settings
+}
+
 impl Table {
     /// Whether the log has judged all of it.
     pub fn is_empty(&self) -> bool {
@@ -101,12 +108,10 @@ impl Table {
         for reported in self.values().chain(write) {
             after.insert(&reported.name, reported);
         }
-        let (mut points, mut bytes) = (0, 0);
-        for reported in after.into_values().filter(|reported| is_setting(reported)) {
-            points += 1;
-            bytes += size_of(reported);
-        }
-        if points > MOST_TABLE_POINTS || bytes > MOST_SETTING_BYTES {
+        let values = settings_among(after.into_values());
+        if values.len() > MOST_TABLE_POINTS
+            || size_of(&Report { values, ..Report::default() }) > MOST_SETTING_BYTES
+        {
             return Err(Error::Busy);
         }
         Ok(())
@@ -139,16 +144,16 @@ impl Table {
 
     /// The next entry. Only stops and control's writes can be too many for it, and the rest of those go in the next.
     pub fn report(&self) -> Report {
-        let keys = self.keys.iter().map(|kept| (kept.key.clone(), kept.id)).collect();
-        let (values, others): (Vec<_>, Vec<_>) = self.values().cloned().partition(is_setting);
+        let keys = self.keys.iter().map(|kept| (kept.key.clone(), kept.id, kept.version)).collect();
+        let values = settings_among(self.values());
         let mut report = Report { is_table: true, values, keys, spent: Vec::new() };
         let mut bytes = size_of(&report) + ENTRY_OVERHEAD;
-        for reported in others {
-            bytes += size_of(&reported);
+        for reported in self.values().filter(|it| !is_setting(it)) {
+            bytes += size_of(reported) + 1;
             if bytes > LARGEST_REQUEST {
                 break;
             }
-            report.values.push(reported);
+            report.values.push(reported.clone());
         }
         report
     }
@@ -160,7 +165,7 @@ impl Table {
                 self.values.remove(&reported.name);
             }
         }
-        self.keys.retain(|kept| judged.keys.iter().all(|(told, _)| *told != kept.key));
+        self.keys.retain(|kept| judged.keys.iter().all(|(told, ..)| *told != kept.key));
     }
 }
 
@@ -184,7 +189,7 @@ mod tests {
     #[test]
     fn a_full_table_takes_stops_and_its_own_points_but_no_other() {
         let mut table = Table::default();
-        let recipe = settings(0..MOST_TABLE_POINTS, 24);
+        let recipe = settings(0..MOST_TABLE_POINTS, 50);
         assert_eq!(table.check_room(&recipe), Ok(()));
         table.keep(1, recipe.clone(), None);
         assert_eq!(table.check_room(&recipe), Ok(()));

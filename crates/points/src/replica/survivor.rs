@@ -3,7 +3,8 @@
 
 use baton_log::{Key, LONGEST_WAIT, Note, Reported};
 use baton_model::{
-    LocalTime, LogPosition, Override, OverrideId, OverrideKind, PointId, Reply, Stamp, Transition,
+    Epoch, LocalTime, LogPosition, Override, OverrideId, OverrideKind, PointId, Reply, Stamp,
+    Transition,
 };
 
 use super::context::Context;
@@ -105,10 +106,14 @@ impl Survivor {
         if self.pending.len() >= MOST_PENDING {
             return Err(Error::Busy);
         }
-        // These are the longest that an id and a base can be.
-        let id = OverrideId { epoch: baton_model::Epoch(u64::MAX), count: u64::MAX };
-        let all = self.pending.iter().flat_map(|pending| &pending.write.values).chain(values);
-        let all = Vec::from_iter(all.map(|value| kept(cx, value, id, cx.log.status().tip.into())));
+        let (tip, mut all) = (cx.log.status().tip, Vec::new());
+        let writes = self.pending.iter().map(|pending| &pending.write.values[..]).chain([values]);
+        for (nth, write) in (0..).zip(writes) {
+            // No id or version is longer than these.
+            let id = OverrideId { epoch: Epoch(u64::MAX), count: u64::MAX - nth };
+            let version = Version::of_survivor(Version::of(tip), (u32::MAX, 0));
+            all.extend(write.iter().map(|value| kept(cx, value, id, tip.into()).told(version)));
+        }
         Ok(cx.log.table().check_room(&all)?)
     }
 
@@ -184,7 +189,12 @@ impl Survivor {
         let after = Version::of(cx.log.status().tip.max(base.into())).max(self.version);
         let version = Version::of_survivor(after, (pending.token, self.version.serial().1 + 1));
         self.version = version;
-        let values = pending.write.values.iter().map(|value| kept(cx, value, id, base)).collect();
+        let values = pending
+            .write
+            .values
+            .iter()
+            .map(|value| kept(cx, value, id, base).told(version))
+            .collect();
         let key = if pending.is_reduced { None } else { pending.key.clone() };
         cx.log.keep(cx.now, pending.token, values, key.map(|key| (key, version)));
         pending.stage =

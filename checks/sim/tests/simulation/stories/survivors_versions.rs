@@ -1,5 +1,5 @@
-//! A survivor's write has a version at once. It sorts after all that the survivor had and before every later write.
-//! The write is saved under a later version, which is still below those.
+//! A survivor's write has a version at once. It sorts after all that the survivor had and before every later write, and
+//! is the one that readers get when the write has been saved.
 
 use baton_model::PointId;
 use baton_points::{Standing, Version};
@@ -17,12 +17,6 @@ fn shown(story: &mut Story, at: NodeId, point: PointId) -> (Option<Version>, Opt
     (reading.version, reading.value)
 }
 
-/// Whether every copy has saved this write of a survivor's, under one version, and no earlier one than it was given.
-fn is_saved(story: &mut Story, point: PointId, taken: (Option<Version>, Option<f64>)) -> bool {
-    let all = [A, B, C].map(|at| shown(story, at, point));
-    all == [all[0]; 3] && all[0].1 == taken.1 && all[0].0 >= taken.0
-}
-
 fn make_whole(story: &mut Story) {
     story.reconnect();
     story.start_all();
@@ -31,7 +25,7 @@ fn make_whole(story: &mut Story) {
 }
 
 #[test]
-fn a_survivors_write_keeps_its_place_when_it_is_saved() {
+fn a_survivors_write_keeps_its_version_when_it_is_saved() {
     let mut story = Story::steady(Setup::default(), 0);
     let point = story.recipe(0);
     let before = written(&mut story, C, &[point]);
@@ -39,9 +33,8 @@ fn a_survivors_write_keeps_its_place_when_it_is_saved() {
     story.make_survivor(C);
     let [first, second] = [(); 2].map(|()| written(&mut story, C, &[point]));
     make_whole(&mut story);
-    assert!(is_saved(&mut story, point, second));
-    let saved = shown(&mut story, A, point);
-    let versions = [before, first, second, saved, written(&mut story, A, &[point])].map(|it| it.0);
+    assert_eq!([A, B, C].map(|at| shown(&mut story, at, point)), [second; 3]);
+    let versions = [before, first, second, written(&mut story, A, &[point])].map(|it| it.0);
     assert!(versions.is_sorted_by(|a, b| a < b), "{versions:?}");
     story.end();
 }
@@ -57,8 +50,7 @@ fn a_survivors_version_is_below_that_of_a_write_to_which_it_gives_way() {
     story.make_survivor(C);
     let ours = written(&mut story, C, &[kept, contested]);
     make_whole(&mut story);
-    assert!(is_saved(&mut story, kept, ours));
-    assert_eq!(shown(&mut story, B, contested), missed);
+    assert_eq!([kept, contested].map(|it| shown(&mut story, B, it)), [ours, missed]);
     assert!(ours.0 < missed.0);
     story.end();
 }
@@ -76,7 +68,7 @@ fn a_second_survivors_version_is_above_the_first_ones_though_its_log_is_shorter(
     story.make_survivor(C);
     let second = written(&mut story, C, &[point]);
     make_whole(&mut story);
-    assert!(is_saved(&mut story, point, second));
+    assert_eq!(shown(&mut story, A, point), second);
     assert!(first.0 < second.0);
     story.end();
 }
@@ -101,11 +93,10 @@ fn replaces_what_it_once_showed(restart: fn(&mut Story)) -> bool {
         story.shown_at(C);
     }
     let last = [A, B, C].map(|at| shown(&mut story, at, point));
-    let has_won = is_saved(&mut story, point, ours);
-    assert!(has_won || last == [saved; 3], "{last:?}");
+    assert!(last == [ours; 3] || last == [saved; 3], "{last:?}");
     assert_eq!(story.times(Path::WriteConflict) > 0, last[0] == saved);
     story.end();
-    has_won
+    last[0] == ours
 }
 
 #[test]
@@ -144,7 +135,7 @@ fn a_survivors_write_replaces_one_that_it_has_seen_since_it_lost_its_disk_unhear
     story.make_survivor(C);
     let ours = written(&mut story, C, &[point]);
     make_whole(&mut story);
-    assert!(is_saved(&mut story, point, ours));
+    assert_eq!([A, B, C].map(|at| shown(&mut story, at, point)), [ours; 3]);
     story.end();
 }
 
@@ -167,8 +158,7 @@ fn a_survivor_that_never_caught_up_replaces_what_it_has_seen_and_gives_way_to_wh
     written(&mut story, C, &[seen]);
     let ours = written(&mut story, C, &[station, seen, lost]);
     make_whole(&mut story);
-    assert!(is_saved(&mut story, station, ours) && is_saved(&mut story, seen, ours));
-    assert_eq!(shown(&mut story, A, lost), unheard);
+    assert_eq!([station, seen, lost].map(|it| shown(&mut story, A, it)), [ours, ours, unheard]);
     story.end();
 }
 

@@ -303,7 +303,7 @@ fn stopped_round_the_log(batch: &[(&str, f64)]) -> (Story, Vec<FaultId>) {
 }
 
 fn spent(story: &Story) -> Answer {
-    Answer::Failed(Error::Halted(story.world.point(STOP.0)))
+    Answer::Failed(Error::Spent(story.world.point(STOP.0)))
 }
 
 fn start_again(story: &mut Story) {

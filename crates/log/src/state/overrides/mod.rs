@@ -12,16 +12,17 @@ use serde::{Deserialize, Serialize};
 use self::stored::StoredOverride;
 use super::orders::Halt;
 use super::{Cell, Change, Refusal, Reply, State, Terms, Verdict};
-use crate::{Key, Register, Version};
+use crate::{Key, Position, Register, Version};
 
 /// Overrides for the log to judge in one entry: a holder's, or a survivor's table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     /// A table has whole writes. A holder has only what its sections use of them, so its settings are never saved.
     pub(crate) is_table: bool,
+    #[serde(with = "stored")]
     pub(crate) values: Vec<Reported>,
-    /// The keys of a survivor's writes, each with that write's id.
-    pub(crate) keys: Vec<(Key, OverrideId)>,
+    /// The keys of a survivor's writes, each with that write's id and version.
+    pub(crate) keys: Vec<(Key, OverrideId, Version)>,
     pub(crate) spent: Vec<(Register, KeyId)>,
 }
 
@@ -35,6 +36,8 @@ pub struct Reported {
     voids: Vec<String>,
     /// The version of a saved value that stops as much. The log knows no motors, so it cannot tell that itself.
     matched_by: Option<Version>,
+    /// The version that a survivor has told its client.
+    told: Option<Version>,
 }
 
 /// By register, for those that have ever had an override.
@@ -45,8 +48,8 @@ pub(super) struct Past {
     ended: OverrideId,
     replied: OverrideId,
     listed: Option<StoredOverride>,
-    /// The override that the saved value came from, if it came from one.
-    saved_from: Option<StoredOverride>,
+    /// The override that the saved value came from, if it came from one, and the entry that saved it.
+    saved_from: Option<(StoredOverride, Position)>,
     /// The last entry that told of a stop which makes this register's earlier writes void.
     stop: Option<Halt>,
 }
@@ -61,7 +64,7 @@ impl Report {
 impl Reported {
     /// An override that stops nothing.
     pub fn new(name: String, it: Override) -> Self {
-        Self { name, stored: it.into(), voids: Vec::new(), matched_by: None }
+        Self { name, stored: it.into(), voids: Vec::new(), matched_by: None, told: None }
     }
 
     /// The same, for one that makes void the earlier writes of these points. A stop's own point is among them.
@@ -74,6 +77,12 @@ impl Reported {
     #[must_use]
     pub fn matched_by(self, version: Version) -> Self {
         Self { matched_by: Some(version), ..self }
+    }
+
+    /// The same, for a survivor's write whose client has been told this version.
+    #[must_use]
+    pub fn told(self, version: Version) -> Self {
+        Self { told: Some(version), ..self }
     }
 
     /// Its point's.
@@ -146,16 +155,17 @@ impl State {
         }
         for &(register, key) in &report.spent {
             let stop = self.saved_override(register).filter(|it| it.kind == OverrideKind::Stop);
-            let saved = stop.zip(self.at(register).version.position());
+            let saved = stop.zip(self.override_saved_at(register));
             self.note_spent(key, register, saved.map(|(stop, position)| (stop.value, position)));
         }
-        for (key, id) in &report.keys {
+        for (key, id, version) in &report.keys {
             let refusal = beaten.get(id).copied().map(Refusal::Beaten);
             if self.verdict_under(key).is_none() {
                 self.remember_key(
                     key,
                     Verdict { position: change.position, refusal, is_repeat: false },
                 );
+                self.note_first_version(key, *version);
             }
         }
     }
@@ -168,6 +178,7 @@ impl State {
             let register = self.declare(&reported.name, Cell::default());
             if let Some(later) = self.saved_override(register)
                 && later.id > reported.get().id
+                && Some(self.at(register).version) < reported.told
             {
                 self.save_override(register, later, change);
             }
@@ -176,7 +187,7 @@ impl State {
 
     fn save_override(&mut self, register: Register, it: Override, change: &mut Change) {
         self.write(register, it.value, change);
-        self.past(register).saved_from = Some(it.into());
+        self.past(register).saved_from = Some((it.into(), change.position));
         if matches!(it.kind, OverrideKind::Control { .. }) {
             self.orders.note_survivors_reply(register);
         }
@@ -203,7 +214,11 @@ impl State {
         let stops_as_much = saved.value == it.value || reported.matched_by == Some(saved.version);
         if is_whole && !it.is_opposed(&marks) {
             marks.end(&it);
+            let present = self.as_read(register).version;
             self.save_override(register, it, change);
+            if let Some(told) = reported.told {
+                self.keep_told_version(register, (present, told), change);
+            }
         } else if it.kind == OverrideKind::Stop && stops_as_much {
             marks.end(&it);
         } else if marks.listed.is_none_or(|listed| it.outranks(&listed)) {
@@ -251,7 +266,12 @@ impl State {
 
     /// The override that a register's saved value came from, if it came from one.
     pub(super) fn saved_override(&self, register: Register) -> Option<Override> {
-        self.annex.overridden.get(&register)?.saved_from.map(Override::from)
+        self.annex.overridden.get(&register)?.saved_from.map(|(it, _)| it.into())
+    }
+
+    /// The entry that saved it.
+    pub(super) fn override_saved_at(&self, register: Register) -> Option<Position> {
+        self.annex.overridden.get(&register)?.saved_from.map(|(_, position)| position)
     }
 
     /// Whether the saved value is only an earlier override's, and is no stop that control has yet to hear of.

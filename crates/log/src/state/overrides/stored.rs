@@ -1,9 +1,10 @@
 //! Overrides as entries and snapshots hold them. Checksums chain these bytes, so a new variant goes last.
 
 use baton_model::{Override, OverrideId, OverrideKind};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::Position;
+use super::Reported;
+use crate::{Position, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct StoredOverride {
@@ -40,4 +41,38 @@ impl From<StoredOverride> for Override {
         };
         Self { id, value, base: base.into(), kind }
     }
+}
+
+/// Values that follow each other and are of one write. A recipe takes a third of the bytes so.
+#[derive(Serialize, Deserialize)]
+struct Run<Values> {
+    id: OverrideId,
+    base: Position,
+    kind: StoredKind,
+    told: Option<Version>,
+    values: Values,
+}
+
+pub(super) fn serialize<S: Serializer>(all: &[Reported], to: S) -> Result<S::Ok, S::Error> {
+    let head = |it: &Reported| (it.stored.id, it.stored.base, it.stored.kind, it.told);
+    let mut runs = Vec::new();
+    for run in all.chunk_by(|one, next| head(one) == head(next)) {
+        let (id, base, kind, told) = head(&run[0]);
+        let values = Vec::from_iter(
+            run.iter().map(|it| (&it.name, it.stored.value, &it.voids, it.matched_by)),
+        );
+        runs.push(Run { id, base, kind, told, values });
+    }
+    runs.serialize(to)
+}
+
+pub(super) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Reported>, D::Error> {
+    let mut all = Vec::new();
+    for Run { id, base, kind, told, values } in Vec::<Run<Vec<_>>>::deserialize(from)? {
+        for (name, value, voids, matched_by) in values {
+            let stored = StoredOverride { id, value, base, kind };
+            all.push(Reported { name, stored, voids, matched_by, told });
+        }
+    }
+    Ok(all)
 }

@@ -31,8 +31,7 @@ fn a_survivors_key_outlasts_its_value_its_restart_and_its_token() {
     trio.restart(C);
     trio.run(6_000);
     for at in [A, B, C] {
-        let repeat = trio.write(at, keyed(8.0)).unwrap();
-        assert!(repeat.saved && repeat.is_repeat && repeat.version > first.version);
+        assert_eq!(trio.write(at, keyed(8.0)), Ok(Written { saved: true, ..early }));
         assert_eq!(trio.read(at, POINT).value, Some(1.0));
     }
     assert_eq!(recorded(&trio, C), []);
