@@ -186,7 +186,7 @@ impl Survivor {
     ) {
         let is_it = |it: &&mut Pending| it.write.asked == asked && it.stage == Stage::Sent;
         let Some(pending) = self.pending.iter_mut().find(is_it) else { return };
-        let after = Version::of(cx.log.status().tip.max(base.into())).max(self.version);
+        let after = Version::of(base.into()).max(self.version);
         let version = Version::of_survivor(after, (pending.token, self.version.serial().1 + 1));
         self.version = version;
         let values = pending
@@ -344,6 +344,7 @@ impl Pending {
     /// It may act though no answer comes back, so it is recorded as it is sent.
     fn send(&mut self, cx: &mut Context, overrides: &mut Overrides) {
         self.stage = Stage::Sent;
+        self.write.after = self.write.after.max(cx.log.status().tip.into());
         let mut values = Vec::new();
         for &DirectValue { point, value, .. } in &self.write.values {
             let before = overrides.note_sent(point, value).unwrap_or(cx.cell(point).value);
