@@ -312,8 +312,8 @@ impl Driver {
     /// The last answer to a write, once no gateway is to be waited for.
     fn done(&self, now: LocalTime, asked: &Asked) -> Option<DirectAnswer> {
         let given = asked.given.as_ref()?;
-        let is_over =
-            self.taking.token != Some(given.id.epoch) || now - given.at >= SURVIVORS_PATIENCE;
+        let is_over = self.taking.token != Some(given.id.epoch)
+            || now - asked.stamp.1 >= SURVIVORS_PATIENCE + self.line.timing.cycle * 2;
         let is_excused = |&gateway: &GatewayId| match asked.is_survivors {
             true => is_over || !self.is_heard(now, gateway),
             false => self.tasks[gateway.index()].is_spared_by(&asked.values),

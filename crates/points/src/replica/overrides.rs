@@ -70,9 +70,10 @@ pub(super) fn reported(cx: &Context, point: PointId, it: Override) -> Reported {
     if is_matched(cx, point, &it) { reported.matched_by(cx.cell(point).version) } else { reported }
 }
 
-/// Whether it is a stop, and the saved value stops as much.
+/// Whether the saved value is the same, or stops as much.
 fn is_matched(cx: &Context, point: PointId, it: &Override) -> bool {
-    it.kind == OverrideKind::Stop && cx.halts.halts(point, it.value, cx.cell(point).value)
+    let saved = cx.cell(point).value;
+    saved == it.value || it.kind == OverrideKind::Stop && cx.halts.halts(point, it.value, saved)
 }
 
 /// Whether this copy, or one in reach, has a table that the log has yet to judge.

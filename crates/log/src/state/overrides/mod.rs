@@ -34,7 +34,7 @@ pub struct Reported {
     stored: StoredOverride,
     /// If it stops something: the points that take no write from before this entry, unless that is a stop too.
     voids: Vec<String>,
-    /// The version of a saved value that stops as much. The log knows no motors, so it cannot tell that itself.
+    /// The version of a saved value that is the same, or stops as much. The log knows no motors or initial values, so it cannot tell that itself.
     matched_by: Option<Version>,
     /// The version that a survivor has told its client.
     told: Option<Version>,
@@ -73,7 +73,7 @@ impl Reported {
         Self { voids, ..self }
     }
 
-    /// The same, for a stop that is needless while the point has this version.
+    /// The same, for one that is needless while the point has this version.
     #[must_use]
     pub fn matched_by(self, version: Version) -> Self {
         Self { matched_by: Some(version), ..self }
@@ -193,11 +193,11 @@ impl State {
         }
     }
 
-    /// Whether a client's value that is over has given way to another. One that was saved, or listed and then
-    /// replaced, has had its turn.
+    /// Whether a client's value that is over has given way to another. One that a later override has
+    /// replaced has had its turn.
     fn is_lost(&self, register: Register, it: &Override, marks: &OverrideMarks) -> bool {
         it.kind == OverrideKind::Setting
-            && it.id > marks.ended
+            && (it.id > marks.ended || it.is_opposed(marks))
             && self.at(register).value != it.value
     }
 
@@ -211,7 +211,7 @@ impl State {
         let (it, before) = (reported.get(), self.override_marks(register));
         let (mut marks, saved) = (before, self.at(register));
         let is_whole = is_from_table || it.kind != OverrideKind::Setting;
-        let stops_as_much = saved.value == it.value || reported.matched_by == Some(saved.version);
+        let is_needless = saved.value == it.value || reported.matched_by == Some(saved.version);
         if is_whole && !it.is_opposed(&marks) {
             marks.end(&it);
             let present = self.as_read(register).version;
@@ -219,7 +219,7 @@ impl State {
             if let Some(told) = reported.told {
                 self.keep_told_version(register, (present, told), change);
             }
-        } else if it.kind == OverrideKind::Stop && stops_as_much {
+        } else if is_needless {
             marks.end(&it);
         } else if marks.listed.is_none_or(|listed| it.outranks(&listed)) {
             marks.listed = Some(it);
