@@ -123,7 +123,9 @@ impl Overrides {
             return;
         }
         let (id, base) = (OverrideId::start_of(self.token_epoch), cx.log.last_in_doubt().into());
-        for &(point, Setting { value, .. }) in &writes.settings {
+        for &(point, Setting { value, .. }) in
+            writes.settings.iter().filter(|it| it.1.position > base)
+        {
             let it = Override { id, value, base, kind: OverrideKind::Setting };
             cx.log.inherit(cx.now, reported(cx, point, it));
         }
@@ -321,7 +323,9 @@ impl Overrides {
         }
         let mut used = BTreeMap::from_iter(entries.iter().map(|(&point, it)| (point, it.value)));
         used.extend(overrides.iter().map(|(&point, it)| (point, it.value)));
-        used.retain(|point, value| whole.get(point).is_none_or(|it| it.value != *value));
+        used.retain(|&point, value| {
+            *value != whole.get(&point).map_or(cx.cell(point).value, |it| it.value)
+        });
         used
     }
 

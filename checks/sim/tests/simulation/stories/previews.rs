@@ -14,6 +14,18 @@ fn survivor_with_only_a_gateways_word() -> (Story, f64) {
     (story, saved)
 }
 
+impl Story {
+    /// Control uses another value than the saved one, and every copy shows both.
+    #[track_caller]
+    fn assert_that_all_list(&mut self, saved: f64, used: f64) {
+        for at in self.copies() {
+            let reading = self.read(at, self.recipe(0)).unwrap();
+            assert_eq!((reading.value, reading.in_use), (Some(saved), Some(used)), "at {at:?}");
+        }
+        assert_eq!(self.world.last_accepted(gateway(G1)).unwrap().station, used);
+    }
+}
+
 #[test]
 fn a_survivor_does_not_go_below_a_setting_that_only_its_control_had_before_a_blackout() {
     let (mut story, saved) = survivor_with_only_a_gateways_word();
@@ -46,7 +58,7 @@ fn a_survivor_keeps_an_inherited_setting_when_its_gateways_lose_their_state() {
 }
 
 #[test]
-fn an_inherited_setting_that_was_never_saved_is_dropped_for_good_once_a_majority_is_back() {
+fn an_inherited_setting_that_was_never_saved_is_listed_and_does_not_come_back_once_it_is_dropped() {
     let mut story = Story::serving(small(3));
     let saved = story.save(A);
     story.wait(500);
@@ -63,6 +75,9 @@ fn an_inherited_setting_that_was_never_saved_is_dropped_for_good_once_a_majority
 
     story.start_all();
     story.wait(20_000);
+    story.assert_that_all_list(saved, unsaved);
+    let saved = story.save(A);
+    story.wait(500);
     story.assert_that_all_show(saved);
     assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, saved);
     story.blackout();
@@ -142,7 +157,11 @@ fn a_reseed_keeps_what_its_own_survivor_inherited_and_ends_what_another_did() {
         story.wait(20_000);
         story.start_all();
         story.wait(20_000);
-        story.assert_that_all_show(kept);
+        if is_away {
+            story.assert_that_all_show(kept);
+        } else {
+            story.assert_that_all_list(0.0, kept);
+        }
         assert_eq!(story.world.last_accepted(gateway(G1)).unwrap().station, kept);
         assert_eq!(station_under_the_next_token(&mut story), kept);
     }

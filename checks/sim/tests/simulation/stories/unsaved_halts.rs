@@ -372,12 +372,13 @@ fn started_unknown_to_the_holder(other_stops: usize) -> (Story, Vec<FaultId>) {
 }
 
 #[test]
-fn a_stop_that_a_start_replaced_before_control_could_save_it_is_not_carried_out_again() {
+fn a_stop_that_was_listed_beside_a_start_is_not_carried_out_again_after_the_next() {
     for other_stops in [0, 3] {
         let (mut story, cut) = started_unknown_to_the_holder(other_stops);
         story.heal(cut);
-        story.within(2_000, runs);
-        story.wait(500);
+        story.wait(2_000);
+        assert!(!runs(&mut story), "nothing says that the start came after the stop");
+        start_again(&mut story);
         assert!(runs_after_a_repeat(&mut story, B), "the motor was stopped again");
         assert_eq!(under_one_key(&mut story, C, STOP), spent(&story));
     }
