@@ -1,6 +1,6 @@
 # A survivor shows half of a batch that it has missed
 
-**Found by** an outside test. It is still open.
+**Found by** an outside test.
 
 **How it shows.** A copy misses a saved batch of two points, and becomes the survivor. It gives the new value of the point that control uses, as `unsaved`, and only the old one of the other. The `value` of both is the old batch, whole.
 
@@ -19,4 +19,5 @@ None of those was built.
 
 [The guide](../../docs/points.md#a-survivor) says what such a survivor shows.
 
-**Test.** `a_survivor_that_has_missed_a_batch_shows_it_whole_or_not_at_all`.
+**Ended** with [overrides](../decisions/whatever-goes-round-the-log-is-an-override.md), by the third way after all. A listed override is a part of a write too, so a reading needed a place for such parts. `value`, `unsaved` and `last_known` are now each whole, and `in_use` has what only a gateway knows.
+The cost is the one in the table: a client that does not know that field shows the saved value, though with the quality `unsaved`.

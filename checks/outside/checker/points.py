@@ -15,13 +15,13 @@ NO_EFFECT = ("catching up", "nothing has changed", "nothing was changed")
 
 
 class Saved:
-    """For each point, the highest version that had been confirmed as saved before a given time. With 202 among the `codes`, a survivor's count too, under the versions that they are saved with."""
+    """For each point, the highest version that had been confirmed as saved before a given time. With 202 among the `codes`, a survivor's count too."""
 
     def __init__(self, record, codes=(200,)):
-        confirmations, as_saved = defaultdict(list), versions_seen(record, codes=(200,)) if 202 in codes else {}
+        confirmations = defaultdict(list)
         for write in (write for write in record.all("write") if write.code in codes):
             for point, version in write.answer.get("versions", {}).items():
-                confirmations[point].append((write.ended, max(version, as_saved.get((point, write.value)) or "")))
+                confirmations[point].append((write.ended, version))
         self._points = {}
         for point, pairs in confirmations.items():
             times, versions = zip(*sorted(pairs))
@@ -100,7 +100,7 @@ def values_are_genuine(record, tally):
     for write in writes.values():
         tally.exercised += was_refused(write)
         tally.require(not write.spoiled or write.code not in (200, 202), write.ended, lambda: f"{write} was taken")
-    versions, told = versions_seen(record, codes=(200,)), versions_seen(record)
+    versions = versions_seen(record)
     for read in record.answered("read"):
         def is_genuine(point, value):
             write = writes.get(value)
@@ -109,7 +109,7 @@ def values_are_genuine(record, tally):
         for point in read.points.keys() & written:
             value, version, _, *apart = read.points[point]
             if (version or not apart) and not is_initial(value, version):
-                tally.require(is_genuine(point, value) and versions[point, value] == version and (version or "") >= (told[point, value] or ""), read.ended,
+                tally.require(is_genuine(point, value) and versions[point, value] == version, read.ended,
                               lambda: f"{read.copy} shows {point}={value} at {version}, from {writes.get(value)}")
             for field, other in (apart[0] if apart else {}).items():
                 tally.require(is_genuine(point, other) or (field, other) == ("last_known", INITIAL), read.ended,
@@ -233,10 +233,10 @@ def all_values(reading):
     return value, apart.get("unsaved"), apart.get("last_known")
 
 
-def versions_seen(record, codes=(200, 202)):
-    """The version of each point and value: as the writer was told with one of these codes, or else as first read."""
+def versions_seen(record):
+    """The version of each point and value: as the writer was told, or else as first read."""
     versions, written = {}, set(record.targets.written)
-    for write in (write for write in record.all("write") if write.code in codes):
+    for write in record.all("write"):
         versions |= {(point, write.value): version for point, version in write.answer.get("versions", {}).items()}
     for read in record.answered("read"):
         for point, (value, version, *_) in read.points.items():

@@ -73,9 +73,7 @@ impl Clients {
     pub async fn write_at(&self, copy: &Lookout, values: &[(&Name, f64)]) -> Fate {
         let (call, answer) = self.ask(copy, async |client| client.write(values).await).await;
         let written = |&(point, value): &(&Name, f64)| {
-            // A survivor's write gets another version when it is saved.
-            let saved = answer.as_ref().ok().filter(|answer| answer.saved);
-            let version = saved.and_then(|answer| answer.versions.get(point.as_str()));
+            let version = answer.as_ref().ok().and_then(|a| a.versions.get(point.as_str()));
             audit::Written { point: point.clone(), value, version: version.map(Name::from) }
         };
         let points = values.iter().map(written).collect();

@@ -96,6 +96,11 @@ impl Judge {
         self.exchanges[call.0 - 1].chosen = Some(batch.to_vec());
     }
 
+    /// Whether a story has written this value by choice, so that it names no one call.
+    pub(super) fn was_chosen(&self, point: PointId, value: f64) -> bool {
+        self.exchanges.iter().flat_map(|it| &it.chosen).any(|it| it.contains(&(point, value)))
+    }
+
     pub fn answered(&mut self, t: Time, call: CallId, answer: Answer) {
         self.exchanges[call.0 - 1].answer = Some((t, answer));
         self.scrutinise_answer(t, call, answer);

@@ -65,6 +65,9 @@ impl Judge {
         if saved.is_none_or(|saved| version <= saved) || self.misled_since <= t {
             return;
         }
+        if self.was_chosen(point, value) {
+            return;
+        }
         let last =
             version.position().and_then(|it| self.control.prefix.last_write(point, it.into()));
         let is_renewed = self.units.changes.iter().any(|it| it.1 == point)

@@ -81,21 +81,27 @@ fn a_survivors_write_gives_way_to_a_saved_one_that_it_never_saw_and_the_conflict
 
 #[test]
 fn a_survivor_that_returns_late_does_not_undo_what_the_majority_did_since() {
-    let mut story = Story::serving(small(3));
-    story.isolate(A);
-    story.survive(A, false);
-    let unsaved = story.write_unsaved();
-    story.inject(Fault::PowerCut(A));
-    story.reconnect();
-    story.until(Path::ElectedAfterToken);
-    story.wait(1);
-    let saved = story.save(C);
+    for has_listed_it in [false, true] {
+        let mut story = Story::serving(small(3));
+        story.isolate(A);
+        story.survive(A, false);
+        let unsaved = story.write_unsaved();
+        story.inject(Fault::PowerCut(A));
+        if has_listed_it {
+            story.reconnect();
+            story.until(Path::ElectedAfterToken);
+            story.wait(1);
+        }
+        let saved = story.save(C);
+        story.reconnect();
 
-    story.start(&[A]);
-    story.wait(1_000);
-    story.assert_that_all_show(saved);
-    assert!(story.has_reported_conflict(unsaved, saved, false));
-    story.end();
+        story.start(&[A]);
+        story.wait(1_000);
+        story.assert_that_all_show(saved);
+        // A value that was on the list when it was replaced has had its turn.
+        assert!(has_listed_it || story.has_reported_conflict(unsaved, saved, false));
+        story.end();
+    }
 }
 
 #[test]
@@ -129,18 +135,18 @@ fn a_wiped_survivor_writes_and_loses_power(seed: u64) {
 }
 
 /// A has lost an unsaved value with its disk, has just caught up with no token, and is cut off again.
-/// Returns the value that is saved.
-fn with_a_mended_copy() -> (Story, f64) {
+/// Returns the value that is saved, and that one, which control still uses.
+fn with_a_mended_copy() -> (Story, [f64; 2]) {
     let mut story = Story::serving(small(3));
     let saved = story.save(A);
     story.isolate(A);
     story.survive(A, false);
-    story.write_unsaved();
+    let unsaved = story.write_unsaved();
     story.restart_with(A, Damage::Empty);
     story.reconnect();
     story.expect(A, Standing::Serving);
     story.isolate(A);
-    (story, saved)
+    (story, [saved, unsaved])
 }
 
 #[track_caller]
@@ -148,26 +154,28 @@ fn ends_under_a_new_token_with(mut story: Story, value: Option<f64>, latest: f64
     story.survive(A, false);
     let reading = story.read(A, story.recipe(0)).unwrap();
     assert_eq!((reading.value, reading.latest()), (value, Some(latest)));
+    story.wait(500);
+    story.assert_in_use(&[A], "T1-HS", latest);
     story.end();
 }
 
 #[test]
 fn a_wiped_survivor_that_caught_up_and_restarted_before_it_answered_does_not_go_back() {
-    let (mut story, saved) = with_a_mended_copy();
+    let (mut story, [_, in_use]) = with_a_mended_copy();
     story.restart(&[A]);
-    ends_under_a_new_token_with(story, None, saved);
+    ends_under_a_new_token_with(story, None, in_use);
 }
 
 #[test]
 fn a_wiped_survivor_that_caught_up_and_was_then_long_cut_off_does_not_go_back() {
-    let (mut story, saved) = with_a_mended_copy();
+    let (mut story, [saved, in_use]) = with_a_mended_copy();
     story.world.run_for(story.world.line().timing.lease * 5);
-    ends_under_a_new_token_with(story, Some(saved), saved);
+    ends_under_a_new_token_with(story, Some(saved), in_use);
 }
 
 #[test]
 fn a_mended_copy_that_has_had_no_token_answers_when_it_is_cut_off() {
-    let (mut story, saved) = with_a_mended_copy();
+    let (mut story, [saved, _]) = with_a_mended_copy();
     story.wait(2_000);
     assert_eq!(story.shown(A), (saved, Quality::Stale));
     story.end();
