@@ -9,6 +9,8 @@ const LOGIC: Overrides = Overrides { has_logic: true, ..CLIENTS };
 const TWO_TOKENS: Overrides = Overrides { tokens: 2, ..CLIENTS };
 const LOSS: Overrides = Overrides { losses: 1, ..LOGIC };
 const RESEED: Overrides = Overrides { reseeds: true, ..LOGIC };
+const ABSENCES: Overrides =
+    Overrides { has_absences: true, writes: 2, tokens: 2, losses: 1, ..CLIENTS };
 
 #[test]
 fn clients_writes_keep_their_order_through_two_tokens() {
@@ -23,6 +25,12 @@ fn trips_and_logic_keep_their_place_though_the_state_is_lost() {
 #[test]
 fn a_reseed_moves_nothing() {
     common::holds(RESEED);
+}
+
+#[test]
+fn a_gateway_that_was_away_takes_a_table_and_a_lost_state_what_a_survivor_inherited() {
+    common::holds(ABSENCES);
+    common::holds(Overrides { writes: 3, tokens: 1, losses: 0, ..ABSENCES });
 }
 
 common::each_rule_is_needed! {

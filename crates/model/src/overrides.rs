@@ -82,6 +82,11 @@ impl Override {
         self.id > marks.replied && !self.is_opposed(marks)
     }
 
+    /// Whether it is no write, but a value that was found in use. It is over if the log turns out to have that.
+    pub fn is_inherited(&self) -> bool {
+        self.id.count == 0
+    }
+
     /// Whether a client has saved a value that its holder had not seen.
     pub fn is_opposed(&self, marks: &OverrideMarks) -> bool {
         marks.client_entry.is_some_and(|entry| entry > self.base)

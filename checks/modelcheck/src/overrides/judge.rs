@@ -71,6 +71,11 @@ impl Judge {
         }
     }
 
+    /// Control has not had this write. If it is a stop, it is as one that was lost with a state.
+    pub fn note_unheard(&mut self, value: Value) {
+        self.has_forgotten |= value.is_stop;
+    }
+
     /// The log has taken an entry that is no client's write.
     pub fn check_report(&self, before: Register, after: Register, seen: &mut Observer) {
         if before.is_clients && after.value != before.value {

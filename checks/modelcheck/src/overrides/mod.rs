@@ -31,6 +31,8 @@ pub struct Overrides {
     pub reseeds: bool,
     /// Whether control writes the point too, as a trip or a program does.
     pub has_logic: bool,
+    /// Whether a survivor takes writes while its gateway is away, and keeps what it finds in control's state.
+    pub has_absences: bool,
     /// The rule to leave out.
     pub without: Option<Rule>,
 }
@@ -52,7 +54,7 @@ pub enum Rule {
     EndedIdsAreIgnored,
     /// The log refuses a write that is no stop, if it came before the entry that told of one.
     EarlierWriteIsRefused,
-    /// A survivor's table feeds only a state that was lost.
+    /// A survivor's table feeds no state that another holder has driven since.
     TableFeedsNoLivingState,
     /// A value in use that a reseed gives up becomes an override.
     ReseedKeepsWhatIsUsed,
@@ -87,6 +89,13 @@ pub enum Step {
         /// Whether it reaches the survivor's disk.
         is_synced: bool,
     },
+    /// A survivor takes a client's write while its gateway is away, so only its table has that.
+    WriteUnheard {
+        /// Whether it is a stop.
+        is_stop: bool,
+    },
+    /// This copy drives for a majority that has all of the log, while it still has a table.
+    TakeWithTable(usize),
     /// Control trips, or logic starts the motor.
     ControlWrites {
         /// Whether it is a stop.
@@ -117,6 +126,9 @@ struct Section {
     /// The log's value there.
     saved: Value,
     held: Option<Override>,
+    /// With absences: the epoch of its last step, and the last client's override that it has had.
+    epoch: u8,
+    last_id: Id,
     runs: bool,
     /// Control's last trip, while the motor stays stopped. It puts back any write from before that, even its own.
     trip: Option<Override>,
@@ -134,6 +146,8 @@ impl Section {
 struct Disk {
     has_log_to: u8,
     table: Option<Override>,
+    /// What it has found in control's state and its log lacks. That is never reported.
+    inherited: Option<Override>,
 }
 
 /// A client's write that the log has yet to judge.
@@ -191,8 +205,15 @@ const KEPT: &str = "a reseed leaves control on a value that it has given up";
 
 impl Overrides {
     /// Three clients' writes around one token.
-    pub const BASE: Self =
-        Self { writes: 3, tokens: 1, losses: 0, reseeds: false, has_logic: false, without: None };
+    pub const BASE: Self = Self {
+        writes: 3,
+        tokens: 1,
+        losses: 0,
+        reseeds: false,
+        has_logic: false,
+        has_absences: false,
+        without: None,
+    };
 
     fn keeps(&self, rule: Rule) -> bool {
         self.without != Some(rule)
@@ -223,20 +244,28 @@ impl Overrides {
     }
 
     /// One step of control, by a copy that has the log up to `through`.
-    fn take_entries(&self, state: &mut State, through: u8, seen: &mut Observer) -> Option<()> {
+    fn take_entries(
+        &self,
+        state: &mut State,
+        through: u8,
+        holder: Option<usize>,
+        seen: &mut Observer,
+    ) -> Option<()> {
         require((state.first_of_branch()..=state.tip).contains(&through))?;
         let log = state.log[usize::from(through)];
-        let mut table = None;
         match state.survivor {
             Some(copy) => {
-                let disk = &mut state.disks[copy];
-                require(through >= disk.has_log_to)?;
-                disk.has_log_to = through;
-                table = disk.table.filter(|&it| self.stands(it, log));
+                require(through >= state.disks[copy].has_log_to)?;
+                state.disks[copy].has_log_to = through;
             }
             // A majority's holder catches up before it starts afresh, and is never behind the state.
             None => require(through >= state.section.map_or(state.tip, |it| it.position))?,
         }
+        let disk = state.survivor.or(holder).map(|copy| state.disks[copy]).unwrap_or_default();
+        let inherited = disk.inherited.filter(|_| state.survivor.is_some());
+        let [own, inherited] =
+            [disk.table, inherited].map(|it| it.filter(|&it| self.stands(it, log)));
+        let table = self.foremost(own, inherited);
 
         let Some(mut section) = state.section else {
             let held = self.foremost(log.listed, table);
@@ -268,10 +297,53 @@ impl Overrides {
             }
             (section.position, section.saved) = (through, log.value);
         }
-        if !self.keeps(Rule::TableFeedsNoLivingState) {
+        let is_missed = |it: Override| {
+            self.has_absences
+                && it.author == Author::Client
+                && it.id > section.last_id
+                && it.id.epoch >= section.epoch
+        };
+        if table.is_some_and(is_missed) || !self.keeps(Rule::TableFeedsNoLivingState) {
             section.held = self.foremost(section.held, table);
+            is_order &= section.held.is_none();
         }
+        self.inherit(state, section);
         self.commit(state, section, is_order, seen);
+        Some(())
+    }
+
+    /// A survivor keeps what the state has from another survivor, or from entries that it lacks.
+    fn inherit(&self, state: &mut State, section: Section) {
+        let Some(copy) = state.survivor.filter(|_| self.has_absences) else { return };
+        let disk = &mut state.disks[copy];
+        let found = match section.held {
+            Some(held) if held.id.epoch < state.epoch && !held.is_controls() => held,
+            None if section.position > disk.has_log_to
+                && section.saved != state.log[usize::from(disk.has_log_to)].value =>
+            {
+                let id = Id { epoch: state.epoch, count: 0 };
+                Override {
+                    id,
+                    value: section.saved,
+                    base: section.position,
+                    author: Author::Reseed,
+                }
+            }
+            _ => return,
+        };
+        disk.inherited = self.foremost(disk.inherited, Some(found));
+    }
+
+    fn write_unheard(&self, state: &mut State, is_stop: bool) -> Option<()> {
+        require(self.has_absences && state.judge.writes < self.writes)?;
+        let disk = &mut state.disks[state.survivor?];
+        let value = state.judge.begin(is_stop, false);
+        state.judge.finish(value);
+        let id = Id { epoch: state.epoch, count: value.write };
+        let it = Override { id, value, base: disk.has_log_to, author: Author::Client };
+        state.judge.note_override(it);
+        state.judge.note_unheard(value);
+        disk.table = Some(it);
         Some(())
     }
 
@@ -302,6 +374,10 @@ impl Overrides {
             seen.reach(RESTARTED, true);
         }
         state.judge.check_step(section, state.log[usize::from(section.position)], seen);
+        if self.has_absences {
+            section.epoch = state.epoch;
+            section.last_id = section.held.map_or(section.last_id, Override::last_of_clients);
+        }
         state.section = Some(section);
     }
 
@@ -370,6 +446,8 @@ impl Overrides {
     fn try_at_rest(&self, mut state: State, seen: &mut Observer) -> Option<()> {
         let (section, log) = (state.section?, state.newest());
         require(state.survivor.is_none() && section.position == state.tip)?;
+        // A survivor that lags may have given it an override that the next step will end.
+        require(!self.has_absences || section.epoch == state.epoch)?;
         if let Some(held) = section.held
             && self.keeps(Rule::HolderReports)
         {
@@ -382,7 +460,8 @@ impl Overrides {
         let after = self.after_write(log, state.tip + 1, start, state.tip);
         state.append(after.expect("a write that has seen every entry is not refused"));
         let tip = state.tip;
-        self.take_entries(&mut state, tip, seen).expect("the holder can take the newest entry");
+        self.take_entries(&mut state, tip, None, seen)
+            .expect("the holder can take the newest entry");
         let has_started = state.section.is_some_and(|it| it.runs && it.value() == start);
         seen.check(Guarantee::LaterWriteWins, has_started);
         Some(())
@@ -414,13 +493,13 @@ impl Specification for Overrides {
         use Step::*;
         let mut steps = vec![Report, LandReport, HandBack, Reseed, LoseState, TryAtRest];
         for is_stop in [false, true] {
-            steps.extend([Ask { is_stop }, ControlWrites { is_stop }]);
+            steps.extend([Ask { is_stop }, ControlWrites { is_stop }, WriteUnheard { is_stop }]);
             steps.extend([false, true].map(|is_synced| GoRound { is_stop, is_synced }));
         }
         steps.extend((1..=usize::from(self.writes)).map(Judge));
         steps.extend((0..MOST_ENTRIES as u8).map(Take));
         for copy in 0..SURVIVORS {
-            steps.extend([Grant(copy), LandTable(copy)]);
+            steps.extend([Grant(copy), LandTable(copy), TakeWithTable(copy)]);
         }
         steps
     }
@@ -435,7 +514,12 @@ impl Specification for Overrides {
                 state.asked[usize::from(value.write)] = Some(Asked { is_stop, seen: state.tip });
             }
             Step::Judge(write) => self.judge_write(state, write)?,
-            Step::Take(through) => self.take_entries(state, through, seen)?,
+            Step::Take(through) => self.take_entries(state, through, None, seen)?,
+            Step::TakeWithTable(copy) => {
+                require(self.has_absences && state.survivor.is_none())?;
+                self.take_entries(state, state.tip, Some(copy), seen)?;
+            }
+            Step::WriteUnheard { is_stop } => self.write_unheard(state, is_stop)?,
             Step::GoRound { is_stop, is_synced } => {
                 require(state.survivor.is_some() || is_stop && !is_synced)?;
                 let it = self.go_round(state, is_stop, Author::Client, seen)?;
@@ -458,7 +542,7 @@ impl Specification for Overrides {
             Step::LandTable(copy) => {
                 let table = state.disks[copy].table.take()?;
                 self.land(state, table, true, seen);
-                state.disks[copy].has_log_to = state.tip;
+                (state.disks[copy].has_log_to, state.disks[copy].inherited) = (state.tip, None);
             }
             Step::Grant(copy) => {
                 // The copies are alike, so the first token goes to the first.

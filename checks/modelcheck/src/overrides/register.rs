@@ -23,7 +23,7 @@ pub(super) enum Author {
     Control {
         follows: Id,
     },
-    /// A value in use that a reseed has given up.
+    /// A value in use that a reseed has given up, or that a survivor has only from control's state.
     Reseed,
 }
 
@@ -152,7 +152,9 @@ impl Overrides {
         if is_unopposed && (is_whole || it.is_controls()) {
             (log.value, log.is_clients) = (it.value, false);
             end(&mut log, it);
-        } else if it.value.is_stop && log.value.is_stop && it.author != Author::Reseed {
+        } else if it.value == log.value
+            || it.value.is_stop && log.value.is_stop && it.author != Author::Reseed
+        {
             end(&mut log, it);
         } else {
             log.listed = self.foremost(log.listed, Some(it));

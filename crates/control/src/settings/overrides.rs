@@ -122,7 +122,7 @@ impl Reader<'_> {
     /// state since, that may have given it a later entry, which this copy cannot know.
     fn has_missed(&self, slot: Slot, held: Held, it: &Override) -> bool {
         // What has come from a state can be news only to a lost one.
-        if matches!(it.kind, OverrideKind::Control { .. }) || it.id.count == 0 {
+        if matches!(it.kind, OverrideKind::Control { .. }) || it.is_inherited() {
             return self.position.is_none();
         }
         it.id > held.id

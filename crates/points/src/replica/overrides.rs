@@ -122,9 +122,10 @@ impl Overrides {
         if !cx.is_surviving() {
             return;
         }
-        let (id, base) = (OverrideId::start_of(self.token_epoch), cx.log.last_in_doubt().into());
+        let (id, base) = (OverrideId::start_of(self.token_epoch), writes.through);
+        let newest = cx.log.last_in_doubt().into();
         for &(point, Setting { value, .. }) in
-            writes.settings.iter().filter(|it| it.1.position > base)
+            writes.settings.iter().filter(|it| it.1.position > newest)
         {
             let it = Override { id, value, base, kind: OverrideKind::Setting };
             cx.log.inherit(cx.now, reported(cx, point, it));
