@@ -211,7 +211,9 @@ impl State {
         let (it, before) = (reported.get(), self.override_marks(register));
         let (mut marks, saved) = (before, self.at(register));
         let is_whole = is_from_table || it.kind != OverrideKind::Setting;
-        let is_needless = saved.value == it.value || reported.matched_by == Some(saved.version);
+        // The log does not know a point's initial value.
+        let is_saved = saved.value == it.value && self.setting(register).is_some();
+        let is_needless = is_saved || reported.matched_by == Some(saved.version);
         if is_whole && !it.is_opposed(&marks) {
             marks.end(&it);
             let present = self.as_read(register).version;
