@@ -10,3 +10,5 @@ By reading: the pin rightly lets the later write lift the interlock, and the mot
 It was not patched, since that would have been one more rule of pins. **It ended with** [overrides](../decisions/whatever-goes-round-the-log-is-an-override.md): a stop outlasts every entry that came before the log was told of it, so the start meets the interlock.
 
 **Test.** `to_clear_an_unsaved_interlock_lets_no_earlier_start_through`.
+
+That was not quite enough. If the stop is listed, and the holder then gets the start and the clearing in one step, no entry has the stop. So a stop counts as written just before the entry that ends it. `a_missed_start_meets_an_unsaved_interlock_that_ends_in_the_same_step` fails without that.

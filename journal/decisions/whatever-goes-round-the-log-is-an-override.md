@@ -1,12 +1,12 @@
 # Whatever goes round the log is an override
 
-**Status: decided and modelled, and not in the product.** Survivors' writes are still [merged](../../crates/log/src/state/merges.rs), and stops still have [pins](a-halt-pins-its-point.md) and [witnesses](a-write-has-witnesses.md). [Where it stands](#where-it-stands) has the rest.
+**Status: built.** It replaces [merges](a-survivors-writes-are-entries.md), [pins](a-halt-pins-its-point.md) and [witnesses](a-write-has-witnesses.md), whose entries still replay. [What was built](#what-was-built) has the parts, and [what went wrong](#what-went-wrong-in-building-it) the changes to the design.
 
 ## The problem
 
-A value reaches control by three routes: the log, a survivor's writes, and a stop that cannot be saved. Afterwards, times, witnesses, serials and keys each try to put the three in one order. Six open bugs come from the seams between those:
+A value reached control by three routes: the log, a survivor's writes, and a stop that cannot be saved. Afterwards, times, witnesses, serials and keys each tried to put the three in one order. Six bugs came from the seams between those:
 `a-merged-write-yields-to-an-earlier-halt`, `a-dead-survivors-setpoints-go-back`, `a-restarted-survivors-alarm-shows-late`, `a-survivor-shows-a-beaten-write`, `a-reseed-saves-half-a-batch` and a reseed's stray `unsaved` mark.
-Witnesses also make a write that opens something wait for an absent gateway and copy, which an outside check saw on every seed.
+Witnesses also made a write that opens something wait for an absent gateway and copy, which an outside check saw on every seed.
 
 ## The choice
 
@@ -16,7 +16,7 @@ Do not date what goes round the log. Show it apart, until the log ends it.
 2. **No timer ends it.** One that is no stop ends at a client's entry of its point beyond its base. A stop outlasts such entries.
 3. **The holder reports it to the log.** A stop is saved if no client has written since its base, and ends if the saved value stops as much. Any other is *listed*, until a client's next write. The log refuses a write that is no stop if it came before the entry that told of one.
 4. **A survivor keeps one table,** with each point's last value, and answers once control has the write and the disk has the table. That goes in as one entry.
-5. **A table feeds only a state that was lost.**
+5. **A table feeds no state that another holder has driven since:** only a lost one, or one whose gateway was away.
 6. **A reseed moves nothing.** A value in use that it gives up becomes an override.
 7. **An override is never a new order,** and logic never lifts a client's unsaved stop.
 
@@ -34,36 +34,60 @@ The first model of these rules had one point, no motor, and none of control's or
 | Logic starts the motor over a client's stop. Forbidding only starts would not do: a trip could replace the stop, and a start the trip | 2 | Control writes *nothing* over a client's stop that stands |
 | A survivor that lags starts afresh and trips. It then takes a start that logic had saved long before | 11 | Control puts back any write from before its trip, even its own |
 
-One rule became simpler. Control's writes under a token were to be overrides, and its trips were to outlast clients' entries and be listed. They can stay the replies that they are today, with the table keeping them through a blackout, since dates already order a trip beside a start. So no trip is ever listed, or needs a second write.
+One rule became simpler. Control's writes under a token were to be overrides, and its trips were to outlast clients' entries and be listed. They can stay the replies that they were, with the table keeping them through a blackout, since dates already order a trip beside a start. So no trip is ever listed, or needs a second write.
 
 It holds in 3.1 million states with two tokens, 2.8 million with logic and a lost state, and 1.3 million with logic and a reseed. Each has three writes.
 
-**What it excuses.** A stop whose state was lost acts again when its report lands, even after a later start. A client's entry beyond an override's base takes control back to that entry, though it may be the older. Logic may replace a *saved* stop, as today. After a reseed, a trip that is in use may be saved over a later start that control never took.
+**What it excuses.** A stop whose state was lost acts again when its report lands, even after a later start. A client's entry beyond an override's base takes control back to that entry, though it may be the older. Logic may replace a *saved* stop, as before. After a reseed, a trip that is in use may be saved over a later start that control never took.
 
 **Wrong guesses in the model itself.** I first let any write that overlapped a stop lift it, and the log's refusal of an earlier write then seemed needless. The guarantee is that the lift *began* later. And I first gave trips no dates, so a client's stop hid a trip from the earlier start that came next.
 
 ## The test where the designs meet
 
-[`stops_through_tokens`](../../checks/sim/tests/simulation/stories/stops_through_tokens.rs) draws outages in the simulator: a holder that is cut from the log, full disks, tokens beside a hidden majority, dead survivors and their late return. It judges only by what clients were told and what the actuators did, so it holds for today's rules and must hold for these.
+[`stops_through_tokens`](../../checks/sim/tests/simulation/stories/stops_through_tokens.rs) draws outages in the simulator: a holder that is cut from the log, full disks, tokens beside a hidden majority, dead survivors and their late return. It judges only by what clients were told and what the actuators did, so it held for pins and had to hold for overrides.
 
 With writes drawn purely at random it passed on a build whose pins did nothing. Chance seldom gives a missed lift and then its stop, so half of the cuts and tokens now end with that pair. It then fails on that build, and on one that takes every write for a fresh order.
 The simulator's audit knew a write only by its call's number, and said that nobody had written the stops. `write_audited` tells it the values.
 
 It has a motor, a hand station, and a batch whose abort doses a quench. I first required the batch's *feed* to open within its start's deadline, and some seeds failed. The test was wrong: a step waits until its record is saved. It now requires that of the batch's beginning, and an order of its own for each opening.
-CI runs 24 seeds. Of 400, one shows [an open bug of today's rules](../bugs/a-missed-start-passes-an-unsaved-interlock.md).
+CI runs 24 seeds. Of 400, one showed [a bug of pins](../bugs/a-missed-start-passes-an-unsaved-interlock.md). With overrides it passed at its first run, and then on 600 seeds.
 
-## Where it stands
+## What was built
 
-The model and that test are built. Nothing below is in the product. Step 1, and the table of step 5 without its disk, are written and have unit tests, in the commit "Let the log judge overrides", whose changes are kept out of the product until something uses them. In the order in which to build it:
+| Part | Where | What it does |
+|---|---|---|
+| The rule | `model/src/overrides.rs` | Says whether an override stands. The log and control both ask it |
+| The judge | `log/src/state/overrides` | Saves, lists or ends each reported override |
+| The table | `log/src/writes/table.rs` | A survivor's last value of each point, its keys, and what it has inherited |
+| One path to the holder | `line/src/driver/direct.rs` | Gives out ids and bases, and answers once the gateways have committed the write |
+| A slot | `control/src/layout.rs`, `settings/overrides.rs` | Holds an id, a base and whether it is a stop. `Scan::reply` leaves a stop alone |
+| Dates | `control/src/stops.rs` | All that is left of pins: when a point last had an unsaved stop, which voids older orders and forces |
 
-1. **The log's judge** (`log/src/state`). For each register that has had an override: the last entry that told of a stop, the two marks, and what is listed. It need know only who wrote a point *last*, which the model confirms, so plain registers cost nothing. It knows no motors, so a report names the version of a saved value that stops as much. One new operation carries a report or a table. Keep `Merge`, `Adopt`, `Spend` and `Witnessed` only to replay old files.
-2. **Ids come from the driver,** for stops and survivors' writes alike. A step's `DriveTime` is already an epoch and a count, and orders a client's write beside control's own. The base is the furthest of the copy's log and every section's position.
-3. **A slot** (`control/src/layout.rs`) trades its serial for an id, a base and whether it is a stop. `Settings` then compares those with the log's marks, and `pins.rs` and `spent.rs` go. A motor's marks travel with its stop, and control must still be able to clear them. Two uses of pins need a new home: the date of the last unsaved stop, which voids older forces, and `Section::cutoff`.
-4. **One path to the holder** (`line/src/driver/halts.rs`), which already waits for each gateway to commit a stop. Its echo of a stamp stays, since it keeps a held-up stop from undoing a later write.
-5. **The table** replaces `log/src/writes/{unsaved,slips,adoption,old_keys}.rs` and most of `points/src/replica/survivor.rs`. Values go by name, so 5,000 points with 1,024 long keys can outgrow an entry: bound clients' settings in bytes too, and let stops and control's writes spill into a second. Keep the probe of the disk before control takes a write. A survivor records its own write, as it does an unsaved stop. `migrate` refuses a survivor's unsaved writes, so old tables need no conversion.
-6. **Witnesses go,** with their messages.
-7. Reads, the status, an alarm, `baton overrides` with `--keep` and `--drop`, the simulator's judge, the audit, the outside check, the stories and the guides. Then the models `merges`, `adoptions`, `pins` and `witnesses` go.
+**Ids are a plain count,** and not the step's time as planned. Two things can happen in one microsecond of the simulator's, and a reply must outrank the write that it answers. Control's replies draw from the same count when they are reported.
 
-Steps 3 to 6 cannot land apart. Pins order survivors' stops too, so survivors alone would keep pins and witnesses beside the new ids, and need rules between them.
+**A state stores no zeros at its end.** An id and a base are four words, beside a slot's two, and a section has thousands of slots. They lie at the end of the state, so a line that has had no override copies and compares nothing more. A separate sparse map would have needed a second form of patch.
 
-The unfinished work is commit 0e735be4, which is in the history though none of its changes is. `git cherry-pick 0e735be4` brings it back: the rule for overrides, the log's judge, and the survivor's table without its disk.
+**Control may clear two kinds of stop:** a motor's or a program's mark, and a batch's stop or abort that names a later batch. Each has done its work once it is taken. The reply names the override, and the log ends that.
+
+**A reseed keeps no record.** Nobody could be asked to keep or drop an alarm's state or a mark, and control writes those again by itself.
+
+## What went wrong in building it
+
+The design gave up two things as the price of being simple. Each had been a bug, with stories that then failed. A weaker promise is no fix, so both came back, at a part of their old cost.
+
+| Given up | Stories that failed | First try | What was kept |
+|---|--:|---|---|
+| A stop acts once for each key | 12 | The copy that passed the stop on remembered its key. But that copy is the one that is cut off from the log, and the repeat goes to another | The *holder's* copy knows the keys, and tells the log. Control's state has none, so a holder that is itself cut off can stop a motor again |
+| A saved value that a survivor has only from a gateway outlasts a blackout | 8 | Its base was the survivor's last entry. The model took 11 steps to show that an older entry, arriving first, then takes control back | It is an override in the table that is never reported from there. Its base is the state's position, and it ends if the log turns out to have that value |
+
+Five more came from the parts meeting.
+
+- **"A table feeds only a lost state" left out a gateway that is away.** Its survivor answers on the disk alone, and the gateway then came back with a living state and never got the write. A state now keeps the epoch of its last step, and takes what the table has from that epoch on.
+- **Ids needed a lease.** A survivor that had lost its gateways refused every write. A token's epoch is its own for as long as the token lasts, so that is enough.
+- **The base left out a survivor's uncommitted entries,** when it led the log and did not run on them. One that was committed afterwards undid its later write.
+- **A write could get a second id,** if its token was renewed or the line revised while it waited for a slow gateway. It would then have lifted a stop that had followed it. This was found by reading. A survivor's write now keeps its first id.
+- **The log took a point that was never written for zero.** It knows no initial values, so it ended an override of zero as needless, and a reseed put a loop back in automatic.
+
+The model got *absences* for the first of these and for inherited values. It holds in 1.5 million states with two writes, two tokens and a lost state, and in 0.6 million with three writes and one token. It needs one more excuse: a stop that control never had acts when its table lands, as one does that was lost with a state.
+
+**Absences do not hold together with a reseed,** in 14 steps. A stop is only in a table. An earlier start is saved after it, and a second token's reseed gives that up and keeps it as an override. The state is lost and the table feeds the stop, and then the report of the kept value lands and outranks it. That starts no motor, since an override is no order, but a valve would open. It is the late report of a reseed again, with two more faults, and is not fixed.
