@@ -283,7 +283,8 @@ impl<'a> Reader<'a> {
 
     fn offer(&self, slot: Slot) -> Option<Offer> {
         let held = slot.get(self.state);
-        if let Some(offer) = self.new_override(slot, held) {
+        let kept = self.given_up_by_a_reseed(slot, held);
+        if let Some(offer) = kept.or_else(|| self.new_override(slot, held)) {
             return Some(offer);
         }
         if !self.takes_entries {
@@ -311,12 +312,8 @@ impl<'a> Reader<'a> {
         if held.author != Author::Log || held.value == entry.value {
             return None;
         }
-        let is_outdated = slot.is_outdated(self.state);
-        if !is_outdated && let Some(offer) = self.given_up_by_a_reseed(slot, held) {
-            return Some(offer);
-        }
         let knows_better = self.is_level && settings.alone.is_none() && !settings.is_surviving
-            || self.is_level && is_outdated && !settings.is_written(slot)
+            || self.is_level && slot.is_outdated(self.state) && !settings.is_written(slot)
             || slot.is_unread(self.state);
         // An order that the state has passed once must not be carried out again.
         knows_better.then(|| Offer::new(slot, entry.undated(), Route::Log))

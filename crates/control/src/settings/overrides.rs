@@ -152,14 +152,19 @@ impl Reader<'_> {
 
     /// A reseed moves nothing: a value in use that it has given up becomes an override.
     pub(super) fn given_up_by_a_reseed(&self, slot: Slot, held: Held) -> Option<Offer> {
-        let base = self.settings.newest();
-        if self.position?.reseed() >= base.reseed() || slot.is_record {
+        let (position, base) = (self.position?, self.settings.newest());
+        if position.reseed() >= base.reseed() || held.author != Author::Log {
             return None;
         }
-        // The survivor's own writes are later, whenever its table lands.
-        let marks = self.settings.marks_of(slot);
-        let id = OverrideId::start_of(self.section.epoch(self.state))
-            .max(marks.ended.max(marks.replied).max(held.id).next());
+        let entry = self.settings.latest(slot);
+        let is_given_up = entry.value != held.value && entry.position <= position;
+        if !is_given_up || slot.is_record || slot.is_outdated(self.state) {
+            return None;
+        }
+        // It is later than all that the log knows of, and earlier than the survivor's writes, whenever its table lands.
+        let OverrideMarks { ended, replied, listed, .. } = self.settings.marks_of(slot);
+        let known = listed.map(|it| it.id).unwrap_or_default().max(ended).max(replied).max(held.id);
+        let id = OverrideId::start_of(self.section.epoch(self.state)).max(known.next());
         let it = Override { id, value: held.value, base, kind: OverrideKind::Setting };
         Some(Offer {
             is_echo: true,
