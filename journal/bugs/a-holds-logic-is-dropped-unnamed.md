@@ -4,6 +4,6 @@
 
 **Cause.** `model/src/config/programs/owns.rs` asks about `Held` only if the phase leaves a motor or a loop to its batch.
 
-**Open.** `check` should refuse it, and name `on = ["hold"]`.
+**Fix.** `baton check` works out what a scan can assign in `Held`, and refuses what `Running` would not. [Only work moves equipment](../decisions/only-work-moves-equipment.md) says how.
 
-**Test.** `crates/control/tests/line/owners/resumed.rs`, expected to fail. An outside test found it on real processes, too late for a fix to be tried with care.
+**Test.** `logic_that_is_kept_for_a_hold_or_a_resume_is_refused_however_it_is_written`, in `crates/control/tests/line/owners/refusals.rs`. An outside test found it on real processes.

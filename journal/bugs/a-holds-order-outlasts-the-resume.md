@@ -4,6 +4,6 @@
 
 **Cause.** `acquire` in `control/src/batch/equipment.rs` skips what belongs to the batch, and nothing puts back what the hold's phase has written over.
 
-**Open.** The batch should keep what its complete steps last asked of such equipment, and ask it again at the resume.
+**Fix.** A hold's phase only borrows such points. The record has how it found them, and the resume puts them back. [Only work moves equipment](../decisions/only-work-moves-equipment.md) has the options.
 
-**Test.** `crates/control/tests/line/owners/resumed.rs`, expected to fail. An outside test found it on real processes, too late for a fix to be tried with care.
+**Test.** `what_a_holds_phase_has_changed_is_as_the_batch_left_it_after_the_resume`, in `crates/control/tests/line/owners/resumed.rs`. An outside test found it on real processes.

@@ -4,6 +4,6 @@
 
 **Cause.** `put_off` in `control/src/batch/logic.rs` makes an order that is assigned in `Held` a standing one.
 
-**Open.** A paused phase's orders could be dropped, and not kept. Better still, `check` could refuse any phase whose assignments to equipment depend on `Held`, which would end [its sibling](a-holds-logic-is-dropped-unnamed.md) too.
+**Fix.** `baton check` refuses a phase that asks anything but rest of the plant because it is `Held`, and names `on = ["hold"]`. To drop a paused phase's orders would lose a stop that it gives only once. [Only work moves equipment](../decisions/only-work-moves-equipment.md) has the rest.
 
-**Test.** `crates/control/tests/line/owners/resumed.rs`, expected to fail. An outside test found it on real processes, too late for a fix to be tried with care.
+**Test.** `logic_that_is_kept_for_a_hold_or_a_resume_is_refused_however_it_is_written`, in `crates/control/tests/line/owners/refusals.rs`. An outside test found it on real processes.

@@ -4,6 +4,6 @@
 
 **Cause.** `Restarting` lasts one scan, whatever `Done` is.
 
-**Open.** Either the phase may wait there, as it may in `Starting`, or `check` must refuse one that sets `Done` there.
+**Fix.** `baton check` refuses a phase that waits, or opens a valve, only in `Restarting`, and says to do that in `Running`. [Only work moves equipment](../decisions/only-work-moves-equipment.md) says why it may not wait there.
 
-**Test.** `crates/control/tests/line/owners/resumed.rs`, expected to fail. An outside test found it on real processes, too late for a fix to be tried with care.
+**Test.** `logic_that_is_kept_for_a_hold_or_a_resume_is_refused_however_it_is_written`, in `crates/control/tests/line/owners/refusals.rs`. An outside test found it on real processes.

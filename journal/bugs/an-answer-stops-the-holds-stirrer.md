@@ -4,6 +4,6 @@
 
 **Cause.** `work_on` in `control/src/batch/equipment.rs` keeps a feed shut, whoever owns it, once a held step has time to count again.
 
-**Open.** That should apply only while the step itself is at work.
+**Fix.** That applies only while the step is at work, or its batch runs.
 
-**Test.** `crates/control/tests/line/owners/resumed.rs`, expected to fail. An outside test found it on real processes, too late for a fix to be tried with care.
+**Test.** `an_answer_about_a_dose_leaves_the_stirrer_of_a_holds_phase_running`, in `crates/control/tests/line/owners/resumed.rs`. An outside test found it on real processes.

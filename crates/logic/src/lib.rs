@@ -22,6 +22,7 @@
 
 mod compiler;
 mod expression;
+mod foresight;
 mod machine;
 mod program;
 mod scalar;
@@ -31,6 +32,7 @@ mod syntax;
 mod variable;
 
 pub use expression::Expression;
+pub use foresight::{Assignee, Assignment};
 pub use machine::{Cause, Fault, Moment};
 pub use program::{External, Origin, OwnVariable, Program, Run};
 pub use scalar::Scalar;

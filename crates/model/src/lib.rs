@@ -57,7 +57,7 @@ pub use blocks::{
     Comparison, Condition, Conduct, Confirmation, Described, Equipment, Feedforward, Flow, Formula,
     Given, HoldCause, Input, Leg, Link, Loop, LoopPoints, Mode, Motor, OnOff, Phase, Priority,
     Program, Prompt, Purpose, Reading, Recipe, RecipeStep, Remote, Request, Schedule, Select,
-    Sources, Stop, Target, Test, Total, Tracking, Tunable, value_of,
+    Sources, Stop, Target, Test, Total, Tracking, Tunable, safe_output, value_at_rest, value_of,
 };
 pub use book::{Append, BookLine, OpenBooks};
 pub use catalog::{Catalog, Point, PointKind, Usage};

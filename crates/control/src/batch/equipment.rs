@@ -114,11 +114,15 @@ impl BatchBlock {
         let state = scan.get(self.state);
         let is_to_run = matches!(state, Running | Restarting);
         let has_taken_an_order = scan.get(self.ordered_at) != scan.before.get(self.ordered_at);
+        let owns = |phase: &PhaseBlock| phase.equipment.owns.contains(&id);
+        let has_begun = |phase: &PhaseBlock| owns(phase) && phase.has_begun(&scan.next.state);
+        let is_at_work = |phase: &PhaseBlock| owns(phase) && scan.get(phase.work) != Work::None;
         Claim {
             work: self.work_on(scan, item),
             // What the batch is about to have anyway need not stop meanwhile.
             is_ordered: has_taken_an_order && !(is_to_run && item.is_a_batchs(scan)),
-            is_a_batchs: state.is_active() && item.is_a_batchs(scan),
+            will_go_on: state.is_active() && item.is_a_batchs(scan) || self.steps().any(has_begun),
+            is_lent: self.called_phases().any(is_at_work),
         }
     }
 
@@ -132,7 +136,9 @@ impl BatchBlock {
         let is_kept = is_running && (item.is_a_batchs(scan) || item.is_handed_on(scan));
         let mut work = if is_kept { Work::Full } else { Work::None };
         for phase in &self.phases {
-            if scan.get(phase.state).is_active() && phase.clock.is_repeating(scan, item.id) {
+            let is_to_work = is_running && scan.get(phase.state).is_active()
+                || scan.get(phase.work) != Work::None;
+            if is_to_work && phase.clock.is_repeating(scan, item.id) {
                 return Work::None;
             }
             if phase.equipment.owns.contains(&item.id) && !phase.has_shut(scan, item.id) {

@@ -16,7 +16,7 @@ pub use self::afterrun::Guarded;
 use self::clock::Clock;
 pub use self::link::Link;
 pub use self::memory::{Memory, Variable};
-pub use self::order::{Kind, Order};
+pub use self::order::{Kind, Order, kind_of};
 use self::retained::Retained;
 pub use self::retained::RetainedValues;
 pub use self::routine::{Finished, Routine};

@@ -1,6 +1,6 @@
 //! A written point by which logic sets a motor, a loop or a follower going.
 
-use baton_model::{Command, Line, Mode, PointId, Target};
+use baton_model::{Command, Line, Mode, PointId, safe_output};
 
 use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
@@ -45,13 +45,7 @@ impl Order {
             Output::Loop(at) => [line.loops[at].points.mode, line.loops[at].points.manual],
             _ => [point; 2],
         };
-        let kind = match output {
-            Output::Motor(_) => Kind::Command,
-            Output::Loop(_) if point == controls[0] => Kind::Mode,
-            Output::Loop(_) if point == controls[1] => Kind::Manual,
-            Output::Loop(_) => Kind::Setpoint,
-            Output::Valve(_) | Output::Followed(_) => Kind::Followed,
-        };
+        let kind = kind_of(line, point, output);
         let halt = match (kind, output) {
             (Kind::Command, _) => Some(Command::Stop.value()),
             (Kind::Mode, _) => Some(Mode::Manual.value()),
@@ -141,14 +135,13 @@ impl Order {
     }
 }
 
-/// The output at which all of a loop's actuators are in their safe states, if there is one.
-fn safe_output(line: &Line, target: &Target) -> Option<f64> {
-    let Target::Legs(legs) = target else { return None };
-    let safe = || {
-        legs.iter()
-            .filter_map(|it| Some((it, f64::from(line.actuators[it.actuator.index()].safe?))))
-    };
-    let mut outputs =
-        safe().map(|(leg, at)| leg.closed_at + (leg.open_at - leg.closed_at) * at / 100.0);
-    outputs.find(|&output| safe().all(|(leg, at)| leg.position(output) == at))
+/// What this point is to the output that it moves.
+pub fn kind_of(line: &Line, point: PointId, output: Output) -> Kind {
+    match output {
+        Output::Motor(_) => Kind::Command,
+        Output::Loop(at) if point == line.loops[at].points.mode => Kind::Mode,
+        Output::Loop(at) if point == line.loops[at].points.manual => Kind::Manual,
+        Output::Loop(_) => Kind::Setpoint,
+        Output::Valve(_) | Output::Followed(_) => Kind::Followed,
+    }
 }

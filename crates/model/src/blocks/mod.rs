@@ -19,7 +19,7 @@ pub use batch::{
 pub use calculation::{Calculation, Formula, Input, Total};
 pub use condition::{Comparison, Condition};
 pub use motor::{Command, Confirmation, Motor, OnOff};
-pub use ownership::{Actuators, Conduct, Equipment, Flow, Request};
+pub use ownership::{Actuators, Conduct, Equipment, Flow, Request, safe_output, value_at_rest};
 pub use pid_loop::{Feedforward, Leg, Loop, LoopPoints, Mode, Remote, Select, Target, Tracking};
 pub use program::{Binding, Program, Sources, Stop, value_of};
 pub use reading::{BlockId, Described, Purpose, Reading, Test};

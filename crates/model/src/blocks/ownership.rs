@@ -281,3 +281,22 @@ impl Line {
         warnings
     }
 }
+
+/// The value of a written point at which its follower is safe. A calculation cannot be undone, so behind one it is the initial value.
+pub fn value_at_rest(line: &Line, point: PointId) -> f64 {
+    let (min, max) = line.catalog.span(point);
+    let safe = line.actuators.iter().filter(|it| it.follows == Some(point)).find_map(|it| it.safe);
+    safe.map_or(line.catalog.initial(point), |safe| min + (max - min) * f64::from(safe) / 100.0)
+}
+
+/// The output at which all of a loop's actuators are in their safe states, if there is one.
+pub fn safe_output(line: &Line, target: &Target) -> Option<f64> {
+    let Target::Legs(legs) = target else { return None };
+    let safe = || {
+        legs.iter()
+            .filter_map(|it| Some((it, f64::from(line.actuators[it.actuator.index()].safe?))))
+    };
+    let mut outputs =
+        safe().map(|(leg, at)| leg.closed_at + (leg.open_at - leg.closed_at) * at / 100.0);
+    outputs.find(|&output| safe().all(|(leg, at)| leg.position(output) == at))
+}

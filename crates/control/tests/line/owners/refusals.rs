@@ -6,6 +6,9 @@ const TIMED: &str = "T(TRUE, T#4s); Done := T.Q;";
 const FAR_FOLLOWER: (&str, &str) =
     ("name = \"FAR\"", "name = 'FAR'\nactuators = [{ name = 'FV', safe = 0, follows = 'K-NOTE' }]");
 
+const STIRS_IN_EACH_STATE: &str =
+    "CASE State OF Running: Pump := TRUE; Held: Pump := TRUE; END_CASE;";
+
 type Edits<'a> = &'a [(&'a str, &'a str)];
 
 /// P has these keys and this body, and Q does nothing.
@@ -23,7 +26,7 @@ fn a_phase_owns_and_is_timed_by_what_it_assigns_directly() {
     let equipment = &line.batch_units[0].phases[0].equipment;
     let direct = ["K-FEED", "D-PUMP"].map(|tag| line.actuator_named(tag).unwrap()).into();
     assert_eq!([&equipment.owns, &equipment.clock], [&direct; 2]);
-    for body in [TIMED, "Mode := 1; Sp := 9.0;", "NOTE := 1.0;", "FEED := State = Held;"] {
+    for body in [TIMED, "Mode := 1; Sp := 9.0;", "NOTE := 1.0;"] {
         check("", body, &[]).unwrap();
     }
 }
@@ -48,7 +51,7 @@ fn each_refusal_names_its_edit() {
         ("clock = ['FEED']", "FEED := TRUE;", &[holds], "give it a number for `safe`"),
         ("", "FEED := State = Aborting;", &[], r#"a phase of its own that has on = ["abort"]"#),
         ("", "CASE State OF Holding: FEED := TRUE; END_CASE;", &[], r#"on = ["hold"]"#),
-        ("", "Pump := State = Held;", &[], "write through_hold = true"),
+        ("", STIRS_IN_EACH_STATE, &[], "write through_hold = true"),
         ("", "NOTE := 1.0;", &[FAR_FOLLOWER], r#"write leaves = ["FAR-FV"]"#),
         ("leaves = ['D-PUMP']", "Pump := TRUE;", &[], "give it an interlock on K-P.STATE"),
         ("leaves = ['FEED']", "FEED := TRUE;", &[], "move it from `leaves` to `owns`"),
@@ -71,6 +74,82 @@ fn each_refusal_names_its_edit() {
     for (keys, body, edits, words) in cases {
         let refusal = check(keys, body, edits).err().unwrap_or_default();
         assert!(refusal.contains(words), "{keys} {body}: {refusal}");
+    }
+}
+
+#[test]
+fn logic_that_is_kept_for_a_hold_or_a_resume_is_refused_however_it_is_written() {
+    let (moved, waits) = (r#"on = ["hold"]"#, "wait or flush while it is `Running`");
+    for (keys, body, words) in [
+        ("", "FEED := State = Held;", moved),
+        ("", "FEED := State <> Running AND KG > 60.0;", moved),
+        ("", "FEED := KG > 60.0 OR State = Held;", moved),
+        ("", "IF State = Held OR KG > 60.0 THEN Pump := TRUE; END_IF;", moved),
+        (
+            "",
+            "CASE State OF Starting, Restarting: ; Running: ; ELSE Pump := TRUE; END_CASE;",
+            moved,
+        ),
+        ("", "Once := State = Held; Pump := Once;", moved),
+        ("", "IF State = Running THEN N := KG; ELSE N := ODD; END_IF; Man := N + 1.0;", moved),
+        ("", "Man := SEL(State = Held, KG, ODD);", moved),
+        ("", "FEED := TRUE; IF State = Running THEN FEED := KG < 60.0; END_IF;", moved),
+        ("", "Pump := Done;", moved),
+        (
+            "",
+            "CASE State OF Running, Held: FEED := KG > 60.0; END_CASE;",
+            "write through_hold = true",
+        ),
+        (
+            "",
+            "IF State = Running THEN Out := 0.0; ELSE Out := Out + 1.0; END_IF; Pump := Out > 50.0;",
+            moved,
+        ),
+        ("", "IF ODD = 3.0 OR State = Held AND KG > 60.0 THEN Pump := TRUE; END_IF;", moved),
+        ("", "FEED := State = Held AND KG > 60.0 OR ODD = 3.0;", moved),
+        ("", "IF State = Held THEN NOTE := 1.0; END_IF;", moved),
+        ("owns = ['FV']", "IF State = Running THEN Sp := 90.0; ELSE Sp := 25.0; END_IF;", moved),
+        ("owns = ['YV']", "On := State = Held;", moved),
+        ("leaves = ['XV']", "OPEN := State <> Held;", moved),
+        ("through_hold = false", "Pump := State = Held;", moved),
+        ("through_hold = true", "Pump := TRUE; FEED := State <> Held;", moved),
+        ("", "IF State = Starting OR State = Restarting THEN Done := KG < 60.0; END_IF;", waits),
+        ("", "CASE State OF Restarting: T(TRUE, T#2s); Done := T.Q; END_CASE;", waits),
+        ("through_hold = true", "FEED := State = Restarting;", waits),
+    ] {
+        let edits = if keys.contains("YV") { &[FOLLOWS_ON][..] } else { &[] };
+        let refusal = check(keys, body, edits).err().unwrap_or_default();
+        assert!(refusal.contains(words) && refusal.contains("(k.st:"), "{keys} {body}: {refusal}");
+    }
+    for (keys, body) in [
+        ("", "FEED := State = Running AND KG < 60.0; Pump := State <> Held;"),
+        (
+            "",
+            "CASE State OF Running: FEED := TRUE; ELSE FEED := FALSE; Pump := FALSE; Mode := 0; END_CASE;",
+        ),
+        ("", "T(State <> Starting, T#6s); FEED := NOT T.Q; Done := T.Q OR State <> Running;"),
+        ("", "IF State = Running THEN T(TRUE, T#6s); Done := T.Q; END_IF; FEED := NOT T.Q;"),
+        (
+            "",
+            "IF State = Starting THEN Out := KG; Done := KG > 5.0; END_IF; FEED := KG - Out < 9.0;",
+        ),
+        ("", "IF State <> Starting THEN Done := KG > 60.0; END_IF; FEED := NOT Done;"),
+        ("", "IF State = Restarting THEN Pump := TRUE; Once := TRUE; END_IF;"),
+        (
+            "through_hold = false",
+            "IF KG > 1.0 THEN IF State = Held AND KG > 9.0 THEN Report := TRUE; END_IF; Pump := TRUE; END_IF;",
+        ),
+        ("", "IF State = Running THEN Once := TRUE; END_IF; Pump := Once;"),
+        ("", "Pump := Once; IF State = Running THEN Once := TRUE; END_IF;"),
+        ("", "On := State = Held; Report := On; Failed := On;"),
+        (
+            "through_hold = true",
+            "CASE State OF Running: Pump := TRUE; ELSE Pump := FALSE; END_CASE;",
+        ),
+        ("through_hold = true", STIRS_IN_EACH_STATE),
+        ("through_hold = false", STIRS_IN_EACH_STATE),
+    ] {
+        check(keys, body, &[]).unwrap_or_else(|refusal| panic!("{body}: {refusal}"));
     }
 }
 

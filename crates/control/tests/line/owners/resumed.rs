@@ -1,4 +1,4 @@
-//! Phases that `baton check` accepts, and that do other than their text says in a hold or after it.
+//! After a resume, equipment is as the batch and its steps had asked, whatever the hold has done with it.
 
 use baton_known::still_fails;
 
@@ -7,46 +7,6 @@ use super::*;
 fn hold(rig: &mut Rig) {
     give(rig, "K-BATCH.HOLD", 1.0, 2.0);
     assert_eq!(state(rig), BatchState::Held);
-}
-
-#[test]
-fn a_pump_that_a_phase_asks_for_only_in_a_hold_does_not_start_at_the_resume() {
-    let body = "CASE State OF Starting, Restarting: ; Running: FEED := TRUE; Done := FALSE;
-        ELSE Pump := TRUE; END_CASE;";
-    let mut rig = started(body, &[]);
-    hold(&mut rig);
-    resume(&mut rig);
-    rig.run(3.0);
-    assert!(rig.output("K-FEED") > 0.0);
-    still_fails("a-holds-pump-starts-at-the-resume", "the pump runs", || {
-        assert_eq!(rig.output("D-PUMP"), 0.0, "the pump runs");
-    });
-}
-
-#[test]
-fn a_valve_that_a_phase_opens_in_a_hold_opens_unless_the_file_is_refused() {
-    let mut rig =
-        started("FEED := State = Held; IF State = Running THEN Done := FALSE; END_IF;", &[]);
-    hold(&mut rig);
-    still_fails("a-holds-logic-is-dropped-unnamed", "it is shut", || {
-        assert!(rig.output("K-FEED") > 0.0, "it is shut");
-    });
-}
-
-#[test]
-fn a_wait_in_restarting_keeps_the_feed_shut_unless_the_file_is_refused() {
-    let body = "IF State = Starting OR State = Restarting THEN Done := KG < 60.0; END_IF;
-        FEED := State = Running;";
-    let mut rig = started(body, &[]);
-    assert!(rig.output("K-FEED") > 0.0);
-    hold(&mut rig);
-    rig.force("K-KG", 95.0);
-    rig.run(1.0);
-    resume(&mut rig);
-    rig.run(2.0);
-    still_fails("a-resume-skips-its-wait", "it feeds", || {
-        assert_eq!(rig.output("K-FEED"), 0.0, "it feeds");
-    });
 }
 
 #[test]
@@ -69,40 +29,6 @@ fn what_one_feed_of_a_phase_ran_over_is_not_taken_from_the_next() {
 }
 
 #[test]
-fn a_pump_that_a_holds_phase_has_run_is_as_the_batch_left_it_after_the_resume() {
-    let body = "IF State = Running THEN Done := FALSE; END_IF;";
-    let steps = "steps = [{ name = 'FIRST' }, { name = \"P\" }]";
-    let edits = [("steps = [{ name = \"P\" }]", steps)];
-    let mut text = edited(&[UNIT, RECIPE].concat(), &edits);
-    let phases = "phases = [{ name = 'FIRST', file = 'first.st' },
-        { name = 'FLUSH', file = 'flush.st', on = ['hold'] }, ";
-    text = text.replace("phases = [", phases);
-    let sources = [
-        ("k.st", program(body, true)),
-        ("first.st", program("IF State = Running THEN Pump := FALSE; Done := TRUE; END_IF;", true)),
-        (
-            "flush.st",
-            program(
-                "IF State = Running THEN T(TRUE, T#3s); Pump := TRUE; Done := T.Q; END_IF;",
-                true,
-            ),
-        ),
-    ];
-    let sources = Vec::from_iter(sources.iter().map(|(name, text)| (*name, text.as_str())));
-    let mut rig = start(try_parse(&text, &sources).unwrap());
-    rig.run(2.0);
-    give(&mut rig, "K-BATCH.HOLD", 1.0, 2.0);
-    assert!(rig.output("D-PUMP") > 0.0);
-    rig.run(3.0);
-    resume(&mut rig);
-    rig.run(4.0);
-    assert_eq!(state(&rig), BatchState::Running);
-    still_fails("a-holds-order-outlasts-the-resume", "the pump runs", || {
-        assert_eq!(rig.output("D-PUMP"), 0.0, "the pump runs");
-    });
-}
-
-#[test]
 fn an_answer_about_a_dose_leaves_the_stirrer_of_a_holds_phase_running() {
     let body = "IF State = Running THEN T(TRUE, T#20s); FEED := NOT T.Q; Pump := TRUE; Done := T.Q; END_IF;";
     let keeps = ("'hold'", "Pump := TRUE; IF State = Running THEN Done := FALSE; END_IF;");
@@ -115,7 +41,94 @@ fn an_answer_about_a_dose_leaves_the_stirrer_of_a_holds_phase_running() {
     assert!(rig.output("D-PUMP") > 0.0 && doubt(&rig).is_some());
     say_what_was_fed(&mut rig, 6.0);
     rig.run(3.0);
-    still_fails("an-answer-stops-the-holds-stirrer", "it has stopped", || {
-        assert!(rig.output("D-PUMP") > 0.0, "it has stopped");
-    });
+    assert!(rig.output("D-PUMP") > 0.0, "it has stopped");
+}
+
+/// A complete step has given the `first` orders. P does nothing, and a hold calls a phase that gives its own for 3 s.
+fn after_a_first_step(first: &str, in_the_hold: &str, edits: &[(&str, &str)]) -> Rig {
+    let phases = "phases = [{ name = 'FIRST', file = 'first.st' },
+        { name = 'FLUSH', file = 'flush.st', on = ['hold'], clock = [], FLUSH_KEYS }, ";
+    let steps = ("steps = [{ name = \"P\" }]", "steps = [{ name = 'FIRST' }, { name = 'P' }]");
+    let text =
+        edited(&[UNIT, RECIPE].concat(), &[&[("phases = [", phases), steps], edits].concat());
+    let running = |body: &str| program(&format!("IF State = Running THEN {body} END_IF;"), true);
+    let sources = [
+        ("k.st", &*running("Done := FALSE;")),
+        ("first.st", &*running(&format!("{first} Done := TRUE;"))),
+        ("flush.st", &*running(&format!("T(TRUE, T#3s); {in_the_hold} Done := T.Q;"))),
+    ];
+    start(try_parse(&text.replace(", FLUSH_KEYS", ""), &sources).unwrap())
+}
+
+#[test]
+fn what_a_holds_phase_has_changed_is_as_the_batch_left_it_after_the_resume() {
+    let of_the_unit =
+        [("recipes =", "owns = ['FV', 'XV']\nrecipes ="), ("FLUSH_KEYS", "owns = ['FV', 'XV']")];
+    let cases: [(_, _, &[_]); 7] = [
+        ("Pump := FALSE;", "Pump := TRUE;", &[]),
+        ("Pump := TRUE;", "Pump := NOT T.Q;", &[]),
+        ("Man := 30.0;", "Man := 80.0;", &[]),
+        ("Man := 30.0;", "Mode := 1;", &[]),
+        ("Mode := 1; Sp := 90.0;", "Sp := 5.0;", &of_the_unit),
+        ("Mode := 1; Sp := 90.0;", "Mode := 0; Man := 0.0;", &of_the_unit),
+        ("OPEN := TRUE;", "", &of_the_unit),
+    ];
+    let values = |rig: &Rig| {
+        let outputs = ["D-PUMP", "K-FV", "K-XV"].map(|it| rig.output(it));
+        (outputs, ["K-FIC.SP", "K-FIC.MODE"].map(|it| rig.get(it)))
+    };
+    for (first, in_the_hold, edits) in cases {
+        for has_blackout in [false, true] {
+            let mut rig = after_a_first_step(first, in_the_hold, edits);
+            rig.force("K-FT", 10.0);
+            rig.run(5.0);
+            let before = values(&rig);
+            give(&mut rig, "K-BATCH.HOLD", 1.0, 5.0);
+            // A blackout leaves any loop that is in manual where its device is.
+            if has_blackout && !first.starts_with("Man") {
+                rig.restart();
+                rig.run(1.0);
+            }
+            resume(&mut rig);
+            rig.run(5.0);
+            assert_eq!(
+                (state(&rig), values(&rig)),
+                (BatchState::Running, before),
+                "{first} {in_the_hold}"
+            );
+        }
+    }
+}
+
+#[test]
+fn what_a_person_stops_or_sets_in_the_hold_stands_after_the_resume() {
+    let of_the_unit = ("recipes =", "owns = ['FV']\nrecipes =");
+    for has_blackout in [false, true] {
+        let orders = "Pump := TRUE; Sp := 90.0;";
+        let mut rig = after_a_first_step(orders, "Pump := TRUE; Sp := 5.0;", &[of_the_unit]);
+        give(&mut rig, "K-BATCH.HOLD", 1.0, 5.0);
+        rig.set_together(&[("D-PUMP.CMD", 0.0), ("K-FIC.SP", 60.0)], 0.0);
+        rig.run(1.0);
+        if has_blackout {
+            rig.restart();
+            rig.run(1.0);
+        }
+        resume(&mut rig);
+        assert_eq!((seconds_on(&mut rig, "D-PUMP", 2), rig.get("K-FIC.SP")), (0.0, 60.0));
+    }
+}
+
+#[test]
+fn what_a_step_assigns_once_in_a_hold_takes_effect_at_the_resume() {
+    let body = "IF KG > 90.0 AND NOT Once THEN NOTE := 7.0; Once := TRUE; END_IF;";
+    let mut rig = started(body, &[]);
+    hold(&mut rig);
+    rig.force("K-KG", 95.0);
+    rig.run(2.0);
+    rig.restart();
+    rig.run(1.0);
+    assert_eq!(rig.get("K-NOTE"), 0.0);
+    resume(&mut rig);
+    rig.run(1.0);
+    assert_eq!(rig.get("K-NOTE"), 7.0);
 }
