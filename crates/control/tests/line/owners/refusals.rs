@@ -121,6 +121,10 @@ fn logic_that_is_kept_for_a_hold_or_a_resume_is_refused_however_it_is_written() 
         let refusal = check(keys, body, edits).err().unwrap_or_default();
         assert!(refusal.contains(words) && refusal.contains("(k.st:"), "{keys} {body}: {refusal}");
     }
+}
+
+#[test]
+fn logic_that_asks_nothing_of_a_hold_but_rest_needs_no_edit() {
     for (keys, body) in [
         ("", "FEED := State = Running AND KG < 60.0; Pump := State <> Held;"),
         (
