@@ -2,11 +2,12 @@
 //! the record says how it found them, and the resume puts them back.
 
 use baton_model::BatchState::Holding;
-use baton_model::{BatchUnit, Binding, Command, PointId, PointKind};
+use baton_model::{BatchUnit, Binding, Command, PointId, PointKind, Writer};
 
 use super::phase::PhaseBlock;
 use super::stops::is_stopped_by_force;
 use super::{BatchBlock, Entry, Values};
+use crate::Offer;
 use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
 use crate::owners::Output;
@@ -54,7 +55,12 @@ impl Loan {
     /// Of a motor only a stop counts, since the resume ends a person's use of it.
     fn set_by_hand(&self, scan: &Scan<'_>) -> Option<f64> {
         let (value, stop) = (scan.setting(self.slot), Command::Stop.value());
-        let is_written = scan.is_written(self.slot) && !scan.is_start;
+        // A blank state gets each point's last write. One that is a person's is later than any that the phase has saved.
+        let is_a_persons = |offer: &Offer| {
+            scan.section.point_of(offer) == self.point && offer.setting.writer != Writer::Control
+        };
+        let is_written = scan.is_written(self.slot)
+            && (!scan.is_start || scan.step.offers.iter().any(is_a_persons));
         if self.kind != Some(Kind::Command) {
             return is_written.then_some(value);
         }

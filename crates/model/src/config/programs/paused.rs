@@ -22,24 +22,30 @@ impl Paused<'_> {
         let is_a_step = self.phase.on.is_empty();
         let is_paused = is_a_step && !self.phase.through_hold;
         if is_paused || self.names_held {
-            for assignment in self.assignments(BatchState::Held)? {
-                self.check_held(assignment, is_paused)?;
+            // What it assigns in `Held`, and not in a state that no phase sees, it has chosen by name.
+            let mut by_name = Vec::new();
+            if self.names_held {
+                by_name = self.assignments(BatchState::Holding, BatchState::Held)?;
+            }
+            for assignment in self.assignments(BatchState::Running, BatchState::Held)? {
+                let is_by_name = by_name.iter().any(|it| it.departs && it.to == assignment.to);
+                self.check_held(assignment, is_paused, is_by_name)?;
             }
         }
         if is_a_step {
-            for assignment in self.assignments(BatchState::Restarting)? {
+            for assignment in self.assignments(BatchState::Running, BatchState::Restarting)? {
                 self.check_restarting(assignment)?;
             }
         }
         Ok(())
     }
 
-    fn assignments(&self, state: BatchState) -> Checked<Vec<Assignment>> {
+    fn assignments(&self, usual: BatchState, state: BatchState) -> Checked<Vec<Assignment>> {
         let given = |state: BatchState| {
             let is_done = state != BatchState::Running;
             [("VAR_GLOBAL.State", state as u64), ("VAR_GLOBAL.Done", is_done.into())]
         };
-        let assignments = self.phase.code.assignments(&given(BatchState::Running), &given(state));
+        let assignments = self.phase.code.assignments(&given(usual), &given(state));
         assignments.ok_or_else(|| {
             let at = &self.table.name;
             let problem = format!("phase {at} is too large to tell what it does in a hold");
@@ -47,7 +53,7 @@ impl Paused<'_> {
         })
     }
 
-    fn check_held(&self, assignment: Assignment, is_paused: bool) -> Checked<()> {
+    fn check_held(&self, assignment: Assignment, is_paused: bool, is_by_name: bool) -> Checked<()> {
         let Some(target) = self.target(assignment.to) else { return Ok(()) };
         let moves = self.flow.reach(target);
         let is_left = !moves.is_disjoint(&self.phase.equipment.leaves);
@@ -61,7 +67,8 @@ impl Paused<'_> {
         }
         let has_chosen = self.table.through_hold.is_some() || !self.phase.on.is_empty();
         let is_as_in_running = !assignment.departs || assignment.is_as_usual;
-        let may_mean_to_work_on = (assignment.departs || self.names_held)
+        let may_stir = self.names_held && !moves.is_disjoint(&self.phase.equipment.leaves_to_batch);
+        let may_mean_to_work_on = (assignment.departs || is_by_name || may_stir)
             && !has_chosen
             && !moves.is_subset(&self.phase.equipment.leaves);
         if is_as_in_running && !may_mean_to_work_on {
