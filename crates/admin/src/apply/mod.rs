@@ -72,6 +72,8 @@ pub struct Proposal {
     /// The gateways that must hear that they are to stop, to restart or to let go.
     concerned: std::collections::BTreeSet<String>,
     given_up_before: Option<GivenUp>,
+    /// The points that were read for the plan, and had no value.
+    valueless: std::collections::BTreeSet<String>,
 }
 
 impl Running {
@@ -152,8 +154,12 @@ impl Running {
         if file.line.members().iter().any(|it| !old.members().contains(it)) {
             Credentials::open_in_turn(dir)?.check_newcomers(&file.line)?;
         }
+        let mut valueless = std::collections::BTreeSet::new();
         for names in used_points(&old, &file.line).chunks(POINTS_PER_READ) {
-            self.present.note(&old, self.copy.read(names).await?.points);
+            let readings = self.copy.read(names).await?.points;
+            valueless
+                .extend(readings.iter().filter(|it| it.1.value.is_none()).map(|it| it.0.clone()));
+            self.present.note(&old, readings);
         }
         self.present
             .ask_the_holder(&LineClient::new(manifest, &old.name), self.revision.number())
@@ -162,7 +168,7 @@ impl Running {
         let dirs = dirs_of(dir, manifest, &file.line.name);
         let has_neighbours = manifest.lines().len() > 1;
         let propose = move || self.proposal(&file, author, dirs, &words, has_neighbours);
-        tokio::task::spawn_blocking(propose).await?
+        Ok(Proposal { valueless, ..tokio::task::spawn_blocking(propose).await?? })
     }
 
     /// Call it before the next deed is made.
@@ -291,7 +297,13 @@ impl Proposal {
         }
         stale.into_iter().for_each(|it| deed.supersede(it));
         deed.meanings.clone_from(&plan.meanings);
-        Self { plan, deed, drafts, concerned: Default::default(), given_up_before: None }
+        let (concerned, valueless) = Default::default();
+        Self { plan, deed, drafts, concerned, given_up_before: None, valueless }
+    }
+
+    /// Whether the line had this point, and no value for it, when the plan was made.
+    pub fn had_no_value(&self, point: &str) -> bool {
+        self.valueless.contains(point)
     }
 
     /// The number that it would have.

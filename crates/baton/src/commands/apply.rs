@@ -3,6 +3,7 @@
 mod nodes;
 mod rollout;
 mod stopped;
+mod watch;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -15,7 +16,7 @@ use baton_admin::apply::{self, Proposal, Running};
 use baton_admin::client::LineClient;
 use baton_admin::init::{LineFile, check_apart};
 use baton_admin::manifest::Manifest;
-use baton_admin::plan::Move;
+use baton_admin::plan::{Change, Move};
 use serde_json::json;
 
 use self::rollout::Rollout;
@@ -236,6 +237,13 @@ impl Job {
             ),
             None => Ok(()),
         }
+    }
+
+    /// What one line's trial can vouch for at another. Nodes are each line's own, and have their own checks.
+    fn edit(&self) -> Option<Vec<&Change>> {
+        let Work::Apply(proposal) = &self.work else { return None };
+        let changes = proposal.plan.changes.iter();
+        Some(changes.filter(|it| !["copy", "gateway"].contains(&&*it.kind)).collect())
     }
 
     fn is_finished(&self) -> bool {

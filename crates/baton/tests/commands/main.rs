@@ -70,6 +70,7 @@ mod restores;
 mod revised;
 mod revisions;
 mod revocation;
+mod rollouts;
 mod rotation;
 mod shares;
 mod sign_in;

@@ -1,21 +1,17 @@
-//! One line changes first, and then the rest, until one is not healthy.
+//! Each edit goes to one line first, and to the others once it has run there, until a line is the worse for it.
 
 use std::path::Path;
 use std::sync::OnceLock;
-use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
-use baton_admin::apply::{ArbiterKey, await_health, await_nodes};
+use anyhow::{Result, anyhow};
+use baton_admin::apply::{ArbiterKey, await_nodes};
 use baton_admin::manifest::Manifest;
 use tokio::time::sleep;
 
+use super::watch::Shown;
 use super::{Job, LINES_AT_ONCE, Outcome, Work, keep_drafts};
 use crate::print::{self, Format};
 use crate::side_by_side;
-
-/// For so long the first line is watched. Gateways report on their devices once a second, and a program stops
-/// once an input has been bad for two.
-const WATCH_THE_FIRST: Duration = Duration::from_secs(3);
 
 pub struct Rollout<'a> {
     pub dir: &'a Path,
@@ -29,32 +25,47 @@ pub struct Rollout<'a> {
 }
 
 impl Rollout<'_> {
-    pub(super) async fn run(&self, jobs: &[Job], pace: super::Pace) -> Result<()> {
+    pub(super) async fn run<'a>(&self, jobs: &'a [Job], pace: super::Pace) -> Result<()> {
         if pace == super::Pace::AllAtOnce {
             for job in jobs.iter().filter(|it| it.of_nodes().is_none()) {
                 self.change(job).await?;
             }
             return self.change_nodes(&Vec::from_iter(jobs.iter().filter_map(Job::of_nodes)));
         }
-        let (first, rest) = match jobs {
-            [] => return Ok(()),
-            [only] => return self.change(only).await,
-            [first, rest @ ..] => (first, rest),
-        };
+        if let [only] = jobs {
+            self.change(only).await?;
+            for harm in only.harm().await.unwrap_or_default() {
+                print::warning(format!("{}: {harm}", only.line.name()));
+            }
+            return Ok(());
+        }
         let failure = OnceLock::new();
-        let attempt = async |job: &Job, watch| {
+        let attempt = async |job: &'a Job| {
             if failure.get().is_some() {
-                return matches!(job.work, Work::Apply(_)).then(|| job.line.name().to_owned());
+                return Err(job);
             }
-            if let Err(error) = self.change_and_watch(job, watch).await {
+            let shown = self.change_and_watch(job).await.unwrap_or_else(|error| {
                 _ = failure.set(error);
-            }
-            None
+                Shown::Nothing
+            });
+            Ok((job, shown))
         };
-        attempt(first, WATCH_THE_FIRST).await;
-        let attempts =
-            side_by_side::each(rest, LINES_AT_ONCE, async |job| attempt(job, Duration::ZERO).await);
-        let untouched = Vec::from_iter(attempts.into_iter().flatten());
+        let (mut waiting, mut proven) = (Vec::from_iter(jobs), Vec::new());
+        let mut untouched = Vec::new();
+        while !waiting.is_empty() {
+            let is_ready = |job: &mut &Job| job.edit().is_none_or(|edit| proven.contains(&edit));
+            let mut ready = Vec::from_iter(waiting.extract_if(.., is_ready));
+            if ready.is_empty() {
+                ready.push(waiting.remove(0));
+            }
+            for attempted in side_by_side::each(ready, LINES_AT_ONCE, attempt) {
+                match attempted {
+                    Ok((job, Shown::Sound)) => proven.extend(job.edit()),
+                    Err(job) if job.edit().is_some() => untouched.push(job.line.name()),
+                    Ok(_) | Err(_) => {}
+                }
+            }
+        }
         match failure.into_inner() {
             None => Ok(()),
             Some(error) if untouched.is_empty() => Err(error),
@@ -64,18 +75,9 @@ impl Rollout<'_> {
         }
     }
 
-    async fn change_and_watch(&self, job: &Job, watch: Duration) -> Result<()> {
+    async fn change_and_watch(&self, job: &Job) -> Result<Shown> {
         self.change(job).await?;
-        sleep(watch).await;
-        let name = job.line.name();
-        if let Err(reasons) = await_health(&Manifest::load(self.dir)?, name).await {
-            let why = reasons.first().map(|it| format!(" ({it})")).unwrap_or_default();
-            bail!(
-                "{name} runs revision {} and is not healthy{why}: see `baton status`, and then apply again or `baton rollback`",
-                job.number()
-            );
-        }
-        Ok(())
+        job.watch(&Manifest::load(self.dir)?).await
     }
 
     async fn change(&self, job @ Job { line, file, .. }: &Job) -> Result<()> {
