@@ -25,7 +25,8 @@ import { choice, disarm, flag, guarded, link, noteTyping, panel, symbol, table, 
  *   is_stranded: boolean, steps: Step[], questions: Question[] }} Batch
  * @typedef {{ unit: string, recipes: { name: string, parameters: Quantity[] }[], batches: Batch[], next: number,
  *   live_state: string | null, quality: string }} Unit
- * @typedef {{ first?: string, unit?: string, recipe?: string, number?: number, typed?: Texts, lost?: Texts }} Chosen
+ * @typedef {{ first?: string, unit?: string, number?: number }} Chosen
+ * @typedef {{ recipe: string, typed: Texts, meant: Record<string, object | undefined>, lost: Texts }} Draft
  */
 
 const ENDED = ["stopped", "aborted", "complete", "ended"];
@@ -37,6 +38,12 @@ const ORDERS = [
   { order: "abort", label: "Abort", states: ["running", "holding", "held", "restarting", "stopping"] },
 ];
 const STRANDED = " Its recipe no longer fits what it has begun. Roll that revision back, or stop or abort the batch.";
+
+/**
+ * What has been typed for each unit's next batch. It outlasts its boxes, which would come back with their defaults.
+ * @type {Map<string, Draft>}
+ */
+const drafts = new Map();
 
 /** @param {Line} line @param {AbortSignal} signal @param {Chosen} chosen */
 export function batchesPage(line, signal, chosen) {
@@ -57,7 +64,7 @@ export function batchesPage(line, signal, chosen) {
     tag ||= chosen.first ??= units[0].unit;
     const unit = units.find(({ unit }) => unit === tag);
     if (!unit) return noSuchTag(line, tag);
-    if (chosen.unit !== tag) Object.assign(chosen, { unit: tag, recipe: undefined, number: undefined, typed: {}, lost: {} });
+    if (chosen.unit !== tag) Object.assign(chosen, { unit: tag, number: undefined });
     const tabs = units.map(({ unit: name, batches: [its] }) => {
       const attributes = { href: link(line.name, "batches", name), "aria-current": name === unit.unit && "true" };
       return h("a", attributes, (its?.why || its?.questions.length > 0) && symbol("medium", undefined), name);
@@ -65,7 +72,6 @@ export function batchesPage(line, signal, chosen) {
     const [batch] = unit.batches;
     const its = record.answer?.unit === unit.unit ? record.answer : undefined;
     const isIdle = !batch || ENDED.includes(batch.state);
-    if (!isIdle) Object.assign(chosen, { typed: {}, lost: {} });
     return [
       h("nav.units", h("h2", "Unit"), tabs),
       isIdle && starter(line, unit, chosen),
@@ -77,47 +83,64 @@ export function batchesPage(line, signal, chosen) {
 /** @param {Line} line @param {Unit} unit @param {Chosen} chosen */
 function starter(line, { unit, recipes, next: number }, chosen) {
   if (!recipes.length) return notice(`${unit} has no recipes.`);
-  chosen.recipe ??= recipes[0].name;
-  const choose = (/** @type {string} */ name) => name !== chosen.recipe && Object.assign(chosen, { recipe: name, typed: {}, lost: {} });
-  const [title, tools] = [`Start batch ${number}`, choice(recipes.map(({ name }) => [name, name]), chosen.recipe, choose)];
-  const typed = (chosen.typed ??= {});
-  const recipe = recipes.find(({ name }) => name === chosen.recipe);
-  if (!recipe) {
-    chosen.lost = { ...typed };
-    return panel(title, tools, loss(`the recipe ${chosen.recipe}`, Object.entries(typed), "Choose a recipe."));
-  }
+  const place = `${line.name} ${unit}`;
+  /** @type {(recipe: string) => Draft} */
+  const begin = (recipe) => {
+    const fresh = { recipe, typed: {}, meant: {}, lost: {} };
+    drafts.set(place, fresh);
+    return fresh;
+  };
+  const draft = drafts.get(place) ?? begin(recipes[0].name);
+  const { typed, meant, lost } = draft;
+  const choose = (/** @type {string} */ name) => name !== draft.recipe && begin(name);
+  const [title, tools] = [`Start batch ${number}`, choice(recipes.map(({ name }) => [name, name]), draft.recipe, choose)];
+  const recipe = recipes.find(({ name }) => name === draft.recipe);
+  if (!recipe) return panel(title, tools, loss(`the recipe ${draft.recipe}`, Object.entries(typed), "Choose a recipe."));
 
-  // A box that has gone comes back with its default, so a loss stands until the operator has seen it.
-  const lost = (chosen.lost ??= {});
+  // A loss stands until the operator has seen it.
   for (const name of Object.keys(typed)) {
     if (!recipe.parameters.some((it) => it.name === name)) lost[name] = typed[name];
   }
   const hasLost = Object.keys(lost).length > 0;
   const accept = () => {
     for (const name of Object.keys(lost)) delete typed[name];
-    chosen.lost = {};
+    draft.lost = {};
     announce();
   };
-  const start = () => {
+  /** @param {HTMLInputElement & { meant?: object }} input */
+  const keep = (input) => {
+    typed[input.name] = input.value;
+    meant[input.name] = input.meant;
+  };
+  /** A box that was drawn anew has the digits, and must be told what they meant. */
+  const typedBoxes = () => {
+    const all = /** @type {HTMLInputElement[]} */ ([...document.querySelectorAll("form.recipe input")]);
+    return all.filter(({ name }) => name in typed).map((input) => Object.assign(input, { meant: meant[input.name] }));
+  };
+  const start = async () => {
+    const inputs = typedBoxes();
     const parameters = typedIn(line, unit, document.querySelector("form.recipe"), recipe.parameters);
+    // One whose unit has changed is now empty.
+    inputs.forEach(keep);
     chosen.number = undefined;
     const as = meantIn(line, Object.fromEntries(recipe.parameters.map((it) => [it.name, it.unit])));
-    if (parameters) orderBatch(line, unit, number, "Start", { order: "start", recipe: recipe.name, parameters, as });
+    const body = { order: "start", recipe: recipe.name, parameters, as };
+    if (parameters && (await orderBatch(line, unit, number, "Start", body)) && drafts.get(place) === draft) begin(recipe.name);
   };
   const onsubmit = (/** @type {Event} */ event) => event.preventDefault();
   const oninput = (/** @type {{ target: HTMLInputElement }} */ { target }) => {
-    typed[target.name] = target.value;
+    keep(target);
     disarm();
   };
   const allowed = { type: "button", disabled: hasLost, ...onlyFor("operator") };
-  const boxes = recipe.parameters.map((it) => h("label", { key: it.name }, `${it.name} `, box(it), " ", unitOf(it)));
+  const boxes = recipe.parameters.map((it) => h("label", { key: it.name }, `${it.name} `, box(it, typed[it.name]), " ", unitOf(it)));
   return panel(
     title,
     tools,
     hasLost && loss("a parameter", Object.entries(lost), h("button", { onclick: accept }, "I have checked the amounts")),
     h(
       "form.recipe",
-      { key: `${unit} ${recipe.name}`, onsubmit, oninput },
+      { key: `${unit} ${recipe.name} ${number}`, onsubmit, oninput, onfocusin: typedBoxes },
       boxes,
       guarded(line, `${unit} ${recipe.name} ${number}`, "Start", start, allowed, undefined),
     ),
@@ -198,11 +221,11 @@ function question(line, unit, number, { line: asked, step, text, min, max }) {
   return h("form.waiting", { key: asked, onsubmit }, symbol("medium", undefined), h("b", step), text, box(quantity), button);
 }
 
-/** @param {Quantity} quantity */
-function box({ name, initial, ...span }) {
+/** @param {Quantity} quantity @param {string} [typed] */
+function box({ name, initial, ...span }, typed) {
   const takes = valuesOf({ point: name, ...span });
   const oninput = (/** @type {Event} */ { target }) => noteTyping(target, span);
-  const attributes = { type: "text", inputmode: "decimal", autocomplete: "off", value: initial, name, "aria-label": name };
+  const attributes = { type: "text", inputmode: "decimal", autocomplete: "off", value: typed ?? initial, name, "aria-label": name };
   return h("input", { ...attributes, placeholder: takes, title: takes, oninput, ...onlyFor("operator") });
 }
 

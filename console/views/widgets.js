@@ -57,6 +57,10 @@ export const flag = (quality) => !["good", "pending"].includes(quality) && h("sp
 /** Notes the field for which a box is being filled. The operator has decided by the first key, and then looks at the keyboard. */
 export function noteTyping(box, field) {
   box.meant = box.value ? (box.meant ?? field) : undefined;
+  // An undo would bring digits back without their meaning.
+  box.onbeforeinput = (event) => {
+    if (event.inputType.startsWith("history")) event.preventDefault();
+  };
 }
 
 /** The value in a box. It throws a `Mistake` if there is none, or if a revision has given it another meaning. */

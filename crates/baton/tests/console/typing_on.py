@@ -4,9 +4,10 @@ import os
 import re
 import signal
 import sys
+from contextlib import suppress
 from pathlib import Path
 
-from playwright.sync_api import expect
+from playwright.sync_api import TimeoutError, expect
 from rig import Plant, browser, confirm, eventually, go, shown, trust
 from steps import button, receipt
 
@@ -24,6 +25,16 @@ def batches(plant):
     return [batch for unit in plant.call("/v1/batches") for batch in unit["batches"]]
 
 
+def start_after_a_revision(page):
+    """The page may show the new unit before it learns of the revision, which then takes a first click back."""
+    for _ in range(5):
+        button(page, "Start").click()
+        page.wait_for_timeout(400)
+        with suppress(TimeoutError):
+            return button(page, "Confirm").click(timeout=2000)
+    raise AssertionError("Start asks for no second click")
+
+
 def amount_in_a_new_unit(plant, page):
     go(page, "line-01/batches")
     formalin, urea = (page.get_by_label(name, exact=True) for name in ("Formalin", "Urea"))
@@ -34,7 +45,7 @@ def amount_in_a_new_unit(plant, page):
     revise(plant, KETTLE, '"Formalin", unit = "kg"', '"Formalin", unit = "lb"')
     expect(page.locator("form.recipe")).to_contain_text("lb")
     urea.fill("500")
-    confirm(page, button(page, "Start"))
+    start_after_a_revision(page)
     expect(receipt(page)).to_contain_text(re.compile("Refused.*from kg to lb"))
     expect(formalin).to_have_value("")
     assert not batches(plant)
@@ -59,6 +70,48 @@ def renamed(plant, page):
     expect(button(page, "Start")).to_have_count(0)
     button(page, "UF2").click()
     expect(button(page, "Start")).to_be_enabled()
+
+
+def interrupted(plant, page):
+    go(page, "line-01/batches")
+    formalin = page.get_by_label("Formalin", exact=True)
+    default = formalin.input_value()
+    formalin.fill("900")
+    go(page, "line-01/alarms")
+    expect(formalin).to_have_count(0)
+    go(page, "line-01/batches")
+    expect(formalin).to_have_value("900")
+
+    plant.baton("batch", "start", "UF", "--plant", "plant")
+    expect(formalin).to_have_count(0)
+    plant.baton("batch", "abort", "--plant", "plant")
+    expect(formalin).to_have_value("900", timeout=120_000)
+    revise(plant, KETTLE, '"Formalin", unit = "kg"', '"Formalin", unit = "lb"')
+    expect(page.locator("form.recipe")).to_contain_text("lb")
+    start_after_a_revision(page)
+    expect(receipt(page)).to_contain_text(re.compile("Refused.*from kg to lb"))
+    go(page, "line-01/alarms")
+    expect(formalin).to_have_count(0)
+    go(page, "line-01/batches")
+    expect(formalin).to_have_value("")
+
+    formalin.fill("1500")
+    confirm(page, button(page, "Start"))
+    expect(formalin).to_have_count(0)
+    plant.baton("batch", "abort", "--plant", "plant")
+    expect(formalin).to_have_value(default, timeout=120_000)
+
+
+def undone(plant, page):
+    go(page, "line-01/points/T-TIC.SP")
+    box = page.get_by_role("textbox", name="T-TIC.SP", exact=True)
+    box.press_sequentially("80")
+    revise(plant, SKID, "°C", "°F")
+    expect(page.get_by_role("region", name="T-TIC.SP", exact=True)).to_contain_text("°F")
+    box.press("Enter")
+    expect(receipt(page)).to_contain_text(re.compile("Refused.*from °C to °F"))
+    box.press("Control+z")
+    expect(box).to_have_value("")
 
 
 def force_in_a_new_unit(plant, page):

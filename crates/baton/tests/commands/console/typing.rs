@@ -23,6 +23,16 @@ fn no_default_takes_the_place_of_a_typed_amount_unnoticed() {
 }
 
 #[test]
+fn a_typed_amount_and_its_unit_outlast_another_page_and_another_batch() {
+    at_the_kettle("interrupted");
+}
+
+#[test]
+fn no_undo_brings_back_digits_that_were_typed_in_another_unit() {
+    at_the_skid("typing_on.py", "undone", "");
+}
+
+#[test]
 fn a_force_that_was_refused_for_its_unit_must_be_typed_again() {
     Site::apart(|| at_the_skid("typing_on.py", "force_in_a_new_unit", ""));
 }
