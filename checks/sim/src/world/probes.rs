@@ -28,9 +28,7 @@ impl World {
 
     /// The points whose overrides a copy lists.
     pub fn overridden(&mut self, copy: CopyId) -> Vec<PointId> {
-        let written = Vec::from_iter(
-            self.line.catalog.range_of(PointKind::Written).map(|it| PointId(it as u32)),
-        );
+        let written = Vec::from_iter(self.line.catalog.range_of(PointKind::Written).map(PointId));
         let own_ids = self.hosts[copy.index()].ids_of(&written);
         let (replica, _) = self.hosts[copy.index()].replica(self.now).expect("the copy runs");
         let listed = BTreeSet::from_iter(replica.overrides().into_iter().map(|it| it.0));

@@ -124,7 +124,7 @@ impl Part {
 
 #[cfg(test)]
 mod tests {
-    use baton_model::{LogPosition, Refusal, Revision, Serial, Setting};
+    use baton_model::{Override, OverrideId, OverrideKind, Refusal, Revision};
 
     use super::*;
     use crate::init::LineFile;
@@ -152,12 +152,11 @@ mod tests {
     fn on_unsaved(line: &Line, tag: &str, value: f64) -> Present {
         let mut trial = Trial::new(line);
         trial.cycle();
-        let unsaved = Setting::new(value, LogPosition::UNSAVED, Writer::Client(None));
-        let unsaved = Setting { serial: Serial { token: 1, count: 1 }, ..unsaved };
-        let writes =
-            Writes::new(trial.position(), vec![(line.catalog.find(tag).unwrap(), unsaved)]);
+        let (id, base) = (OverrideId::default().next(), trial.position());
+        let unsaved = Override { id, value, base, kind: OverrideKind::Setting };
+        let point = line.catalog.find(tag).unwrap();
         let Part { settings, section, .. } = &mut trial.parts[0];
-        settings.update_alone(section, &line.catalog, &writes);
+        settings.set_overrides(section, &line.catalog, [(point, (unsaved, None))]);
         trial.cycle();
         Present { control: trial.control_state(), ..Present::default() }
     }
