@@ -19,9 +19,7 @@ pub struct Halts {
     readers: BTreeSet<(PointId, GatewayId)>,
     /// [`Line::stops`].
     stops: BTreeMap<PointId, StopPoint>,
-    /// The points that are a block's own, and the written ones that any block does more with than follow.
-    not_only_followed: FixedBitSet,
-    /// A bit for each point that is among any of those but the last, or takes orders.
+    /// A bit for each point that is among any of those, or takes orders.
     special: FixedBitSet,
 }
 
@@ -80,7 +78,6 @@ impl Halts {
             uses_at: BTreeMap::new(),
             readers: BTreeSet::new(),
             stops: line.stops.clone(),
-            not_only_followed: FixedBitSet::new(),
             special,
         };
         note_uses(line, &mut halts);
@@ -196,16 +193,6 @@ impl Halts {
         sets_all || uses.iter().any(|it| it.bars(to)[0]) && !uses.iter().any(lifts)
     }
 
-    /// Whether this change is known to open and start nothing: all that it does is to close actuators that follow
-    /// the point, and take none of them further from its safe state.
-    pub fn only_closes(&self, point: PointId, from: f64, to: f64) -> bool {
-        let is_less_safe = |it: &Use| matches!(*it, Use::SafeAt(safe) if (to as f32) < safe);
-        let closes = |uses: &Vec<_>| to <= from && !uses.iter().any(is_less_safe);
-        !self.not_only_followed.contains(point.index())
-            && !self.roles.contains_key(&point)
-            && self.uses.get(&point).is_none_or(closes)
-    }
-
     /// Whether this gateway's blocks read the point, and this value is known to stand in the way of none of them.
     pub fn spares(&self, gateway: GatewayId, point: PointId, value: f64) -> bool {
         let spares = |it: &Use| match it {
@@ -253,20 +240,16 @@ impl Use {
 }
 
 /// An alarm that a block reads is taken to stand in that block's way while it is raised.
-fn note_uses(line: &Line, Halts { uses, uses_at, readers, not_only_followed, .. }: &mut Halts) {
+fn note_uses(line: &Line, Halts { uses, uses_at, readers, .. }: &mut Halts) {
     let blocks = line.schedule().blocks;
     let of_blocks = BTreeSet::from_iter(blocks.iter().flat_map(|block| &block.points));
     let is_setting = |point| !line.stops.contains_key(&point) && !of_blocks.contains(&point);
     for block in &blocks {
-        block.points.iter().for_each(|it| not_only_followed.grow_and_insert(it.index()));
         let is_written = |it: &&Reading| line.catalog.kind(it.point) == PointKind::Written;
         for &Reading { point, test } in block.readings.iter().filter(is_written) {
             let station = if let BlockId::Station(id) = block.id { Some(id) } else { None };
             let follower =
                 station.map(|id| &line.actuators[id.index()]).filter(|it| it.follows.is_some());
-            if test.is_some() || follower.is_none_or(|it| it.follows != Some(point)) {
-                not_only_followed.grow_and_insert(point.index());
-            }
             let (min, max) = line.catalog.span(point);
             let value_at = |percent: f32| min + (max - min) * f64::from(percent) / 100.0;
             let used = match (test, follower.and_then(|it| it.safe)) {

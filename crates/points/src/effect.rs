@@ -92,7 +92,7 @@ pub enum Event {
     Resigned(View),
     /// A majority is back, and has saved this many of a survivor's values.
     WritingAgain(usize),
-    /// A point was saved elsewhere while this copy, as survivor, held an unsaved value for it.
+    /// A survivor's value has given way to one that a majority had saved.
     Conflict {
         /// The point.
         point: PointId,
@@ -100,8 +100,6 @@ pub enum Event {
         unsaved: f64,
         /// The majority's value.
         saved: f64,
-        /// Whether the survivor's value is later in the order, and so stays.
-        unsaved_wins: bool,
     },
     /// A write that control asked for was not attempted.
     SaveRefused(Error),

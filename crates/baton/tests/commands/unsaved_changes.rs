@@ -66,7 +66,8 @@ fn the_record_of_a_survivors_write_that_gave_way_has_its_own_value_and_names_the
     site.ok("arbiter grant plant --survivor c --yes");
     site.ok(&format!("set {point}=40"));
     plant.restart(&["a", "b"]);
-    site.wait_for_row("records", &["→ 40, until that gave way to the saved 20"]);
+    site.wait_for_row("records", &["set to 40, without a majority"]);
+    site.wait_for_row("records", &["a survivor's 40 gave way to the saved 20"]);
     let records = site.json(&format!("records {point}"));
     let values =
         records["records"].as_array().unwrap().iter().map(|it| &it["points"][point]["value"]);

@@ -56,8 +56,5 @@ impl State {
             halts.push((position, value));
             halts.drain(..halts.len().saturating_sub(MOST_VALUES));
         }
-        if let Some(witnesses) = &halting.witnesses {
-            self.note_witnesses(&halting.lifting, witnesses);
-        }
     }
 }

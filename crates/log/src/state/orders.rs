@@ -26,7 +26,7 @@ pub struct Terms {
     pub overlap_ms: u32,
     /// The registers whose values are orders.
     pub orders: Vec<Register>,
-    /// When it was given, on the clock of each register's gateway. Any [reckoned](Issued::is_reckoned) dates may repeat a register.
+    /// When it was given, on the clock of each register's gateway. Older disks also have [reckoned](Issued::is_reckoned) dates.
     pub dates: Vec<(Register, Issued)>,
     /// The registers that take no order from before it.
     pub voids: Vec<Register>,
@@ -69,7 +69,7 @@ pub(super) struct Orders {
 enum Origin {
     Order(Issued),
     Reply((Epoch, u64)),
-    /// A client's write with several dates.
+    /// Only on older disks: a client's write with several dates.
     Dates(Box<[Issued]>),
     /// What control wrote under a token.
     SurvivorsReply,
@@ -154,14 +154,6 @@ impl State {
         })
     }
 
-    /// These registers have just been written.
-    pub(super) fn note_witnesses(&mut self, registers: &[Register], witnesses: &Witnesses) {
-        for &register in registers {
-            let date = self.setting(register).and_then(|it| it.issued());
-            self.orders.origins.insert(register, Origin::Witnessed(date, witnesses.clone().into()));
-        }
-    }
-
     /// Writes the values, unless one is an order from before a halt. `named` is the latest version in its conditions.
     pub(super) fn order(
         &mut self,
@@ -170,9 +162,8 @@ impl State {
         terms: &Terms,
         change: &mut Change,
     ) -> Result<(), Refusal> {
-        let (reckoned, dates): (Vec<_>, _) =
-            terms.dates.iter().copied().partition(|it| it.1.is_reckoned());
-        let mut dates = BTreeMap::from_iter(dates);
+        let mut dates =
+            BTreeMap::from_iter(terms.dates.iter().copied().filter(|it| !it.1.is_reckoned()));
         for register in &terms.orders {
             if let Some(halt) = self.orders.halts.get(register) {
                 // A copy that was frozen with its clock counts back too little, so what it had counted on must agree.
@@ -195,10 +186,9 @@ impl State {
         }
         self.write_for_client(values, change);
         let halt = Halt { position: change.position, time: self.time };
-        for (register, date) in dates.into_iter().chain(reckoned) {
-            let add = |it: &mut Origin| *it = Origin::Dates([it.dates(), &[date]].concat().into());
-            self.orders.origins.entry(register).and_modify(add).or_insert(Origin::Order(date));
-        }
+        self.orders
+            .origins
+            .extend(dates.into_iter().map(|(register, date)| (register, Origin::Order(date))));
         self.orders.halts.extend(terms.voids.iter().map(|&register| (register, halt)));
         Ok(())
     }

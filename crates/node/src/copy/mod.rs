@@ -1,6 +1,7 @@
 //! A copy's two planes, each on its thread, and the [`Service`] through which clients reach them.
 
 mod change_log;
+mod conflicts;
 mod drive_thread;
 mod last_look;
 mod line_files;

@@ -265,6 +265,7 @@ impl PointThread {
     }
 
     fn perform_effects(&mut self, now: Now) {
+        let mut conflicts = Vec::new();
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
                 Effect::Send { to, message } => self.transport.send_points(now.local, to, message),
@@ -284,9 +285,15 @@ impl PointThread {
                 Effect::Recorded(recorded) => self.keep_record(&recorded),
                 Effect::Alarms(changes) => self.record_alarms(now.local, changes),
                 Effect::Unsaved(unsaved) => self.record_unsaved(now.local, &unsaved),
-                Effect::Event(event) => events::report_points(&event, &self.line, &self.metrics),
+                Effect::Event(event) => {
+                    if let baton_points::Event::Conflict { point, unsaved, saved } = event {
+                        conflicts.push((point, unsaved, saved));
+                    }
+                    events::report_points(&event, &self.line, &self.metrics);
+                }
             }
         }
+        self.record_conflicts(now.local, &conflicts);
     }
 }
 

@@ -391,7 +391,7 @@ impl Replica {
                 cx.registers.point(register).filter(|&it| cx.cell(it).value != unsaved)
             {
                 let saved = cx.cell(point).value;
-                cx.effects.report(Event::Conflict { point, unsaved, saved, unsaved_wins: false });
+                cx.effects.report(Event::Conflict { point, unsaved, saved });
             }
         }
     }

@@ -44,11 +44,8 @@ impl Story {
         self.wait(500);
     }
 
-    fn has_reported_conflict(&self, unsaved: f64, saved: f64, unsaved_wins: bool) -> bool {
-        self.has_reported(
-            A,
-            &Event::Conflict { point: self.recipe(0), unsaved, saved, unsaved_wins },
-        )
+    fn has_reported_conflict(&self, unsaved: f64, saved: f64) -> bool {
+        self.has_reported(A, &Event::Conflict { point: self.recipe(0), unsaved, saved })
     }
 }
 
@@ -75,7 +72,7 @@ fn a_survivors_write_gives_way_to_a_saved_one_that_it_never_saw_and_the_conflict
     story.reconnect();
     story.end_the_token();
     story.assert_that_all_show(saved);
-    assert!(story.has_reported_conflict(unsaved, saved, false));
+    assert!(story.has_reported_conflict(unsaved, saved));
     story.end();
 }
 
@@ -99,7 +96,7 @@ fn a_survivor_that_returns_late_does_not_undo_what_the_majority_did_since() {
         story.wait(1_000);
         story.assert_that_all_show(saved);
         // A value that was on the list when it was replaced has had its turn.
-        assert!(has_listed_it || story.has_reported_conflict(unsaved, saved, false));
+        assert!(has_listed_it || story.has_reported_conflict(unsaved, saved));
         story.end();
     }
 }

@@ -38,11 +38,10 @@ pub fn report_points(event: &points::Event, line: &Line, metrics: &Metrics) {
         MissedReseed => warn!("the line was reseeded without this copy, which sets its log aside"),
         Opened => info!("the sensors have been fetched"),
         WritingAgain(writes) => info!(writes, "saving what was written to the survivor"),
-        Conflict { point, unsaved, saved, unsaved_wins } => {
+        Conflict { point, unsaved, saved } => {
             metrics.conflicts.inc();
-            let (point, kept) =
-                (line.catalog.point(point), if unsaved_wins { unsaved } else { saved });
-            warn!(unsaved, saved, kept, "{} was written both here and to a majority", point.name);
+            let name = line.catalog.point(point).name;
+            warn!(unsaved, saved, "{name} was written both to a survivor and to a majority");
         }
         SaveRefused(why) => warn!("a value that control wanted saved was not: {why}"),
         Leading(view) => info!(%view, "leads the log"),

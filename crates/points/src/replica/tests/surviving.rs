@@ -34,7 +34,7 @@ fn a_survivors_writes_are_shown_once_synced_in_their_order_and_yield_to_a_later_
     trio.run(3_000);
     assert_eq!([POINT, OTHER].map(|it| trio.read(C, it).value), [Some(8.0), Some(1.0)]);
     assert_eq!(trio.read(C, POINT).unsaved, None);
-    let conflict = Event::Conflict { point: POINT, unsaved: 7.0, saved: 8.0, unsaved_wins: false };
+    let conflict = Event::Conflict { point: POINT, unsaved: 7.0, saved: 8.0 };
     assert!(trio.has_reported(C, conflict));
 }
 
