@@ -9,8 +9,8 @@
 1. The writer died before its write. The saved start must be carried out.
 2. It died after its write, and a reset then stopped the motor. That must stay off.
 
-**Fix.** A reset that clears the heartbeat [now shows](../decisions/a-signed-heartbeat.md#a-reset-shows). For one that leaves it alone, there is none. To drop every such start would make a switch lose a saved move.
+**Fix.** A reset that clears the heartbeat [now shows](../decisions/a-signed-heartbeat.md#a-reset-shows). Any other leaves a doubt, and [the holder then trips the motor](../decisions/a-doubtful-start-is-not-repeated.md).
 
-**Test.** `a_motor_that_was_reset_just_after_its_dying_writers_start_stays_stopped` is expected to fail.
+**Tests.** `pairs/doubtful_starts.rs` in the simulator.
 
-**Cost.** None.
+**Cost.** In the first history the motor trips too, with its alarm.

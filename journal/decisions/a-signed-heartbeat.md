@@ -54,4 +54,4 @@ To take any 0 for a reset would drop a start at every switch on a device that cl
 
 ## What is left
 
-A reset that leaves the heartbeat alone looks like a start that never arrived. So does any reset at a device with `one_connection`, which a spare does not read.
+A reset that leaves the heartbeat alone looks like a start that never arrived. So does any reset at a device with `one_connection`, which a spare does not read. In that doubt [the motor now trips](a-doubtful-start-is-not-repeated.md).

@@ -39,6 +39,8 @@ pub struct PairReport {
     pub obeyed: Option<Obeyed>,
     /// The newest command that its devices have carried out, but for outputs that are out of its reach.
     pub written: Option<StateId>,
+    /// The last command that it had obeyed when a device last took the start of a motor.
+    pub started: Option<StateId>,
     /// The newest state that it keeps in case it is made the writer.
     pub cached: Option<StateId>,
     /// The sum of its [`Statement`].

@@ -541,24 +541,6 @@ fn a_start_that_never_arrived_is_written_by_the_new_writer() {
     }
 }
 
-/// Its reset leaves the heartbeat alone.
-#[test]
-fn a_motor_that_was_reset_just_after_its_dying_writers_start_stays_stopped() {
-    let (rack, [mut old, mut new]) = pair("");
-    old.call();
-    old.command(RUNNING);
-    rack.set(Coil, 0, &[0]);
-    new.call();
-    // The holder has had no receipt, so it gives that command again.
-    let began = Instant::now();
-    while rack.moves(Coil, 0).len() < 2 && began.elapsed() < PATIENCE {
-        new.command(RUNNING);
-    }
-    baton_known::still_fails("an-unconfirmed-start-is-written-again", "started twice", || {
-        assert!(rack.moves(Coil, 0).len() < 2, "it is started twice");
-    });
-}
-
 /// The holder is given no scan while the account says that the device is untried.
 #[test]
 fn a_writer_that_is_called_back_to_the_only_connection_proves_it_only_once_it_has_the_sensors() {

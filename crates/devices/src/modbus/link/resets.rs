@@ -1,7 +1,7 @@
 //! A pair's new writer tells by the heartbeat that its device has been reset.
 //!
-//! A motor that reads as off may never have had its start, or have had it and been stopped by a reset since.
-//! No gateway writes a heartbeat of 0. So a 0, in a register that has been seen to keep what is written, shows the second.
+//! A motor that reads as off, and whose start its device never acknowledged, may have had it and been stopped by a reset since.
+//! No gateway writes a heartbeat of 0. So a 0, in a register that has been seen to keep what is written, shows that reset.
 
 use anyhow::{Result, bail};
 use baton_model::modbus::Table;

@@ -20,14 +20,13 @@ mod permits;
 mod reach;
 mod watch;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_lease::{Elector, GatewayView, LeaseId, PairReport, Proof, Report, Turn};
 use baton_model::{Action, BootId, Duty, Epoch, GatewayId, Line, LocalTime, Now, Stamp, Timing};
 
 use self::cache::Cache;
-use self::outputs::{Outputs, Stop};
+use self::outputs::{Look, Outputs, Stop, Window};
 use self::permits::Permits;
 use self::reach::Reach;
 use self::watch::Watch;
@@ -36,6 +35,7 @@ use super::task::Task;
 use super::{Driver, DriverEffect};
 use crate::clock_bound::ClockBound;
 use crate::transfer::{self, Transfers};
+use crate::turns::{motors_behind, stop_of};
 use crate::{Command, Heartbeat, Message, Permit, Scan, Spare, StateId};
 
 #[derive(Debug)]
@@ -158,13 +158,14 @@ impl Context<'_> {
     /// What a stop of each actuator looks like, by the word of the gateway that wrote last.
     fn stops(&self, gateway: GatewayId) -> Vec<Stop> {
         let actuators = self.line.actuators_of(self.line.section_of(gateway)).iter();
-        let ids = self.line.behind(gateway).actuators.clone().map(usize::from);
-        let motors = BTreeSet::from_iter(self.line.motors.iter().map(|it| it.actuator.index()));
-        let mut stops = Vec::from_iter(actuators.zip(ids).map(|(it, id)| Stop {
-            at: it.fallback().unwrap_or(0.0),
+        let mut stops = Vec::from_iter(actuators.map(|it| Stop {
+            at: stop_of(it),
             may_lag: false,
-            is_a_motors: motors.contains(&id),
+            is_a_motors: false,
         }));
+        for (position, _) in motors_behind(self.line, gateway) {
+            stops[position].is_a_motors = true;
+        }
         let stated = self.heard(gateway).and_then(|it| self.elector.accounts().behind(&it.report));
         let each = stated.into_iter().flat_map(|it| it.account.iter());
         for (access, device) in each.zip(&self.line.behind(gateway).devices) {
@@ -334,10 +335,13 @@ impl Pair {
             let by_claim = cx.earliest(self.partners[writer].id, read);
             let Some(read_at) = watch.earliest(read, cx.timing).or(by_claim) else { return };
             let stops = cx.stops(self.partners[1 - writer].id);
-            if self.outputs.may_hide_a_stop(cx.now.local, readback, read_at, &stops, cx.timing) {
+            let heard = self.partners.iter().filter_map(|it| cx.heard(it.id));
+            let reports = Vec::from_iter(heard.map(|it| it.report));
+            let look = Look { read_at, last, stops: &stops, reports: &reports };
+            if self.outputs.may_hide_a_stop(cx.now.local, readback, &look, cx.timing) {
                 return;
             }
-            self.outputs.explain(cx.now.local, readback, (read_at, last), &stops, cx.timing);
+            self.outputs.explain(cx.now.local, readback, &look, cx.timing);
         }
         // A heartbeat may have answered it.
         scan.awaits_command |= is_called;
@@ -367,7 +371,8 @@ impl Pair {
         if let Some(outputs) = task.outputs_of(id) {
             self.unobeyed_since.get_or_insert((now, id));
             self.outputs.forget(|id| task.has_dropped(id));
-            self.outputs.note_sent(id, outputs);
+            let ends_by = now + self.permits.wait(cx.now.patient);
+            self.outputs.note_sent(id, Window { turn: self.turn, until, ends_by }, outputs);
         }
         let is_clear = spare.is_some_and(|it| it.pair.turn == self.turn && !it.pair.is_dosing);
         let (turn, sent) = (self.turn.number, cx.stamp());

@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_control::Readback;
-use baton_model::{LocalTime, ROUNDING, SHOWN_WITHIN, Timing, stands_safe};
+use baton_lease::{Report, Turn};
+use baton_model::{LocalTime, ROUNDING, SHOWN_WITHIN, Stamp, Timing, stands_safe};
 
 use crate::StateId;
 
@@ -36,6 +37,36 @@ struct Sent {
     outputs: Vec<f32>,
     /// When we heard that a later command had been written.
     replaced_at: Option<LocalTime>,
+    window: Window,
+}
+
+/// When a command can be written, and by which life of which gateway.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Window {
+    pub turn: Turn,
+    /// The end of its permit, on the writer's clock and at the latest on ours.
+    pub until: Stamp,
+    pub ends_by: LocalTime,
+}
+
+impl Window {
+    /// Whether this is its writer's word, from after its end, that no motor was started by that command or a later one.
+    fn has_started_nothing(&self, since: StateId, report: &Report) -> bool {
+        let (stamp, Some(pair)) = (report.quote.stamp, report.pair) else { return false };
+        let is_over = pair.turn > self.turn || self.until.precedes(stamp);
+        stamp.boot() == self.until.boot() && is_over && pair.started < Some(since)
+    }
+}
+
+/// What a new writer's read-back is judged by.
+pub(super) struct Look<'a> {
+    /// It is from this time or later.
+    pub read_at: LocalTime,
+    /// Commands after this one may be dropped, and one that had seen a watchdog's work would explain that.
+    pub last: Option<StateId>,
+    pub stops: &'a [Stop],
+    /// The newest of each gateway of the pair.
+    pub reports: &'a [Report],
 }
 
 /// Where a watchdog or a reset puts an actuator, and whether its device may only be slow to show that it has left that place.
@@ -47,6 +78,10 @@ pub(super) struct Stop {
 }
 
 impl Stop {
+    fn is_left_by(&self, outputs: &[f32], position: usize) -> bool {
+        outputs.get(position).is_some_and(|&it| !it.is_nan() && !stands_safe(it, self.at))
+    }
+
     fn lag(&self) -> Duration {
         if self.may_lag { SHOWN_WITHIN } else { Duration::ZERO }
     }
@@ -57,13 +92,15 @@ impl Outputs {
         Self { written_at, inherited_at: written_at, ..Self::default() }
     }
 
-    pub fn note_sent(&mut self, id: StateId, outputs: impl FnOnce() -> Vec<f32>) {
-        if self.sent.back().is_none_or(|last| last.id < id) {
-            if self.sent.len() == MOST_KEPT {
-                self.sent.remove(MOST_KEPT / 2);
-            }
-            self.sent.push_back(Sent { id, outputs: outputs(), replaced_at: None });
+    pub fn note_sent(&mut self, id: StateId, window: Window, outputs: impl FnOnce() -> Vec<f32>) {
+        if let Some(last) = self.sent.back_mut().filter(|last| last.id >= id) {
+            last.window = window;
+            return;
         }
+        if self.sent.len() == MOST_KEPT {
+            self.sent.remove(MOST_KEPT / 2);
+        }
+        self.sent.push_back(Sent { id, outputs: outputs(), replaced_at: None, window });
     }
 
     /// A dropped command moved nothing. If it had seen a watchdog's work, it would explain that to a state that has not.
@@ -97,49 +134,67 @@ impl Outputs {
         while self.sent.pop_front_if(is_old).is_some() {}
     }
 
-    /// Whether a motor reads as off though its start has been written, and the reading may be from before that showed.
+    /// If a motor is to run, and nobody can say whether its start was written: by when it would have been.
+    ///
+    /// One that then reads as off may have run, and been stopped by its device. So it is not started again.
+    /// See journal/decisions/a-doubtful-start-is-not-repeated.md.
+    fn doubtful_start(&self, position: usize, look: &Look<'_>) -> Option<LocalTime> {
+        let stop = look.stops.get(position).filter(|stop| stop.is_a_motors)?;
+        let sent = self.sent.iter().rev().skip_while(|it| Some(it.id) > look.last);
+        let run = Vec::from_iter(sent.take_while(|it| stop.is_left_by(&it.outputs, position)));
+        let start = run.last()?.id;
+        if self.written >= Some(start) {
+            return None;
+        }
+        let is_denied = |window: &Window| {
+            look.reports.iter().any(|report| window.has_started_nothing(start, report))
+        };
+        run.iter().map(|it| it.window).filter(|it| !is_denied(it)).map(|it| it.ends_by).max()
+    }
+
+    /// Whether a motor reads as off though its start may have been written, and the reading may be from before that showed.
     /// Only a later one can tell that from a stop, after which it must not be started again.
     pub fn may_hide_a_stop(
         &self,
         now: LocalTime,
         found: &Readback,
-        read_at: LocalTime,
-        stops: &[Stop],
+        look: &Look<'_>,
         timing: &Timing,
     ) -> bool {
-        let may_wait = self.written_at.is_some_and(|at| now - at < SHOWN_WITHIN + timing.cycle * 3);
-        let Some(written) = self.sent.iter().find(|it| may_wait && Some(it.id) == self.written)
-        else {
+        if self.written_at.is_none_or(|at| now - at >= SHOWN_WITHIN + timing.cycle * 3) {
             return false;
-        };
-        stops.iter().enumerate().filter(|(_, stop)| stop.is_a_motors).any(|(position, stop)| {
+        }
+        let written = self.sent.iter().find(|it| Some(it.id) == self.written);
+        let mut motors = look.stops.iter().enumerate().filter(|(_, stop)| stop.is_a_motors);
+        motors.any(|(position, stop)| {
             let is_off =
                 |outputs: &[f32]| outputs.get(position).is_some_and(|&it| stands_safe(it, stop.at));
-            let since = Some(read_at - timing.cycle - stop.lag());
-            is_off(&found.outputs)
-                && !is_off(&written.outputs)
-                && self.sent.iter().any(|it| it.replaced_at >= since && is_off(&it.outputs))
+            if !is_off(&found.outputs) {
+                return false;
+            }
+            let since = Some(look.read_at - timing.cycle - stop.lag());
+            let has_just_been_written = written.is_some_and(|it| !is_off(&it.outputs))
+                && self.sent.iter().any(|it| it.replaced_at >= since && is_off(&it.outputs));
+            has_just_been_written || self.doubtful_start(position, look) >= since
         })
     }
 
-    /// Leaves in a read-back only what something other than a writer has done. It is from `read_at` or later.
-    /// Commands after the `last` may be dropped, and one that had seen a watchdog's work would explain that.
-    pub fn explain(
-        &self,
-        now: LocalTime,
-        found: &mut Readback,
-        (read_at, last): (LocalTime, Option<StateId>),
-        stops: &[Stop],
-        timing: &Timing,
-    ) {
+    /// Leaves in a read-back only what something other than a writer has done, or may have.
+    pub fn explain(&self, now: LocalTime, found: &mut Readback, look: &Look<'_>, timing: &Timing) {
+        let Look { read_at, last, stops, .. } = *look;
         if self.written_at.is_none_or(|at| now - at >= LONGEST_SWITCH.min(timing.hold)) {
             return;
         }
         let sent = self.sent.iter().filter(|it| Some(it.id) <= last);
         let possible =
             |since| sent.clone().filter(move |it| it.replaced_at.is_none_or(|at| at >= since));
+        let mut in_doubt = Vec::new();
         for (position, output) in found.outputs.iter_mut().enumerate() {
             let stop = stops.get(position).filter(|it| stands_safe(*output, it.at));
+            if stop.is_some() && self.doubtful_start(position, look).is_some() {
+                in_doubt.push(position as u16);
+                continue;
+            }
             let is_lost = self.lost.contains(&(position as u16));
             let since = match stop {
                 Some(stop) => read_at - timing.cycle - stop.lag(),
@@ -155,8 +210,11 @@ impl Outputs {
                 *output = f32::NAN;
             }
         }
-        let has_moved =
-            |&at: &u16| found.outputs.get(usize::from(at)).is_some_and(|it| !it.is_nan());
+        // A start that may never have arrived is no sign that a watchdog has stopped the rest.
+        let has_moved = |at: &u16| {
+            !in_doubt.contains(at)
+                && found.outputs.get(usize::from(*at)).is_some_and(|it| !it.is_nan())
+        };
         if possible(read_at - timing.cycle).count() == 0 || !found.safe.iter().any(has_moved) {
             found.safe.clear();
         }
@@ -165,7 +223,7 @@ impl Outputs {
 
 #[cfg(test)]
 mod tests {
-    use baton_model::Epoch;
+    use baton_model::{BootId, Epoch};
 
     use super::*;
 
@@ -177,11 +235,21 @@ mod tests {
         StateId { epoch: Epoch(8), cycle }
     }
 
+    fn window(cycle: u64) -> Window {
+        let ends_by = at(cycle + 1);
+        Window { turn: Turn::default(), until: Stamp::new(BootId(1), ends_by), ends_by }
+    }
+
+    fn look(cycle: u64, stops: &[Stop]) -> Look<'_> {
+        Look { read_at: at(cycle), last: Some(id(cycle)), stops, reports: &[] }
+    }
+
     /// A valve is to stand at 80 in the first cycle, and at `then` in the rest. Each command is written at once.
     fn moved(cycles: u64, then: f32) -> Outputs {
         let (mut outputs, timing) = (Outputs::default(), baton_model::example(3).timing);
         for cycle in 0..=cycles {
-            outputs.note_sent(id(cycle), || vec![if cycle == 0 { 80.0 } else { then }]);
+            outputs
+                .note_sent(id(cycle), window(cycle), || vec![if cycle == 0 { 80.0 } else { then }]);
             outputs.note_written(at(cycle), id(cycle), &timing);
         }
         outputs
@@ -203,7 +271,7 @@ mod tests {
     fn is_explained_with(stop: Stop, outputs: &Outputs, cycle: u64, value: f32) -> bool {
         let line = baton_model::example(3);
         let mut found = Readback { outputs: vec![value], safe: Vec::new(), latches: None };
-        outputs.explain(at(cycle), &mut found, (at(cycle), Some(id(cycle))), &[stop], &line.timing);
+        outputs.explain(at(cycle), &mut found, &look(cycle, &[stop]), &line.timing);
         found.outputs[0].is_nan()
     }
 
@@ -226,7 +294,7 @@ mod tests {
             let found = Readback { outputs: vec![80.0], safe: Vec::new(), latches: None };
             let (stop, timing) =
                 (Stop { at: 80.0, may_lag, is_a_motors: true }, baton_model::example(3).timing);
-            shut(1).may_hide_a_stop(at(cycle), &found, at(cycle), &[stop], &timing)
+            shut(1).may_hide_a_stop(at(cycle), &found, &look(cycle, &[stop]), &timing)
         };
         let cases = [(false, 1), (false, 3), (true, 11), (true, 13)];
         assert_eq!(cases.map(may_hide), [true, false, true, false]);

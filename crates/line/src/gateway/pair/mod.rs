@@ -10,7 +10,9 @@ mod showing;
 use std::time::Duration;
 
 use baton_lease::{LeaseId, Obeyed, PairReport, Rejection, Turn};
-use baton_model::{Account, CopyId, Cut, Duty, Epoch, GatewayId, LocalTime, Move, Now, Stamp};
+use baton_model::{
+    Account, CopyId, Cut, Duty, Epoch, GatewayId, LocalTime, Move, Now, Stamp, stands_safe,
+};
 
 use self::accounting::Accounting;
 use self::doses::Doses;
@@ -19,7 +21,7 @@ use self::recall::Recall;
 use self::showing::Showing;
 use super::history::HistoryKeeper;
 use super::{Gateway, GatewayEffect, Record};
-use crate::turns::oldest_quote_for_a_switch;
+use crate::turns::{motors_behind, oldest_quote_for_a_switch};
 use crate::{Command, Heartbeat, Message, Permit, Spare, StateId};
 
 /// A gateway that has been asked to stop waits at most so long for its doses to end, and its partner to take over.
@@ -188,6 +190,7 @@ impl Gateway {
             first_epoch: pair.first_epoch,
             obeyed: pair.obeyed,
             written: pair.progress.written(),
+            started: pair.progress.started(),
             cached: self.states.newest_cached(),
             unreached,
             write_ms: write_time.as_micros().div_ceil(1_000).try_into().unwrap_or(u16::MAX),
@@ -252,6 +255,10 @@ impl Gateway {
         let Some(pair) = &mut self.pair else { return };
         let standing = |position| (position, last_move(position).map(|last| last.value));
         pair.progress.note_standing(self.actuators.that_follow_commands().map(standing));
+        for (position, off) in motors_behind(&self.line, self.me) {
+            let is_on = last_move(position).is_some_and(|last| !stands_safe(last.value, off));
+            pair.progress.note_motor(position, is_on, pair.obeyed.map(|it| it.state));
+        }
         self.send_receipt(now);
     }
 

@@ -3,7 +3,7 @@
 //! That its writes have ended does not say so. A command may be cut short, and at a slow device the next one
 //! always comes first, so they never end. See journal/decisions/a-saved-move-is-the-last-word.md.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use baton_model::ROUNDING;
 
@@ -18,11 +18,27 @@ pub(in crate::gateway) struct Progress {
     written: Option<StateId>,
     /// The commands since then, oldest first, with their outputs.
     pending: VecDeque<(StateId, Vec<f32>)>,
+    /// The positions of the motors that stand on, and the last command when one of them came on.
+    running: BTreeSet<usize>,
+    started: Option<StateId>,
 }
 
 impl Progress {
     pub fn written(&self) -> Option<StateId> {
         self.written
+    }
+
+    pub fn started(&self) -> Option<StateId> {
+        self.started
+    }
+
+    /// Takes the value that a motor's device last took. That counts even if the device has been lost since.
+    pub fn note_motor(&mut self, position: usize, is_on: bool, obeyed: Option<StateId>) {
+        if !is_on {
+            self.running.remove(&position);
+        } else if self.running.insert(position) {
+            self.started = obeyed;
+        }
     }
 
     pub fn note_obeyed(&mut self, id: StateId, outputs: Vec<f32>) {

@@ -2,6 +2,7 @@
 
 mod devices;
 mod doses;
+mod doubtful_starts;
 mod drains;
 mod half_failures;
 mod memory;
