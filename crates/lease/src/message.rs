@@ -165,9 +165,8 @@ pub enum Occasion {
 pub struct LastQuotes {
     /// One for each gateway that they quote.
     pub known: Vec<LastQuote>,
-    /// It has forgotten any that it signed longer ago than this, on its own clock.
-    #[serde(deserialize_with = "baton_model::bounded::optional_span")]
-    pub remembers: Option<Duration>,
+    /// Whether it has restarted, and signed none since.
+    pub has_forgotten: bool,
     /// The newest token that it has heard of. No voter signs a token's leases.
     pub token: Epoch,
 }

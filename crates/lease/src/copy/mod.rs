@@ -163,7 +163,7 @@ impl Elector {
             return self.out.send(from, Message::Present);
         }
         self.out.wake_at(now.local);
-        let message = self.quoted.take_from(now.local, (from, message), &self.out.timing);
+        let message = self.quoted.take_from(from, message);
         self.out.hear(now.local, from, &message);
         if let NodeId::Copy(copy) = from {
             self.note_lives(copy, &message);

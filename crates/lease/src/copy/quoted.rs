@@ -2,9 +2,8 @@
 //! learns from this whether that can have been commanded after the other.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use baton_model::{BootId, CopyId, Epoch, GatewayId, Gateways, LocalTime, NodeId, Timing, Voters};
+use baton_model::{BootId, CopyId, Epoch, GatewayId, Gateways, NodeId, Voters};
 
 use crate::message::{LastQuote, LastQuotes};
 use crate::{Lease, LeaseId, Message};
@@ -17,8 +16,6 @@ const ANY_LIFE: BootId = BootId(0);
 pub enum QuotedSince {
     /// It has not. This rests on no clock.
     Never,
-    /// Only if that was before this time. A voter of protocol 14 so dates what it has forgotten.
-    NotAfter(LocalTime),
     /// A voter cannot say.
     Forgotten,
     /// A voter has signed this lease, for this life of it.
@@ -31,7 +28,6 @@ pub(super) struct Quoted {
     last: BTreeMap<GatewayId, (LeaseId, BootId)>,
     /// Whether it knows nothing of the leases so far. No clock ends that, but only the next that it signs.
     has_forgotten: bool,
-    forgotten_until: Option<LocalTime>,
     /// The newest that it has heard of.
     pub token: Epoch,
 }
@@ -64,7 +60,7 @@ impl Quoted {
             Some(&(lease, ANY_LIFE)) if Some(lease) >= first => QuotedSince::Forgotten,
             Some(&(lease, life)) if Some(lease) >= first => QuotedSince::In(lease, life),
             _ if self.has_forgotten => QuotedSince::Forgotten,
-            _ => self.forgotten_until.map_or(QuotedSince::Never, QuotedSince::NotAfter),
+            _ => QuotedSince::Never,
         }
     }
 
@@ -75,7 +71,7 @@ impl Quoted {
             Message::Promise { epoch, signature, rival, leased, tenure } if has_pairs => {
                 let quotes = LastQuotes {
                     known: self.last.iter().map(told).collect(),
-                    remembers: self.has_forgotten.then_some(Duration::ZERO),
+                    has_forgotten: self.has_forgotten,
                     token: self.token,
                 };
                 Message::PairedPromise { epoch, signature, rival, leased, tenure, quotes }
@@ -117,12 +113,7 @@ impl Told {
     }
 
     /// Takes what a voter has added, and leaves the plain promise.
-    pub fn take_from(
-        &mut self,
-        now: LocalTime,
-        (from, message): (NodeId, Message),
-        timing: &Timing,
-    ) -> Message {
+    pub fn take_from(&mut self, from: NodeId, message: Message) -> Message {
         let (message, quotes) = match message {
             Message::PairedPromise { epoch, signature, rival, leased, tenure, quotes } => {
                 (Message::Promise { epoch, signature, rival, leased, tenure }, quotes)
@@ -135,14 +126,11 @@ impl Told {
         let (newest, quoted) = self.by_voter.entry(voter).or_default();
         // A later promise bounds what its voter had forgotten at an earlier one.
         if epoch > std::mem::replace(newest, epoch.max(*newest)) {
-            (quoted.has_forgotten, quoted.forgotten_until) = (false, None);
+            quoted.has_forgotten = false;
         }
-        quoted.has_forgotten |= quotes.remembers == Some(Duration::ZERO);
+        quoted.has_forgotten |= quotes.has_forgotten;
         quotes.known.iter().for_each(|it| quoted.raise(it.gateway, (it.lease, it.life)));
-        let forgotten_until =
-            quotes.remembers.map(|span| now - timing.least_on_another_clock(span));
         quoted.token = quoted.token.max(quotes.token);
-        quoted.forgotten_until = quoted.forgotten_until.max(forgotten_until);
         message
     }
 }

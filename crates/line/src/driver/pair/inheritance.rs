@@ -16,7 +16,6 @@ use baton_model::{Duty, Epoch, GatewayId, LocalTime};
 use super::{Context, Heard, Outputs, Pair, Stage};
 use crate::StateId;
 use crate::driver::task::Task;
-use crate::turns::oldest_quote_for_a_switch;
 
 /// A section that has had no command for longer has been through an outage, and not only a takeover.
 const TAKEOVER_LEASES: u32 = 2;
@@ -138,10 +137,8 @@ impl Pair {
         let lived = fenced
             .filter(|it| !was_another(it))
             .map_or(Duration::ZERO, |it| it.age + cx.timing.least_on_another_clock(it.lifetime()));
-        let usable = cx.timing.on_another_clock(oldest_quote_for_a_switch(cx.timing));
         match quoted.filter(|_| !may_hide_a_token(cx, gateway, epoch, least_age)) {
             Some(QuotedSince::Never) => Duration::MAX,
-            Some(QuotedSince::NotAfter(then)) => lived.max(cx.now.local - (then + usable)),
             Some(QuotedSince::Forgotten | QuotedSince::In(..)) | None => lived,
         }
     }
