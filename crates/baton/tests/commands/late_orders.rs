@@ -194,6 +194,7 @@ fn a_handover_that_has_waited_in_a_paused_copys_socket_is_not_made_after_its_dea
 #[test]
 fn a_switch_is_made_once_though_its_copy_dies_before_it_can_record_it() {
     let plant = &Plant::start("--paired");
+    let mut switches = 0;
     for nth in 0..ATTEMPTS {
         plant.site.wait_for_health("healthy");
         insist(plant, "a", (HANDOVER, "a"), "");
@@ -210,6 +211,8 @@ fn a_switch_is_made_once_though_its_copy_dies_before_it_can_record_it() {
             insist(plant, "a", (SWITCH, first), "");
             insist(plant, "a", order, &key);
             assert_eq!(writer(plant), first, "its repeat undoes a later order");
+            switches += 1;
         }
     }
+    assert!(switches > 0, "no order outlived its copy, so no repeat was tried");
 }
