@@ -37,7 +37,21 @@ At first any reading counted as proof. An outside test had a device clear the re
 Now one reading outside the sequence makes the gateway blind until it is next confirmed, so it writes as to a device with neither key.
 To judge each reading by itself is not enough, since half of all numbers are in the sequence, and a register that toggles or counts would give proof in every other round.
 Such a device is not left to its watchdog, since a sound register also reads 0 after a reset, and the outputs should then go to rest at once.
-The cost: after such a reset, an output that comes on later than that minute stays on. A device that holds the register at one number of the sequence, such as 1, still hides a successor.
+The cost: after such a reset, an output that comes on later than that minute stays on.
+
+## A register that stands still
+
+A device that holds the register at one number of the sequence, such as 1, hid a successor for ever, since that looks like the last beat of a gateway that has died.
+Now no reading is proof until the gateway has put a number of its own there and read it back, and only for as long as that stays. It does so once, and only when it would otherwise hold a write back: at the second repeat of a stop, or after the minute.
+
+| Option | Why not |
+|---|---|
+| Take no still register for proof | A sound device whose logic undoes a stop would again be left running after a minute |
+| Test the register while confirmed, and keep the result on disk | A register that ignores reads would cost a connection, and so commands, in ordinary running |
+| Test it at once | That feeds the watchdog at each restart, which is what should stop the outputs if the gateway cannot |
+| Leave plain numbers such as 1 out of the sequence | It guesses at what devices choose |
+
+The cost: that one write can put a watchdog's trip off by its time, once.
 
 ## A reset shows
 

@@ -32,17 +32,27 @@ fn is_at_rest(rack: &Rack) -> bool {
 }
 
 /// Starts on a skid that is running and dosing. Ends the dose at once and the rest after a hold, and runs until `is_done`.
-fn run(keys: &str, habit: Habit, mut is_done: impl FnMut(&Rack, u16) -> bool) -> Option<Rack> {
+fn run(keys: &str, habit: Habit, is_done: impl FnMut(&Rack, u16) -> bool) -> Option<Rack> {
+    run_for(END * 5, keys, habit, is_done)
+}
+
+fn run_for(
+    cycles: u16,
+    keys: &str,
+    habit: Habit,
+    mut is_done: impl FnMut(&Rack, u16) -> bool,
+) -> Option<Rack> {
     let rack = Rack::at("127.0.0.1");
     rack.set(Holding, 0, &[4_000, 0, 0, 0, 10_000]);
     rack.set(Coil, 0, &[1]);
+    habit(&rack, 0);
     let text = text_of_line(&rack, 1, &[&format!("{keys}\n{SKID}")]);
     let line = Line::parse("line.toml", &text.replace("'FV', safe = 0", "'FV', safe = 100"));
     let mut line = line.unwrap();
     line.timing.hold = HOLD;
     let mut gateway = Gateway::start(line);
     gateway.io.watch(Duration::MAX);
-    for cycle in 0..END * 5 {
+    for cycle in 0..cycles {
         habit(&rack, cycle);
         gateway.scan();
         let ordered = if cycle < HOLD_CYCLES { &SAFE[DOSE..] } else { &SAFE };
@@ -161,8 +171,17 @@ fn so_do_those_to_a_device_that_hides_its_successors_heartbeat() {
         it.set(Holding, 0, &[4_000]);
         it.set(Holding, HEARTBEAT, &[n % 2]);
     };
+    // Every reading is of the sequence.
+    let holds: Habit = |it, _| {
+        it.set(Holding, 0, &[4_000]);
+        it.set(Holding, HEARTBEAT, &[1]);
+    };
+    let shows_one_number: Habit = |it, _| {
+        it.set(Holding, 0, &[4_000]);
+        answer_reads(it, Holding, HEARTBEAT, Reply::Show(21_124));
+    };
     std::thread::scope(|scope| {
-        for habit in [clears, toggles] {
+        for habit in [clears, toggles, holds, shows_one_number] {
             scope.spawn(move || {
                 let keys = "heartbeat = 100\nwatchdog_ms = 3000";
                 let rack = run(keys, habit, |_, cycle| cycle == END * 5 - 1).unwrap();
@@ -173,4 +192,19 @@ fn so_do_those_to_a_device_that_hides_its_successors_heartbeat() {
             });
         }
     });
+}
+
+#[test]
+fn a_heartbeat_that_keeps_its_number_lets_a_gateway_stop_a_pump_however_late_it_comes_on() {
+    const AFTER_THE_MINUTE: u16 = HOLD_CYCLES * 21;
+    let starts_late: Habit = |it, n| match n {
+        0 => it.set(Holding, HEARTBEAT, &[21_124]),
+        AFTER_THE_MINUTE => it.set(Coil, 0, &[1]),
+        _ => {}
+    };
+    let rests = |rack: &Rack, cycle| cycle > AFTER_THE_MINUTE && is_at_rest(rack);
+    let rack = run_for(AFTER_THE_MINUTE + END, "heartbeat = 100", starts_late, rests);
+    let rack = rack.expect("it runs on");
+    let beats = rack.moves(Holding, HEARTBEAT).len();
+    assert!(beats <= 1, "the watchdog is fed {beats} times");
 }

@@ -7,6 +7,9 @@
 //! | a heartbeat that can be read | leaves it alone once that shows another gateway: see [`pulse`] |
 //! | none, but a stated watchdog | leaves it to that watchdog |
 //! | neither, or a heartbeat that it overwrites | cannot see a successor, and so writes for a minute at most |
+//!
+//! A register that stands still may be one that the device holds at a number of its own. So before the gateway
+//! writes more than it would to such a device, it puts one number there, and sees whether that stays.
 
 mod pulse;
 
@@ -20,6 +23,7 @@ use baton_os::clock::{deadline_in, left_until, moment, since};
 use tokio_modbus::ExceptionCode;
 
 use self::pulse::Pulse;
+use super::requests::Purpose;
 use super::{Link, Reach};
 use crate::modbus::channels::Block;
 use crate::modbus::connection::{Connection, is_from_bridge};
@@ -43,10 +47,9 @@ pub(super) struct Watch {
     tries: BTreeMap<usize, Tries>,
     pulse: Pulse,
     ignored_reads: u32,
-    /// Whether the device has no heartbeat that can be read, so that no successor would show.
+    /// Whether a successor might not show in the heartbeat.
     is_blind: bool,
-    /// Whether the heartbeat has read as no gateway writes it. A device that overwrites it may hide a successor.
-    is_overwritten: bool,
+    register: Register,
     /// When it first read the outputs, and when it last looked for a writer.
     first_read_at: Option<Deadline>,
     looked_at: Deadline,
@@ -62,6 +65,16 @@ struct Tries {
     value: f32,
     made: u32,
     last_at: Deadline,
+}
+
+/// What is known of whether the heartbeat register keeps what is written.
+#[derive(Clone, Copy, PartialEq)]
+enum Register {
+    Untested,
+    /// It does for as long as it reads as this.
+    Given(Beat),
+    /// It has read as no gateway writes it.
+    Overwritten,
 }
 
 /// Who writes the device.
@@ -84,7 +97,7 @@ impl Watch {
             pulse: Pulse::default(),
             ignored_reads: 0,
             is_blind: true,
-            is_overwritten: false,
+            register: Register::Untested,
             first_read_at: None,
             looked_at: moment(),
             readings: 0,
@@ -123,21 +136,25 @@ impl Link {
     pub(super) fn may_retreat(&self, position: usize) -> bool {
         self.is_confirmed()
             || self.sight() == Sight::OnlyUs
-            || self.sight() == Sight::Nobody && self.needs_a_try(position)
+            || self.sight() == Sight::Nobody && self.needs_a_try(position, self.is_blind())
     }
 
-    fn needs_a_try(&self, at: usize) -> bool {
+    fn is_blind(&self) -> bool {
+        self.watch.as_ref().is_some_and(|watch| watch.is_blind)
+    }
+
+    fn needs_a_try(&self, at: usize, is_blind: bool) -> bool {
         let ordered = || self.mailbox.orders().retreats.get(&at).map(|it| it.value);
         let wanted = self.owed.get(&at).copied().or_else(ordered);
         let Some((watch, wanted)) = self.watch.as_ref().zip(wanted) else { return false };
         if watch.found.get(&at).is_some_and(|&it| self.knowledge.explains(at, wanted, it)) {
             return false;
         }
-        if watch.is_blind && watch.first_read_at.is_some_and(|at| since(at) > self.blind_for()) {
+        if is_blind && watch.first_read_at.is_some_and(|at| since(at) > self.blind_for()) {
             return false;
         }
         let Some(tries) = watch.tries.get(&at).filter(|it| it.value == wanted) else { return true };
-        let doublings = if watch.is_blind { tries.made - 1 } else { 0 };
+        let doublings = if is_blind { tries.made - 1 } else { 0 };
         let cycles = FIRST_PAUSE_CYCLES.saturating_mul(2_u32.saturating_pow(doublings));
         since(tries.last_at) >= self.timing.cycle * cycles
     }
@@ -194,8 +211,10 @@ impl Link {
         let watch = self.watch.as_mut().expect("it has begun");
         watch.ignored_reads = if answer.is_some() { 0 } else { ignored_reads.saturating_add(1) };
         let beat = word.and_then(Beat::of);
-        watch.is_overwritten |= word.is_some() && beat.is_none();
-        watch.is_blind = word.is_none() || watch.is_overwritten;
+        if word.is_some() && beat.is_none() {
+            watch.register = Register::Overwritten;
+        }
+        watch.is_blind = beat.is_none_or(|beat| watch.register != Register::Given(beat));
         if left_until(watch.until).is_zero() {
             watch.readings = 0;
         }
@@ -228,6 +247,27 @@ impl Link {
         } else {
             Sight::Unclear
         };
+        if watch.sight == Sight::Nobody && watch.register == Register::Untested && beat.is_some() {
+            self.test_the_heartbeat(connection).await;
+        }
+    }
+
+    /// That feeds the watchdog once, so it is put off until a write waits for it.
+    async fn test_the_heartbeat(&mut self, connection: &mut Connection) {
+        let Some(first) = self.device.heartbeat else { return };
+        let waits = |at: usize| self.needs_a_try(at, false) && !self.needs_a_try(at, true);
+        if !self.device.outputs.iter().any(|&(at, _)| waits(at)) {
+            return;
+        }
+        let beat = Beat::any();
+        let (_, result) =
+            self.write_registers(connection, first, &[beat.word()], Purpose::Own).await;
+        if result.is_err() {
+            self.knowledge.doubt();
+        }
+        if let Some(watch) = &mut self.watch {
+            watch.register = Register::Given(beat);
+        }
     }
 
     /// Whether its last life was commanded so lately that there has been no time to replace it.
