@@ -64,4 +64,17 @@ The audit needed no change. It was clean in the first report only because that r
 ## What is left
 
 G12 lists it: a write that is held beyond the host; a host on which no timer can kill; and a write in the interface's queue whose gateway dies before its timeout.
-The freezer of cgroup v1 keeps even SIGKILL waiting. We do not refuse to run under one, since every container of such a host is in one, whether or not anybody ever pauses it.
+
+## The old freezer
+
+The freezer of cgroup v1 keeps even SIGKILL waiting. On thawing the gateway dies before it can send anything, but meanwhile its socket stays open, and TCP repeats a lost write.
+At first we only warned of it in G12, since every container of such a host is in one, whether or not anybody ever pauses it. But a warning is no fix, and one `docker pause` is all that it takes.
+
+| Option | Verdict |
+|---|---|
+| `TCP_USER_TIMEOUT` | From what we know of Linux's timers, it is judged only after the first repeat. Not run |
+| Lengthen each permit by that one repeat | Every switch on such a host would cost five cycles, and the repeat can still wait for ARP |
+| Have an AIO ring's completion spoil the page | It needs `vmsplice`, which some containers forbid, so the refusal would be needed as well. Not built |
+| **Refuse** | A paired gateway in such a group does not start, if it writes a device on another machine that has no `turn`. systemd puts no service in one |
+
+A container with a cgroup namespace sees its group as `/`, so that counts too. A gateway that is moved into such a group while it runs is not noticed until its next start or revision.

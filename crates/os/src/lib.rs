@@ -4,6 +4,7 @@ pub mod clock;
 pub mod datagrams;
 pub mod directories;
 pub mod first_process;
+pub mod freezer;
 pub mod memory;
 pub mod next_hop;
 pub mod outbox;

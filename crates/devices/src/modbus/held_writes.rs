@@ -2,7 +2,7 @@
 //!
 //! | Where a write could wait | What stops it |
 //! |---|---|
-//! | In the gateway, or in TCP until its repeat | A reset at the timeout, or the [`Tripwire`] if the gateway is frozen |
+//! | In the gateway, or in TCP until its repeat | A reset at the timeout, or the [`Tripwire`] if the gateway is frozen. One that no timer could kill [does not start](check_the_freezer) |
 //! | For an answer to ARP | The [`Guard`] sends none that would |
 //! | In any queue of the host, once it has been sent | [`Recallable`] turns it into a read at the timeout |
 //!
@@ -12,11 +12,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use baton_model::Deadline;
+use baton_model::modbus::{Device, Place};
 use baton_os::next_hop::NextHop;
 use baton_os::outbox::Outbox;
 use baton_os::tripwire::Tripwire;
@@ -25,6 +27,24 @@ use tokio::net::TcpStream;
 
 use super::frames::{self, COUNT_AT, FUNCTION_AT};
 use super::stream::is_local;
+
+/// Refuses a paired gateway that could be frozen beyond the [`Tripwire`]'s reach, if TCP could then repeat a write to a device that would take it.
+pub fn check_the_freezer(devices: &[Arc<Device>]) -> Result<()> {
+    if !baton_os::freezer::can_outlast_a_kill() {
+        return Ok(());
+    }
+    for device in devices {
+        let is_remote = matches!(device.address, Place::Tcp(address) if !is_local(address));
+        ensure!(
+            !is_remote || !device.is_written() || device.turn.is_some(),
+            "this gateway runs under the freezer of cgroup v1, which could make a write to device {} arrive after \
+             its partner's; run it outside that container or group, boot its host with cgroup v2 \
+             (systemd.unified_cgroup_hierarchy=1), or give that device `turn`",
+            device.name
+        );
+    }
+    Ok(())
+}
 
 /// Decides whether each write of one connection may leave.
 pub struct Guard {

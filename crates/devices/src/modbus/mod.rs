@@ -124,7 +124,7 @@ impl Modbus {
         priority: Option<u8>,
     ) -> Result<Self> {
         let (configs, caller) = routes(line, gateway);
-        reserve_files(configs.len(), caller)?;
+        check_the_host(&configs, caller)?;
         let runtime = Builder::new_current_thread().enable_io().build()?;
         let mut modbus = Self {
             findings: Vec::new(),
@@ -343,6 +343,13 @@ fn routes_to(devices: &[Device], line: &Line, gateway: GatewayId) -> (Vec<Arc<De
         |device: Device| Arc::new(if is_second { device.for_a_partner() } else { device });
     let caller = Caller { address, is_paired: line.partner(gateway).is_some() };
     (devices.iter().cloned().map(reached).collect(), caller)
+}
+
+fn check_the_host(devices: &[Arc<Device>], caller: Caller) -> Result<()> {
+    if caller.is_paired {
+        held_writes::check_the_freezer(devices)?;
+    }
+    reserve_files(devices.len(), caller)
 }
 
 /// With too few, the first to fail might be the log's next file, long after the start.

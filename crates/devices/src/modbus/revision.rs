@@ -13,7 +13,7 @@ use super::connection::Connection;
 use super::link::Link;
 use super::mailbox::Warrant;
 use super::remote::Remote;
-use super::{Modbus, reserve_files, routes};
+use super::{Modbus, check_the_host, routes};
 
 /// What follows a link.
 pub struct Heir {
@@ -57,7 +57,7 @@ impl Modbus {
         self.were_silent =
             silent.map(|it| (it.config.address.clone(), it.config.unit_id)).collect();
         let (configs, caller) = routes(line, gateway);
-        reserve_files(configs.len(), caller)?;
+        check_the_host(&configs, caller)?;
         self.servers = self.servers.revised(&configs, caller);
         if !self.warrant.was_confirmed() {
             self.warrant = Warrant::None;

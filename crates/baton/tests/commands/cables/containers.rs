@@ -5,9 +5,14 @@ use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 
 use baton_admin::supervisor::Launch;
+use baton_devices::Modbus;
+use baton_model::{GatewayId, Line};
+use baton_os::threads::Waker;
 use baton_rack::scripted::{Rack, Reply};
+use nix::sched::{CloneFlags, unshare};
 use nix::sys::signal::Signal;
 
+use super::wiring::RACK;
 use super::{GATEWAYS, HEARTBEAT, paired_line};
 use crate::harness::{Plant, Site, eventually, id, send};
 
@@ -92,4 +97,26 @@ fn a_contained_copy_stops_cleanly_when_its_container_is_told_to() {
     send(Signal::SIGTERM, first);
     let status = end_of(&plant, "b");
     assert_eq!((status.code(), status.signal()), (Some(0), None));
+}
+
+/// In a namespace of its own, it cannot tell that its group is the host's root. No route leads to its rack.
+#[test]
+fn a_paired_gateway_does_not_start_in_a_container_that_the_old_freezer_can_freeze() {
+    Site::apart(|| {
+        let site = Site::new();
+        let start = |keys: &str| {
+            let line = Line::parse("line.toml", &paired_line(&site, keys)).unwrap();
+            Modbus::silent(&line, GatewayId(0), &Waker::new().unwrap(), None).map(drop)
+        };
+        unshare(CloneFlags::CLONE_NEWCGROUP).unwrap();
+        let remote = format!("address = '{}'", RACK[0]);
+        if fs::read_to_string("/proc/self/cgroup").unwrap().contains("freezer:") {
+            let refusal = start(&remote).unwrap_err().to_string();
+            assert!(refusal.contains("cgroup v1") && refusal.contains("device rack"), "{refusal}");
+        } else {
+            start(&remote).unwrap();
+        }
+        start(&format!("{remote}\nturn = 200")).unwrap();
+        start(&format!("address = '{}'", site.address(9))).unwrap();
+    });
 }
