@@ -27,3 +27,17 @@ Up to that instruction, its memory, its clocks and all that it has read are the 
 So it writes in both or in neither. The holder could prevent the second only by never replacing a writer that has not stood down, and a pair would then not outlive a gateway's death.
 
 Seed 31011736 is the mirror image: a claimant whose clock runs ten times too fast cannot tell that the old writer's permit still stands. So behind a pair, G9 needs the clocks of G12, unless [the device refuses a replaced writer](../../docs/modbus.md#behind-a-pair).
+
+## A look at the heartbeat
+
+The device does know: after the pause its heartbeat register holds the partner's number. A writer could read that before each command, and give the command up. We counted what that would buy, and did not build it.
+
+The read must come before the writer's own heartbeat, which destroys the evidence, and so before the rest of the command. With a round trip of *h* to the holder and *d* to the device, and *n* requests in a command:
+
+| | A pause lets a write through if it begins within |
+|---|---|
+| Today | *h* + (*n* − 1) *d*: from the scan until the last write leaves |
+| With the read | *d*/2 + (*n* − 1) *d*: from the moment that the device serves the read |
+
+So it trades the holder's round trip for half the device's, and on a plant's own network we expect a device to be the slower of the two. It would help only behind a slow link to the holder, would close nothing, and would cost every pair one more request in each cycle.
+A `turn` register is different in kind: the device judges the write itself, so no moment lies between the check and the act.
