@@ -1,6 +1,6 @@
 # A pair forgets needlessly
 
-**Open in part,** as `a-pair-forgets-needlessly`. **Found by** [the simulator](a-search-with-every-hazard.md), in about 1 storm of 7,000.
+**Fixed, but for [a limit](../../docs/limits.md#two-faults-at-once),** on which [a second reader](../decisions/a-second-reading-of-the-redesigns.md#limits) agreed. **Found by** [the simulator](a-search-with-every-hazard.md), in about 1 storm of 7,000.
 
 **How it showed.** A pair started approximately, with its alarm, after faults that should have left its state exact.
 
@@ -17,4 +17,4 @@ It now goes by that gateway's last command or heartbeat, from any holder. After 
 **What remains.** A token is presented and never drives, and the spare restarts. A token may drive one gateway alone, and only the spare could say that this one did not. It is silent for longer than control may wait.
 
 **Tests.** `a_pair_starts_approximately_only_where_the_promises_allow_it` and `a_new_holder_waits_for_the_writer_that_takes_its_fence_just_after_the_spare`.
-`a_token_that_never_drove_costs_no_state_though_the_spare_is_starting` is expected to fail.
+`a_token_that_never_drove_costs_the_state_only_if_the_spare_is_starting` shows the limit, which G9 and the simulator's judge now name.

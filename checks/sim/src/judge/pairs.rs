@@ -91,6 +91,10 @@ impl Judge {
             next.t,
             timing.on_another_clock(timing.on_another_clock(next.t - last.t + timing.lease)),
         );
+        // Only the spare could say that a token has not driven it alone.
+        if self.has_restarted(spare.into(), last.t) && self.was_a_token_granted(lately, next.t) {
+            return true;
+        }
         let has_lost_state = self.has_restarted(writer.into(), last.t);
         let Some(taken_at) = self.takeover_between(last, next, lately) else {
             return has_lost_state && self.unheard_since(spare, last.t, next.t).is_some();
@@ -120,6 +124,12 @@ impl Judge {
         let election = later.find(|it| it.0.owner() != last.epoch.owner() || may_hide_one);
         let by_token = next.epoch != last.epoch && (next.epoch.is_token() || last.epoch.is_token());
         election.map(|it| it.1).or(by_token.then_some(next.t))
+    }
+
+    fn was_a_token_granted(&self, from: Time, until: Time) -> bool {
+        let mut tokens =
+            self.records.faults.iter().filter(|it| matches!(it.what, FaultKind::Token { .. }));
+        tokens.any(|it| (from..=until).contains(&it.from))
     }
 
     fn has_a_copy_restarted(&self, since: Time) -> bool {

@@ -194,9 +194,10 @@ fn a_persons_handover_away_from_home_stands_until_home_restarts() {
 }
 
 /// The token might have driven the spare alone, and only the spare could say that it has not.
+// Limit: a-pair-forgets-needlessly
 #[test]
-fn a_token_that_never_drove_costs_no_state_though_the_spare_is_starting() {
-    baton_known::still_fails("a-pair-forgets-needlessly", "comes from None, and forgets", || {
+fn a_token_that_never_drove_costs_the_state_only_if_the_spare_is_starting() {
+    for restarts in [false, true] {
         let mut story = Story::of_pairs(Setup { gateways: 1, ..paired() }, QUIET, 0);
         let spare = story.spare(G1);
         story.part(&[B, C], &story.gateways());
@@ -208,9 +209,12 @@ fn a_token_that_never_drove_costs_no_state_though_the_spare_is_starting() {
         let deaf = story.cut(&[A], &[story.writer(G1)]);
         story.world.present(copy(A), token);
         story.wait(400);
-        story.restart(&[spare]);
+        if restarts {
+            story.restart(&[spare]);
+        }
         story.heal([cut, deaf].concat());
         story.wait(4_000);
+        assert_eq!(story.approximate_starts(), usize::from(restarts));
         story.end();
-    });
+    }
 }
