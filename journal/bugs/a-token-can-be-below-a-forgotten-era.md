@@ -6,8 +6,14 @@
 
 **Cause.** A token took its era from fences on disks, and only from the gateways that it covered.
 
-**Fix.** None yet. A generation for each such token [was built and undone](../decisions/a-generation-is-noted-in-the-shares.md), since the next majority's epoch then fell after fewer faults. That entry has the design to try next.
+**Fix.** A generation for each such token [was built and undone](../decisions/a-generation-is-noted-in-the-shares.md), since the next majority's epoch then fell after fewer faults. The cases have since gone three ways:
 
-**Test.** `a_token_and_the_next_majority_are_above_an_era_that_nobody_who_takes_part_remembers` and `a_majority_is_above_a_forgotten_era_though_the_survivor_is_on_an_image_too` are expected to fail. The model `eras` shows it too. It was listed as a limit until a review ruled it a bug.
+| The disk | Outcome |
+|---|---|
+| Is empty or copied | [It takes no token](../decisions/a-token-needs-an-own-epoch.md) |
+| Lost its power just as an era opened | [The era is synced first](../decisions/a-new-era-is-saved-first.md), except in a takeover or on a disk that hangs. That rest is open, as `a-power-cut-outruns-a-new-era` |
+| Is an image of a whole volume, or had its `fence` written over | [A limit](../../docs/limits.md#disks-and-machines-that-are-put-back), on which [a second reader](../decisions/a-second-reading-of-the-redesigns.md#limits) agreed. It looks like a blackout, and to refuse it would bar every token after one |
 
-**Cost.** None.
+**Tests.** `new_eras.rs` in the simulator. For the limit, `a_token_is_below_an_era_that_nobody_who_takes_part_remembers_and_the_next_majority_is_above` and `a_majority_is_below_a_forgotten_era_if_the_survivor_is_on_a_very_old_image_too`. The model `eras` shows it too.
+
+**Cost.** The first command of an era waits for one sync.

@@ -26,6 +26,6 @@ So a reseed still needs the gateways in reach, or named as isolated, and still w
 **A wrong guess.** The model first held without two of the three new rules. Its excuse for a forgotten era covered any restart on a lower fence, and so hid them. It now covers only an image, or an era that was not yet synced.
 With no generations, the arbiter's records and the sync before signing guard only against a repeated epoch, so their checks now name that guarantee.
 
-**What remains.** An image of a whole volume, a file that is written over in place, and an era that was not synced before a power cut all look like a plain blackout. That is `a-token-can-be-below-a-forgotten-era`.
+**What remains.** An image of a whole volume, a file that is written over in place, and an era that was not synced before a power cut all look like a plain blackout. That is `a-token-can-be-below-a-forgotten-era`. A gateway now [waits for that sync](a-new-era-is-saved-first.md) where it can.
 
 **Cost.** With no majority and every gateway's disk lost, there is no plain token.

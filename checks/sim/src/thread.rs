@@ -172,7 +172,7 @@ impl Machine {
             }
             (Self::Gateway { gateway, .. }, Input::Leave) => gateway.leave(now),
             (Self::Gateway { gateway, .. }, Input::EpochSaved(fence)) => {
-                gateway.handle_fence_saved(fence);
+                gateway.handle_fence_saved(now, fence);
             }
             (Self::Publisher(publisher), Input::Points(from, message)) => {
                 publisher.handle_message(now, from, message);

@@ -206,6 +206,17 @@ pub const NARROW_FLOOR_RETRY: Duration = ms(200);
 /// A queue may drain at any moment, so no answer is awaited in it for longer than this.
 pub const LONGEST_QUEUE: Duration = ms(500);
 
+// A gateway's disk.
+
+/// A gateway that has had no command for so many leases has been through an outage, and not only a takeover.
+pub const OUTAGE_LEASES: u32 = 2;
+/// After its start or an outage, it waits so long for its disk to take a new era.
+pub const ERA_SYNC_WITH_NO_OUTPUT: Duration = ms(300);
+/// One that is being driven waits only for as long as costs no cycle.
+pub fn era_sync_while_driven(cycle: Duration) -> Duration {
+    (cycle / 2).min(ERA_SYNC_WITH_NO_OUTPUT)
+}
+
 // Voters.
 
 /// A starting copy backs a candidate from this long before the end of its silence, which is

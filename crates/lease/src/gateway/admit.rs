@@ -29,6 +29,8 @@ pub enum Admission {
     Obey(std::time::Duration),
     /// It was obeyed before. Only its lease may be news.
     Repeat,
+    /// Its era is on its way to the disk. Offer it again once that is there, or at this time.
+    Wait(LocalTime),
 }
 
 /// Why a command was rejected. The gateway's log has these names.
@@ -78,6 +80,12 @@ impl Gate {
     pub fn admit(&mut self, now: Now, from: CopyId, proof: &Proof) -> Result<Admission, Rejection> {
         self.expire(now.local);
         let until = self.admit_lease(now, from, proof)?;
+        if let Some(until) = self.era_is_awaited_until(now.local) {
+            // The wait is ours, as for a token.
+            self.owes_news |= self.pulse.relieve(false);
+            self.schedule(now);
+            return Ok(Admission::Wait(until));
+        }
         // The lease is good even if the command that brought it is too late to obey.
         self.window.iter_mut().for_each(|window| window.until = window.until.max(until));
         let admission = self.check_cycle(now.local, proof)?;
@@ -112,7 +120,7 @@ impl Gate {
         let until = self.check_lease(now, from, &proof.certificate)?;
 
         // A certificate is as good as a fence, and the fence is what releases a co-signature.
-        self.raise_fence(lease.epoch);
+        self.raise_fence(now.local, lease.epoch);
         if self.hides_fence() {
             return Err(Rejection::Unsettled);
         }

@@ -45,7 +45,7 @@ impl Gate {
         self.handback = Some(Handback::new(named, self.out.stamp(now.local).next()));
         self.token = Some(HeldToken { token, until });
         self.newest_token = self.newest_token.max(epoch);
-        self.raise_fence(epoch);
+        self.raise_fence(now.local, epoch);
         // A majority may never hear of this epoch, so our disk must remember it if we are to obey it.
         let is_saved = !self.has_own_epoch || self.saved_fence >= Some(epoch);
         if is_saved && !self.hides_fence() && !self.cosigned.forbid(now.patient, lease) {

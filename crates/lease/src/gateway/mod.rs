@@ -6,6 +6,7 @@ mod bars;
 mod cosign;
 mod handback;
 mod lookout;
+mod new_era;
 mod pulse;
 mod spare;
 mod start;
@@ -19,6 +20,7 @@ use self::bars::Bars;
 use self::cosign::HeldToken;
 use self::handback::Handback;
 use self::lookout::Look;
+use self::new_era::UnsavedEra;
 use self::pulse::Pulse;
 use self::spare::Tended;
 use self::start::Inquiry;
@@ -40,6 +42,7 @@ pub struct Gate {
     /// The newest epoch seen. Nothing older is obeyed.
     fence: Epoch,
     saved_fence: Option<Epoch>,
+    unsaved_era: Option<UnsavedEra>,
     /// See [`Report::has_own_epoch`]. An earlier life may otherwise have obeyed a later era than any token's.
     has_own_epoch: bool,
     /// While a write may still be sent to a device: what the fence was when it was accepted.
@@ -111,6 +114,7 @@ impl Gate {
             newest_token: saved_fence.filter(|fence| fence.is_token()).unwrap_or_default(),
             fence: saved_fence.unwrap_or_default(),
             saved_fence,
+            unsaved_era: None,
             has_own_epoch: saved_fence > Some(Epoch::NONE),
             unsettled: None,
             window: None,
@@ -217,6 +221,7 @@ impl Gate {
     /// The fence of a [`Effect::Save`] is on disk.
     pub fn handle_saved(&mut self, fence: Epoch) {
         self.saved_fence = self.saved_fence.max(Some(fence));
+        self.note_saved_era(fence);
     }
 
     /// Says whether all that was obeyed has either reached the devices or been given up. Unless
@@ -360,7 +365,7 @@ impl Gate {
         let may_enter = claim.body < self.fence.next_era()
             || date.is_some_and(|date| self.is_current(now, claim.body, date));
         if is_news && may_enter && claim.is_signed_by(majority, &*self.out.notary) {
-            self.raise_fence(claim.body);
+            self.raise_fence(now, claim.body);
         }
     }
 
@@ -371,8 +376,11 @@ impl Gate {
     }
 
     /// A majority's `epoch` must have met our floor.
-    fn raise_fence(&mut self, epoch: Epoch) {
-        self.has_own_epoch |= !epoch.is_token();
+    fn raise_fence(&mut self, now: LocalTime, epoch: Epoch) {
+        if !epoch.is_token() {
+            self.note_era(now, epoch);
+            self.has_own_epoch = true;
+        }
         if epoch > self.fence {
             self.close_window(Closure::Fenced);
             (self.fence, self.look) = (epoch, Look::None);

@@ -19,6 +19,7 @@ mod states;
 mod sweeps;
 mod timekeepers;
 mod verdicts;
+mod waiting;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -56,6 +57,7 @@ use self::scan_timer::ScanTimer;
 use self::states::States;
 use self::timekeepers::Testimony;
 use self::verdicts::{Verdicts, ending};
+use self::waiting::WaitingCommand;
 use crate::transfer::{Snapshot, Transfers};
 use crate::{Command, Message, Scan, StateId};
 
@@ -68,7 +70,7 @@ use crate::{Command, Message, Scan, StateId};
 pub enum GatewayEffect {
     /// Send a message, or lose it.
     Send(NodeId, Message),
-    /// Sync the fence to disk, then call [`Gateway::handle_fence_saved`]. Nothing need wait for it.
+    /// Sync the fence to disk, then call [`Gateway::handle_fence_saved`]. The caller goes on meanwhile.
     SaveFence(Epoch),
     /// Hand a line of the log to the operating system.
     Log(Record),
@@ -129,6 +131,7 @@ pub struct Gateway {
     verdicts: Verdicts,
     refilling: Option<Refilling>,
     rejections: Rejections,
+    waiting_command: Option<WaitingCommand>,
     history_keeper: HistoryKeeper,
     effects: VecDeque<GatewayEffect>,
 }
@@ -183,6 +186,7 @@ impl Gateway {
             verdicts: Verdicts::new(boot, line.timing.action_deadline),
             refilling: None,
             rejections: Rejections::default(),
+            waiting_command: None,
             history_keeper: HistoryKeeper::new(line.timing.cycle),
             effects: VecDeque::new(),
             line,
@@ -360,8 +364,9 @@ impl Gateway {
     }
 
     /// The fence of a [`GatewayEffect::SaveFence`] is on disk.
-    pub fn handle_fence_saved(&mut self, fence: Epoch) {
+    pub fn handle_fence_saved(&mut self, now: Now, fence: Epoch) {
         self.gate.handle_saved(fence);
+        self.take_waiting_command(now);
     }
 
     /// Takes the I/O's word on whether it is settled. Unless it always is, call this before every
@@ -414,6 +419,7 @@ impl Gateway {
 
     /// Does what is due, apart from scanning.
     pub fn handle_timeout(&mut self, now: Now) {
+        self.take_waiting_command(now);
         let audience = self.gate.handle_timeout(now);
         self.catch_up(now.local);
         self.send_packets(now.local);
@@ -436,6 +442,7 @@ impl Gateway {
             self.actuators.deadline(),
             self.rejections.deadline,
             self.transfers.deadline(),
+            self.waiting_command.as_ref().map(|waiting| waiting.until),
             self.pair.as_ref().and_then(Pair::deadline),
         ];
         others
@@ -465,11 +472,21 @@ impl Gateway {
         }
     }
 
-    fn handle_command(&mut self, now: Now, from: CopyId, mut command: Command) {
+    fn handle_command(&mut self, now: Now, from: CopyId, command: Command) {
+        let ends_an_outage = self.round_trip.is_in_an_outage();
+        self.round_trip.note_command(self.gate.report(now.local).quote.stamp, &command);
+        self.judge_command(now, from, command, ends_an_outage);
+    }
+
+    fn judge_command(
+        &mut self,
+        now: Now,
+        from: CopyId,
+        mut command: Command,
+        ends_an_outage: bool,
+    ) {
         let epoch = command.id().epoch;
         let stamp = self.gate.report(now.local).quote.stamp;
-        let ends_an_outage = self.round_trip.is_in_an_outage();
-        self.round_trip.note_command(stamp, &command);
         let is_in_time = stamp.since(command.proof.scan) <= Some(self.line.timing.max_input_age);
         if let Some(stale) = self.stale_reading(now.local, &command) {
             command.proof.scan = stale;
@@ -480,6 +497,9 @@ impl Gateway {
         match admission {
             Ok(Admission::Obey(input_age)) => self.obey(now, command, input_age),
             Ok(Admission::Repeat) => {}
+            Ok(Admission::Wait(until)) => {
+                self.keep_waiting(WaitingCommand { from, command, until })
+            }
             Err(why) => {
                 let record = self.rejections.count(now.local, epoch, from, why);
                 self.effects.extend(record.map(GatewayEffect::Log));

@@ -141,7 +141,7 @@ impl DriveThread {
         let mut rescans = Rescans::default();
         loop {
             if let Some(fence) = self.fence_saver.take_saved() {
-                life.gateway.handle_fence_saved(fence);
+                self.decide(life, |gateway, now| gateway.handle_fence_saved(now, fence))?;
             }
             for (from, message) in self.transport.drain(self.clock.now().local) {
                 self.siblings.hear(self.clock.now().local, from, &message);

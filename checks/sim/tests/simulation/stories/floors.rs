@@ -208,8 +208,9 @@ fn a_sibling_that_ran_on_while_a_token_left_it_out_vouches_for_no_old_state() {
     story.end();
 }
 
+// Limit: a-token-can-be-below-a-forgotten-era
 #[test]
-fn a_majority_is_above_a_forgotten_era_though_the_survivor_is_on_an_image_too() {
+fn a_majority_is_below_a_forgotten_era_if_the_survivor_is_on_a_very_old_image_too() {
     let mut story = line(1, Takeover::Fence);
     story.back_up(B);
     story.back_up(G1);
@@ -230,9 +231,7 @@ fn a_majority_is_above_a_forgotten_era_though_the_survivor_is_on_an_image_too() 
     story.wait(13_000);
     let epoch = story.epoch_at(G1).expect("it is driven");
     assert!(!epoch.is_token());
-    baton_known::still_fails("a-token-can-be-below-a-forgotten-era", "the epoch fell", || {
-        assert!(epoch > forgotten, "the epoch fell to {epoch:?} from {forgotten:?}");
-    });
+    assert!(epoch < forgotten, "{epoch:?} is above {forgotten:?}, so the limit can be narrowed");
 }
 
 /// A starting copy's question reaches the gateways just ahead of the fence, and their word to it bars that fence's date.

@@ -247,8 +247,9 @@ fn a_line_whose_every_disk_is_empty_is_reseeded_and_driven_above_all_that_it_for
     story.end();
 }
 
+// Limit: a-token-can-be-below-a-forgotten-era
 #[test]
-fn a_token_and_the_next_majority_are_above_an_era_that_nobody_who_takes_part_remembers() {
+fn a_token_is_below_an_era_that_nobody_who_takes_part_remembers_and_the_next_majority_is_above() {
     let (mut story, last) = after_an_era_that_only_the_dead_know(Some(Damage::Old));
     let petition = story.world.petition(copy(C), ms(60_000), false).unwrap();
     assert!(story.world.forgets_an_era(&petition));
@@ -257,9 +258,7 @@ fn a_token_and_the_next_majority_are_above_an_era_that_nobody_who_takes_part_rem
     story.start(&[A, B]);
     story.within(5_000, |story| story.epoch_at(G1).is_some_and(|it| !it.is_token()));
     assert!(story.epoch() > last);
-    baton_known::still_fails("a-token-can-be-below-a-forgotten-era", "the epoch fell", || {
-        assert!(token > last, "the epoch fell to {token:?} from {last:?}");
-    });
+    assert!(token < last, "{token:?} is above {last:?}, so the limit can be narrowed");
 }
 
 #[test]

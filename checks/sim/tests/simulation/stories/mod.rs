@@ -13,6 +13,7 @@ mod eras_and_tokens;
 mod floors;
 mod floors_under_faults;
 mod forgetting;
+mod new_eras;
 mod outages;
 mod replacing_a_survivor;
 mod restarts;
