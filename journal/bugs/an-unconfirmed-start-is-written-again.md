@@ -11,6 +11,6 @@
 
 **Fix.** A reset that clears the heartbeat [now shows](../decisions/a-signed-heartbeat.md#a-reset-shows). Any other leaves a doubt, and [the holder then trips the motor](../decisions/a-doubtful-start-is-not-repeated.md).
 
-**Tests.** `pairs/doubtful_starts.rs` in the simulator.
+**Tests.** `pairs/doubtful_starts.rs` in the simulator, and `devices/doubtful_starts.rs` on real processes.
 
 **Cost.** In the first history the motor trips too, with its alarm.

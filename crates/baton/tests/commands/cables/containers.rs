@@ -117,6 +117,6 @@ fn a_paired_gateway_does_not_start_in_a_container_that_the_old_freezer_can_freez
             start(&remote).unwrap();
         }
         start(&format!("{remote}\nturn = 200")).unwrap();
-        start(&format!("address = '{}'", site.address(9))).unwrap();
+        start("address = '10.0.0.1'").unwrap();
     });
 }

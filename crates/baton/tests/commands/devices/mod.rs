@@ -2,6 +2,7 @@
 
 mod doses;
 mod doubt;
+mod doubtful_starts;
 mod last_word;
 mod replaced;
 mod silence;
@@ -43,7 +44,22 @@ impl Rig {
 
     /// `keys` are more for the rack.
     fn with(keys: &str) -> Self {
+        let rig = Self::behind(Site::new(), "", keys);
+        rig.wait_for_cycles(3);
+        rig
+    }
+
+    /// The partner of `g1` is `g1b`.
+    fn paired(keys: &str) -> Self {
         let site = Site::new();
+        let partner =
+            format!(", {{ name = 'g1b', address = '{}', partner_of = 'g1' }}", site.address(6));
+        let rig = Self::behind(site, &partner, &format!("heartbeat = {HEARTBEAT}\n{keys}"));
+        rig.plant.site.wait_for_health("healthy");
+        rig
+    }
+
+    fn behind(site: Site, partner: &str, keys: &str) -> Self {
         let [a, b, c, g1, address] = [1, 2, 3, 4, 5].map(|host| site.address(host));
         let rack = Rack::at(&address);
         rack.state().heartbeat = Some(HEARTBEAT);
@@ -61,7 +77,7 @@ impl Rig {
         let file = format!(
             r#"name = "line-01"
             copy = [{{ name = "a", address = "{a}" }}, {{ name = "b", address = "{b}" }}, {{ name = "c", address = "{c}" }}]
-            gateway = [{{ name = "g1", address = "{g1}" }}]
+            gateway = [{{ name = "g1", address = "{g1}" }}{partner}]
             [[unit]]
             name = "T"
             gateways = ["g1"]
@@ -80,9 +96,7 @@ impl Rig {
         );
         fs::write(site.path("rack.toml"), file).unwrap();
         site.ok("init plant --from rack.toml");
-        let rig = Self { plant: Plant::run(site), rack };
-        rig.wait_for_cycles(3);
-        rig
+        Self { plant: Plant::run(site), rack }
     }
 
     fn pumping() -> Self {
