@@ -206,5 +206,5 @@ fn a_heartbeat_that_keeps_its_number_lets_a_gateway_stop_a_pump_however_late_it_
     let rack = run_for(AFTER_THE_MINUTE + END, "heartbeat = 100", starts_late, rests);
     let rack = rack.expect("it runs on");
     let beats = rack.moves(Holding, HEARTBEAT).len();
-    assert!(beats <= 1, "the watchdog is fed {beats} times");
+    assert_eq!(beats, 1, "the watchdog is fed");
 }

@@ -19,6 +19,8 @@ pub(super) enum Purpose {
     Own,
     /// A retreat that is made though the outputs are not known.
     Blind,
+    /// To see whether the heartbeat register keeps a number. A gateway that may have been replaced makes it once.
+    Test,
 }
 
 /// What came of a write.
@@ -168,6 +170,7 @@ impl Link {
         let permit = match purpose {
             Purpose::Command(until) => Some(until),
             Purpose::Own | Purpose::Blind => self.pairing().map(|pairing| pairing.retreats_until),
+            Purpose::Test => None,
         };
         let may_leave = || {
             let now = self.knowledge.begin_request();
@@ -178,11 +181,11 @@ impl Link {
                         && !self.has_another_turn()
                 }
                 Purpose::Own => !was_unbroken || self.knowledge.is_unbroken(),
-                Purpose::Blind => true,
+                Purpose::Blind | Purpose::Test => true,
             } && match permit {
                 Some(until) => left_until(until) > self.device.timeout,
                 None if block.channels.is_empty() => {
-                    self.has_the_device() || !self.due().is_empty()
+                    purpose == Purpose::Test || self.has_the_device() || !self.due().is_empty()
                 }
                 None => block.channels.iter().all(|&(at, _)| self.may_retreat(at)),
             };

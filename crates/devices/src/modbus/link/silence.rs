@@ -260,11 +260,8 @@ impl Link {
             return;
         }
         let beat = Beat::any();
-        let (_, result) =
-            self.write_registers(connection, first, &[beat.word()], Purpose::Own).await;
-        if result.is_err() {
-            self.knowledge.doubt();
-        }
+        // If that fails, the register never reads as this. The round goes on, and shows whether the device is there.
+        _ = self.write_registers(connection, first, &[beat.word()], Purpose::Test).await;
         if let Some(watch) = &mut self.watch {
             watch.register = Register::Given(beat);
         }
