@@ -6,7 +6,7 @@ use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
 use crate::owners::value_at_rest;
 use crate::program::{Guarded, Kind, Link, Order, Routine, Variable};
-use crate::scan::{Millis, Scan};
+use crate::scan::Scan;
 use crate::state::Cell;
 
 #[derive(Debug)]
@@ -127,12 +127,6 @@ impl Feed {
             (Some(false), _) => is_opened,
             (None, _) => is_opened || setpoint == Some(true),
         }
-    }
-
-    /// For how long it may stay on, once nothing is heard of its device.
-    pub fn patience(&self, scan: &Scan<'_>) -> Millis {
-        let watchdog = self.guarded.device.map(|device| device.watchdog).unwrap_or_default();
-        watchdog.max(scan.timing.hold).as_millis() as Millis
     }
 
     /// Whether something other than control has shut it, or opened it, since the last step.

@@ -20,8 +20,8 @@ pub struct Guarded {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Patience {
-    /// If the file does not say, it is taken to be `hold_ms`.
-    pub watchdog: Duration,
+    /// If the file does not say, it may have any, or none.
+    pub watchdog: Option<Duration>,
 }
 
 impl Guarded {
@@ -35,7 +35,7 @@ impl Guarded {
         Some(Self {
             actuator: layout.output(id),
             safe,
-            device: device.map(|it| Patience { watchdog: it.watchdog.unwrap_or(line.timing.hold) }),
+            device: device.map(|it| Patience { watchdog: it.watchdog }),
             is_paired: line.partner(layout.gateway).is_some(),
         })
     }
@@ -45,7 +45,22 @@ impl Guarded {
         !scan.is_start && scan.before.get(self.actuator) != self.safe
     }
 
-    /// How soon after the last step it went to its safe state, if it has for want of commands.
+    /// For how long it can stay on once nothing is heard of its device, if anything says so.
+    pub fn longest_afterrun(self, scan: &Scan<'_>) -> Option<Duration> {
+        match self.device {
+            Some(device) => Some(device.watchdog?.max(scan.timing.hold)),
+            None => Some(scan.timing.hold),
+        }
+    }
+
+    /// Whether only its device's watchdog can have given it its safe state since the last step.
+    pub fn was_left_to_its_watchdog(self, scan: &Scan<'_>) -> bool {
+        let is_early = scan.gap < scan.timing.hold && scan.upset(self.actuator).was_safe;
+        self.device.is_some() && (self.is_paired || is_early)
+    }
+
+    /// How soon after the last step it went to its safe state, if it has for want of commands. A watchdog that the
+    /// file does not state is taken to be `hold_ms`, so that is no amount to go by.
     ///
     /// A gateway that runs gives that after `hold_ms`. A pair never does, and one that hung or was down has left it
     /// to the watchdog. After a restart it does not know that this has tripped.
@@ -56,9 +71,9 @@ impl Guarded {
         let lateness =
             scan.step.sample.readback.as_ref().and_then(|it| it.lateness(scan.upsets.len()));
         let absence = if scan.is_new_life { Some(scan.gap.saturating_sub(life)) } else { lateness };
-        let after = match self.device {
-            Some(it) if self.is_paired || scan.gap < hold && upset.was_safe => it.watchdog,
-            Some(it) => absence.map_or(hold, |late| it.watchdog.min(hold.saturating_add(late))),
+        let after = match self.device.map(|device| device.watchdog.unwrap_or(hold)) {
+            Some(watchdog) if self.was_left_to_its_watchdog(scan) => watchdog,
+            Some(watchdog) => absence.map_or(hold, |late| watchdog.min(hold.saturating_add(late))),
             None => hold,
         };
         let is_found_safe = upset.is_moved && scan.get(self.actuator) == self.safe;
