@@ -240,6 +240,13 @@ impl Run<'_> {
         self.program.code.run(&mut self.memory, budget)
     }
 
+    /// The words that last until the next scan.
+    pub fn kept(&self) -> Vec<u64> {
+        let mut kept = vec![0; self.program.words()];
+        self.keep(&mut kept);
+        kept
+    }
+
     /// Writes out the words that last until the next scan. After a fault, do not.
     pub fn keep(&self, mut kept: &mut [u64]) {
         for range in &self.program.kept {

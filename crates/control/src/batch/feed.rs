@@ -2,6 +2,7 @@
 
 use baton_model::{ActuatorId, Mode, PointId, Request, as_shown};
 
+use super::shares::Share;
 use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
 use crate::owners::value_at_rest;
@@ -18,6 +19,7 @@ pub struct Feed {
     levers: Box<[Lever]>,
     /// By the phase's last scan.
     pub is_asked: Cell<bool>,
+    pub share: Share,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -75,11 +77,14 @@ impl Feed {
             }
         }
         let name = line.actuators[id.index()].name.clone();
+        let guarded = Guarded::of(layout, id).expect("a feed is near, and has a safe state");
+        let _named = layout.name(Scope::Item(&name));
         Self {
             id,
-            guarded: Guarded::of(layout, id).expect("a feed is near, and has a safe state"),
+            guarded,
             levers: levers.into(),
-            is_asked: layout.cell_of(Scope::Item(&name)),
+            is_asked: layout.cell(),
+            share: Share::new(layout),
             name,
         }
     }

@@ -2,7 +2,7 @@
 
 use baton_model::BatchState;
 
-use super::clock::FED;
+use super::clock::Question;
 use super::orders::index_of;
 use super::phase::{PhaseBlock, Said};
 use super::{BatchBlock, Entry, FULL_BYTES};
@@ -60,8 +60,8 @@ impl BatchBlock {
                 && self.outbox.has_room(&scan.next.state)
             {
                 self.enter_report(scan, block);
-                let (text, span) = block.clock.question(scan);
-                let (phase, prompt) = (block.name.clone(), FED.into());
+                let Question { prompt, text, span } = block.clock.question(scan);
+                let phase = block.name.clone();
                 self.enter(scan, &Entry::Asked { phase, prompt, text, span });
             }
         }
@@ -80,9 +80,9 @@ impl BatchBlock {
             let phase = || block.name.clone();
             let asked_at = scan.get(block.amount_asked_at);
             if asked_at != 0 {
-                let (_, span) = block.clock.question(scan);
+                let Question { prompt, span, .. } = block.clock.question(scan);
                 if let Some((turn, value)) = self.first_answer(scan, asked_at, span) {
-                    let (prompt, index) = (FED.into(), index_of(Some(turn)));
+                    let index = index_of(Some(turn));
                     self.enter(scan, &Entry::Answered { phase: phase(), prompt, value, index });
                     self.enter_report(scan, block);
                 }

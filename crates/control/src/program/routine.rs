@@ -53,7 +53,7 @@ impl Routine {
     }
 
     /// An external's value, and whether that is good. One that its type cannot hold is not.
-    fn read(&self, scan: &Scan<'_>, position: usize) -> (f64, bool) {
+    pub fn read(&self, scan: &Scan<'_>, position: usize) -> (f64, bool) {
         let scalar = self.memory.code.externals()[position].scalar;
         let (value, is_good) = self.links[position].read(scan, scalar);
         match self.ranges[position] {
@@ -64,9 +64,19 @@ impl Routine {
 
     /// Runs it from these variables. Call this only if it [lacks](Self::lacking) nothing.
     pub fn run(&self, scan: &Scan<'_>, kept: &[u64], moment: Moment) -> Result<Finished<'_>, Stop> {
+        self.run_on(kept, moment, |position| self.read(scan, position))
+    }
+
+    /// The same, with the externals as this gives them.
+    pub fn run_on(
+        &self,
+        kept: &[u64],
+        moment: Moment,
+        read: impl Fn(usize) -> (f64, bool),
+    ) -> Result<Finished<'_>, Stop> {
         let mut run = self.memory.code.begin(kept);
         for (position, external) in self.memory.code.externals().iter().enumerate() {
-            let (value, is_good) = self.read(scan, position);
+            let (value, is_good) = read(position);
             run.set(external, value, is_good);
         }
         run.scan(moment, self.budget).map_err(Stop::Fault)?;
@@ -77,9 +87,7 @@ impl Routine {
 
     /// Keeps the variables as a scan has left them.
     pub fn remember(&self, scan: &mut Scan<'_>, run: &Run<'_>) {
-        let mut kept = vec![0; self.memory.code.words()];
-        run.keep(&mut kept);
-        self.memory.store(&mut scan.next.state, &kept);
+        self.memory.store(&mut scan.next.state, &run.kept());
     }
 
     /// Carries out what it has assigned. `may_start` is as in [`Order::give`].

@@ -4,17 +4,21 @@ mod amounts;
 mod called;
 mod chains;
 mod doses;
+mod feeds;
 mod generated;
 mod holds;
 mod orders;
 mod passing;
+mod recounts;
 mod refusals;
 mod rest;
 mod resumed;
 mod stops;
 mod timed;
 
-use baton_control::batch::{Entry, FED};
+use std::collections::BTreeMap;
+
+use baton_control::batch::{Entry, FED_AT_LEAST, FED_AT_MOST, settles_a_dose};
 use baton_model::{BatchState, Line};
 
 use crate::rig::Rig;
@@ -170,7 +174,7 @@ fn seconds_on(rig: &mut Rig, actuator: &str, seconds: u32) -> f64 {
 fn doubt(rig: &Rig) -> Option<(u64, f64, f64)> {
     for (line, entry) in record(rig).into_iter().rev() {
         match entry {
-            Entry::Asked { prompt, span: (least, most), .. } if prompt == FED => {
+            Entry::Asked { prompt, span: (least, most), .. } if settles_a_dose(&prompt) => {
                 return Some((line, least, most));
             }
             Entry::Answered { .. } | Entry::Begun { .. } => return None,
@@ -188,6 +192,20 @@ fn say_what_was_fed(rig: &mut Rig, fed_s: f64) {
     let answer = fed_s.clamp(least, most);
     rig.set_together(&[("K-BATCH.PROMPT", line as f64), ("K-BATCH.ANSWER", answer)], 0.0);
     rig.run(0.3);
+}
+
+/// The values in the last line of the record that has any.
+fn last_outputs(rig: &Rig) -> BTreeMap<String, f64> {
+    let outputs = record(rig).into_iter().rev().find_map(|(_, entry)| match entry {
+        Entry::Phase { outputs, .. } | Entry::Report { outputs, .. } if !outputs.is_empty() => Some(outputs),
+        _ => None,
+    });
+    BTreeMap::from_iter(outputs.unwrap())
+}
+
+fn last_interval(rig: &Rig) -> [f64; 2] {
+    let outputs = last_outputs(rig);
+    [outputs[FED_AT_LEAST], outputs[FED_AT_MOST]]
 }
 
 fn has_held_for(rig: &Rig, words: &str) -> bool {

@@ -1,31 +1,10 @@
 //! After a resume, equipment is as the batch and its steps had asked, whatever the hold has done with it.
 
-use baton_known::still_fails;
-
 use super::*;
 
 fn hold(rig: &mut Rig) {
     give(rig, "K-BATCH.HOLD", 1.0, 2.0);
     assert_eq!(state(rig), BatchState::Held);
-}
-
-#[test]
-fn what_one_feed_of_a_phase_ran_over_is_not_taken_from_the_next() {
-    let body = "IF State = Running THEN T(TRUE, T#4s); U(T.Q, T#6s);
-        FEED := NOT T.Q; OPEN := T.Q AND NOT U.Q; Done := U.Q; END_IF;";
-    let mut rig = started(body, &[]);
-    rig.run(2.0);
-    rig.restart();
-    rig.run(2.0);
-    // The first feed stayed open until its device's watchdog.
-    assert!(doubt(&rig).is_some());
-    say_what_was_fed(&mut rig, 6.2);
-    resume(&mut rig);
-    let second_s = seconds_on(&mut rig, "K-XV", 20);
-    assert_eq!(state(&rig), BatchState::Complete);
-    still_fails("an-overrun-is-taken-from-the-next-feed", "it is short", || {
-        assert!(second_s > 5.5, "it is short: {second_s} s of 6");
-    });
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use baton_api::{Batch, BatchRecord, BatchStep, Question, RecordLine};
 use baton_control::AlarmState;
-use baton_control::batch::{Entry, FED, Values};
+use baton_control::batch::{Entry, Values, settles_a_dose};
 use baton_model::{BatchState, BookLine, Line};
 use baton_points::Book;
 
@@ -244,7 +244,7 @@ fn add_to_step<'a>(
                 text: text.clone(),
                 min,
                 max,
-                settles_a_dose: prompt == FED,
+                settles_a_dose: settles_a_dose(prompt),
             });
         }
         _ => {}

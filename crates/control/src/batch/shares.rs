@@ -1,0 +1,280 @@
+//! Which feed has had the time that a person adds to a dose.
+//!
+//! The logic counts that time again with the feed shut. One feed's time is never spent on another, so where two can
+//! have had it, the person is asked about one of them.
+
+use super::Values;
+use super::checkpoint::{Saved, saved};
+use super::clock::{Clock, UNKNOWN, add, seconds};
+use super::feed::Feed;
+use crate::layout::Layout;
+use crate::scan::{Millis, Scan};
+use crate::state::Cell;
+
+/// A line of the record has room for so many.
+const MOST_OVERRUNS: usize = 4;
+/// A person's answer may be short by so much, and the logic may still have gone on to its next feed.
+const ROUGHNESS: Millis = 2_000;
+
+/// One feed's part of its dose.
+#[derive(Debug)]
+pub struct Share {
+    /// What the logic has counted of it.
+    counted: Cell<Millis>,
+    /// For how much of the dose's doubt it may have been on.
+    doubt: Cell<Millis>,
+    /// The most that it has had of what a person has added, and the logic has yet to count.
+    to_repeat: Cell<Millis>,
+    /// Whether all of that is its own, and so no other feed's.
+    is_settled: Cell<bool>,
+    /// The most that it has had, and the logic will never count.
+    overrun: Cell<Millis>,
+    /// Whether it was on at the last count, or has not been confirmed shut since it was.
+    may_be_on: Cell<bool>,
+    /// Whether it was shut before a blackout, and its [claim](Self::claim) then. It has had no more than that, unless the
+    /// logic comes to ask for it.
+    was_shut: Cell<bool>,
+    earlier_claim: Cell<Millis>,
+}
+
+/// What a share was, before its phase went back to a checkpoint.
+#[derive(Clone, Copy, Debug)]
+pub struct ShareSoFar {
+    counted: Millis,
+    doubt: Millis,
+    to_repeat: Millis,
+}
+
+impl Share {
+    pub fn new(layout: &mut Layout<'_>) -> Self {
+        Self {
+            counted: layout.cell(),
+            doubt: layout.cell(),
+            to_repeat: layout.cell(),
+            is_settled: layout.cell(),
+            overrun: layout.cell(),
+            may_be_on: layout.cell(),
+            was_shut: layout.cell(),
+            earlier_claim: layout.cell(),
+        }
+    }
+
+    pub fn words(&self, feed: &str) -> [Saved; 8] {
+        [
+            saved(&format!("counted {feed}"), self.counted),
+            saved(&format!("doubt {feed}"), self.doubt),
+            saved(&format!("to repeat {feed}"), self.to_repeat),
+            saved(&format!("is settled {feed}"), self.is_settled),
+            saved(&format!("overrun {feed}"), self.overrun),
+            saved(&format!("may be on {feed}"), self.may_be_on),
+            saved(&format!("was shut {feed}"), self.was_shut),
+            saved(&format!("earlier claim {feed}"), self.earlier_claim),
+        ]
+    }
+
+    pub fn reset(&self, scan: &mut Scan<'_>) {
+        for cell in [self.counted, self.doubt, self.to_repeat, self.overrun, self.earlier_claim] {
+            scan.set(cell, 0);
+        }
+        for flag in [self.is_settled, self.may_be_on, self.was_shut] {
+            scan.set(flag, false);
+        }
+    }
+
+    pub fn so_far(&self, scan: &Scan<'_>) -> ShareSoFar {
+        ShareSoFar {
+            counted: scan.get(self.counted),
+            doubt: scan.get(self.doubt),
+            to_repeat: scan.get(self.to_repeat),
+        }
+    }
+
+    /// Its phase has gone back to a checkpoint, and must count again what it had counted since.
+    pub fn catch_up(&self, scan: &mut Scan<'_>, so_far: ShareSoFar) {
+        let forgotten = so_far.counted.saturating_sub(scan.get(self.counted));
+        scan.set(self.to_repeat, so_far.to_repeat.saturating_add(forgotten));
+        scan.set(self.doubt, so_far.doubt);
+        if so_far.to_repeat == 0 {
+            scan.set(self.is_settled, true);
+        }
+    }
+
+    /// The least and the most that it has fed in all.
+    pub fn interval(&self, scan: &Scan<'_>) -> (Millis, Millis) {
+        let (least, overrun) = (scan.get(self.counted), scan.get(self.overrun));
+        (least, least.saturating_add(overrun).saturating_add(scan.get(self.to_repeat)))
+    }
+
+    /// The most that it has had of what the logic has yet to count, if that never asks for it again.
+    fn claim(&self, scan: &Scan<'_>) -> Millis {
+        scan.get(if scan.get(self.was_shut) { self.earlier_claim } else { self.to_repeat })
+    }
+
+    /// The logic is to count none of what it has to repeat.
+    fn write_off(&self, scan: &mut Scan<'_>) {
+        add(scan, self.overrun, self.claim(scan));
+        scan.set(self.to_repeat, 0);
+        self.settle(scan);
+    }
+
+    fn settle(&self, scan: &mut Scan<'_>) {
+        scan.set(self.is_settled, true);
+        scan.set(self.was_shut, false);
+    }
+}
+
+impl Clock {
+    fn asked<'a>(&'a self, scan: &'a Scan<'_>) -> impl Iterator<Item = &'a Feed> {
+        self.feeds.iter().filter(|feed| scan.get(feed.is_asked))
+    }
+
+    /// Since the last step, the feeds that were on have surely `fed` for so long, and others too may have in the `doubt`.
+    pub(super) fn share_out(&self, scan: &mut Scan<'_>, fed: Millis, doubt: Millis) {
+        add(scan, self.fed_anew, fed);
+        for feed in &self.feeds {
+            let (share, upset) = (&feed.share, scan.upset(feed.guarded.actuator));
+            let was_on = feed.guarded.was_on(scan);
+            let is_unconfirmed = upset.is_lost || upset.is_unconfirmed;
+            if was_on {
+                add(scan, share.counted, fed);
+                scan.set(share.was_shut, false);
+            }
+            if was_on || scan.get(share.may_be_on) || feed.is_switched(scan) {
+                add(scan, share.doubt, doubt);
+            }
+            scan.set(share.may_be_on, was_on || scan.get(share.may_be_on) && is_unconfirmed);
+        }
+    }
+
+    /// Nothing says which of them have been on since the checkpoint.
+    pub(super) fn doubt_every_share(&self, scan: &mut Scan<'_>) {
+        for Feed { share, is_asked, .. } in &self.feeds {
+            let claim = share.claim(scan).saturating_add(scan.get(share.doubt));
+            scan.set(share.earlier_claim, claim);
+            scan.set(share.was_shut, !scan.get(*is_asked) && !scan.get(share.may_be_on));
+        }
+    }
+
+    /// A person says that so much `more` has been fed in the dose's `doubt`.
+    pub(super) fn add_to_shares(&self, scan: &mut Scan<'_>, more: Millis, doubt: Millis) {
+        for Feed { share, is_asked, .. } in &self.feeds {
+            let own_doubt = scan.get(share.doubt);
+            let part = if own_doubt >= doubt || doubt >= UNKNOWN { more } else { more.min(own_doubt) };
+            if part != 0 {
+                add(scan, share.to_repeat, part);
+                scan.set(share.is_settled, false);
+            } else if more != 0 && !scan.get(*is_asked) && scan.get(share.is_settled) {
+                share.write_off(scan);
+            }
+            scan.set(share.doubt, 0);
+        }
+    }
+
+    /// For how long the logic is yet to count with the feeds that it asks for shut.
+    pub(super) fn to_repeat(&self, scan: &Scan<'_>) -> Option<Millis> {
+        self.asked(scan).map(|feed| scan.get(feed.share.to_repeat)).min()
+    }
+
+    pub(super) fn has_to_repeat(&self, scan: &Scan<'_>, feed: &Feed) -> bool {
+        scan.get(feed.share.to_repeat) != 0 && self.to_repeat(scan) != Some(0)
+    }
+
+    /// The logic has counted so much of that.
+    pub(super) fn note_repeated(&self, scan: &mut Scan<'_>, span: Millis) {
+        let left = self.to_repeat(scan).unwrap_or_default().saturating_sub(span);
+        for Feed { share, is_asked, .. } in &self.feeds {
+            if scan.get(*is_asked) {
+                add(scan, share.counted, span);
+                take(scan, share.to_repeat, span);
+            } else if !scan.get(share.is_settled) {
+                let beyond = scan.get(share.to_repeat).saturating_sub(left);
+                take(scan, share.to_repeat, span.min(beyond));
+            }
+        }
+    }
+
+    /// How much of what the feeds that are asked for have to repeat may be each other feed's.
+    fn other_claims<'a>(&'a self, scan: &'a Scan<'_>) -> impl Iterator<Item = Millis> {
+        let most = self.to_repeat(scan).unwrap_or_default();
+        let others = self.feeds.iter().filter(|feed| !scan.get(feed.is_asked));
+        others.map(move |feed| feed.share.claim(scan).min(most))
+    }
+
+    /// One that the logic asks for, and of which a person must say how much it has had.
+    pub(super) fn disputed_feed<'a>(&'a self, scan: &'a Scan<'_>) -> Option<&'a Feed> {
+        if self.other_claims(scan).all(|claim| claim <= self.tolerance) {
+            return None;
+        }
+        self.asked(scan).find(|feed| !scan.get(feed.share.is_settled))
+    }
+
+    /// Call this when the logic has said which feeds it asks for.
+    pub(super) fn settle_shares(&self, scan: &mut Scan<'_>) {
+        let has_ended = |feed: &Feed| feed.guarded.was_on(scan) && !scan.get(feed.is_asked);
+        let has_counted_all = self.to_repeat(scan) == Some(0) || self.feeds.iter().any(has_ended);
+        // The logic has come further than it had ever been, so whatever is left of the past was too much.
+        if has_counted_all && scan.get(self.fed_anew) > ROUGHNESS {
+            for feed in &self.feeds {
+                feed.share.write_off(scan);
+            }
+        }
+        let is_settled = self.asked(scan).all(|feed| scan.get(feed.share.is_settled));
+        if is_settled || self.disputed_feed(scan).is_some() || self.to_repeat(scan) == Some(0) {
+            return;
+        }
+        // Other feeds keep what is too little to ask about, since a feed is rather long than short.
+        let contested = self.other_claims(scan).fold(0, Millis::saturating_add);
+        for Feed { share, is_asked, .. } in &self.feeds {
+            let lost = contested.min(scan.get(share.to_repeat));
+            if scan.get(*is_asked) {
+                take(scan, share.to_repeat, lost);
+                add(scan, share.overrun, lost);
+                share.settle(scan);
+            } else if scan.get(share.was_shut) {
+                take(scan, share.to_repeat, lost);
+                add(scan, share.overrun, scan.get(share.earlier_claim));
+                scan.set(share.earlier_claim, 0);
+            } else if share.claim(scan) <= self.tolerance {
+                share.write_off(scan);
+            }
+        }
+    }
+
+    /// A person says for how long the [disputed feed](Self::disputed_feed) has fed in all.
+    pub(super) fn settle_dispute(&self, scan: &mut Scan<'_>, fed: Millis) {
+        let Some(disputed) = self.disputed_feed(scan) else { return };
+        let (id, more) = (disputed.id, fed.saturating_sub(scan.get(disputed.share.counted)));
+        for feed in &self.feeds {
+            let share = &feed.share;
+            if feed.id == id {
+                scan.set(share.overrun, 0);
+                scan.set(share.to_repeat, more);
+            } else if scan.get(feed.is_asked) {
+                scan.set(share.to_repeat, scan.get(share.to_repeat).min(more));
+            } else if scan.get(share.is_settled) {
+                take(scan, share.to_repeat, more);
+            }
+            if scan.get(feed.is_asked) {
+                share.settle(scan);
+            }
+        }
+    }
+
+    /// By how much each feed may have run over what the logic has counted, for the record of a dose that is done.
+    pub fn overruns(&self, scan: &Scan<'_>) -> Values {
+        let mut overruns = Values::new();
+        for Feed { share, name, .. } in &self.feeds {
+            let overrun = scan.get(share.overrun).saturating_add(share.claim(scan));
+            if overrun > self.tolerance {
+                overruns.push((format!("(seconds that {name} ran over, at most)"), seconds(overrun)));
+            }
+        }
+        overruns.sort_by(|(_, a), (_, b)| b.total_cmp(a));
+        overruns.truncate(MOST_OVERRUNS);
+        overruns
+    }
+}
+
+fn take(scan: &mut Scan<'_>, cell: Cell<Millis>, less: Millis) {
+    scan.set(cell, scan.get(cell).saturating_sub(less));
+}
