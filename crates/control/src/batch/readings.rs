@@ -69,7 +69,12 @@ impl Readings {
     pub fn new(layout: &mut Layout<'_>, config: &Phase) -> Self {
         let disturbed_for = layout.cell();
         if config.equipment.clock.is_empty() || !config.code.keeps_time() {
-            return Self { past: [].into(), timers: [].into(), decisions: [].into(), disturbed_for };
+            return Self {
+                past: [].into(),
+                timers: [].into(),
+                decisions: [].into(),
+                disturbed_for,
+            };
         }
         let mut past = Vec::new();
         for (position, external) in config.code.externals().iter().enumerate() {
@@ -95,7 +100,8 @@ impl Readings {
 
     pub fn words(&self, routine: &Routine) -> Vec<Saved> {
         let externals = routine.memory.code.externals();
-        let word = |past: &Past| saved(&format!("read {}", externals[past.position].tag()), past.value);
+        let word =
+            |past: &Past| saved(&format!("read {}", externals[past.position].tag()), past.value);
         self.past.iter().map(word).collect()
     }
 
@@ -198,7 +204,10 @@ impl PhaseBlock {
         let is_to_repeat = is_running && self.clock.to_repeat(scan).is_some_and(|span| span != 0);
         let left = scan.get(self.readings.disturbed_for).saturating_sub(moment.elapsed_ms);
         let is_disturbed = !self.readings.past.is_empty() && (is_interrupted || left != 0);
-        scan.set(self.readings.disturbed_for, if is_disturbed && is_interrupted { LAG } else { left });
+        scan.set(
+            self.readings.disturbed_for,
+            if is_disturbed && is_interrupted { LAG } else { left },
+        );
 
         if is_disturbed || is_to_repeat {
             let counting = self.counting(scan, Shown::Present, before, moment);
@@ -260,7 +269,9 @@ impl PhaseBlock {
             let moment = Moment { clock_ms: last_ms + elapsed_ms, elapsed_ms, ..moment };
             self.run_on(scan, shown, kept, moment).ok().filter(|it| !self.says(it, FAILED))
         };
-        let Some(started) = run(before, 0).map(|it| it.run.kept()) else { return Counting(Vec::new()) };
+        let Some(started) = run(before, 0).map(|it| it.run.kept()) else {
+            return Counting(Vec::new());
+        };
         let after = |elapsed_ms: Millis| run(&started, elapsed_ms).map(|it| self.decisions(&it));
         let Some(at_once) = after(0) else { return Counting(Vec::new()) };
         let mut latest = after(WEEK);

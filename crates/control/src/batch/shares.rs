@@ -159,7 +159,8 @@ impl Clock {
     pub(super) fn add_to_shares(&self, scan: &mut Scan<'_>, more: Millis, doubt: Millis) {
         for Feed { share, is_asked, .. } in &self.feeds {
             let own_doubt = scan.get(share.doubt);
-            let part = if own_doubt >= doubt || doubt >= UNKNOWN { more } else { more.min(own_doubt) };
+            let part =
+                if own_doubt >= doubt || doubt >= UNKNOWN { more } else { more.min(own_doubt) };
             if part != 0 {
                 add(scan, share.to_repeat, part);
                 scan.set(share.is_settled, false);
@@ -266,7 +267,8 @@ impl Clock {
         for Feed { share, name, .. } in &self.feeds {
             let overrun = scan.get(share.overrun).saturating_add(share.claim(scan));
             if overrun > self.tolerance {
-                overruns.push((format!("(seconds that {name} ran over, at most)"), seconds(overrun)));
+                overruns
+                    .push((format!("(seconds that {name} ran over, at most)"), seconds(overrun)));
             }
         }
         overruns.sort_by(|(_, a), (_, b)| b.total_cmp(a));

@@ -141,12 +141,12 @@ const BY_A_TIMER: &str = "T(TRUE, T#60s); Done := T.Q;";
 fn after_a_blackout_a_timed_dose_gives_just_the_rest_however_it_counts() {
     for count in [
         BY_A_TIMER,
-        "Out := Out + TIME_TO_REAL(CYCLE_TIME()); Done := Out >= 6E4;",
-        "IF NOT Once THEN Since := REAL_TO_TIME(Out); END_IF; Once := TRUE; T(TRUE, T#1h); Out := TIME_TO_REAL(Since + T.ET); Done := Out >= 6E4;",
+        "Out := Out + TO_REAL(CYCLE_TIME()); Done := Out >= 6E4;",
+        "IF NOT Once THEN Since := TO_TIME(Out); END_IF; Once := TRUE; T(TRUE, T#1h); Out := TO_REAL(Since + T.ET); Done := Out >= 6E4;",
         "IF NOT Once THEN Since := TIME(); END_IF; Once := TRUE; Done := TIME() - Since >= T#60s;",
         "Pulse(TRUE, T#60s); Done := NOT Pulse.Q;",
         // It would make up for the blackout by itself.
-        "IF MEMORY_LOST() THEN Since := REAL_TO_TIME(Out); END_IF; T(TRUE, T#1h); Out := TIME_TO_REAL(Since + T.ET); Done := Out >= 6E4;",
+        "IF MEMORY_LOST() THEN Since := TO_TIME(Out); END_IF; T(TRUE, T#1h); Out := TO_REAL(Since + T.ET); Done := Out >= 6E4;",
     ] {
         for (after_s, is_held_first) in [(1, false), (44, false), (44, true)] {
             let on_s = through_a_blackout(count, after_s, is_held_first);
@@ -175,9 +175,9 @@ fn through_a_blackout_with_a_pump(dose: &str) -> f64 {
 fn after_a_blackout_a_dose_whose_timer_waits_for_its_pump_gives_just_the_rest() {
     for dose in [
         "IF Pump THEN T(TRUE, T#30s); FEED := NOT T.Q; Done := T.Q; END_IF;",
-        "IF Pump THEN IF NOT Once THEN Since := REAL_TO_TIME(Out); END_IF; Once := TRUE; T(TRUE, T#1h);
-            Out := TIME_TO_REAL(Since + T.ET); Done := Out >= 3E4; FEED := NOT Done; END_IF;",
-        "T(Pump, T#30s); FEED := Pump AND NOT T.Q; Out := TIME_TO_REAL(T.ET);",
+        "IF Pump THEN IF NOT Once THEN Since := TO_TIME(Out); END_IF; Once := TRUE; T(TRUE, T#1h);
+            Out := TO_REAL(Since + T.ET); Done := Out >= 3E4; FEED := NOT Done; END_IF;",
+        "T(Pump, T#30s); FEED := Pump AND NOT T.Q; Out := TO_REAL(T.ET);",
         "Pulse(TRUE, T#30s); FEED := Pulse.Q;",
     ] {
         let on_s = through_a_blackout_with_a_pump(dose);

@@ -48,7 +48,7 @@ const BY_THE_FLOW: [&str; 4] = [
     "T?(F? > 20.0, T#SECONDSs); Full := T?.Q;",
     "Seen? := Seen? OR F? > 20.0; T?(Seen?, T#SECONDSs); Full := T?.Q;",
     "IF F? > 20.0 THEN Ms? := Ms? + CYCLE_TIME(); END_IF; Full := Ms? >= T#SECONDSs;",
-    "Kg? := Kg? + F? * TIME_TO_REAL(CYCLE_TIME()); Full := Kg? >= 50000.0 * SECONDS.0;",
+    "Kg? := Kg? + F? * TO_REAL(CYCLE_TIME()); Full := Kg? >= 50000.0 * SECONDS.0;",
 ];
 /// These count the time too, and never end a feed.
 const GUARDS: [&str; 3] =
@@ -109,12 +109,14 @@ impl Story {
                 "IF Stage = {stage} THEN {count} {guard} IF Full THEN Stage := Stage + 1; END_IF; END_IF;
                 IF Stage = {stage} + 1 THEN Wait?(TRUE, T#{pause}s); IF Wait?.Q THEN Stage := Stage + 1; END_IF; END_IF;\n"
             );
-            stages += &text.replace("SECONDS", &seconds.to_string()).replace('?', &number.to_string());
+            stages +=
+                &text.replace("SECONDS", &seconds.to_string()).replace('?', &number.to_string());
             write!(valves, "V{number} := Stage = {stage}; ").unwrap();
             let (due, pipe) = (10 * seconds, vec![false; lag].into());
             feeds.push(Feed { due, pipe, goes_by_its_meter, ..Feed::default() });
         }
-        let timers = (0..3).flat_map(|number| ["T", "Dry", "Wait"].map(|it| format!("{it}{number}")));
+        let timers =
+            (0..3).flat_map(|number| ["T", "Dry", "Wait"].map(|it| format!("{it}{number}")));
         let timers = timers.filter(|name| stages.contains(&format!("{name}(")));
         let timers = String::from_iter(timers.map(|name| format!("{name} : TON; ")));
         let source = format!(
@@ -129,7 +131,9 @@ impl Story {
             _ => String::new(),
         };
         let has_the_meters = dice.bool();
-        let log = format!("seed {seed}: lag {lag}, watchdog {watchdog:?} `{stated}`, {has_the_meters}\n{stages}");
+        let log = format!(
+            "seed {seed}: lag {lag}, watchdog {watchdog:?} `{stated}`, {has_the_meters}\n{stages}"
+        );
         let mut rig = Rig::unstarted(parse(&[PLANT, &stated].concat(), source));
         for meter in METERS {
             rig.force(meter, 0.0);
@@ -137,7 +141,19 @@ impl Story {
         rig.run(1.0);
         rig.set("K-R.START", 1.0);
         let (fed, unheard, is_silent, answers, disputes) = Default::default();
-        Self { rig, dice, feeds, fed, watchdog, unheard, is_silent, has_the_meters, log, answers, disputes }
+        Self {
+            rig,
+            dice,
+            feeds,
+            fed,
+            watchdog,
+            unheard,
+            is_silent,
+            has_the_meters,
+            log,
+            answers,
+            disputes,
+        }
     }
 
     #[track_caller]
@@ -209,7 +225,8 @@ impl Story {
             feed.saved_flow += u32::from(feed.has_shown_flow && !self.rig.loses_saves);
             feed.is_on = is_on;
             // A blackout can lose all that a meter has shown. Its timer then needs to see the flow once more.
-            let is_sought = feed.goes_by_its_meter && feed.saved_flow <= CHECKPOINT && !feed.has_shown_flow;
+            let is_sought =
+                feed.goes_by_its_meter && feed.saved_flow <= CHECKPOINT && !feed.has_shown_flow;
             let is_full = feed.fed > feed.most() && !is_sought;
             self.check(!is_on || !is_full, || format!("V{number} is on, and has had its amount"));
         }
@@ -269,7 +286,8 @@ impl Story {
             self.check((least..=most).contains(&fed_s), || format!("{prompt} is {fed_s}"));
             self.answers += 1;
             self.disputes += u32::from(prompt != FED);
-            self.rig.set_together(&[("K-BATCH.PROMPT", line as f64), ("K-BATCH.ANSWER", fed_s)], 0.0);
+            self.rig
+                .set_together(&[("K-BATCH.PROMPT", line as f64), ("K-BATCH.ANSWER", fed_s)], 0.0);
             self.run(2);
         }
         resume(&mut self.rig);

@@ -197,7 +197,9 @@ fn say_what_was_fed(rig: &mut Rig, fed_s: f64) {
 /// The values in the last line of the record that has any.
 fn last_outputs(rig: &Rig) -> BTreeMap<String, f64> {
     let outputs = record(rig).into_iter().rev().find_map(|(_, entry)| match entry {
-        Entry::Phase { outputs, .. } | Entry::Report { outputs, .. } if !outputs.is_empty() => Some(outputs),
+        Entry::Phase { outputs, .. } | Entry::Report { outputs, .. } if !outputs.is_empty() => {
+            Some(outputs)
+        }
         _ => None,
     });
     BTreeMap::from_iter(outputs.unwrap())

@@ -9,8 +9,19 @@ const IN_TURN: &str = "IF State = Running THEN T(TRUE, T#4s); U(T.Q, T#6s);
     FEED := NOT T.Q; OPEN := T.Q AND NOT U.Q; Done := U.Q; END_IF;";
 const FEED_RAN_OVER: &str = "(seconds that K-FEED ran over, at most)";
 
-/// `FEED` is on a rack, with these keys.
+const OUTPUTS: [&str; 5] = ["K-FEED", "K-FV", "K-XV", "K-YV", "D-PUMP"];
+
+/// Its rack has these keys.
 fn behind_a_rack(body: &str, called: &[(&str, &str)], keys: &str) -> Rig {
+    let channels = |tags: &[&str], table: &str| {
+        let channel = |(address, tag)| {
+            format!(
+                "{{ tag = '{tag}', table = '{table}', address = {address}, raw = [0, 10000] }},"
+            )
+        };
+        String::from_iter(tags.iter().enumerate().map(channel))
+    };
+    let (inputs, outputs) = (channels(&["K-KG", "K-FT"], "input"), channels(&OUTPUTS, "holding"));
     let rack = format!(
         "steps = [{{ name = \"P\" }}] }}]
         [[modbus]]
@@ -19,14 +30,23 @@ fn behind_a_rack(body: &str, called: &[(&str, &str)], keys: &str) -> Rig {
         address = '127.0.0.9'
         heartbeat = 100
         timeout_ms = 200
-        outputs = [{{ tag = 'K-FEED', table = 'holding', address = 0, raw = [0, 10000] }}]
+        inputs = [{inputs}]
+        outputs = [{outputs}]
         {keys}"
     );
-    start(line_with(body, called, &[("steps = [{ name = \"P\" }] }]", &rack)]))
+    let mut rig =
+        Rig::unstarted(line_with(body, called, &[("steps = [{ name = \"P\" }] }]", &rack)]));
+    rig.force("K-KG", 50.0);
+    rig.force("K-FT", 10.0);
+    rig.run(1.0);
+    give(&mut rig, "K-R.START", 1.0, 1.0);
+    rig
 }
 
 fn silence_the_rack(rig: &mut Rig, is_silent: bool) {
-    rig.lose("K-FEED", is_silent);
+    for output in OUTPUTS {
+        rig.lose(output, is_silent);
+    }
     rig.unconfirmed = rig.lost.clone();
 }
 
@@ -119,7 +139,8 @@ fn the_record_of_a_dose_that_is_aborted_behind_a_silent_rack_allows_for_what_it_
     }
 }
 
-const QUENCH: &str = "IF State = Running THEN T(TRUE, T#6s); Done := T.Q; FEED := NOT Done; END_IF;";
+const QUENCH: &str =
+    "IF State = Running THEN T(TRUE, T#6s); Done := T.Q; FEED := NOT Done; END_IF;";
 
 #[test]
 fn a_quench_asks_nobody_after_a_silence_and_its_record_has_what_it_may_have_given_twice() {
@@ -135,7 +156,10 @@ fn a_quench_asks_nobody_after_a_silence_and_its_record_has_what_it_may_have_give
     assert_eq!(state(&rig), Aborted);
     assert_near(fed_s, 9.0, 0.15);
     let [least, most] = last_interval(&rig);
-    assert!(least == 6.0 && (fed_s..fed_s + 0.3).contains(&most), "{fed_s} s is {least} to {most}");
+    assert!(
+        least == 6.0 && (fed_s - 1e-6..fed_s + 0.3).contains(&most),
+        "{fed_s} s is {least} to {most}"
+    );
 }
 
 #[test]
@@ -183,7 +207,7 @@ const BY_A_READING: [&str; 6] = [
     "T(Flow > 20.0, T#30s); Done := T.Q; FEED := NOT Done; U(Flow < 20.0, T#2s); Failed := U.Q;",
     "T(TRUE, T#30s); Done := T.Q; FEED := NOT Done; U(Flow < 20.0, T#2s); Failed := U.Q;",
     "IF Flow > 20.0 THEN Since := Since + CYCLE_TIME(); END_IF; Done := Since >= T#30s; FEED := NOT Done;",
-    "Out := Out + Flow * TIME_TO_REAL(CYCLE_TIME()); Done := Out >= 50.0 * TIME_TO_REAL(T#30s); FEED := NOT Done;",
+    "Out := Out + Flow * TO_REAL(CYCLE_TIME()); Done := Out >= 50.0 * TO_REAL(T#30s); FEED := NOT Done;",
     "Pump := TRUE; T(Turning, T#30s); Done := T.Q; FEED := Turning AND NOT Done;",
 ];
 
@@ -224,7 +248,7 @@ fn a_hold_starts_no_timer_again_that_waits_for_its_flow() {
 
 #[test]
 fn a_flow_that_fails_by_itself_starts_its_timer_again_and_one_that_stays_away_is_noticed() {
-    let mut rig = metered(&format!("{} Out := TIME_TO_REAL(T.ET);", BY_A_READING[1]));
+    let mut rig = metered(&format!("{} Out := TO_REAL(T.ET);", BY_A_READING[1]));
     seconds_flowing(&mut rig, 10);
     rig.force("K-FT", 0.0);
     rig.run(0.5);

@@ -80,9 +80,9 @@ impl Story {
         let feed = if upsets.contains(&Upset::ShutFollower) { 1 } else { dice.usize(..3) };
         let has_water = feed == 0 && dice.bool();
         let count = [
-            "Acid1(TRUE, T#24s); Fed := TIME_TO_REAL(Acid1.ET) / 1000.0;",
-            "Sum1 := Sum1 + CYCLE_TIME(); Fed := TIME_TO_REAL(Sum1) / 1000.0;",
-            "IF NOT Once1 THEN Sum1 := TIME(); END_IF; Once1 := TRUE; Fed := TIME_TO_REAL(TIME() - Sum1) / 1000.0;",
+            "Acid1(TRUE, T#24s); Fed := TO_REAL(Acid1.ET) / 1000.0;",
+            "Sum1 := Sum1 + CYCLE_TIME(); Fed := TO_REAL(Sum1) / 1000.0;",
+            "IF NOT Once1 THEN Sum1 := TIME(); END_IF; Once1 := TRUE; Fed := TO_REAL(TIME() - Sum1) / 1000.0;",
         ][dice.usize(..3)];
         let end = match has_water {
             true => "W(TRUE, T#30s); WATER := NOT W.Q; Done := W.Q AND NOT On;",
