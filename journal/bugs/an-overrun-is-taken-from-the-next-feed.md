@@ -2,8 +2,10 @@
 
 **Showed.** One phase gave 4 s of acid and then 6 s of water. The rack fell silent, and the acid ran for 6.2 s. After that true answer the water got 3.8 s, and the record said 10 s of 10.
 
-**Cause.** `to_repeat` in `control/src/batch/clock.rs` is one pool, which is spent on any feed that is asked for.
+**Cause.** `to_repeat` in `control/src/batch/clock.rs` was one pool, which was spent on any feed that is asked for.
 
-**Open.** It should be spent only on the feeds that were on in the doubt. What is left is an overrun, and belongs in the record.
+**Fix.** [Each feed has its own share](../decisions/a-dose-is-counted-again-as-it-was-fed.md). What the logic never counts is an overrun, and the record names it.
 
-**Test.** `crates/control/tests/line/owners/resumed.rs`, expected to fail. An outside test found it on real processes, too late for a fix to be tried with care.
+**A wrong guess.** To spend it only on the feeds that were on is enough for a silent rack. After a blackout, 6.2 s may as well mean that a survivor went on to the water, so the person is asked about that feed too.
+
+**Test.** `owners/recounts.rs`, the generated stories of `owners/feeds.rs`, and the console's `doses.py` on real processes. An outside test found it.

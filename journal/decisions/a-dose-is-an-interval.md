@@ -49,4 +49,5 @@ So the phase runs that stretch again in real time, with its feeds kept shut. It 
 
 ## What remains
 
-A phase that waits for a flow before it starts its timer cannot count again with its feed shut, and so repeats what the person has added. A phase that an abort calls goes on from the lower end, and asks nobody.
+Timers that wait for a flow, and phases with several feeds, needed [more](a-dose-is-counted-again-as-it-was-fed.md).
+A phase that an abort calls goes on from the lower end, and asks nobody. A quench of 6 s gave 9.1 s through a silent rack, and its record said 6 to 9.1. After a blackout its record has no upper end.

@@ -29,8 +29,12 @@ pub struct Share {
     is_settled: Cell<bool>,
     /// The most that it has had, and the logic will never count.
     overrun: Cell<Millis>,
+    /// What has been taken off `to_repeat`, since another feed may have had it.
+    forgone: Cell<Millis>,
     /// Whether it was on at the last count, or has not been confirmed shut since it was.
     may_be_on: Cell<bool>,
+    /// Whether the logic has counted any of it, since it last began to ask for it.
+    is_under_way: Cell<bool>,
     /// Whether it was shut before a blackout, and its [claim](Self::claim) then. It has had no more than that, unless the
     /// logic comes to ask for it.
     was_shut: Cell<bool>,
@@ -53,30 +57,41 @@ impl Share {
             to_repeat: layout.cell(),
             is_settled: layout.cell(),
             overrun: layout.cell(),
+            forgone: layout.cell(),
             may_be_on: layout.cell(),
+            is_under_way: layout.cell(),
             was_shut: layout.cell(),
             earlier_claim: layout.cell(),
         }
     }
 
-    pub fn words(&self, feed: &str) -> [Saved; 8] {
+    pub fn words(&self, feed: &str) -> [Saved; 10] {
         [
             saved(&format!("counted {feed}"), self.counted),
             saved(&format!("doubt {feed}"), self.doubt),
             saved(&format!("to repeat {feed}"), self.to_repeat),
             saved(&format!("is settled {feed}"), self.is_settled),
             saved(&format!("overrun {feed}"), self.overrun),
+            saved(&format!("forgone {feed}"), self.forgone),
             saved(&format!("may be on {feed}"), self.may_be_on),
+            saved(&format!("is under way {feed}"), self.is_under_way),
             saved(&format!("was shut {feed}"), self.was_shut),
             saved(&format!("earlier claim {feed}"), self.earlier_claim),
         ]
     }
 
     pub fn reset(&self, scan: &mut Scan<'_>) {
-        for cell in [self.counted, self.doubt, self.to_repeat, self.overrun, self.earlier_claim] {
+        for cell in [
+            self.counted,
+            self.doubt,
+            self.to_repeat,
+            self.overrun,
+            self.forgone,
+            self.earlier_claim,
+        ] {
             scan.set(cell, 0);
         }
-        for flag in [self.is_settled, self.may_be_on, self.was_shut] {
+        for flag in [self.is_settled, self.may_be_on, self.is_under_way, self.was_shut] {
             scan.set(flag, false);
         }
     }
@@ -101,8 +116,18 @@ impl Share {
 
     /// The least and the most that it has fed in all.
     pub fn interval(&self, scan: &Scan<'_>) -> (Millis, Millis) {
-        let (least, overrun) = (scan.get(self.counted), scan.get(self.overrun));
-        (least, least.saturating_add(overrun).saturating_add(scan.get(self.to_repeat)))
+        let parts = [self.counted, self.to_repeat, self.overrun, self.forgone];
+        (
+            scan.get(self.counted),
+            parts.map(|cell| scan.get(cell)).into_iter().fold(0, Millis::saturating_add),
+        )
+    }
+
+    fn count(&self, scan: &mut Scan<'_>, span: Millis) {
+        add(scan, self.counted, span);
+        if span != 0 {
+            scan.set(self.is_under_way, true);
+        }
     }
 
     /// The most that it has had of what the logic has yet to count, if that never asks for it again.
@@ -115,6 +140,12 @@ impl Share {
         add(scan, self.overrun, self.claim(scan));
         scan.set(self.to_repeat, 0);
         self.settle(scan);
+    }
+
+    fn forgo(&self, scan: &mut Scan<'_>, span: Millis) {
+        let span = span.min(scan.get(self.to_repeat));
+        take(scan, self.to_repeat, span);
+        add(scan, self.forgone, span);
     }
 
     fn settle(&self, scan: &mut Scan<'_>) {
@@ -136,7 +167,7 @@ impl Clock {
             let was_on = feed.guarded.was_on(scan);
             let is_unconfirmed = upset.is_lost || upset.is_unconfirmed;
             if was_on {
-                add(scan, share.counted, fed);
+                share.count(scan, fed);
                 scan.set(share.was_shut, false);
             }
             if was_on || scan.get(share.may_be_on) || feed.is_switched(scan) {
@@ -157,6 +188,12 @@ impl Clock {
 
     /// A person says that so much `more` has been fed in the dose's `doubt`.
     pub(super) fn add_to_shares(&self, scan: &mut Scan<'_>, more: Millis, doubt: Millis) {
+        let widest = |is_asked: bool| {
+            let feeds = self.feeds.iter().filter(|feed| scan.get(feed.is_asked) == is_asked);
+            feeds.map(|feed| scan.get(feed.share.doubt)).max().unwrap_or_default()
+        };
+        // Those that are not asked for make their own claims.
+        let widest = widest(true).saturating_sub(widest(false));
         for Feed { share, is_asked, .. } in &self.feeds {
             let own_doubt = scan.get(share.doubt);
             let part =
@@ -164,6 +201,13 @@ impl Clock {
             if part != 0 {
                 add(scan, share.to_repeat, part);
                 scan.set(share.is_settled, false);
+                // A feed beside it may have had a little by itself.
+                if scan.get(*is_asked) {
+                    share.forgo(
+                        scan,
+                        widest.saturating_sub(own_doubt).min(self.tolerance).min(part),
+                    );
+                }
             } else if more != 0 && !scan.get(*is_asked) && scan.get(share.is_settled) {
                 share.write_off(scan);
             }
@@ -185,7 +229,7 @@ impl Clock {
         let left = self.to_repeat(scan).unwrap_or_default().saturating_sub(span);
         for Feed { share, is_asked, .. } in &self.feeds {
             if scan.get(*is_asked) {
-                add(scan, share.counted, span);
+                share.count(scan, span);
                 take(scan, share.to_repeat, span);
             } else if !scan.get(share.is_settled) {
                 let beyond = scan.get(share.to_repeat).saturating_sub(left);
@@ -194,23 +238,40 @@ impl Clock {
         }
     }
 
-    /// How much of what the feeds that are asked for have to repeat may be each other feed's.
-    fn other_claims<'a>(&'a self, scan: &'a Scan<'_>) -> impl Iterator<Item = Millis> {
+    /// One that is asked for, and whose part is not known. One that has just joined the others comes first.
+    fn unsettled_feed<'a>(&'a self, scan: &'a Scan<'_>) -> Option<&'a Feed> {
+        let unsettled = self.asked(scan).filter(|feed| !scan.get(feed.share.is_settled));
+        unsettled.min_by_key(|feed| scan.get(feed.share.is_under_way))
+    }
+
+    /// Whether another feed can have been on without this one, which is asked for.
+    fn is_a_rival(scan: &Scan<'_>, other: &Feed, feed: &Feed) -> bool {
+        let was_first = scan.get(other.share.is_under_way) && !scan.get(feed.share.is_under_way);
+        was_first || !scan.get(other.is_asked)
+    }
+
+    /// How much of what this feed has to repeat may be each other's.
+    fn rival_claims<'a>(
+        &'a self,
+        scan: &'a Scan<'_>,
+        feed: &'a Feed,
+    ) -> impl Iterator<Item = Millis> {
         let most = self.to_repeat(scan).unwrap_or_default();
-        let others = self.feeds.iter().filter(|feed| !scan.get(feed.is_asked));
-        others.map(move |feed| feed.share.claim(scan).min(most))
+        let rivals = self.feeds.iter().filter(move |other| Self::is_a_rival(scan, other, feed));
+        rivals.map(move |rival| rival.share.claim(scan).min(most))
     }
 
     /// One that the logic asks for, and of which a person must say how much it has had.
     pub(super) fn disputed_feed<'a>(&'a self, scan: &'a Scan<'_>) -> Option<&'a Feed> {
-        if self.other_claims(scan).all(|claim| claim <= self.tolerance) {
-            return None;
-        }
-        self.asked(scan).find(|feed| !scan.get(feed.share.is_settled))
+        let feed = self.unsettled_feed(scan)?;
+        self.rival_claims(scan, feed).any(|claim| claim > self.tolerance).then_some(feed)
     }
 
     /// Call this when the logic has said which feeds it asks for.
     pub(super) fn settle_shares(&self, scan: &mut Scan<'_>) {
+        for Feed { share, is_asked, .. } in &self.feeds {
+            scan.set(share.is_under_way, scan.get(share.is_under_way) && scan.get(*is_asked));
+        }
         let has_ended = |feed: &Feed| feed.guarded.was_on(scan) && !scan.get(feed.is_asked);
         let has_counted_all = self.to_repeat(scan) == Some(0) || self.feeds.iter().any(has_ended);
         // The logic has come further than it had ever been, so whatever is left of the past was too much.
@@ -219,20 +280,20 @@ impl Clock {
                 feed.share.write_off(scan);
             }
         }
-        let is_settled = self.asked(scan).all(|feed| scan.get(feed.share.is_settled));
-        if is_settled || self.disputed_feed(scan).is_some() || self.to_repeat(scan) == Some(0) {
+        if self.disputed_feed(scan).is_some() || self.to_repeat(scan) == Some(0) {
             return;
         }
+        let Some(feed) = self.unsettled_feed(scan) else { return };
         // Other feeds keep what is too little to ask about, since a feed is rather long than short.
-        let contested = self.other_claims(scan).fold(0, Millis::saturating_add);
+        let contested = self.rival_claims(scan, feed).fold(0, Millis::saturating_add);
         for Feed { share, is_asked, .. } in &self.feeds {
-            let lost = contested.min(scan.get(share.to_repeat));
             if scan.get(*is_asked) {
-                take(scan, share.to_repeat, lost);
-                add(scan, share.overrun, lost);
+                if !scan.get(share.is_settled) {
+                    share.forgo(scan, contested);
+                }
                 share.settle(scan);
             } else if scan.get(share.was_shut) {
-                take(scan, share.to_repeat, lost);
+                share.forgo(scan, contested);
                 add(scan, share.overrun, scan.get(share.earlier_claim));
                 scan.set(share.earlier_claim, 0);
             } else if share.claim(scan) <= self.tolerance {
@@ -249,10 +310,11 @@ impl Clock {
             let share = &feed.share;
             if feed.id == id {
                 scan.set(share.overrun, 0);
+                scan.set(share.forgone, 0);
                 scan.set(share.to_repeat, more);
-            } else if scan.get(feed.is_asked) {
+            } else if scan.get(feed.is_asked) && !scan.get(share.is_under_way) {
                 scan.set(share.to_repeat, scan.get(share.to_repeat).min(more));
-            } else if scan.get(share.is_settled) {
+            } else if scan.get(share.is_settled) && !scan.get(feed.is_asked) {
                 take(scan, share.to_repeat, more);
             }
             if scan.get(feed.is_asked) {
@@ -265,7 +327,8 @@ impl Clock {
     pub fn overruns(&self, scan: &Scan<'_>) -> Values {
         let mut overruns = Values::new();
         for Feed { share, name, .. } in &self.feeds {
-            let overrun = scan.get(share.overrun).saturating_add(share.claim(scan));
+            let parts = [scan.get(share.overrun), scan.get(share.forgone), share.claim(scan)];
+            let overrun = parts.into_iter().fold(0, Millis::saturating_add);
             if overrun > self.tolerance {
                 overruns
                     .push((format!("(seconds that {name} ran over, at most)"), seconds(overrun)));

@@ -1,4 +1,5 @@
-//! Random phases that give up to three feeds in turn, by timers that may wait for a flow. Their rack has a watchdog, or
+//! Random phases that give up to three feeds in turn, by timers that may wait for a flow. A carrier may run
+//! beside them all, and alone between them. Their rack has a watchdog, or
 //! none, or one that the file does not state. They go through holds, takeovers, silences, dead gateways, lost saves and
 //! blackouts, and each feed is judged by what the rack has delivered of it.
 //!
@@ -20,8 +21,8 @@ gateway = [{ name = "g1", address = "127.0.0.4" }]
 [[unit]]
 name = "K"
 gateways = ["g1"]
-sensors = [{ name = "F{0..2}", span = [0, 100] }]
-actuators = [{ name = "V{0..2}", safe = 0 }]
+sensors = [{ name = "F{0..3}", span = [0, 100] }]
+actuators = [{ name = "V{0..3}", safe = 0 }]
 phases = [{ name = "P", file = "k.st" }]
 recipes = [{ name = "R", steps = [{ name = "P" }] }]
 [[modbus]]
@@ -31,13 +32,13 @@ address = "127.0.0.9"
 heartbeat = 100
 timeout_ms = 200
 inputs = [{ tag = "K-F0", table = "input", address = 0, format = "f32" }, { tag = "K-F1", table = "input", address = 2, format = "f32" },
-          { tag = "K-F2", table = "input", address = 4, format = "f32" }]
+          { tag = "K-F2", table = "input", address = 4, format = "f32" }, { tag = "K-F3", table = "input", address = 6, format = "f32" }]
 outputs = [{ tag = "K-V0", table = "holding", address = 0, raw = [0, 10000] }, { tag = "K-V1", table = "holding", address = 1, raw = [0, 10000] },
-           { tag = "K-V2", table = "holding", address = 2, raw = [0, 10000] }]
+           { tag = "K-V2", table = "holding", address = 2, raw = [0, 10000] }, { tag = "K-V3", table = "holding", address = 3, raw = [0, 10000] }]
 "#;
 
-const VALVES: [&str; 3] = ["K-V0", "K-V1", "K-V2"];
-const METERS: [&str; 3] = ["K-F0", "K-F1", "K-F2"];
+const VALVES: [&str; 4] = ["K-V0", "K-V1", "K-V2", "K-V3"];
+const METERS: [&str; 4] = ["K-F0", "K-F1", "K-F2", "K-F3"];
 
 /// Ways to count a feed of `SECONDS`, in which `?` is its number.
 const BY_THE_TIME: [&str; 2] = [
@@ -76,6 +77,8 @@ struct Feed {
     /// Whether it was on in the cycles that its meter has yet to show.
     pipe: VecDeque<bool>,
     goes_by_its_meter: bool,
+    /// It has no amount of its own.
+    is_the_carrier: bool,
 }
 
 struct Story {
@@ -115,15 +118,19 @@ impl Story {
             let (due, pipe) = (10 * seconds, vec![false; lag].into());
             feeds.push(Feed { due, pipe, goes_by_its_meter, ..Feed::default() });
         }
+        let last_stage = 2 * feeds.len();
+        if dice.u8(..3) == 0 {
+            write!(valves, "V{} := Stage < {last_stage}; ", feeds.len()).unwrap();
+            feeds.push(Feed { is_the_carrier: true, ..Feed::default() });
+        }
         let timers =
             (0..3).flat_map(|number| ["T", "Dry", "Wait"].map(|it| format!("{it}{number}")));
         let timers = timers.filter(|name| stages.contains(&format!("{name}(")));
         let timers = String::from_iter(timers.map(|name| format!("{name} : TON; ")));
         let source = format!(
-            "PROGRAM P VAR_EXTERNAL F0, F1, F2 : REAL; V0, V1, V2 : BOOL; END_VAR
+            "PROGRAM P VAR_EXTERNAL F0, F1, F2 : REAL; V0, V1, V2, V3 : BOOL; END_VAR
             VAR {timers} Stage : INT; Full, Seen0, Seen1, Seen2 : BOOL; Ms0, Ms1, Ms2 : TIME; Kg0, Kg1, Kg2 : REAL; END_VAR
-            IF State = Running THEN\n{stages}{valves} Done := Stage = {}; END_IF; END_PROGRAM",
-            2 * feeds.len()
+            IF State = Running THEN\n{stages}{valves} Done := Stage = {last_stage}; END_IF; END_PROGRAM"
         );
         let watchdog = dice.choice([None, Some(HOLD), Some(50)]).unwrap();
         let stated = match watchdog {
@@ -132,7 +139,7 @@ impl Story {
         };
         let has_the_meters = dice.bool();
         let log = format!(
-            "seed {seed}: lag {lag}, watchdog {watchdog:?} `{stated}`, {has_the_meters}\n{stages}"
+            "seed {seed}: lag {lag}, watchdog {watchdog:?} `{stated}`, {has_the_meters}\n{stages}{valves}\n"
         );
         let mut rig = Rig::unstarted(parse(&[PLANT, &stated].concat(), source));
         for meter in METERS {
@@ -343,7 +350,7 @@ impl Feed {
     }
 
     fn most(&self) -> u32 {
-        self.due + TOLERANCE + 1 + self.lost_to_lag()
+        if self.is_the_carrier { 1 << 20 } else { self.due + TOLERANCE + 1 + self.lost_to_lag() }
     }
 }
 
