@@ -78,7 +78,7 @@ Another model, which wrote none of it, read the changes to tests from there to a
 | The outside check's B8 | It now excuses a force, a write or an action of a batch's last second that reaches a copy late. That needs a deadline, and should cover only ended batches |
 | `no_type_that_can_be_decoded_is_left_out` | `AlarmState` is exempt as text. A batch's entries store its number, so a reordering would go unnoticed |
 | `a_finished_batch_a_force_records_and_history_outlast_the_migration` | It waits for the used amount to go, so a brief stale one would pass |
-| `parameters_and_inputs_with_the_names_of_blocks_points…` | It no longer shows what a restore does to an amount that the backup omits. That amount stays as it is |
+| `parameters_and_inputs_with_the_names_of_blocks_points…` | It no longer shows what a restore does to an amount that the backup omits. That amount stayed as it was, [which is fixed](../bugs/a-restore-keeps-a-later-amount.md) |
 | `an_uncalled_spare_reads_one_register…` | Its quiet half runs with a timeout of 20 s |
 | `recipes-can-delay-a-start` | Its seed went from 349 to 3458, since the draws moved |
 

@@ -78,6 +78,15 @@ impl Backup {
         })
     }
 
+    /// It has no amount that was its recipe's own. That stands for whatever the recipe now has.
+    pub fn add_recipes_amounts(&mut self, catalog: &Catalog) {
+        for point in &catalog.points {
+            if let Some(in_recipe) = point.in_recipe {
+                self.points.entry(point.name.clone()).or_insert(in_recipe);
+            }
+        }
+    }
+
     /// Refuses a value that would now stand for something else.
     pub fn check_meaning(&self, point: &str, now: &str) -> Result<(), String> {
         match self.meanings.get(point) {

@@ -76,17 +76,19 @@ fn read(args: &Args) -> Result<Backup> {
 
 /// Returns what to say of it, to a program and to a person.
 fn restore(args: &Args) -> Result<(serde_json::Value, String)> {
-    let backup = read(args)?;
-    let (changes, left_out, saved) = block_on(async {
+    let mut file = read(args)?;
+    let (backup, changes, left_out, saved) = block_on(async {
         let line = args.target.connect().await?;
-        let (ours, theirs) = (line.name(), &backup.line);
+        let (ours, theirs) = (line.name(), &file.line);
         ensure!(
             ours == theirs,
             "this backup is of {theirs}; to give it to {ours}, edit its `line`"
         );
         let copy = line.current_copy().await?;
         let catalog = copy.catalog().await?;
-        let names = choose(args, &backup, &catalog)?;
+        file.add_recipes_amounts(&catalog);
+        let backup = &file;
+        let names = choose(args, backup, &catalog)?;
         let (state, present) = backup::read(copy, &names).await?;
         crate::points::warn_unless_serving(state);
         if state == State::Survivor {
@@ -106,7 +108,7 @@ fn restore(args: &Args) -> Result<(serde_json::Value, String)> {
         let (same, differing): (Vec<_>, Vec<_>) =
             names.into_iter().map(change).partition(|it| it.from == Some(it.to));
         if args.with_modes {
-            warn_of_outputs_that_stay(copy, &backup, &only(Usage::Mode, &catalog, &same)).await?;
+            warn_of_outputs_that_stay(copy, backup, &only(Usage::Mode, &catalog, &same)).await?;
         }
         let running = motors_not_stopped(copy, &only(Usage::Trip, &catalog, &differing)).await?;
         let effects = effects(&catalog);
@@ -121,10 +123,10 @@ fn restore(args: &Args) -> Result<(serde_json::Value, String)> {
             saved || args.unsaved || args.dry_run,
             "the line lost its majority, so the restore is NOT SAVED: run it again when one is back"
         );
-        Ok((changes, left_out, saved))
+        Ok((backup, changes, left_out, saved))
     })?;
 
-    let text = describe(&backup, &changes, &left_out, args.dry_run, saved);
+    let text = describe(backup, &changes, &left_out, args.dry_run, saved);
     let report = json!({ "changes": changes, "left_out": left_out, "saved": saved });
     Ok((report, text))
 }

@@ -19,6 +19,24 @@ fn parameters_and_inputs_with_the_names_of_blocks_points_are_backed_up_and_resto
 }
 
 #[test]
+fn a_restore_takes_back_an_amount_that_was_written_after_its_backup() {
+    let skid = Skid::start();
+    let site = skid.site();
+    skid.revise(
+        "parameters = [",
+        "parameters = [{ name = 'Salt', span = [0, 500], initial = 100 }, ",
+    );
+    site.ok("backup saved.json");
+    skid.revise("initial = 100 }", "initial = 120 }");
+    site.ok("set T-GLUE.Salt=310");
+    assert!(site.ok("restore saved.json --dry-run").contains("T-GLUE.Salt"));
+    assert_eq!(site.value("T-GLUE.Salt"), 310.0);
+    site.ok("restore saved.json");
+    assert_eq!(site.value("T-GLUE.Salt"), 120.0);
+    assert!(site.ok("restore saved.json").contains("Nothing differs"));
+}
+
+#[test]
 fn a_plain_restore_leaves_out_a_setpoint_and_a_flag_that_a_program_goes_by() {
     let skid = Skid::start();
     let site = skid.site();
