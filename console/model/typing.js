@@ -25,7 +25,7 @@ export function readValue(typed, field) {
     throw new Mistake(`the ${text.includes(",") ? "comma" : "point"} could mean ${readings}. Type one of those`);
   }
   if (!(value >= field.min && value <= field.max) || (field.whole && !Number.isInteger(value))) {
-    const numbers = `a ${field.whole ? "whole " : ""}number from ${range(field)}`.replace(" from any", "");
+    const numbers = `a ${field.whole ? "whole " : ""}number from ${range(field)} ${unit(field) ?? ""}`.trim().replace(/ from any.*/, "");
     throw new Mistake(`it takes ${field.choices ? valuesOf(field) : numbers}`);
   }
   return value;

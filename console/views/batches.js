@@ -20,7 +20,7 @@ import { choice, disarm, flag, guarded, link, noteTyping, panel, symbol, table, 
  * @typedef {{ name: string, unit: string, min: number, max: number, initial?: number }} Quantity
  * @typedef {{ name: string, phase: string, state: string, began_ms: number | null, inputs: Values, outputs: Values,
  *   waits_for?: string }} Step
- * @typedef {{ line: number, step: string, text: string, min: number, max: number }} Question
+ * @typedef {{ line: number, step: string, text: string, min: number, max: number, settles_a_dose: boolean }} Question
  * @typedef {{ number: number, recipe: string | null, state: string, line: number, why: string | null,
  *   is_stranded: boolean, steps: Step[], questions: Question[] }} Batch
  * @typedef {{ unit: string, recipes: { name: string, parameters: Quantity[] }[], batches: Batch[], next: number,
@@ -157,10 +157,11 @@ function loss(what, typed, remedy) {
 function progress(line, live, { unit, batches: [batch], live_state, quality }) {
   const { number, recipe, state, why, steps, questions } = batch;
   live.want(steps.filter(isActive).flatMap(({ phase, outputs }) => Object.keys(outputs).filter(isVariable).map((name) => `${phase}.${name}`)));
+  const canGoOn = !batch.is_stranded && !questions.some((it) => it.settles_a_dose);
   const buttons = ORDERS.map(({ order, label, states }) => {
     const body = order === "restart" ? { order, line: batch.line } : { order };
     const give = () => orderBatch(line, unit, number, label, body);
-    const allowed = { disabled: !states.includes(state) || (order === "restart" && batch.is_stranded), ...onlyFor("operator") };
+    const allowed = { disabled: !states.includes(state) || (order === "restart" && !canGoOn), ...onlyFor("operator") };
     // To hold can do no harm, and may be urgent.
     if (order === "hold") return h("button", { ...allowed, onclick: give }, label);
     return guarded(line, `${unit} ${number} ${JSON.stringify(body)}`, label, give, allowed, undefined);
@@ -210,15 +211,18 @@ function stepRow(step, live) {
  * A question that is asked anew gets a new box, so what was typed for one never answers another.
  * @param {Line} line @param {string} unit @param {number} number @param {Question} question
  */
-function question(line, unit, number, { line: asked, step, text, min, max }) {
-  const quantity = { name: step, unit: "", min, max };
+function question(line, unit, number, { line: asked, step, text, min, max, settles_a_dose }) {
+  const quantity = { name: step, unit: settles_a_dose ? "s" : "", min, max };
   const onsubmit = (/** @type {Event & { target: HTMLFormElement }} */ event) => {
     event.preventDefault();
     const value = typedIn(line, unit, event.target, [quantity])?.[step];
-    if (value !== undefined) orderBatch(line, unit, number, `Answer ${value}`, { order: "answer", line: asked, value });
+    if (value === undefined) return;
+    orderBatch(line, unit, number, `Answer ${value} ${quantity.unit}`.trim(), { order: "answer", line: asked, value });
   };
   const button = h("button", onlyFor("operator"), "Answer");
-  return h("form.waiting", { key: asked, onsubmit }, symbol("medium", undefined), h("b", step), text, box(quantity), button);
+  const words = h("span", text, settles_a_dose && " The batch can then be resumed.");
+  const answer = h("label", box(quantity), " ", quantity.unit);
+  return h("form.waiting", { key: asked, onsubmit }, symbol("medium", undefined), h("b", step), words, answer, button);
 }
 
 /** @param {Quantity} quantity @param {string} [typed] */

@@ -43,6 +43,22 @@ fn the_console_makes_a_batch_through_a_takeover_and_exports_its_record() {
     });
 }
 
+#[test]
+fn the_console_asks_in_seconds_what_each_feed_of_a_dose_has_had_and_records_the_overrun() {
+    let timed = "PROGRAM Timed VAR_EXTERNAL FORMALIN, UREA : REAL; END_VAR VAR T, U : TON; END_VAR
+        IF State = Running THEN T(TRUE, T#20s); U(T.Q, T#3s); Done := U.Q;
+        FORMALIN := SEL(T.Q, 4.0, 0.0); UREA := SEL(T.Q AND NOT Done, 0.0, 4.0); END_IF;
+        END_PROGRAM\nPROGRAM Discharge";
+    let recipe = "[[unit.recipes]]\nname = 'T'\nsteps = [{ name = 'TIMED' }]\n[[unit.recipes]]";
+    in_a_browser_at("doses.py", "blackout", |site| {
+        put_kettle(site);
+        edit(site, PHASES, "PROGRAM Discharge", timed);
+        edit(site, KETTLE, "phases = [", "phases = [{ name = 'TIMED', file = 'phases.st' },");
+        edit(site, KETTLE, "[[unit.recipes]]", recipe);
+        format!("--from {KETTLE}")
+    });
+}
+
 /// A kettle whose recipe `R` charges 700 kg of formalin at a dribble, while a question that looks like a formula stands.
 fn kettle() -> Plant {
     kettle_whose_recipe_is("R")

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use baton_api::{Batch, BatchRecord, BatchStep, Question, RecordLine};
 use baton_control::AlarmState;
-use baton_control::batch::{Entry, Values, settles_a_dose};
+use baton_control::batch::{Entry, FED_AT_MOST, Values, settles_a_dose};
 use baton_model::{BatchState, BookLine, Line};
 use baton_points::Book;
 
@@ -140,7 +140,10 @@ fn spell(mut row: RecordLine, entry: Entry) -> Vec<RecordLine> {
     }
     let of_value = |(name, value): (String, f64)| {
         let value = Some(value).filter(|it| it.is_finite());
-        let text = units.next().filter(|unit: &String| !unit.is_empty());
+        let mut text = units.next().filter(|unit: &String| !unit.is_empty());
+        if value.is_none() && name == FED_AT_MOST {
+            text = Some("unknown".into());
+        }
         RecordLine { kind: values.0.into(), name: Some(name), value, text, ..row.clone() }
     };
     [row.clone()].into_iter().chain(values.1.into_iter().map(of_value)).collect()
