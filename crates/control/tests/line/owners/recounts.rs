@@ -224,9 +224,12 @@ fn after_a_blackout_a_dose_whose_timer_waits_for_its_flow_gives_just_the_rest() 
             rig.restart();
             on_s += seconds_flowing(&mut rig, 1);
             give(&mut rig, "D-PUMP.TRIP", 0.0, 0.2);
-            say_what_was_fed(&mut rig, on_s);
-            resume(&mut rig);
-            on_s += seconds_flowing(&mut rig, 60);
+            // If nothing was saved of its feed, the pump may have run alone, and that is asked too.
+            for _ in 0..if after_s == 0 { 2 } else { 1 } {
+                say_what_was_fed(&mut rig, on_s);
+                resume(&mut rig);
+                on_s += seconds_flowing(&mut rig, 60);
+            }
             assert!((30.0..30.55).contains(&on_s), "{on_s} s after {after_s} with {body}");
             assert_eq!(state(&rig), Complete, "{body}");
         }
