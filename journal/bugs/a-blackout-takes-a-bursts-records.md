@@ -14,6 +14,8 @@ To hold changes back until an archive has synced would have let a hung archive h
 
 **Cost.** One entry for each 24 kB of records, or 100 changes of alarms. Lines that wait count towards the 1 MiB of all books, so on a line whose books are full they compete with the oldest records of batches.
 
-**What remains.** The wait has a bound of 512 KiB, which is about 250 recipes, 8,000 single writes or 6,000 changes of alarms. It begins once the upgrade from 0.2.0 is finished. The system's own alarms do not wait: the log has their last 500 changes. That is `a-blackout-loses-unarchived-records`, whose test is `the_log_keeps_every_line_that_no_archive_has`.
+**What remains.** The wait has a bound of 512 KiB, which is about 250 recipes, 8,000 single writes or 6,000 changes of alarms. It begins once the upgrade from 0.2.0 is finished. The system's own alarms do not wait: the log has their last 500 changes. That was `a-blackout-loses-unarchived-records`.
 
 **Later,** process alarms [left the log](../decisions/records-are-made-where-things-happen.md), and a record of the kind `gap` came to name the changes that are lost.
+
+**Fixed** by [a reserve for full disks, and a gap wherever no copy is sure](../decisions/no-record-is-lost-in-silence.md). The log's wait keeps its bound, so its test gave way to generated crashes of the archives.

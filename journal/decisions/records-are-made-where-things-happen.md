@@ -51,6 +51,6 @@ A raising's record now names the last saved entry, and the log's leader takes ba
 
 ## What it costs
 
-- A change of an alarm is on one disk at once, and on the others within a second. It used to be on a majority within milliseconds. If the holder's disk is lost in that second together with every copy's power, the change is only `found so`.
+- A change of an alarm is on one disk at once, and on the others within a second. It used to be on a majority within milliseconds. If the holder's disk is lost in that second together with every copy's power, the change is only `found so`. [Each copy now syncs it at once](no-record-is-lost-in-silence.md).
 - An unsaved stop whose write is saved later has two records. Both are true.
 - Changes of system alarms other than trips still wait for the log, since their lines also hold who has acknowledged them.

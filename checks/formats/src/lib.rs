@@ -22,6 +22,7 @@ pub fn describe(protocol: u8) -> Vec<String> {
         ("the log", trace::<(baton_log::Message, baton_log::Save, baton_log::Replacement)>()),
         ("the log's heading", trace::<baton_model::Owner>()),
         ("books", trace::<(baton_control::batch::Entry, baton_model::Forces)>()),
+        ("an alarm's state, which books hold by its number", trace::<baton_control::AlarmState>()),
         ("a phase's checkpoint", trace::<baton_control::batch::Checkpoint>()),
         ("what a program retains", trace::<baton_control::RetainedValues>()),
         ("revisions", trace::<baton_model::Encodings>()),

@@ -23,7 +23,7 @@ const TEXT: &[&str] = &[
 ];
 
 /// The same, for single types.
-const TEXT_TYPES: &[&str] = &["AlarmState", "Petition", "Usage"];
+const TEXT_TYPES: &[&str] = &["Petition", "Usage"];
 
 fn recorded(protocol: u8) -> Option<Recorded> {
     Recorded::load(&Recorded::dir(), protocol).unwrap()

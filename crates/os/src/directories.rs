@@ -1,6 +1,6 @@
-//! Directories whose contents are not for the host's other users.
+//! Directories whose contents are not for the host's other users, and room in them.
 
-use std::fs::{self, DirBuilder, Permissions};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
@@ -34,6 +34,11 @@ pub fn make_private(path: &Path) -> io::Result<()> {
         tracing::warn!("anyone can read {}; use a directory of mode 700", path.display());
     }
     Ok(())
+}
+
+/// Has the file system set aside the blocks of a file's first `length` bytes.
+pub fn allocate(file: &File, length: u64) -> io::Result<()> {
+    Ok(nix::fcntl::posix_fallocate(file, 0, length.try_into().map_err(io::Error::other)?)?)
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! Each saved change has one record at every copy, which never changes: through bursts, floods of alarms, revisions,
 //! restarts, wrong clocks, full disks and new hosts, in a random order. `BATON_SEED` draws another.
 
+mod crashes;
 mod in_a_minority;
 mod truth;
 mod wrong_clocks;
@@ -215,6 +216,15 @@ fn a_burst_keeps_its_records_though_every_copy_dies_before_it_has_archived_them(
 }
 
 #[test]
+fn full_disks_keep_more_changes_through_a_blackout_than_the_log_can() {
+    black_out_before_archiving(&mut Story::of(LINE), |story| {
+        for _ in 0..8 {
+            story.burst("a");
+        }
+    });
+}
+
+#[test]
 fn a_flood_keeps_its_records_though_every_copy_dies_before_it_has_archived_them() {
     black_out_before_archiving(&mut Story::with_alarms(), |story| {
         story.flood("a");
@@ -249,6 +259,8 @@ fn a_record_names_the_changes_that_outran_the_log_while_no_archive_could_take_th
     }
     story.plant.kill(&COPIES);
     for path in full {
+        // As if the disk had hung, so that not even its reserve took any.
+        fs::remove_file(path.with_extension("reserve")).unwrap();
         fs::remove_file(path).unwrap();
     }
     story.plant.restart(&COPIES);

@@ -11,9 +11,13 @@ const SECTOR: usize = 512;
 
 /// The text, or `None` if the file is missing, unreadable or damaged.
 pub fn read(path: &Path) -> Option<String> {
-    let contents = fs::read_to_string(path).ok()?;
+    text_in(&fs::read_to_string(path).ok()?).map(str::to_owned)
+}
+
+/// The reverse of [`with_checksum`].
+pub fn text_in(contents: &str) -> Option<&str> {
     let (text, _) = contents.rsplit_once(' ')?;
-    (contents == with_checksum(text)).then(|| text.to_owned())
+    (contents == with_checksum(text)).then_some(text)
 }
 
 /// Whenever the power fails, the file holds the old text or the new. On `Ok` it holds the new.

@@ -7,7 +7,7 @@ pub enum RecordParcel {
     /// For the ids from a bookmark on, and for the records at these positions.
     Question(u64, Bookmark, Vec<u32>),
     /// To the question of this number. The records are lines of JSON, deflated.
-    Answer(u64, Bookmark, Vec<RecordId>, Vec<u8>),
+    Answer(u64, Coverage, Bookmark, Vec<RecordId>, Vec<u8>),
     /// Records that the sender has just made, in the same form. Questions make up for any that is lost.
     News(Vec<u8>),
     Key(KeyParcel),
@@ -18,6 +18,33 @@ pub enum RecordParcel {
 pub enum KeyParcel {
     Question { question: u64, number: u64, records: Vec<Vec<u8>> },
     Answer { question: u64, records: Vec<Vec<u8>> },
+}
+
+/// How far a copy is sure that each record of the line is either kept or within a `gap`. Times are Unix milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Coverage {
+    /// Up to now.
+    Whole,
+    /// Up to this time, after which it was stopped in good order.
+    Closed(u64),
+    /// Up to this time. It may have seen more, which its disk never took.
+    Cut(u64),
+}
+
+/// That of a new disk.
+impl Default for Coverage {
+    fn default() -> Self {
+        Self::Closed(0)
+    }
+}
+
+impl Coverage {
+    pub fn until_ms(self) -> u64 {
+        match self {
+            Self::Whole => u64::MAX,
+            Self::Closed(unix_ms) | Self::Cut(unix_ms) => unix_ms,
+        }
+    }
 }
 
 /// A position in another copy's archive.

@@ -59,24 +59,6 @@ fn lines_wait_for_an_archive_once_marks_have_begun_and_go_when_it_has_them() {
     assert_eq!((0..40).map(|_| enter(&mut log)).max(), Some(17));
 }
 
-/// If every copy dies now, the log is all that there is.
-#[test]
-fn the_log_keeps_every_line_that_no_archive_has() {
-    for (ledger, count) in [(Ledger::Changes, 600), (Ledger::Journal, 600), (Ledger::Alarms, 60)] {
-        let mut log = Log::new();
-        let lines = vec![BookLine { number: 1, unix_ms: 0, body: [0].into() }];
-        let book = Ledger::Changes.mark().into();
-        log.apply(Operation::Append(Append { book, lines, keep_from: None }));
-        let note = Note { ledger, unix_ms: 5, body: vec![0; 1_000], signatures: vec![] };
-        let request = Request { note: Some(note.into()), ..Operation::Confirm(vec![]).into() };
-        (0..count).for_each(|_| _ = log.apply(request.clone()));
-        let kept = log.state().book(ledger.name()).unwrap().lines().count();
-        baton_known::still_fails("a-blackout-loses-unarchived-records", "are gone", || {
-            assert_eq!(kept, count, "the oldest are gone");
-        });
-    }
-}
-
 #[test]
 fn a_request_with_a_note_is_stored_as_it_always_was() {
     let (request, stored) = (noted(Operation::Confirm(vec![])), [2, 0, 0, 5, 0, 0, 0, 0, 1, 0]);

@@ -17,11 +17,12 @@ use baton_os::random;
 use super::damage::{PastBadSectors, line_of, record_in, sealed};
 use super::order::{listed_times, newest_first, present_ms};
 use super::recent::Recent;
+use super::reserve::Reserve;
 use crate::copy::line_files::{LineFiles, replace_file};
-use crate::transport::records::RecordId;
+use crate::transport::records::{Coverage, RecordId};
 
-/// While the disk takes nothing, so many bytes wait. The rest must come from the other copies.
-const MOST_UNWRITTEN: usize = 16 << 20;
+/// The reserve has this part of a file's size.
+const RESERVE_SHARE: u64 = 8;
 const LONGEST_LINE: u32 = 128 << 10;
 
 pub struct Archive {
@@ -32,6 +33,10 @@ pub struct Archive {
     /// Those, in the order in which they came.
     arrivals: Vec<RecordId>,
     unwritten_bytes: usize,
+    reserve: Reserve,
+    /// How many of the arrivals it has been given.
+    reserved: usize,
+    coverage: Coverage,
     /// Whether the last write failed.
     is_stuck: bool,
     /// It is told of every record that is added or read.
@@ -85,6 +90,9 @@ impl Archive {
     pub fn within(dir: PathBuf, bytes: u64, recent: Arc<Mutex<Recent>>) -> Self {
         let files = LineFiles { name: "records.log", bytes, older: 1 };
         Self {
+            reserve: Reserve::within(&dir, bytes / RESERVE_SHARE),
+            reserved: 0,
+            coverage: Coverage::default(),
             dir,
             files,
             index: Index::new(),
@@ -96,32 +104,105 @@ impl Archive {
         }
     }
 
+    /// Takes up what the last life has left in the reserve.
+    pub fn recover(&mut self) {
+        for record in self.reserve.load() {
+            self.add(&record);
+        }
+        (self.reserved, self.coverage) = (self.arrivals.len(), self.reserve.coverage());
+    }
+
     /// Takes a record for the next [write](Self::write), unless it has one of that id.
     pub fn add(&mut self, record: &Record) {
         let id = RecordId::of(record);
-        if !self.has(id) && self.unwritten_bytes < MOST_UNWRITTEN {
-            tell(&self.recent, record);
-            let line = line_of(record);
-            self.unwritten_bytes += line.len();
-            self.unwritten.insert(id, line);
-            self.arrivals.push(id);
+        if self.has(id) {
+            return;
         }
+        if self.is_stuck && self.unwritten_bytes as u64 >= self.files.bytes {
+            self.drop_older_unwritten();
+        }
+        tell(&self.recent, record);
+        let line = line_of(record);
+        self.unwritten_bytes += line.len();
+        self.unwritten.insert(id, line);
+        self.arrivals.push(id);
+    }
+
+    /// Memory has no more room than a file. They must come back from the other copies, or be named by a gap.
+    fn drop_older_unwritten(&mut self) {
+        let count = self.arrivals.len() / 2;
+        for id in self.arrivals.drain(..count) {
+            self.unwritten_bytes -= self.unwritten.remove(&id).map_or(0, |line| line.len());
+        }
+        self.reserved = self.reserved.saturating_sub(count);
+        self.index.edition = random::number();
+        self.lose_coverage();
+    }
+
+    pub fn coverage(&self) -> Coverage {
+        self.coverage
+    }
+
+    /// Says that records have been dropped before they reached the disk.
+    pub fn lose_coverage(&mut self) {
+        let until_ms = self.coverage.until_ms().min(self.reserve.coverage().until_ms());
+        self.coverage = Coverage::Cut(until_ms);
+    }
+
+    /// Says that whatever it lacked has been fetched, or named by a gap.
+    pub fn regain_coverage(&mut self) {
+        self.coverage = Coverage::Whole;
+    }
+
+    /// Tells the next start how far to trust this disk. With `sure_ms`, it has been given every record up to then.
+    pub fn note_coverage(&mut self, sure_ms: Option<u64>, is_closing: bool) -> io::Result<()> {
+        let (noted_ms, is_on_disk) = (self.reserve.coverage().until_ms(), self.is_all_on_disk());
+        let until_ms = match sure_ms {
+            Some(sure_ms) if is_on_disk && self.coverage == Coverage::Whole => sure_ms,
+            _ => noted_ms.min(self.coverage.until_ms()),
+        };
+        let is_orderly = is_closing && is_on_disk && !matches!(self.coverage, Coverage::Cut(_));
+        self.reserve.note(if is_orderly {
+            Coverage::Closed(until_ms)
+        } else {
+            Coverage::Cut(until_ms)
+        })
+    }
+
+    fn is_all_on_disk(&self) -> bool {
+        self.reserved == self.arrivals.len()
     }
 
     pub fn unwritten_bytes(&self) -> usize {
         self.unwritten_bytes
     }
 
-    /// Writes and syncs what has been added. After a failure, that waits for the next try.
+    /// Writes and syncs what has been added. After a failure, that waits in the reserve for the next try.
     pub fn write(&mut self) -> io::Result<()> {
         let owed = self.arrivals.iter().filter(|&&it| !self.index.has(it));
         let text = String::from_iter(owed.map(|it| self.unwritten[it].as_str()));
-        self.is_stuck = true;
-        if !text.is_empty() {
-            self.files.append(&self.dir, text.as_bytes())?;
+        // A write that failed may have left whole lines, which are yet to be synced.
+        if !self.arrivals.is_empty()
+            && let Err(error) = self.files.append(&self.dir, text.as_bytes())
+        {
+            self.is_stuck = true;
+            return self.write_to_reserve().and(Err(error));
         }
         (self.unwritten, self.arrivals, self.unwritten_bytes, self.is_stuck) = Default::default();
+        self.reserved = 0;
+        self.reserve.empty()?;
         self.follow_files()
+    }
+
+    /// Syncs what has been added where a full disk still takes it.
+    pub fn write_to_reserve(&mut self) -> io::Result<()> {
+        if self.is_all_on_disk() {
+            return Ok(());
+        }
+        let lines = self.arrivals[self.reserved..].iter().map(|id| self.unwritten[id].as_str());
+        self.reserve.add(String::from_iter(lines).as_bytes())?;
+        self.reserved = self.arrivals.len();
+        Ok(())
     }
 
     /// Indexes what the files have gained, or all of them if one has been moved, cut short or replaced.

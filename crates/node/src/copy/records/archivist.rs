@@ -12,24 +12,20 @@ use baton_model::{Copies, CopyId};
 use baton_os::threads::{self, Waker};
 
 use super::archive::Archive;
-use super::exchange::{Exchange, Progress};
+use super::coverage::Company;
+use super::exchange::Progress;
 use super::order::present_ms;
 use super::recent::Recent;
-use crate::transport::records::RecordParcel as Parcel;
+use super::unix_ms;
+use super::worker::{Search, Tray, Worker};
+use crate::transport::records::{Coverage, RecordParcel as Parcel};
 
 const FILE_BYTES: u64 = 16 << 20;
-/// Records share one sync in this time, which the log's ledgers bridge.
-const SYNC_AFTER: Duration = Duration::from_secs(1);
-/// A burst could overflow those, so this much is synced at once.
-const SYNC_AT_BYTES: usize = 16 << 10;
 const HUNG_AFTER: Duration = Duration::from_secs(5);
 /// While the thread hangs, so many records and points wait for it. The rest must come from the other copies.
 const MOST_WAITING: usize = 100_000;
 const MOST_PARCELS: usize = 32;
 const CLOSING: Duration = Duration::from_millis(300);
-
-/// Something to do with the archive. Each token has one waiting at most.
-pub type Search = Box<dyn FnOnce(&mut Archive) + Send>;
 
 pub struct Archivist {
     desk: Arc<Mutex<Desk>>,
@@ -43,29 +39,14 @@ struct Desk {
     tray: Tray,
     searches: VecDeque<Search>,
     heard: Copies,
+    company: Company,
     is_closing: bool,
     outgoing: Vec<(CopyId, Parcel)>,
     progress: Progress,
     has_dropped_any: bool,
+    coverage: Coverage,
     /// From when the archive counts as failing, unless its disk answers first.
     fails_from: Option<Instant>,
-}
-
-#[derive(Default)]
-struct Tray {
-    records: Vec<Record>,
-    weight: usize,
-    parcels: Vec<(CopyId, Parcel)>,
-    has_doubt: bool,
-    is_urgent: bool,
-}
-
-struct Worker {
-    archive: Archive,
-    exchange: Exchange,
-    sync_at: Option<Instant>,
-    cannot_write: bool,
-    is_failing: bool,
 }
 
 impl Archivist {
@@ -73,41 +54,42 @@ impl Archivist {
     pub fn start(dir: PathBuf, waker: Waker) -> io::Result<Self> {
         let (desk, recent) = <(Arc<Mutex<Desk>>, Arc<Mutex<Recent>>)>::default();
         let archive = Archive::within(dir, FILE_BYTES, recent.clone());
-        let (exchange, sync_at, cannot_write, is_failing) = Default::default();
-        let (mut worker, theirs) =
-            (Worker { archive, exchange, sync_at, cannot_write, is_failing }, desk.clone());
+        lock(&desk).fails_from = Some(Instant::now() + HUNG_AFTER);
+        let theirs = desk.clone();
         let thread = threads::spawn("records", move || {
-            if let Err(error) = worker.archive.seal() {
-                tracing::warn!("cannot add checksums to the older records: {error}");
-            }
+            let mut worker = Worker::start(archive, Instant::now());
             loop {
-                match worker.take_turn(&theirs, &waker) {
-                    Some(next) => thread::park_timeout(next - Instant::now()),
-                    None => thread::park(),
-                }
+                let next = take_turn(&mut worker, &theirs, &waker);
+                thread::park_timeout(next - Instant::now());
             }
         })?;
         Ok(Self { desk, recent, thread: thread.thread().clone() })
     }
 
-    /// Returns false if there is no room for them.
+    /// For records that the log holds meanwhile. Returns false if there is no room for them.
     pub fn keep(&self, records: Vec<Record>) -> bool {
+        self.put(records, false)
+    }
+
+    /// The same for others, which are therefore synced at once.
+    pub fn keep_at_once(&self, records: Vec<Record>) -> bool {
+        self.put(records, true)
+    }
+
+    fn put(&self, records: Vec<Record>, is_urgent: bool) -> bool {
         for record in &records {
             self.recent().learn(record, present_ms());
         }
         self.leave(|Desk { tray, .. }| {
-            let has_room = tray.weight < MOST_WAITING;
-            if has_room {
-                tray.weight += records.iter().map(|it| 1 + it.points.len()).sum::<usize>();
-                tray.records.extend(records);
+            if tray.weight >= MOST_WAITING {
+                tray.has_overflowed = true;
+                return false;
             }
-            has_room
+            tray.weight += records.iter().map(|it| 1 + it.points.len()).sum::<usize>();
+            tray.records.extend(records);
+            tray.is_urgent |= is_urgent;
+            true
         })
-    }
-
-    /// Has those that it was given synced at once, since no log holds them meanwhile.
-    pub fn hurry(&self) {
-        self.leave(|desk| desk.tray.is_urgent = true);
     }
 
     /// It knows every record that has been [kept](Self::keep) so far, and those that the thread has read or fetched.
@@ -133,8 +115,10 @@ impl Archivist {
     }
 
     /// Says which copies can be asked.
-    pub fn set_heard(&self, heard: Copies) {
-        if mem::replace(&mut lock(&self.desk).heard, heard) != heard {
+    pub fn set_heard(&self, heard: Copies, company: Company) {
+        let mut desk = lock(&self.desk);
+        if (desk.heard, desk.company) != (heard, company) {
+            (desk.heard, desk.company) = (heard, company);
             self.thread.unpark();
         }
     }
@@ -158,6 +142,11 @@ impl Archivist {
     pub fn is_fetching(&self) -> bool {
         let desk = lock(&self.desk);
         desk.heard.within(desk.progress.known) != desk.heard
+    }
+
+    /// Whether records may be lost, of which no gap tells yet.
+    pub fn may_owe_a_gap(&self) -> bool {
+        lock(&self.desk).coverage != Coverage::Whole
     }
 
     pub fn progress(&self) -> Progress {
@@ -185,65 +174,32 @@ impl Archivist {
     }
 }
 
-impl Worker {
-    /// Says when the next is due. It takes one search at most, so that none holds records back for long.
-    fn take_turn(&mut self, desk: &Mutex<Desk>, waker: &Waker) -> Option<Instant> {
-        let (tray, search, heard, is_closing) = {
-            let mut desk = lock(desk);
-            desk.fails_from.get_or_insert(Instant::now() + HUNG_AFTER);
-            (mem::take(&mut desk.tray), desk.searches.pop_front(), desk.heard, desk.is_closing)
-        };
-        let edition = self.archive.edition();
-        let mut result = self.archive.follow_files();
-        tray.records.iter().for_each(|it| self.archive.add(it));
-        let mut outgoing = Vec::new();
-        for (from, parcel) in tray.parcels {
-            let answer = self.exchange.handle(Instant::now(), from, parcel, &mut self.archive);
-            outgoing.extend(answer.map(|it| (from, it)));
-        }
-        search.into_iter().filter(|_| result.is_ok()).for_each(|search| search(&mut self.archive));
-        result = result.and(self.sync_if_due(is_closing, tray.is_urgent));
-        let was_failing = mem::replace(&mut self.is_failing, result.is_err() || self.cannot_write);
-        if let Some(error) = result.err().filter(|_| !was_failing) {
-            tracing::error!("cannot keep the records: {error}");
-        }
-        let (now, has_lost_some) = (Instant::now(), edition != self.archive.edition());
-        if tray.has_doubt || has_lost_some {
-            self.exchange.doubt(now, has_lost_some);
-        }
-        let asked = if self.is_failing { Copies::default() } else { heard };
-        outgoing.extend(self.exchange.poll(now, asked));
-
+/// Says when the next is due. It takes one search at most, so that none holds records back for long.
+fn take_turn(worker: &mut Worker, desk: &Mutex<Desk>, waker: &Waker) -> Instant {
+    let (tray, search) = {
         let mut desk = lock(desk);
-        desk.fails_from = self.is_failing.then_some(now);
-        desk.is_closing &= !is_closing;
-        desk.has_dropped_any = self.archive.has_dropped_any();
-        if !desk.tray.has_doubt {
-            desk.progress = self.exchange.progress(now);
-        }
-        if !outgoing.is_empty() {
-            desk.outgoing.extend(outgoing);
-            desk.outgoing.truncate(MOST_PARCELS);
-            waker.wake();
-        }
-        let retry = self.is_failing.then(|| now + SYNC_AFTER);
-        let next_search = desk.searches.front().map(|_| now);
-        [self.sync_at, self.exchange.deadline(asked), retry, next_search]
-            .into_iter()
-            .flatten()
-            .min()
-    }
+        desk.fails_from.get_or_insert(Instant::now() + HUNG_AFTER);
+        let Desk { heard, company, is_closing, .. } = *desk;
+        let tray = mem::take(&mut desk.tray);
+        (Tray { heard, company, is_closing, ..tray }, desk.searches.pop_front())
+    };
+    let is_closing = tray.is_closing;
+    let outgoing = worker.take_turn(Instant::now(), unix_ms(), tray, search);
 
-    fn sync_if_due(&mut self, is_closing: bool, is_hurried: bool) -> io::Result<()> {
-        let (now, bytes) = (Instant::now(), self.archive.unwritten_bytes());
-        let is_urgent = is_closing || (is_hurried || bytes >= SYNC_AT_BYTES) && !self.cannot_write;
-        if bytes == 0 || *self.sync_at.get_or_insert(now + SYNC_AFTER) > now && !is_urgent {
-            return Ok(());
-        }
-        let result = self.archive.write();
-        (self.sync_at, self.cannot_write) = (None, self.archive.unwritten_bytes() > 0);
-        result
+    let (now, mut desk) = (Instant::now(), lock(desk));
+    desk.fails_from = worker.is_failing.then_some(now);
+    desk.is_closing &= !is_closing;
+    desk.has_dropped_any = worker.archive.has_dropped_any();
+    desk.coverage = worker.archive.coverage();
+    if !desk.tray.has_doubt {
+        desk.progress = worker.exchange.progress(now);
     }
+    if !outgoing.is_empty() {
+        desk.outgoing.extend(outgoing);
+        desk.outgoing.truncate(MOST_PARCELS);
+        waker.wake();
+    }
+    if desk.searches.is_empty() { worker.deadline(now, desk.heard) } else { now }
 }
 
 fn lock(desk: &Mutex<Desk>) -> MutexGuard<'_, Desk> {

@@ -13,7 +13,7 @@ use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
 
 use super::archive::Archive;
-use crate::transport::records::{Bookmark, RecordId, RecordParcel as Parcel};
+use crate::transport::records::{Bookmark, Coverage, RecordId, RecordParcel as Parcel};
 
 const IDS_IN_A_PAGE: usize = 200;
 /// An answer takes no more records once it has so much text, which compresses to a few datagrams.
@@ -37,6 +37,8 @@ struct Reading {
     ask_at: Instant,
     patience: Duration,
     is_level: bool,
+    /// What its last answer said.
+    coverage: Coverage,
     was_ever_level: bool,
     lacks_since: Option<Instant>,
 }
@@ -96,17 +98,27 @@ impl Exchange {
             Parcel::Question(number, bookmark, wanted) => {
                 return answer(number, bookmark, wanted, archive);
             }
-            Parcel::Answer(number, bookmark, ids, packed) => {
+            Parcel::Answer(number, coverage, bookmark, ids, packed) => {
                 let reading = self.0.get_mut(&from).filter(|it| it.question == number)?;
                 for record in unpack(&packed) {
                     archive.add(&record);
                 }
+                reading.coverage = coverage;
                 reading.take_page(now, bookmark, &ids, archive);
             }
             // The point thread takes these.
             Parcel::News(_) | Parcel::Key(_) => {}
         }
         None
+    }
+
+    /// That of each of the copies that are `heard`, once we have all their records.
+    pub fn coverages(&self, heard: Copies) -> Option<Vec<Coverage>> {
+        let of = |copy| {
+            let reading = self.0.get(&copy)?;
+            (reading.is_level && reading.lacks_since.is_none()).then_some(reading.coverage)
+        };
+        heard.iter().map(of).collect()
     }
 
     pub fn progress(&self, now: Instant) -> Progress {
@@ -125,9 +137,20 @@ impl Exchange {
 
 impl Reading {
     fn new(now: Instant) -> Self {
-        let (bookmark, wanted, is_level, was_ever_level, lacks_since) = Default::default();
+        let (bookmark, wanted, is_level, coverage, was_ever_level, lacks_since) =
+            Default::default();
         let (question, ask_at, patience) = (random::number(), now, REPEAT_AFTER);
-        Self { bookmark, wanted, question, ask_at, patience, is_level, was_ever_level, lacks_since }
+        Self {
+            bookmark,
+            wanted,
+            question,
+            ask_at,
+            patience,
+            is_level,
+            coverage,
+            was_ever_level,
+            lacks_since,
+        }
     }
 
     fn ask_anew(&mut self, at: Instant) {
@@ -170,7 +193,7 @@ fn answer(
         }
     }
     let ids = archive.ids_to_lend(bookmark.position).take(IDS_IN_A_PAGE).collect();
-    Some(Parcel::Answer(number, bookmark, ids, compress_to_vec(&text, 3)))
+    Some(Parcel::Answer(number, archive.coverage(), bookmark, ids, compress_to_vec(&text, 3)))
 }
 
 /// As the contents of [`Parcel::News`], each of a few datagrams at most.

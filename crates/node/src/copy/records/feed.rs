@@ -3,10 +3,11 @@
 use std::time::Instant;
 
 use baton_api::{Record, RecordKind, State, Wait};
-use baton_model::{CopyId, LocalTime, NodeId, Now};
+use baton_model::{Copies, CopyId, LocalTime, NodeId, Now};
 use baton_points::{Ledger, Recorded};
 
 use super::clock::{self, Clocks};
+use super::coverage::Company;
 use super::exchange::unpack;
 use super::keys::Answers;
 use super::marks::Marks;
@@ -39,7 +40,10 @@ impl PointThread {
     pub fn keep_record(&mut self, recorded: &Recorded) {
         match recorded {
             Recorded::Line(ledger, line) => {
-                self.keep_records(Vec::from_iter(record(&self.line, &self.replica, *ledger, line)));
+                let records = Vec::from_iter(record(&self.line, &self.replica, *ledger, line));
+                if !self.records.archivist.keep(records) {
+                    self.doubt_records();
+                }
             }
             Recorded::Unknown => self.doubt_records(),
         }
@@ -47,14 +51,15 @@ impl PointThread {
 
     pub fn hear_of_records(&mut self, now: LocalTime, from: CopyId, parcel: RecordParcel) {
         match parcel {
-            RecordParcel::News(packed) => self.keep_records(unpack(&packed)),
+            RecordParcel::News(packed) => self.keep_news(unpack(&packed)),
             RecordParcel::Key(parcel) => self.hear_of_key(now, from, parcel),
             parcel => self.records.archivist.hear(from, parcel),
         }
     }
 
-    pub(super) fn keep_records(&mut self, records: Vec<Record>) {
-        if !self.records.archivist.keep(records) {
+    /// Those that were made outside the log, here or at another copy.
+    pub(super) fn keep_news(&mut self, records: Vec<Record>) {
+        if !self.records.archivist.keep_at_once(records) {
             self.doubt_records();
         }
     }
@@ -73,7 +78,8 @@ impl PointThread {
             _ => None,
         });
         let Feed { archivist, is_in_doubt, .. } = &self.records;
-        archivist.set_heard(heard.collect());
+        let heard = Copies::from_iter(heard);
+        archivist.set_heard(heard, self.company(heard));
         if *is_in_doubt
             && archivist.is_level()
             && !archivist.is_failing()
@@ -88,6 +94,17 @@ impl PointThread {
         self.begin_marks(now);
         if !self.records.is_in_doubt && !self.records.archivist.is_failing() {
             self.move_marks(now);
+        }
+    }
+
+    fn company(&self, heard: Copies) -> Company {
+        let (roster, present) = (self.line.roster(), heard.iter().chain([self.me]).collect());
+        if !roster.voters.is_majority(present) {
+            Company::Few
+        } else if roster.copy_ids().all(|copy| present.contains(copy)) {
+            Company::All
+        } else {
+            Company::Majority
         }
     }
 
@@ -128,6 +145,7 @@ impl PointThread {
             (self.replica.status(now), self.records.archivist.progress().lacking);
         self.records.is_in_doubt
             || self.records.archivist.is_fetching()
+            || self.records.archivist.may_owe_a_gap()
             || self.records.archivist.is_failing()
             || self.line.roster().copy_ids().any(|it| lacking.contains(it))
             || points.cut_off

@@ -72,7 +72,7 @@ impl PointThread {
 
     fn learn_packed(&mut self, parcels: &[Vec<u8>]) {
         for packed in parcels {
-            self.keep_records(unpack(packed));
+            self.keep_news(unpack(packed));
         }
     }
 }

@@ -1,7 +1,8 @@
 //! The line's records. The log's [ledgers](Ledger) give them their order, and hold the latest. Each copy
 //! [renders](render()) a record once, as it applies that entry, and keeps it in its [`archive`]. What a copy has missed
 //! it gets in [`exchange`] with the others. What has no entry is recorded [`outside`] the log, and the alarm
-//! [`journal`] is a view of those records.
+//! [`journal`] is a view of those records. A full disk still has its [`reserve`], and [`coverage`] decides whether any
+//! may have been lost.
 
 mod ages;
 pub mod alarms;
@@ -9,6 +10,9 @@ mod archive;
 mod archivist;
 mod belated;
 pub mod clock;
+mod coverage;
+#[cfg(test)]
+mod crashes;
 mod damage;
 mod exchange;
 mod feed;
@@ -21,9 +25,11 @@ pub mod order;
 mod outside;
 mod recent;
 mod render;
+mod reserve;
 pub mod shelves;
 #[cfg(test)]
 mod tests;
+mod worker;
 
 use std::net::IpAddr;
 

@@ -126,8 +126,7 @@ impl PointThread {
                 self.transport.send(now, copy.into(), &news);
             }
         }
-        self.keep_records(records);
-        self.records.archivist.hurry();
+        self.keep_news(records);
     }
 }
 
