@@ -21,9 +21,27 @@ could otherwise stay saved wrongly. One bookmark is in flight at a time. A flag 
 
 The copy told control of a book only if its *lines* were open, so a book with only a bookmark would never have been seen. `control`'s rig has no log and cannot show that. The simulator and real processes do.
 
+## Three faults that an outside test found
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A returning majority lifted a lock-out that a survivor had set | The survivor's bookmark was stale, so the newer one was taken whole, over a running state | See below |
+| A retained `Began := TIME()` lost its age, and a feed of 60 s ran for 115 | The clock was saved only when a variable changed | A program that calls `TIME()` and retains a number saves once a second |
+| A retained `FALSE` followed a new initial value of `TRUE`, if the line was stopped for the revision | What had its initial value was left out of the bookmark | Every value is in it. The limits had always been reckoned so |
+
+For the first, to keep the running state whole would lose a lock-out that was *saved* while the survivor was away. So the two are merged by variable, as a survivor's writes are: what it has changed stands.
+The log keeps only the newest bookmark, and a new holder never saw the old one, so the state has a bit for each variable that has changed without a majority.
+A count that both have moved keeps the survivor's value, and lacks what that had missed. To add the two would be right for a count and wrong for a setpoint, and nothing says which a variable is.
+
+## Backups
+
+A backup has each value by name, as exact text. A JSON number would round a `LINT` in most tools, and could not tell a `TIME` from a count. The bookmark's own bytes could not be read or corrected.
+
+`baton init --backup` puts the bookmark on the first disks. `baton restore` saves one with a number far above the present, so that it beats any in flight, and a mark that starts the program again.
+To slip the values under a running program would mix two pasts, and two clocks. It has a flag of its own: a counter always differs, so under `--with-modes` every restore would have put it back.
+
 ## Limits
 
 - The program acts before its value is saved. A blackout loses the last round trip of a flag, and the last second of a number. Under a token nothing is saved until a majority is back.
-- A backup has no books.
 - A phase is refused if it retains anything, since each of its steps begins from initial values.
 - The bookmark of a removed program stays, and a later program with its tag takes the variables that match. That is what a rollback needs. Nothing frees it.

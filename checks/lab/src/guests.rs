@@ -53,7 +53,12 @@ impl Rig {
 
         let (from, at_each_step, mut hosts) = (clock::now(), RefCell::new(at_each_step), None);
         let went = [during, before].into_iter().try_for_each(|text| {
-            let file = LineFile { line: Line::parse(line, &text)?, text, saved: Vec::new() };
+            let file = LineFile {
+                line: Line::parse(line, &text)?,
+                text,
+                saved: Vec::new(),
+                books: Vec::new(),
+            };
             runtime
                 .block_on(self.change_to(&file, &mut hosts, |step| at_each_step.borrow_mut()(step)))
         });

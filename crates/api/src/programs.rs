@@ -44,3 +44,35 @@ pub struct ListedVariable {
     /// For an enumeration, the name of each value.
     pub members: BTreeMap<i32, String>,
 }
+
+/// The saved values of the line's `RETAIN` and `PERSISTENT` variables.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Retained {
+    /// Whether a majority has just confirmed that none is newer.
+    pub confirmed: bool,
+    /// By tag, those programs that retain anything.
+    pub programs: BTreeMap<String, RetainedByProgram>,
+}
+
+/// What one program retains.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RetainedByProgram {
+    /// Its own clock, by which its timers count.
+    pub time_ms: u64,
+    /// Each value as exact text, such as `TRUE`, `12.5`, `T#90000ms`, `Stirring` or `'lot 7'`.
+    pub variables: BTreeMap<String, String>,
+}
+
+/// Starts a program again from these values. A variable that is left out keeps its saved one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RestoreRequest {
+    /// Its tag.
+    pub program: String,
+    /// As they were read.
+    pub values: RetainedByProgram,
+    /// Only check that it can take them.
+    #[serde(default)]
+    pub dry_run: bool,
+}

@@ -10,6 +10,7 @@ use baton_admin::client::{
     Catalog, CatalogPoint, CopyClient, Kind, LineClient, Reading, Readings, State,
 };
 use baton_admin::files;
+use baton_api::RetainedByProgram;
 use baton_model::Usage;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,9 @@ pub struct Backup {
     /// The number of each unit's last batch. A line that is made from this goes on from there.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub last_batches: BTreeMap<String, u32>,
+    /// By program: its `RETAIN` and `PERSISTENT` variables.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub retained: BTreeMap<String, RetainedByProgram>,
 }
 
 impl Backup {
@@ -75,6 +79,7 @@ impl Backup {
             meanings,
             idle_units,
             last_batches: BTreeMap::new(),
+            retained: BTreeMap::new(),
         })
     }
 

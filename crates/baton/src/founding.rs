@@ -7,7 +7,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use baton_admin::files;
 use baton_admin::init::LineFile;
-use baton_model::{Command, Line, PointId, PointKind, Stop, Usage};
+use baton_api::RetainedByProgram;
+use baton_control::RetainedValues;
+use baton_model::{Append, Command, Line, PointId, PointKind, Stop, Usage};
 
 use crate::backup::{Backup, warn_of_amount};
 use crate::print;
@@ -29,7 +31,7 @@ pub fn take_backups(paths: &[PathBuf], lines: &mut [LineFile]) -> Result<()> {
         let earlier = backups.insert(name.clone(), backup);
         ensure!(earlier.is_none(), "{shown} is a second backup of {name}: give only the newest");
     }
-    for LineFile { line, saved, .. } in lines {
+    for LineFile { line, saved, books, .. } in lines {
         let name = &line.name;
         let backup = backups.get(name).with_context(|| {
             format!("{name} has no backup: add it, or if the line has never run, one whose `points` is empty")
@@ -52,8 +54,23 @@ pub fn take_backups(paths: &[PathBuf], lines: &mut [LineFile]) -> Result<()> {
             values.insert(unit.points.earlier, last.into());
         }
         *saved = with_latches(line, values);
+        *books = retained_by(line, backup)?;
     }
     Ok(())
+}
+
+fn retained_by(line: &Line, backup: &Backup) -> Result<Vec<Append>> {
+    let (name, mut books) = (&line.name, Vec::new());
+    for (tag, RetainedByProgram { time_ms, variables }) in &backup.retained {
+        let Some(program) = line.programs.iter().find(|it| it.name == *tag) else {
+            bail!("{name} has no program {tag}; correct `retained` in its backup");
+        };
+        match RetainedValues::default().restored(program, *time_ms, variables, 0) {
+            Ok(append) => books.push(append),
+            Err(why) => bail!("{why}; correct `retained` in the backup of {name}"),
+        }
+    }
+    Ok(books)
 }
 
 fn values_of(line: &Line, backup: &Backup) -> Result<BTreeMap<PointId, f64>> {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use baton_api::binding::BINDABLE_LENGTH;
-use baton_model::{Founding, Identity, Line, PointId};
+use baton_model::{Append, Founding, Identity, Line, PointId};
 use baton_os::random;
 use baton_points::{FileDisk, Store};
 use baton_wire::{ArbiterKey, NodeKey, PublicKey, PublicKeys};
@@ -80,11 +80,17 @@ pub fn line(dir: &LineDir, line: &Line, (arbiter, plant): Signers, api_token: &s
     create(&dir.api_tokens(), &ApiTokens([first].into()).to_text(), PUBLIC)
 }
 
-/// Gives the copies of a line that [has just been made](line) these values as saved, so that it never drives without them.
-pub fn saved_values(dir: &LineDir, values: &[(PointId, f64)]) -> Result<()> {
+/// Gives the copies of a line that [has just been made](line) these values and books as saved, so that it never drives without them.
+pub fn saved_values(dir: &LineDir, values: &[(PointId, f64)], books: &[Append]) -> Result<()> {
     let line = crate::load::line(dir)?;
     for copy in line.roster().copy_ids() {
-        Store::seed(FileDisk::new(dir.node(line.name_of(copy)).data()), &line, copy, values)?;
+        Store::seed(
+            FileDisk::new(dir.node(line.name_of(copy)).data()),
+            &line,
+            copy,
+            values,
+            books,
+        )?;
     }
     Ok(())
 }

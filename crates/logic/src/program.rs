@@ -20,6 +20,7 @@ pub struct Program {
     /// By the offset of each output: the word that says whether the scan has assigned it.
     pub(crate) marks: HashMap<u32, Address>,
     pub(crate) keeps_time: bool,
+    pub(crate) reads_the_clock: bool,
     /// Each source's name, and how many lines it has.
     pub(crate) files: Vec<(String, u32)>,
 }
@@ -128,6 +129,11 @@ impl Program {
     /// Whether it reads its clock, by itself or through a timer.
     pub fn keeps_time(&self) -> bool {
         self.keeps_time
+    }
+
+    /// Whether it calls `TIME()` outside the standard timers, so that any of its numbers may be a reading of that.
+    pub fn reads_the_clock(&self) -> bool {
+        self.reads_the_clock
     }
 
     /// How many words it remembers.

@@ -96,7 +96,7 @@ impl Variable {
                 let member = all.0.iter().find(|it| it.1 as u64 == word);
                 member.map(|it| it.0.clone().into_bytes()).unwrap_or_default()
             }
-            Kind::Scalar(_) => word.to_be_bytes().into_iter().skip_while(|&it| it == 0).collect(),
+            Kind::Scalar(_) => bytes_of(word),
         }
     }
 
@@ -107,9 +107,51 @@ impl Variable {
             Kind::Enumeration(all) => {
                 all.value_of(&String::from_utf8_lossy(packed)).map(|it| it as u64)
             }
-            Kind::Scalar(_) => Some(packed.iter().fold(0, |word, &it| word << 8 | u64::from(it))),
+            Kind::Scalar(_) => Some(word_of(packed)),
         };
         word.into_iter().for_each(|it| kept[self.offset as usize] = it);
+    }
+
+    /// A [packed](Self::pack) value as exact text, such as `TRUE`, `12.5`, `T#90000ms`, `Stirring` or `'lot 7'`.
+    pub fn spell(&self, packed: &[u8]) -> String {
+        let word = word_of(packed);
+        match self.kind {
+            Kind::Text(_) => {
+                format!("'{}'", String::from_iter(packed.iter().map(|&it| it as char)))
+            }
+            Kind::Enumeration(_) => String::from_utf8_lossy(packed).into(),
+            Kind::Scalar(Scalar::Bool) => if word == 0 { "FALSE" } else { "TRUE" }.into(),
+            Kind::Scalar(Scalar::Real) => format!("{:?}", f32::from_bits(word as u32)),
+            Kind::Scalar(Scalar::Lreal) => format!("{:?}", f64::from_bits(word)),
+            Kind::Scalar(scalar) => {
+                let (before, after) = around_a_count(scalar);
+                format!("{before}{}{after}", scalar.whole(word))
+            }
+        }
+    }
+
+    /// The reverse, unless this variable cannot hold that.
+    pub fn parse(&self, text: &str) -> Option<Vec<u8>> {
+        let word = match self.kind {
+            Kind::Text(capacity) => {
+                let inside = text.strip_prefix('\'')?.strip_suffix('\'')?;
+                let bytes: Vec<u8> =
+                    inside.chars().map(|it| it.try_into().ok()).collect::<Option<_>>()?;
+                return (bytes.len() <= capacity.into()).then_some(bytes);
+            }
+            Kind::Enumeration(ref all) => return all.value_of(text).map(|_| text.into()),
+            Kind::Scalar(Scalar::Bool) => {
+                ["FALSE", "TRUE"].iter().position(|&it| it == text)? as u64
+            }
+            Kind::Scalar(Scalar::Real) => Scalar::Real.word(text.parse::<f32>().ok()?.into()),
+            Kind::Scalar(Scalar::Lreal) => Scalar::Lreal.word(text.parse().ok()?),
+            Kind::Scalar(scalar) => {
+                let (before, after) = around_a_count(scalar);
+                let whole = text.strip_prefix(before)?.strip_suffix(after)?.parse().ok()?;
+                scalar.holds(whole).then_some(whole as u64)?
+            }
+        };
+        Some(bytes_of(word))
     }
 
     /// For each of its words, how many bits can change.
@@ -130,5 +172,24 @@ impl Variable {
     /// A member of an enumeration goes by its name, since members may have been added before it.
     pub(crate) fn carry(&self, kept: &mut [u64], old: &Self, old_kept: &[u64]) {
         self.unpack(kept, &old.pack(old_kept));
+    }
+}
+
+fn bytes_of(word: u64) -> Vec<u8> {
+    word.to_be_bytes().into_iter().skip_while(|&it| it == 0).collect()
+}
+
+fn word_of(packed: &[u8]) -> u64 {
+    packed.iter().fold(0, |word, &it| word << 8 | u64::from(it))
+}
+
+/// What keeps a time from passing for a plain number, or for a time of another kind.
+fn around_a_count(scalar: Scalar) -> (&'static str, &'static str) {
+    match scalar {
+        Scalar::Time => ("T#", "ms"),
+        Scalar::Tod => ("TOD#", "ms"),
+        Scalar::Date => ("D#", "s"),
+        Scalar::Dt => ("DT#", "s"),
+        _ => ("", ""),
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use baton_log::Cell;
-use baton_model::{CopyId, Line, NodeId, Owner, PointId};
+use baton_model::{Append, CopyId, Line, NodeId, Owner, PointId};
 
 use crate::registers::first_state;
 use crate::{Disk, OpenError, Position, Recovered, Save, Version};
@@ -19,12 +19,13 @@ impl<D: Disk> Store<D> {
         baton_log::Store::init(disk, &Owner::of(line, copy), first_state(line, |_| Cell::default()))
     }
 
-    /// Makes these values saved ones, on a disk that is as [`Self::init`] left it. Every copy must be given the same.
+    /// Makes these values and books saved ones, on a disk that is as [`Self::init`] left it. Every copy must be given the same.
     pub fn seed(
         mut disk: D,
         line: &Line,
         copy: CopyId,
         values: &[(PointId, f64)],
+        books: &[Append],
     ) -> Result<(), OpenError> {
         let (_, found) = Store::open(&mut disk, line, copy)?;
         assert!(found.is_untouched(), "seeded a disk that has been used");
@@ -33,7 +34,7 @@ impl<D: Disk> Store<D> {
         let cells = BTreeMap::from_iter(values.iter().map(named));
         let first = first_state(line, |name| cells.get(name).copied().unwrap_or_default());
         disk.replace(&[], 0)?;
-        Ok(baton_log::Store::init(disk, &Owner::of(line, copy), first)?)
+        Ok(baton_log::Store::init(disk, &Owner::of(line, copy), first.with_books(books))?)
     }
 
     /// Reads what the disk holds.

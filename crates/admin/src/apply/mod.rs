@@ -272,6 +272,7 @@ impl Running {
             text: self.revision.text().into(),
             line: self.revision.line()?,
             saved: Vec::new(),
+            books: Vec::new(),
         };
         self.write_files(dir, &Manifest::load(dir)?, &file).map(|()| file)
     }

@@ -35,7 +35,12 @@ pub async fn finish_upgrade(
     let (_lock, running) = (lock(dir, line.name())?, Running::of(line).await?);
     let revision = running.revision.clone();
     let read = tokio::task::spawn_blocking(move || revision.line_as_written()).await??;
-    let file = LineFile { text: running.revision.text().into(), line: read, saved: Vec::new() };
+    let file = LineFile {
+        text: running.revision.text().into(),
+        line: read,
+        saved: Vec::new(),
+        books: Vec::new(),
+    };
     let newest = running.newest.clone().zip(running.signed.clone());
     let (deed, signed) = match newest.filter(|it| it.0.protocol >= Release::THIS.newest) {
         Some(finished) => finished,

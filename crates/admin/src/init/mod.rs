@@ -38,6 +38,8 @@ pub struct LineFile {
     pub line: Line,
     /// The values that it is to start with as saved ones, if it takes the place of an earlier line.
     pub saved: Vec<(PointId, f64)>,
+    /// The same for what its programs retain.
+    pub books: Vec<baton_model::Append>,
 }
 
 /// Generates a plant on this machine, whose processes run the program `binary`.
@@ -144,7 +146,7 @@ impl LineFile {
     /// Reads and checks the file at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let text = baton_model::read_text(path)?;
-        Ok(Self { line: Line::parse_at(path, &text)?, text, saved: Vec::new() })
+        Ok(Self { line: Line::parse_at(path, &text)?, text, saved: Vec::new(), books: Vec::new() })
     }
 
     /// The lines of these files, each of which is a line's or a list that names a template.
@@ -153,7 +155,7 @@ impl LineFile {
         Ok(all
             .into_iter()
             .flatten()
-            .map(|(text, line)| Self { text, line, saved: Vec::new() })
+            .map(|(text, line)| Self { text, line, saved: Vec::new(), books: Vec::new() })
             .collect())
     }
 
@@ -164,7 +166,7 @@ impl LineFile {
         signers: provision::Signers,
         token: &str,
     ) -> Result<()> {
-        let Self { text, line, saved } = self;
+        let Self { text, line, saved, books } = self;
         let line_dir = plant.line(&line.name);
         files::write_public(&line_dir.config(), text.as_bytes())?;
         files::write_sources(&line_dir, line)?;
@@ -173,7 +175,7 @@ impl LineFile {
             return Ok(());
         }
         crate::arbiter::succeed_a_line(plant, &line.name)?;
-        provision::saved_values(&line_dir, saved)
+        provision::saved_values(&line_dir, saved, books)
     }
 }
 
@@ -210,7 +212,7 @@ fn generate(options: &PlantOptions, hosts: &Hosts, place: placement::Place) -> R
         programs: options.programs,
     });
     match Line::parse_with("", &text, &baton_plant::sources()) {
-        Ok(line) => Ok(LineFile { text, line, saved: Vec::new() }),
+        Ok(line) => Ok(LineFile { text, line, saved: Vec::new(), books: Vec::new() }),
         // Its user gave flags and has seen no file, so a place in the file would only confuse.
         Err(ConfigError::Invalid { mistakes, .. }) => Err(anyhow!(mistakes[0].message())),
         Err(error) => Err(error.into()),

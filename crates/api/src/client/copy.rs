@@ -283,6 +283,25 @@ impl CopyClient {
         self.call(Method::POST, "/v1/records", query).await
     }
 
+    /// What the programs retain. A release before 0.4.0 retains nothing.
+    pub async fn retained(&self) -> Result<crate::Retained, Error> {
+        match self.get("/v1/retained").await {
+            Err(Error::Refused { status: 404, .. }) => {
+                Ok(crate::Retained { confirmed: true, ..Default::default() })
+            }
+            answer => answer,
+        }
+    }
+
+    /// Starts a program again from the retained values of a backup.
+    pub async fn restore_retained(
+        &self,
+        request: &crate::RestoreRequest,
+        key: &str,
+    ) -> Result<crate::Retained, Error> {
+        self.change(Method::POST, "/v1/retained", request, Some(key)).await
+    }
+
     /// Shelves a system alarm.
     pub async fn shelve(
         &self,

@@ -88,6 +88,13 @@ fn take(target: &Target) -> Result<Backup> {
                 backup.last_batches.insert(unit.unit, last);
             }
         }
+        let retained = copy.retained().await?;
+        ensure!(
+            retained.confirmed,
+            "no majority has confirmed what copy {} has of the programs' retained values: try again",
+            copy.id()
+        );
+        backup.retained = retained.programs;
         Ok(backup)
     })
 }

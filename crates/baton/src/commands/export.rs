@@ -41,7 +41,15 @@ pub fn run(Args { file, target, format }: Args) -> Result<ExitCode> {
         };
         let points =
             readings.into_iter().filter_map(|(name, it)| Some((name, it.latest()?))).collect();
-        Ok(Backup { last_known: true, ..Backup::now(&line, &catalog, points, [].into()).await? })
+        let mut export = Backup::now(&line, &catalog, points, [].into()).await?;
+        export.last_known = true;
+        match line.any(async |copy| copy.retained().await).await {
+            Ok(retained) => export.retained = retained.programs,
+            Err(error) => {
+                print::warning(format!("it lacks any retained values of programs: {error}"))
+            }
+        }
+        Ok(export)
     })?;
     export.write(&file, format)?;
     print::warning("this is no backup: no majority has confirmed it, so it may lack saved writes");

@@ -1,6 +1,7 @@
 //! `baton restore`.
 
 mod plant;
+mod retained;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -32,6 +33,9 @@ pub struct Args {
     /// Also restore loops' modes and manual outputs, motors' commands, points that actuators follow, and programs' inputs. This can start machinery
     #[arg(long)]
     with_modes: bool,
+    /// Also restore programs' RETAIN variables. Each such program starts again from them, as after a blackout
+    #[arg(long)]
+    with_retained: bool,
     /// Leave out points that the line no longer has, or that no longer take their values
     #[arg(long)]
     skip_unfit: bool,
@@ -77,7 +81,7 @@ fn read(args: &Args) -> Result<Backup> {
 /// Returns what to say of it, to a program and to a person.
 fn restore(args: &Args) -> Result<(serde_json::Value, String)> {
     let mut file = read(args)?;
-    let (backup, changes, left_out, saved) = block_on(async {
+    let (backup, changes, left_out, saved, programs) = block_on(async {
         let line = args.target.connect().await?;
         let (ours, theirs) = (line.name(), &file.line);
         ensure!(
@@ -91,7 +95,12 @@ fn restore(args: &Args) -> Result<(serde_json::Value, String)> {
         let names = choose(args, backup, &catalog)?;
         let (state, present) = backup::read(copy, &names).await?;
         crate::points::warn_unless_serving(state);
+        let programs = retained::choose(args, backup, copy).await?;
         if state == State::Survivor {
+            ensure!(
+                programs.is_empty() || args.dry_run,
+                "a survivor cannot restore retained values; nothing was changed: bring back a majority"
+            );
             ensure!(
                 args.unsaved || args.dry_run,
                 "a survivor cannot save a restore, and a saved write that it missed would undo it; \
@@ -118,16 +127,31 @@ fn restore(args: &Args) -> Result<(serde_json::Value, String)> {
         });
         // What a survivor has already may be on its disk alone.
         let is_settled = !changes.is_empty() || state != State::Survivor;
+        // A lock-out must be back before any order is.
+        if !args.dry_run {
+            retained::write(copy, &programs).await?;
+        }
         let saved = !args.dry_run && write(&line, &changes).await? && is_settled;
         ensure!(
             saved || args.unsaved || args.dry_run,
             "the line lost its majority, so the restore is NOT SAVED: run it again when one is back"
         );
-        Ok((backup, changes, left_out, saved))
+        Ok((
+            backup,
+            changes,
+            left_out,
+            saved,
+            Vec::from_iter(programs.into_iter().map(|it| it.program)),
+        ))
     })?;
 
-    let text = describe(backup, &changes, &left_out, args.dry_run, saved);
-    let report = json!({ "changes": changes, "left_out": left_out, "saved": saved });
+    let mut text = describe(backup, &changes, &left_out, args.dry_run, saved);
+    let mut report = json!({ "changes": changes, "left_out": left_out, "saved": saved });
+    if !programs.is_empty() {
+        let verb = if args.dry_run { "would be" } else { "are" };
+        text += &format!("\nThe retained values of {} {verb} restored.", programs.join(", "));
+        report["retained"] = json!(programs);
+    }
     Ok((report, text))
 }
 
@@ -149,7 +173,10 @@ fn describe(
     let (table, points) =
         (print::table("POINT\tFROM\tTO", rows), count(changes.len(), "point", "points"));
     let mut text = match (changes.len(), left_out.len()) {
-        (0, 0) => format!("Nothing differs from the backup of {}.", backup.taken),
+        (0, 0) if backup.retained.is_empty() => {
+            format!("Nothing differs from the backup of {}.", backup.taken)
+        }
+        (0, 0) => format!("No point differs from the backup of {}.", backup.taken),
         (0, _) => format!("Nothing is restored from the backup of {}.", backup.taken),
         _ => format!("{table}\n\n{points} {outcome}, from the backup of {}.", backup.taken),
     };

@@ -37,7 +37,12 @@ pub fn run(Args { target, manner }: Args) -> Result<ExitCode> {
     block_on(change(dir, &manifest, &line, (&manner, Pace::FirstAlone), |name, running| {
         let found = Rollback::unfinished_or_new(&note_of(dir, name), running)?;
         let Rollback { to, .. } = manner.rollback.get_or_init(|| found);
-        Ok(LineFile { text: to.text().into(), line: to.line_as_written()?, saved: Vec::new() })
+        Ok(LineFile {
+            text: to.text().into(),
+            line: to.line_as_written()?,
+            saved: Vec::new(),
+            books: Vec::new(),
+        })
     }))
 }
 

@@ -286,6 +286,9 @@ fn a_viewer_gets_403_from_the_calls_that_change_anything() {
             "/v1/batches/{unit}/{number}" => json!({ "order": "abort" }),
             "/v1/arbiter/token" => token.clone(),
             "/v1/revisions" | "/v1/tokens" => json!({ "signed": "00" }),
+            "/v1/retained" => {
+                json!({ "program": "P", "values": { "time_ms": 0, "variables": {} } })
+            }
             "/v1/history" => continue,
             "/v1/history/feed" => json!({}),
             "/v1/history/mend" => json!({ "from": 0, "until": 1, "known": [] }),

@@ -69,6 +69,11 @@ fn cases_of_the_kettle() -> [Case; 2] {
     ]
 }
 
+fn case_of_a_program() -> [Case; 1] {
+    let values = json!({"time_ms": 0, "variables": {"Last": "5"}});
+    [("retained", json!({"program": "T-P", "values": values}), "set T-SP=20")]
+}
+
 /// The whole answer to a case, from a client of its own.
 fn send(plant: &Plant, copy: &str, (token, (route, body, _)): (&str, &Case), more: &str) -> String {
     let method = if route.starts_with("actions") { "PUT" } else { "POST" };
@@ -158,7 +163,8 @@ fn cross(plant: &Plant, cases: &[Case], revision: (&str, &str)) {
 fn every_change_has_one_effect_and_one_record_whatever_comes_before_its_repeat() {
     let plant = Plant::of_units(LINE);
     let document: Value = block_on(plant.client("a").get("/openapi.json")).unwrap();
-    let crossed = cases().into_iter().chain(cases_of_the_kettle()).map(|it| it.0);
+    let crossed = cases().into_iter().chain(cases_of_the_kettle()).chain(case_of_a_program());
+    let crossed = crossed.map(|it| it.0);
     let known =
         Vec::from_iter(crossed.chain(SIGNED.map(|it| it.0)).chain([TOKEN, DRAIN]).chain(ONLY_ASK));
     for (path, methods) in document["paths"].as_object().unwrap() {
@@ -175,6 +181,26 @@ fn every_change_has_one_effect_and_one_record_whatever_comes_before_its_repeat()
     plant.site.wait_for_row("records", &["SYS-TRIP-T-M2"]);
     cross(&plant, &cases(), ("[0, 100]", "[0, 80]"));
     assert_eq!(plant.site.value("T-SP"), 20.0);
+}
+
+#[test]
+fn the_repeat_of_a_restore_does_not_put_retained_values_back_again() {
+    let site = Site::new();
+    let program = "PROGRAM P VAR_EXTERNAL SP : REAL; END_VAR VAR RETAIN Last : REAL; END_VAR
+        IF SP > 0.0 THEN Last := SP; SP := 0.0; END_IF; END_PROGRAM";
+    std::fs::write(site.path("p.st"), program).unwrap();
+    site.init_units(
+        &["a", "b", "c"],
+        &format!("{LINE}programs = [{{ name = 'P', file = 'p.st' }}]"),
+    );
+    let plant = Plant::run(site);
+    cross(&plant, &case_of_a_program(), ("[0, 100]", "[0, 80]"));
+    eventually(|| {
+        match get(&plant, "/v1/retained")["programs"]["T-P"]["variables"]["Last"].take() {
+            last if last == "20.0" => Ok(()),
+            last => Err(format!("20.0, and not {last}")),
+        }
+    });
 }
 
 #[test]

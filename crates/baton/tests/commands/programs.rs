@@ -139,6 +139,66 @@ fn a_retained_flag_outlasts_the_death_of_every_node_and_a_stopped_program_is_not
 }
 
 #[test]
+fn retained_values_come_back_from_a_backup_in_a_running_line_and_in_a_new_one() {
+    let site = mixer();
+    fs::write(site.path("mixer.toml"), guide::line_file(GUIDE, &site).replace("mixer", "line-01"))
+        .unwrap();
+    let retained = "VAR RETAIN Most : REAL; Lot : STRING; END_VAR VAR Stirred : TON";
+    let body = "IF Full > Most THEN Most := Full; Lot := TO_STRING(Full); END_IF; FILL :=";
+    edit(&site, &[("VAR\n    Stirred : TON", retained), ("FILL :=", body)]);
+    site.ok("init plant --from mixer.toml");
+    let plant = Plant::run(site);
+    let backs_up = |site: &Site, file: &str, most: &str| {
+        eventually(|| {
+            site.ok(&format!("backup {file}"));
+            let backup: Value =
+                serde_json::from_slice(&fs::read(site.path(file)).unwrap()).unwrap();
+            let found = &backup["retained"]["M1-MIX"]["variables"];
+            let wanted = serde_json::json!({ "Most": most, "Lot": format!("'{most}'") });
+            if *found == wanted { Ok(()) } else { Err(format!("{wanted} in {backup}")) }
+        });
+    };
+    let site = &plant.site;
+    site.ok("set M1-MIX.Full=70.5");
+    backs_up(site, "first.json", "70.5");
+    site.ok("set M1-MIX.Full=60");
+    backs_up(site, "first.json", "70.5");
+    site.ok("set M1-MIX.Full=80.5");
+    backs_up(site, "second.json", "80.5");
+    site.ok("set M1-MIX.Full=60");
+
+    let output = site.output("restore first.json --with-modes");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("add --with-retained"));
+    let text = fs::read_to_string(site.path("first.json")).unwrap();
+    fs::write(site.path("bad.json"), text.replace("\"70.5\"", "\"TRUE\"")).unwrap();
+    for command in
+        ["restore bad.json --with-retained", "init other --from mixer.toml --backup bad.json"]
+    {
+        let error = String::from_utf8_lossy(&site.output(command).stderr).into_owned();
+        assert!(error.contains("M1-MIX.Most cannot hold TRUE"), "{error}");
+    }
+    site.ok("restore first.json --with-retained --dry-run");
+    backs_up(site, "second.json", "80.5");
+    site.ok("restore first.json --with-retained");
+    site.wait_for_row("records", &["M1-MIX", "2 retained values from a backup"]);
+    site.wait_for_row("alarms", &["M1-MIX", "its memory was lost"]);
+    assert_eq!(site.value("M1-MIX.Most"), 70.5);
+
+    let new = mixer();
+    fs::write(new.path("mixer.toml"), guide::line_file(GUIDE, &new).replace("mixer", "line-01"))
+        .unwrap();
+    fs::copy(site.path("mix.st"), new.path("mix.st")).unwrap();
+    fs::write(new.path("first.json"), text).unwrap();
+    new.ok("init plant --from mixer.toml --backup first.json");
+    let plant = Plant::run_until(new, "degraded");
+    backs_up(&plant.site, "third.json", "70.5");
+    eventually(|| match plant.site.value("M1-MIX.Most") {
+        found if found == 70.5 => Ok(()),
+        found => Err(format!("Most is {found}")),
+    });
+}
+
+#[test]
 fn a_revision_whose_program_faults_goes_no_further_than_the_first_line() {
     let (site, names) = (mixer(), ["line-01", "line-02"]);
     for name in names {

@@ -17,8 +17,8 @@ use self::clock::Clock;
 pub use self::link::Link;
 pub use self::memory::{Memory, Variable};
 pub use self::order::{Kind, Order, kind_of};
-use self::retained::Retained;
 pub use self::retained::RetainedValues;
+use self::retained::{Recalled, Retained};
 pub use self::routine::{Finished, Routine};
 use crate::carry::Scope;
 use crate::layout::{Layout, Signal, Slot};
@@ -127,12 +127,12 @@ impl ProgramBlock {
     }
 
     pub fn run(&self, scan: &mut Scan<'_>) {
-        let is_restart = scan.is_start && scan.is_approximate;
+        let recalled = self.retained.recall(scan, &self.routine.memory, self.clock);
+        let is_restart = scan.is_start && scan.is_approximate || recalled == Recalled::Everything;
         let standing = Stop::of(scan.setting(self.stop.point));
         // That is how a plant that was made from a backup begins.
         let is_refounded = scan.is_start && standing == Some(Stop::MemoryLost);
-        let is_recalled = self.retained.recall(scan, &self.routine.memory, self.clock);
-        if is_restart || is_refounded || is_recalled {
+        if is_restart || is_refounded || recalled == Recalled::Missed {
             scan.set(self.has_lost_memory, true);
         }
         for &(actuator, is_sound) in &self.positions {
@@ -221,6 +221,7 @@ impl ProgramBlock {
         let kept = self.routine.memory.load(&scan.next.state);
         let Finished { run, assigned, .. } = self.routine.run(scan, &kept, moment)?;
         self.routine.remember(scan, &run);
+        self.retained.note_changes(scan, &kept, &self.routine.memory);
         // After a loss of memory, any order may have been given before.
         self.routine.carry_out(scan, &assigned, |_| !moment.has_lost_memory);
         self.clock.note_scan(scan);

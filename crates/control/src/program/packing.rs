@@ -9,7 +9,7 @@ use baton_model::fingerprint_of_bytes;
 /// A digest of a name.
 pub type Key = [u8; 6];
 
-/// Each value by the key of its variable. Whatever has its initial value is left out.
+/// Each value by the key of its variable. One that is left out has its initial value.
 pub type Packed = BTreeMap<Key, Vec<u8>>;
 
 /// Those of a program's variables that are saved.
@@ -39,6 +39,12 @@ impl Packing {
         self.variables.values()
     }
 
+    /// Every value, so that a revision of an initial one changes none.
+    pub fn pack_all(&self, kept: &[u64]) -> Packed {
+        self.variables.iter().map(|(&key, variable)| (key, variable.pack(kept))).collect()
+    }
+
+    /// Those that differ from their initial values.
     pub fn pack(&self, kept: &[u64]) -> Packed {
         let mut packed = Packed::new();
         for (&key, variable) in &self.variables {

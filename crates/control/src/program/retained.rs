@@ -1,14 +1,17 @@
 //! A program's `RETAIN` and `PERSISTENT` variables, which are saved in a bookmark, as a phase's checkpoint is.
 //!
 //! The state is the truth, and the bookmark follows it. A state takes from the bookmark only if that has a higher number
-//! than any that the state has issued, as it has for a blank one. See `journal/decisions/retained-variables.md`.
+//! than any that the state has issued, as it has for a blank one. What a state has changed without a majority stands.
+//! See `journal/decisions/retained-variables.md`.
+
+use std::collections::BTreeMap;
 
 use baton_logic::{Kind, Scalar};
 use baton_model::{Append, BookLine, Program};
 use serde::{Deserialize, Serialize};
 
 use super::clock::Clock;
-use super::packing::{Packed, Packing};
+use super::packing::{Packed, Packing, key};
 use super::{Memory, Variable};
 use crate::State;
 use crate::layout::Layout;
@@ -20,12 +23,29 @@ const PERIOD: Millis = 1_000;
 /// A changed flag does not wait for that, but only keeps to so many bytes in each millisecond.
 const URGENT_BYTES_PER_MS: Millis = 4;
 
+/// A restore's number is above any that the running program can issue meanwhile.
+const RESTORE_SKIPS: u64 = 1 << 20;
+/// Longer than any plant runs, and short enough for a `TIME` to go on from.
+const LATEST_TIME: Millis = 1 << 46;
+
 /// What a program retains, as the body of its bookmark.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct RetainedValues {
     /// The program's own time, by which its timers count.
     time: Millis,
     variables: Packed,
+    /// Whether it comes from a backup, and not from this program's own past.
+    is_restored: bool,
+}
+
+/// What a step has taken from the bookmark.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Recalled {
+    Nothing,
+    /// Changes that a survivor had missed.
+    Missed,
+    /// Another past, so the rest of the program has started again from its initial values.
+    Everything,
 }
 
 /// Every program has one, so that a revision which drops `RETAIN` empties its bookmark.
@@ -41,15 +61,15 @@ pub struct Retained {
     is_unsaved: Cell<bool>,
     has_a_new_flag: Cell<bool>,
     compared_at: Cell<Millis>,
+    /// A bit for each variable: whether it has changed since a majority last vouched for the bookmark.
+    changed_alone: Box<[Cell<u64>]>,
 }
 
 impl Retained {
     pub fn new(layout: &mut Layout<'_>, config: &Program, memory: &Memory) -> Self {
-        let packing = Packing::new(&memory.code, |it| it.is_retained);
-        let flags = packing
-            .variables()
-            .filter(|it| matches!(it.kind, Kind::Scalar(Scalar::Bool) | Kind::Enumeration(_)));
-        let book = format!("retained/{}", config.name);
+        let (packing, book) = (packing_of(config), book_of(config));
+        let flags = packing.variables().filter(|it| is_a_flag(it));
+        let words = packing.variables().count().div_ceil(u64::BITS as usize);
         Self {
             bookmark: Append::bookmark_of(&book),
             book,
@@ -59,28 +79,67 @@ impl Retained {
             is_unsaved: layout.cell(),
             has_a_new_flag: layout.cell(),
             compared_at: layout.cell(),
+            changed_alone: (0..words).map(|_| layout.cell()).collect(),
         }
     }
 
-    /// Takes what is saved, if that is newer than the state. Gives whether it has.
-    pub fn recall(&self, scan: &mut Scan<'_>, memory: &Memory, clock: Clock) -> bool {
+    /// Takes what is saved, if that is newer than what the state began from.
+    pub fn recall(&self, scan: &mut Scan<'_>, memory: &Memory, clock: Clock) -> Recalled {
         let number = scan.get(self.number);
-        let Some(mark) = self.saved(scan) else { return false };
+        let Some(mark) = self.saved(scan) else { return Recalled::Nothing };
         if mark.number <= number {
-            return false;
+            return Recalled::Nothing;
         }
         scan.set(self.number, mark.number);
-        let saved = RetainedValues::of(mark);
+        let (saved, running) = (RetainedValues::of(mark), memory.load(&scan.next.state));
         if self.packing.is_empty() {
-            return false;
+            return Recalled::Nothing;
         }
-        // A state that has never known the bookmark has another clock, by which none of its timers may go on.
-        let mut kept =
-            if number == 0 { memory.code.initial() } else { memory.load(&scan.next.state) };
+        // Such a state has another clock, by which none of its timers may go on. Nor did its counts begin from the saved ones.
+        let is_afresh = number == 0 || saved.is_restored;
+        let mut kept = if is_afresh { memory.code.initial() } else { running.clone() };
         self.packing.unpack(&mut kept, &saved.variables);
+        let mut has_taken_a_number = false;
+        for (position, variable) in self.packing.variables().enumerate() {
+            let (word, bit) = self.bit_of(position);
+            let own = variable.pack(&running);
+            if scan.get(word) & bit != 0 && (!is_afresh || is_a_flag(variable)) {
+                variable.unpack(&mut kept, &own);
+            }
+            has_taken_a_number |= !is_a_flag(variable) && variable.pack(&kept) != own;
+        }
         memory.store(&mut scan.next.state, &kept);
-        clock.go_on_from(scan, saved.time);
-        true
+        // That may be a reading of the saved clock, which must not lie in the future.
+        let is_behind = has_taken_a_number && clock.time(&scan.next.state, scan.now) < saved.time;
+        if is_afresh || is_behind {
+            clock.go_on_from(scan, saved.time);
+        }
+        if is_afresh {
+            Recalled::Everything
+        } else if kept != running {
+            Recalled::Missed
+        } else {
+            Recalled::Nothing
+        }
+    }
+
+    /// Call this with the variables as the program found them, once it has run.
+    pub fn note_changes(&self, scan: &mut Scan<'_>, found: &[u64], memory: &Memory) {
+        if scan.step.is_confirmed || self.packing.is_empty() {
+            return;
+        }
+        let kept = memory.load(&scan.next.state);
+        for (position, variable) in self.packing.variables().enumerate() {
+            if variable.pack(found) != variable.pack(&kept) {
+                let (word, bit) = self.bit_of(position);
+                scan.set(word, scan.get(word) | bit);
+            }
+        }
+    }
+
+    fn bit_of(&self, position: usize) -> (Cell<u64>, u64) {
+        let bits = u64::BITS as usize;
+        (self.changed_alone[position / bits], 1 << (position % bits))
     }
 
     /// Call this at the end of each step. It issues a bookmark if the variables differ from the last, which must be saved first.
@@ -88,6 +147,11 @@ impl Retained {
         let (mark, number) = (self.saved(scan), scan.get(self.number));
         if self.packing.is_empty() && mark.is_none() {
             return;
+        }
+        if scan.step.is_confirmed {
+            for &word in &self.changed_alone {
+                scan.set(word, 0);
+            }
         }
         if self.flags.iter().any(|it| it.read(scan.before) != it.read(&scan.next.state)) {
             scan.set(self.has_a_new_flag, true);
@@ -108,8 +172,10 @@ impl Retained {
         }
         scan.set(self.compared_at, scan.now);
         scan.set(self.has_a_new_flag, false);
-        let variables = self.packing.pack(&memory.load(&scan.next.state));
-        if variables != mark.map(RetainedValues::of).unwrap_or_default().variables {
+        let variables = self.packing.pack_all(&memory.load(&scan.next.state));
+        // A reading of the clock ages though it does not change.
+        let may_age = memory.code.reads_the_clock() && self.flags.len() < variables.len();
+        if may_age || variables != mark.map(RetainedValues::of).unwrap_or_default().variables {
             scan.set(self.number, number.saturating_add(1).max(BookLine::FIRST_BOOKMARK));
             scan.set(self.is_unsaved, true);
         }
@@ -120,10 +186,9 @@ impl Retained {
         if !state.get(self.is_unsaved) {
             return None;
         }
-        let saved = RetainedValues { time, variables: self.packing.pack(&memory.load(state)) };
-        let body = postcard::to_stdvec(&saved).expect("variables are plain data");
-        let line = BookLine { number: state.get(self.number), unix_ms: 0, body: body.into() };
-        Some(Append { book: self.book.clone(), lines: vec![line], keep_from: None })
+        let variables = self.packing.pack_all(&memory.load(state));
+        let saved = RetainedValues { time, variables, is_restored: false };
+        Some(saved.under(self.book.clone(), state.get(self.number)))
     }
 
     fn saved<'a>(&self, scan: &Scan<'a>) -> Option<&'a BookLine> {
@@ -132,7 +197,72 @@ impl Retained {
 }
 
 impl RetainedValues {
-    fn of(mark: &BookLine) -> Self {
+    /// The name of the book whose last line has them.
+    pub fn bookmark_of(program: &Program) -> String {
+        Append::bookmark_of(&book_of(program))
+    }
+
+    /// Those in that line.
+    pub fn of(mark: &BookLine) -> Self {
         postcard::from_bytes(&mark.body).unwrap_or_default()
     }
+
+    /// The program's own clock when they were saved.
+    pub fn time_ms(&self) -> u64 {
+        self.time
+    }
+
+    /// By name, as [text](baton_logic::Variable::spell). One that has never been saved has its initial value.
+    pub fn spell(&self, program: &Program) -> BTreeMap<String, String> {
+        let (packing, mut kept) = (packing_of(program), program.code.initial());
+        packing.unpack(&mut kept, &self.variables);
+        packing.variables().map(|it| (it.name.to_string(), it.spell(&it.pack(&kept)))).collect()
+    }
+
+    /// The bookmark that makes a program start again at this `time`, from these with a backup's `values` in their place.
+    /// `last` is the number of the present one. The error says what the program cannot take.
+    pub fn restored(
+        mut self,
+        program: &Program,
+        time: u64,
+        values: &BTreeMap<String, String>,
+        last: u64,
+    ) -> Result<Append, String> {
+        let tag = &program.name;
+        if time > LATEST_TIME {
+            return Err(format!("the clock of {tag} cannot be at {time} ms"));
+        }
+        let packing = packing_of(program);
+        let named = |variable: &baton_logic::Variable| variable.name.to_ascii_uppercase();
+        let variables = BTreeMap::from_iter(packing.variables().map(|it| (named(it), it)));
+        for (name, text) in values {
+            let Some(variable) = variables.get(&name.to_ascii_uppercase()) else {
+                return Err(format!("{tag} retains no variable {name:.80}"));
+            };
+            let Some(value) = variable.parse(text) else {
+                return Err(format!("{tag}.{name} cannot hold {text:.80}"));
+            };
+            self.variables.insert(key(&variable.identity()), value);
+        }
+        let number = last.max(BookLine::FIRST_BOOKMARK).saturating_add(RESTORE_SKIPS);
+        Ok(Self { time, is_restored: true, ..self }.under(book_of(program), number))
+    }
+
+    fn under(&self, book: String, number: u64) -> Append {
+        let body = postcard::to_stdvec(self).expect("variables are plain data");
+        let line = BookLine { number, unix_ms: 0, body: body.into() };
+        Append { book, lines: vec![line], keep_from: None }
+    }
+}
+
+fn book_of(program: &Program) -> String {
+    format!("retained/{}", program.name)
+}
+
+fn packing_of(program: &Program) -> Packing {
+    Packing::new(&program.code, |it| it.is_retained)
+}
+
+fn is_a_flag(variable: &baton_logic::Variable) -> bool {
+    matches!(variable.kind, Kind::Scalar(Scalar::Bool) | Kind::Enumeration(_))
 }

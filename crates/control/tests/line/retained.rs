@@ -1,6 +1,7 @@
 //! `RETAIN` and `PERSISTENT` variables, through blackouts, outages of the log and revisions.
 
-use baton_model::Line;
+use baton_control::RetainedValues;
+use baton_model::{Line, OpenBooks};
 
 use crate::rig::{Rig, seeds};
 
@@ -97,6 +98,90 @@ fn a_start_that_learns_late_of_what_was_saved_takes_it_and_does_not_overwrite_it
     rig.run(2.0);
     black_out(&mut rig);
     assert_eq!(rig.get("U-P.Locked"), 1.0);
+}
+
+/// Restarts it as a survivor whose disk has these books, runs the `story`, and brings back a majority with the newer ones.
+fn survive(rig: &mut Rig, stale: OpenBooks, story: impl FnOnce(&mut Rig)) {
+    let newer = std::mem::replace(&mut rig.books, stale);
+    (rig.is_alone, rig.loses_saves) = (true, true);
+    black_out(rig);
+    story(rig);
+    (rig.books, rig.is_alone, rig.loses_saves) = (newer, false, false);
+    rig.run(2.0);
+}
+
+#[test]
+fn a_returning_majority_keeps_what_a_survivor_has_changed_and_brings_what_it_missed() {
+    for (has_any_bookmark, is_locked_by_the_survivor) in
+        [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let mut rig = rig();
+        rig.run(3.0);
+        let stale = if has_any_bookmark { rig.books.clone() } else { OpenBooks::default() };
+        rig.run(3.0);
+        if !is_locked_by_the_survivor {
+            pulse(&mut rig, "U-HIGH");
+        }
+        survive(&mut rig, stale, |rig| {
+            if is_locked_by_the_survivor {
+                pulse(rig, "U-HIGH");
+            }
+            rig.run(10.0);
+        });
+        assert_eq!(rig.output("U-FEED"), 0.0);
+        assert!(rig.get("U-P.Scans") >= if has_any_bookmark { 140.0 } else { 70.0 });
+        black_out(&mut rig);
+        assert_eq!(rig.get("U-P.Locked"), 1.0);
+    }
+}
+
+#[test]
+fn a_retained_reading_of_the_clock_keeps_its_age() {
+    let edits = [
+        ("Scans : DINT; Service : TON", "Began : TIME := T#-1s"),
+        ("Scans := Scans + 1;", "IF Began < T#0s THEN Began := TIME(); END_IF;"),
+        ("Service(TRUE, T#20s);", "FEED := TIME() - Began < T#20s;"),
+    ];
+    let mut rig = Rig::of(parse(&edits).unwrap());
+    rig.run(15.0);
+    black_out(&mut rig);
+    rig.run(4.0);
+    assert_eq!(rig.output("U-FEED"), 100.0);
+    rig.run(2.5);
+    assert_eq!(rig.output("U-FEED"), 0.0);
+}
+
+#[test]
+fn a_new_initial_value_changes_no_retained_one_though_the_line_was_stopped() {
+    let mut before = rig();
+    before.run(2.0);
+    let mut after = Rig::of(parse(&[("Locked : BOOL", "Locked : BOOL := TRUE")]).unwrap());
+    after.books = before.books.clone();
+    black_out(&mut after);
+    assert_eq!(after.get("U-P.Locked"), 0.0);
+}
+
+#[test]
+fn a_restore_starts_the_program_again_from_the_values_that_were_spelt() {
+    let mut rig = rig();
+    let program = rig.line.programs[0].clone();
+    let mark = |rig: &Rig| rig.books[&RetainedValues::bookmark_of(&program)][0].clone();
+    pulse(&mut rig, "U-HIGH");
+    rig.run(5.0);
+    let (backup, counted) = (RetainedValues::of(&mark(&rig)), rig.get("U-P.Service.ET"));
+    pulse(&mut rig, "U-RESET");
+    rig.run(30.0);
+
+    let (time, last) = (backup.time_ms(), mark(&rig).number);
+    let restored = |values| RetainedValues::default().restored(&program, time, &values, last);
+    for (name, text) in [("Plain", "1"), ("Scans", "TRUE"), ("Scans", "3000000000")] {
+        restored([(name.into(), text.into())].into()).unwrap_err();
+    }
+    restored(backup.spell(&program)).unwrap().add_to(&mut rig.books);
+    rig.run(7.0);
+    let shown = ["U-P.Locked", "U-P.Plain", "U-P.Service.Q"].map(|it| rig.get(it));
+    assert_eq!(shown, [1.0, 70.0, 0.0]);
+    assert!((6_000.0..=7_000.0).contains(&(rig.get("U-P.Service.ET") - counted)));
 }
 
 #[test]

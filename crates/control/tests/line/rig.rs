@@ -20,6 +20,8 @@ pub struct Rig {
     pub line: Line,
     /// Whether what control asks to have saved is lost on the way.
     pub loses_saves: bool,
+    /// Whether the holder is a survivor, whose books no majority vouches for.
+    pub is_alone: bool,
     /// How many batches control has asked to have saved.
     pub batches: usize,
     pub books: baton_model::OpenBooks,
@@ -138,6 +140,7 @@ impl Rig {
         };
         let mut rig = Self {
             loses_saves: false,
+            is_alone: false,
             batches: 0,
             books: Default::default(),
             last: Vec::new(),
@@ -455,7 +458,7 @@ impl Rig {
             offers: self.settings[at].offers(section, &self.last[at].state),
             through: self.settings[at].through(section, &self.last[at].state),
             books: self.books.clone(),
-            is_confirmed: true,
+            is_confirmed: !self.is_alone,
             unsettled: Vec::new(),
             placed: Vec::new(),
             keys: Vec::new(),

@@ -18,6 +18,7 @@ mod panics;
 mod patience;
 mod problem;
 mod records;
+mod retained;
 mod revisions;
 mod routes;
 mod sign_in;

@@ -56,6 +56,7 @@ pub fn documented() -> OpenApiRouter<Served> {
         .merge(super::operator::documented())
         .merge(super::records::documented())
         .merge(super::graphics::documented())
+        .merge(super::retained::documented())
         .merge(super::revisions::documented())
         .routes(routes!(metrics))
         .routes(routes!(document))

@@ -133,6 +133,14 @@ impl Books {
 }
 
 impl State {
+    /// A [first state](Self::first) that has these lines already.
+    pub fn with_books(mut self, appends: &[Append]) -> Self {
+        for append in appends {
+            self.annex.books.append(append).expect("nothing is there to contradict them");
+        }
+        self
+    }
+
     /// The book of this name, if it has been begun.
     pub fn book(&self, name: &str) -> Option<&Arc<Book>> {
         self.annex.books.0.get(name)

@@ -173,9 +173,10 @@ fn compile_tree(
     };
     let main = compiler.everything(name, tree);
     let keeps_time = main.as_ref().is_ok_and(|it| compiler.keeps_time(it));
+    let reads_the_clock = main.as_ref().is_ok_and(|it| compiler.reads_the_clock(it));
     let own_variables = main.as_ref().map_or(Vec::new(), |it| compiler.own_variables(it));
-    if let Ok(main) = &main {
-        compiler.let_readings_of_the_clock_wrap(main);
+    if reads_the_clock {
+        compiler.let_readings_of_the_clock_wrap();
     }
     compiler.refuse_skippable_effects();
     // A call that has a mistake in it was not noted.
@@ -195,6 +196,7 @@ fn compile_tree(
             own_variables,
             marks,
             keeps_time,
+            reads_the_clock,
             files,
         }),
         _ => Err(mistakes.located(sources)),

@@ -64,12 +64,13 @@ impl Compiler<'_> {
         self.uses_from(main.number).iter().any(|it| it.keeps_time)
     }
 
+    pub fn reads_the_clock(&self, main: &Unit) -> bool {
+        self.uses_from(main.number).iter().any(|it| it.reads_the_clock)
+    }
+
     /// Other systems have a clock of 32 bits. So a library takes `TIME()` as a `DWORD`, perhaps makes a `TIME` of
     /// that again, and counts on the difference of two such readings being right across the wrap.
-    pub fn let_readings_of_the_clock_wrap(&mut self, main: &Unit) {
-        if !self.uses_from(main.number).iter().any(|it| it.reads_the_clock) {
-            return;
-        }
+    pub fn let_readings_of_the_clock_wrap(&mut self) {
         for uses in &self.uses {
             for &position in &uses.narrowed_times {
                 if let Op::Convert { from, .. } = &mut self.code.ops[position] {

@@ -72,3 +72,26 @@ fn a_programs_words_and_its_count_of_instructions_are_the_same_in_every_release(
     let words = [&[0x3fc0_0000][..], &timer, &[3, 0x63_6261, 0, 3], &logarithms, &[3]].concat();
     assert_eq!((instructions, plc.kept), (180, words));
 }
+
+#[test]
+fn each_value_is_spelt_exactly_and_no_other_kind_takes_it() {
+    let plc = Plc::of(
+        "TYPE E : (Idle, Busy); END_TYPE PROGRAM P VAR
+        A : BOOL := TRUE; B : LINT := -9007199254740993; C : REAL := 0.1; D : TIME := T#-2s;
+        F : E := Busy; G : STRING[4] := 'a$'é'; H : DT := DT#1970-01-02-00:00:00; END_VAR END_PROGRAM",
+    );
+    let variables = plc.program.variables();
+    let texts = Vec::from_iter(variables.iter().map(|it| it.spell(&it.pack(&plc.kept))));
+    let expected = ["TRUE", "-9007199254740993", "0.1", "T#-2000ms", "Busy", "'a'é'", "DT#86400s"];
+    assert_eq!(texts, expected);
+    for (variable, own) in variables.iter().zip(&texts) {
+        for text in &texts {
+            let parsed = variable.parse(text);
+            if text == own {
+                assert_eq!(parsed, Some(variable.pack(&plc.kept)));
+            } else {
+                assert_eq!(parsed.is_some(), (&*variable.name, &**text) == ("C", expected[1]));
+            }
+        }
+    }
+}

@@ -66,6 +66,9 @@ pub enum Change<'a> {
     Acknowledgement {
         alarms: usize,
     },
+    Restore {
+        program: &'a str,
+    },
     /// Its details are left out, or a viewer could push the history off the disk.
     Forbidden {
         needs: Role,

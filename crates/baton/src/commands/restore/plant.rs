@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use baton_admin::client::State;
 
-use super::{Args, choose, read, restore};
+use super::{Args, choose, read, restore, retained};
 use crate::backup::file_in;
 use crate::block_on;
 use crate::print::{BOLD, styled};
@@ -43,6 +43,9 @@ async fn check(name: &str, args: &Args) -> Result<()> {
     ensure!(can_save, "a survivor cannot save a restore: bring back a majority, or add --unsaved");
     if !args.skip_unfit {
         choose(args, &backup, &copy.catalog().await?)?;
+        if args.with_retained {
+            retained::choose(args, &backup, copy).await?;
+        }
     }
     Ok(())
 }

@@ -24,6 +24,8 @@ pub enum Keyed {
     Unsaved,
     #[strum(serialize = "ends of forces")]
     EndOfForce,
+    #[strum(serialize = "restores")]
+    Restore,
 }
 
 #[derive(Default)]

@@ -15,6 +15,7 @@ mod programs;
 mod recorder;
 mod records;
 mod refusals;
+mod retained;
 mod revisions;
 mod roles;
 mod shelves;

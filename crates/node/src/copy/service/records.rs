@@ -117,14 +117,15 @@ impl Service {
     ) -> Result<(), Refusal> {
         let work = async {
             let key = self.key_for(caller, terms, ("acknowledge", names));
-            self.enter_in_alarms(terms, key, || self.latest().acknowledgements(caller, names)).await
+            self.append_until_saved(terms, key, || self.latest().acknowledgements(caller, names))
+                .await
         };
         let change = Change::Acknowledgement { alarms: names.len() };
         self.on_behalf_of(caller, Role::Operator, change, work, |()| Outcome::Done).await
     }
 
     /// Offers the log the lines that it is `owed`, until the key has been used, or without a key until there are none.
-    pub(super) async fn enter_in_alarms(
+    pub(super) async fn append_until_saved(
         &self,
         terms: &Terms,
         key: Option<Key>,

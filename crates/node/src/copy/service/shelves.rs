@@ -28,7 +28,7 @@ impl Service {
             }
             terms.check_deadline()?;
             let (raising, shelving) = self.latest().shelving(caller, request)?;
-            self.enter_in_alarms(terms, key.clone(), || {
+            self.append_until_saved(terms, key.clone(), || {
                 let books = alarms::books(&self.lock().replica);
                 let ([book, summaries], alarms) =
                     (books.map_err(|error| self.refusal(error))?, &mut self.recorder().alarms);

@@ -1,0 +1,99 @@
+//! What programs retain, for a backup and from one.
+
+use baton_api::{RecordKind, RestoreRequest, Retained, RetainedByProgram, State};
+use baton_control::RetainedValues;
+use baton_model::{Append, BookLine, Program};
+use baton_points::Key;
+
+use super::{Refusal, Service, Terms};
+use crate::access::{Caller, Role};
+use crate::copy::change_log::{Change, Outcome};
+use crate::copy::records::{Keyed, Remark, number_of};
+
+impl Service {
+    /// The saved values, as far as this copy knows them.
+    pub async fn retained(&self) -> Result<Retained, Refusal> {
+        let confirmed = self.confirm(&[]).await.is_ok_and(|is_done| is_done)
+            && self.look(|thread, now| thread.state(now)) == State::Serving;
+        let mut answer = Retained { confirmed, ..Retained::default() };
+        let service = self.latest();
+        for program in &service.line().programs {
+            let saved = values_in(service.bookmark_of(program)?.as_ref());
+            let (time_ms, variables) = (saved.time_ms(), saved.spell(program));
+            if !variables.is_empty() {
+                let values = RetainedByProgram { time_ms, variables };
+                answer.programs.insert(program.name.clone(), values);
+            }
+        }
+        Ok(answer)
+    }
+
+    /// Starts a program again from these values, once a majority has them.
+    pub async fn restore_retained(
+        &self,
+        caller: &Caller,
+        request: &RestoreRequest,
+        terms: &Terms,
+    ) -> Result<(), Refusal> {
+        if request.dry_run {
+            return self.latest().restoring(request).map(drop);
+        }
+        let key = self.key_for(caller, terms, ("restore", request));
+        let work = async {
+            // The copy that took the first try may have died before it could record that.
+            if !self.is_repeat(key.as_ref())? {
+                self.save_restore(request, terms, key.clone()).await?;
+            }
+            let count = request.values.variables.len();
+            let text = format!("started again, with {count} retained values from a backup");
+            let remark = Remark::new(RecordKind::Order, &request.program, text).by(caller);
+            self.record_once(Keyed::Restore, number_of(key.as_ref(), &""), remark);
+            Ok(())
+        };
+        let work = self.remembering_refusal(key.clone(), work);
+        let name = &request.program;
+        let change = Change::Restore { program: &name[..name.floor_char_boundary(200)] };
+        self.on_behalf_of(caller, Role::Engineer, change, work, |()| Outcome::Done).await
+    }
+
+    async fn save_restore(
+        &self,
+        request: &RestoreRequest,
+        terms: &Terms,
+        key: Option<Key>,
+    ) -> Result<(), Refusal> {
+        if self.look(|thread, now| thread.state(now)) == State::Survivor {
+            let words = "a survivor cannot restore retained values; bring back a majority";
+            return Err(Refusal::Conflict(words.into()));
+        }
+        let (program, append) = self.latest().restoring(request)?;
+        self.append_until_saved(terms, key, || {
+            let saved = self.bookmark_of(&program)?.map_or(0, |mark| mark.number);
+            Ok((saved < append.lines[0].number).then(|| append.clone()))
+        })
+        .await
+    }
+
+    fn restoring(&self, request: &RestoreRequest) -> Result<(Program, Append), Refusal> {
+        let RestoreRequest {
+            program: tag, values: RetainedByProgram { time_ms, variables }, ..
+        } = request;
+        let line = self.line();
+        let Some(program) = line.programs.iter().find(|it| it.name == *tag) else {
+            return Err(Refusal::Invalid(format!("there is no program {tag:.80}")));
+        };
+        let mark = self.bookmark_of(program)?;
+        let last = mark.as_ref().map_or(0, |mark| mark.number);
+        let append = values_in(mark.as_ref()).restored(program, *time_ms, variables, last);
+        Ok((program.clone(), append.map_err(Refusal::Invalid)?))
+    }
+
+    fn bookmark_of(&self, program: &Program) -> Result<Option<BookLine>, Refusal> {
+        let book = self.lock().replica.book(&RetainedValues::bookmark_of(program));
+        Ok(book.map_err(|error| self.refusal(error))?.lines().next_back().cloned())
+    }
+}
+
+fn values_in(mark: Option<&BookLine>) -> RetainedValues {
+    mark.map(RetainedValues::of).unwrap_or_default()
+}
