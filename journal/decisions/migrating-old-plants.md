@@ -63,3 +63,16 @@ Each old release's own program ran a generated line of 50,000 points under six w
 
 Reading and merging took 0.06 to 0.13 s, and a whole plant of 60 new lines 9 to 12 s on a busy machine. Every node of the old release then refused its directory. A lock-out held, and a dose was a repeat.
 Nineteen loops were found in manual afterwards, which looked like a fault. A plain restart of the old release does the same, since the simulated process starts afresh.
+
+## An edited file is compared as text
+
+`--from` took any file with the same nodes. So a saved 100 °F could become 100 °C with no word, and an outside test gave it a stale file, which dropped an interlock and the history.
+`baton apply` would have planned those changes, but a plan needs both sides as lines, and the old one is the very text that this release refuses.
+
+| Option | |
+|---|---|
+| Keep a lenient reader of old lines | Every later refusal would need a switch, and it would be a second meaning of one file |
+| Allow only a list of keys to change | Each new refusal of `baton check` would have to extend it, or strand a line |
+| **Compare the entries of both texts** | Chosen. It knows only how the file nests. A removal, another unit or a renumbered member is refused, and all else is listed before the question |
+
+A unit may be *given* to a point that had none, since `baton check` asks for that. Nobody is stranded by a refusal: the old release can apply such an edit before the migration, and the new one after it.

@@ -9,9 +9,10 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_files::disk::{RevisionFile, read_text};
 use baton_files::layout::LineDir;
 use baton_files::load;
-use baton_model::{Applied, Deed, Line, Release, Revision, Signed};
+use baton_model::{Applied, Deed, Line, Release, Revision, Signed, Sources};
 use baton_wire::PublicKeys;
 
+use crate::differences::differences;
 use crate::simulate_key;
 use crate::step::{Step, contents, kept};
 
@@ -20,6 +21,8 @@ use crate::step::{Step, contents, kept};
 pub struct Edit {
     /// The line.
     pub line: Line,
+    /// What the edited file changes, for a person.
+    pub differences: Vec<String>,
     /// Its files, unless they are to stay as they are.
     files: Option<Revision>,
     /// The number of the revision that its directory has.
@@ -41,13 +44,18 @@ impl Edit {
     /// Reads the line in `dir`. Its file is the `edited` one, or else its own.
     pub fn of(dir: &LineDir, edited: Option<&Path>, signer: &Signer) -> Result<Self> {
         let path = edited.map_or(dir.config(), Path::to_owned);
+        let unusable = || format!("cannot use {}", path.display());
         let stored = RevisionFile::new(dir.path()).load();
         let stored = stored.and_then(|signed| Some((load::verified_deed(dir, &signed)?, signed)));
         let Some((last, signed)) = stored else {
             let (text, line) = read_first_file(dir, &path)?;
+            let differences = match edited {
+                Some(_) => differences_from_dir(dir, &text, &line).with_context(unusable)?,
+                None => Vec::new(),
+            };
             let files = Some(Revision::first(&text, &line));
             let line = load::with_identity(dir, line)?;
-            return Ok(Self { line, files, revision: None, signed: None });
+            return Ok(Self { line, differences, files, revision: None, signed: None });
         };
         let revision = Some(last.revision.number());
         let Err(refusal) = last.revision.line() else {
@@ -63,7 +71,13 @@ impl Edit {
             // An attempt that was cut short may have made this revision, and have given it to only some directories.
             let is_ours = kept(RevisionFile::new(dir.path()).path()).exists();
             let (files, signed) = is_ours.then_some((last.revision, signed)).unzip();
-            return Ok(Self { line: load::line(dir)?, files, revision, signed });
+            return Ok(Self {
+                line: load::line(dir)?,
+                differences: Vec::new(),
+                files,
+                revision,
+                signed,
+            });
         };
         let (text, file) = read_file(&path)?;
         let is_earlier = last.supersedes(Revision::first(&text, &file).digest());
@@ -73,9 +87,10 @@ impl Edit {
              edited copy of that text with --from",
             path.display()
         );
-        let deed = next_deed(last, &text, &file, signer)
-            .with_context(|| format!("cannot use {}", path.display()))?;
+        let deed = next_deed(last, &text, &file, signer).with_context(unusable)?;
+        let old = (deed.replaces.text(), deed.replaces.sources());
         Ok(Self {
+            differences: differences(old, (&text, &file.sources)).with_context(unusable)?,
             line: deed.line_at_a_start(&load::identified(dir, file)?)?,
             signed: Some((signer.sign)(&deed)?),
             files: Some(deed.revision),
@@ -129,6 +144,17 @@ impl Edit {
         }
         Ok(steps)
     }
+}
+
+/// For a line that runs the files in its directory.
+fn differences_from_dir(dir: &LineDir, text: &str, line: &Line) -> Result<Vec<String>> {
+    let mut sources = Sources::new();
+    for name in line.sources.keys() {
+        if let Ok(source) = baton_model::read_text(&dir.path().join(name)) {
+            sources.insert(name.clone(), source);
+        }
+    }
+    differences((&baton_model::read_text(&dir.config())?, &sources), (text, &line.sources))
 }
 
 fn read_file(path: &Path) -> Result<(String, Line)> {

@@ -12,6 +12,7 @@
 //! file is given a second name before it is replaced, and is read under either, so a plan that is made after a crash
 //! has the same inputs, and lists the steps that are left.
 
+mod differences;
 mod edit;
 mod first;
 mod logs;

@@ -57,6 +57,8 @@ pub struct Summary {
     pub needs_reseed: bool,
     /// The line's files and revisions that are replaced.
     pub edited: Vec<PathBuf>,
+    /// What an edited file changes.
+    pub differences: Vec<String>,
 }
 
 /// One node's disk.
@@ -182,6 +184,7 @@ impl Planner<'_> {
         let steps = self.request.edit.steps(self.request.dirs, &disks)?;
         let replaced = steps.iter().map(Step::path).filter(|it| !is_kept(it));
         self.plan.summary.edited = replaced.map(Path::to_owned).collect();
+        self.plan.summary.differences.clone_from(&self.request.edit.differences);
         self.plan.steps.splice(..0, steps);
         Ok(())
     }

@@ -145,7 +145,7 @@ fn revised_line() -> Plant {
          name = 'T'
          gateways = ['g1']
          actuators = [{{ name = 'V', safe = 0 }}]
-         points = [{{ name = 'SP', span = [0, 100] }}]\n",
+         points = [{{ name = 'SP', span = [0, 100], unit = 'degF' }}]\n",
         node("a", 1),
         node("b", 2),
         node("c", 3),
@@ -177,7 +177,13 @@ fn a_revision_that_this_release_refuses_is_followed_by_the_edited_file_and_is_st
     fs::write(site.path("new/moved.toml"), edited.replace(&site.address(4), &site.address(5)))
         .unwrap();
     site.fails("upgrade migrate plant --from new/moved.toml --yes", "changes `gateway`");
-    site.ok("upgrade migrate plant --from new/bar.toml --yes");
+    fs::write(site.path("new/other.toml"), edited.replace("degF", "degC")).unwrap();
+    site.fails(
+        "upgrade migrate plant --from new/other.toml --yes",
+        "changes the unit of point T-SP",
+    );
+    let plan = site.ok("upgrade migrate plant --from new/bar.toml --yes");
+    assert!(plan.contains("The edit changes p.st."), "{plan}");
     site.ok("check plant");
     start_new(&plant);
     assert_eq!(site.value("T-SP"), 42.0);

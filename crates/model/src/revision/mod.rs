@@ -134,6 +134,11 @@ impl Revision {
         self.nodes.is_some()
     }
 
+    /// Its programs and drawings.
+    pub fn sources(&self) -> &Sources {
+        &self.sources
+    }
+
     /// The line's file.
     pub fn text(&self) -> &str {
         &self.text

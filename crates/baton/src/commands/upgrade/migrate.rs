@@ -268,6 +268,7 @@ fn describe(summary: &Summary) -> String {
     });
     let mut text = vec![print::table("NODE\tDISK\tDATA", rows), outcome(summary)];
     text.extend(summary.edited.iter().map(|path| format!("{} will be replaced.", path.display())));
+    text.extend(summary.differences.iter().map(|change| format!("The edit {change}.")));
     if summary.needs_reseed {
         text.push(print::as_warning(format!(
             "most disks of {line} have lost data, so saved writes may be missing, and it will wait \
