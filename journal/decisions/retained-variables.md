@@ -21,12 +21,13 @@ could otherwise stay saved wrongly. One bookmark is in flight at a time. A flag 
 
 The copy told control of a book only if its *lines* were open, so a book with only a bookmark would never have been seen. `control`'s rig has no log and cannot show that. The simulator and real processes do.
 
-## Three faults that an outside test found
+## Four faults that an outside test found
 
 | Fault | Cause | Fix |
 |---|---|---|
 | A returning majority lifted a lock-out that a survivor had set | The survivor's bookmark was stale, so the newer one was taken whole, over a running state | See below |
 | A retained `Began := TIME()` lost its age, and a feed of 60 s ran for 115 | The clock was saved only when a variable changed | A program that calls `TIME()` and retains a number saves once a second |
+| A stop lost a retained `INT` step, though the `START` that the same scan had cleared was saved | Only `BOOL`s and enumerations were urgent | So is a whole number that stood still in the step before. A count of scans still costs one entry a second |
 | A retained `FALSE` followed a new initial value of `TRUE`, if the line was stopped for the revision | What had its initial value was left out of the bookmark | Every value is in it. The limits had always been reckoned so |
 
 For the first, to keep the running state whole would lose a lock-out that was *saved* while the survivor was away. So the two are merged by variable, as a survivor's writes are: what it has changed stands.

@@ -18,9 +18,10 @@ use crate::layout::Layout;
 use crate::scan::{Millis, Scan};
 use crate::state::Cell;
 
+const BITS: usize = u64::BITS as usize;
 /// Changes are saved this often, or if that is less, at a byte in each millisecond.
 const PERIOD: Millis = 1_000;
-/// A changed flag does not wait for that, but only keeps to so many bytes in each millisecond.
+/// An urgent change does not wait for that, but only keeps to so many bytes in each millisecond.
 const URGENT_BYTES_PER_MS: Millis = 4;
 
 /// A restore's number is above any that the running program can issue meanwhile.
@@ -56,10 +57,14 @@ pub struct Retained {
     packing: Packing,
     /// The `BOOL`s and the enumerations among them, such as a lock-out or a step.
     flags: Box<[Variable]>,
+    /// The whole numbers. One may be a step too, unless it changes in scan after scan.
+    wholes: Box<[Variable]>,
+    /// A bit for each of those: whether it changed in the last step.
+    were_changing: Box<[Cell<u64>]>,
     /// That of the last bookmark which this state has issued or taken, or 0.
     number: Cell<u64>,
     is_unsaved: Cell<bool>,
-    has_a_new_flag: Cell<bool>,
+    is_urgent: Cell<bool>,
     compared_at: Cell<Millis>,
     /// A bit for each variable: whether it has changed since a majority last vouched for the bookmark.
     changed_alone: Box<[Cell<u64>]>,
@@ -69,17 +74,22 @@ impl Retained {
     pub fn new(layout: &mut Layout<'_>, config: &Program, memory: &Memory) -> Self {
         let (packing, book) = (packing_of(config), book_of(config));
         let flags = packing.variables().filter(|it| is_a_flag(it));
-        let words = packing.variables().count().div_ceil(u64::BITS as usize);
+        let wholes = packing.variables().filter(|it| is_whole(it));
+        let wholes = Box::from_iter(wholes.filter_map(|it| memory.variable(it)));
+        let [all_words, whole_words] =
+            [packing.variables().count(), wholes.len()].map(|count| count.div_ceil(BITS));
         Self {
             bookmark: Append::bookmark_of(&book),
             book,
             flags: flags.filter_map(|it| memory.variable(it)).collect(),
+            wholes,
+            were_changing: (0..whole_words).map(|_| layout.cell()).collect(),
             packing,
             number: layout.cell(),
             is_unsaved: layout.cell(),
-            has_a_new_flag: layout.cell(),
+            is_urgent: layout.cell(),
             compared_at: layout.cell(),
-            changed_alone: (0..words).map(|_| layout.cell()).collect(),
+            changed_alone: (0..all_words).map(|_| layout.cell()).collect(),
         }
     }
 
@@ -138,8 +148,23 @@ impl Retained {
     }
 
     fn bit_of(&self, position: usize) -> (Cell<u64>, u64) {
-        let bits = u64::BITS as usize;
-        (self.changed_alone[position / bits], 1 << (position % bits))
+        (self.changed_alone[position / BITS], 1 << (position % BITS))
+    }
+
+    /// Whether this step has changed a flag, or a whole number that stood still in the last.
+    fn has_an_urgent_change(&self, scan: &mut Scan<'_>) -> bool {
+        let has_changed =
+            |scan: &Scan<'_>, it: &Variable| it.read(scan.before) != it.read(&scan.next.state);
+        let mut is_urgent = self.flags.iter().any(|flag| has_changed(scan, flag));
+        for (wholes, &word) in self.wholes.chunks(BITS).zip(&self.were_changing) {
+            let mut changing = 0;
+            for (bit, whole) in wholes.iter().enumerate() {
+                changing |= u64::from(has_changed(scan, whole)) << bit;
+            }
+            is_urgent |= changing & !scan.get(word) != 0;
+            scan.set(word, changing);
+        }
+        is_urgent
     }
 
     /// Call this at the end of each step. It issues a bookmark if the variables differ from the last, which must be saved first.
@@ -153,8 +178,8 @@ impl Retained {
                 scan.set(word, 0);
             }
         }
-        if self.flags.iter().any(|it| it.read(scan.before) != it.read(&scan.next.state)) {
-            scan.set(self.has_a_new_flag, true);
+        if self.has_an_urgent_change(scan) {
+            scan.set(self.is_urgent, true);
         }
         let saved_number = mark.map_or(0, |it| it.number);
         scan.set(self.is_unsaved, saved_number < number);
@@ -163,7 +188,7 @@ impl Retained {
             return;
         }
         let bytes = mark.map_or(0, |it| it.body.len() as Millis);
-        let pause = match scan.get(self.has_a_new_flag) {
+        let pause = match scan.get(self.is_urgent) {
             true => bytes / URGENT_BYTES_PER_MS,
             false => PERIOD.max(bytes),
         };
@@ -171,7 +196,7 @@ impl Retained {
             return;
         }
         scan.set(self.compared_at, scan.now);
-        scan.set(self.has_a_new_flag, false);
+        scan.set(self.is_urgent, false);
         let variables = self.packing.pack_all(&memory.load(&scan.next.state));
         // A reading of the clock ages though it does not change.
         let may_age = memory.code.reads_the_clock() && self.flags.len() < variables.len();
@@ -265,4 +290,9 @@ fn packing_of(program: &Program) -> Packing {
 
 fn is_a_flag(variable: &baton_logic::Variable) -> bool {
     matches!(variable.kind, Kind::Scalar(Scalar::Bool) | Kind::Enumeration(_))
+}
+
+/// A time does not count, since a timer changes it all along.
+fn is_whole(variable: &baton_logic::Variable) -> bool {
+    matches!(variable.kind, Kind::Scalar(it) if !it.is_real() && !matches!(it, Scalar::Bool | Scalar::Time))
 }

@@ -136,6 +136,26 @@ fn a_returning_majority_keeps_what_a_survivor_has_changed_and_brings_what_it_mis
 }
 
 #[test]
+fn a_step_that_is_a_whole_number_is_saved_at_once_beside_a_count_that_is_not() {
+    let edits = [
+        ("Locked : BOOL", "Step : DINT"),
+        ("Locked := (Locked OR HIGH) AND NOT RESET;", "IF HIGH THEN Step := Step + 10; END_IF;"),
+        ("NOT Locked", "TRUE"),
+    ];
+    let mut rig = Rig::of(parse(&edits).unwrap());
+    let mark = RetainedValues::bookmark_of(&rig.line.programs[0]);
+    for tenths in 1..=10 {
+        rig.run(f64::from(tenths) / 10.0);
+        pulse(&mut rig, "U-HIGH");
+        black_out(&mut rig);
+        assert_eq!(rig.get("U-P.Step"), f64::from(tenths * 10));
+    }
+    let before = rig.books[&mark][0].number;
+    rig.run(10.0);
+    assert!(rig.books[&mark][0].number - before <= 11);
+}
+
+#[test]
 fn a_retained_reading_of_the_clock_keeps_its_age() {
     let edits = [
         ("Scans : DINT; Service : TON", "Began : TIME := T#-1s"),
