@@ -25,6 +25,8 @@ struct NotedAlarm {
     wording: Arc<Wording>,
     /// The position of the program whose fault it watches, if it does.
     program: Option<usize>,
+    /// Whether it watches a motor's `.TRIP`, and so takes the place of that trip's own record.
+    is_of_a_trip: bool,
     /// What a force of each of its points is known by.
     forces: Vec<ForceKey>,
     state: Option<AlarmState>,
@@ -86,8 +88,14 @@ impl Journal {
                 continue;
             }
             let is_quiet = last.is_none() && state == AlarmState::Normal;
+            let mut wording = noted.wording_at(line, alarm, value);
+            if state == AlarmState::Unacknowledged
+                && let Some(cause) = noted.cause(line, alarm, value, last.is_none())
+            {
+                Arc::make_mut(&mut wording).text = format!("{} ({cause})", wording.text);
+            }
             changes.push(AlarmChange {
-                wording: noted.wording_at(line, alarm, value),
+                wording,
                 state: state as u8,
                 unix_ms,
                 value: if alarm.when.formula.is_some() { None } else { value },
@@ -151,8 +159,25 @@ impl NotedAlarm {
         Self {
             wording: Wording::of(alarm, &alarm.text, unit).into(),
             program: line.programs.iter().position(|program| program.fault == when.point),
+            is_of_a_trip: when.formula.is_none()
+                && line.motors.iter().any(|motor| motor.trip == when.point),
             forces: when.points().iter().map(force_of).collect(),
             state: None,
+        }
+    }
+
+    /// What has raised it, where its own text would hide that. One that `is_found` may just have no value on record.
+    fn cause(
+        &self,
+        line: &Line,
+        alarm: &Alarm,
+        watched: Option<f32>,
+        is_found: bool,
+    ) -> Option<String> {
+        match watched {
+            None if !is_found => Some("its reading is bad".into()),
+            Some(_) if self.is_of_a_trip => meaning(line, alarm, watched),
+            _ => None,
         }
     }
 

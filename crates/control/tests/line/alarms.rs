@@ -198,6 +198,22 @@ fn an_expressions_entry_says_in_words_whether_it_held() {
 }
 
 #[test]
+fn a_raising_says_that_a_bad_reading_has_caused_it_and_a_true_one_does_not() {
+    for (reading, text) in [(f32::NAN, "High (its reading is bad)"), (90.0, "High")] {
+        for when in ["S1 > 80", "S1 + S2 > 80"] {
+            let mut rig =
+                Rig::unit(&format!("alarms = [{{ name = 'HI', when = '{when}', text = 'High' }}]"));
+            rig.force("T-S1", 1.0);
+            rig.force("T-S2", 1.0);
+            rig.run(10.0);
+            rig.force("T-S1", reading);
+            rig.run(6.0);
+            assert_eq!(rig.entries.last().unwrap().wording.text, text, "{when}");
+        }
+    }
+}
+
+#[test]
 fn a_shelving_that_control_never_saw_is_taken_back_by_an_approximate_start() {
     let mut rig = Rig::new();
     after(&mut rig, 2.0, 510.0);

@@ -3,7 +3,7 @@
 use std::fs;
 
 use baton_api::{Record, RecordKind, RecordQuery, Records};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::COPIES;
 use crate::harness::{Plant, block_on, eventually, text};
@@ -29,11 +29,15 @@ fn pumping() -> Plant {
         r#"alarms = [{ name = "DRY", when = "PUMP.STATE = 5", text = "Dry", on_delay_s = 0 }]"#;
     let line = LINE.replace(PUMP, r#"{ actuator = "PUMP", interlocks = ["SP > 70"] }"#);
     let plant = Plant::of_units(&format!("{line}{alarm}"));
+    run_the_pump(&plant);
+    plant
+}
+
+fn run_the_pump(plant: &Plant) {
     eventually(|| {
         plant.site.output("set T-PUMP.TRIP=0 T-PUMP.CMD=1");
         (plant.site.value("T-PUMP") == 100.0).then_some(()).ok_or("the pump to run".into())
     });
-    plant
 }
 
 #[test]
@@ -99,9 +103,12 @@ fn a_heartbeat_pushes_out_no_operators_write_and_a_short_answer_says_so() {
         block_on(scada.write(&[("T-R001", f64::from(beat % 2))])).unwrap();
         if beat == 250 {
             block_on(scada.write(&[("T-SP", 33.0)])).unwrap();
+            let dose = json!({ "actuator": "T-DOSE", "value": 80, "duration_ms": 100 });
+            block_on(scada.act("x1", &serde_json::from_value(dose).unwrap())).unwrap();
         }
     }
     assert_eq!(wait_for(&plant, "T-SP", 1)[0].points["T-SP"].value, 33.0);
+    assert_eq!(wait_for(&plant, "T-DOSE", 1)[0].kind, RecordKind::Action);
 
     let shift = records(&plant, "T-R001 --since 8h");
     assert!(shift.records.len() >= 200 && !shift.truncated && shift.bulk_from_ms.is_none());
@@ -116,4 +123,15 @@ fn a_heartbeat_pushes_out_no_operators_write_and_a_short_answer_says_so() {
         warnings.contains("only the newest 50") && warnings.contains("have been dropped"),
         "{warnings}"
     );
+}
+
+#[test]
+fn an_alarm_that_takes_the_place_of_a_trips_record_gives_its_cause() {
+    let alarm =
+        r#"alarms = [{ name = "OFF", when = "PUMP.TRIP > 1", text = "No pump", on_delay_s = 0 }]"#;
+    let line = LINE.replace(PUMP, r#"{ actuator = "PUMP", interlocks = ["SP > 70"] }"#);
+    let plant = Plant::of_units(&format!("{line}{alarm}"));
+    run_the_pump(&plant);
+    plant.site.ok("set T-SP=80");
+    plant.site.wait_for_row("records T-OFF", &["raised: No pump (", "SP > 70"]);
 }

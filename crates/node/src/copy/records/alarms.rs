@@ -172,6 +172,11 @@ impl Remembered {
         shelved.collect()
     }
 
+    /// When an alarm was last raised or cleared.
+    pub fn changed_at(&self, name: &str) -> Option<u64> {
+        self.episodes.get(name).map(|it| it.cleared_ms.unwrap_or(it.raised_ms))
+    }
+
     /// When an alarm was last shelved or brought back.
     pub fn shelved_at(&self, name: &str) -> Option<u64> {
         self.shelves.get(name).map(|it| it.from_ms)

@@ -1,6 +1,6 @@
 //! The alarms of the field that nobody has to configure: a bad sensor that control reads, a tripped motor, and a force.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_api::{Status, SystemAlarm};
 use baton_control::Trip;
@@ -10,6 +10,7 @@ use baton_points::Quality;
 
 use super::system_alarms::alarm;
 use crate::copy::point_thread::PointThread;
+use crate::copy::records::unix_ms;
 
 /// Beyond so many of one kind, the rest share an alarm.
 const MOST_OF_A_KIND: usize = 50;
@@ -18,16 +19,30 @@ const MOST_OF_A_KIND: usize = 50;
 /// A device that misses one answer raises nothing.
 #[derive(Default)]
 pub struct BadSensors {
-    once: BTreeSet<PointId>,
+    /// Each with its alarm, and the time of the first look that found it so.
+    once: BTreeMap<PointId, (String, u64)>,
     pub(super) twice: BTreeSet<PointId>,
 }
 
 impl BadSensors {
     pub fn look(&mut self, thread: &PointThread, now: Now) {
-        let bad =
-            thread.line.gateways.iter().flat_map(|it| thread.bad_among(now, &it.inputs)).collect();
-        self.twice = &self.once & &bad;
-        self.once = bad;
+        let bad = thread.line.gateways.iter().flat_map(|it| thread.bad_among(now, &it.inputs));
+        let mut before = std::mem::take(&mut self.once);
+        self.twice.clear();
+        for id in BTreeSet::from_iter(bad) {
+            let alarm = format!("SYS-SENSOR-{}", thread.line.catalog.name(id));
+            // A revision may have given its id to another.
+            let since = before.remove(&id).filter(|(name, _)| *name == alarm);
+            if since.is_some() {
+                self.twice.insert(id);
+            }
+            self.once.insert(id, since.unwrap_or((alarm, unix_ms())));
+        }
+    }
+
+    /// When the sensor that has this alarm was first seen to be bad.
+    pub fn since_ms(&self, alarm: &str) -> Option<u64> {
+        self.once.values().find(|(name, _)| name == alarm).map(|&(_, unix_ms)| unix_ms)
     }
 }
 

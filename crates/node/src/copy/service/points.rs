@@ -160,9 +160,11 @@ impl Service {
             "asked to go to {}% for {} ms, as {:.MAX_ACTION_ID$}",
             request.value, request.duration_ms, id.0
         );
+        // Its actuator counts as a point of its own. No register has so high a number.
+        let changes = [u32::MAX - u32::from(actuator.0)];
         let (remark, ledger) = (
             Remark::new(RecordKind::Action, &request.actuator, text).by(caller),
-            ledger_of(caller, &[]),
+            ledger_of(caller, &changes),
         );
         let answer = self.change(|thread, now| {
             open_state(thread, now)?;
@@ -181,7 +183,7 @@ impl Service {
         });
         let acted = wait_for(answer).await.map_err(|error| self.refusal(error))?;
         if !acted.is_repeat {
-            caller.count_change(&[]);
+            caller.count_change(&changes);
         }
         action_answer(acted)
     }

@@ -48,8 +48,8 @@ impl Recorder {
         Self { stored: belated.clone(), belated, ..Self::default() }
     }
 
-    /// The changes of alarms that have lasted since the last look: this copy's own, and with `of_line` all others'.
-    fn news(&mut self, seen: &Overview, of_line: bool) -> Vec<Remark> {
+    /// The dated changes of alarms that have lasted since the last look: this copy's own, and with `of_line` all others'.
+    fn news(&mut self, seen: &Overview, of_line: bool) -> Vec<(u64, Remark)> {
         let alarms = self.belated.as_ref().map_or(&self.alarms, |it| &it.alarms);
         let mut standing = seen.system_alarms.clone();
         standing.iter_mut().for_each(|it| alarms.annotate(it));
@@ -61,7 +61,18 @@ impl Recorder {
         let mut news = Vec::from_iter(alarms.news(&standing).chain(anew).filter(is_ours));
         let before = std::mem::replace(&mut self.suspected, news.clone());
         news.retain(|it| before.iter().any(|old| old.is_like(it)));
-        news
+        let dated = |remark: Remark| {
+            // A sensor's failure must come before the alarms and trips that it causes, and after its own last change.
+            let earliest = alarms.changed_at(&remark.subject).map_or(0, |it| it.saturating_add(1));
+            let time = match self.bad_sensors.since_ms(&remark.subject) {
+                Some(since_ms) if remark.priority.is_some() => {
+                    since_ms.max(earliest).min(unix_ms())
+                }
+                _ => unix_ms(),
+            };
+            (time, remark)
+        };
+        news.into_iter().map(dated).collect()
     }
 
     /// The dated changes of the first of these outages that is news.
@@ -75,8 +86,8 @@ impl Recorder {
         for (unix_ms, remark) in self.outage(outages) {
             self.belated(last).push(unix_ms, remark);
         }
-        for remark in self.news(seen, true) {
-            self.belated(last).push(unix_ms(), remark);
+        for (unix_ms, remark) in self.news(seen, true) {
+            self.belated(last).push(unix_ms, remark);
         }
     }
 
@@ -169,8 +180,8 @@ impl Service {
             if notes.is_empty() {
                 recorder.belated = None;
                 let outage = recorder.outage(&outages).filter(|_| leads);
-                notes.extend(outage.map(|(unix_ms, it)| it.note_at(Ledger::Alarms, unix_ms)));
-                notes.extend(recorder.news(seen, leads).iter().map(|it| it.note(Ledger::Alarms)));
+                let changes = outage.chain(recorder.news(seen, leads));
+                notes.extend(changes.map(|(unix_ms, it)| it.note_at(Ledger::Alarms, unix_ms)));
             } else if !can_save {
                 return;
             }
