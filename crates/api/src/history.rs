@@ -87,6 +87,8 @@ pub struct Feed {
     pub points: Option<Vec<FeedPoint>>,
     /// Places in that list, with what a display would now show. Some may be no news.
     pub changes: Vec<(u32, Option<f64>, Quality)>,
+    /// What the clock of each other copy that it hears says now, in Unix time.
+    pub clocks_ms: Vec<u64>,
 }
 
 /// What a history must know of a point.

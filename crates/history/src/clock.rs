@@ -1,10 +1,15 @@
 //! The time by which a history records: its machine's, unless most of the line's machines agree on another.
+//!
+//! The other histories are asked, and failing them the copy says what the other copies' clocks show. With neither, a
+//! time that was once confirmed goes on by the steady clock, whatever the machine's does.
 
 use std::ops::RangeInclusive;
 use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
 
 use baton_adapter::lock;
+use baton_model::Deadline;
+use baton_os::clock::{moment, since};
 
 use crate::series::{Second, clamped};
 
@@ -14,11 +19,15 @@ const SLACK_MS: i64 = SLACK as i64 * 1000;
 /// Recording waits while clocks are compared, so a clock that keeps stepping causes that only so often.
 const LEAST_BETWEEN_STEPS: Duration = Duration::from_millis(900);
 
+/// A history that has yet to learn of the others must not take itself for a majority.
+const FEWEST_MACHINES: usize = 3;
+
 /// The corrections of our clock, in milliseconds, with which it would agree with another.
 pub type Agreement = RangeInclusive<i64>;
 
 pub struct Clock {
-    began: Instant,
+    /// By a clock that counts through a suspend.
+    began: Deadline,
     state: Mutex<State>,
 }
 
@@ -28,8 +37,14 @@ struct State {
     machines_origin: i64,
     recorded_origin: Option<i64>,
     last_step: Option<Instant>,
-    /// The correction that would undo that step, until the others have been heard.
+    /// The correction that would undo that step, until a majority has been heard.
     undoing: Option<i64>,
+    /// Whether a majority has ever agreed on the time, in this life.
+    was_confirmed: bool,
+    /// Whether the other histories have settled it, when they were last asked.
+    is_settled_by_histories: bool,
+    /// Whether the last second was dated by a clock that nothing bears out.
+    is_in_doubt: bool,
 }
 
 impl Default for Clock {
@@ -41,8 +56,11 @@ impl Default for Clock {
             recorded_origin,
             last_step: None,
             undoing: None,
+            was_confirmed: false,
+            is_settled_by_histories: false,
+            is_in_doubt: false,
         };
-        Self { began: Instant::now(), state: state.into() }
+        Self { began: moment(), state: state.into() }
     }
 }
 
@@ -64,10 +82,14 @@ impl Clock {
             return false;
         }
         let left = state.correction - step;
-        // A clock that is known to be wrong does not take the time with it, even if nobody answers.
-        match state.correction {
-            0 => state.undoing = Some(left),
-            _ => state.correction = if left.abs() <= SLACK_MS { 0 } else { left },
+        state.is_settled_by_histories = false;
+        if state.correction == 0 {
+            state.undoing = Some(left);
+        } else if left.abs() <= SLACK_MS {
+            (state.correction, state.undoing) = (0, None);
+        } else {
+            // A clock that is known to be wrong does not take the time with it.
+            (state.correction, state.undoing) = (left, state.undoing.and(Some(left)));
         }
         let is_due = state.last_step.is_none_or(|at| at.elapsed() >= LEAST_BETWEEN_STEPS);
         state.last_step = is_due.then(Instant::now).or(state.last_step);
@@ -82,17 +104,33 @@ impl Clock {
         clamped(u64::try_from(leap + 500).unwrap_or(0) / 1000)
     }
 
-    /// Takes what the others of so many `machines` have said.
+    /// Takes what the other histories of so many `machines` have said.
     pub fn hear(&self, others: &[Agreement], machines: usize) {
         let mut state = lock(&self.state);
-        // Our clock as it was before a step is a witness too, so one other of three will do.
-        let before = state.undoing.take().map(|it| agreement(it, [0; 2]));
-        state.correction =
-            agreed(state.correction, &[others, before.as_slice()].concat(), machines);
+        state.is_settled_by_histories = state.settle(others, machines);
+    }
+
+    /// The same for the other copies. Call this before each second is dated.
+    pub fn hear_copies(&self, others: &[Agreement], machines: usize) {
+        let mut state = lock(&self.state);
+        if !state.is_settled_by_histories && !state.settle(others, machines) && state.was_confirmed
+        {
+            state.correction = state.undoing.unwrap_or(state.correction);
+        }
+        state.is_in_doubt = !state.was_confirmed || state.undoing.is_some();
     }
 
     pub fn trouble(&self) -> Option<String> {
-        let correction = lock(&self.state).correction;
+        let State { correction, is_in_doubt, .. } = *lock(&self.state);
+        if is_in_doubt {
+            let how = match correction {
+                0 => "it records by its own".into(),
+                _ => format!("it passes over a step of {} s in its own", -correction / 1000),
+            };
+            return Some(format!(
+                "too few other clocks are heard to be sure of the time, so {how}"
+            ));
+        }
         let (seconds, way) =
             ((correction.abs() + 500) / 1000, if correction < 0 { "fast" } else { "slow" });
         (correction != 0).then(|| {
@@ -103,7 +141,21 @@ impl Clock {
     }
 
     fn origin(&self) -> i64 {
-        of_machine() - self.began.elapsed().as_millis() as i64
+        of_machine() - since(self.began).as_millis() as i64
+    }
+}
+
+impl State {
+    /// Says whether a majority agrees on the time.
+    fn settle(&mut self, others: &[Agreement], machines: usize) -> bool {
+        // Our clock as it was before a step is a witness too, so one other of three will do.
+        let before = self.undoing.map(|it| agreement(it, [0; 2]));
+        let all = [others, before.as_slice()].concat();
+        let Some(correction) = agreed(self.correction, &all, machines.max(FEWEST_MACHINES)) else {
+            return false;
+        };
+        (self.correction, self.undoing, self.was_confirmed) = (correction, None, true);
+        true
     }
 }
 
@@ -117,14 +169,14 @@ pub fn agreement(theirs: i64, [before, after]: [i64; 2]) -> Agreement {
     theirs - before.max(after) - SLACK_MS..=theirs - before.min(after) + SLACK_MS
 }
 
-/// A correction with which a majority agrees: none if that will do. Without a majority, the `present` one stays.
-pub fn agreed(present: i64, others: &[Agreement], machines: usize) -> i64 {
+/// A correction with which a majority agrees: 0 if that will do, or else the `present` one.
+pub fn agreed(present: i64, others: &[Agreement], machines: usize) -> Option<i64> {
     let all = [others, &[-SLACK_MS..=SLACK_MS]].concat();
     let has_majority = |it: &i64| 2 * all.iter().filter(|one| one.contains(it)).count() > machines;
     let mut sharpest = Vec::from(others);
     sharpest.sort_by_key(|it| it.end() - it.start());
     let middles = sharpest.iter().map(|it| it.start().midpoint(*it.end()));
-    [0, present].into_iter().chain(middles).find(has_majority).unwrap_or(present)
+    [0, present].into_iter().chain(middles).find(has_majority)
 }
 
 #[cfg(test)]
@@ -142,17 +194,52 @@ mod tests {
         }
     }
 
+    const HOUR_MS: i64 = 3_600_000;
+
+    /// The machine's clock leaps, and no other history answers. `copies` are the other copies' clocks, less ours.
+    fn leap(clock: &Clock, ms: i64, copies: &[i64]) -> Second {
+        clock.take_leap();
+        let mut state = lock(&clock.state);
+        state.machines_origin -= ms;
+        state.recorded_origin = state.recorded_origin.map(|origin| origin - ms);
+        drop(state);
+        clock.calls_for_comparing();
+        clock.hear(&[], 3);
+        clock.hear_copies(&Vec::from_iter(copies.iter().map(|&it| agreement(it, [0; 2]))), 3);
+        clock.take_leap()
+    }
+
+    fn is_in_doubt(clock: &Clock) -> bool {
+        clock.trouble().is_some_and(|words| words.contains("to be sure of the time"))
+    }
+
     #[test]
     fn a_step_of_one_clock_misdates_nothing_though_no_other_history_answers() {
         let clock = Clock::default();
-        let mut state = lock(&clock.state);
-        state.machines_origin -= 3_600_000;
-        state.recorded_origin = Some(state.machines_origin);
-        drop(state);
-        assert!(clock.calls_for_comparing());
-        clock.hear(&[], 3);
-        baton_known::still_fails("a-lone-history-cannot-check-its-clock", "leaps", || {
-            assert!(clock.take_leap() < 1_800, "its time leaps with the wrong clock");
-        });
+        assert!(leap(&clock, HOUR_MS, &[-HOUR_MS]) < 1_800, "its time leaps with the wrong clock");
+        assert!(clock.trouble().unwrap().contains("3600 s fast"));
+    }
+
+    #[test]
+    fn a_confirmed_time_goes_on_through_steps_that_nobody_can_check_and_says_so() {
+        let clock = Clock::default();
+        leap(&clock, 0, &[0]);
+        assert_eq!((leap(&clock, 0, &[]), clock.trouble()), (0, None));
+        for step in [HOUR_MS, -3 * HOUR_MS, HOUR_MS] {
+            assert_eq!((leap(&clock, step, &[]), is_in_doubt(&clock)), (0, true));
+        }
+        assert_eq!((leap(&clock, HOUR_MS, &[]), clock.trouble()), (0, None));
+
+        // It was the steady clock that had stood still, as in a paused virtual machine.
+        assert_eq!(leap(&clock, HOUR_MS, &[]), 0);
+        assert_eq!((leap(&clock, 0, &[0]), clock.trouble()), (3_600, None));
+    }
+
+    #[test]
+    fn a_clock_that_was_never_confirmed_is_followed_in_doubt_until_a_copy_is_heard() {
+        let clock = Clock::default();
+        assert_eq!((leap(&clock, 0, &[]), is_in_doubt(&clock)), (0, true));
+        assert_eq!((leap(&clock, HOUR_MS, &[]), is_in_doubt(&clock)), (3_600, true));
+        assert_eq!((leap(&clock, 0, &[0]), clock.trouble()), (0, None));
     }
 }

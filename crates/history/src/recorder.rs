@@ -11,6 +11,7 @@ use baton_api::{Feed, FeedRequest};
 use baton_model::fingerprint_of_bytes;
 use tokio::time::{sleep, timeout};
 
+use crate::clock::{agreement, of_machine};
 use crate::frame::Present;
 use crate::series::clamped;
 use crate::{Historian, blocking, peers};
@@ -34,15 +35,23 @@ pub async fn keep_recording(historian: &Historian) -> Infallible {
     let time = || clock.since_1970() + Duration::from_millis(lead);
     let (mut present, mut request) = (Present::default(), FeedRequest { after: None });
     loop {
-        let asked_at = Instant::now();
+        let (asked_at, asked_ms) = (Instant::now(), of_machine());
         let answer = copy.ask_for_bytes("/v1/history/feed", &request).await;
+        let ours = [asked_ms, of_machine()];
         if clock.calls_for_comparing() {
             peers::compare_clocks(historian).await;
         }
-        let second = time().as_secs();
         // If we were paused meanwhile, the feed is not of this second.
-        let answer = answer.ok().filter(|_| asked_at.elapsed() <= PATIENCE);
-        if let Some(feed) = answer.and_then(|bytes| Feed::from_bytes(&bytes)) {
+        let is_timely = asked_at.elapsed() <= PATIENCE;
+        let feed = answer.ok().and_then(|bytes| Feed::from_bytes(&bytes));
+        if let Some(feed) = &feed {
+            let others = feed.clocks_ms.iter().map(|&theirs| agreement(theirs as i64, ours));
+            clock.hear_copies(&Vec::from_iter(others), lock(&historian.peers).len() + 1);
+        }
+        let second = time().as_secs();
+        if let Some(feed) = feed
+            && is_timely
+        {
             request.after = Some(feed.number);
             let changes = present.take(clamped(second), feed);
             store.record(clamped(second), clock.take_leap(), &present, changes);

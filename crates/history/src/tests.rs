@@ -68,7 +68,14 @@ impl Rig {
             let readings = (0..).zip((0..names.len()).map(|point| read(second, point)));
             let changes =
                 readings.map(|(place, (value, quality))| (place, value, quality)).collect();
-            let feed = Feed { number: 0, epoch: 9, revision: 1, points: points.take(), changes };
+            let feed = Feed {
+                number: 0,
+                epoch: 9,
+                revision: 1,
+                points: points.take(),
+                changes,
+                clocks_ms: Vec::new(),
+            };
             let changes = present.take(START + second, Feed::from_bytes(&feed.to_bytes()).unwrap());
             self.store.record(START + second, self.leap.take(), &present, changes);
             self.store.save(false).unwrap();

@@ -385,3 +385,18 @@ fn every_copy_shows_the_alarm_of_a_history_that_is_down() {
     eventually(|| shows("b").then_some(()).ok_or("the alarm at b".into()));
     plant.site.ok("acknowledge SYS-ADAPTER-a.history");
 }
+
+#[test]
+fn a_lone_history_with_a_wrong_clock_records_by_the_other_copies() {
+    let mut plant = plant_with(Site::new(), SMALL, "");
+    plant.kill(&["a.history", "b.history", "c.history"]);
+    crate::lasting_records::wrong_clocks::set_clock(&mut plant, "a.history", -5);
+    let from = after(0) + 2_000;
+    plant.restart(&["a.history"]);
+    eventually(|| {
+        let samples = ask(&plant.client("a"), SENSOR, &(from..=after(0).max(from)));
+        let samples = samples.map_err(|error| error.to_string())?;
+        let is_dated = samples.iter().any(|(_, value, _)| value.is_some());
+        is_dated.then_some(()).ok_or(format!("a value in {samples:?}"))
+    });
+}

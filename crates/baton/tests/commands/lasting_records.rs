@@ -4,7 +4,7 @@
 mod crashes;
 mod in_a_minority;
 mod truth;
-mod wrong_clocks;
+pub mod wrong_clocks;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;

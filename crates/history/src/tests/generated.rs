@@ -82,7 +82,7 @@ impl Story {
             7 => {
                 let error = i64::from(self.random.i32(3..1 << 20)) * 1000;
                 let others = [agreement(0, [error; 2]), agreement(100, [error; 2])];
-                let off = ((error + agreed(0, &others, 3)) / 1000) as Second;
+                let off = ((error + agreed(0, &others, 3).unwrap_or(0)) / 1000) as Second;
                 let Range { start, end } = self.run(length, Some(one));
                 self.rigs[one].record(start + off..end + off, &NAMES, |at, it| noise(at - off, it));
             }

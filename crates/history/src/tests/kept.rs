@@ -37,12 +37,12 @@ fn a_file_without_units_is_given_none() {
 #[test]
 fn a_clock_gives_way_to_a_majority_and_to_nothing_less() {
     let ahead = |ms| agreement(ms, [0, 0]);
-    assert_eq!(agreed(0, &[ahead(18_000_000), ahead(18_000_300)], 3), 18_000_000);
-    assert_eq!(agreed(0, &[ahead(300), ahead(-18_000_000)], 3), 0);
-    assert_eq!(agreed(0, &[ahead(9000)], 3), 0);
-    assert_eq!(agreed(0, &[ahead(9000), ahead(9000)], 5), 0);
-    assert_eq!(agreed(9000, &[], 3), 9000);
-    assert_eq!(agreed(9000, &[ahead(100)], 3), 0);
+    assert_eq!(agreed(0, &[ahead(18_000_000), ahead(18_000_300)], 3), Some(18_000_000));
+    assert_eq!(agreed(0, &[ahead(300), ahead(-18_000_000)], 3), Some(0));
+    assert_eq!(agreed(0, &[ahead(9000)], 3), None);
+    assert_eq!(agreed(0, &[ahead(9000), ahead(9000)], 5), None);
+    assert_eq!(agreed(9000, &[], 3), None);
+    assert_eq!(agreed(9000, &[ahead(100)], 3), Some(0));
 }
 
 #[test]

@@ -11,6 +11,9 @@ use baton_os::clock;
 /// What to add to this host's clock. A process is one copy, and all its threads date records.
 static CORRECTION_MS: AtomicI64 = AtomicI64::new(0);
 
+/// Copies tell each other the time twice a second.
+const HEARD_WITHIN: Duration = Duration::from_secs(3);
+
 /// Since 1970.
 pub fn unix_ms() -> u64 {
     hosts_ms().saturating_add_signed(CORRECTION_MS.load(Ordering::Relaxed))
@@ -38,6 +41,12 @@ impl Clocks {
         self.0.insert(from, (unix_ms, now));
     }
 
+    /// What the clocks of the copies that are still heard say now.
+    pub fn lately_heard(&self, now: LocalTime) -> Vec<u64> {
+        let heard = self.0.values().filter(|&&(_, heard_at)| now - heard_at < HEARD_WITHIN);
+        heard.map(|&said| gone_on(said, now)).collect()
+    }
+
     /// How far the middle one of these copies' clocks is ahead of ours. Of two in the middle, the nearer counts, so
     /// one other clock never outvotes ours.
     pub fn correction(
@@ -47,14 +56,17 @@ impl Clocks {
         copies: impl Iterator<Item = CopyId>,
     ) -> i64 {
         let mut ahead = vec![0];
-        for &(said_ms, heard_at) in copies.filter_map(|copy| self.0.get(&copy)) {
-            let its_ms = said_ms.saturating_add((now - heard_at).as_millis() as u64);
-            ahead.push(its_ms.wrapping_sub(own_ms) as i64);
+        for &said in copies.filter_map(|copy| self.0.get(&copy)) {
+            ahead.push(gone_on(said, now).wrapping_sub(own_ms) as i64);
         }
         ahead.sort_unstable();
         let middle = 0.clamp(ahead[(ahead.len() - 1) / 2], ahead[ahead.len() / 2]);
         if middle.unsigned_abs() > CLOCKS_AGREE_MS { middle } else { 0 }
     }
+}
+
+fn gone_on((said_ms, heard_at): (u64, LocalTime), now: LocalTime) -> u64 {
+    said_ms.saturating_add((now - heard_at).as_millis() as u64)
 }
 
 #[cfg(test)]

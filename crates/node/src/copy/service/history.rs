@@ -44,7 +44,8 @@ impl Service {
             let changes = ids.iter().zip(thread.read(now, &ids)?).map(change).collect();
             let (number, epoch) = (random::number(), thread.status(now).epoch);
             *last = Some(Fed { number, revision, bookmark, marked });
-            Ok(Feed { number, epoch, revision: revision.number, points, changes })
+            let clocks_ms = thread.records.clocks.lately_heard(now.local);
+            Ok(Feed { number, epoch, revision: revision.number, points, changes, clocks_ms })
         });
         feed.map_err(|error| self.refusal(error))
     }
