@@ -152,7 +152,7 @@ pub struct RecordLine {
     pub line: u64,
     /// When, by the clock of the holder of the time.
     pub unix_ms: Option<u64>,
-    /// `begun`, `parameter`, `revision`, `state`, `cause`, `phase`, `input`, `report`, `output`, `asked`, `withdrawn`, `answered`, `order`, `alarm`, `upset` or `full`.
+    /// `begun`, `parameter`, `revision`, `state`, `cause`, `phase`, `input`, `report`, `output`, `asked`, `withdrawn`, `answered`, `order`, `alarm`, `upset`, `waiting`, `kept`, `setting` or `full`.
     /// After a reseed that has given up lines there is a `gap`, and a `found` for each step.
     /// One that has ended also has `force`, `write`, `action` and `doubt`, which share the number of the line above.
     pub kind: String,

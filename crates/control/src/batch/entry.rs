@@ -45,6 +45,8 @@ pub enum Entry {
     Found { step: String, phase: String, state: BatchState },
     /// A step's turn has come, and it waits for some equipment that another unit has.
     Waiting { step: String, equipment: String, unit: String },
+    /// The resume will put these written points back to these values: as a hold has found them, or a person has set them since.
+    Kept { values: Values },
 }
 
 /// What an operator can tell a batch. Disks hold these by number.

@@ -1,10 +1,10 @@
 //! A hold changes no value. So a phase that a hold calls only borrows the points by which the batch moves its equipment:
-//! the record says how it found them, and the resume puts them back.
+//! the record says how the hold found them, and the resume puts them back. It does so for the batch's own motors too,
+//! which no step is there to start again after a trip.
 
 use baton_model::BatchState::Holding;
-use baton_model::{BatchUnit, Binding, Command, PointId, PointKind, Writer};
+use baton_model::{BatchUnit, Binding, Command, Phase, PointId, PointKind, Writer};
 
-use super::phase::PhaseBlock;
 use super::stops::is_stopped_by_force;
 use super::{BatchBlock, Entry, Values};
 use crate::Offer;
@@ -15,14 +15,15 @@ use crate::program::{Kind, kind_of};
 use crate::scan::Scan;
 use crate::state::Cell;
 
-/// One written point that a hold's phases can change.
+/// One written point that can change in a hold, and not by a person.
 #[derive(Debug)]
 pub struct Loan {
-    /// In the record. No variable can have such a name.
     name: String,
     point: PointId,
     slot: Slot,
     kind: Option<Kind>,
+    /// Whether a hold's phase can change it. Otherwise only a trip can.
+    is_borrowed: bool,
     is_lent: Cell<bool>,
     found: Cell<f64>,
 }
@@ -30,52 +31,70 @@ pub struct Loan {
 impl Loan {
     pub fn all(layout: &mut Layout<'_>, config: &BatchUnit) -> Box<[Self]> {
         let line = layout.line;
+        let mut of_the_batch = config.owns.clone();
+        of_the_batch.extend(config.phases.iter().flat_map(|it| &it.equipment.leaves_to_batch));
         let mut all = Vec::new();
         for request in &config.requests {
             let (point, target) = (request.point, Binding::Point(request.point));
-            let mut borrowers = config.phases.iter().filter(|phase| phase.on.contains(&Holding));
-            let is_borrowed = borrowers.any(|phase| {
-                !request.moves.is_disjoint(&phase.equipment.owns)
-                    || phase.targets().any(|it| it == target)
-            });
+            let borrows = |phase: &Phase| {
+                let can_change = !request.moves.is_disjoint(&phase.equipment.owns)
+                    || phase.targets().any(|it| it == target);
+                can_change && phase.on.contains(&Holding)
+            };
+            let is_borrowed = config.phases.iter().any(borrows);
             let kind = Output::of(line, target).map(|output| kind_of(line, point, output));
-            // The last stage keeps the output of a loop in manual.
-            let is_kept =
-                line.catalog.kind(point) == PointKind::Written && kind != Some(Kind::Manual);
-            if is_borrowed && is_kept {
-                let name = format!("({} at the resume)", line.catalog.name(point));
+            let is_kept = match kind {
+                // The last stage keeps the output of a loop in manual.
+                Some(Kind::Manual) => false,
+                Some(Kind::Command) => is_borrowed || !request.moves.is_disjoint(&of_the_batch),
+                _ => is_borrowed && line.catalog.kind(point) == PointKind::Written,
+            };
+            if is_kept {
+                let name = line.catalog.name(point).to_string();
                 let (slot, _named) = (layout.slot(point), layout.name(Scope::Item(&name)));
                 let (is_lent, found) = (layout.cell(), layout.cell());
-                all.push(Self { name, point, slot, kind, is_lent, found });
+                all.push(Self { name, point, slot, kind, is_borrowed, is_lent, found });
             }
         }
         all.into()
     }
 
-    /// Of a motor only a stop counts, since the resume ends a person's use of it.
+    /// What it adds to a line of the record, at most.
+    pub fn bytes(&self) -> usize {
+        self.name.len() + 2 * size_of::<f64>()
+    }
+
     fn set_by_hand(&self, scan: &Scan<'_>) -> Option<f64> {
         let (value, stop) = (scan.setting(self.slot), Command::Stop.value());
-        // A blank state gets each point's last write. One that is a person's is later than any that the phase has saved.
+        if self.kind == Some(Kind::Command) && is_stopped_by_force(scan, self.point) {
+            return Some(stop);
+        }
+        // A blank state gets each point's last write. One that is a person's is later than any that a phase has saved.
         let is_a_persons = |offer: &Offer| {
             scan.section.point_of(offer) == self.point && offer.setting.writer != Writer::Control
         };
         let is_written = scan.is_written(self.slot)
             && (!scan.is_start || scan.step.offers.iter().any(is_a_persons));
-        if self.kind != Some(Kind::Command) {
-            return is_written.then_some(value);
-        }
-        (is_written && value == stop || is_stopped_by_force(scan, self.point)).then_some(stop)
+        is_written.then_some(value)
     }
 }
 
 impl BatchBlock {
-    /// For the line with which a hold's phase starts: the points that no other has borrowed yet, as they are.
-    pub(super) fn values_to_lend(&self, scan: &Scan<'_>) -> Values {
-        let unlent = self.loans.iter().filter(|loan| !scan.get(loan.is_lent));
-        unlent.map(|loan| (loan.name.clone(), scan.setting(loan.slot))).collect()
+    /// Call this as a running batch is held.
+    pub(super) fn lend(&self, scan: &mut Scan<'_>) {
+        let mut values = Values::new();
+        for loan in &self.loans {
+            let value = loan.set_by_hand(scan).unwrap_or(scan.setting(loan.slot));
+            if loan.is_borrowed || value != Command::Stop.value() {
+                values.push((loan.name.clone(), value));
+            }
+        }
+        if !values.is_empty() {
+            self.enter(scan, &Entry::Kept { values });
+        }
     }
 
-    /// Call this for each line of a phase, whether it is new or recalled.
+    /// Call this for each such line, whether it is new or recalled.
     pub(super) fn note_loans(&self, scan: &mut Scan<'_>, values: &Values) {
         for (name, value) in values {
             if let Some(loan) = self.loans.iter().find(|loan| loan.name == *name) {
@@ -87,21 +106,17 @@ impl BatchBlock {
 
     /// What a person sets in the hold stands.
     pub(super) fn amend_loans(&self, scan: &mut Scan<'_>) {
-        let mut outputs = Values::new();
+        let mut values = Values::new();
         for loan in self.loans.iter().filter(|loan| scan.get(loan.is_lent)) {
             if let Some(value) = loan.set_by_hand(scan)
                 && value != scan.get(loan.found)
             {
-                outputs.push((loan.name.clone(), value));
+                values.push((loan.name.clone(), value));
             }
         }
-        self.note_loans(scan, &outputs);
-        let has_borrowed = |phase: &&PhaseBlock| phase.on.contains(&Holding);
-        if let Some(phase) = self.phases.iter().find(has_borrowed)
-            && !outputs.is_empty()
-            && self.outbox.has_room(&scan.next.state)
-        {
-            self.enter(scan, &Entry::Report { phase: phase.name.clone(), outputs });
+        self.note_loans(scan, &values);
+        if !values.is_empty() && self.has_spare_room(scan) {
+            self.enter(scan, &Entry::Kept { values });
         }
     }
 

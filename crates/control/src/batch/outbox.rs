@@ -35,9 +35,12 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(layout: &mut Layout<'_>, config: &BatchUnit) -> Self {
+    /// A hold enters `kept_bytes`, and a person may change as many just before.
+    pub fn new(layout: &mut Layout<'_>, config: &BatchUnit, kept_bytes: usize) -> Self {
         let called = config.phases.iter().filter(|phase| !phase.on.is_empty()).count();
-        let capacity = BYTES + called * BYTES_OF_A_CALLED_PHASE;
+        let capacity = BYTES
+            + called * BYTES_OF_A_CALLED_PHASE
+            + (2 * kept_bytes).next_multiple_of(WORD_BYTES);
         let (lines, saved, bytes) = (layout.cell(), layout.cell(), layout.cell());
         let first_word = layout.words;
         for _ in 0..capacity / WORD_BYTES {

@@ -111,3 +111,26 @@ fn what_a_step_assigns_once_in_a_hold_takes_effect_at_the_resume() {
     rig.run(1.0);
     assert_eq!(rig.get("K-NOTE"), 7.0);
 }
+
+#[test]
+fn a_resume_starts_the_batchs_motor_that_the_safe_state_has_tripped_once_that_is_reset() {
+    let mut rig = after_a_first_step("Pump := TRUE;", "", &[]);
+    rig.coast(5.0);
+    rig.run(5.0);
+    give(&mut rig, "D-PUMP.TRIP", 0.0, 1.0);
+    assert_eq!((state(&rig), rig.output("D-PUMP")), (BatchState::Held, 0.0));
+    resume(&mut rig);
+    rig.run(1.0);
+    assert_eq!(rig.output("D-PUMP"), 100.0);
+}
+
+#[test]
+fn the_batchs_motor_that_a_person_has_started_again_in_the_hold_runs_on() {
+    let mut rig = after_a_first_step("Pump := TRUE;", "Pump := FALSE;", &[]);
+    give(&mut rig, "D-PUMP.CMD", 0.0, 1.0);
+    give(&mut rig, "K-BATCH.HOLD", 1.0, 5.0);
+    give(&mut rig, "D-PUMP.CMD", 1.0, 1.0);
+    resume(&mut rig);
+    rig.run(1.0);
+    assert_eq!(rig.output("D-PUMP"), 100.0);
+}

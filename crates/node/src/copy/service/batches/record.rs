@@ -136,6 +136,9 @@ fn spell(mut row: RecordLine, entry: Entry) -> Vec<RecordLine> {
         Entry::Waiting { equipment, unit, .. } => {
             (row.name, row.text) = (Some(equipment), Some(format!("{unit} has it")));
         }
+        Entry::Kept { values: kept } => {
+            (row.text, values) = (Some("the resume puts these back".into()), ("setting", kept));
+        }
         Entry::Withdrawn { .. } => {}
     }
     let of_value = |(name, value): (String, f64)| {
