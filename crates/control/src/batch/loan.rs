@@ -15,15 +15,16 @@ use crate::program::{Kind, kind_of};
 use crate::scan::Scan;
 use crate::state::Cell;
 
-/// One written point that can change in a hold, and not by a person.
+/// One written point by which phases move owned equipment.
 #[derive(Debug)]
 pub struct Loan {
     name: String,
     point: PointId,
     slot: Slot,
     kind: Option<Kind>,
-    /// Whether a hold's phase can change it. Otherwise only a trip can.
+    /// Whether a hold's phase can change it.
     is_borrowed: bool,
+    is_a_batchs_motor: bool,
     is_lent: Cell<bool>,
     found: Cell<f64>,
 }
@@ -43,17 +44,13 @@ impl Loan {
             };
             let is_borrowed = config.phases.iter().any(borrows);
             let kind = Output::of(line, target).map(|output| kind_of(line, point, output));
-            let is_kept = match kind {
-                // The last stage keeps the output of a loop in manual.
-                Some(Kind::Manual) => false,
-                Some(Kind::Command) => is_borrowed || !request.moves.is_disjoint(&of_the_batch),
-                _ => is_borrowed && line.catalog.kind(point) == PointKind::Written,
-            };
-            if is_kept {
+            let is_a_batchs_motor = kind == Some(Kind::Command) && !request.moves.is_disjoint(&of_the_batch);
+            // Each has its words, since a revision may take a hold's phase away in the hold. The last stage keeps a `.MAN`.
+            if line.catalog.kind(point) == PointKind::Written && kind != Some(Kind::Manual) {
                 let name = line.catalog.name(point).to_string();
                 let (slot, _named) = (layout.slot(point), layout.name(Scope::Item(&name)));
                 let (is_lent, found) = (layout.cell(), layout.cell());
-                all.push(Self { name, point, slot, kind, is_borrowed, is_lent, found });
+                all.push(Self { name, point, slot, kind, is_borrowed, is_a_batchs_motor, is_lent, found });
             }
         }
         all.into()
@@ -85,7 +82,7 @@ impl BatchBlock {
         let mut values = Values::new();
         for loan in &self.loans {
             let value = loan.set_by_hand(scan).unwrap_or(scan.setting(loan.slot));
-            if loan.is_borrowed || value != Command::Stop.value() {
+            if loan.is_borrowed || loan.is_a_batchs_motor && value != Command::Stop.value() {
                 values.push((loan.name.clone(), value));
             }
         }

@@ -63,8 +63,7 @@ fn what_a_holds_phase_has_changed_is_as_the_batch_left_it_after_the_resume() {
             rig.run(5.0);
             let before = values(&rig);
             give(&mut rig, "K-BATCH.HOLD", 1.0, 5.0);
-            // A blackout leaves any loop that is in manual where its device is.
-            if has_blackout && !first.starts_with("Man") {
+            if has_blackout {
                 rig.restart();
                 rig.run(1.0);
             }

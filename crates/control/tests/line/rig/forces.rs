@@ -12,6 +12,12 @@ impl Rig {
 
     /// The same, for one that was given this many seconds ago.
     pub fn impose_issued(&mut self, subject: &str, value: f32, for_s: f64, ago_s: f64) {
+        self.ask_to_force(subject, value, for_s, ago_s);
+        self.run(0.1);
+    }
+
+    /// Only saves it.
+    pub fn ask_to_force(&mut self, subject: &str, value: f32, for_s: f64, ago_s: f64) {
         let found = self.line.forceable(subject).unwrap();
         self.forces.push(Force {
             id: self.counter as u32,
@@ -28,7 +34,6 @@ impl Rig {
             unix_ms: 0,
             phase: ForcePhase::Asked,
         });
-        self.run(0.1);
     }
 
     /// What control has said of the last one.

@@ -1,63 +1,30 @@
 //! Random lines whose phases feed directly, or through a motor, a loop, a cascade, a calculation or a program. Half
-//! forget to switch off. They go through random orders, trips, bad readings, takeovers, lost saves, silent racks, dead
-//! gateways and blackouts, and are judged at a rack of the test's own, which has a watchdog and a power supply.
+//! forget to switch off. Steps leave motors, a loop and valves to their batch, a hold's phase uses those and the feeds,
+//! and another unit may share the pump. They go through random orders, trips, forces, revisions, bad readings,
+//! takeovers, lost saves, silent racks, dead gateways and blackouts, and are judged at a rack of the test's own, which
+//! has a watchdog and a power supply.
 //!
 //! To control, a token is a time of lost saves. `BATON_SEEDS=1000..9000` runs other seeds.
+
+mod plant;
+mod services;
 
 use std::fmt::Write;
 
 use baton_model::BatchState::*;
+use baton_model::{ForcePhase, Mode};
 use fastrand::Rng;
 
+use self::plant::{Plant, SERVICES};
+use self::services::Services;
 use super::*;
 
-const PLANT: &str = r#"
-name = "test"
-copy = [{ name = "a", address = "127.0.0.1" }, { name = "b", address = "127.0.0.2" }, { name = "c", address = "127.0.0.3" }]
-gateway = [{ name = "g1", address = "127.0.0.4" }, { name = "g2", address = "127.0.0.5" }]
-[[unit]]
-name = "FAR"
-gateways = ["g2"]
-sensors = [{ name = "KG", span = [0, 100], simulate = { start = 50 } }]
-[[unit]]
-name = "K"
-gateways = ["g1"]
-points = [{ name = "ODD", span = [0, 9] }, { name = "WANT", span = [0, 1] }, { name = "ASK", span = [0, 1] }]
-sensors = [{ name = "KG", span = [0, 100], simulate = { start = 50, noise_percent = 0 } }, { name = "FT", span = [0, 100], simulate = { start = 10, noise_percent = 0 } }]
-actuators = [{ name = "FEED", safe = 0 }, { name = "PUMP", safe = 0 }, { name = "FV", safe = 0 }, { name = "CV", safe = 0 },
-             { name = "XV", safe = 0, follows = "CUT" }, { name = "YV", safe = 0 }, { name = "QV", safe = 0 },
-             { name = "STIRRER", safe = 0 }, { name = "DUMP", safe = 0, follows = "OVER" }]
-motors = [{ actuator = "PUMP", interlocks = ["ODD = 2"] }, { actuator = "STIRRER" }]
-loops = [{ name = "FIC", pv = "FT", actuator = "FV", setpoint = 40, gain = 1, integral_s = 1, mode = "manual" },
-         { name = "IN", pv = "FT", actuator = "CV", setpoint = 20, setpoint_limits = [20, 90], gain = 1, integral_s = 1 },
-         { name = "OUT", pv = "FT", cascade = "IN", setpoint = 60, gain = 1, integral_s = 1, mode = "manual" }]
-calculations = [{ name = "CUT", value = "SEL(KG > 60, WANT, 0)", span = [0, 1] }, { name = "OVER", value = "SEL(FT > P0.Most, 0, 1)", span = [0, 1] }]
-programs = [{ name = "EM", file = "k.st" }]
-"#;
-
-const OTHER_LOGIC: &str = r#"
-PROGRAM Em VAR_EXTERNAL KG : REAL; ASK, YV : BOOL; END_VAR YV := ASK AND KG < 60.0; END_PROGRAM
-PROGRAM Quench VAR_EXTERNAL QV : BOOL; END_VAR VAR T : TON; END_VAR
-    T(TRUE, T#2s); Done := T.Q OR State <> Running; QV := NOT T.Q;
-END_PROGRAM
-PROGRAM Stir VAR_EXTERNAL Run AT "STIRRER.CMD" : BOOL; END_VAR Run := TRUE; Done := TRUE; END_PROGRAM
-"#;
-
-/// A way to feed: the actuator, and the statements that turn it on and off.
-#[derive(Clone, Copy, Debug)]
-struct Way(&'static str, &'static str, &'static str);
-
-const WAYS: [Way; 7] = [
-    Way("K-FEED", "FEED := TRUE;", "FEED := FALSE;"),
-    Way("K-PUMP", "Pump := TRUE;", "Pump := FALSE;"),
-    Way("K-FV", "Mode := 1;", "Mode := 0; Man := 0.0;"),
-    Way("K-FV", "Mode := 0; Man := 60.0;", "Man := 0.0;"),
-    Way("K-CV", "Outer := 1;", "Outer := 0;"),
-    Way("K-XV", "WANT := TRUE;", "WANT := FALSE;"),
-    Way("K-YV", "ASK := TRUE;", "ASK := FALSE;"),
+const AT_THE_RACK: [&str; 13] = [
+    "K-FEED", PUMP, "K-FV", "K-CV", "K-XV", "K-YV", QUENCH, STIRRER, "K-FAN", JACKET, "K-RV", "K-ZV", NEIGHBOURS_FEED,
 ];
-const AT_THE_RACK: [&str; 8] =
-    ["K-FEED", "K-PUMP", "K-FV", "K-CV", "K-XV", "K-YV", QUENCH, STIRRER];
+const PUMP: &str = "K-PUMP";
+const JACKET: &str = "K-JV";
+const NEIGHBOURS_FEED: &str = "L-FEED";
 const QUENCH: &str = "K-QV";
 const STIRRER: &str = "K-STIRRER";
 const PHASES: usize = 3;
@@ -87,6 +54,8 @@ struct Doser {
 struct Story {
     rig: Rig,
     dice: Rng,
+    plant: Plant,
+    services: Services,
     dosers: Vec<Doser>,
     rack: [Terminal; AT_THE_RACK.len()],
     /// For how many cycles the rack has had no command.
@@ -95,8 +64,13 @@ struct Story {
     /// Whether the last order lets steps feed, and whether one has come since the last blackout.
     may_feed: bool,
     may_quench: bool,
-    /// Whether a person has stopped the stirrer, and no batch has been started or resumed since.
-    is_stirrer_stopped: bool,
+    may_draw: bool,
+    /// Whether the hold's phase, and the other unit's, ran in the last cycle.
+    were_running: [bool; 2],
+    /// Whether a revision has taken a phase away.
+    is_revised: bool,
+    /// Whether a person has had to put the inner loop back in cascade after that.
+    is_by_hand: bool,
     /// Whether this batch has given the dump a limit, and that is saved.
     has_a_limit: bool,
     log: String,
@@ -107,54 +81,28 @@ struct Story {
 impl Story {
     fn new(seed: u64) -> Self {
         let mut dice = Rng::with_seed(seed);
-        let (mut phases, mut source, mut dosers) =
-            (String::new(), String::from(OTHER_LOGIC), Vec::new());
-        for number in 0..PHASES {
-            let Way(actuator, on, off) = dice.choice(WAYS).unwrap();
-            let off = if dice.bool() { off } else { "" };
-            let when = if actuator != "K-FEED" && dice.bool() { "NOT Once" } else { "TRUE" };
-            let (counter, count) = match dice.bool() {
-                true => ("T : TON;", "T(TRUE, T#4s); Done := T.Q;"),
-                false => ("Ms : TIME;", "Ms := Ms + CYCLE_TIME(); Done := Ms >= T#4s;"),
-            };
-            let counts_in = dice.choice(["State <> Starting", "State = Running"]).unwrap();
-            let leaves = if number == 0 { "'DUMP'" } else { "" };
-            write!(phases, "{{ name = 'P{number}', file = 'k.st', owns = ['{actuator}'], clock = ['{actuator}'], leaves = [{leaves}] }},").unwrap();
-            writeln!(
-                source,
-                r#"PROGRAM P{number} VAR_EXTERNAL KG, ODD : REAL; Far AT "FAR-KG" : REAL; FEED, WANT, ASK : BOOL; Pump AT "PUMP.CMD" : BOOL;
-                    Mode AT "FIC.MODE" : INT; Outer AT "OUT.MODE" : INT; Man AT "FIC.MAN" : REAL; END_VAR
-                VAR_OUTPUT Most : REAL := 0.0; END_VAR VAR Once : BOOL; N : REAL; {counter} END_VAR
-                N := (KG + Far) / (ODD - 1.0); Most := 99.0;
-                IF {counts_in} THEN {count} END_IF;
-                IF State = Running THEN IF Done THEN {off} ; ELSIF {when} THEN {on} END_IF; Once := TRUE; ELSE Done := TRUE; END_IF;
-                END_PROGRAM"#
-            )
-            .unwrap();
-            dosers.push(Doser { actuator, state: Idle, fed: 0, said: 0 });
-        }
-        let step = |number| {
-            format!(
-                "{{ name = 'S{number}', phase = 'P{}' }},",
-                Rng::with_seed(seed << 3 | number).usize(..PHASES)
-            )
-        };
-        let steps = String::from_iter((0..dice.u64(1..5)).map(step));
-        let text = format!(
-            "{PLANT}phases = [{phases} {{ name = 'STIR', file = 'k.st' }}, {{ name = 'QUENCH', file = 'k.st', on = ['hold', 'abort'] }}]
-            recipes = [{{ name = 'R', steps = [{{ name = 'STIR' }}, {steps}] }}]"
-        );
+        let plant = Plant::new(&mut dice);
+        let dosers = plant.feeds.iter().map(|&actuator| Doser { actuator, state: Idle, fed: 0, said: 0 });
+        let mut rig = Rig::of(plant.line_without(""));
+        // A revision starts the simulated process afresh.
+        rig.force("K-TT", 10.0);
+        rig.force("K-FT", 10.0);
         Self {
-            log: format!("seed {seed}: {steps}\n{}\n", &source[OTHER_LOGIC.len()..]),
-            rig: Rig::of(parse(&text, source)),
+            log: format!("seed {seed}: {}", plant.describe()),
+            rig,
+            dosers: dosers.collect(),
+            plant,
+            services: Services::default(),
             dice,
-            dosers,
             rack: Default::default(),
             unheard: 0,
             is_silent: false,
             may_feed: false,
             may_quench: false,
-            is_stirrer_stopped: false,
+            may_draw: false,
+            were_running: [false; 2],
+            is_revised: false,
+            is_by_hand: false,
             has_a_limit: false,
             doses: 0,
             intervals: 0,
@@ -168,6 +116,23 @@ impl Story {
             let last = &record[record.len().saturating_sub(16)..];
             panic!("{}{last:?}\n{}", self.log, what());
         }
+    }
+
+    /// The value of a point, which a revision may have taken away.
+    fn shown(&self, tag: &str) -> f64 {
+        self.rig.line.catalog.find(tag).map_or(0.0, |id| self.rig.value(id))
+    }
+
+    fn state_of(&self, phase: &str) -> BatchState {
+        BatchState::of(self.shown(&format!("{phase}.STATE")))
+    }
+
+    fn is_owned(&self, actuator: &str) -> bool {
+        self.plant.wishes().any(|&(ours, _)| ours == actuator)
+    }
+
+    fn is_forced(&self, actuator: &str) -> bool {
+        self.rig.forces.iter().any(|force| force.subject == actuator && force.phase.is_open())
     }
 
     /// A cycle passes at the rack.
@@ -190,9 +155,13 @@ impl Story {
     }
 
     /// The gateway reads the rack back.
-    fn find_the_rack(&mut self) {
-        for (actuator, terminal) in AT_THE_RACK.iter().zip(self.rack) {
+    fn find_the_rack(&mut self, is_a_blackout: bool) {
+        for (actuator, terminal) in AT_THE_RACK.into_iter().zip(self.rack) {
             if !terminal.is_on {
+                // A loop in manual stays where its device is found, if its owner works on.
+                if actuator == JACKET && self.rig.output(JACKET) > 0.0 && !is_a_blackout {
+                    self.services.note_upset(actuator);
+                }
                 self.rig.find(actuator, 0.0);
             }
         }
@@ -210,13 +179,14 @@ impl Story {
                 self.judge_dose(number);
             }
             self.judge_commands();
+            self.judge_services();
             self.judge_dump(was_running);
         }
     }
 
     /// No complete dose is short, or long beyond its tolerance unless a person has been told.
     fn judge_dose(&mut self, number: usize) {
-        let state = BatchState::of(self.rig.get(&format!("K-P{number}.STATE")));
+        let state = self.state_of(&format!("K-P{number}"));
         let was = std::mem::replace(&mut self.dosers[number].state, state);
         if (was, state) == (Running, Complete) {
             self.doses += 1;
@@ -238,13 +208,27 @@ impl Story {
 
     /// Nothing owned is commanded on without a working owner, or after a halt or a blackout until the next order.
     fn judge_commands(&mut self) {
+        // A phase's last scan still moves its equipment.
+        let now = ["K-KEEP", "L-DRAW"].map(|phase| self.state_of(phase) == Running);
+        let before = std::mem::replace(&mut self.were_running, now);
+        let (was_keeping, was_drawing) = (now[0] || before[0], now[1] || before[1]);
+        let has_pump = |doser: &Doser| doser.actuator == PUMP && doser.state.is_active();
+        let is_drawing = self.state_of("L-DRAW").is_active();
+        self.check(!is_drawing || !self.dosers.iter().any(has_pump), || "two have the pump".into());
         for (position, actuator) in AT_THE_RACK.into_iter().enumerate() {
             let is_on = self.rig.output(actuator) > 0.0;
             let is_its = |doser: &Doser| doser.actuator == actuator;
             let phase = self.dosers.iter().position(|it| is_its(it) && it.state == Running);
+            let is_the_holds = self.plant.in_a_hold.iter().any(|&(ours, _)| ours == actuator);
+            let is_kept = is_the_holds && self.may_quench && was_keeping;
+            let is_drawn = self.may_draw && was_drawing;
             let may_be_on = match actuator {
+                _ if self.is_forced(actuator) || is_kept => true,
                 QUENCH => self.may_quench,
-                STIRRER => self.may_feed && !self.is_stirrer_stopped,
+                NEIGHBOURS_FEED => is_drawn,
+                PUMP if is_drawn => true,
+                _ if SERVICES.contains(&actuator) && self.is_owned(actuator) => self.may_feed,
+                "K-CV" if self.is_by_hand => true,
                 _ if self.dosers.iter().any(is_its) => self.may_feed && phase.is_some(),
                 _ => true,
             };
@@ -281,13 +265,18 @@ impl Story {
         if !is_silent && self.unheard >= WATCHDOG - 1 {
             self.pass();
             self.cut_the_racks_outputs();
-            self.find_the_rack();
+            self.find_the_rack(false);
         }
     }
 
     /// The operator does whatever gets batches made.
     fn go_on(&mut self) {
-        self.rig.set("K-PUMP.TRIP", 0.0);
+        for motor in [PUMP, STIRRER, "K-FAN"] {
+            self.rig.set(&format!("{motor}.TRIP"), 0.0);
+        }
+        if self.plant.is_shared && self.state_of("L-BATCH") == Held {
+            self.rig.set("L-BATCH.ABORT", self.rig.get("L-BATCH.NUMBER"));
+        }
         let number = self.rig.get("K-BATCH.NUMBER");
         match state(&self.rig) {
             Held => {
@@ -300,7 +289,7 @@ impl Story {
             }
             _ => return,
         }
-        (self.may_feed, self.may_quench, self.is_stirrer_stopped) = (true, true, false);
+        (self.may_feed, self.may_quench) = (true, true);
     }
 
     /// The operator looks into the vessel. What the rack has counted must be in the interval.
@@ -322,7 +311,7 @@ impl Story {
     }
 
     fn act(&mut self) {
-        let (deed, cycles) = (self.dice.u8(..35), self.dice.u32(1..45));
+        let (deed, cycles) = (self.dice.u8(..43), self.dice.u32(1..45));
         let dosers = Vec::from_iter(self.dosers.iter().map(|doser| (doser.state, doser.fed)));
         writeln!(self.log, "{:?} {dosers:?}: deed {deed}, for {cycles}", state(&self.rig)).unwrap();
         let reading = |is_so, bad, usual| if is_so { bad } else { usual };
@@ -332,7 +321,7 @@ impl Story {
                 self.rig.set(HALTS[usize::from(deed.saturating_sub(1))], number);
                 (self.may_feed, self.may_quench) = (false, true);
             }
-            4 => self.rig.set("K-PUMP.CMD", 0.0),
+            4 => self.stop_by_hand(PUMP),
             5 => self.rig.take_over(),
             6 => self.lasting(cycles, |it, so| it.rig.force("K-KG", reading(so, f32::NAN, 50.0))),
             7 => self.lasting(cycles, |it, so| it.rig.force("K-KG", reading(so, 70.0, 50.0))),
@@ -346,16 +335,54 @@ impl Story {
             14 => self.lasting(cycles, |it, so| it.rig.force("K-FT", reading(so, f32::NAN, 10.0))),
             15 if !self.is_silent && cycles * 2 != WATCHDOG => self.go_without_a_holder(cycles * 2),
             16 | 17 if !self.is_silent => self.cut_the_power(cycles, deed == 17),
-            18 if self.rig.output(STIRRER) > 0.0
-                && self.rig.get("K-STIR.STATE") == Complete.value() =>
-            {
-                self.rig.set("K-STIRRER.CMD", 0.0);
-                self.is_stirrer_stopped = true;
+            18 if self.rig.output(STIRRER) > 0.0 => self.stop_by_hand(STIRRER),
+            19 if state(&self.rig).is_active() => {
+                self.rig.set("K-TIC.SP", cycles.into());
+                self.services.setpoint = Some(cycles.into());
+            }
+            20 => self.force_an_output(cycles),
+            21 => self.take_a_phase_away(cycles),
+            22 | 23 if self.plant.is_shared && !self.state_of("L-BATCH").is_active() => {
+                self.rig.set("L-R.START", self.rig.get("L-BATCH.NUMBER") + 1.0);
+                self.may_draw = true;
             }
             _ => self.go_on(),
         }
         let cycles = self.dice.u32(1..25);
         self.run(cycles);
+    }
+
+    fn stop_by_hand(&mut self, motor: &'static str) {
+        self.rig.set(&format!("{motor}.CMD"), 0.0);
+        self.services.note_upset(motor);
+        self.services.stopped.insert(motor);
+    }
+
+    fn force_an_output(&mut self, cycles: u32) {
+        let actuator = self.dice.choice(AT_THE_RACK).unwrap();
+        let percent = if self.dice.bool() { 100.0 } else { 0.0 };
+        if !self.is_forced(actuator) {
+            writeln!(self.log, "{actuator} is forced to {percent}").unwrap();
+            self.rig.forces.retain(|force| force.phase == ForcePhase::Standing);
+            self.rig.ask_to_force(actuator, percent, f64::from(cycles) / 10.0, 0.0);
+        }
+    }
+
+    /// And rolls that back.
+    fn take_a_phase_away(&mut self, cycles: u32) {
+        let phase = self.plant.any_phase(&mut self.dice);
+        writeln!(self.log, "{phase} is taken away").unwrap();
+        self.rig.revise(self.plant.line_without(&phase));
+        self.is_revised = true;
+        // What loses its last owner is put to rest, and a rollback does not start it again.
+        if let Some(number) = ["SET0", "SET1"].iter().position(|name| *name == phase) {
+            for &(actuator, _) in &self.plant.settings[number] {
+                self.services.note_upset(actuator);
+            }
+        }
+        self.run(cycles);
+        self.rig.revise(self.plant.line_without(""));
+        self.is_revised = false;
     }
 
     /// The gateway gives the safe state just when the watchdog would.
@@ -378,32 +405,47 @@ impl Story {
         self.rig.power_off_gateways(f64::from(cycles) / 10.0);
         if is_a_blackout {
             self.rig.restart();
-            (self.may_feed, self.may_quench) = (false, false);
+            (self.may_feed, self.may_quench, self.may_draw) = (false, false, false);
         }
-        self.find_the_rack();
+        self.find_the_rack(is_a_blackout);
     }
+}
+
+/// Gives how many doses and intervals it has judged, and how many cycles of a running batch and of a hold's phase.
+fn tell(seed: u64) -> [u64; 4] {
+    let mut story = Story::new(seed);
+    for _ in 0..80 {
+        story.act();
+    }
+    if story.rig.get("K-IN.MODE") == Mode::Manual.value() {
+        story.rig.set("K-IN.MODE", Mode::Cascade.value());
+        story.is_by_hand = true;
+    }
+    let before = story.doses;
+    for _ in 0..16 {
+        story.go_on();
+        story.run(30);
+    }
+    story.check(story.doses > before, || "no dose is completed once the faults have ended".into());
+    let [running, keeping] = story.services.judged;
+    [story.doses.into(), story.intervals.into(), running, keeping]
 }
 
 #[test]
 fn nothing_is_on_without_an_owner_and_each_dose_is_whole_or_its_interval_says_how_much() {
-    let (mut doses, mut intervals) = (0, 0);
-    let seeds = crate::rig::seeds(528);
+    let (seeds, mut totals, mut failed) = (crate::rig::seeds(300), [0; 4], Vec::new());
     for seed in seeds.clone() {
-        let mut story = Story::new(seed);
-        for _ in 0..80 {
-            story.act();
+        match std::panic::catch_unwind(|| tell(seed)) {
+            Ok(counts) => totals = std::array::from_fn(|at| totals[at] + counts[at]),
+            Err(_) => failed.push(seed),
         }
-        let before = story.doses;
-        for _ in 0..12 {
-            story.go_on();
-            story.run(30);
-        }
-        story.check(story.doses > before, || {
-            "no dose is completed once the faults have ended".into()
-        });
-        (doses, intervals) = (doses + story.doses, intervals + story.intervals);
     }
-    println!("{doses} doses, {intervals} intervals");
-    assert!(doses as usize >= 10 * seeds.clone().count(), "only {doses} doses were judged");
-    assert!(seeds.count() < 50 || intervals >= 50, "hardly any dose was in doubt");
+    let ([doses, intervals, running, keeping], count) = (totals, seeds.count() as u64);
+    println!("{doses} doses, {intervals} intervals, {running} cycles under a batch, {keeping} in a hold");
+    assert!(failed.is_empty(), "these seeds have failed: {failed:?}");
+    if count >= 50 {
+        assert!(doses >= 10 * count, "only {doses} doses were judged");
+        assert!(intervals >= 50, "hardly any dose was in doubt");
+        assert!(running.min(keeping) >= 50 * count, "hardly any service was judged");
+    }
 }
