@@ -30,9 +30,12 @@ enum Lever {
     },
     /// A motor's or a loop's.
     Order(Order),
+    /// It `is_given` if the phase has last assigned anything but rest to it, whoever has put that back since.
     Point {
+        position: usize,
         slot: Slot,
         rest: f64,
+        is_given: Cell<bool>,
     },
     Output(Variable),
 }
@@ -68,7 +71,12 @@ impl Feed {
                 Link::Order(order) if order.kind != Kind::Followed => {
                     levers.push(Lever::Order(order));
                 }
-                _ => levers.push(Lever::Point { slot, rest: value_at_rest(line, point) }),
+                _ => {
+                    let _named = layout.name(Scope::Actuator(id));
+                    let (rest, is_given) =
+                        (value_at_rest(line, point), layout.cell_of(Scope::Order(point)));
+                    levers.push(Lever::Point { position, slot, rest, is_given });
+                }
             }
         }
         for &(point, variable) in outputs {
@@ -87,6 +95,25 @@ impl Feed {
             share: Share::new(layout),
             name,
         }
+    }
+
+    /// Call this with what each scan has assigned.
+    pub fn note_points(&self, scan: &mut Scan<'_>, assigned: &[Option<f64>]) {
+        for &lever in &self.levers {
+            if let Lever::Point { position, rest, is_given, .. } = lever
+                && let Some(value) = assigned[position]
+            {
+                scan.set(is_given, value != rest);
+            }
+        }
+    }
+
+    /// What it knows of those, each with the position of its external.
+    pub fn given_points(&self) -> impl Iterator<Item = (usize, Cell<bool>)> {
+        self.levers.iter().filter_map(|&lever| match lever {
+            Lever::Point { position, is_given, .. } => Some((position, is_given)),
+            _ => None,
+        })
     }
 
     /// Whether a scan has assigned to the actuator itself, and so would move it.
@@ -108,7 +135,11 @@ impl Feed {
         for &lever in &self.levers {
             match lever {
                 Lever::Valve { .. } => {}
-                Lever::Point { slot, rest } if scan.setting(slot) != rest => return true,
+                Lever::Point { slot, rest, is_given, .. }
+                    if scan.get(is_given) || scan.setting(slot) != rest =>
+                {
+                    return true;
+                }
                 Lever::Output(output) if output.read(&scan.next.state) != output.initial() => {
                     return true;
                 }

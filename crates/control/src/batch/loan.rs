@@ -44,13 +44,23 @@ impl Loan {
             };
             let is_borrowed = config.phases.iter().any(borrows);
             let kind = Output::of(line, target).map(|output| kind_of(line, point, output));
-            let is_a_batchs_motor = kind == Some(Kind::Command) && !request.moves.is_disjoint(&of_the_batch);
+            let is_a_batchs_motor =
+                kind == Some(Kind::Command) && !request.moves.is_disjoint(&of_the_batch);
             // Each has its words, since a revision may take a hold's phase away in the hold. The last stage keeps a `.MAN`.
             if line.catalog.kind(point) == PointKind::Written && kind != Some(Kind::Manual) {
                 let name = line.catalog.name(point).to_string();
                 let (slot, _named) = (layout.slot(point), layout.name(Scope::Item(&name)));
                 let (is_lent, found) = (layout.cell(), layout.cell());
-                all.push(Self { name, point, slot, kind, is_borrowed, is_a_batchs_motor, is_lent, found });
+                all.push(Self {
+                    name,
+                    point,
+                    slot,
+                    kind,
+                    is_borrowed,
+                    is_a_batchs_motor,
+                    is_lent,
+                    found,
+                });
             }
         }
         all.into()

@@ -56,21 +56,33 @@ impl Program {
                 start[address] = Word::Unknown;
             }
         }
-        let usual = Walk::of(&self.code, self.with(&start, usual), None)?;
-        let other = Walk::of(&self.code, self.with(&start, other), Some(&usual))?;
+        let (usual, mut start) = (self.with(&start, usual), self.with(&start, other));
+        for (word, usual) in start.iter_mut().zip(&usual) {
+            if let Some(value) = word.value()
+                && word != usual
+            {
+                *word = Word::Odd(value);
+            }
+        }
+        let usual = Walk::of(&self.code, usual, None)?;
+        let other = Walk::of(&self.code, start, Some(&usual))?;
         let assignees = self.assignees();
+        // An assignment may stand that the usual scan overrules.
+        let missed = usual.written.keys().filter(|key| !other.written.contains_key(key));
+        let last_missed = BTreeMap::from_iter(missed.map(|(site, address)| (*address, site)));
         let mut all = Vec::new();
-        for (key @ (site, address), &word) in &other.written {
+        for ((site, address), &word) in &other.written {
             let Some(&(to, scalar)) = assignees.get(address) else { continue };
-            let (end, usual_end) = (other.at_the_end(*address), usual.at_the_end(*address));
-            let value = if let Word::Known(word) = word { Some(scalar.number(word)) } else { None };
-            let is_overwritten = matches!(end, Word::Known(_)) && end != word;
-            let is_certain_only_now = value.is_some() && end == word && usual_end != word;
-            let differs = usual.get(key) != Some(word) || other.astray.contains(site);
+            let (end, usual_end) =
+                (other.at_the_end(*address).value(), usual.at_the_end(*address).value());
+            let is_overwritten = end.is_some() && end != word.value();
             if !is_overwritten {
-                let departs = differs || is_certain_only_now;
+                let value = word.value().map(|word| scalar.number(word));
+                let departs = word.departs()
+                    || last_missed.get(address).is_some_and(|&missed| missed > site)
+                    || end.is_some() && end != usual_end;
                 let line = site.last().map_or(0, |&at| self.code.lines[at as usize]);
-                let is_as_usual = value.is_some() && usual_end == word;
+                let is_as_usual = value.is_some() && usual_end == word.value();
                 all.push(Assignment { to, value, departs, is_as_usual, line });
             }
         }

@@ -11,10 +11,12 @@ const MOST_WORK: usize = 50_000_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Word {
     Known(u64),
+    /// Known, and not as in the usual scan.
+    Odd(u64),
     /// An offset into an array.
     Within(u64, u64),
     Unknown,
-    /// Unknown, and worked out in a way in which the usual scan does not.
+    /// Unknown, and not worked out as in the usual scan.
     Unusual,
 }
 
@@ -30,11 +32,12 @@ pub struct Walk<'a> {
     usual: Option<&'a Walk<'a>>,
     /// All that each instruction can write, if it can be reached.
     pub written: BTreeMap<(Site, Address), Word>,
+    /// The same one by one, as far as it is known. In a loop the first pass may know more than the others.
+    known: BTreeSet<((Site, Address), u64)>,
     /// The jumps that can go either way.
     forks: BTreeSet<Site>,
-    /// Whether it is on a way that hangs on a choice which the usual scan does not have, and what lies on such ways.
+    /// Whether it is on a way that hangs on a choice which only one of the two scans has.
     is_astray: bool,
-    pub astray: BTreeSet<Site>,
     end: Memory,
     site: Site,
     work: usize,
@@ -43,9 +46,9 @@ pub struct Walk<'a> {
 impl<'a> Walk<'a> {
     /// It gives up on a program that would take too long.
     pub fn of(code: &'a Code, start: Vec<Word>, usual: Option<&'a Self>) -> Option<Self> {
-        let (written, forks, is_astray, astray, end, site, work) = Default::default();
+        let (written, known, forks, is_astray, end, site, work) = Default::default();
         let mut walk =
-            Self { code, start, usual, written, forks, is_astray, astray, end, site, work };
+            Self { code, start, usual, written, known, forks, is_astray, end, site, work };
         walk.end = walk.unit(code.entries[0], Memory::new()).unwrap_or_default();
         (walk.work <= MOST_WORK).then_some(walk)
     }
@@ -58,12 +61,10 @@ impl<'a> Walk<'a> {
     fn unit(&mut self, entry: Label, memory: Memory) -> Option<Memory> {
         let (mut ahead, mut tops) = (BTreeMap::from([(entry, memory)]), BTreeMap::new());
         let mut returned = BTreeMap::new();
-        // The ways that lay ahead when it went astray. It is back once there are no others.
-        let mut others: Option<BTreeSet<Label>> = None;
+        let (was_astray, mut astray_until, mut last) = (self.is_astray, 0, entry);
         while let Some((at, mut memory)) = ahead.pop_first() {
-            if others.take_if(|others| ahead.keys().all(|it| others.contains(it))).is_some() {
-                self.is_astray = false;
-            }
+            astray_until = astray_until.max(self.end_of_lost_forks(last, at));
+            (self.is_astray, last) = (was_astray || at < astray_until, at);
             self.work += 1;
             if self.work > MOST_WORK {
                 return None;
@@ -71,18 +72,17 @@ impl<'a> Walk<'a> {
             self.site.push(at);
             match self.code.ops[at as usize] {
                 Op::Jump { to } => _ = self.meet(&mut ahead, to, memory),
-                Op::JumpIf { a, is, to } => match self.read(&memory, a) {
-                    Word::Known(word) => {
-                        self.meet(&mut ahead, if (word != 0) == is { to } else { at + 1 }, memory);
-                    }
-                    word => {
+                Op::JumpIf { a, is, to } => {
+                    let word = self.read(&memory, a);
+                    let is_usual = self.usual.is_none_or(|it| it.forks.contains(&self.site));
+                    if word.value().is_none() {
                         self.forks.insert(self.site.clone());
-                        let is_new = self.usual.is_some_and(|it| !it.forks.contains(&self.site));
-                        if (is_new || word == Word::Unusual) && !self.is_astray {
-                            others = Some(ahead.keys().copied().collect());
-                            self.is_astray = true;
+                        if word == Word::Unusual || !is_usual {
+                            astray_until = astray_until.max(self.end_of_choice(at));
                         }
-                        for (label, holds) in [(to, is), (at + 1, !is)] {
+                    }
+                    for (label, holds) in [(to, is), (at + 1, !is)] {
+                        if word.value().is_none_or(|value| (value != 0) == holds) {
                             let mut memory = memory.clone();
                             self.work += memory.len();
                             if word == Word::Unknown {
@@ -91,7 +91,7 @@ impl<'a> Walk<'a> {
                             self.meet(&mut ahead, label, memory);
                         }
                     }
-                },
+                }
                 Op::Loop { to } => {
                     if self.meet(&mut tops, to, memory) {
                         self.meet(&mut ahead, to, tops[&to].clone());
@@ -111,7 +111,36 @@ impl<'a> Walk<'a> {
             }
             self.site.pop();
         }
+        self.is_astray = was_astray;
         returned.remove(&entry)
+    }
+
+    /// Where the last choice ends that the usual scan has between these two instructions, and this one has not had.
+    fn end_of_lost_forks(&mut self, from: Label, to: Label) -> Label {
+        let Some(usual) = self.usual else { return 0 };
+        let [from, to] = [from.min(to), to].map(|label| [&self.site[..], &[label]].concat());
+        let mut end = 0;
+        for site in usual.forks.range(from..to) {
+            if site.len() == self.site.len() + 1 && !self.forks.contains(site) {
+                end = end.max(self.end_of_choice(site[site.len() - 1]));
+            }
+        }
+        end
+    }
+
+    /// The first instruction that every way from this jump comes to.
+    fn end_of_choice(&mut self, jump: Label) -> Label {
+        let (mut at, mut end) = (jump, jump + 1);
+        while at < end {
+            self.work += 1;
+            match self.code.ops[at as usize] {
+                Op::Jump { to } | Op::JumpIf { to, .. } => end = end.max(to),
+                Op::Return => return Label::MAX,
+                _ => {}
+            }
+            at += 1;
+        }
+        end
     }
 
     /// One more way leads to a label. Returns whether that makes a difference.
@@ -138,13 +167,17 @@ impl<'a> Walk<'a> {
             Op::Copy { to, from, words } => return self.copy(memory, to, from, words),
             Op::Load { to, from, offset, words } => {
                 return match read(offset) {
-                    Word::Known(offset) => self.copy(memory, to, from + offset as Address, words),
+                    Word::Known(offset) | Word::Odd(offset) => {
+                        self.copy(memory, to, from + offset as Address, words)
+                    }
                     offset => self.fill(memory, to, words, Word::Unknown.or(offset)),
                 };
             }
             Op::Store { to, from, offset, words } => {
                 return match read(offset) {
-                    Word::Known(offset) => self.copy(memory, to + offset as Address, from, words),
+                    Word::Known(offset) | Word::Odd(offset) => {
+                        self.copy(memory, to + offset as Address, from, words)
+                    }
                     Word::Within(first, last) => {
                         let (word, span) = (read(from), (last - first) as Address + words);
                         self.fill(memory, to + first as Address, span, Word::Unknown.or(word));
@@ -155,7 +188,7 @@ impl<'a> Walk<'a> {
             Op::Index { to, index, low, count, stride } => {
                 let (last, stride) = (u64::from(count).saturating_sub(1), u64::from(stride));
                 match read(index) {
-                    Word::Known(index) => {
+                    Word::Known(index) | Word::Odd(index) => {
                         (to, Word::Known(index.wrapping_sub(low as u64).min(last) * stride))
                     }
                     _ => (to, Word::Within(0, last * stride)),
@@ -191,18 +224,24 @@ impl<'a> Walk<'a> {
     fn write(&mut self, memory: &mut Memory, address: Address, mut word: Word) {
         self.work += 10;
         let key = (self.site.clone(), address);
-        if word == Word::Unknown && self.usual.is_some_and(|it| it.get(&key) != Some(word)) {
-            word = Word::Unusual;
+        if let Some(usual) = self.usual {
+            word = match word {
+                Word::Known(value) | Word::Odd(value) => {
+                    let is_usual = usual.known.contains(&(key.clone(), value)) && !self.is_astray;
+                    if is_usual { Word::Known(value) } else { Word::Odd(value) }
+                }
+                Word::Unknown if usual.get(&key) != Some(word) || self.is_astray => Word::Unusual,
+                _ => word,
+            };
+        }
+        if let Word::Known(value) = word {
+            self.known.insert((key.clone(), value));
         }
         self.written.entry(key).and_modify(|all| *all = all.or(word)).or_insert(word);
-        if self.is_astray {
-            self.astray.insert(self.site.clone());
-            word = Word::Unusual;
-        }
         self.put(memory, address, word);
     }
 
-    pub fn get(&self, key: &(Site, Address)) -> Option<Word> {
+    fn get(&self, key: &(Site, Address)) -> Option<Word> {
         self.written.get(key).copied()
     }
 
@@ -220,25 +259,42 @@ impl<'a> Walk<'a> {
 }
 
 impl Word {
+    pub fn value(self) -> Option<u64> {
+        match self {
+            Self::Known(value) | Self::Odd(value) => Some(value),
+            _ => None,
+        }
+    }
+
+    pub fn departs(self) -> bool {
+        matches!(self, Self::Odd(_) | Self::Unusual)
+    }
+
     /// What is known of a word that is one of two.
     fn or(self, other: Self) -> Self {
         match (self, other) {
             _ if self == other => self,
-            (Self::Unusual, _) | (_, Self::Unusual) => Self::Unusual,
+            (Self::Known(a), Self::Odd(b)) | (Self::Odd(a), Self::Known(b)) if a == b => {
+                Self::Odd(a)
+            }
+            _ if self.departs() || other.departs() => Self::Unusual,
             _ => Self::Unknown,
         }
     }
 
     fn map(self, function: impl Fn(u64) -> Option<u64>) -> Self {
         match self {
-            Self::Known(word) => function(word).map_or(Self::Unknown, Self::Known),
+            Self::Known(word) | Self::Odd(word) => {
+                function(word).map_or(Self::Unknown, Self::Known)
+            }
             other => other.or(Self::Unknown),
         }
     }
 
     fn with(self, op: Binary, on: Scalar, other: Self) -> Self {
         use Word::{Known, Within};
-        match (op, self, other) {
+        let plain = |word: Self| word.value().map_or(word, Known);
+        match (op, plain(self), plain(other)) {
             (_, Known(a), Known(b)) => self.map(|_| op.apply(on, a, b, &mut 0).ok()),
             (Binary::And | Binary::Multiply, Known(0), _)
             | (Binary::And | Binary::Multiply, _, Known(0)) => Known(0),

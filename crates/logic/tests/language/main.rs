@@ -4,6 +4,7 @@ mod assignments;
 mod blocks;
 mod elsewhere;
 mod faults;
+mod foresight;
 mod generated;
 mod memory;
 mod mistakes;

@@ -133,3 +133,11 @@ fn the_batchs_motor_that_a_person_has_started_again_in_the_hold_runs_on() {
     rig.run(1.0);
     assert_eq!(rig.output("D-PUMP"), 100.0);
 }
+
+#[test]
+fn a_dose_whose_request_someone_else_takes_back_holds_and_is_not_complete() {
+    let body = "IF State = Running THEN T(TRUE, T#6s); Done := T.Q; IF NOT Once THEN OPEN := TRUE; END_IF; Once := TRUE; END_IF;";
+    let mut rig = started(body, &[]);
+    give(&mut rig, "K-OPEN", 0.0, 9.0);
+    assert!(state(&rig) == BatchState::Held && has_held_for(&rig, "in vain for K-XV"));
+}

@@ -20,7 +20,19 @@ use self::services::Services;
 use super::*;
 
 const AT_THE_RACK: [&str; 13] = [
-    "K-FEED", PUMP, "K-FV", "K-CV", "K-XV", "K-YV", QUENCH, STIRRER, "K-FAN", JACKET, "K-RV", "K-ZV", NEIGHBOURS_FEED,
+    "K-FEED",
+    PUMP,
+    "K-FV",
+    "K-CV",
+    "K-XV",
+    "K-YV",
+    QUENCH,
+    STIRRER,
+    "K-FAN",
+    JACKET,
+    "K-RV",
+    "K-ZV",
+    NEIGHBOURS_FEED,
 ];
 const PUMP: &str = "K-PUMP";
 const JACKET: &str = "K-JV";
@@ -82,7 +94,8 @@ impl Story {
     fn new(seed: u64) -> Self {
         let mut dice = Rng::with_seed(seed);
         let plant = Plant::new(&mut dice);
-        let dosers = plant.feeds.iter().map(|&actuator| Doser { actuator, state: Idle, fed: 0, said: 0 });
+        let dosers =
+            plant.feeds.iter().map(|&actuator| Doser { actuator, state: Idle, fed: 0, said: 0 });
         let mut rig = Rig::of(plant.line_without(""));
         // A revision starts the simulated process afresh.
         rig.force("K-TT", 10.0);
@@ -356,6 +369,7 @@ impl Story {
         self.rig.set(&format!("{motor}.CMD"), 0.0);
         self.services.note_upset(motor);
         self.services.stopped.insert(motor);
+        self.services.is_stop_fresh = true;
     }
 
     fn force_an_output(&mut self, cycles: u32) {
@@ -383,6 +397,21 @@ impl Story {
         self.run(cycles);
         self.rig.revise(self.plant.line_without(""));
         self.is_revised = false;
+    }
+
+    /// A rollback does not undo what was put to rest for want of an owner, so a person must.
+    fn mend_after_revisions(&mut self) {
+        if self.rig.get("K-IN.MODE") == Mode::Manual.value() {
+            self.rig.set("K-IN.MODE", Mode::Cascade.value());
+            self.is_by_hand = true;
+        }
+        let is_stranded = |(number, doser): (usize, &Doser)| {
+            let was_taken = self.log.contains(&format!("P{number} is taken away"));
+            was_taken && doser.actuator == "K-YV" && doser.state.is_active()
+        };
+        if self.dosers.iter().enumerate().any(is_stranded) {
+            self.rig.set("K-ASK", 1.0);
+        }
     }
 
     /// The gateway gives the safe state just when the watchdog would.
@@ -417,10 +446,7 @@ fn tell(seed: u64) -> [u64; 4] {
     for _ in 0..80 {
         story.act();
     }
-    if story.rig.get("K-IN.MODE") == Mode::Manual.value() {
-        story.rig.set("K-IN.MODE", Mode::Cascade.value());
-        story.is_by_hand = true;
-    }
+    story.mend_after_revisions();
     let before = story.doses;
     for _ in 0..16 {
         story.go_on();
@@ -441,7 +467,9 @@ fn nothing_is_on_without_an_owner_and_each_dose_is_whole_or_its_interval_says_ho
         }
     }
     let ([doses, intervals, running, keeping], count) = (totals, seeds.count() as u64);
-    println!("{doses} doses, {intervals} intervals, {running} cycles under a batch, {keeping} in a hold");
+    println!(
+        "{doses} doses, {intervals} intervals, {running} cycles under a batch, {keeping} in a hold"
+    );
     assert!(failed.is_empty(), "these seeds have failed: {failed:?}");
     if count >= 50 {
         assert!(doses >= 10 * count, "only {doses} doses were judged");

@@ -20,6 +20,7 @@ pub struct Services {
     ever_upset: BTreeSet<&'static str>,
     /// The motors that a person has stopped, which only a step may start again.
     pub stopped: BTreeSet<&'static str>,
+    pub is_stop_fresh: bool,
     /// The jacket's setpoint, if a person has given one since the last step did.
     pub setpoint: Option<f64>,
     /// Whether the jacket has been forced in this batch. A loop in manual stays where that leaves it.
@@ -46,6 +47,7 @@ impl Story {
         if !self.is_revised {
             self.note_settings();
         }
+        self.services.is_stop_fresh = false;
         for motor in [STIRRER, "K-FAN", PUMP] {
             let state = MotorState::of(self.rig.get(&format!("{motor}.STATE")));
             if state == Some(MotorState::Tripped) || self.is_silent {
@@ -76,7 +78,8 @@ impl Story {
     fn note_settings(&mut self) {
         let number = self.rig.get("K-BATCH.NUMBER");
         if number != self.services.batch {
-            self.services = Services { batch: number, judged: self.services.judged, ..Services::default() };
+            self.services =
+                Services { batch: number, judged: self.services.judged, ..Services::default() };
         }
         for number in 0..2 {
             let is_complete = BatchState::of(self.shown(&self.plant.setter(number))) == Complete;
@@ -89,8 +92,10 @@ impl Story {
                 continue;
             }
             for &(actuator, wish) in &self.plant.settings[number] {
-                self.services.stopped.remove(actuator);
-                if !self.is_silent {
+                // A stop in the same cycle outranks the step's order.
+                let is_just_stopped =
+                    self.services.stopped.remove(actuator) && self.services.is_stop_fresh;
+                if !self.is_silent && !is_just_stopped {
                     self.services.upset.remove(actuator);
                 }
                 if matches!(wish, Wish::Controls(_)) {
