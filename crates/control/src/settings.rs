@@ -327,7 +327,12 @@ impl Settings {
         let written = self.saved[slot.index as usize].as_deref().copied();
         let initial = Setting::new(slot.initial(), LogPosition::default(), Writer::Client(None));
         let saved = written.or((held.value != initial.value).then_some(initial))?;
+        // A revision has taken away the logic that replied so, and has put the point to rest.
+        let is_overtaken = saved.writer == Writer::Control
+            && (held.author, position.is_some()) == (Author::Control, true)
+            && held.value != saved.value;
         let is_echo = is_our_reply(saved)
+            || is_overtaken
             || saved.serial != Serial::default()
                 && saved.serial <= held.serial
                 && (held.author != Author::Log || held.value == saved.value);

@@ -247,6 +247,16 @@ impl BatchBlock {
         None
     }
 
+    /// Another unit may have taken a step's equipment while a revision had taken that step away.
+    pub(super) fn is_in_use_elsewhere(&self, scan: &Scan<'_>, phase: &PhaseBlock) -> bool {
+        let others = scan.section.batches().filter(|other| other.unit != self.unit);
+        others.flat_map(BatchBlock::steps).any(|theirs| {
+            let is_using = matches!(scan.get(theirs.state), Starting | Running)
+                || scan.get(theirs.work) != Work::None;
+            is_using && !theirs.equipment.owns.is_disjoint(&phase.equipment.owns)
+        })
+    }
+
     /// A step keeps its equipment through a hold, and until its end is saved. So no blackout recalls two owners.
     fn has(&self, scan: &Scan<'_>, id: ActuatorId) -> bool {
         let saved = self.outbox.saved(&scan.next.state);

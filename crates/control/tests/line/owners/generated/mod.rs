@@ -79,8 +79,9 @@ struct Story {
     may_draw: bool,
     /// Whether the hold's phase, and the other unit's, ran in the last cycle.
     were_running: [bool; 2],
-    /// Whether a revision has taken a phase away.
+    /// Whether a revision has taken a phase away, and whether one has ever taken a dose's.
     is_revised: bool,
+    was_revised: bool,
     /// Whether a person has had to put the inner loop back in cascade after that.
     is_by_hand: bool,
     /// Whether this batch has given the dump a limit, and that is saved.
@@ -115,6 +116,7 @@ impl Story {
             may_draw: false,
             were_running: [false; 2],
             is_revised: false,
+            was_revised: false,
             is_by_hand: false,
             has_a_limit: false,
             doses: 0,
@@ -225,8 +227,10 @@ impl Story {
         let now = ["K-KEEP", "L-DRAW"].map(|phase| self.state_of(phase) == Running);
         let before = std::mem::replace(&mut self.were_running, now);
         let (was_keeping, was_drawing) = (now[0] || before[0], now[1] || before[1]);
-        let has_pump = |doser: &Doser| doser.actuator == PUMP && doser.state.is_active();
-        let is_drawing = self.state_of("L-DRAW").is_active();
+        // A step keeps it through a hold, unless a revision has taken that away meanwhile.
+        let has_it = |state: BatchState| state == Running || state.is_active() && !self.was_revised;
+        let has_pump = |doser: &Doser| doser.actuator == PUMP && has_it(doser.state);
+        let is_drawing = has_it(self.state_of("L-DRAW"));
         self.check(!is_drawing || !self.dosers.iter().any(has_pump), || "two have the pump".into());
         for (position, actuator) in AT_THE_RACK.into_iter().enumerate() {
             let is_on = self.rig.output(actuator) > 0.0;
@@ -388,6 +392,7 @@ impl Story {
         writeln!(self.log, "{phase} is taken away").unwrap();
         self.rig.revise(self.plant.line_without(&phase));
         self.is_revised = true;
+        self.was_revised |= phase.starts_with('P');
         // What loses its last owner is put to rest, and a rollback does not start it again.
         if let Some(number) = ["SET0", "SET1"].iter().position(|name| *name == phase) {
             for &(actuator, _) in &self.plant.settings[number] {

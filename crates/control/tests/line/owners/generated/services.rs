@@ -70,7 +70,8 @@ impl Story {
         if services.running > SETTLING {
             self.judge_the_batchs();
         }
-        if self.services.keeping > SETTLING && self.state_of("K-KEEP") == Running {
+        if self.services.keeping > SETTLING && !self.is_silent && self.state_of("K-KEEP") == Running
+        {
             self.judge_the_holds();
         }
     }
@@ -129,7 +130,7 @@ impl Story {
     /// While the hold's phase works, each is as that asks, whatever the paused steps do.
     fn judge_the_holds(&mut self) {
         for &(actuator, wish) in &self.plant.in_a_hold {
-            let may_be_off = self.services.ever_upset.contains(actuator) || self.is_silent;
+            let may_be_off = self.services.ever_upset.contains(actuator);
             let is_right = match (actuator, wish) {
                 // Their readings have a say.
                 ("K-FV" | "K-CV" | "K-XV" | "K-YV", _) => true,
