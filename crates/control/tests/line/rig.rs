@@ -490,7 +490,11 @@ fn cycles(seconds: f64) -> u32 {
 /// So many, or those that `BATON_SEEDS` names.
 pub fn seeds(count: u64) -> std::ops::Range<u64> {
     let Ok(range) = std::env::var("BATON_SEEDS") else { return 0..count };
-    let (first, end) = range.split_once("..").expect("BATON_SEEDS is FIRST..END");
+    if let Some((first, count)) = range.split_once('+') {
+        let first: u64 = first.parse().unwrap();
+        return first..first + count.parse::<u64>().unwrap();
+    }
+    let (first, end) = range.split_once("..").expect("BATON_SEEDS is FIRST..END or FIRST+COUNT");
     first.parse().unwrap()..end.parse().unwrap()
 }
 

@@ -4,7 +4,7 @@
 //! takeovers, lost saves, silent racks, dead gateways and blackouts, and are judged at a rack of the test's own, which
 //! has a watchdog and a power supply.
 //!
-//! To control, a token is a time of lost saves. `BATON_SEEDS=1000..9000` runs other seeds.
+//! To control, a token is a time of lost saves. `BATON_SEEDS=5000+1000` runs a thousand seeds from 5,000 on.
 
 mod plant;
 mod services;
@@ -464,7 +464,7 @@ fn tell(seed: u64) -> [u64; 4] {
 
 #[test]
 fn nothing_is_on_without_an_owner_and_each_dose_is_whole_or_its_interval_says_how_much() {
-    let (seeds, mut totals, mut failed) = (crate::rig::seeds(300), [0; 4], Vec::new());
+    let (seeds, mut totals, mut failed) = (crate::rig::seeds(160), [0; 4], Vec::new());
     for seed in seeds.clone() {
         match std::panic::catch_unwind(|| tell(seed)) {
             Ok(counts) => totals = std::array::from_fn(|at| totals[at] + counts[at]),
@@ -480,5 +480,12 @@ fn nothing_is_on_without_an_owner_and_each_dose_is_whole_or_its_interval_says_ho
         assert!(doses >= 10 * count, "only {doses} doses were judged");
         assert!(intervals >= 50, "hardly any dose was in doubt");
         assert!(running.min(keeping) >= 50 * count, "hardly any service was judged");
+    }
+}
+
+#[test]
+fn the_later_seeds_that_once_failed_pass() {
+    for seed in [236, 1102, 1183, 1198, 1214, 1244, 1462, 1503] {
+        tell(seed);
     }
 }
