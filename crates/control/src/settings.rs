@@ -300,8 +300,11 @@ impl<'a> Reader<'a> {
     fn new_entry(&self, slot: Slot, held: Held) -> Option<Offer> {
         let entry = self.settings.latest(slot);
         let is_new = Some(entry.position) > self.position && self.settings.is_written(slot);
-        let is_our_reply =
-            entry.writer == Writer::Control && slot.is_kept && self.position.is_some();
+        // A revision may have taken away the logic that replied so, and have put the point to rest.
+        let is_overtaken = held.author == Author::Control && held.value != entry.value;
+        let is_our_reply = entry.writer == Writer::Control
+            && (slot.is_kept || is_overtaken)
+            && self.position.is_some();
         (is_new && !is_our_reply && !held.has_had(&entry)).then(|| self.with_earlier(slot, entry))
     }
 

@@ -20,6 +20,7 @@ pub struct Program {
     /// By the offset of each output: the word that says whether the scan has assigned it.
     pub(crate) marks: HashMap<u32, Address>,
     pub(crate) keeps_time: bool,
+    pub(crate) reads_the_clock: bool,
     /// Each source's name, and how many lines it has.
     pub(crate) files: Vec<(String, u32)>,
 }
@@ -130,6 +131,11 @@ impl Program {
         self.keeps_time
     }
 
+    /// Whether it calls `TIME()` outside the standard timers, so that any of its numbers may be a reading of that.
+    pub fn reads_the_clock(&self) -> bool {
+        self.reads_the_clock
+    }
+
     /// How many words it remembers.
     pub fn words(&self) -> usize {
         self.kept.iter().map(Range::len).sum()
@@ -238,6 +244,13 @@ impl Run<'_> {
         self.memory[machine::CYCLE as usize] = Scalar::Time.word(moment.elapsed_ms as f64);
         self.memory[machine::MEMORY_LOST as usize] = moment.has_lost_memory.into();
         self.program.code.run(&mut self.memory, budget)
+    }
+
+    /// The words that last until the next scan.
+    pub fn kept(&self) -> Vec<u64> {
+        let mut kept = vec![0; self.program.words()];
+        self.keep(&mut kept);
+        kept
     }
 
     /// Writes out the words that last until the next scan. After a fault, do not.

@@ -2,11 +2,12 @@
 
 use baton_model::{ActuatorId, Mode, PointId, Request, as_shown};
 
+use super::shares::Share;
 use crate::carry::Scope;
 use crate::layout::{Layout, Slot};
 use crate::owners::value_at_rest;
 use crate::program::{Guarded, Kind, Link, Order, Routine, Variable};
-use crate::scan::{Millis, Scan};
+use crate::scan::Scan;
 use crate::state::Cell;
 
 #[derive(Debug)]
@@ -18,6 +19,7 @@ pub struct Feed {
     levers: Box<[Lever]>,
     /// By the phase's last scan.
     pub is_asked: Cell<bool>,
+    pub share: Share,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -28,9 +30,12 @@ enum Lever {
     },
     /// A motor's or a loop's.
     Order(Order),
+    /// It `is_given` if the phase has last assigned anything but rest to it, whoever has put that back since.
     Point {
+        position: usize,
         slot: Slot,
         rest: f64,
+        is_given: Cell<bool>,
     },
     Output(Variable),
 }
@@ -66,7 +71,12 @@ impl Feed {
                 Link::Order(order) if order.kind != Kind::Followed => {
                     levers.push(Lever::Order(order));
                 }
-                _ => levers.push(Lever::Point { slot, rest: value_at_rest(line, point) }),
+                _ => {
+                    let _named = layout.name(Scope::Actuator(id));
+                    let (rest, is_given) =
+                        (value_at_rest(line, point), layout.cell_of(Scope::Order(point)));
+                    levers.push(Lever::Point { position, slot, rest, is_given });
+                }
             }
         }
         for &(point, variable) in outputs {
@@ -75,13 +85,35 @@ impl Feed {
             }
         }
         let name = line.actuators[id.index()].name.clone();
+        let guarded = Guarded::of(layout, id).expect("a feed is near, and has a safe state");
+        let _named = layout.name(Scope::Item(&name));
         Self {
             id,
-            guarded: Guarded::of(layout, id).expect("a feed is near, and has a safe state"),
+            guarded,
             levers: levers.into(),
-            is_asked: layout.cell_of(Scope::Item(&name)),
+            is_asked: layout.cell(),
+            share: Share::new(layout),
             name,
         }
+    }
+
+    /// Call this with what each scan has assigned.
+    pub fn note_points(&self, scan: &mut Scan<'_>, assigned: &[Option<f64>]) {
+        for &lever in &self.levers {
+            if let Lever::Point { position, rest, is_given, .. } = lever
+                && let Some(value) = assigned[position]
+            {
+                scan.set(is_given, value != rest);
+            }
+        }
+    }
+
+    /// What it knows of those, each with the position of its external.
+    pub fn given_points(&self) -> impl Iterator<Item = (usize, Cell<bool>)> {
+        self.levers.iter().filter_map(|&lever| match lever {
+            Lever::Point { position, is_given, .. } => Some((position, is_given)),
+            _ => None,
+        })
     }
 
     /// Whether a scan has assigned to the actuator itself, and so would move it.
@@ -103,7 +135,11 @@ impl Feed {
         for &lever in &self.levers {
             match lever {
                 Lever::Valve { .. } => {}
-                Lever::Point { slot, rest } if scan.setting(slot) != rest => return true,
+                Lever::Point { slot, rest, is_given, .. }
+                    if scan.get(is_given) || scan.setting(slot) != rest =>
+                {
+                    return true;
+                }
                 Lever::Output(output) if output.read(&scan.next.state) != output.initial() => {
                     return true;
                 }
@@ -127,12 +163,6 @@ impl Feed {
             (Some(false), _) => is_opened,
             (None, _) => is_opened || setpoint == Some(true),
         }
-    }
-
-    /// For how long it may stay on, once nothing is heard of its device.
-    pub fn patience(&self, scan: &Scan<'_>) -> Millis {
-        let watchdog = self.guarded.device.map(|device| device.watchdog).unwrap_or_default();
-        watchdog.max(scan.timing.hold).as_millis() as Millis
     }
 
     /// Whether something other than control has shut it, or opened it, since the last step.

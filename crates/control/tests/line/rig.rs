@@ -21,6 +21,8 @@ pub struct Rig {
     pub line: Line,
     /// Whether what control asks to have saved is lost on the way.
     pub loses_saves: bool,
+    /// Whether the holder is a survivor, whose books no majority vouches for.
+    pub is_alone: bool,
     /// How many batches control has asked to have saved.
     pub batches: usize,
     pub books: baton_model::OpenBooks,
@@ -140,6 +142,7 @@ impl Rig {
         };
         let mut rig = Self {
             loses_saves: false,
+            is_alone: false,
             batches: 0,
             books: Default::default(),
             last: Vec::new(),
@@ -458,7 +461,7 @@ impl Rig {
             offers: self.settings[at].offers(section, &self.last[at].state),
             through: self.settings[at].through(section, &self.last[at].state),
             books: self.books.clone(),
-            is_confirmed: true,
+            is_confirmed: !self.is_alone,
             unsettled: Vec::new(),
             forces: self.forces.as_slice().into(),
         }
@@ -487,7 +490,11 @@ fn cycles(seconds: f64) -> u32 {
 /// So many, or those that `BATON_SEEDS` names.
 pub fn seeds(count: u64) -> std::ops::Range<u64> {
     let Ok(range) = std::env::var("BATON_SEEDS") else { return 0..count };
-    let (first, end) = range.split_once("..").expect("BATON_SEEDS is FIRST..END");
+    if let Some((first, count)) = range.split_once('+') {
+        let first: u64 = first.parse().unwrap();
+        return first..first + count.parse::<u64>().unwrap();
+    }
+    let (first, end) = range.split_once("..").expect("BATON_SEEDS is FIRST..END or FIRST+COUNT");
     first.parse().unwrap()..end.parse().unwrap()
 }
 

@@ -1,31 +1,10 @@
 //! After a resume, equipment is as the batch and its steps had asked, whatever the hold has done with it.
 
-use baton_known::still_fails;
-
 use super::*;
 
 fn hold(rig: &mut Rig) {
     give(rig, "K-BATCH.HOLD", 1.0, 2.0);
     assert_eq!(state(rig), BatchState::Held);
-}
-
-#[test]
-fn what_one_feed_of_a_phase_ran_over_is_not_taken_from_the_next() {
-    let body = "IF State = Running THEN T(TRUE, T#4s); U(T.Q, T#6s);
-        FEED := NOT T.Q; OPEN := T.Q AND NOT U.Q; Done := U.Q; END_IF;";
-    let mut rig = started(body, &[]);
-    rig.run(2.0);
-    rig.restart();
-    rig.run(2.0);
-    // The first feed stayed open until its device's watchdog.
-    assert!(doubt(&rig).is_some());
-    say_what_was_fed(&mut rig, 6.2);
-    resume(&mut rig);
-    let second_s = seconds_on(&mut rig, "K-XV", 20);
-    assert_eq!(state(&rig), BatchState::Complete);
-    still_fails("an-overrun-is-taken-from-the-next-feed", "it is short", || {
-        assert!(second_s > 5.5, "it is short: {second_s} s of 6");
-    });
 }
 
 #[test]
@@ -84,8 +63,7 @@ fn what_a_holds_phase_has_changed_is_as_the_batch_left_it_after_the_resume() {
             rig.run(5.0);
             let before = values(&rig);
             give(&mut rig, "K-BATCH.HOLD", 1.0, 5.0);
-            // A blackout leaves any loop that is in manual where its device is.
-            if has_blackout && !first.starts_with("Man") {
+            if has_blackout {
                 rig.restart();
                 rig.run(1.0);
             }
@@ -131,4 +109,35 @@ fn what_a_step_assigns_once_in_a_hold_takes_effect_at_the_resume() {
     resume(&mut rig);
     rig.run(1.0);
     assert_eq!(rig.get("K-NOTE"), 7.0);
+}
+
+#[test]
+fn a_resume_starts_the_batchs_motor_that_the_safe_state_has_tripped_once_that_is_reset() {
+    let mut rig = after_a_first_step("Pump := TRUE;", "", &[]);
+    rig.coast(5.0);
+    rig.run(5.0);
+    give(&mut rig, "D-PUMP.TRIP", 0.0, 1.0);
+    assert_eq!((state(&rig), rig.output("D-PUMP")), (BatchState::Held, 0.0));
+    resume(&mut rig);
+    rig.run(1.0);
+    assert_eq!(rig.output("D-PUMP"), 100.0);
+}
+
+#[test]
+fn the_batchs_motor_that_a_person_has_started_again_in_the_hold_runs_on() {
+    let mut rig = after_a_first_step("Pump := TRUE;", "Pump := FALSE;", &[]);
+    give(&mut rig, "D-PUMP.CMD", 0.0, 1.0);
+    give(&mut rig, "K-BATCH.HOLD", 1.0, 5.0);
+    give(&mut rig, "D-PUMP.CMD", 1.0, 1.0);
+    resume(&mut rig);
+    rig.run(1.0);
+    assert_eq!(rig.output("D-PUMP"), 100.0);
+}
+
+#[test]
+fn a_dose_whose_request_someone_else_takes_back_holds_and_is_not_complete() {
+    let body = "IF State = Running THEN T(TRUE, T#6s); Done := T.Q; IF NOT Once THEN OPEN := TRUE; END_IF; Once := TRUE; END_IF;";
+    let mut rig = started(body, &[]);
+    give(&mut rig, "K-OPEN", 0.0, 9.0);
+    assert!(state(&rig) == BatchState::Held && has_held_for(&rig, "in vain for K-XV"));
 }

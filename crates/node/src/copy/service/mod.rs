@@ -16,6 +16,7 @@ mod programs;
 mod recorder;
 mod records;
 mod refusals;
+mod retained;
 mod revisions;
 mod roles;
 mod shelves;
