@@ -89,6 +89,14 @@ groups:
           summary: "Control lost its memory at {{ $labels.gateway }} of {{ $labels.line }}"
           remedy: "Check the loops without integral action, the ramps and the delays there."
 
+      - alert: BatonOverrideListed
+        expr: max by (line) (baton_overrides) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Control of {{ $labels.line }} does not use some saved values"
+          remedy: "Compare them with `baton overrides`, and keep or drop each."
+
       - alert: BatonTakeover
         expr: sum by (line) (increase(baton_elections_total{cause=~"holder_failed|gateways_lost"}[10m])) > 0
         labels: {severity: warning}

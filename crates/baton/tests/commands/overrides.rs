@@ -53,6 +53,16 @@ fn a_lost_survivors_values_are_listed_until_they_are_kept_or_dropped() {
     assert_eq!(reading.quality, Quality::Unsaved);
     assert!(site.wait_for_health("degraded").to_string().contains("baton overrides"));
     site.fails("backup backup.json", "baton overrides");
+    assert!(
+        block_on(plant.client("a").metrics())
+            .unwrap()
+            .lines()
+            .any(|it| it.starts_with("baton_overrides") && it.ends_with(" 2"))
+    );
+    let file = std::fs::read_to_string(site.path("plant/lines/line-01/line.toml")).unwrap();
+    std::fs::write(site.path("edited.toml"), file.replace("span = [1, 10]", "span = [1, 9]"))
+        .unwrap();
+    site.fails("apply plant edited.toml --yes", "baton overrides");
     site.fails("overrides --drop NO-SUCH-POINT", "has no override");
 
     site.ok(&format!("overrides --keep {KEPT}"));

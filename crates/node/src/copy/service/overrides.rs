@@ -1,10 +1,12 @@
 //! The overrides that the log has listed.
 
 use baton_api::{ListedOverride, OverrideSide};
-use baton_model::OverrideKind;
+use baton_control::codes;
+use baton_model::{Line, OverrideKind, PointId, Settlement};
 
 use super::points::open_state;
 use super::{Refusal, Service};
+use crate::copy::point_thread::PointThread;
 
 impl Service {
     /// By their points' names.
@@ -35,4 +37,27 @@ impl Service {
         });
         listed.map_err(|error| self.refusal(error))
     }
+}
+
+/// A revision is planned from the saved values, so it may not change a point of which control uses another.
+pub(super) fn check_untouched(
+    thread: &PointThread,
+    next: &Line,
+    settled: &[Settlement],
+) -> Result<(), Refusal> {
+    let meaning = |line: &Line, point: PointId| {
+        (line.catalog.unit(point).to_owned(), line.catalog.span(point), codes::names(line, point))
+    };
+    for (point, _) in thread.replica.overrides() {
+        let name = thread.line.catalog.name(point).to_string();
+        let later = next.catalog.find(&name).map(|point| meaning(next, point));
+        if later != Some(meaning(&thread.line, point)) || settled.iter().any(|it| it.point == name)
+        {
+            return Err(Refusal::Conflict(format!(
+                "this revision changes {name}, whose saved value control does not use; nothing was \
+                 changed. Keep or drop its override with `baton overrides`, and apply again"
+            )));
+        }
+    }
+    Ok(())
 }

@@ -224,6 +224,7 @@ impl Service {
         };
         let result = loop {
             let answer = self.change(|thread, now| {
+                super::overrides::check_untouched(thread, &line, &settled)?;
                 check_in_use(thread, &line, now).map(|()| hand_in(thread, now))
             })?;
             let is_as_planned = answer.is_ok();

@@ -96,6 +96,7 @@ pub struct Metrics {
     log_position: Gauge,
     pending: Gauge,
     unsaved: Gauge,
+    overrides: Gauge,
     disk_failing: Gauge,
 }
 
@@ -167,6 +168,11 @@ impl Metrics {
             log_position: add(r, "log_position", "Entries that this copy knows to be committed"),
             pending: add(r, "pending_writes", "Writes held here and not known to be saved"),
             unsaved: add(r, "unsaved_points", "Points written to this copy as a survivor"),
+            overrides: add(
+                r,
+                "overrides",
+                "Listed values that control uses in place of saved ones",
+            ),
             disk_failing: add(r, "disk_failing", "1 while the point log takes no writes"),
             registry,
         }
@@ -257,6 +263,7 @@ impl Metrics {
         self.log_position.set(points.position as i64);
         self.pending.set(points.pending as i64);
         self.unsaved.set(points.unsaved as i64);
+        self.overrides.set(points.overrides as i64);
         self.disk_failing.set(points.disk_error.is_some().into());
         self.sensor_lag.clear();
         for id in thread.line.roster().gateway_ids() {
