@@ -8,7 +8,7 @@ use baton_api::{RecordKind, RecordQuery};
 use baton_audit::LogEvent;
 use futures_util::future::select;
 
-use crate::harness::{Plant, Site, block_on, eventually, text};
+use crate::harness::{Plant, Site, block_on, eventually, id, text};
 
 pub const LINE: &str = r#"
 [[unit]]
@@ -111,8 +111,8 @@ fn of_a_batch_that_cannot_be_saved_only_the_stop_is_recorded() {
     assert!(!text(plant.site.output("records").stdout).contains("T-OLD"));
 }
 
-/// A pump runs. Copy `c` and gateway `g2` are down, so a write that frees the other pump waits in vain.
-fn pumping_without_witnesses() -> Plant {
+/// A pump runs. Copy `c` and gateway `g2` are down, and the disk of `b` is full, so nothing is saved.
+fn pumping_with_one_disk() -> Plant {
     let site = Site::new();
     let [a, b, c, g1, g2] = [1, 2, 3, 4, 5].map(|host| site.address(host));
     let file = format!(
@@ -135,7 +135,21 @@ fn pumping_without_witnesses() -> Plant {
         (plant.site.value("T-PUMP") == 100.0).then_some(()).ok_or("the pump to run".into())
     });
     plant.kill(&["c", "g2"]);
+    save(&plant, "T-SP=40");
+    limit_files_of_b(&plant, "100");
     plant
+}
+
+fn limit_files_of_b(plant: &Plant, bytes: &str) {
+    let pid = plant.supervisor.pid(&id("b")).unwrap();
+    crate::nodes::run(&format!("prlimit --pid {pid} --fsize={bytes}:"));
+}
+
+fn save(plant: &Plant, assignment: &str) {
+    eventually(|| {
+        let output = plant.site.output(&format!("set {assignment}"));
+        output.status.success().then_some(()).ok_or(text(output.stderr))
+    });
 }
 
 /// Its client hangs up as soon as the pump has stopped, unless it has an answer by then.
@@ -169,16 +183,17 @@ fn stop_and_hang_up(plant: &Plant, values: &[(&str, f64)]) {
 
 #[test]
 fn a_stop_that_cannot_be_saved_is_recorded_though_its_client_does_not_wait_for_the_answer() {
-    let plant = pumping_without_witnesses();
+    let plant = pumping_with_one_disk();
     stop_and_hang_up(&plant, &[("T-PUMP.CMD", 0.0), ("T-OLD", 1.0)]);
     plant.site.wait_for_row("records", &["T-PUMP.CMD", "set to 0, without a majority"]);
 }
 
 #[test]
 fn a_stop_that_cannot_be_saved_is_recorded_though_its_write_has_another_whose_gateway_is_down() {
-    let plant = pumping_without_witnesses();
+    let plant = pumping_with_one_disk();
     stop_and_hang_up(&plant, &[("T-PUMP.CMD", 0.0), ("U-PUMP.CMD", 0.0), ("T-OLD", 1.0)]);
-    plant.site.ok("set T-SP=41");
+    limit_files_of_b(&plant, "unlimited");
+    save(&plant, "T-SP=41");
     plant.site.wait_for_row("records", &["T-SP", "41"]);
     let records = plant.site.ok("records");
     assert!(records.contains("set to 0, without a majority"), "nobody is named");
