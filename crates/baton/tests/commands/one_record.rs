@@ -129,6 +129,7 @@ fn pumping_with_one_disk() -> Plant {
     fs::write(site.path("line.toml"), file).unwrap();
     site.ok("init plant --from line.toml");
     let plant = Plant::run(site);
+    crate::nodes::restart_after(&plant, "b", "trap '' XFSZ");
     plant.site.wait_for_health("healthy");
     eventually(|| {
         plant.site.output("set T-PUMP.TRIP=0 T-PUMP.CMD=1");

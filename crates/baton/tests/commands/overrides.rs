@@ -46,9 +46,14 @@ fn a_lost_survivors_values_are_listed_until_they_are_kept_or_dropped() {
     std::fs::remove_dir_all(&plant.process("c").data).unwrap();
     plant.restart(&["a", "b", "c"]);
     wait_for_alarm(&plant, true);
-    let both = json!([[DROPPED, 1.5, 1.25], [KEPT, 35.0, 30.0]]);
-    eventually(|| (listed(&plant) == both).then_some(()).ok_or("both to be listed".into()));
-    let reading = &block_on(plant.client("b").read(&[KEPT])).unwrap().points[KEPT];
+    for copy in ["a", "b", "c"] {
+        eventually(|| match block_on(plant.client(copy).overrides()) {
+            Ok(listed) if listed.len() == 2 => Ok(()),
+            other => Err(format!("{copy} to list both, and not {other:?}")),
+        });
+    }
+    assert_eq!(listed(&plant), json!([[DROPPED, 1.5, 1.25], [KEPT, 35.0, 30.0]]));
+    let reading = &block_on(plant.client("b").read_confirmed(&[KEPT])).unwrap().points[KEPT];
     assert_eq!((reading.value, reading.in_use), (Some(30.0), Some(35.0)));
     assert_eq!(reading.quality, Quality::Unsaved);
     assert!(site.wait_for_health("degraded").to_string().contains("baton overrides"));
