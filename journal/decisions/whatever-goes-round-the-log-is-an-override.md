@@ -59,7 +59,7 @@ CI runs 24 seeds. Of 400, one showed [a bug of pins](../bugs/a-missed-start-pass
 | The rule | `model/src/overrides.rs` | Says whether an override stands. The log and control both ask it |
 | The judge | `log/src/state/overrides` | Saves, lists or ends each reported override |
 | The table | `log/src/writes/table.rs` | A survivor's last value of each point, its keys, and what it has inherited |
-| One path to the holder | `line/src/driver/direct.rs` | Gives out ids and bases, and answers once the gateways have committed the write |
+| One path to the holder | `line/src/driver/direct` | Gives out ids and bases, and answers once the gateways have committed the write |
 | A slot | `control/src/layout.rs`, `settings/overrides.rs` | Holds an id, a base and whether it is a stop. `Scan::reply` leaves a stop alone |
 | Dates | `control/src/stops.rs` | All that is left of pins: when a point last had an unsaved stop, which voids older orders and forces |
 

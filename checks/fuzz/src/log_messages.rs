@@ -1,14 +1,18 @@
 //! Authentic messages of the log with any content, snapshots included, among three copies with no network between them.
 //!
-//! A case edits some messages of a write, a recipe, a survivor's merge and a restart on an empty disk.
+//! A case edits some messages of a write, a recipe, a survivor's table and a restart on an empty disk.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use baton_log::disk::MemoryDisk;
-use baton_log::{Cell, Effect, LONGEST_WAIT, Operation, Options, Register, Replica, State, Store};
-use baton_model::{BootId, CopyId, Now, Owner, Roster};
+use baton_log::{
+    Cell, Effect, LONGEST_WAIT, Operation, Options, Register, Replica, Reported, State, Store,
+};
+use baton_model::{
+    BootId, CopyId, LogPosition, Now, Override, OverrideId, OverrideKind, Owner, Roster,
+};
 
 use crate::{Edit, case};
 
@@ -35,7 +39,7 @@ pub fn run(bytes: &[u8]) {
         match step {
             2 | 50 => _ = copies[0].submit(now, write(1).into(), now.local + LONGEST_WAIT),
             3 => _ = copies[1].submit(now, write(REGISTERS).into(), now.local + LONGEST_WAIT),
-            4 => _ = copies[1].write_alone(now, 1, &values(2)),
+            4 => copies[1].keep(now, 1, survivors_write(), None),
             5 => copies[0].survey(now),
             8 => copies[0] = start(CopyId(0), true, now),
             _ => {}
@@ -44,6 +48,14 @@ pub fn run(bytes: &[u8]) {
         now.local = now.local + STEP;
         copies.iter_mut().for_each(|copy| copy.handle_timeout(now));
     }
+}
+
+fn survivors_write() -> Vec<Reported> {
+    let (id, base) = (OverrideId::default().next(), LogPosition::default());
+    let reported = |(name, kind): (&str, _)| {
+        Reported::new(name.into(), Override { id, value: 1.0, base, kind })
+    };
+    [("0", OverrideKind::Stop), ("1", OverrideKind::Setting)].map(reported).into()
 }
 
 fn start(copy: CopyId, is_empty: bool, now: Now) -> Replica {

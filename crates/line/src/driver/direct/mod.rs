@@ -5,6 +5,8 @@
 //! another copy with a stamp, which that echoes only while its client still waits. The stamp lapses when a client's
 //! write of those points reaches the holder. Nor does the holder carry out a stop again whose key its copy knows.
 
+mod asking;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -15,67 +17,17 @@ use baton_model::{
 };
 use baton_points::{DirectValue, DirectWrite, Request, SavedKeys};
 
+pub(super) use self::asking::Asking;
 use super::Driver;
 use super::lineage::Named;
 use super::task::Task;
-use crate::{DirectAnswer, Message};
-
-/// Another copy is asked again after so long.
-const REPEAT_AFTER: Duration = Duration::from_millis(50);
+use crate::DirectAnswer;
 
 /// The holder forgets a write this long after its client was last known to wait.
 const KEPT_FOR: Duration = Duration::from_secs(2);
 
 /// A survivor waits no longer for a gateway that it hears and does not drive. That gets the write from the table.
 const SURVIVORS_PATIENCE: Duration = Duration::from_secs(1);
-
-/// The side of the copy whose clients wait.
-#[derive(Debug, Default)]
-pub(super) struct Asking {
-    open: Vec<DirectWrite>,
-    /// By a write's stamp and a copy, that copy's last stamp. For a while, two copies may think that they hold the line.
-    stamps: Vec<((Stamp, CopyId), Stamp)>,
-    due: LocalTime,
-}
-
-impl Asking {
-    /// These are now all whose clients wait.
-    pub fn replace(&mut self, writes: Vec<DirectWrite>) {
-        self.stamps.retain(|&((asked, _), _)| writes.iter().any(|it| it.asked == asked));
-        self.open = writes;
-    }
-
-    /// The stamp goes with the next repeat. So no answer draws a message, and no two holders can start a storm.
-    pub fn note_stamp(&mut self, asked: Stamp, from: CopyId, stamp: Stamp) {
-        self.stamps.retain(|it| it.0 != (asked, from));
-        if self.open.iter().any(|it| it.asked == asked) {
-            self.stamps.push(((asked, from), stamp));
-        }
-    }
-
-    /// What to ask of the `others` now. Only the holder answers, and it takes only stops.
-    fn poll(&mut self, now: LocalTime, others: &[CopyId]) -> Vec<(CopyId, Message)> {
-        let mut messages = Vec::new();
-        if now < self.due {
-            return messages;
-        }
-        for write in &self.open {
-            self.due = now + REPEAT_AFTER;
-            if !has_only_stops(write) {
-                continue;
-            }
-            for &copy in others {
-                let echo = self.stamps.iter().find(|it| it.0 == (write.asked, copy));
-                messages.push((copy, Message::Direct(write.clone(), echo.map(|it| it.1))));
-            }
-        }
-        messages
-    }
-
-    pub fn deadline(&self) -> Option<LocalTime> {
-        (!self.open.is_empty()).then_some(self.due)
-    }
-}
 
 fn has_only_stops(write: &DirectWrite) -> bool {
     write.values.iter().all(|it| it.is_stop)
@@ -87,11 +39,12 @@ pub(super) struct Taking {
     /// Oldest first.
     open: Vec<Asked>,
     table: Vec<(PointId, Override)>,
-    last_id: OverrideId,
-    /// The epoch of our token. A survivor takes writes whether or not any gateway has given it a lease.
-    pub token: Option<Epoch>,
     /// Whether the sections have yet to be told of a change in those.
     has_changed: bool,
+    /// How many ids we have given out.
+    count: u64,
+    /// The epoch of our token. A survivor takes writes whether or not any gateway has given it a lease.
+    pub token: Option<Epoch>,
     /// The stops that the log has, each with the index of its entry, oldest first.
     saved: VecDeque<(u64, KeyId)>,
     /// Those that have been carried out without it.
@@ -134,8 +87,8 @@ impl Asked {
 impl Taking {
     /// It orders all that this holder puts round the log, control's replies included.
     pub fn next_id(&mut self, epoch: Epoch) -> OverrideId {
-        self.last_id = self.last_id.max(OverrideId::start_of(epoch)).next();
-        self.last_id
+        self.count += 1;
+        OverrideId { epoch, count: self.count }
     }
 
     pub fn set_table(&mut self, table: Vec<(PointId, Override)>) {
@@ -151,6 +104,7 @@ impl Taking {
         }
     }
 
+    /// A client's entry makes the stamps of its points lapse. It may be the stop's own, which then needs no override.
     pub fn note_writes(&mut self, writes: &Writes) {
         let is_clients = |point| {
             let mut settings = writes.settings.iter().filter(|it| it.0 == point);
@@ -160,6 +114,16 @@ impl Taking {
         self.retain(|asked| {
             asked.is_final() || !asked.values.iter().any(|it| is_clients(it.point))
         });
+    }
+
+    /// A survivor's write has no entry, so this is how it makes the stamps of other copies' stops lapse.
+    fn renew_stamps(&mut self, at: usize, stamp: Stamp) {
+        let written = BTreeSet::from_iter(self.open[at].values.iter().map(|it| it.point));
+        for asked in self.open.iter_mut().filter(|it| !it.is_survivors && it.given.is_none()) {
+            if asked.values.iter().any(|it| written.contains(&it.point)) {
+                asked.stamp.0 = stamp.next();
+            }
+        }
     }
 
     pub fn note_keys(&mut self, SavedKeys { kept, new }: SavedKeys) {
@@ -359,5 +323,8 @@ impl Driver {
         self.chains.note_write(new.map(|it| (it.point, it.value)));
         asked.given = Some(Given { id, base, at: now, awaited, repeated });
         self.taking.has_changed = true;
+        if asked.is_survivors {
+            self.taking.renew_stamps(at, Stamp::new(self.boot, now));
+        }
     }
 }
