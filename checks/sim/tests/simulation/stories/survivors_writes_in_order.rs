@@ -150,3 +150,23 @@ fn a_survivors_recipes_are_saved_over_a_long_link_before_its_later_setpoint_whic
     story.expect_all(Standing::Serving);
     story.end();
 }
+
+/// The story of seed 9026576. The batch waits for a gateway, and the later write of its other point need not.
+#[test]
+fn a_survivors_later_write_has_the_later_version_though_control_has_it_first() {
+    let (mut story, _, survivor) = with_a_survivor_that_follows(0);
+    let [followed, unused] = [0, 3].map(|nth| story.recipe(nth));
+    story.wait(1_000);
+    let stall = story.inject(Fault::Stall(G1, None));
+    let batch = story.world.write(copy(survivor), &[followed, unused]);
+    story.wait(50);
+    let later = story.world.write(copy(survivor), &[unused]);
+    story.wait(200);
+    story.heal(stall);
+    let versions = [batch, later].map(|call| match story.await_answer(call) {
+        baton_sim::Answer::Written(written) => written.version,
+        other => panic!("{other:?}"),
+    });
+    assert!(versions[0] < versions[1], "{versions:?}");
+    story.end();
+}

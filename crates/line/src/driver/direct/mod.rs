@@ -215,12 +215,18 @@ impl Driver {
             now.local - asked.heard_at < KEPT_FOR && (is_current || asked.is_final())
         });
         let mut open = std::mem::take(&mut self.asking.open);
+        // A survivor gives out versions as it hears from us, and those must be in the order of the ids.
+        let mut is_in_turn = true;
         open.retain(|write| match self.take_direct_write(now, self.me, write, None) {
-            Some(DirectAnswer::Done(id, base)) => {
+            Some(DirectAnswer::Done(id, base)) if is_in_turn || !id.epoch.is_token() => {
                 self.request(Request::Taken { asked: write.asked, id, base });
                 false
             }
-            Some(DirectAnswer::Echo(_)) | None => true,
+            Some(_) => {
+                is_in_turn = false;
+                true
+            }
+            None => true,
         });
         self.asking.open = open;
         let others = Vec::from_iter(self.line.roster().copy_ids().filter(|&it| it != self.me));
