@@ -82,7 +82,7 @@ pub enum Rule {
     BlankSavesNoToken,
     /// It takes a majority's fence only at its floor or above.
     BlankAwaitsItsFloor,
-    /// A gateway saves each new era, though no majority's command waits for that.
+    /// A gateway saves each new era. Its wait for that is bounded, so here no majority's command waits at all.
     EraIsSaved,
     /// It saves a token before it co-signs.
     SyncBeforeCosigning,
