@@ -190,51 +190,43 @@ impl Line {
 
     fn conduct_of(&self, id: ActuatorId) -> Conduct {
         let actuator = &self.actuators[id.index()];
-        let (mut owners, mut phases) = (Vec::new(), Vec::<(String, &Phase)>::new());
-        let mut is_a_batchs = false;
+        let (mut owners, mut phases) = (Vec::new(), Vec::new());
         for unit in &self.batch_units {
             if unit.owns.contains(&id) {
                 owners.push(unit.name.clone());
-                is_a_batchs = true;
             }
             for phase in unit.phases.iter().filter(|phase| phase.equipment.owns.contains(&id)) {
                 let tag = format!("{}-{}", unit.name, phase.name);
                 owners.push(tag.clone());
-                phases.push((tag, phase));
-                is_a_batchs |= phase.equipment.leaves_to_batch.contains(&id);
+                phases.push(Owner { tag, unit, phase });
             }
         }
-        let safe = if owners.is_empty() { None } else { actuator.safe };
-        let Some(safe) = safe else {
-            let [in_a_hold, in_an_abort, at_a_steps_end] = ["goes on"; 3].map(String::from);
-            let actuator = actuator.name.clone();
-            return Conduct { actuator, owners, in_a_hold, in_an_abort, at_a_steps_end };
-        };
-        let after = |order: BatchState| {
-            let mut working = Vec::new();
-            for (tag, phase) in &phases {
-                let is_a_step = phase.on.is_empty();
-                if phase.on.contains(&order) || is_a_step && phase.through_hold {
-                    working.push(tag.as_str());
-                }
+        let [in_a_hold, in_an_abort, at_a_steps_end] = match actuator.safe {
+            Some(safe) if !owners.is_empty() => [
+                after(BatchState::Holding, &phases, safe),
+                after(BatchState::Aborting, &phases, safe),
+                if owners.len() > phases.len() {
+                    GOES_ON_WITH_THE_BATCH.into()
+                } else {
+                    after_a_step(id, &phases, safe)
+                },
+            ],
+            _ if self.is_interlocked_on_a_batch(id) => {
+                ["as its interlocks say"; 3].map(String::from)
             }
-            match (working.join(", "), order) {
-                (none, _) if none.is_empty() => format!("{safe}%"),
-                (working, BatchState::Holding) => format!("as {working} says"),
-                (working, _) => format!("as {working} says, then {safe}%"),
-            }
+            _ => ["goes on"; 3].map(String::from),
         };
-        Conduct {
-            actuator: actuator.name.clone(),
-            in_a_hold: after(BatchState::Holding),
-            in_an_abort: after(BatchState::Aborting),
-            at_a_steps_end: if is_a_batchs {
-                "goes on until the batch ends".into()
-            } else {
-                format!("{safe}%")
-            },
-            owners,
+        Conduct { actuator: actuator.name.clone(), owners, in_a_hold, in_an_abort, at_a_steps_end }
+    }
+
+    fn is_interlocked_on_a_batch(&self, id: ActuatorId) -> bool {
+        let mut states = BTreeSet::new();
+        for unit in &self.batch_units {
+            states.extend(unit.phases.iter().map(|phase| phase.state).chain([unit.points.state]));
         }
+        let motors = self.motors.iter().filter(|motor| motor.actuator == id);
+        let mut read = motors.flat_map(|motor| &motor.interlocks).flat_map(|it| it.points());
+        read.any(|point| states.contains(point))
     }
 
     /// An owned actuator is safe while its owners rest, even if a high temperature would open it.
@@ -279,6 +271,46 @@ impl Line {
             ));
         }
         warnings
+    }
+}
+
+/// A phase that owns an actuator.
+struct Owner<'a> {
+    tag: String,
+    unit: &'a BatchUnit,
+    phase: &'a Phase,
+}
+
+const GOES_ON_WITH_THE_BATCH: &str = "goes on until the batch ends";
+
+/// What an actuator does after a hold or an abort.
+fn after(order: BatchState, owners: &[Owner<'_>], safe: f32) -> String {
+    let mut working = Vec::new();
+    for Owner { tag, unit, phase } in owners {
+        // An abort ends a step at once, unless it calls a phase.
+        let lasts =
+            order == BatchState::Holding || unit.phases.iter().any(|it| it.on.contains(&order));
+        if phase.on.contains(&order) || phase.on.is_empty() && phase.through_hold && lasts {
+            working.push(tag.as_str());
+        }
+    }
+    let ends = owners.iter().all(|owner| !owner.phase.through_hold) || order != BatchState::Holding;
+    match (working.join(", "), ends) {
+        (none, _) if none.is_empty() => format!("{safe}%"),
+        (working, false) => format!("as {working} says"),
+        (working, true) => format!("as {working} says, then {safe}%"),
+    }
+}
+
+fn after_a_step(id: ActuatorId, owners: &[Owner<'_>], safe: f32) -> String {
+    let steps = owners.iter().filter(|owner| owner.phase.on.is_empty());
+    let (leaving, others): (Vec<_>, Vec<_>) =
+        steps.partition(|owner| owner.phase.equipment.leaves_to_batch.contains(&id));
+    let leaving = Vec::from_iter(leaving.iter().map(|owner| owner.tag.as_str())).join(", ");
+    match (leaving.is_empty(), others.is_empty()) {
+        (true, _) => format!("{safe}%"),
+        (false, true) => GOES_ON_WITH_THE_BATCH.into(),
+        (false, false) => format!("goes on after {leaving}, and otherwise {safe}%"),
     }
 }
 

@@ -219,3 +219,33 @@ fn the_check_says_what_each_actuator_does() {
         ]
     );
 }
+
+#[test]
+fn the_check_says_no_more_goes_on_than_does() {
+    let interlock = ("\"K-ODD = 2\"", "'K-P.STATE > 6'");
+    let cases: [(_, Edits<'_>, _); 4] = [
+        ("through_hold = true", &[], ["as K-P says", "0%", "goes on until the batch ends"]),
+        (
+            "",
+            &[("Q_KEYS", "owns = ['D-PUMP']")],
+            ["0%", "0%", "goes on after K-P, and otherwise 0%"],
+        ),
+        (
+            "on = ['hold']",
+            &[("{ name = \"P\" }", "{ name = 'Q' }")],
+            ["as K-P says, then 0%", "0%", "0%"],
+        ),
+        ("leaves = ['D-PUMP']", &[interlock], ["as its interlocks say"; 3]),
+    ];
+    for (keys, edits, words) in cases {
+        let row = check(keys, "Pump := TRUE;", edits).unwrap().conduct().remove(0);
+        assert_eq!([row.in_a_hold, row.in_an_abort, row.at_a_steps_end], words, "{keys}");
+    }
+}
+
+#[test]
+fn a_holds_phase_must_own_what_it_moves_though_its_unit_does() {
+    let edits = [("{ name = \"P\" }", "{ name = 'Q' }"), ("recipes =", "owns = ['FV']\nrecipes =")];
+    let refusal = check("on = ['hold']", "Sp := 9.0;", &edits).err().unwrap_or_default();
+    assert!(refusal.contains(r#"write owns = ["FV"]"#), "{refusal}");
+}

@@ -81,9 +81,10 @@ fn what_a_holds_phase_has_changed_is_as_the_batch_left_it_after_the_resume() {
 #[test]
 fn what_a_person_stops_or_sets_in_the_hold_stands_after_the_resume() {
     let of_the_unit = ("recipes =", "owns = ['FV']\nrecipes =");
+    let owns = ("FLUSH_KEYS", "owns = ['FV', 'D-PUMP']");
     for has_blackout in [false, true] {
         let orders = "Pump := TRUE; Sp := 90.0;";
-        let mut rig = after_a_first_step(orders, "Pump := TRUE; Sp := 5.0;", &[of_the_unit]);
+        let mut rig = after_a_first_step(orders, "Pump := TRUE; Sp := 5.0;", &[of_the_unit, owns]);
         give(&mut rig, "K-BATCH.HOLD", 1.0, 5.0);
         rig.set_together(&[("D-PUMP.CMD", 0.0), ("K-FIC.SP", 60.0)], 0.0);
         rig.run(1.0);

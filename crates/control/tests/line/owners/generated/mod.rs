@@ -236,13 +236,15 @@ impl Story {
             let is_on = self.rig.output(actuator) > 0.0;
             let is_its = |doser: &Doser| doser.actuator == actuator;
             let phase = self.dosers.iter().position(|it| is_its(it) && it.state == Running);
+            // A force is no part of a dose. It holds the step before that does any work.
+            let phase = if self.is_forced(actuator) { None } else { phase };
             let is_the_holds = self.plant.in_a_hold.iter().any(|&(ours, _)| ours == actuator);
             let is_kept = is_the_holds && self.may_quench && was_keeping;
             let is_drawn = self.may_draw && was_drawing;
             let may_be_on = match actuator {
                 _ if self.is_forced(actuator) || is_kept => true,
                 QUENCH => self.may_quench,
-                NEIGHBOURS_FEED => is_drawn,
+                NEIGHBOURS_FEED if self.plant.is_shared => is_drawn,
                 PUMP if is_drawn => true,
                 _ if SERVICES.contains(&actuator) && self.is_owned(actuator) => self.may_feed,
                 "K-CV" if self.is_by_hand => true,
