@@ -4,7 +4,7 @@ An outside test ran code that was written for CODESYS, TwinCAT and OpenPLC. `bat
 a timer of 30 days fired at once, and 45,000 kg read 32,767. Four of them were stated in the guide. Nobody reads a guide before pasting a library.
 
 The rule now is this. **Where the three systems agree, do what they do. Where they differ, refuse the place if the text shows it, and fault if only a value does.** OpenPLC's side comes from reading MatIEC's library and grammar,
-and CODESYS's from its manual and from memory. None of the three was run. This amends [the first design](structured-text.md).
+and CODESYS's from its manual and from memory. None of the three was run. This amends [the first design](structured-text.md), and [a second test](plain-rules-for-foreign-code.md) has since changed the rules for seconds, globals and overflow.
 
 ## `VAR_IN_OUT`
 

@@ -193,7 +193,8 @@ impl<'a> Trial<'a> {
         let read = |id| self.read(Binding::Point(id)).map(|value| value as f32);
         let tell = |(id, of): (_, GatewayId)| {
             let Part { section, state, .. } = &self.parts[of.index()];
-            Some(Aged { value: read(id), stance: section.stance(state, id), age: Duration::ZERO })
+            let value = self.read(Binding::Point(id));
+            Some(Aged { value, stance: section.stance(state, id), age: Duration::ZERO })
         };
         let inputs = self.line.gateways[gateway.index()].inputs.iter();
         let safe = (0..section.actuators() as u16).filter(|_| self.life > 1).collect();

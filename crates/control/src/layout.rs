@@ -98,6 +98,7 @@ impl Signal {
         Some(match self.source {
             Source::Setting(_) => value,
             Source::Variable(variable) => value_of(variable.scalar, value),
+            Source::Kept(_) if f64::from(value as f32) != value => value,
             Source::Input(_) | Source::Output(_) | Source::Kept(_) => as_shown(value as f32),
         })
     }

@@ -77,8 +77,28 @@ words! {
     f64: f64::from_bits, f64::to_bits;
     Fixed: |word| Fixed(word as i64 as f64 * Fixed::STEP),
         |Fixed(number)| (number / Fixed::STEP).round() as i64 as u64;
-    Option<f32>: |word| Some(f32::from_bits(word as u32 ^ NO_VALUE)).filter(|v| v.is_finite()),
+    Option<f32>: |word| Some(number_in(word) as f32).filter(|v| v.is_finite()),
         |value: Option<f32>| value.map_or(0, |value| (value.to_bits() ^ NO_VALUE).into());
+    Option<f64>: |word| Some(number_in(word)).filter(|v| v.is_finite()),
+        |value: Option<f64>| match value {
+            Some(value) if value.is_normal() && f64::from(value as f32) != value => value.to_bits(),
+            _ => value.map(|value| value as f32).to_word(),
+        };
+}
+
+/// A point's value fills the low half of its word if 32 bits hold it, so that its moves are short.
+fn number_in(word: u64) -> f64 {
+    match u32::try_from(word) {
+        Ok(low) => f32::from_bits(low ^ NO_VALUE).into(),
+        Err(_) => f64::from_bits(word),
+    }
+}
+
+impl Cell<Option<f32>> {
+    /// The same word, for a value that must not be rounded, such as a `DWORD` of flags.
+    pub fn exact(self) -> Cell<Option<f64>> {
+        Cell(self.0, PhantomData)
+    }
 }
 
 /// Fewer unchanged words than this are cheaper to carry than to skip.

@@ -139,11 +139,24 @@ mod packed {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Aged {
     /// The value, if it is good.
-    pub value: Option<f32>,
+    pub value: Option<f64>,
     /// A loop's, if the point is its `.ACTUAL`.
     pub stance: crate::Stance,
     /// The longest ago that it can have been read.
     pub age: Duration,
+}
+
+impl Aged {
+    /// Its value, in 32 bits if that is how those are shown.
+    pub(crate) fn shortest(self) -> Option<f64> {
+        let value = self.value?;
+        let short = f64::from(value as f32);
+        Some(if short == value || baton_model::as_shown(value as f32) == value {
+            short
+        } else {
+            value
+        })
+    }
 }
 
 /// Everything that a step depends on, apart from the state.

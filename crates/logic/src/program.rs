@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use crate::machine::{self, Address, Code};
-use crate::{Fault, Mistake, Moment, Scalar, Source, Variable};
+use crate::{Cause, Fault, Mistake, Moment, Scalar, Source, Variable};
 
 /// A compiled `PROGRAM`, with all that it calls.
 #[derive(Debug)]
@@ -19,10 +19,19 @@ pub struct Program {
     pub(crate) own_variables: Vec<OwnVariable>,
     /// By the offset of each output: the word that says whether the scan has assigned it.
     pub(crate) marks: HashMap<u32, Address>,
+    pub(crate) given_reals: Vec<GivenReal>,
     pub(crate) keeps_time: bool,
     pub(crate) reads_the_clock: bool,
     /// Each source's name, and how many lines it has.
     pub(crate) files: Vec<(String, u32)>,
+}
+
+/// An external or an output that is a real, and the word that says which statement has assigned it.
+#[derive(Debug)]
+pub(crate) struct GivenReal {
+    pub scalar: Scalar,
+    pub at: Address,
+    pub mark: Address,
 }
 
 /// A `VAR_EXTERNAL` that no `VAR_GLOBAL` answers, or a variable with an address. The caller gives it a value before each scan.
@@ -58,6 +67,8 @@ pub struct OwnVariable {
     pub is_read: bool,
     /// or assigns to it.
     pub is_assigned: bool,
+    /// Whether its file says that each program has globals of its own.
+    pub is_private: bool,
     /// Whether its declaration gives it a value.
     pub has_initial_value: bool,
     /// Where it is declared. The message is empty.
@@ -69,8 +80,12 @@ pub struct OwnVariable {
 pub enum Origin {
     /// In the program's `VAR_INPUT`.
     Input,
-    /// In its `VAR`, `VAR_OUTPUT` or `VAR_TEMP`.
+    /// In its `VAR_OUTPUT`.
+    Output,
+    /// In its `VAR` or `VAR_TEMP`.
     Local,
+    /// In the `VAR_STAT` of a unit, whose name comes before its own, as in `Next.Count`.
+    Static,
     /// In a `VAR_GLOBAL`.
     Global {
         /// Whether a `VAR_EXTERNAL` names it.
@@ -243,7 +258,21 @@ impl Run<'_> {
         self.memory[machine::CLOCK as usize] = Scalar::Time.wrap(moment.clock_ms);
         self.memory[machine::CYCLE as usize] = Scalar::Time.word(moment.elapsed_ms as f64);
         self.memory[machine::MEMORY_LOST as usize] = moment.has_lost_memory.into();
-        self.program.code.run(&mut self.memory, budget)
+        let spent = self.program.code.run(&mut self.memory, budget)?;
+        self.check_what_it_gives()?;
+        Ok(spent)
+    }
+
+    /// No actuator or point can take what is not a finite number. The fault is the statement's that assigned it.
+    fn check_what_it_gives(&self) -> Result<(), Fault> {
+        for &GivenReal { scalar, at, mark } in &self.program.given_reals {
+            let assigner = self.memory[mark as usize] as usize;
+            if assigner != 0 && !scalar.number(self.memory[at as usize]).is_finite() {
+                let line = self.program.code.lines[assigner - 1];
+                return Err(Fault { cause: Cause::NotANumber, line });
+            }
+        }
+        Ok(())
     }
 
     /// The words that last until the next scan.

@@ -107,6 +107,16 @@ impl Scalar {
         !matches!(self, Bool | Real | Lreal | Time | Date | Tod | Dt)
     }
 
+    /// The narrowest that has so many.
+    pub(crate) fn string_of_bits(count: u32) -> Self {
+        match count {
+            ..=8 => Byte,
+            9..=16 => Word,
+            17..=32 => Dword,
+            _ => Lword,
+        }
+    }
+
     pub(crate) fn is_number(self) -> bool {
         self.is_integer() || self.is_real()
     }
@@ -137,12 +147,12 @@ impl Scalar {
         matches!(self, Time | Date | Tod | Dt)
     }
 
-    /// Whole numbers wrap, as they do on every system. A time never does.
+    /// Between whole numbers it wraps, as on every system. Systems differ on a real or a time that does not fit.
     pub(crate) fn try_convert(self, word: u64, to: Self) -> Result<u64, Cause> {
         if self.is_real() && !to.is_real() && self.number(word).is_nan() {
             return Err(Cause::NotANumber);
         }
-        if to.is_temporal() || self == Time && to.is_integer() {
+        if to.is_temporal() || to.is_integer() && (self.is_real() || self == Time) {
             let whole = if self.is_real() {
                 libm::rint(self.number(word)) as i128
             } else {

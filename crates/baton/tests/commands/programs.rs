@@ -47,6 +47,7 @@ fn a_trial_fails_for_an_expectation_or_a_fault_and_a_check_for_each_mistake() {
         "at 5s: `FILL=0` does not hold, FILL is 100",
     );
     site.fails("try mixer.toml --expect 2m:FILL=0", "after the end");
+    site.fails("try mixer.toml --for 1M", "minutes or months");
     edit(&site, &[("Batches + 1", "1 / Batches")]);
     site.fails("try mixer.toml --set START=1", "division by zero at mix.st:23");
     edit(&site, &[("LEVEL >= Full", "LEVL >= Full"), ("T#20s", "20")]);

@@ -47,16 +47,15 @@ impl Link {
         }
     }
 
-    /// What a variable of this type gives the line. What is not a number gives nothing.
-    pub fn value_of(self, scalar: Scalar, value: f64) -> Option<f64> {
-        let value = match self {
+    /// What a variable of this type gives the line.
+    pub fn value_of(self, scalar: Scalar, value: f64) -> f64 {
+        match self {
             Self::Setting(_, (min, max)) | Self::Order(Order { span: (min, max), .. }) => {
                 value_of(scalar, value).clamp(min, max)
             }
             Self::Actuator(..) if scalar == Scalar::Bool => value * 100.0,
             Self::Actuator(..) | Self::Read(_) => value,
-        };
-        (!value.is_nan()).then_some(value)
+        }
     }
 
     /// Carries out what a finished scan has assigned. See [`Order::give`].

@@ -81,7 +81,7 @@ impl Routine {
         }
         run.scan(moment, self.budget).map_err(Stop::Fault)?;
         let assigned =
-            self.externals().map(|(it, link)| link.value_of(it.scalar, run.assigned(it)?));
+            self.externals().map(|(it, link)| Some(link.value_of(it.scalar, run.assigned(it)?)));
         Ok(Finished { assigned: assigned.collect(), run })
     }
 

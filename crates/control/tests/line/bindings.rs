@@ -49,6 +49,7 @@ fn assert_refused(line: Result<Line, String>, words: &str) {
 fn a_variable_that_only_looks_shared_is_refused() {
     let sets = "Trip := TRUE;";
     let trip = "VAR_GLOBAL Trip : BOOL; END_VAR";
+    let next = "FUNCTION Next VAR_STAT N : INT; END_VAR N := N + 1; END_FUNCTION";
     for (a, b, library, words) in [
         (
             "VAR_EXTERNAL WEIGHT : REAL; END_VAR",
@@ -60,15 +61,20 @@ fn a_variable_that_only_looks_shared_is_refused() {
         ("VAR Weight, X : REAL; END_VAR X := Weight;", "", "", "p.st:1:15: `Weight`"),
         ("VAR_INPUT Bags : INT; END_VAR IF Bags > 0 THEN END_IF", "", "", "hides the `Bags`"),
         ("VAR_OUTPUT Feed : BOOL; END_VAR Feed := TRUE;", "", "", "hides the `Feed`"),
+        ("VAR Bags : BOOL; END_VAR IF Bags THEN Bags := FALSE; END_IF", "", "", "hides the `Bags`"),
+        ("VAR_OUTPUT Bags : INT; END_VAR Bags := 1;", "", "", "hides the `Bags`"),
+        ("VAR Weight : REAL; END_VAR Weight := MAX(Weight, 0.0);", "", "", "hides the `Weight`"),
+        ("Trip := NOT Trip;", "", trip, "U1-A reads `Trip` and U2-A assigns to it"),
+        ("Next();", "Next();", next, "reads `Next.N`"),
         (sets, "IF Trip THEN END_IF", trip, "U1-B reads `Trip` and U1-A assigns to it"),
         (sets, "IF Trip THEN Trip := FALSE; END_IF", trip, "share no VAR_GLOBAL"),
     ] {
         assert_refused(programs(a, b, library), words);
     }
     for (a, library) in [
-        ("Trip := NOT Trip;", trip),
+        ("Trip := NOT Trip;", &*format!("{{attribute 'own_globals'}} {trip}")),
         ("", "VAR_GLOBAL Weight : REAL; END_VAR"),
-        ("VAR Weight : REAL; END_VAR Weight := Weight + 1.0;", ""),
+        ("VAR_OUTPUT Weight : REAL; END_VAR Weight := Weight + 1.0;", ""),
         (
             r#"VAR_EXTERNAL Raw AT "WEIGHT" : REAL; END_VAR VAR_INPUT Weight : REAL; END_VAR IF Raw > Weight THEN END_IF"#,
             "",
@@ -106,6 +112,30 @@ fn a_count_that_outgrows_its_readers_type_is_bad_and_does_not_stick() {
     assert_eq!(rig.output("U1-FEED"), 100.0);
     rig.run(3.0);
     assert_eq!(rig.output("U1-FEED"), 0.0);
+}
+
+#[test]
+fn a_whole_number_keeps_every_bit_behind_another_gateway_and_out_of_a_phase() {
+    let tables = r#"programs = [{ name = "A", file = "a.st" }]
+        phases = [{ name = "P", file = "p.st" }]
+        recipes = [{ name = "R", steps = [{ name = "P" }] }]
+        [[unit]]
+        name = "FAR"
+        gateways = ["g2"]
+        actuators = [{ name = "LAMP", safe = 0 }]
+        programs = [{ name = "B", file = "b.st" }]"#;
+    let a = r#"PROGRAM A VAR_OUTPUT Flags : DWORD; Age : TIME; END_VAR Flags := 16#80000001; Age := T#400d1ms; END_PROGRAM"#;
+    let p = r#"PROGRAM P VAR_OUTPUT Count : DINT; END_VAR Count := -16777217; Done := State <> Running; END_PROGRAM"#;
+    let b = r#"PROGRAM B VAR_EXTERNAL Flags AT "U1-A.Flags" : DWORD; Age AT "U1-A.Age" : TIME; Count AT "U1-P.Count" : DINT; LAMP : BOOL; END_VAR
+            LAMP := Flags = 16#80000001 AND Age = T#400d1ms AND Count = -16777217; END_PROGRAM"#;
+    let gateways = r#"gateway = [{ name = "g2", address = "127.0.0.5" }, "#;
+    let text = format!("{}{tables}", LINE.replace("gateway = [", gateways));
+    let files =
+        [("a.st", a), ("p.st", p), ("b.st", b)].map(|(name, text)| (name.into(), text.into()));
+    let mut rig = Rig::of(Line::parse_with("u.toml", &text, &files.into()).unwrap());
+    rig.set("U1-R.START", 1.0);
+    rig.run(1.0);
+    assert_eq!(rig.output("FAR-LAMP"), 100.0);
 }
 
 #[test]

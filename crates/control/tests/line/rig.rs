@@ -431,8 +431,12 @@ impl Rig {
         };
         self.lateness.into_iter().for_each(|it| readback.note_lateness(it));
         let remote = |(point, of): (_, GatewayId)| {
-            let stance = self.sections[of.index()].stance(&self.last[of.index()].state, point);
-            Some(Aged { value: Some(self.value(point) as f32), stance, age: self.remote_age })
+            let (section, state) = (&self.sections[of.index()], &self.last[of.index()].state);
+            let value = match self.line.catalog.kind(point) {
+                PointKind::Computed => section.read(state, point),
+                _ => Some(self.value(point)),
+            };
+            Some(Aged { value, stance: section.stance(state, point), age: self.remote_age })
         };
         Step {
             sample: Sample {

@@ -385,13 +385,13 @@ impl Task {
                 forced = self.section.forced_input(state, age, position);
             }
             return Some(Aged {
-                value: forced.or(Some(inputs[position])),
+                value: Some(forced.unwrap_or(inputs[position]).into()),
                 stance: Default::default(),
                 age,
             });
         }
         let (state, age) = committed()?;
-        let value = self.section.read(state, point).map(|value| value as f32);
+        let value = self.section.read(state, point);
         Some(Aged { value, stance: self.section.stance(state, point), age })
     }
 

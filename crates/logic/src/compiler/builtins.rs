@@ -101,7 +101,7 @@ impl<'a> Compiler<'a> {
             Builtin::Choice(selector) => return self.choice(name, selector, &given),
             _ => {}
         }
-        let values: Vec<_> = given.iter().map(|it| self.expression(it)).collect();
+        let values: Vec<_> = given.iter().map(|it| self.argument(builtin, it)).collect();
         let values = values.into_iter().collect::<Checked<Vec<_>>>()?;
         let result = match builtin {
             Builtin::Operator(operator) => {
@@ -120,6 +120,15 @@ impl<'a> Compiler<'a> {
             _ => self.numeric(builtin, &values),
         };
         result.map_or_else(|| self.misapplied(name, &values), Ok)
+    }
+
+    fn argument(&mut self, builtin: Builtin, given: &'a Expression<'a>) -> Checked<Value> {
+        let value = self.unchecked(given)?;
+        Ok(match builtin {
+            Builtin::Operator(_) | Builtin::Convert(_) | Builtin::Move => value,
+            Builtin::Shift(op) if op != Binary::ShiftRight => self.cut(&value),
+            _ => self.checked(&value),
+        })
     }
 
     /// Whether its constants show it to be out of order. `LIMIT(X, 0, 80)` does what it seems to.
@@ -172,11 +181,7 @@ impl<'a> Compiler<'a> {
             return self.mistakes.note(variable.at, "GOOD applies only to a VAR_EXTERNAL");
         };
         self.externals[number].is_guarded = true;
-        Ok(Value {
-            ty: Type::Scalar(Bool),
-            at: self.externals[number].address + External::GOOD,
-            nature: Nature::Variable,
-        })
+        Ok(Value::variable(Type::Scalar(Bool), self.externals[number].address + External::GOOD))
     }
 
     fn numeric(&mut self, builtin: Builtin, values: &[Value]) -> Option<Value> {
@@ -186,12 +191,14 @@ impl<'a> Compiler<'a> {
                 let is_standard = self.body.at.file == self.sources.len();
                 self.body.uses.keeps_time |= scalar == Time;
                 self.body.uses.reads_the_clock |= at == machine::CLOCK && !is_standard;
-                Some(Value { ty: Type::Scalar(scalar), at, nature: Nature::Variable })
+                Some(Value::variable(Type::Scalar(scalar), at))
             }
             (Builtin::Move, [value]) => Some(value.clone()),
             (Builtin::Math(Unary::Abs), [value]) => {
                 first.filter(|&on| on.is_number() || on == Time).map(|on| {
-                    self.unary(Unary::Abs, if on.is_signed() { promoted(on) } else { on }, value)
+                    let on = if on.is_signed() { promoted(on) } else { on };
+                    let result = self.unary(Unary::Abs, on, value);
+                    self.as_wide_as(result, [value])
                 })
             }
             (Builtin::Math(op), [value]) => {
@@ -208,12 +215,19 @@ impl<'a> Compiler<'a> {
             }
             (Builtin::TruncToInt, [_]) => {
                 let whole = self.numeric(Builtin::Math(Unary::Trunc), values)?;
-                let real = self.cast(&whole, scalar_of(&whole.ty)?, Lreal);
-                Some(self.cast(&real, Lreal, Int))
+                Some(self.fitted(&whole, Int))
             }
             (Builtin::Atan2, [y, x]) => self.arithmetic(Binary::Atan2, y, x),
             (Builtin::Shift(op), [value, count]) if scalar_of(&count.ty)?.is_integer() => {
-                first.filter(|on| on.is_integer()).map(|on| self.binary(op, on, value, count))
+                let mut on = first.filter(|on| on.is_integer())?;
+                // `B + 1` was worked out in 32 bits, but it is the bits of a `BYTE` that go round.
+                let is_a_rotation = matches!(op, Binary::RotateLeft | Binary::RotateRight);
+                if is_a_rotation && value.nature != Nature::Literal && self.width(value) < on.bits()
+                {
+                    on = Scalar::string_of_bits(self.width(value));
+                }
+                let result = self.binary(op, on, value, count);
+                Some(self.as_wide_as(result, [value]))
             }
             (Builtin::Extreme(op), [first, rest @ ..]) => {
                 rest.iter().try_fold(first.clone(), |a, b| self.extreme(op, &a, b))
@@ -226,7 +240,8 @@ impl<'a> Compiler<'a> {
     }
 
     fn extreme(&mut self, op: Binary, a: &Value, b: &Value) -> Option<Value> {
-        self.common(a, b).and_then(|on| self.combine(op, on, a, b))
+        let result = self.combine_exactly(op, self.common(a, b)?, a, b);
+        Some(self.as_wide_as(result, [a, b]))
     }
 
     /// `SEL` and `MUX` work out only what they choose. The result's type is known only after all the choices
@@ -253,12 +268,15 @@ impl<'a> Compiler<'a> {
         let (result, mut ends) = (self.scratch_for(ty.clone())?, Vec::new());
         for (value, jump) in values.iter().zip(jumps) {
             self.land([jump]);
-            let value = self.convert(name.at, value, &ty)?;
+            let value = match ty {
+                Type::Scalar(into) if into.is_integer() => self.fitted(value, into),
+                _ => self.convert(name.at, value, &ty)?,
+            };
             self.store(&Place::new(ty.clone(), result.at, Access::Free), &value)?;
             ends.push(self.jump());
         }
         self.land(ends);
-        Ok(result)
+        Ok(self.as_wide_as(result, &values))
     }
 
     fn type_for_all(&self, values: &[Value]) -> Option<Type> {

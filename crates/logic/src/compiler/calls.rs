@@ -1,11 +1,12 @@
 //! Calls of functions and function blocks.
 
-use super::emit::{Nature, Value};
+use super::emit::Value;
 use super::places::Access;
 use super::types::Field;
 use super::uses::SkippableCall;
 use super::*;
-use crate::machine::Op;
+use crate::Scalar::Ulint;
+use crate::machine::{Binary, Op};
 use crate::source::Noted;
 use crate::syntax::{Argument, Call, Class, Expression, Form};
 
@@ -70,6 +71,9 @@ impl<'a> Compiler<'a> {
         }
         for passing in passings.iter().rev() {
             self.pass_in(passing)?;
+            if let (Some(instance), Way::InOut { target, .. }) = (&instance, &passing.way) {
+                self.follow_into_the_frame(unit, instance, target, passing.parameter.at);
+            }
         }
         self.emit(Op::Call(unit.entry()));
         if let Some(calls) = self.calls.get_mut(self.body.number) {
@@ -82,10 +86,7 @@ impl<'a> Compiler<'a> {
         }
         if let Some(instance) = instance {
             self.body.uses.called.insert(instance.root);
-            self.store(
-                &instance,
-                &Value { ty: instance.ty.clone(), at: unit.frame, nature: Nature::Variable },
-            )?;
+            self.store(&instance, &Value::variable(instance.ty.clone(), unit.frame))?;
         }
         // What the body has assigned came first, and the outputs are assigned after it.
         let (outputs, others): (Vec<_>, _) =
@@ -224,6 +225,29 @@ impl<'a> Compiler<'a> {
         Ok(())
     }
 
+    /// An instance runs in its block's frame. If the address in `word` is of a part of it, that must go there too.
+    fn follow_into_the_frame(
+        &mut self,
+        unit: &Unit,
+        instance: &Place,
+        target: &Place,
+        word: Address,
+    ) {
+        let is_either_passed = [instance, target].iter().any(|it| it.access == Access::Passed);
+        if instance.root != target.root && !is_either_passed {
+            return;
+        }
+        let (address, first) =
+            (Value::variable(Type::Scalar(Ulint), word), self.address_of(instance));
+        let offset = self.binary(Binary::Subtract, Ulint, &address, &first);
+        let [words, frame] =
+            [instance.ty.words(), unit.frame].map(|it| self.constant(Ulint, it.into()));
+        let is_inside = self.binary(Binary::Less, Ulint, &offset, &words);
+        let outside = self.jump_if(&is_inside, false);
+        self.emit(Op::Binary { op: Binary::Add, on: Ulint, to: word, a: frame.at, b: offset.at });
+        self.land([outside]);
+    }
+
     fn pass_back(&mut self, Passing { at, parameter, way }: &Passing) -> Checked {
         match way {
             Way::In(_) => {}
@@ -235,7 +259,7 @@ impl<'a> Compiler<'a> {
             // Merely to pass a valve is no assignment, and must not keep it open.
             Way::InOut { target, stand_in, .. } => {
                 let Some(&at) = self.marks.get(&parameter.at) else { return Ok(()) };
-                let mark = Value { ty: Type::Scalar(Scalar::Bool), at, nature: Nature::Variable };
+                let mark = Value::variable(Type::Scalar(Scalar::Bool), at);
                 let unassigned = self.jump_if(&mark, false);
                 match stand_in {
                     Some(stand_in) => self.store(target, stand_in)?,

@@ -5,7 +5,7 @@ use super::emit::{Nature, Value};
 use super::operators::scalar_of;
 use super::*;
 use crate::Scalar::*;
-use crate::machine::{Binary, Cause, Op, TextFunction, Unary};
+use crate::machine::{TextFunction, Unary};
 use crate::syntax::{Expression, Form, Operator};
 
 /// What a function's name asks for, as `INT_TO_REAL`, `TO_REAL` or `WORD_BCD_TO_UINT` does.
@@ -39,7 +39,7 @@ impl Conversion {
             }
             Some(name) if let Some(name) = name.strip_suffix("_BCD") => {
                 bcd = Some(Unary::FromBcd);
-                Some(name.parse().ok()?)
+                Some(name.parse::<Scalar>().ok()?)
             }
             Some(name) => Some(name.parse().ok()?),
         };
@@ -47,7 +47,7 @@ impl Conversion {
             "STRING" => Target::Text,
             "BCD" => {
                 bcd = Some(Unary::ToBcd);
-                Target::Scalar(bits_as_wide_as(from?))
+                Target::Scalar(Scalar::string_of_bits(from?.bits()))
             }
             name if let Some(name) = name.strip_prefix("BCD_") => {
                 bcd = Some(Unary::ToBcd);
@@ -56,6 +56,22 @@ impl Conversion {
             name => Target::Scalar(name.parse().ok()?),
         };
         Some(Self { from, into, bcd })
+    }
+
+    /// Whether it keeps no more than so many bits of a whole number.
+    fn cuts_to(self, bits: u32) -> bool {
+        let is_narrow =
+            matches!(self.into, Target::Scalar(it) if it.is_integer() && it.bits() <= bits);
+        is_narrow && self.bcd.is_none()
+    }
+
+    /// Whether OpenPLC has it too, and counts seconds in it.
+    fn counts_time(self) -> bool {
+        match (self.from, self.into) {
+            (Some(Time | Tod), Target::Scalar(other))
+            | (Some(other), Target::Scalar(Time | Tod)) => other.is_number(),
+            _ => false,
+        }
     }
 }
 
@@ -68,11 +84,21 @@ impl<'a> Compiler<'a> {
         written: &Expression<'_>,
         value: &Value,
     ) -> Checked<Option<Value>> {
-        self.refuse_if_seconds_may_be_meant(function)?;
+        self.refuse_if_seconds_may_be_meant(function, conversion, written)?;
         self.body.at = function.at;
+        let value = match conversion.into {
+            // A time has room for `Days * 86400000`.
+            Target::Scalar(Time)
+                if value.may_overflow() && conversion.from.is_none_or(Scalar::is_integer) =>
+            {
+                return Ok(Some(self.between_scalars(value, Lint, Time)));
+            }
+            _ if conversion.cuts_to(32) => self.cut(value),
+            _ => self.checked(value),
+        };
         let value = match conversion.from {
-            Some(from) => self.argument_as(from, conversion, written, value)?,
-            None => value.clone(),
+            Some(from) => self.argument_as(from, conversion, written, &value)?,
+            None => value,
         };
         if let Some(op) = conversion.bcd {
             return Ok(self.bcd(op, &value, conversion.into));
@@ -98,8 +124,16 @@ impl<'a> Compiler<'a> {
         Ok(Some(result))
     }
 
-    fn refuse_if_seconds_may_be_meant(&mut self, function: Name<'_>) -> Checked {
-        if !self.doubtful_conversions.contains(&function.at) {
+    fn refuse_if_seconds_may_be_meant(
+        &mut self,
+        function: Name<'_>,
+        conversion: Conversion,
+        argument: &Expression<'_>,
+    ) -> Checked {
+        if !conversion.counts_time()
+            || self.attributes[function.at.file].is_in_milliseconds
+            || calls_the_clock(argument)
+        {
             return Ok(());
         }
         let key = function.key();
@@ -122,37 +156,32 @@ impl<'a> Compiler<'a> {
         written: &Expression<'_>,
         value: &Value,
     ) -> Checked<Value> {
-        let is_cut_anyway = conversion.bcd.is_none()
-            && matches!(conversion.into, Target::Scalar(it) if it.is_integer() && it.bits() <= named.bits());
         let own = match value.ty {
             Type::Scalar(own) if own.is_integer() && named.is_integer() => own,
             _ => return self.convert(written.at, value, &Type::Scalar(named)),
         };
-        if own.bits() <= named.bits() || value.nature == Nature::Literal || is_cut_anyway {
+        if value.nature == Nature::Literal {
             return self.convert(written.at, value, &Type::Scalar(named));
+        }
+        if own.bits() <= named.bits() || conversion.cuts_to(named.bits()) {
+            return Ok(self.cast(value, own, named));
         }
         // A difference that does not fit may be a counter's, which is meant to wrap. Some systems wrap it, and some do not.
         if matches!(written.form, Form::Binary(Operator::Subtract, _)) {
-            let narrowed = self.cast(value, own, named);
-            let fits = self.binary(Binary::Equal, Lint, &narrowed, value);
-            self.fault_unless(&fits, Cause::OutOfRange);
-        } else if !named.is_signed() && own.is_signed() {
-            let zero = self.constant(own, 0);
-            let fits = self.binary(Binary::AtMost, own, &zero, value);
-            self.fault_unless(&fits, Cause::OutOfRange);
+            self.fitted(value, named);
+        } else if !named.is_signed() {
+            self.fitted(value, Ulint);
         }
         Ok(value.clone())
-    }
-
-    fn fault_unless(&mut self, condition: &Value, cause: Cause) {
-        let holds = self.jump_if(condition, true);
-        self.emit(Op::Stop(cause));
-        self.land([holds]);
     }
 
     fn between_scalars(&mut self, value: &Value, from: Scalar, into: Scalar) -> Value {
         let is_32_bits = |scalar: Scalar| scalar.is_integer() && scalar.bits() == 32;
         let result = self.cast(value, from, into);
+        // In CODESYS a time has no sign, so this would be one of several weeks.
+        if into == Time && (from.is_real() || from.is_integer() && from.is_signed()) {
+            self.unary(Unary::Fit(Time), Ulint, &result);
+        }
         if result.nature == Nature::Variable {
             if from == Time && is_32_bits(into) {
                 self.body.uses.narrowed_times.push(self.code.ops.len() - 1);
@@ -166,7 +195,7 @@ impl<'a> Compiler<'a> {
         match (scalar_of(&value.ty)?, into) {
             (from, Target::Scalar(into)) if from.is_integer() && into.is_integer() => {
                 let bits = match op {
-                    Unary::FromBcd => self.cast(value, from, bits_as_wide_as(from)),
+                    Unary::FromBcd => self.cast(value, from, Scalar::string_of_bits(from.bits())),
                     _ => value.clone(),
                 };
                 Some(self.unary(op, into, &bits))
@@ -189,6 +218,18 @@ impl<'a> Compiler<'a> {
     }
 }
 
+/// OpenPLC has neither function, so this was not written for it.
+fn calls_the_clock(expression: &Expression<'_>) -> bool {
+    match &expression.form {
+        Form::Call(call) => {
+            matches!(call.callee.form, Form::Name(name) if matches!(&*name.key(), "TIME" | "CYCLE_TIME"))
+                || call.arguments.iter().any(|it| calls_the_clock(&it.value))
+        }
+        Form::Binary(_, operands) => operands.iter().any(calls_the_clock),
+        _ => false,
+    }
+}
+
 struct Size {
     bytes: u64,
     alignment: u64,
@@ -207,24 +248,20 @@ impl Size {
                 Some(Self { bytes: element.bytes * u64::from(array.count), ..element })
             }
             Type::Structure(fields) => {
-                let (mut bytes, mut alignment) = (0_u64, 1);
+                let (mut bits, mut alignment) = (0_u64, 1);
                 for field in fields.iter() {
+                    if field.is_a_bit {
+                        bits += 1;
+                        continue;
+                    }
                     let member = Self::of(field.ty.as_ref()?)?;
-                    bytes = bytes.next_multiple_of(member.alignment) + member.bytes;
-                    alignment = alignment.max(member.alignment);
+                    let aligned_to = member.alignment.min(field.packing.map_or(8, u64::from));
+                    bits = bits.next_multiple_of(aligned_to * 8) + member.bytes * 8;
+                    alignment = alignment.max(aligned_to);
                 }
-                Some(Self { bytes: bytes.next_multiple_of(alignment), alignment })
+                Some(Self { bytes: bits.div_ceil(8).next_multiple_of(alignment), alignment })
             }
             Type::Enumeration(_) | Type::Block(_) => None,
         }
-    }
-}
-
-fn bits_as_wide_as(scalar: Scalar) -> Scalar {
-    match scalar.bits() {
-        ..=8 => Byte,
-        16 => Word,
-        32 => Dword,
-        _ => Lword,
     }
 }

@@ -140,7 +140,11 @@ impl<'a> Compiler<'a> {
             self.refuse_an_address(declaration);
             for &name in &declaration.names {
                 self.refuse_twins(name, fields.iter().map(|it| &*it.name));
-                fields.push(Field::of(name.text, Class::Local, declared.as_ref(), &mut initial));
+                fields.push(Field {
+                    packing: declaration.packing,
+                    is_a_bit: matches!(declaration.ty, Ok(TypeName::Named(it)) if it.key() == "BIT"),
+                    ..Field::of(name.text, Class::Local, declared.as_ref(), &mut initial)
+                });
                 self.refuse_if_large(name.at, initial.len())?;
             }
             depth = depth.max(declared.map_or(0, |it| it.depth));
@@ -221,7 +225,7 @@ impl<'a> Compiler<'a> {
         let resolve = |it: &mut Self| {
             let declared = it.declared(declaration)?;
             match declaration.location {
-                Some(location) => it.located(name, location, &declared),
+                Some(location) => it.located(name, location, declaration, &declared),
                 None => it.place_for(name, "VAR_GLOBAL", declaration, declared),
             }
         };
@@ -257,7 +261,17 @@ impl Field {
         let (offset, ty) = (words.len() as u32, declared.map(|it| it.ty.clone()));
         words.extend(declared.iter().flat_map(|it| &it.initial));
         let words = words.len() as u32 - offset;
-        Self { name: name.into(), other_name: None, class, is_retained: None, ty, offset, words }
+        Self {
+            name: name.into(),
+            other_name: None,
+            class,
+            is_retained: None,
+            ty,
+            offset,
+            words,
+            packing: None,
+            is_a_bit: false,
+        }
     }
 }
 

@@ -13,6 +13,13 @@ pub struct Value {
     pub ty: Type,
     pub at: Address,
     pub nature: Nature,
+    pub reckoned: Option<wholes::Reckoned>,
+}
+
+impl Value {
+    pub fn variable(ty: Type, at: Address) -> Self {
+        Self { ty, at, nature: Nature::Variable, reckoned: None }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,7 +81,7 @@ impl Compiler<'_> {
             self.image.push(word);
             self.image.len() as Address - 1
         });
-        Value { ty: Type::Scalar(scalar), at, nature: Nature::Constant }
+        Value { ty: Type::Scalar(scalar), at, nature: Nature::Constant, reckoned: None }
     }
 
     /// The word of a constant.
@@ -89,7 +96,7 @@ impl Compiler<'_> {
         }
         self.body.scratch_in_use += 1;
         let at = self.body.scratch[self.body.scratch_in_use - 1];
-        Value { ty: Type::Scalar(scalar), at, nature: Nature::Variable }
+        Value::variable(Type::Scalar(scalar), at)
     }
 
     pub fn scratch_for(&mut self, ty: Type) -> Checked<Value> {
@@ -97,7 +104,7 @@ impl Compiler<'_> {
             1 => self.scratch(Scalar::Lint).at,
             words => self.allocate(self.body.at, &vec![0; words as usize])?,
         };
-        Ok(Value { ty, at, nature: Nature::Variable })
+        Ok(Value::variable(ty, at))
     }
 
     pub fn emit(&mut self, op: Op) {
@@ -115,17 +122,22 @@ impl Compiler<'_> {
 
     /// As [`Self::copy`], for a value that is not needed again. The instruction that has just made it can put it there.
     pub fn put(&mut self, address: Address, value: &Value) {
-        let is_straight = (self.body.last_label as usize) < self.code.ops.len();
-        if let Some(Op::Binary { to, .. } | Op::Unary { to, .. } | Op::Convert { to, .. }) =
-            self.code.ops.last_mut()
-            && *to == value.at
-            && is_straight
-            && self.body.scratch.contains(to)
-        {
-            *to = address;
-        } else {
-            self.copy(address, value.at, value.ty.words());
+        match self.maker_of(value) {
+            Some(Op::Binary { to, .. } | Op::Unary { to, .. } | Op::Convert { to, .. }) => {
+                *to = address;
+            }
+            _ => self.copy(address, value.at, value.ty.words()),
         }
+    }
+
+    /// The last instruction, if that alone has made this partial result.
+    pub fn maker_of(&mut self, value: &Value) -> Option<&mut Op> {
+        let is_straight = (self.body.last_label as usize) < self.code.ops.len();
+        let last = self.code.ops.last_mut()?;
+        let (Op::Binary { to, .. } | Op::Unary { to, .. } | Op::Convert { to, .. }) = *last else {
+            return None;
+        };
+        (is_straight && to == value.at && self.body.scratch.contains(&to)).then_some(last)
     }
 
     pub fn label(&mut self) -> Label {
@@ -193,7 +205,7 @@ impl Compiler<'_> {
         if let Some(Ok(word)) = self.known(value).map(|word| from.try_convert(word, into)) {
             self.constant(into, word)
         } else if from == into || is_whole && into.holds(least) && into.holds(greatest) {
-            Value { ty: Type::Scalar(into), ..*value }
+            Value { ty: Type::Scalar(into), reckoned: None, ..*value }
         } else {
             let result = self.scratch(into);
             self.emit(Op::Convert { from, into, to: result.at, a: value.at });

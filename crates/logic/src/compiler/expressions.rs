@@ -10,6 +10,11 @@ use crate::syntax::{Expression, Form, Literal};
 
 impl<'a> Compiler<'a> {
     pub fn expression(&mut self, expression: &'a Expression<'a>) -> Checked<Value> {
+        self.unchecked(expression).map(|value| self.checked(&value))
+    }
+
+    /// The same, though it [may overflow](Value::may_overflow).
+    pub fn unchecked(&mut self, expression: &'a Expression<'a>) -> Checked<Value> {
         let at = expression.at;
         self.nested(at, |it| match &expression.form {
             Form::Literal(literal) => it.literal(at, literal),
@@ -19,8 +24,8 @@ impl<'a> Compiler<'a> {
             }
             Form::Name(name) if it.variable(name).is_none() => it.lone_member(*name, expression),
             Form::Member(whole, member) if it.is_a_type(whole) => it.qualified(whole, *member),
-            Form::Negate(operand) => it.expression(operand).and_then(|value| it.negate(at, &value)),
-            Form::Not(operand) => it.expression(operand).and_then(|value| it.not(at, &value)),
+            Form::Negate(operand) => it.unchecked(operand).and_then(|value| it.negate(at, &value)),
+            Form::Not(operand) => it.unchecked(operand).and_then(|value| it.not(at, &value)),
             Form::Binary(operator, operands) => it.operation(at, *operator, operands),
             Form::Call(call) => match it.call(call)? {
                 Some(result) => Ok(result),
@@ -31,11 +36,12 @@ impl<'a> Compiler<'a> {
     }
 
     /// Where `ty` is wanted, a member of it needs no prefix even if other enumerations have one of that name.
+    /// The value is [unchecked](Self::unchecked).
     pub fn expecting(&mut self, expression: &'a Expression<'a>, ty: &Type) -> Checked<Value> {
         let is_variable =
             matches!(&expression.form, Form::Name(name) if self.variable(name).is_some());
         let member = self.member_of(ty, expression).filter(|_| !is_variable);
-        member.map_or_else(|| self.expression(expression), Ok)
+        member.map_or_else(|| self.unchecked(expression), Ok)
     }
 
     pub fn value_of(&mut self, expression: &'a Expression<'a>, ty: &Type) -> Checked<Value> {
@@ -88,10 +94,8 @@ impl<'a> Compiler<'a> {
                 self.mistakes.note(at, format!("{whole} does not fit in {into}; use a wider type"))
             }
             Some(0 | 1) if into == Scalar::Bool => Ok(self.cast(value, from, into)),
-            _ if from == into
-                || from.is_integer() && into.is_number()
-                || from.is_real() && into.is_real() =>
-            {
+            _ if from.is_integer() && into.is_number() => Ok(self.assignable(value, from, into)),
+            _ if from == into || from.is_real() && into.is_real() => {
                 Ok(self.cast(value, from, into))
             }
             _ => {
@@ -131,7 +135,7 @@ impl<'a> Compiler<'a> {
         };
         let at = self.allocate(at, &vec![0; Text::words(capacity) as usize])?;
         Text { at, capacity }.write(&mut self.image, bytes);
-        Ok(Value { ty: Type::Text(capacity), at, nature: Nature::Constant })
+        Ok(Value { ty: Type::Text(capacity), at, nature: Nature::Constant, reckoned: None })
     }
 
     fn member_of(&mut self, ty: &Type, expression: &Expression<'_>) -> Option<Value> {

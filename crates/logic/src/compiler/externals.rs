@@ -6,14 +6,29 @@ use crate::source::Noted;
 
 impl<'a> Compiler<'a> {
     /// A `VAR_EXTERNAL` is the `VAR_GLOBAL` of its name, if it names no tag and there is one.
-    pub fn external(&mut self, name: Name<'a>, tag: Option<&str>, ty: Type) -> Checked<Place> {
+    pub fn external(
+        &mut self,
+        name: Name<'a>,
+        declaration: &Declaration<'_>,
+        ty: Type,
+    ) -> Checked<Place> {
+        let tag = declaration.tag;
         let global = if tag.is_none() { self.global(&name) } else { None };
         let place = match global {
             Some(global) => {
                 self.globals_named_external.insert(name.key());
+                let (_, its) = self.names.globals[&name.key()];
+                if declaration.is_retained == Some(true) && its.is_retained != Some(true) {
+                    let problem = format!("RETAIN keeps nothing here, since {name} is a global");
+                    self.mistakes
+                        .add(name.at, format!("{problem}; write it after that VAR_GLOBAL"));
+                }
                 global?
             }
-            None => self.outside(name, tag, &ty)?,
+            None => {
+                self.refuse_to_retain(name, declaration);
+                self.outside(name, tag, &ty)?
+            }
         };
         self.of_one_type(name, place, &ty)
     }
@@ -23,8 +38,10 @@ impl<'a> Compiler<'a> {
         &mut self,
         name: Name<'a>,
         location: &'a str,
+        declaration: &Declaration<'_>,
         declared: &Declared,
     ) -> Checked<Place> {
+        self.refuse_to_retain(name, declaration);
         if declared.initial.iter().any(|&word| word != 0) {
             let problem = format!("{name} stands for a point or an actuator");
             return self.mistakes.note(name.at, format!("{problem}; give its initial value there"));
@@ -40,6 +57,15 @@ impl<'a> Compiler<'a> {
             self.externals[number].has_address = true;
         }
         self.of_one_type(name, place, &declared.ty)
+    }
+
+    fn refuse_to_retain(&mut self, name: Name<'_>, declaration: &Declaration<'_>) {
+        if declaration.is_retained == Some(true) {
+            let problem =
+                format!("{name} stands for a point or an actuator, so RETAIN keeps nothing");
+            let remedy = "remove it for a written point, which is always saved, or assign from a retained variable";
+            self.mistakes.add(name.at, format!("{problem}; {remedy}"));
+        }
     }
 
     fn of_one_type(&mut self, name: Name<'_>, place: Place, ty: &Type) -> Checked<Place> {

@@ -20,6 +20,7 @@ mod table;
 mod types;
 mod units;
 mod uses;
+mod wholes;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::rc::Rc;
@@ -43,7 +44,7 @@ struct Compiler<'a> {
     is_lone: bool,
     mistakes: Mistakes,
     names: Names<'a>,
-    doubtful_conversions: BTreeSet<At>,
+    attributes: Vec<syntax::Attributes>,
 
     types: Cache<Declared>,
     units: Cache<Rc<Unit>>,
@@ -94,7 +95,6 @@ struct Names<'a> {
     members: HashMap<String, Vec<Name<'a>>>,
 }
 
-/// The program itself of a phase was written for Baton, whatever its functions were written for.
 pub fn compile(
     name: &str,
     sources: &[Source<'_>],
@@ -105,13 +105,6 @@ pub fn compile(
         syntax::parse(file, source.text, &mut tree, &mut mistakes);
     }
     syntax::parse(sources.len(), &standard::TEXT, &mut tree, &mut mistakes);
-    for (position, unit) in tree.units.iter().enumerate() {
-        if is_a_phase && unit.kind == UnitKind::Program {
-            // The standard library follows every program.
-            let within = unit.name.at..tree.units[position + 1].name.at;
-            tree.doubtful_conversions.retain(|at| !within.contains(at));
-        }
-    }
     let program = compile_tree(name, sources, &tree, mistakes)?;
     if is_a_phase {
         refuse_retention(&program, name, &tree)?;
@@ -145,7 +138,10 @@ pub fn compile_expression(text: &str, result: Scalar) -> Result<Program, Vec<Mis
     let (sources, mut mistakes) = ([Source { name: "", text }], Mistakes::default());
     match syntax::program_of(text, result, &mut mistakes) {
         Ok(unit) => {
-            let tree = Tree { units: vec![unit], is_lone: true, ..Tree::default() };
+            // No other system has run it.
+            let attributes =
+                vec![syntax::Attributes { is_in_milliseconds: true, ..Default::default() }];
+            let tree = Tree { units: vec![unit], is_lone: true, attributes, ..Tree::default() };
             compile_tree("", &sources, &tree, mistakes)
         }
         Err(_) => Err(mistakes.located(&sources)),
@@ -166,7 +162,7 @@ fn compile_tree(
         is_lone: tree.is_lone,
         first_lines: (0..=files.len()).map(lines_before).collect(),
         names: Names::of(tree, sources.len(), &mut mistakes),
-        doubtful_conversions: tree.doubtful_conversions.clone(),
+        attributes: tree.attributes.clone(),
         mistakes,
         image: vec![0; machine::RESERVED],
         ..Compiler::default()
@@ -179,6 +175,7 @@ fn compile_tree(
         compiler.let_readings_of_the_clock_wrap();
     }
     compiler.refuse_skippable_effects();
+    compiler.refuse_naming_a_running_instance();
     // A call that has a mistake in it was not noted.
     if compiler.mistakes.is_empty() {
         compiler.refuse_uncalled_instances();
@@ -187,18 +184,21 @@ fn compile_tree(
     let table = main.and_then(|main| compiler.table(&main));
     let Compiler { mistakes, code, image, externals, .. } = compiler;
     match table {
-        Ok(table::Table { kept, variables, marks }) if mistakes.is_empty() => Ok(Program {
-            code,
-            image,
-            kept,
-            variables,
-            externals,
-            own_variables,
-            marks,
-            keeps_time,
-            reads_the_clock,
-            files,
-        }),
+        Ok(table::Table { kept, variables, marks, given_reals }) if mistakes.is_empty() => {
+            Ok(Program {
+                code,
+                image,
+                kept,
+                variables,
+                externals,
+                own_variables,
+                marks,
+                given_reals,
+                keeps_time,
+                reads_the_clock,
+                files,
+            })
+        }
         _ => Err(mistakes.located(sources)),
     }
 }

@@ -37,7 +37,7 @@ impl<'a> Compiler<'a> {
         operator: Operator,
         [left, right]: &'a [Expression<'a>; 2],
     ) -> Checked<Value> {
-        let a = self.expression(left).inspect_err(|_| _ = self.expression(right))?;
+        let a = self.unchecked(left).inspect_err(|_| _ = self.expression(right))?;
         if let Some(Logical { decided_by, is_explicit }) = Logical::of(operator)
             && (a.nature == Nature::Variable || is_explicit)
             && matches!(a.ty, Type::Scalar(Bool))
@@ -52,6 +52,7 @@ impl<'a> Compiler<'a> {
         }
         // In a lone expression, names that differ only in case are two tags.
         let is_one = !self.is_lone && is_same(left, right);
+        let a = if is_one && operator.is_bitwise() { self.cut(&a) } else { a };
         let b = if is_one { a.clone() } else { self.expecting(right, &a.ty)? };
         let [a, b] = [self.adapted(left, &a, &b.ty), self.adapted(right, &b, &a.ty)];
         self.operate(at, operator, &a, &b)
@@ -83,6 +84,11 @@ impl<'a> Compiler<'a> {
             let problem = "a division of whole numbers would drop the remainder";
             return self.mistakes.note(at, format!("{problem}; {remedy}"));
         }
+        let [a, b] = &[a, b].map(|it| match operator {
+            Operator::Add | Operator::Subtract | Operator::Multiply => it.clone(),
+            _ if operator.is_bitwise() => self.cut(it),
+            _ => self.checked(it),
+        });
         let result = match operator {
             Operator::Or | Operator::OrElse => self.bitwise(Binary::Or, a, b),
             Operator::Xor => self.bitwise(Binary::Xor, a, b),
@@ -106,6 +112,7 @@ impl<'a> Compiler<'a> {
                 .mistakes
                 .note(at, format!("{operator} does not apply to {a} and {b}; convert one"));
         };
+        let result = self.as_wide_as(result, [a, b]);
         let is_plain = matches!(result.ty, Type::Scalar(it) if it.is_number());
         let stays_literal = is_plain && result.nature == Nature::Constant;
         Ok(Value {
@@ -123,7 +130,11 @@ impl<'a> Compiler<'a> {
     pub fn negate(&mut self, at: At, value: &Value) -> Checked<Value> {
         let on = match value.ty {
             Type::Scalar(Ulint) if value.nature == Nature::Literal => Lint,
-            Type::Scalar(it) if it.is_number() || it == Time => promoted(it),
+            Type::Scalar(it) if it.is_integer() && value.nature != Nature::Literal => {
+                let zero = Value { nature: Nature::Literal, ..self.constant(Lint, 0) };
+                return self.operate(at, Operator::Subtract, &zero, value);
+            }
+            Type::Scalar(it) if it.is_number() || it == Time => it,
             _ => return self.mistakes.note(at, format!("{} cannot be negative", value.ty)),
         };
         Ok(Value { nature: value.nature, ..self.unary(Unary::Negate, on, value) })
@@ -132,7 +143,9 @@ impl<'a> Compiler<'a> {
     pub fn not(&mut self, at: At, value: &Value) -> Checked<Value> {
         match self.settled(value) {
             Type::Scalar(on) if on == Bool || on.is_integer() => {
-                Ok(self.unary(Unary::Not, on, value))
+                let bits = self.cut(value);
+                let result = self.unary(Unary::Not, on, &bits);
+                Ok(self.as_wide_as(result, [value]))
             }
             ty => self.mistakes.note(at, format!("NOT does not apply to {ty}")),
         }
@@ -179,6 +192,12 @@ impl<'a> Compiler<'a> {
         let a = self.cast(a, scalar_of(&a.ty)?, on);
         let b = self.cast(b, scalar_of(&b.ty)?, on);
         Some(self.binary(op, on, &a, &b))
+    }
+
+    /// The same, for an operation whose result would be wrong if a negative number lost its sign.
+    pub fn combine_exactly(&mut self, op: Binary, on: Scalar, a: &Value, b: &Value) -> Value {
+        let [a, b] = [a, b].map(|it| self.fitted(it, on));
+        self.binary(op, on, &a, &b)
     }
 
     fn bitwise(&mut self, op: Binary, a: &Value, b: &Value) -> Option<Value> {
@@ -234,13 +253,19 @@ impl<'a> Compiler<'a> {
     }
 
     pub fn arithmetic(&mut self, op: Binary, a: &Value, b: &Value) -> Option<Value> {
-        let Some(on) = self.common(a, b).filter(|on| on.is_number()) else {
-            return self.with_times(op, a, b);
-        };
+        use Binary::{Add, Atan2, Modulo, Multiply, Power, Subtract};
+        let common = self.common(a, b).filter(|on| on.is_number());
+        if let (Add | Subtract | Multiply, Some(on)) = (op, common)
+            && on.is_integer()
+        {
+            return self.reckon(op, on, a, b);
+        }
+        let [a, b] = &[a, b].map(|it| self.checked(it));
+        let Some(on) = common else { return self.with_times(op, a, b) };
         match op {
-            Binary::Modulo if on.is_real() => None,
-            Binary::Power | Binary::Atan2 if !on.is_real() => self.combine(op, Lreal, a, b),
-            _ => self.combine(op, promoted(on), a, b),
+            Modulo if on.is_real() => None,
+            Power | Atan2 if !on.is_real() => self.combine(op, Lreal, a, b),
+            _ => Some(self.combine_exactly(op, promoted(on), a, b)),
         }
     }
 

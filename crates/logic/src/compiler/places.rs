@@ -69,8 +69,10 @@ impl<'a> Compiler<'a> {
                 let is_input = !is_private;
                 let is_private =
                     is_private && matches!(whole.access, Access::Free | Access::Passed);
-                if matches!(&whole.ty, Type::Block(unit) if unit.has_statements) {
-                    let member = NamedMember { root: whole.root, at, is_input };
+                if let Type::Block(unit) = &whole.ty
+                    && unit.has_statements
+                {
+                    let member = NamedMember { root: whole.root, unit: unit.number, at, is_input };
                     it.body.uses.named_members.push(member);
                 }
                 let access = if is_private { Access::Private } else { whole.access };
@@ -176,7 +178,7 @@ impl<'a> Compiler<'a> {
         }
         let nature =
             if place.access == Access::Constant { Nature::Constant } else { Nature::Variable };
-        Ok(Value { ty: place.ty.clone(), at: place.at, nature })
+        Ok(Value { ty: place.ty.clone(), at: place.at, nature, reckoned: None })
     }
 
     pub fn note_read(&mut self, place: &Place) {
@@ -190,7 +192,7 @@ impl<'a> Compiler<'a> {
     pub fn address_of(&mut self, place: &Place) -> Value {
         let first = self.constant(Scalar::Lint, place.at.into());
         let Some(at) = place.offset else { return first };
-        let offset = Value { ty: Type::Scalar(Scalar::Lint), at, nature: Nature::Variable };
+        let offset = Value::variable(Type::Scalar(Scalar::Lint), at);
         self.binary(Binary::Add, Scalar::Lint, &first, &offset)
     }
 

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::*;
+use crate::program::GivenReal;
 use crate::syntax::Class;
 use crate::{Kind, Role, Variable};
 
@@ -12,6 +13,7 @@ pub struct Table {
     pub variables: Vec<Variable>,
     /// Those of the outputs, by their offsets.
     pub marks: HashMap<u32, Address>,
+    pub given_reals: Vec<GivenReal>,
 }
 
 impl Compiler<'_> {
@@ -36,8 +38,18 @@ impl Compiler<'_> {
             // An input is a written point, which is saved anyway.
             let is_retained = field.is_retained == Some(true) && role != Role::Input;
             table.list(&field.name, ty, field.offset, role, is_retained);
-            let mark = self.marks.get(&(main.frame + field.offset));
-            table.marks.extend(mark.map(|&mark| (field.offset, mark)));
+            let at = main.frame + field.offset;
+            if let Some(&mark) = self.marks.get(&at) {
+                table.marks.insert(field.offset, mark);
+                if let Type::Scalar(scalar @ (Scalar::Real | Scalar::Lreal)) = *ty {
+                    table.given_reals.push(GivenReal { scalar, at, mark });
+                }
+            }
+        }
+        for &External { scalar, address: at, is_assigned, .. } in &self.externals {
+            if is_assigned && scalar.is_real() {
+                table.given_reals.push(GivenReal { scalar, at, mark: at + External::ASSIGNED });
+            }
         }
         for KeptGlobal { name, place, is_retained } in &self.kept_globals {
             let offset = table.keep(place.at, &place.ty);

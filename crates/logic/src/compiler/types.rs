@@ -46,6 +46,9 @@ pub struct Field {
     pub ty: Option<Type>,
     pub offset: u32,
     pub words: u32,
+    /// These two say how other systems lay it out: by its structure's `pack_mode`, and as a `BIT`.
+    pub packing: Option<u8>,
+    pub is_a_bit: bool,
 }
 
 /// A frame is the instance, then what each call passes, and then what each call starts afresh.

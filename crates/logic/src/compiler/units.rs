@@ -81,7 +81,9 @@ impl<'a> Compiler<'a> {
     ) -> Option<Checked<Place>> {
         let is_a_program = unit.kind == UnitKind::Program;
         match declaration.location {
-            Some(location) if is_a_program => return Some(self.located(name, location, &declared)),
+            Some(location) if is_a_program => {
+                return Some(self.located(name, location, declaration, &declared));
+            }
             _ => self.refuse_an_address(declaration),
         }
         let problem = match declaration.class {
@@ -92,7 +94,7 @@ impl<'a> Compiler<'a> {
             Class::External if declaration.initial.is_some() => {
                 "a VAR_EXTERNAL has no initial value of its own; give it where it is declared"
             }
-            Class::External => return Some(self.external(name, declaration.tag, declared.ty)),
+            Class::External => return Some(self.external(name, declaration, declared.ty)),
             Class::InOut if is_a_program => "a program has no VAR_IN_OUT; use VAR_EXTERNAL",
             _ if declaration.edge.is_some() && unit.kind != UnitKind::FunctionBlock => {
                 "only a function block's input can have an edge; use R_TRIG"

@@ -34,6 +34,8 @@ pub struct Uses {
 /// An input or an output of an instance, as in `Delay.Q`.
 pub struct NamedMember {
     pub root: Address,
+    /// The number of its function block.
+    pub unit: usize,
     pub at: At,
     pub is_input: bool,
 }
@@ -114,7 +116,8 @@ impl Compiler<'_> {
     pub fn refuse_uncalled_instances(&mut self) {
         let read = HashSet::<&Address>::from_iter(self.uses.iter().flat_map(|it| &it.read));
         let mut called = HashSet::<&Address>::from_iter(self.uses.iter().flat_map(|it| &it.called));
-        for NamedMember { root, at, is_input } in self.uses.iter().flat_map(|it| &it.named_members)
+        for NamedMember { root, at, is_input, .. } in
+            self.uses.iter().flat_map(|it| &it.named_members)
         {
             // An input that is read back serves as a plain variable.
             if at.file != 0
@@ -132,13 +135,31 @@ impl Compiler<'_> {
         }
     }
 
+    /// An instance runs in its block's frame, so meanwhile its name would find it as it was before the call.
+    pub fn refuse_naming_a_running_instance(&mut self) {
+        let globals =
+            HashSet::<Address>::from_iter(self.kept_globals.iter().map(|it| it.place.root));
+        let mut callees = HashMap::new();
+        for (number, uses) in self.uses.iter().enumerate() {
+            for member in uses.named_members.iter().filter(|it| globals.contains(&it.root)) {
+                let callees =
+                    callees.entry(member.unit).or_insert_with(|| self.reached_from(member.unit));
+                if callees.contains(&number) {
+                    let problem = "this may be the very instance that is running";
+                    self.mistakes.add(member.at, format!("{problem}; pass the value as an input"));
+                }
+            }
+        }
+    }
+
     /// The program's own variables, and the globals that it has any use for.
     pub fn own_variables(&self, main: &Unit) -> Vec<OwnVariable> {
         let uses = self.uses_from(main.number);
         let mut all = Vec::new();
-        let mut add = |name: Name<'_>, origin, root: Address, has_initial_value| {
+        let mut add = |name: Name<'_>, title: String, origin, root: Address, has_initial_value| {
             all.push(OwnVariable {
-                name: name.text.into(),
+                name: title,
+                is_private: self.attributes[name.at.file].has_own_globals,
                 origin,
                 is_read: uses.iter().any(|it| it.read.contains(&root)),
                 is_assigned: uses.iter().any(|it| it.assigned.contains(&root)),
@@ -150,7 +171,8 @@ impl Compiler<'_> {
         for declaration in &written.variables {
             let origin = match declaration.class {
                 Class::Input => Origin::Input,
-                Class::Local | Class::Output | Class::Temporary => Origin::Local,
+                Class::Output => Origin::Output,
+                Class::Local | Class::Temporary => Origin::Local,
                 _ => continue,
             };
             for &name in &declaration.names {
@@ -158,7 +180,17 @@ impl Compiler<'_> {
                     && declaration.location.is_none()
                     && operators::scalar_of(&place.ty).is_some()
                 {
-                    add(name, origin, place.root, declaration.initial.is_some());
+                    add(name, name.text.into(), origin, place.root, declaration.initial.is_some());
+                }
+            }
+        }
+        for (unit, written) in &self.queue {
+            for declaration in written.variables.iter().filter(|it| it.class == Class::Static) {
+                for &name in &declaration.names {
+                    if let Some(Ok(place)) = unit.scope.get(&name.key()) {
+                        let title = format!("{}.{}", unit.name, name.text);
+                        add(name, title, Origin::Static, place.root, declaration.initial.is_some());
+                    }
                 }
             }
         }
@@ -170,6 +202,7 @@ impl Compiler<'_> {
                 let is_external = self.globals_named_external.contains(key);
                 add(
                     name,
+                    name.text.into(),
                     Origin::Global { is_external },
                     place.root,
                     declaration.initial.is_some(),

@@ -25,6 +25,9 @@ pub enum Unary {
     FromBcd,
     #[strum(disabled)]
     ToBcd,
+    /// From this type to the one that it is applied on, which must hold the value.
+    #[strum(disabled)]
+    Fit(Scalar),
     Not,
     Abs,
     Trunc,
@@ -70,7 +73,7 @@ impl Unary {
     #[inline]
     pub fn extra_cost(self, on: Scalar, a: u64) -> i64 {
         match self {
-            Self::Negate | Self::IsNoNumber | Self::Not | Self::Abs => 0,
+            Self::Negate | Self::IsNoNumber | Self::Not | Self::Abs | Self::Fit(_) => 0,
             Self::Sin | Self::Cos | Self::Tan if on.number(a).abs() > LARGE_ANGLE => SLOW * 5,
             _ => SLOW,
         }
@@ -83,10 +86,10 @@ impl Unary {
             Self::IsNoNumber => return Ok(on.number(a).is_nan().into()),
             Self::FromBcd => return exactly(on, with_same_digits(a, 16, 10)?),
             Self::ToBcd => return exactly(on, with_same_digits(a, 10, 16)?),
+            Self::Fit(from) => return exactly(on, from.whole(a)),
             Self::Negate if on == Scalar::Time => return exactly(on, -on.whole(a)),
-            Self::Abs if on == Scalar::Time => return exactly(on, on.whole(a).abs()),
             Self::Negate if !on.is_real() => return Ok(on.wrap(a.wrapping_neg())),
-            Self::Abs if !on.is_real() => return Ok(on.wrap(on.whole(a).unsigned_abs() as u64)),
+            Self::Abs if !on.is_real() => return exactly(on, on.whole(a).abs()),
             Self::Negate => |a: f64| -a,
             Self::Abs => libm::fabs,
             Self::Trunc => libm::trunc,
@@ -162,7 +165,8 @@ impl Binary {
             Self::Divide if b == 0 => return Err(Cause::DivisionByZero),
             // The standard says so.
             Self::Modulo if b == 0 => 0,
-            Self::Divide if on.is_signed() => (a as i64).wrapping_div(b as i64) as u64,
+            Self::Divide if on.is_signed() && b as i64 == -1 => return exactly(on, -on.whole(a)),
+            Self::Divide if on.is_signed() => (a as i64 / b as i64) as u64,
             Self::Modulo if on.is_signed() => (a as i64).wrapping_rem(b as i64) as u64,
             Self::Divide => a / b,
             Self::Modulo => a % b,

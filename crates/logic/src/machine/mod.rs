@@ -138,10 +138,10 @@ pub enum Cause {
     /// Of an array, or of `MUX`.
     #[strum(to_string = "index out of range")]
     BadIndex,
-    /// A real that is not a number was compared, or converted to a type that cannot say so.
+    /// A real that is not a number was compared, converted to a type that cannot say so, or given to the line.
     #[strum(to_string = "a value that is not a number")]
     NotANumber,
-    /// Of a time, or of a conversion on whose result systems differ.
+    /// Of a time, or of a conversion or an overflow on whose result systems differ.
     #[strum(to_string = "a value that does not fit its type")]
     OutOfRange,
 }

@@ -167,7 +167,7 @@ impl<'a> Parser<'a, '_> {
                 it.expect("]").and_then(|()| it.expect("OF"))?;
                 Ok(TypeName::Array(at, spans, it.type_name()?.into()))
             } else if it.eats("STRUCT") {
-                Ok(TypeName::Structure(it.declarations(Class::Local, "END_STRUCT")))
+                Ok(it.structure())
             } else if it.eats("(") {
                 it.enumeration(None)
             } else if it.eats("STRING") {
@@ -189,6 +189,16 @@ impl<'a> Parser<'a, '_> {
                 it.name().map(TypeName::Named)
             }
         })
+    }
+
+    fn structure(&mut self) -> TypeName<'a> {
+        let mut packing = None;
+        if let Token::Packing(bytes) = *self.ahead(0) {
+            packing = Some(bytes);
+            self.advance();
+        }
+        let members = self.declarations(Class::Local, "END_STRUCT");
+        TypeName::Structure(members.into_iter().map(|it| Declaration { packing, ..it }).collect())
     }
 
     /// The standard puts the type of the values before the members, and CODESYS after them.

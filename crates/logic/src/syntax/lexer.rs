@@ -5,9 +5,8 @@ use winnow::combinator::{alt, delimited, opt, repeat, separated};
 use winnow::prelude::*;
 use winnow::token::{any, none_of, one_of, take_till, take_until, take_while};
 
-use super::declarations::UNITS;
-use super::literals;
 use super::pragmas::Pragmas;
+use super::{Attributes, literals};
 use crate::Scalar;
 use crate::source::{At, Mistakes};
 
@@ -33,6 +32,8 @@ pub enum Token<'a> {
     Tag(&'a str),
     /// An address, such as `%IX0.0`.
     Location(&'a str),
+    /// A `pack_mode`. It follows the `STRUCT` that it is for.
+    Packing(u8),
     /// It has been noted.
     Mistake,
     End,
@@ -63,8 +64,7 @@ impl Token<'_> {
 pub struct Lexing<'a> {
     /// The last is [`Token::End`].
     pub tokens: Vec<(Token<'a>, At)>,
-    /// Whether it has any `{attribute ...}`.
-    pub has_attributes: bool,
+    pub attributes: Attributes,
 }
 
 #[derive(Clone)]
@@ -104,12 +104,12 @@ pub fn tokens<'a>(
                 tokens.push((Token::Symbol(ours), at));
             }
             Piece::Token(token) => {
-                if UNITS.iter().any(|unit| token.is(unit.start)) {
-                    pragmas.begin_unit();
-                } else if UNITS.iter().any(|unit| token.is(unit.end)) {
-                    pragmas.end_unit();
-                }
+                pragmas.pass(&token);
+                let is_a_structure = token.is("STRUCT");
                 tokens.push((token, at));
+                if is_a_structure && let Some(packing) = pragmas.packing.take() {
+                    tokens.push((Token::Packing(packing), at));
+                }
             }
             Piece::Mistake(message) => {
                 mistakes.add(at, message);
@@ -125,7 +125,7 @@ pub fn tokens<'a>(
     }
     pragmas.end_file(mistakes);
     tokens.push((Token::End, at));
-    Lexing { tokens, has_attributes: pragmas.has_attributes }
+    Lexing { tokens, attributes: pragmas.attributes }
 }
 
 fn next<'a>(text: &mut &'a str, names: Names) -> Lexed<Piece<'a>> {

@@ -6,7 +6,6 @@ mod expressions;
 mod lexer;
 mod literals;
 mod lone;
-mod milliseconds;
 mod pragmas;
 mod statements;
 mod tree;
@@ -88,12 +87,8 @@ const LACKING: [(&[&str], &str); 3] = [
 
 /// Adds what one file declares.
 pub fn parse<'a>(file: usize, text: &'a str, into: &mut Tree<'a>, mistakes: &mut Mistakes) {
-    let Lexing { tokens, has_attributes } =
-        lexer::tokens(file, text, lexer::Names::Plain, mistakes);
-    // OpenPLC has no attributes.
-    if !has_attributes {
-        into.doubtful_conversions.extend(milliseconds::doubtful_conversions(&tokens));
-    }
+    let Lexing { tokens, attributes } = lexer::tokens(file, text, lexer::Names::Plain, mistakes);
+    into.attributes.push(attributes);
     Parser { tokens, next: 0, depth: 0, is_lone: false, mistakes }.file(into);
 }
 
@@ -180,6 +175,7 @@ impl<'a> Parser<'a, '_> {
                 return self.mistakes.note(self.at(), format!("an address needs a name; {remedy}"));
             }
             Token::Word(text) | Token::Symbol(text) => format!("`{text}`"),
+            Token::Packing(_) => "a pragma".into(),
             Token::Literal(_) | Token::Tag(_) => "a literal".into(),
             Token::End => "the end of the file".into(),
             Token::Mistake => return Err(Noted),

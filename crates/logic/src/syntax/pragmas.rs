@@ -4,7 +4,9 @@ use winnow::ascii::{Caseless, multispace0};
 use winnow::combinator::{alt, delimited, preceded, separated_foldl1};
 use winnow::prelude::*;
 
-use super::lexer::{Lexed, word};
+use super::Attributes;
+use super::declarations::UNITS;
+use super::lexer::{Lexed, Token, word};
 use crate::source::{At, Mistakes};
 
 /// The parser of a condition recurses, so this bounds its stack.
@@ -35,10 +37,14 @@ const ACTIVE_ATTRIBUTES: [&str; 14] = [
 #[derive(Default)]
 pub struct Pragmas<'a> {
     defined: Vec<&'a str>,
-    /// What was defined when the present unit began. Its own definitions end with it.
-    outside_the_unit: Option<Vec<&'a str>>,
+    /// What was defined above the present unit's first line, and what was above earlier ones'.
+    defined_above: Vec<&'a str>,
+    expired: Vec<&'a str>,
+    is_in_a_unit: bool,
     open: Vec<Conditional>,
-    pub has_attributes: bool,
+    /// The `pack_mode` of the next structure.
+    pub packing: Option<u8>,
+    pub attributes: Attributes,
 }
 
 /// An `{IF}` whose `{END_IF}` has yet to come.
@@ -63,13 +69,16 @@ impl<'a> Pragmas<'a> {
         self.open.last().is_some_and(|it| it.branch != Branch::Chosen)
     }
 
-    pub fn begin_unit(&mut self) {
-        self.outside_the_unit = Some(self.defined.clone());
-    }
-
-    pub fn end_unit(&mut self) {
-        if let Some(defined) = self.outside_the_unit.take() {
-            self.defined = defined;
+    /// Other systems keep each unit, type and list of globals apart, with the pragmas that stand above it.
+    pub fn pass(&mut self, token: &Token<'_>) {
+        if UNITS.iter().any(|unit| token.is(unit.start)) {
+            self.is_in_a_unit = true;
+        } else if UNITS.iter().any(|unit| token.is(unit.end))
+            || !self.is_in_a_unit && (token.is("END_TYPE") || token.is("END_VAR"))
+        {
+            self.expired.append(&mut self.defined_above);
+            self.defined.clear();
+            (self.is_in_a_unit, self.packing) = (false, None);
         }
     }
 
@@ -102,21 +111,18 @@ impl<'a> Pragmas<'a> {
             _ if self.is_skipping() => Ok(()),
             "DEFINE" | "UNDEFINE" => {
                 let name = word(&mut { rest }).map_err(|_| "this pragma needs a name")?;
-                self.defined.retain(|it| !it.eq_ignore_ascii_case(name));
+                for names in [&mut self.defined, &mut self.defined_above] {
+                    names.retain(|it| !it.eq_ignore_ascii_case(name));
+                }
                 if keyword == "DEFINE" {
                     self.defined.push(name);
+                    if !self.is_in_a_unit {
+                        self.defined_above.push(name);
+                    }
                 }
                 Ok(())
             }
-            "ATTRIBUTE" => {
-                self.has_attributes = true;
-                let name = rest.split('\'').nth(1).unwrap_or_default();
-                if ACTIVE_ATTRIBUTES.iter().any(|it| it.eq_ignore_ascii_case(name)) {
-                    let problem = format!("the attribute '{name}' would do nothing here");
-                    return Err(format!("{problem}; remove it, and write out what it does"));
-                }
-                Ok(())
-            }
+            "ATTRIBUTE" => self.take_attribute(rest),
             "ERROR" => Err(format!("the source itself reports an error here: {rest}")),
             "REGION" | "ENDREGION" | "WARNING" | "INFO" | "TEXT" => Ok(()),
             _ if looks_like_code(inside.trim()) => {
@@ -125,6 +131,25 @@ impl<'a> Pragmas<'a> {
             }
             _ => Ok(()),
         }
+    }
+
+    fn take_attribute(&mut self, text: &str) -> Result<(), String> {
+        let mut quoted = text.split('\'').skip(1).step_by(2);
+        let name = quoted.next().unwrap_or_default();
+        match (&*name.to_ascii_lowercase(), quoted.next()) {
+            ("milliseconds", _) => self.attributes.is_in_milliseconds = true,
+            ("own_globals", _) => self.attributes.has_own_globals = true,
+            ("pack_mode", mode) => match mode.and_then(|it| it.trim().parse::<u8>().ok()) {
+                Some(bytes @ (0 | 1 | 2 | 4 | 8)) => self.packing = Some(bytes.max(1)),
+                _ => return Err("a pack_mode is '0', '1', '2', '4' or '8'".into()),
+            },
+            _ if ACTIVE_ATTRIBUTES.iter().any(|it| it.eq_ignore_ascii_case(name)) => {
+                let problem = format!("the attribute '{name}' would do nothing here");
+                return Err(format!("{problem}; remove it, and write out what it does"));
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     /// An `{ELSE}` has no condition.
@@ -143,6 +168,16 @@ impl<'a> Pragmas<'a> {
     }
 
     fn holds(&self, condition: &str) -> Result<bool, String> {
+        let is_among =
+            |names: &[&str], name: &str| names.iter().any(|it| it.eq_ignore_ascii_case(name));
+        for name in condition.split(|it: char| !it.is_alphanumeric() && it != '_') {
+            if is_among(&self.expired, name) && !is_among(&self.defined, name) {
+                let problem = format!("`{name}` was defined for an earlier unit only");
+                return Err(format!(
+                    "{problem}; define it here too, or move its {{define}} into that unit"
+                ));
+            }
+        }
         if condition.len() <= LONGEST_CONDITION
             && let Ok(holds) = (|text: &mut &str| self.either(text)).parse(condition)
         {

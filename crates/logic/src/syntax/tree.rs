@@ -1,7 +1,5 @@
 //! The sources as they are written. What has a mistake in it is `Err`.
 
-use std::collections::BTreeSet;
-
 use super::Literal;
 use crate::source::{At, Checked};
 
@@ -12,8 +10,17 @@ pub struct Tree<'a> {
     pub units: Vec<Unit<'a>>,
     pub types: Vec<Declaration<'a>>,
     pub globals: Vec<Declaration<'a>>,
-    /// The conversions between times and numbers that may have been written for seconds.
-    pub doubtful_conversions: BTreeSet<At>,
+    /// By file.
+    pub attributes: Vec<Attributes>,
+}
+
+/// What a file says of itself.
+#[derive(Clone, Copy, Default)]
+pub struct Attributes {
+    /// `{attribute 'milliseconds'}`: `TIME_TO_REAL` and its kin were not written for seconds.
+    pub is_in_milliseconds: bool,
+    /// `{attribute 'own_globals'}`: no program is meant to see another's globals.
+    pub has_own_globals: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -78,6 +85,8 @@ pub struct Declaration<'a> {
     pub location: Option<&'a str>,
     pub ty: Checked<TypeName<'a>>,
     pub edge: Option<Edge>,
+    /// The `pack_mode` of its structure.
+    pub packing: Option<u8>,
     pub initial: Option<Initial<'a>>,
 }
 
@@ -91,6 +100,7 @@ impl<'a> Declaration<'a> {
             location: None,
             ty,
             edge: None,
+            packing: None,
             initial: None,
         }
     }
@@ -193,6 +203,12 @@ pub enum Operator {
     Divide,
     Modulo,
     Power,
+}
+
+impl Operator {
+    pub fn is_bitwise(self) -> bool {
+        matches!(self, Self::Or | Self::OrElse | Self::Xor | Self::And | Self::AndThen)
+    }
 }
 
 pub struct Call<'a> {

@@ -41,11 +41,14 @@ fn a_conditional_pragma_is_obeyed() {
         ("{define A} {define B} {undefine A}", "", choice, 3.0),
         ("{IF FALSE} {define A} {error 'no'} {END_IF}", "", choice, 4.0),
         ("FUNCTION F {define A} END_FUNCTION", "", choice, 4.0),
+        ("{define A} FUNCTION F END_FUNCTION {define A}", "", choice, 1.0),
         ("", "{attribute 'pytmc' := 'pv: {x};'} X : INT := 5;", "{region 'a'} R := X;", 5.0),
     ]);
     all_are_refused(&[
         ("", "", "{IF defined (variable: R)} R := 1; {END_IF}", "only `defined (NAME)`"),
         ("", "", "{IF hasvalue (SITE, 'a')} R := 1; {END_IF}", "only `defined (NAME)`"),
+        ("{define A} FUNCTION F END_FUNCTION", "", "{IF defined (a)} {END_IF}", "an earlier unit"),
+        ("{define A} VAR_GLOBAL END_VAR", "", "{IF NOT defined (A)} {END_IF}", "an earlier unit"),
         ("", "", "{IF TRUE} R := 1;", "never ends"),
         ("", "", "{IF TRUE} {ELSE} {ELSE} {END_IF}", "follows its {ELSE}"),
         ("", "", "{END_IF}", "has no {IF}"),
@@ -66,6 +69,9 @@ fn what_is_passed_in_and_out_is_the_variable_itself() {
         FUNCTION Flip VAR_IN_OUT A : BOOL; END_VAR A := NOT A; END_FUNCTION
         FUNCTION Inner VAR_IN_OUT L : ARRAY[1..3] OF INT; END_VAR VAR I : INT := 3; END_VAR
             Both(L[I], L[3]); END_FUNCTION
+        FUNCTION_BLOCK Step VAR_INPUT Sp : INT; END_VAR VAR_IN_OUT X : INT; END_VAR
+            X := X + 1; Sp := Sp * 2; END_FUNCTION_BLOCK
+        FUNCTION Relay VAR_IN_OUT S : Step; X : INT; END_VAR S(X := X); END_FUNCTION
         FUNCTION Tick VAR_IN_OUT T : TON; END_VAR T(TRUE, T#1s); END_FUNCTION";
     all_give(&[
         (
@@ -73,6 +79,14 @@ fn what_is_passed_in_and_out_is_the_variable_itself() {
             "T : Vessel; H : Guard;",
             "H(Q => T.IsFull, Data := T); R := T.Most + TO_INT(T.IsFull);",
             82.0,
+        ),
+        (units, "S : Step;", "S(X := S.Sp); R := S.Sp;", 14.0),
+        (units, "S : Step;", "Relay(S, S.Sp); R := S.Sp;", 14.0),
+        (
+            units,
+            "S : ARRAY[0..1] OF Step; I : INT;",
+            "S[I](X := S[0].Sp); S[I](X := S[1].Sp); R := S[0].Sp * 10 + S[1].Sp;",
+            843.0,
         ),
         (units, "X : INT;", "Both(X, X); R := X;", 14.0),
         (units, "X : INT;", "R := Both(G, X);", 3.0),
@@ -109,12 +123,43 @@ fn what_would_wrap_or_differ_between_systems_is_a_fault() {
         "R := UINT_TO_REAL(U - 5 + 1);",
         "R := INT_TO_DINT(Days - -32760);",
         "R := STRING_TO_INT('40000');",
+        "R := REAL_TO_INT(Days * 1500.0);",
+        "R := TRUNC_INT(Days * 1500.0);",
+        "R := REAL_TO_UINT(-0.1 * Days);",
+        "Days := TRUNC(Days * 1500.0);",
+        "Days := TO_DINT(Days) * 1500;",
+        "R := Days * 86400000;",
+        "IF Days * 86400000 / 1000 > 0 THEN END_IF",
+        "R := MAX(-Days, TO_UDINT(U));",
+        "T := TO_TIME(TO_DINT(Days * 86400000));",
+        "T := TO_TIME(-0.5 * Days);",
         "R := BCD_TO_INT(Days);",
         "R := INT_TO_BCD(Days * 1000);",
     ] {
         let fault = Plc::of(&text("", variables, body)).try_scan(&[]).expect_err(body);
         assert_eq!(fault.cause, Cause::OutOfRange, "{body}");
     }
+}
+
+#[test]
+fn a_whole_number_is_cut_only_where_every_system_cuts_it() {
+    let variables = "Days : INT := 50; U : UINT := 60000; B : BYTE := 200; D : DINT := 2147483646;
+        Now : UDINT := 5; Last : UDINT := 4294967290;";
+    all_give(&[
+        (
+            "{attribute 'milliseconds'}",
+            variables,
+            "R := TO_LREAL(DINT_TO_TIME(Days * 86400000));",
+            4.32e9,
+        ),
+        ("", variables, "R := U * U / 65535;", 54932.0),
+        ("", variables, "D := D + 1; R := D;", -2_147_483_647.0),
+        ("", variables, "B := (B + 100) XOR 1; R := B;", 245.0),
+        ("", variables, "U := NOT 16#FF; R := U;", 65280.0),
+        ("", variables, "R := ROL(B + 1, 1);", 147.0),
+        ("", variables, "R := Now - Last;", 11.0),
+        ("", variables, "R := (Last * 1103515245 + 12345) AND 16#FF;", 171.0),
+    ]);
 }
 
 #[test]
@@ -128,7 +173,7 @@ fn a_timer_waits_for_a_year() {
 
 #[test]
 fn a_library_that_takes_the_clock_as_32_bits_is_right_across_their_wrap() {
-    let clock = "FUNCTION Ms : DWORD VAR T : TIME; END_VAR T := TIME(); Ms := TIME_TO_DWORD(T); END_FUNCTION";
+    let clock = "{attribute 'milliseconds'} FUNCTION Ms : DWORD VAR T : TIME; END_VAR T := TIME(); Ms := TIME_TO_DWORD(T); END_FUNCTION";
     for (variables, body) in [
         ("Last : DWORD;", "R := Ms() - Last; Last := Ms();"),
         ("Last : DINT;", "R := TIME_TO_DINT(TIME()) - Last; Last := TIME_TO_DINT(TIME());"),
@@ -148,8 +193,7 @@ fn a_library_that_takes_the_clock_as_32_bits_is_right_across_their_wrap() {
 fn a_conversion_of_a_time_is_taken_only_where_milliseconds_are_meant() {
     let variables = "T : TIME := T#2s; N : INT := 3;";
     all_give(&[
-        ("", variables, "R := TIME_TO_REAL(T) / 1000.0 + 0.001 * TIME_TO_DINT(T);", 4.0),
-        ("", variables, "R := TO_REAL(INT_TO_TIME(N * 60000));", 180_000.0),
+        ("", variables, "R := TO_REAL(TO_TIME(N * 60000));", 180_000.0),
         ("", variables, "R := TIME_TO_REAL(CYCLE_TIME());", 100.0),
         ("{attribute 'milliseconds'}", variables, "R := TIME_TO_REAL(T);", 2000.0),
     ]);
@@ -158,10 +202,12 @@ fn a_conversion_of_a_time_is_taken_only_where_milliseconds_are_meant() {
         (integral, "", "R := Step(CYCLE_TIME()) / 1000.0;", "in seconds in OpenPLC"),
         ("", variables, "T := INT_TO_TIME(N);", "write TO_TIME"),
         ("", variables, "R := TIME_TO_REAL(T) * 1000.0;", "in seconds in OpenPLC"),
-        ("", variables, "T := REAL_TO_TIME(N / 1000.0);", "in seconds in OpenPLC"),
+        ("", variables, "R := N * TIME_TO_REAL(T) / 1000.0;", "in seconds in OpenPLC"),
+        ("", variables, "T := CYCLE_TIME() + INT_TO_TIME(N * 1000);", "in seconds in OpenPLC"),
+        ("{attribute 'hide'}", variables, "T := REAL_TO_TIME(N);", "in seconds in OpenPLC"),
     ]);
     let phase = text("", variables, "R := TIME_TO_REAL(T);");
-    Program::compile_phase("P", &[Source { name: "p.st", text: &phase }]).unwrap();
+    Program::compile_phase("P", &[Source { name: "p.st", text: &phase }]).unwrap_err();
 }
 
 #[test]
@@ -232,6 +278,20 @@ fn the_forms_of_other_systems_are_taken() {
 }
 
 #[test]
+fn a_structure_has_the_size_that_its_pack_mode_and_its_bits_give_it() {
+    let mixed = "TYPE S : STRUCT A : BYTE; B : DINT; C : BYTE; D : INT; END_STRUCT END_TYPE";
+    for (mode, bytes) in [(0, 8.0), (1, 8.0), (2, 10.0), (4, 12.0), (8, 12.0)] {
+        let packed = format!("{{attribute 'pack_mode' := '{mode}'}} {mixed}");
+        all_give(&[(&packed, "", "R := SIZEOF(S);", bytes)]);
+    }
+    let earlier =
+        format!("{{attribute 'pack_mode' := '1'}} FUNCTION_BLOCK F END_FUNCTION_BLOCK {mixed}");
+    let flags =
+        "TYPE S : STRUCT A, B, C, D, E, F, G, H, I : BIT; J : BOOL; K : BIT; END_STRUCT END_TYPE";
+    all_give(&[(&earlier, "", "R := SIZEOF(S);", 12.0), (flags, "", "R := SIZEOF(S);", 4.0)]);
+}
+
+#[test]
 fn what_systems_read_differently_is_refused() {
     let bump = "VAR_GLOBAL G : INT; END_VAR FUNCTION Bump : BOOL G := G + 1; END_FUNCTION
         FUNCTION Outer : BOOL Outer := Bump(); END_FUNCTION
@@ -258,6 +318,20 @@ fn what_systems_read_differently_is_refused() {
             "",
             "",
             "can have an address",
+        ),
+        ("", "END_VAR VAR RETAIN A AT %QX0.0 : BOOL;", "", "RETAIN keeps nothing"),
+        ("", "END_VAR VAR_EXTERNAL RETAIN A : BOOL;", "", "RETAIN keeps nothing"),
+        (
+            "VAR_GLOBAL A : BOOL; END_VAR",
+            "END_VAR VAR_EXTERNAL RETAIN A : BOOL;",
+            "",
+            "after that VAR_GLOBAL",
+        ),
+        (
+            "VAR_GLOBAL G : F; END_VAR FUNCTION_BLOCK F VAR_INPUT N : INT; END_VAR G.N := 1; END_FUNCTION_BLOCK",
+            "",
+            "G();",
+            "the very instance",
         ),
         ("", "", "R := %IW3;", "needs a name"),
         ("FUNCTION_BLOCK F METHOD M END_FUNCTION_BLOCK", "", "", "no METHOD"),

@@ -38,6 +38,20 @@ fn a_program_faults_before_it_decides_on_what_is_not_a_number() {
 }
 
 #[test]
+fn a_program_faults_at_the_statement_that_gives_the_line_what_is_no_number() {
+    for block in ["VAR_EXTERNAL", "VAR_OUTPUT"] {
+        let scan = |body: &str| {
+            let variables = format!("X : REAL := -1; END_VAR {block} Valve : REAL;");
+            let mut plc = Plc::with(&variables, &format!("Valve := 1;\n{body}\nX := 0;"));
+            plc.try_scan(&[]).map(|_| ()).map_err(|it| (it.cause, it.line))
+        };
+        assert_eq!(scan("Valve := SQRT(X);"), Err((Cause::NotANumber, 2)));
+        assert_eq!(scan("Valve := EXP(-1000 * X);"), Err((Cause::NotANumber, 2)));
+        assert_eq!(scan("Valve := SQRT(X); IF Valve <> Valve THEN Valve := 0; END_IF"), Ok(()));
+    }
+}
+
+#[test]
 fn tags_that_differ_only_in_case_are_two_inputs() {
     let condition = Expression::compile("dP > DP", Scalar::Bool).unwrap();
     assert_eq!(condition.evaluate([Some(9.0), Some(2.0)]), Some(1.0));

@@ -12,7 +12,7 @@ use baton_admin::trial::Trial;
 use baton_control::batch::Entry;
 use baton_logic::Kind;
 use baton_model::{BatchUnit, Binding, HoldCause, Line, PointId, Stop};
-use humantime::{format_duration, parse_duration};
+use humantime::format_duration;
 use serde::Serialize;
 
 use self::script::Script;
@@ -28,7 +28,7 @@ pub struct Args {
     /// A line's file. No plant is needed, and none is touched
     file: PathBuf,
     /// How much virtual time to run
-    #[arg(long = "for", value_name = "TIME", default_value = "1m", value_parser = parse_duration)]
+    #[arg(long = "for", value_name = "TIME", default_value = "1m", value_parser = crate::durations::parse)]
     length: Duration,
     /// Write a point, or force a sensor, as in 5s:START=1. A sensor can also be `bad`, or `free` again
     #[arg(long, value_name = "TIME:TAG=VALUE")]
@@ -40,13 +40,13 @@ pub struct Args {
     #[arg(long, value_name = "[TIME:]CONDITION")]
     expect: Vec<String>,
     /// Have control lose its memory at this time, and the actuators go to their safe states
-    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = crate::durations::parse)]
     blackout: Vec<Duration>,
     /// The points and actuators to print [default: the outputs and actuators of the unit's programs]
     #[arg(long, value_name = "TAG", value_delimiter = ',')]
     show: Vec<String>,
     /// How often to print them [default: 20 times in all]
-    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = crate::durations::parse)]
     every: Option<Duration>,
     /// The unit whose tags may be written short [default: that of the first program]
     #[arg(long)]

@@ -72,7 +72,7 @@ fn a_timed_dose_holds_if_its_loop_does_not_control() {
     ];
     for (orders, upset, end) in upsets {
         let body = format!(
-            "IF State = Running THEN T(TRUE, T#4s); Done := T.Q; Out := TIME_TO_REAL(T.ET); {orders} END_IF;"
+            "IF State = Running THEN T(TRUE, T#4s); Done := T.Q; Out := TO_REAL(T.ET); {orders} END_IF;"
         );
         let mut rig = Rig::of(line(
             &body,

@@ -193,8 +193,7 @@ fn a_running_pump_whose_coil_becomes_a_spare_stops() {
 
 #[test]
 fn a_batch_goes_on_through_a_revision_and_its_pump_stops_at_a_hold() {
-    let body =
-        "IF State = Running THEN T(TRUE, T#1h); Out := TIME_TO_REAL(T.ET); Pump := TRUE; END_IF;";
+    let body = "IF State = Running THEN T(TRUE, T#1h); Out := TO_REAL(T.ET); Pump := TRUE; END_IF;";
     for is_revised in [false, true] {
         let mut rig = Rig::of(line(body, &[]));
         give(&mut rig, "K-R.START", 1.0, 1.0);

@@ -86,7 +86,7 @@ pub fn resolve(
             all.push(Bound { unit, tag, is_a_phase: true, code, bindings });
         }
     }
-    Mistake::in_programs(unshared::mistakes(&all, &binder.drivers, binder.line))?;
+    Mistake::in_programs(unshared::mistakes(&all, binder.line))?;
     for (unit, bindings) in bound {
         batches::resolve(unit, programs, (bindings, share), line)?;
         unit.table.phases.iter().try_for_each(|table| check_size(table, unit.gateway, line))?;
@@ -224,18 +224,17 @@ impl Binder<'_> {
         programs: &Programs,
     ) -> Vec<(&'u Unit<'t>, Vec<Vec<Binding>>)> {
         let (drivers, writers) = (self.drivers.clone(), self.writers.clone());
-        let (mut all_drivers, mut bound) = (drivers.clone(), Vec::new());
+        let mut bound = Vec::new();
         for unit in units {
             let mut bindings = Vec::new();
             for table in &unit.table.phases {
                 let code = &programs.get(table).code;
                 bindings.push(self.bind_all(unit, &unit.tag(&table.name), code));
-                all_drivers.extend(std::mem::replace(&mut self.drivers, drivers.clone()));
+                self.drivers.clone_from(&drivers);
                 self.writers.clone_from(&writers);
             }
             bound.push((unit, bindings));
         }
-        self.drivers = all_drivers;
         bound
     }
 

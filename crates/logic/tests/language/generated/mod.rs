@@ -3,6 +3,8 @@
 //! The evaluator shares nothing with the compiler. It works on whole numbers without a bound. Where the standard leaves a
 //! result to the system, as when a `DINT` overflows, the case is dropped.
 
+mod mixed;
+
 use std::collections::BTreeMap;
 
 use baton_logic::Cause;
@@ -94,6 +96,19 @@ struct Generator {
 }
 
 impl Generator {
+    fn of(seed: u64) -> Self {
+        Self { random: Rng::with_seed(seed), variables: Vec::new(), constants: Vec::new() }
+    }
+
+    /// Gives the declarations, and `R` after one scan.
+    fn run(&self, ty: &str, body: &str) -> (String, Outcome<f64>) {
+        let (variables, constants) = (self.variables.concat(), self.constants.concat());
+        let variables = format!("R : {ty}; {variables} END_VAR VAR CONSTANT {constants}");
+        let mut plc = Plc::with(&variables, body);
+        let found = plc.try_scan(&[]).map(|_| plc.get("R")).map_err(|it| Trouble::Fault(it.cause));
+        (variables, found)
+    }
+
     /// Some are constants, which the compiler folds.
     fn declare<T: Copy>(&mut self, ty: &str, literal: String, value: T) -> Term<T> {
         let name = format!("V{}", self.variables.len() + self.constants.len());
@@ -290,19 +305,12 @@ impl Generator {
 fn generated_expressions_give_what_the_standard_says() {
     let mut counts = BTreeMap::<&str, u64>::new();
     for seed in 0..CASES {
-        let mut generator = Generator {
-            random: Rng::with_seed(seed),
-            variables: Vec::new(),
-            constants: Vec::new(),
-        };
+        let mut generator = Generator::of(seed);
         let (ty, body, expected) = generator.case();
         if expected == Err(Trouble::Open) {
             continue;
         }
-        let (variables, constants) = (generator.variables.concat(), generator.constants.concat());
-        let variables = format!("R : {ty}; {variables} END_VAR VAR CONSTANT {constants}");
-        let mut plc = Plc::with(&variables, &body);
-        let found = plc.try_scan(&[]).map(|_| plc.get("R")).map_err(|it| Trouble::Fault(it.cause));
+        let (variables, found) = generator.run(ty, &body);
         assert_eq!(found, expected, "seed {seed}: {variables}\n{body}");
         *counts.entry(if found.is_ok() { ty } else { "a fault" }).or_default() += 1;
     }
