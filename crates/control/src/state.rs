@@ -82,7 +82,7 @@ words! {
     Option<f64>: |word| Some(number_in(word)).filter(|v| v.is_finite()),
         |value: Option<f64>| match value {
             Some(value) if value.is_normal() && f64::from(value as f32) != value => value.to_bits(),
-            _ => value.map(|value| value as f32).to_word(),
+            _ => value.map(|value| value as f32).filter(|v| v.is_finite()).to_word(),
         };
 }
 

@@ -225,7 +225,9 @@ impl External {
             return None;
         }
         let (least, greatest) = self.scalar.range();
-        let (least, greatest) = (least as f64, greatest as f64);
+        // A point holds no more bits than these.
+        let exact = (1 << f64::MANTISSA_DIGITS) - 1;
+        let (least, greatest) = (least.max(-exact) as f64, greatest.min(exact) as f64);
         (min < least || max > greatest).then_some((least, greatest))
     }
 }

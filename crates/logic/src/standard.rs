@@ -15,14 +15,17 @@ const COUNTERS: [(&str, Scalar, Scalar); 6] = [
     ("_ULINT", Ulint, Ulint),
 ];
 
+/// What the name of a block ends with, if it is OpenPLC's version. Its counters stop at `PV`.
+pub const OF_OPENPLC: &str = "_OF_OPENPLC";
+
 pub static TEXT: LazyLock<String> = LazyLock::new(|| {
     let mut text = String::from(include_str!("standard.st"));
     for (suffix, scalar, limit) in COUNTERS {
         let (_, most) = limit.range();
-        text += &include_str!("counters.st")
-            .replace("$SUFFIX", suffix)
-            .replace("$TYPE", scalar.into())
-            .replace("$MOST", &most.to_string());
+        let counters = include_str!("counters.st").replace("$TYPE", scalar.into());
+        text += &counters.replace("$SUFFIX", suffix).replace("$MOST", &most.to_string());
+        text +=
+            &counters.replace("$SUFFIX", &format!("{suffix}{OF_OPENPLC}")).replace("$MOST", "PV");
     }
     text
 });

@@ -115,9 +115,21 @@ fn a_count_that_outgrows_its_readers_type_is_bad_and_does_not_stick() {
 }
 
 #[test]
+fn a_long_word_that_a_point_would_round_is_bad() {
+    for (flags, feed) in [("16#001F000000000001", 100.0), ("16#8000000000000001", 0.0)] {
+        let gives = format!("VAR_OUTPUT Flags : LWORD; END_VAR Flags := {flags};");
+        let reads =
+            r#"VAR_EXTERNAL Flags AT "A.Flags" : LWORD; FEED : BOOL; END_VAR FEED := Flags > 0;"#;
+        let mut rig = Rig::of(programs(&gives, reads, "").unwrap());
+        rig.run(3.0);
+        assert_eq!(rig.output("U1-FEED"), feed, "{flags}");
+    }
+}
+
+#[test]
 fn a_whole_number_keeps_every_bit_behind_another_gateway_and_out_of_a_phase() {
     let tables = r#"programs = [{ name = "A", file = "a.st" }]
-        phases = [{ name = "P", file = "p.st" }]
+        phases = [{ name = "P", file = "p.st", leaves = ["FAR-LAMP"] }]
         recipes = [{ name = "R", steps = [{ name = "P" }] }]
         [[unit]]
         name = "FAR"
@@ -125,7 +137,7 @@ fn a_whole_number_keeps_every_bit_behind_another_gateway_and_out_of_a_phase() {
         actuators = [{ name = "LAMP", safe = 0 }]
         programs = [{ name = "B", file = "b.st" }]"#;
     let a = r#"PROGRAM A VAR_OUTPUT Flags : DWORD; Age : TIME; END_VAR Flags := 16#80000001; Age := T#400d1ms; END_PROGRAM"#;
-    let p = r#"PROGRAM P VAR_OUTPUT Count : DINT; END_VAR Count := -16777217; Done := State <> Running; END_PROGRAM"#;
+    let p = r#"PROGRAM P VAR_OUTPUT Count : DINT := 0; END_VAR Count := -16777217; Done := State <> Running; END_PROGRAM"#;
     let b = r#"PROGRAM B VAR_EXTERNAL Flags AT "U1-A.Flags" : DWORD; Age AT "U1-A.Age" : TIME; Count AT "U1-P.Count" : DINT; LAMP : BOOL; END_VAR
             LAMP := Flags = 16#80000001 AND Age = T#400d1ms AND Count = -16777217; END_PROGRAM"#;
     let gateways = r#"gateway = [{ name = "g2", address = "127.0.0.5" }, "#;

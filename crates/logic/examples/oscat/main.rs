@@ -16,7 +16,7 @@ fn main() -> ExitCode {
     let path = std::env::args().nth(1).expect("give the path of oscat.st");
     // This copy has lost its accented letters to U+FFFD, which a string cannot hold.
     let library = String::from_utf8_lossy(&std::fs::read(path).unwrap()).replace('\u{fffd}', "?");
-    let library = format!("{{attribute 'milliseconds'}} {library}");
+    let library = format!("{{attribute 'CODESYS'}} {library}");
     let units = corpus::units(&library);
     let safe: Vec<_> = units.iter().filter(|unit| !unit.needs_pointers).collect();
     println!("{} units, of which {} need no pointers", units.len(), safe.len());
@@ -44,7 +44,7 @@ fn compiles(unit: &Unit, library: &str) -> bool {
 fn agrees(case: &known::Case, library: &str) -> bool {
     let known::Case { variables, body, scans, expected } = *case;
     let text = format!(
-        "{{attribute 'milliseconds'}} PROGRAM Caller VAR R : LREAL; {variables} END_VAR {body}; END_PROGRAM"
+        "{{attribute 'CODESYS'}} PROGRAM Caller VAR R : LREAL; {variables} END_VAR {body}; END_PROGRAM"
     );
     let found = compile(&text, library).and_then(|program| {
         let mut kept = program.initial();

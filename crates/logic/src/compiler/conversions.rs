@@ -5,7 +5,7 @@ use super::emit::{Nature, Value};
 use super::operators::scalar_of;
 use super::*;
 use crate::Scalar::*;
-use crate::machine::{TextFunction, Unary};
+use crate::machine::{Binary, TextFunction, Unary};
 use crate::syntax::{Expression, Form, Operator};
 
 /// What a function's name asks for, as `INT_TO_REAL`, `TO_REAL` or `WORD_BCD_TO_UINT` does.
@@ -86,6 +86,15 @@ impl<'a> Compiler<'a> {
     ) -> Checked<Option<Value>> {
         self.refuse_if_seconds_may_be_meant(function, conversion, written)?;
         self.body.at = function.at;
+        let dialect = self.dialect_at(function.at);
+        if let (Some(Dialect::OpenPlc), Some(from), Target::Scalar(into)) =
+            (dialect, conversion.from, conversion.into)
+            && conversion.counts_time()
+        {
+            let value = self.checked(value);
+            let value = self.argument_as(from, conversion, written, &value)?;
+            return Ok(self.in_seconds(&value, into));
+        }
         let value = match conversion.into {
             // A time has room for `Days * 86400000`.
             Target::Scalar(Time)
@@ -114,6 +123,15 @@ impl<'a> Compiler<'a> {
             (&Type::Scalar(from), Target::Text) => {
                 (TextFunction::Print(from), Type::Text(USUAL_CAPACITY))
             }
+            (&Type::Scalar(from), Target::Scalar(into))
+                if dialect == Some(Dialect::Codesys)
+                    && from.is_real()
+                    && !into.is_real()
+                    && into != Bool =>
+            {
+                let rounded = self.unary(Unary::RoundHalfAway, from, &value);
+                return Ok(Some(self.between_scalars(&rounded, from, into)));
+            }
             (ty, Target::Scalar(into)) if let Some(from) = scalar_of(ty) => {
                 return Ok(Some(self.between_scalars(&value, from, into)));
             }
@@ -130,9 +148,12 @@ impl<'a> Compiler<'a> {
         conversion: Conversion,
         argument: &Expression<'_>,
     ) -> Checked {
+        let gives_a_time = matches!(conversion.into, Target::Scalar(Time | Tod));
         if !conversion.counts_time()
-            || self.attributes[function.at.file].is_in_milliseconds
-            || calls_the_clock(argument)
+            || self.dialect_at(function.at).is_some()
+            || seconds::calls_the_clock(argument)
+            || gives_a_time && seconds::is_in_units(argument)
+            || !gives_a_time && self.body.call_that_gives_units == Some(function.at)
         {
             return Ok(());
         }
@@ -143,7 +164,7 @@ impl<'a> Compiler<'a> {
             format!(
                 "{function} counts in milliseconds here and in CODESYS, but in seconds in OpenPLC; \
                  write TO_{plain}, and scale by 1000 if seconds are meant, \
-                 or begin the file with {{attribute 'milliseconds'}}"
+                 or begin the file with {{attribute 'CODESYS'}}, {{attribute 'OpenPLC'}} or {{attribute 'milliseconds'}}"
             ),
         )
     }
@@ -173,6 +194,15 @@ impl<'a> Compiler<'a> {
             self.fitted(value, Ulint);
         }
         Ok(value.clone())
+    }
+
+    /// Between a time and a number of seconds. A whole number gets only the whole seconds.
+    fn in_seconds(&mut self, value: &Value, into: Scalar) -> Option<Value> {
+        let on = if into.is_real() || scalar_of(&value.ty)?.is_real() { Lreal } else { Time };
+        let op = if into.is_number() { Binary::Divide } else { Binary::Multiply };
+        let thousand = self.constant(Lint, 1000);
+        let scaled = self.combine(op, on, value, &thousand)?;
+        Some(self.cast(&scaled, on, into))
     }
 
     fn between_scalars(&mut self, value: &Value, from: Scalar, into: Scalar) -> Value {
@@ -215,18 +245,6 @@ impl<'a> Compiler<'a> {
             return self.mistakes.note(argument.at, format!("{problem}; use a constant"));
         };
         Ok(Value { nature: Nature::Literal, ..self.constant(Lint, size.bytes) })
-    }
-}
-
-/// OpenPLC has neither function, so this was not written for it.
-fn calls_the_clock(expression: &Expression<'_>) -> bool {
-    match &expression.form {
-        Form::Call(call) => {
-            matches!(call.callee.form, Form::Name(name) if matches!(&*name.key(), "TIME" | "CYCLE_TIME"))
-                || call.arguments.iter().any(|it| calls_the_clock(&it.value))
-        }
-        Form::Binary(_, operands) => operands.iter().any(calls_the_clock),
-        _ => false,
     }
 }
 

@@ -103,8 +103,8 @@ impl<'a> Compiler<'a> {
         if let Some(&declaration) = self.names.types.get(&name.key()) {
             return self.once(name, |it| &mut it.types, |it| it.declared(declaration));
         }
-        match self.names.units.get(&name.key()) {
-            Some(&written) if written.kind == UnitKind::FunctionBlock => {
+        match self.unit_named(name) {
+            Some(written) if written.kind == UnitKind::FunctionBlock => {
                 let unit = self.unit(written)?;
                 Ok(Declared {
                     initial: unit.instance.clone(),
@@ -115,6 +115,20 @@ impl<'a> Compiler<'a> {
             None if name.key() == "BIT" => Ok(blank(Type::Scalar(Scalar::Bool))),
             _ => self.mistakes.note(name.at, format!("there is no type or function block {name}")),
         }
+    }
+
+    /// OpenPLC has versions of its own of some standard blocks.
+    fn unit_named(&self, name: Name<'_>) -> Option<&'a syntax::Unit<'a>> {
+        let unit = *self.names.units.get(&name.key())?;
+        let is_standard = unit.name.at.file == self.sources.len();
+        if is_standard
+            && self.dialect_at(name.at) == Some(Dialect::OpenPlc)
+            && let Some(&its_own) =
+                self.names.units.get(&format!("{}{}", name.key(), standard::OF_OPENPLC))
+        {
+            return Some(its_own);
+        }
+        Some(unit)
     }
 
     fn array(&mut self, span: &'a Span<'a>, element: Declared) -> Checked<Declared> {

@@ -46,6 +46,8 @@ pub struct Body<'a> {
     pub bounds: Vec<&'a syntax::Expression<'a>>,
     /// Whether this part of an expression is worked out on one system, and skipped on another.
     pub is_skippable: bool,
+    /// That of the last assignment: see [`seconds::call_that_gives_units`].
+    pub call_that_gives_units: Option<At>,
     pub uses: uses::Uses,
 }
 

@@ -15,6 +15,7 @@ mod externals;
 mod initial;
 mod operators;
 mod places;
+mod seconds;
 mod statements;
 mod table;
 mod types;
@@ -27,7 +28,7 @@ use std::rc::Rc;
 
 use crate::machine::{self, Address, Code};
 use crate::source::{At, Checked, Mistakes};
-use crate::syntax::{self, Declaration, Name, Tree, TypeName, UnitKind};
+use crate::syntax::{self, Declaration, Dialect, Name, Tree, TypeName, UnitKind};
 use crate::{External, Mistake, Program, Scalar, Source, standard};
 use declarations::Cache;
 use places::Place;
@@ -140,7 +141,7 @@ pub fn compile_expression(text: &str, result: Scalar) -> Result<Program, Vec<Mis
         Ok(unit) => {
             // No other system has run it.
             let attributes =
-                vec![syntax::Attributes { is_in_milliseconds: true, ..Default::default() }];
+                vec![syntax::Attributes { dialect: Some(Dialect::Baton), ..Default::default() }];
             let tree = Tree { units: vec![unit], is_lone: true, attributes, ..Tree::default() };
             compile_tree("", &sources, &tree, mistakes)
         }
@@ -242,6 +243,10 @@ impl<'a> Compiler<'a> {
                 format!("there is no program `{name}` here; write PROGRAM {name} ... END_PROGRAM"),
             ),
         }
+    }
+
+    fn dialect_at(&self, at: At) -> Option<Dialect> {
+        self.attributes[at.file].dialect
     }
 
     /// A place in the sources, as a mistake that has no message yet.

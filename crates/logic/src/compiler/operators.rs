@@ -85,9 +85,9 @@ impl<'a> Compiler<'a> {
             return self.mistakes.note(at, format!("{problem}; {remedy}"));
         }
         let [a, b] = &[a, b].map(|it| match operator {
-            Operator::Add | Operator::Subtract | Operator::Multiply => it.clone(),
             _ if operator.is_bitwise() => self.cut(it),
-            _ => self.checked(it),
+            _ if operator.is_a_comparison() => self.checked(it),
+            _ => it.clone(),
         });
         let result = match operator {
             Operator::Or | Operator::OrElse => self.bitwise(Binary::Or, a, b),
@@ -253,19 +253,16 @@ impl<'a> Compiler<'a> {
     }
 
     pub fn arithmetic(&mut self, op: Binary, a: &Value, b: &Value) -> Option<Value> {
-        use Binary::{Add, Atan2, Modulo, Multiply, Power, Subtract};
-        let common = self.common(a, b).filter(|on| on.is_number());
-        if let (Add | Subtract | Multiply, Some(on)) = (op, common)
-            && on.is_integer()
-        {
-            return self.reckon(op, on, a, b);
-        }
-        let [a, b] = &[a, b].map(|it| self.checked(it));
-        let Some(on) = common else { return self.with_times(op, a, b) };
-        match op {
-            Modulo if on.is_real() => None,
-            Power | Atan2 if !on.is_real() => self.combine(op, Lreal, a, b),
-            _ => Some(self.combine_exactly(op, promoted(on), a, b)),
+        use Binary::{Add, Divide, Modulo, Multiply, Subtract};
+        match (op, self.common(a, b).filter(|on| on.is_number())) {
+            (Add | Subtract | Multiply, Some(on)) if on.is_integer() => self.reckon(op, on, a, b),
+            (Modulo, Some(on)) if on.is_real() => None,
+            (Divide | Modulo, Some(on)) => Some(self.divide(op, promoted(on), a, b)),
+            (_, common) => {
+                let [a, b] = &[a, b].map(|it| self.checked(it));
+                let Some(on) = common else { return self.with_times(op, a, b) };
+                self.combine(op, if on.is_real() { on } else { Lreal }, a, b)
+            }
         }
     }
 

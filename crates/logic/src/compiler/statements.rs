@@ -44,6 +44,7 @@ impl<'a> Compiler<'a> {
                         .mistakes
                         .note(at, format!("{problem}; use WHILE, or loop over a copy"));
                 }
+                self.body.call_that_gives_units = seconds::call_that_gives_units(value);
                 let value = self.value_of(value, &place.ty)?;
                 // An instance that is given another's outputs need not be called.
                 if operators::scalar_of(&place.ty).is_none() {

@@ -129,13 +129,22 @@ impl Compiler<'_> {
         if extremes.iter().all(|&it| on.holds(it)) {
             return Some(self.binary(op, on, a, b));
         }
-        // Only the product of two `UINT`s gets here from narrower types, and it has no sign.
-        if common.bits() < 32 {
-            return Some(self.binary(op, Udint, a, b));
+        Some(self.in_64_bits(op, on, a, b))
+    }
+
+    /// `A * B / 65535` of two `UINT`s is meant exactly, though the product is no `DINT`.
+    pub fn divide(&mut self, op: Binary, on: Scalar, a: &Value, b: &Value) -> Value {
+        let (is_of_narrow_numbers, b) = (a.may_overflow() && self.width(a) < 32, self.checked(b));
+        if is_of_narrow_numbers && on == Dint {
+            return self.in_64_bits(op, on, a, &b);
         }
-        let exact = self.binary(op, Lint, a, b);
+        let a = if is_of_narrow_numbers { a.clone() } else { self.checked(a) };
+        self.combine_exactly(op, on, &a, &b)
+    }
+
+    fn in_64_bits(&mut self, op: Binary, ty: Scalar, a: &Value, b: &Value) -> Value {
         let reckoned = Some(Reckoned { width: 32, may_overflow: true });
-        Some(Value { ty: Type::Scalar(on), reckoned, ..exact })
+        Value { ty: Type::Scalar(ty), reckoned, ..self.binary(op, Lint, a, b) }
     }
 
     fn bounds(&self, value: &Value) -> Option<[i128; 2]> {

@@ -28,6 +28,8 @@ pub enum Unary {
     /// From this type to the one that it is applied on, which must hold the value.
     #[strum(disabled)]
     Fit(Scalar),
+    #[strum(disabled)]
+    RoundHalfAway,
     Not,
     Abs,
     Trunc,
@@ -92,6 +94,7 @@ impl Unary {
             Self::Abs if !on.is_real() => return exactly(on, on.whole(a).abs()),
             Self::Negate => |a: f64| -a,
             Self::Abs => libm::fabs,
+            Self::RoundHalfAway => libm::round,
             Self::Trunc => libm::trunc,
             Self::Sqrt => libm::sqrt,
             Self::Ln => libm::log,

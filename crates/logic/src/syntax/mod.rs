@@ -77,7 +77,10 @@ const ENDS: [&str; 11] = [
 
 /// What other systems have and Baton has not, each with what to do instead.
 const LACKING: [(&[&str], &str); 3] = [
-    (&["CONFIGURATION", "RESOURCE", "TASK"], "remove it, since every program runs in each cycle"),
+    (
+        &["CONFIGURATION", "RESOURCE", "TASK"],
+        "remove it, since every program runs in each cycle, and begin a file from OpenPLC with {attribute 'OpenPLC'}",
+    ),
     (
         &["METHOD", "PROPERTY", "ACTION", "INTERFACE", "EXTENDS", "IMPLEMENTS", "CLASS"],
         "use plain function blocks, functions and structures",

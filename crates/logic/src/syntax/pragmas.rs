@@ -137,7 +137,12 @@ impl<'a> Pragmas<'a> {
         let mut quoted = text.split('\'').skip(1).step_by(2);
         let name = quoted.next().unwrap_or_default();
         match (&*name.to_ascii_lowercase(), quoted.next()) {
-            ("milliseconds", _) => self.attributes.is_in_milliseconds = true,
+            _ if let Ok(dialect) = name.parse() => match self.attributes.dialect {
+                Some(earlier) if earlier != dialect => {
+                    return Err("an earlier attribute names another system; keep one".into());
+                }
+                _ => self.attributes.dialect = Some(dialect),
+            },
             ("own_globals", _) => self.attributes.has_own_globals = true,
             ("pack_mode", mode) => match mode.and_then(|it| it.trim().parse::<u8>().ok()) {
                 Some(bytes @ (0 | 1 | 2 | 4 | 8)) => self.packing = Some(bytes.max(1)),

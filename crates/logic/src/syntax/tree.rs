@@ -17,10 +17,21 @@ pub struct Tree<'a> {
 /// What a file says of itself.
 #[derive(Clone, Copy, Default)]
 pub struct Attributes {
-    /// `{attribute 'milliseconds'}`: `TIME_TO_REAL` and its kin were not written for seconds.
-    pub is_in_milliseconds: bool,
+    pub dialect: Option<Dialect>,
     /// `{attribute 'own_globals'}`: no program is meant to see another's globals.
     pub has_own_globals: bool,
+}
+
+/// The system that a file was written for, as an attribute of this name says.
+#[derive(Clone, Copy, PartialEq, Eq, strum::EnumString)]
+#[strum(ascii_case_insensitive)]
+pub enum Dialect {
+    /// Our own, in which `TIME_TO_REAL` and its kin count milliseconds.
+    #[strum(serialize = "milliseconds")]
+    Baton,
+    #[strum(serialize = "CODESYS", serialize = "TwinCAT")]
+    Codesys,
+    OpenPlc,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -206,6 +217,11 @@ pub enum Operator {
 }
 
 impl Operator {
+    pub fn is_a_comparison(self) -> bool {
+        use Operator::*;
+        matches!(self, Equal | Unequal | Less | AtMost | Greater | AtLeast)
+    }
+
     pub fn is_bitwise(self) -> bool {
         matches!(self, Self::Or | Self::OrElse | Self::Xor | Self::And | Self::AndThen)
     }

@@ -193,7 +193,8 @@ fn a_library_that_takes_the_clock_as_32_bits_is_right_across_their_wrap() {
 fn a_conversion_of_a_time_is_taken_only_where_milliseconds_are_meant() {
     let variables = "T : TIME := T#2s; N : INT := 3;";
     all_give(&[
-        ("", variables, "R := TO_REAL(TO_TIME(N * 60000));", 180_000.0),
+        ("", variables, "R := TIME_TO_REAL(T) / 1000.0;", 2.0),
+        ("", variables, "R := TO_REAL(INT_TO_TIME(N * 60000));", 180_000.0),
         ("", variables, "R := TIME_TO_REAL(CYCLE_TIME());", 100.0),
         ("{attribute 'milliseconds'}", variables, "R := TIME_TO_REAL(T);", 2000.0),
     ]);
@@ -203,11 +204,40 @@ fn a_conversion_of_a_time_is_taken_only_where_milliseconds_are_meant() {
         ("", variables, "T := INT_TO_TIME(N);", "write TO_TIME"),
         ("", variables, "R := TIME_TO_REAL(T) * 1000.0;", "in seconds in OpenPLC"),
         ("", variables, "R := N * TIME_TO_REAL(T) / 1000.0;", "in seconds in OpenPLC"),
-        ("", variables, "T := CYCLE_TIME() + INT_TO_TIME(N * 1000);", "in seconds in OpenPLC"),
+        ("", variables, "T := CYCLE_TIME() + INT_TO_TIME(N * 36000);", "in seconds in OpenPLC"),
+        ("", variables, "R := TIME_TO_REAL(T) / 1000.0 * N;", "in seconds in OpenPLC"),
+        ("", variables, "T := REAL_TO_TIME(R / N * 1000.0);", "in seconds in OpenPLC"),
         ("{attribute 'hide'}", variables, "T := REAL_TO_TIME(N);", "in seconds in OpenPLC"),
     ]);
     let phase = text("", variables, "R := TIME_TO_REAL(T);");
     Program::compile_phase("P", &[Source { name: "p.st", text: &phase }]).unwrap_err();
+}
+
+#[test]
+fn a_file_that_names_its_system_runs_as_it_does_there() {
+    let variables = "T : TIME := T#2.7s; X : REAL := -2.5; N : INT := 3; F : F_TRIG; C : CTU; D : CTUD_DINT; On : BOOL;";
+    for (body, [ours, codesys, openplc]) in [
+        ("R := TIME_TO_LREAL(T);", [2700.0, 2700.0, 2.7]),
+        ("R := TIME_TO_INT(T);", [2700.0, 2700.0, 2.0]),
+        (
+            "R := TO_LREAL(INT_TO_TIME(N * 20000) + REAL_TO_TIME(-X));",
+            [60_002.0, 60_003.0, 60_002_500.0],
+        ),
+        ("R := REAL_TO_INT(X);", [-2.0, -3.0, -2.0]),
+        ("F(FALSE); R := R + TO_INT(F.Q);", [0.0, 0.0, 1.0]),
+        (
+            "On := NOT On; C(CU := On, PV := 1); D(CU := On, PV := 1); R := C.CV + D.CV;",
+            [4.0, 4.0, 2.0],
+        ),
+    ] {
+        all_give(&[
+            ("{attribute 'milliseconds'}", variables, body, ours),
+            ("{attribute 'CODESYS'}", variables, body, codesys),
+            ("{attribute 'TwinCAT'}", variables, body, codesys),
+            ("{attribute 'OpenPLC'}", variables, body, openplc),
+        ]);
+    }
+    all_are_refused(&[("{attribute 'CODESYS'} {attribute 'OpenPLC'}", "", "", "another system")]);
 }
 
 #[test]

@@ -44,13 +44,11 @@ struct Whole {
     /// The bits of its widest operand, and whether one of those is a `UDINT`.
     width: u32,
     is_unsigned: bool,
-    /// A product of two `UINT`s has a sign in OpenPLC, and none in CODESYS.
-    may_be_unsigned: bool,
     /// Whether a value has been beyond the type that it was worked out in,
     has_overflowed: bool,
     /// and whether anything but a sum, a difference, a product or a cut has then used it.
     may_fault: bool,
-    /// Baton follows the narrow controller in a counter's difference, and the wide one in a product of two `UINT`s.
+    /// Baton follows the narrow controller in a counter's difference, and the wide one when it divides a product of narrow numbers.
     may_follow_either: bool,
 }
 
@@ -61,7 +59,6 @@ impl Whole {
             in_64_bits: value,
             width: ty.bits,
             is_unsigned: ty.bits == 32 && !ty.is_signed,
-            may_be_unsigned: false,
             has_overflowed: false,
             may_fault: false,
             may_follow_either: false,
@@ -69,10 +66,6 @@ impl Whole {
     }
 
     fn with(self, symbol: &str, other: Self) -> Outcome<Self> {
-        let is_a_uint = |it: Self| it.width == 16 && it.in_64_bits >= 0;
-        let may_be_unsigned = symbol == "*" && is_a_uint(self) && is_a_uint(other)
-            || self.may_be_unsigned
-            || other.may_be_unsigned;
         let is_unsigned = self.is_unsigned || other.is_unsigned;
         let ty = if is_unsigned { UDINT } else { DINT };
         let apply = |a: i128, b: i128| match symbol {
@@ -88,11 +81,9 @@ impl Whole {
         let has_overflowed =
             [self, other].iter().any(|it| it.has_overflowed || !ty.holds(it.in_64_bits))
                 || !ty.holds(exact);
-        let is_negative = [self.in_64_bits, other.in_64_bits, exact].iter().any(|&it| it < 0);
-        let has_overflowed = has_overflowed || may_be_unsigned && is_negative;
         let is_an_exception = match symbol {
             "-" => self.width == 32 && other.width == 32 && self.is_unsigned == other.is_unsigned,
-            "*" => self.width < 32 && other.width < 32,
+            "/" | "MOD" => self.width < 32,
             _ => false,
         };
         Ok(Self {
@@ -100,7 +91,6 @@ impl Whole {
             in_64_bits: LINT.cut(exact),
             width: self.width.max(other.width),
             is_unsigned,
-            may_be_unsigned,
             has_overflowed,
             may_fault: self.may_fault
                 || other.may_fault
