@@ -103,8 +103,8 @@ impl<'a> Compiler<'a> {
         if let Some(&declaration) = self.names.types.get(&name.key()) {
             return self.once(name, |it| &mut it.types, |it| it.declared(declaration));
         }
-        match self.names.units.get(&name.key()) {
-            Some(&written) if written.kind == UnitKind::FunctionBlock => {
+        match self.unit_named(name) {
+            Some(written) if written.kind == UnitKind::FunctionBlock => {
                 let unit = self.unit(written)?;
                 Ok(Declared {
                     initial: unit.instance.clone(),
@@ -115,6 +115,20 @@ impl<'a> Compiler<'a> {
             None if name.key() == "BIT" => Ok(blank(Type::Scalar(Scalar::Bool))),
             _ => self.mistakes.note(name.at, format!("there is no type or function block {name}")),
         }
+    }
+
+    /// OpenPLC has versions of its own of some standard blocks.
+    fn unit_named(&self, name: Name<'_>) -> Option<&'a syntax::Unit<'a>> {
+        let unit = *self.names.units.get(&name.key())?;
+        let is_standard = unit.name.at.file == self.sources.len();
+        if is_standard
+            && self.dialect_at(name.at) == Some(Dialect::OpenPlc)
+            && let Some(&its_own) =
+                self.names.units.get(&format!("{}{}", name.key(), standard::OF_OPENPLC))
+        {
+            return Some(its_own);
+        }
+        Some(unit)
     }
 
     fn array(&mut self, span: &'a Span<'a>, element: Declared) -> Checked<Declared> {
@@ -140,7 +154,11 @@ impl<'a> Compiler<'a> {
             self.refuse_an_address(declaration);
             for &name in &declaration.names {
                 self.refuse_twins(name, fields.iter().map(|it| &*it.name));
-                fields.push(Field::of(name.text, Class::Local, declared.as_ref(), &mut initial));
+                fields.push(Field {
+                    packing: declaration.packing,
+                    is_a_bit: matches!(declaration.ty, Ok(TypeName::Named(it)) if it.key() == "BIT"),
+                    ..Field::of(name.text, Class::Local, declared.as_ref(), &mut initial)
+                });
                 self.refuse_if_large(name.at, initial.len())?;
             }
             depth = depth.max(declared.map_or(0, |it| it.depth));
@@ -221,7 +239,7 @@ impl<'a> Compiler<'a> {
         let resolve = |it: &mut Self| {
             let declared = it.declared(declaration)?;
             match declaration.location {
-                Some(location) => it.located(name, location, &declared),
+                Some(location) => it.located(name, location, declaration, &declared),
                 None => it.place_for(name, "VAR_GLOBAL", declaration, declared),
             }
         };
@@ -257,7 +275,17 @@ impl Field {
         let (offset, ty) = (words.len() as u32, declared.map(|it| it.ty.clone()));
         words.extend(declared.iter().flat_map(|it| &it.initial));
         let words = words.len() as u32 - offset;
-        Self { name: name.into(), other_name: None, class, is_retained: None, ty, offset, words }
+        Self {
+            name: name.into(),
+            other_name: None,
+            class,
+            is_retained: None,
+            ty,
+            offset,
+            words,
+            packing: None,
+            is_a_bit: false,
+        }
     }
 }
 

@@ -1,7 +1,5 @@
 //! The sources as they are written. What has a mistake in it is `Err`.
 
-use std::collections::BTreeSet;
-
 use super::Literal;
 use crate::source::{At, Checked};
 
@@ -12,8 +10,28 @@ pub struct Tree<'a> {
     pub units: Vec<Unit<'a>>,
     pub types: Vec<Declaration<'a>>,
     pub globals: Vec<Declaration<'a>>,
-    /// The conversions between times and numbers that may have been written for seconds.
-    pub doubtful_conversions: BTreeSet<At>,
+    /// By file.
+    pub attributes: Vec<Attributes>,
+}
+
+/// What a file says of itself.
+#[derive(Clone, Copy, Default)]
+pub struct Attributes {
+    pub dialect: Option<Dialect>,
+    /// `{attribute 'own_globals'}`: no program is meant to see another's globals.
+    pub has_own_globals: bool,
+}
+
+/// The system that a file was written for, as an attribute of this name says.
+#[derive(Clone, Copy, PartialEq, Eq, strum::EnumString)]
+#[strum(ascii_case_insensitive)]
+pub enum Dialect {
+    /// Our own, in which `TIME_TO_REAL` and its kin count milliseconds.
+    #[strum(serialize = "milliseconds")]
+    Baton,
+    #[strum(serialize = "CODESYS", serialize = "TwinCAT")]
+    Codesys,
+    OpenPlc,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -78,6 +96,8 @@ pub struct Declaration<'a> {
     pub location: Option<&'a str>,
     pub ty: Checked<TypeName<'a>>,
     pub edge: Option<Edge>,
+    /// The `pack_mode` of its structure.
+    pub packing: Option<u8>,
     pub initial: Option<Initial<'a>>,
 }
 
@@ -91,6 +111,7 @@ impl<'a> Declaration<'a> {
             location: None,
             ty,
             edge: None,
+            packing: None,
             initial: None,
         }
     }
@@ -193,6 +214,17 @@ pub enum Operator {
     Divide,
     Modulo,
     Power,
+}
+
+impl Operator {
+    pub fn is_a_comparison(self) -> bool {
+        use Operator::*;
+        matches!(self, Equal | Unequal | Less | AtMost | Greater | AtLeast)
+    }
+
+    pub fn is_bitwise(self) -> bool {
+        matches!(self, Self::Or | Self::OrElse | Self::Xor | Self::And | Self::AndThen)
+    }
 }
 
 pub struct Call<'a> {
