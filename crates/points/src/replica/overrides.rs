@@ -270,11 +270,18 @@ impl Overrides {
         // Sections take a write one by one, and readers must get no part of it.
         let (mut unsaved, mut sent) = (self.whole_writes(cx), BTreeMap::new());
         let mut in_use = self.in_place_of(cx, &unsaved);
+        let entries = self.entries(cx, |missed| missed.is_single);
         for point in unfinished {
-            unsaved.remove(&point);
-            unsaved.extend(self.unsaved.get_key_value(&point));
-            in_use.remove(&point);
-            in_use.extend(self.in_use.get_key_value(&point));
+            // What they got before may have given way to an entry since.
+            let own = self.unsaved.get(&point).filter(|it| it.is_override).copied();
+            let entry =
+                entries.get(&point).map(|it| Unsaved { value: it.value, is_override: false });
+            let has_own = unsaved.remove(&point).is_some_and(|it| it.is_override);
+            let shown = if has_own { own.or(entry) } else { entry };
+            unsaved.extend(shown.map(|it| (point, it)));
+            if in_use.remove(&point).is_some() {
+                in_use.extend(self.in_use.get_key_value(&point));
+            }
             sent.extend(self.sent.get_key_value(&point));
         }
         (self.unsaved, self.in_use, self.sent) = (unsaved, in_use, sent);
