@@ -204,11 +204,6 @@ impl Judge {
             return;
         };
         let (id, reference) = (StateId { epoch, cycle }, &self.control.references[gateway.index()]);
-        // Only sound clocks keep a pair's turns apart, so the old writer may be late with its last command.
-        let is_paired = self.line.partner(gateway).is_some();
-        if is_paired && reference.has_passed(id) && self.may_have_unsafe_clock(t) {
-            return;
-        }
         let (reach_back, has_found_valve) =
             (reference.reach_back(id), reference.has_found(id, VALVE));
         self.check_step_age(t, id, input_age + reach_back);

@@ -187,11 +187,6 @@ impl Reference {
         self.scans_behind(id).any(|sample| !sample.lost.contains(&(position as u16)))
     }
 
-    /// Whether a later command than this one has been obeyed.
-    pub fn has_passed(&self, id: StateId) -> bool {
-        Some(id) < self.last_obeyed
-    }
-
     /// The gateway has obeyed a command. Returns the outputs that it must have had, and whether it was
     /// an approximate start.
     pub fn obeyed(&mut self, id: StateId) -> Finding<(Vec<f32>, bool)> {
