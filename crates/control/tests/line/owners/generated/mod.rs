@@ -487,7 +487,7 @@ fn nothing_is_on_without_an_owner_and_each_dose_is_whole_or_its_interval_says_ho
 
 #[test]
 fn the_later_seeds_that_once_failed_pass() {
-    for seed in [236, 1102, 1183, 1198, 1214, 1244, 1462, 1503] {
+    for seed in [236, 1102, 1183, 1198, 1214, 1244, 1462, 1503, 100_497] {
         tell(seed);
     }
 }
