@@ -25,14 +25,22 @@ So there are two rules. **A phase has no logic of its own for a state in which i
 | Run the logic twice, and compare | That is the guess that owners replaced, and it names no edit |
 | Refuse a phase that names `Held` | It misses `ELSE`, `State <> Running` and `Pump := Done`. It refuses `Report := State = Held`, which the example has |
 | Refuse any assignment that depends on `State` | That is nearly every phase |
-| **Work out what a scan can assign in each state** | Chosen. It needs 330 lines, and the compiler still knows nothing of batches |
+| **Work out what a scan can assign in each state** | Chosen. It needs about 450 lines, and 200 for the refusals, and the compiler still knows nothing of batches |
 
 The compiled code is walked with `State` and `Done` known, and all else unknown. An assignment in `Held` is refused if `Running` cannot reach it, gives another value there, or does not have the choice that leads to it. One that asks for rest is let through.
 
-Three first tries were wrong. `AND` and `OR` are jumps, so `KG > 60 OR State = Held` was unknown in both states, until a jump told what its condition was. `A OR State = Held AND B` reaches a statement that `Running` reaches too, so ways that hang on a new choice are marked.
-And `IF State = Running THEN Started := TRUE; END_IF; Pump := Started` looked like a hold's logic, until both walks began from what a scan at work leaves.
+We checked it against 3,000 random programs, each run with every input in both states. In 447 the second state turns something on that the first does not.
 
-It misses logic that goes by the index of an array, or by a string. It refuses `T(State = Running, …); FEED := NOT T.Q`, which by its text feeds throughout a hold, and would repeat the whole dose.
+| The walk | Missed, of 447 | Refused needlessly, of 2,553 |
+|---|--:|--:|
+| as it first landed, when it passed 20 cases that we had written | 49 | 205 |
+| with a mark on values that are known but differ, and with the choices that only `Running` has | 2 | 353 |
+| and with assignments that only `Running` overrules | 0 | 356 |
+
+Most of those programs compare `State` several times, as no phase does. Among the example, the outside check's kettles and all the tests' phases, it refused only those that were written to show these bugs.
+One more try was wrong: `IF State = Running THEN Started := TRUE; END_IF; Pump := Started` looked like a hold's logic, until both walks began from what a scan at work leaves.
+
+It can miss logic that goes by the index of an array, or by a string. It refuses `T(State = Running, …); FEED := NOT T.Q`, which by its text feeds throughout a hold, and would repeat the whole dose.
 
 ## A wait in `Restarting`
 
@@ -44,6 +52,34 @@ It could have waited as in `Starting`. But `IF State <> Starting THEN Done := T.
 |---|---|
 | The batch keeps what its complete steps asked, and asks again | It would undo a setpoint that a person had trimmed since, and restart a motor that a person had stopped |
 | Refuse an `on` phase that shares with a step | A stirrer that a hold keeps going is the usual case |
-| **Note the values as the hold's phase starts, and put them back** | Chosen. They go in that line of the record, so a blackout keeps them, and a reader sees them |
+| **Note the values as the batch is held, and put them back** | Chosen. They are a line of the record, so a blackout keeps them, and a reader sees them |
 
-What a person sets in the hold replaces the noted value. For a motor only a stop does. A loop in manual has no point that holds its output, so the last stage keeps that, now for a paused step too. A blackout loses it, as for any loop in manual.
+What a person sets in the hold replaces the noted value. We first counted only a stop of a motor. But then a resume stopped the stirrer that a person had just started again.
+The batch's own motors are noted in every hold, so one that the safe state has tripped runs again once it is reset, as a step's does.
+
+A loop in manual has no point that holds its output. The last stage keeps that, now for a paused step too, and saves it in `.MAN`.
+
+An `on` phase that set the setpoint of its unit's jacket was accepted, and cooled nothing, since a held batch keeps that safe. It must now own what it moves.
+
+## The generated test
+
+It had judged only that nothing is on without an owner, and none of the five breaks that. It now also judges that each actuator is *as was asked*: by the complete steps while the batch runs, and by the hold's phase while that works.
+Its lines have a hold's phase that shares motors, loops, valves and feeds with steps, and a second unit on the pump. It also forces outputs, and takes phases away by a revision and rolls that back. Logic for `Held` is left to the test above, since no such file runs.
+
+| It found | In | Fix |
+|---|--:|---|
+| A loop in manual was shut after a resume, if its device had been out of reach | about 30 of 120 seeds | A missing output does not replace the kept one |
+| A revision that took the hold's phase away left its orders standing | 4 of 120 | Every request has the words for its noted value |
+| A gateway's restart, just as a hold's phase began, left the stirrer off with no trip | 1 of 240 | A motor counts as newly ordered in its first free step too |
+| **A dose completed after 0.5 s of 4,** with its valve shut, since a revision had put back its request. A person's write did the same | 9 of 1,200 | A feed is asked for until the phase itself says otherwise |
+| **A valve that had lost its owner stayed open,** since control's own last write of its request came back from the log | 2 of 1,600 | Such a write does not replace a later one of control's |
+| A dose that was taken away and rolled back forgot what it had fed, and asked nothing | 2 of 1,600 | Its amount is then in doubt |
+| A rollback while a rack was silent ended the count of an open feed | 2 of 1,600 | The recall waits for the device, or its watchdog |
+| After a rollback two units had the shared pump | 1 of 1,600 | The resumed step waits |
+| An abort that was held after a rollback took no resume | 1 of some 7,000 | To go on with an end needs nothing of the recipe |
+
+The judge was wrong too. It took a force just before a step's work for part of its dose, and judged valves that no phase owned.
+
+## What remains
+
+A rollback does not start again what its revision has put to rest. A motor of the batch that trips while the batch runs does not hold that: a stirrer that matters needs a phase that watches it, as the example has.
