@@ -32,6 +32,7 @@ The copy told control of a book only if its *lines* were open, so a book with on
 
 For the first, to keep the running state whole would lose a lock-out that was *saved* while the survivor was away. So the two are merged by variable, as a survivor's writes are: what it has changed stands.
 The log keeps only the newest bookmark, and a new holder never saw the old one, so the state has a bit for each variable that has changed without a majority.
+We first took that from whether a step is *confirmed*, and `control`'s rig, which had been told the same, agreed. The finder's script still failed: a survivor's steps count as confirmed. So a test on real processes has it too.
 A count that both have moved keeps the survivor's value, and lacks what that had missed. To add the two would be right for a count and wrong for a setpoint, and nothing says which a variable is.
 
 ## Backups

@@ -10,6 +10,7 @@ use crate::console::in_a_browser_at;
 use crate::control::kill_the_holder;
 use crate::guide;
 use crate::harness::{Plant, Site, block_on, copy_tree, eventually};
+use crate::one_record::LINE;
 
 const GUIDE: &str = include_str!("../../../../docs/programs.md");
 
@@ -137,6 +138,49 @@ fn a_retained_flag_outlasts_the_death_of_every_node_and_a_stopped_program_is_not
         if site.value("M1-MIX.Zähler") == 1.0 { Ok(()) } else { Err("it has not run".into()) }
     });
     site.wait_for_health("healthy");
+}
+
+#[test]
+fn a_returning_majority_keeps_a_lock_out_that_a_stale_survivor_has_retained() {
+    let site = Site::new();
+    let program =
+        "PROGRAM P VAR_EXTERNAL SP : REAL; END_VAR VAR RETAIN Locked : BOOL; Scans : DINT; END_VAR
+        IF SP > 70.0 THEN SP := 0.0; Locked := TRUE; END_IF; Scans := Scans + 1; END_PROGRAM";
+    fs::write(site.path("p.st"), program).unwrap();
+    let units = format!("{LINE}programs = [{{ name = 'P', file = 'p.st' }}]");
+    site.init_units(&["a", "b", "c"], &units);
+    let plant = Plant::run(site);
+    let saved = |name: &str| {
+        let retained =
+            eventually(|| block_on(plant.client("a").retained()).map_err(|it| it.to_string()));
+        retained.programs["T-P"].variables[name].clone()
+    };
+    let wait_for_a_save = || {
+        let before = saved("Scans");
+        eventually(|| (saved("Scans") != before).then_some(()).ok_or("a newer count".into()));
+    };
+    wait_for_a_save();
+    plant.kill(&["c"]);
+    for _ in 0..3 {
+        wait_for_a_save();
+    }
+    plant.kill(&["a", "b", "g1"]);
+    plant.restart(&["c", "g1"]);
+    let insist = |command: &str| {
+        eventually(|| {
+            plant.site.output(command).status.success().then_some(()).ok_or(command.into())
+        })
+    };
+    insist("arbiter grant plant --line line-01 --survivor c --yes");
+    eventually(|| {
+        block_on(plant.client("c").write(&[("T-SP", 80.0)])).map_err(|it| it.to_string())
+    });
+    eventually(|| {
+        let shown = &plant.site.json("get T-P.Locked")["points"]["T-P.Locked"];
+        (shown["unsaved"] == 1.0).then_some(()).ok_or("the lock-out".into())
+    });
+    plant.restart(&["a", "b"]);
+    eventually(|| (saved("Locked") == "TRUE").then_some(()).ok_or("its save".into()));
 }
 
 #[test]

@@ -135,7 +135,7 @@ impl Retained {
 
     /// Call this with the variables as the program found them, once it has run.
     pub fn note_changes(&self, scan: &mut Scan<'_>, found: &[u64], memory: &Memory) {
-        if scan.step.is_confirmed || self.packing.is_empty() {
+        if is_vouched_for(scan) || self.packing.is_empty() {
             return;
         }
         let kept = memory.load(&scan.next.state);
@@ -173,7 +173,7 @@ impl Retained {
         if self.packing.is_empty() && mark.is_none() {
             return;
         }
-        if scan.step.is_confirmed {
+        if is_vouched_for(scan) {
             for &word in &self.changed_alone {
                 scan.set(word, 0);
             }
@@ -184,7 +184,7 @@ impl Retained {
         let saved_number = mark.map_or(0, |it| it.number);
         scan.set(self.is_unsaved, saved_number < number);
         // Without a majority's word there may be a newer bookmark, whose number we would take for ours.
-        if saved_number < number || !scan.step.is_confirmed {
+        if saved_number < number || !is_vouched_for(scan) {
             return;
         }
         let bytes = mark.map_or(0, |it| it.body.len() as Millis);
@@ -278,6 +278,11 @@ impl RetainedValues {
         let line = BookLine { number, unix_ms: 0, body: body.into() };
         Append { book, lines: vec![line], keep_from: None }
     }
+}
+
+/// Whether a majority has lately confirmed that there is no newer bookmark. A survivor's steps count as confirmed without one.
+fn is_vouched_for(scan: &Scan<'_>) -> bool {
+    scan.step.is_confirmed && !scan.step.is_survivors
 }
 
 fn book_of(program: &Program) -> String {

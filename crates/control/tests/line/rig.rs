@@ -462,12 +462,12 @@ impl Rig {
             offers: self.settings[at].offers(section, &self.last[at].state),
             through: self.settings[at].through(section, &self.last[at].state),
             books: self.books.clone(),
-            is_confirmed: !self.is_alone,
+            is_confirmed: true,
             unsettled: Vec::new(),
             placed: Vec::new(),
             keys: Vec::new(),
             forces: self.forces.as_slice().into(),
-            is_survivors: false,
+            is_survivors: self.is_alone,
         }
     }
 
