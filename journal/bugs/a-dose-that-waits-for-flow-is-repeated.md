@@ -12,4 +12,4 @@
 
 **Fix.** A phase whose count a shut feed has stopped [counts again under the readings of its last feeding](../decisions/a-dose-is-counted-again-as-it-was-fed.md), and its timers stand until the flow is back. Six kinds of logic now give 30.0 to 30.5 s.
 
-**Test.** `owners/recounts.rs`, and the generated stories of `owners/feeds.rs`. It has not been shown on real processes.
+**Test.** `owners/recounts.rs`, and the generated stories of `owners/feeds.rs`. On real processes, `so_does_one_whose_timer_waits_until_its_valve_reads_open`.

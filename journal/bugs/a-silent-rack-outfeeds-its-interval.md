@@ -8,5 +8,6 @@
 
 **Fix.** Its doubt now grows until it answers. A safe state that only its watchdog can have given is doubt too, where it was counted as exactly `hold_ms`.
 A line that is entered while a device is silent, as by an abort, also stopped at the doubt so far. It now allows for what the feed may yet give.
+A device that misses the abort itself gets one more line, after the batch's end. With no bound to wait for, a quench's end would have waited for ever, so it now waits only for its tolerance.
 
-**Test.** Two stories in `owners/recounts.rs`, and two racks in three of `owners/feeds.rs`.
+**Test.** Three stories in `owners/recounts.rs`, and two racks in three of `owners/feeds.rs`.

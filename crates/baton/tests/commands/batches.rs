@@ -358,10 +358,24 @@ fn the_kettles_rack_is_safe_whenever_its_batch_is_not_running() {
 
 #[test]
 fn a_timed_dose_asks_after_a_blackout_how_long_it_has_fed_and_then_gives_the_rest() {
-    // Formalin runs in at 10 kg a second, for 12 s.
-    let timed = "PROGRAM Timed VAR_EXTERNAL FORMALIN : REAL; END_VAR VAR T : TON; END_VAR
-        IF State = Running THEN T(TRUE, T#12s); Done := T.Q; FORMALIN := SEL(Done, 4.0, 0.0); END_IF;
-        END_PROGRAM\nPROGRAM Discharge";
+    let fed_s = dose_through_a_blackout("TRUE");
+    assert!((11.5..12.6).contains(&fed_s), "{fed_s} s of 12");
+}
+
+#[test]
+fn so_does_one_whose_timer_waits_until_its_valve_reads_open() {
+    // That takes a few cycles, each time that it opens. To start again would give 16 s or more.
+    let fed_s = dose_through_a_blackout("AT_FORMALIN > 2.0");
+    assert!((11.5..14.0).contains(&fed_s), "{fed_s} s of 12");
+}
+
+/// Formalin runs in at 10 kg a second, until a condition has held for 12 s. Gives for how long it has in all.
+fn dose_through_a_blackout(condition: &str) -> f64 {
+    let timed = &format!(
+        "PROGRAM Timed VAR_EXTERNAL FORMALIN, AT_FORMALIN : REAL; END_VAR VAR T : TON; END_VAR
+        IF State = Running THEN T({condition}, T#12s); Done := T.Q; FORMALIN := SEL(Done, 4.0, 0.0); END_IF;
+        END_PROGRAM\nPROGRAM Discharge"
+    );
     let recipe = "[[unit.recipes]]\nname = 'T'\nsteps = [{ name = 'TIMED' }]\n[[unit.recipes]]";
     let plant = kettle_that_reads_its_rack(&[
         (PHASES, "PROGRAM Discharge", timed),
@@ -382,6 +396,6 @@ fn a_timed_dose_asks_after_a_blackout_how_long_it_has_fed_and_then_gives_the_res
     site.ok("batch resume");
     site.ok("batch follow --to-the-end");
     wait_until_the_kettle_is_safe(&plant);
-    assert!((11.5..12.6).contains(&fed_s()), "{} s of 12", fed_s());
-    assert!(site.ok("batch record").contains("(seconds fed, at most)"));
+    assert!(site.ok("batch record").contains("(seconds fed, at most) unknown"));
+    fed_s()
 }

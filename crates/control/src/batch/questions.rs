@@ -67,6 +67,21 @@ impl BatchBlock {
         }
     }
 
+    /// A stop or an abort waits for no device. If one misses it, the record gets the dose's interval once more.
+    pub(super) fn report_late_feeds(&self, scan: &mut Scan<'_>) {
+        for block in &self.phases {
+            if block.may_still_feed(scan)
+                && block.clock.is_unsettled(scan)
+                && block.clock.is_in_doubt(scan)
+                && self.outbox.has_room(&scan.next.state)
+            {
+                let (phase, outputs) = (block.name.clone(), block.clock.interval(scan));
+                self.enter(scan, &Entry::Report { phase, outputs });
+                block.clock.forget_its_devices(scan);
+            }
+        }
+    }
+
     /// Whether every step knows how much it has fed.
     pub(super) fn knows_its_amounts(&self, scan: &Scan<'_>) -> bool {
         self.phases.iter().all(|block| {
@@ -112,6 +127,12 @@ impl BatchBlock {
 }
 
 impl PhaseBlock {
+    /// Whether it has been cut short, and its devices have yet to confirm that its feeds are shut.
+    pub fn may_still_feed(&self, scan: &Scan<'_>) -> bool {
+        matches!(scan.get(self.state), BatchState::Stopped | BatchState::Aborted)
+            && self.clock.awaits_its_devices(scan)
+    }
+
     /// An end never waits for an amount, so only a step does.
     pub fn awaits_amount(&self, scan: &Scan<'_>) -> bool {
         self.on.is_empty()

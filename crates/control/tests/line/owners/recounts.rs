@@ -130,12 +130,15 @@ fn a_silent_rack_whose_watchdog_is_not_stated_may_have_fed_for_all_its_silence()
 fn the_record_of_a_dose_that_is_aborted_behind_a_silent_rack_allows_for_what_it_may_yet_feed() {
     let body = "IF State = Running THEN T(TRUE, T#20s); Done := T.Q; FEED := NOT Done; END_IF;";
     for (keys, most_s) in [("", f64::INFINITY..=f64::INFINITY), ("watchdog_ms = 4000", 4.8..=5.2)] {
-        let mut rig = behind_a_rack(body, &[], keys);
-        silence_the_rack(&mut rig, true);
-        rig.run(0.3);
-        give(&mut rig, "K-BATCH.ABORT", 1.0, 1.0);
-        assert_eq!(state(&rig), Aborted);
-        assert!(most_s.contains(&last_interval(&rig)[1]), "{:?}", last_interval(&rig));
+        for is_silent_first in [true, false] {
+            let mut rig = behind_a_rack(body, &[], keys);
+            silence_the_rack(&mut rig, is_silent_first);
+            give(&mut rig, "K-BATCH.ABORT", 1.0, 0.1);
+            assert_eq!(state(&rig), Aborted);
+            silence_the_rack(&mut rig, true);
+            rig.run(1.0);
+            assert!(most_s.contains(&last_interval(&rig)[1]), "{:?}", last_interval(&rig));
+        }
     }
 }
 
@@ -160,6 +163,18 @@ fn a_quench_asks_nobody_after_a_silence_and_its_record_has_what_it_may_have_give
         least == 6.0 && (fed_s - 1e-6..fed_s + 0.3).contains(&most),
         "{fed_s} s is {least} to {most}"
     );
+}
+
+#[test]
+fn an_abort_ends_though_the_rack_never_confirms_the_end_of_its_quench() {
+    let mut rig = behind_a_rack("", &[("'abort'", QUENCH)], "");
+    give(&mut rig, "K-BATCH.ABORT", 1.0, 1.0);
+    while rig.output("K-FEED") > 0.0 {
+        rig.run(0.1);
+    }
+    silence_the_rack(&mut rig, true);
+    rig.run(1.0);
+    assert_eq!((state(&rig), last_interval(&rig)), (Aborted, [6.0, f64::INFINITY]));
 }
 
 #[test]
