@@ -27,6 +27,8 @@ pub struct Share {
     to_repeat: Cell<Millis>,
     /// Whether all of that is its own, and so no other feed's.
     is_settled: Cell<bool>,
+    /// How much of that it was given after a blackout, and so a later feed may have had instead.
+    presumed: Cell<Millis>,
     /// The most that it has had, and the logic will never count.
     overrun: Cell<Millis>,
     /// What has been taken off `to_repeat`, since another feed may have had it.
@@ -56,6 +58,7 @@ impl Share {
             doubt: layout.cell(),
             to_repeat: layout.cell(),
             is_settled: layout.cell(),
+            presumed: layout.cell(),
             overrun: layout.cell(),
             forgone: layout.cell(),
             may_be_on: layout.cell(),
@@ -65,12 +68,13 @@ impl Share {
         }
     }
 
-    pub fn words(&self, feed: &str) -> [Saved; 10] {
+    pub fn words(&self, feed: &str) -> [Saved; 11] {
         [
             saved(&format!("counted {feed}"), self.counted),
             saved(&format!("doubt {feed}"), self.doubt),
             saved(&format!("to repeat {feed}"), self.to_repeat),
             saved(&format!("is settled {feed}"), self.is_settled),
+            saved(&format!("presumed {feed}"), self.presumed),
             saved(&format!("overrun {feed}"), self.overrun),
             saved(&format!("forgone {feed}"), self.forgone),
             saved(&format!("may be on {feed}"), self.may_be_on),
@@ -81,14 +85,9 @@ impl Share {
     }
 
     pub fn reset(&self, scan: &mut Scan<'_>) {
-        for cell in [
-            self.counted,
-            self.doubt,
-            self.to_repeat,
-            self.overrun,
-            self.forgone,
-            self.earlier_claim,
-        ] {
+        let Self { counted, doubt, to_repeat, presumed, overrun, forgone, earlier_claim, .. } =
+            *self;
+        for cell in [counted, doubt, to_repeat, presumed, overrun, forgone, earlier_claim] {
             scan.set(cell, 0);
         }
         for flag in [self.is_settled, self.may_be_on, self.is_under_way, self.was_shut] {
@@ -139,6 +138,7 @@ impl Share {
     fn write_off(&self, scan: &mut Scan<'_>) {
         add(scan, self.overrun, self.claim(scan));
         scan.set(self.to_repeat, 0);
+        scan.set(self.presumed, 0);
         self.settle(scan);
     }
 
@@ -200,6 +200,7 @@ impl Clock {
                 if own_doubt >= doubt || doubt >= UNKNOWN { more } else { more.min(own_doubt) };
             if part != 0 {
                 add(scan, share.to_repeat, part);
+                add(scan, share.presumed, if doubt >= UNKNOWN { part } else { 0 });
                 scan.set(share.is_settled, false);
                 // A feed beside it may have had a little by itself.
                 if scan.get(*is_asked) {
@@ -213,6 +214,11 @@ impl Clock {
             }
             scan.set(share.doubt, 0);
         }
+    }
+
+    /// By how much a feed that is asked for may be long already, though nobody was asked.
+    pub(super) fn forgone(&self, scan: &Scan<'_>) -> Millis {
+        self.asked(scan).map(|feed| scan.get(feed.share.forgone)).max().unwrap_or_default()
     }
 
     /// For how long the logic is yet to count with the feeds that it asks for shut.
@@ -306,16 +312,24 @@ impl Clock {
     pub(super) fn settle_dispute(&self, scan: &mut Scan<'_>, fed: Millis) {
         let Some(disputed) = self.disputed_feed(scan) else { return };
         let (id, more) = (disputed.id, fed.saturating_sub(scan.get(disputed.share.counted)));
+        let not_its_own = scan.get(disputed.share.to_repeat).saturating_sub(more);
         for feed in &self.feeds {
-            let share = &feed.share;
+            let (share, to_repeat) = (&feed.share, scan.get(feed.share.to_repeat));
             if feed.id == id {
-                scan.set(share.overrun, 0);
-                scan.set(share.forgone, 0);
+                for cell in [share.presumed, share.overrun, share.forgone] {
+                    scan.set(cell, 0);
+                }
                 scan.set(share.to_repeat, more);
-            } else if scan.get(feed.is_asked) && !scan.get(share.is_under_way) {
-                scan.set(share.to_repeat, scan.get(share.to_repeat).min(more));
-            } else if scan.get(share.is_settled) && !scan.get(feed.is_asked) {
-                take(scan, share.to_repeat, more);
+            } else if scan.get(feed.is_asked) {
+                if !scan.get(share.is_under_way) {
+                    scan.set(share.to_repeat, to_repeat.min(more));
+                }
+            } else if scan.get(share.is_settled) {
+                take(scan, share.to_repeat, more.min(scan.get(share.presumed)));
+                take(scan, share.presumed, more);
+            } else if to_repeat != 0 {
+                // It loses `more` again, as the logic counts that.
+                scan.set(share.to_repeat, to_repeat.min(not_its_own).saturating_add(more));
             }
             if scan.get(feed.is_asked) {
                 share.settle(scan);
