@@ -55,6 +55,8 @@ The generated test, `owners/feeds.rs`, failed 90 of its first 400 seeds.
 | Count again by the time that has passed | A gateway's restart spent 2.8 s at once, beyond the end of the stage. It is now a cycle for each scan |
 | Once a feed really opens, all that is left was an overrun | An answer of 3.7 s for 4 then repeated the whole of the next feed. It takes 2 s of new feeding |
 | Feeds that are asked for together have been on together | A carrier can have run alone, before the other joined it |
+| Each rounding within the tolerance is harmless | Two gave a feed 0.7 s too much, in 2 of 10,000 stories. What a feed has forgone now counts against its tolerance |
+| An answer about one feed can be taken from all the others at once | A carrier's time overlaps theirs, and an earlier overrun is not theirs to give. Later feeds now give way only as the logic counts |
 
 ## What remains
 

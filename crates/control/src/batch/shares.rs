@@ -27,7 +27,7 @@ pub struct Share {
     to_repeat: Cell<Millis>,
     /// Whether all of that is its own, and so no other feed's.
     is_settled: Cell<bool>,
-    /// How much of that it was given after a blackout, and so a later feed may have had instead.
+    /// How much of that another feed has been given too. It is repeated last.
     presumed: Cell<Millis>,
     /// The most that it has had, and the logic will never count.
     overrun: Cell<Millis>,
@@ -113,13 +113,9 @@ impl Share {
         }
     }
 
-    /// The least and the most that it has fed in all.
-    pub fn interval(&self, scan: &Scan<'_>) -> (Millis, Millis) {
-        let parts = [self.counted, self.to_repeat, self.overrun, self.forgone];
-        (
-            scan.get(self.counted),
-            parts.map(|cell| scan.get(cell)).into_iter().fold(0, Millis::saturating_add),
-        )
+    /// How much of what it has to repeat no other feed has been given.
+    fn own(&self, scan: &Scan<'_>) -> Millis {
+        scan.get(self.to_repeat).saturating_sub(scan.get(self.presumed))
     }
 
     fn count(&self, scan: &mut Scan<'_>, span: Millis) {
@@ -140,6 +136,12 @@ impl Share {
         scan.set(self.to_repeat, 0);
         scan.set(self.presumed, 0);
         self.settle(scan);
+    }
+
+    /// Another feed has had so much of what both were given.
+    fn yield_up(&self, scan: &mut Scan<'_>, span: Millis) {
+        take(scan, self.to_repeat, span.min(scan.get(self.presumed)));
+        take(scan, self.presumed, span);
     }
 
     fn forgo(&self, scan: &mut Scan<'_>, span: Millis) {
@@ -192,6 +194,7 @@ impl Clock {
             let feeds = self.feeds.iter().filter(|feed| scan.get(feed.is_asked) == is_asked);
             feeds.map(|feed| scan.get(feed.share.doubt)).max().unwrap_or_default()
         };
+        let is_shared = doubt >= UNKNOWN || widest(false) > self.tolerance;
         // Those that are not asked for make their own claims.
         let widest = widest(true).saturating_sub(widest(false));
         for Feed { share, is_asked, .. } in &self.feeds {
@@ -199,8 +202,11 @@ impl Clock {
             let part =
                 if own_doubt >= doubt || doubt >= UNKNOWN { more } else { more.min(own_doubt) };
             if part != 0 {
+                if scan.get(share.is_settled) {
+                    scan.set(share.presumed, 0);
+                }
                 add(scan, share.to_repeat, part);
-                add(scan, share.presumed, if doubt >= UNKNOWN { part } else { 0 });
+                add(scan, share.presumed, if is_shared { part } else { 0 });
                 scan.set(share.is_settled, false);
                 // A feed beside it may have had a little by itself.
                 if scan.get(*is_asked) {
@@ -214,6 +220,17 @@ impl Clock {
             }
             scan.set(share.doubt, 0);
         }
+    }
+
+    /// The least and the most that one feed has fed in all.
+    pub(super) fn interval_of(
+        &self,
+        scan: &Scan<'_>,
+        Feed { share, .. }: &Feed,
+    ) -> (Millis, Millis) {
+        let forgone = self.feeds.iter().map(|feed| feed.share.forgone);
+        let parts = forgone.chain([share.counted, share.to_repeat, share.overrun]);
+        (scan.get(share.counted), parts.map(|cell| scan.get(cell)).fold(0, Millis::saturating_add))
     }
 
     /// By how much a feed that is asked for may be long already, though nobody was asked.
@@ -232,14 +249,20 @@ impl Clock {
 
     /// The logic has counted so much of that.
     pub(super) fn note_repeated(&self, scan: &mut Scan<'_>, span: Millis) {
-        let left = self.to_repeat(scan).unwrap_or_default().saturating_sub(span);
+        let mut claimed = 0;
         for Feed { share, is_asked, .. } in &self.feeds {
             if scan.get(*is_asked) {
+                let presumed = span.saturating_sub(share.own(scan));
+                claimed = claimed.max(presumed);
                 share.count(scan, span);
                 take(scan, share.to_repeat, span);
-            } else if !scan.get(share.is_settled) {
-                let beyond = scan.get(share.to_repeat).saturating_sub(left);
-                take(scan, share.to_repeat, span.min(beyond));
+                take(scan, share.presumed, presumed);
+            }
+        }
+        // One that the logic has counted already may have run over meanwhile.
+        for Feed { share, is_asked, .. } in &self.feeds {
+            if !scan.get(*is_asked) && !scan.get(share.is_settled) {
+                share.yield_up(scan, claimed);
             }
         }
     }
@@ -312,28 +335,25 @@ impl Clock {
     pub(super) fn settle_dispute(&self, scan: &mut Scan<'_>, fed: Millis) {
         let Some(disputed) = self.disputed_feed(scan) else { return };
         let (id, more) = (disputed.id, fed.saturating_sub(scan.get(disputed.share.counted)));
-        let not_its_own = scan.get(disputed.share.to_repeat).saturating_sub(more);
+        let claimed = more.saturating_sub(disputed.share.own(scan));
         for feed in &self.feeds {
-            let (share, to_repeat) = (&feed.share, scan.get(feed.share.to_repeat));
+            let share = &feed.share;
+            if !scan.get(feed.is_asked) {
+                // The others give way as the logic counts.
+                if scan.get(share.is_settled) {
+                    share.yield_up(scan, claimed);
+                }
+                continue;
+            }
             if feed.id == id {
-                for cell in [share.presumed, share.overrun, share.forgone] {
-                    scan.set(cell, 0);
-                }
+                scan.set(share.overrun, 0);
+                scan.set(share.forgone, 0);
                 scan.set(share.to_repeat, more);
-            } else if scan.get(feed.is_asked) {
-                if !scan.get(share.is_under_way) {
-                    scan.set(share.to_repeat, to_repeat.min(more));
-                }
-            } else if scan.get(share.is_settled) {
-                take(scan, share.to_repeat, more.min(scan.get(share.presumed)));
-                take(scan, share.presumed, more);
-            } else if to_repeat != 0 {
-                // It loses `more` again, as the logic counts that.
-                scan.set(share.to_repeat, to_repeat.min(not_its_own).saturating_add(more));
+                scan.set(share.presumed, claimed);
+            } else if !scan.get(share.is_under_way) {
+                share.yield_up(scan, scan.get(share.to_repeat).saturating_sub(more));
             }
-            if scan.get(feed.is_asked) {
-                share.settle(scan);
-            }
+            share.settle(scan);
         }
     }
 

@@ -354,10 +354,12 @@ impl Feed {
     }
 }
 
+const ONCE_FAILED: [u64; 8] = [2434, 5456, 501_346, 507_386, 508_006, 605_267, 605_508, 609_739];
+
 #[test]
 fn each_feed_of_a_phase_gets_its_amount_once_however_it_is_timed_and_whatever_its_rack_does() {
     let (seeds, mut answers, mut disputes) = (crate::rig::seeds(1_000), 0, 0);
-    for seed in seeds.clone() {
+    for seed in seeds.clone().chain(ONCE_FAILED) {
         let mut story = Story::new(seed);
         story.run(3);
         for _ in 0..story.dice.u32(1..12) {
