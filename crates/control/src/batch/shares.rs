@@ -27,8 +27,9 @@ pub struct Share {
     to_repeat: Cell<Millis>,
     /// Whether all of that is its own, and so no other feed's.
     is_settled: Cell<bool>,
-    /// How much of that another feed has been given too. It is repeated last.
+    /// How much of that another feed has been given too, and whether it came after the rest.
     presumed: Cell<Millis>,
+    is_presumed_last: Cell<bool>,
     /// The most that it has had, and the logic will never count.
     overrun: Cell<Millis>,
     /// What has been taken off `to_repeat`, since another feed may have had it.
@@ -59,6 +60,7 @@ impl Share {
             to_repeat: layout.cell(),
             is_settled: layout.cell(),
             presumed: layout.cell(),
+            is_presumed_last: layout.cell(),
             overrun: layout.cell(),
             forgone: layout.cell(),
             may_be_on: layout.cell(),
@@ -68,13 +70,14 @@ impl Share {
         }
     }
 
-    pub fn words(&self, feed: &str) -> [Saved; 11] {
+    pub fn words(&self, feed: &str) -> [Saved; 12] {
         [
             saved(&format!("counted {feed}"), self.counted),
             saved(&format!("doubt {feed}"), self.doubt),
             saved(&format!("to repeat {feed}"), self.to_repeat),
             saved(&format!("is settled {feed}"), self.is_settled),
             saved(&format!("presumed {feed}"), self.presumed),
+            saved(&format!("is presumed last {feed}"), self.is_presumed_last),
             saved(&format!("overrun {feed}"), self.overrun),
             saved(&format!("forgone {feed}"), self.forgone),
             saved(&format!("may be on {feed}"), self.may_be_on),
@@ -90,7 +93,13 @@ impl Share {
         for cell in [counted, doubt, to_repeat, presumed, overrun, forgone, earlier_claim] {
             scan.set(cell, 0);
         }
-        for flag in [self.is_settled, self.may_be_on, self.is_under_way, self.was_shut] {
+        for flag in [
+            self.is_settled,
+            self.is_presumed_last,
+            self.may_be_on,
+            self.is_under_way,
+            self.was_shut,
+        ] {
             scan.set(flag, false);
         }
     }
@@ -116,6 +125,10 @@ impl Share {
     /// How much of what it has to repeat no other feed has been given.
     fn own(&self, scan: &Scan<'_>) -> Millis {
         scan.get(self.to_repeat).saturating_sub(scan.get(self.presumed))
+    }
+
+    fn shared(&self, scan: &Scan<'_>) -> Millis {
+        scan.get(self.to_repeat).min(scan.get(self.presumed))
     }
 
     fn count(&self, scan: &mut Scan<'_>, span: Millis) {
@@ -194,6 +207,8 @@ impl Clock {
             let feeds = self.feeds.iter().filter(|feed| scan.get(feed.is_asked) == is_asked);
             feeds.map(|feed| scan.get(feed.share.doubt)).max().unwrap_or_default()
         };
+        let earlier =
+            self.asked(scan).map(|feed| feed.share.shared(scan)).max().unwrap_or_default();
         let is_shared = doubt >= UNKNOWN || widest(false) > self.tolerance;
         // Those that are not asked for make their own claims.
         let widest = widest(true).saturating_sub(widest(false));
@@ -202,9 +217,13 @@ impl Clock {
             let part =
                 if own_doubt >= doubt || doubt >= UNKNOWN { more } else { more.min(own_doubt) };
             if part != 0 {
-                if scan.get(share.is_settled) {
-                    scan.set(share.presumed, 0);
+                if is_shared && !scan.get(*is_asked) {
+                    // It will give way to what the others have left of an earlier answer, and had no part in that.
+                    let ahead = earlier.saturating_sub(share.shared(scan));
+                    add(scan, share.to_repeat, ahead);
+                    add(scan, share.presumed, ahead);
                 }
+                scan.set(share.is_presumed_last, is_shared);
                 add(scan, share.to_repeat, part);
                 add(scan, share.presumed, if is_shared { part } else { 0 });
                 scan.set(share.is_settled, false);
@@ -252,7 +271,8 @@ impl Clock {
         let mut claimed = 0;
         for Feed { share, is_asked, .. } in &self.feeds {
             if scan.get(*is_asked) {
-                let presumed = span.saturating_sub(share.own(scan));
+                let first = if scan.get(share.is_presumed_last) { share.own(scan) } else { 0 };
+                let presumed = span.saturating_sub(first).min(scan.get(share.presumed));
                 claimed = claimed.max(presumed);
                 share.count(scan, span);
                 take(scan, share.to_repeat, span);
@@ -302,7 +322,11 @@ impl Clock {
             scan.set(share.is_under_way, scan.get(share.is_under_way) && scan.get(*is_asked));
         }
         let has_ended = |feed: &Feed| feed.guarded.was_on(scan) && !scan.get(feed.is_asked);
-        let has_counted_all = self.to_repeat(scan) == Some(0) || self.feeds.iter().any(has_ended);
+        let is_open = |Feed { share, .. }: &Feed| {
+            !scan.get(share.is_settled) && scan.get(share.to_repeat) != 0
+        };
+        let has_counted_all = self.to_repeat(scan) == Some(0)
+            || self.feeds.iter().any(has_ended) && !self.feeds.iter().any(is_open);
         // The logic has come further than it had ever been, so whatever is left of the past was too much.
         if has_counted_all && scan.get(self.fed_anew) > ROUGHNESS {
             for feed in &self.feeds {
@@ -350,6 +374,7 @@ impl Clock {
                 scan.set(share.forgone, 0);
                 scan.set(share.to_repeat, more);
                 scan.set(share.presumed, claimed);
+                scan.set(share.is_presumed_last, true);
             } else if !scan.get(share.is_under_way) {
                 share.yield_up(scan, scan.get(share.to_repeat).saturating_sub(more));
             }
