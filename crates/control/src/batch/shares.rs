@@ -247,7 +247,8 @@ impl Clock {
         scan: &Scan<'_>,
         Feed { share, .. }: &Feed,
     ) -> (Millis, Millis) {
-        let forgone = self.feeds.iter().map(|feed| feed.share.forgone);
+        // Whatever was too little to ask about may have been counted for the wrong feed.
+        let forgone = self.feeds.iter().flat_map(|feed| [feed.share.forgone, feed.share.doubt]);
         let parts = forgone.chain([share.counted, share.to_repeat, share.overrun]);
         (scan.get(share.counted), parts.map(|cell| scan.get(cell)).fold(0, Millis::saturating_add))
     }
@@ -347,8 +348,10 @@ impl Clock {
                 share.settle(scan);
             } else if scan.get(share.was_shut) {
                 share.forgo(scan, contested);
-                add(scan, share.overrun, scan.get(share.earlier_claim));
-                scan.set(share.earlier_claim, 0);
+                if share.claim(scan) <= self.tolerance {
+                    add(scan, share.overrun, share.claim(scan));
+                    scan.set(share.earlier_claim, 0);
+                }
             } else if share.claim(scan) <= self.tolerance {
                 share.write_off(scan);
             }

@@ -354,8 +354,10 @@ impl Feed {
     }
 }
 
-const ONCE_FAILED: [u64; 11] =
-    [2113, 2434, 5456, 501_346, 507_386, 508_006, 605_267, 605_508, 609_739, 805_412, 806_455];
+const ONCE_FAILED: [u64; 13] = [
+    2113, 2434, 5456, 501_346, 507_386, 508_006, 605_267, 605_508, 609_739, 805_412, 806_455,
+    809_225, 906_785,
+];
 
 #[test]
 fn each_feed_of_a_phase_gets_its_amount_once_however_it_is_timed_and_whatever_its_rack_does() {
