@@ -314,7 +314,14 @@ impl Clock {
     /// One that the logic asks for, and of which a person must say how much it has had.
     pub(super) fn disputed_feed<'a>(&'a self, scan: &'a Scan<'_>) -> Option<&'a Feed> {
         let feed = self.unsettled_feed(scan)?;
-        self.rival_claims(scan, feed).any(|claim| claim > self.tolerance).then_some(feed)
+        if self.rival_claims(scan, feed).any(|claim| claim > self.tolerance) {
+            return Some(feed);
+        }
+        // What only a blackout has given it may have been written off as another's since.
+        let is_presumed =
+            scan.get(feed.share.was_shut) && self.to_repeat(scan) > Some(self.tolerance);
+        let has_run_over = |other: &Feed| scan.get(other.share.overrun) > self.tolerance;
+        (is_presumed && self.feeds.iter().any(has_run_over)).then_some(feed)
     }
 
     /// Call this when the logic has said which feeds it asks for.

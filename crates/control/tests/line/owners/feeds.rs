@@ -354,6 +354,20 @@ impl Feed {
     }
 }
 
+fn tell(seed: u64) -> Story {
+    let mut story = Story::new(seed);
+    story.run(3);
+    for _ in 0..story.dice.u32(1..12) {
+        story.act();
+    }
+    for _ in 0..40 {
+        story.go_on();
+        story.run(20);
+    }
+    story.judge();
+    story
+}
+
 const ONCE_FAILED: [u64; 13] = [
     2113, 2434, 5456, 501_346, 507_386, 508_006, 605_267, 605_508, 609_739, 805_412, 806_455,
     809_225, 906_785,
@@ -363,19 +377,17 @@ const ONCE_FAILED: [u64; 13] = [
 fn each_feed_of_a_phase_gets_its_amount_once_however_it_is_timed_and_whatever_its_rack_does() {
     let (seeds, mut answers, mut disputes) = (crate::rig::seeds(1_000), 0, 0);
     for seed in seeds.clone().chain(ONCE_FAILED) {
-        let mut story = Story::new(seed);
-        story.run(3);
-        for _ in 0..story.dice.u32(1..12) {
-            story.act();
-        }
-        for _ in 0..40 {
-            story.go_on();
-            story.run(20);
-        }
-        story.judge();
+        let story = tell(seed);
         (answers, disputes) = (answers + story.answers, disputes + story.disputes);
     }
     println!("{answers} answers, {disputes} of them about one feed");
     let stories = seeds.count() as u32;
     assert!(stories < 100 || answers > stories / 2 && disputes > stories / 20, "few were in doubt");
+}
+
+#[test]
+fn the_last_of_three_feeds_is_whole_after_several_answers() {
+    baton_known::still_fails("several-answers-shorten-a-later-feed", "K-V2 is short", || {
+        tell(1_105_577);
+    });
 }
