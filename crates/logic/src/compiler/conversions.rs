@@ -32,7 +32,7 @@ impl Conversion {
         };
         let mut bcd = None;
         let from = match from {
-            None | Some("STRING") => None,
+            None | Some("STRING" | "ANY" | "ANY_NUM") => None,
             Some("BCD") => {
                 bcd = Some(Unary::FromBcd);
                 None

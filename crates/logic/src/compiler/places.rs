@@ -65,6 +65,11 @@ impl<'a> Compiler<'a> {
             Form::Name(name) => it.variable(name).unwrap_or_else(|| it.undeclared(*name)),
             Form::Member(whole, name) => {
                 let whole = it.place(whole)?;
+                if matches!(whole.ty, Type::Scalar(_))
+                    && let Some(bit) = it.number_of_a_bit(name)
+                {
+                    return it.bit(at, whole, bit);
+                }
                 let (ty, offset, is_private) = it.field(&whole.ty, *name)?;
                 let is_input = !is_private;
                 let is_private =
@@ -152,6 +157,13 @@ impl<'a> Compiler<'a> {
             self.emit(Op::Binary { op: Binary::Add, on: Scalar::Lint, to: offset, a: offset, b });
         }
         Ok(Place { ty, offset: Some(offset), ..whole })
+    }
+
+    /// A constant may name a bit, as in `Status.Tripped`.
+    fn number_of_a_bit(&mut self, name: &Name<'_>) -> Option<u64> {
+        let Place { ty, at, access, .. } = self.variable(name)?.ok()?;
+        let is_whole = matches!(ty, Type::Scalar(it) if it.is_integer());
+        (is_whole && access == Access::Constant).then(|| self.image[at as usize])
     }
 
     fn bit(&mut self, at: At, whole: Place, bit: u64) -> Checked<Place> {

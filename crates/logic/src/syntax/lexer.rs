@@ -1,7 +1,7 @@
 //! From text to tokens.
 
 use winnow::ascii::Caseless;
-use winnow::combinator::{alt, delimited, opt, repeat, separated};
+use winnow::combinator::{alt, delimited, opt, peek, repeat, separated};
 use winnow::prelude::*;
 use winnow::token::{any, none_of, one_of, take_till, take_until, take_while};
 
@@ -138,11 +138,15 @@ fn next<'a>(text: &mut &'a str, names: Names) -> Lexed<Piece<'a>> {
     ));
     let line_comment = ("//", take_till(0.., '\n')).value(Piece::Nothing);
     let location = location.map(|it| Piece::Token(Token::Location(it)));
+    // The standard writes `Status.3` as `Status.%X3`.
+    let bit =
+        ('.', Caseless("%X"), peek(one_of('0'..='9'))).value(Piece::Token(Token::Symbol(".")));
     alt((
         take_while(1.., is_blank).value(Piece::Nothing),
         alt((comment("(*", "*)"), comment("/*", "*/"))),
         // In an expression on its own, `FT // 2` and `PT{1..3}` are slips, and no remarks.
-        alt((line_comment, pragma.map(Piece::Pragma), location)).verify(|_| names == Names::Plain),
+        alt((line_comment, pragma.map(Piece::Pragma), location, bit))
+            .verify(|_| names == Names::Plain),
         literals::literal.map(|literal| match literal {
             Ok(literal) => Piece::Token(Token::Literal(literal)),
             Err(message) => Piece::Mistake(message),

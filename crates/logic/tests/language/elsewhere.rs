@@ -262,6 +262,12 @@ fn the_forms_of_other_systems_are_taken() {
         ("", "W : WORD := 12;", "R := AND(W, 6, 7) + OR(W, 1) + XOR(W, 4) + MOD(W, 5);", 27.0),
         ("", "Zero : INT;", "R := 7 MOD Zero;", 0.0),
         (
+            "VAR_GLOBAL CONSTANT Hot : INT := 3; END_VAR",
+            "W : WORD;",
+            "W.Hot := TRUE; W.%X1 := W.%x3; R := ANY_TO_REAL(W);",
+            10.0,
+        ),
+        (
             "",
             "A : SR; B : RS;",
             "A(SET1 := TRUE, RESET := TRUE); B.SET := TRUE; B(RESET1 := TRUE); R := TO_INT(A.Q1) - TO_INT(B.Q1);",
