@@ -144,7 +144,7 @@ def typed_forces(plant, page):
     go(page, "line-01/forces")
     for subject, typed, verdict in [
         ("T-TEMP", "on", "from 0 to 150"),
-        ("T-STIRRER", "", "from 0 to 100."),
+        ("T-STIRRER", "", "from 0 to 100 %."),
         ("T-STIRRER", "on", "Saved Force T-STIRRER to 100 %"),
     ]:
         page.get_by_label("Sensor, actuator or interlock").fill(subject)
