@@ -55,9 +55,12 @@ The generated test, `owners/feeds.rs`, failed 90 of its first 400 seeds.
 | Count again by the time that has passed | A gateway's restart spent 2.8 s at once, beyond the end of the stage. It is now a cycle for each scan |
 | Once a feed really opens, all that is left was an overrun | An answer of 3.7 s for 4 then repeated the whole of the next feed. It takes 2 s of new feeding |
 | Feeds that are asked for together have been on together | A carrier can have run alone, before the other joined it |
+| Each rounding within the tolerance is harmless | Two gave a feed 0.7 s too much, in 2 of 10,000 stories. What a feed has forgone now counts against its tolerance |
+| An answer about one feed can be taken from all the others at once | A carrier's time overlaps theirs, and an earlier overrun is not theirs to give. Later feeds now give way only as the logic counts |
 
 ## What remains
 
+- The shares are the weak part. Five runs of 10,000 fresh stories each found faults in them, mostly with three feeds and several upsets. The last run found none, but [one story still fails](../bugs/several-answers-shorten-a-later-feed.md). To ask about every feed after every doubt would delete most of `shares.rs`, at the price of more questions.
 - If a blackout has lost every reading of a feed's flow, that feed opens for its meter's lag, even if it has had its amount. The record has that.
 - A guard that ends the feed without `Failed`, or that asks a person, passes for a count. The phase then counts again under the present readings.
 - Only a `TON` is put back. Logic that resets its own count when the flow stops does so in a hold too.

@@ -27,6 +27,9 @@ pub struct Share {
     to_repeat: Cell<Millis>,
     /// Whether all of that is its own, and so no other feed's.
     is_settled: Cell<bool>,
+    /// How much of that another feed has been given too, and whether it came after the rest.
+    presumed: Cell<Millis>,
+    is_presumed_last: Cell<bool>,
     /// The most that it has had, and the logic will never count.
     overrun: Cell<Millis>,
     /// What has been taken off `to_repeat`, since another feed may have had it.
@@ -56,6 +59,8 @@ impl Share {
             doubt: layout.cell(),
             to_repeat: layout.cell(),
             is_settled: layout.cell(),
+            presumed: layout.cell(),
+            is_presumed_last: layout.cell(),
             overrun: layout.cell(),
             forgone: layout.cell(),
             may_be_on: layout.cell(),
@@ -65,12 +70,14 @@ impl Share {
         }
     }
 
-    pub fn words(&self, feed: &str) -> [Saved; 10] {
+    pub fn words(&self, feed: &str) -> [Saved; 12] {
         [
             saved(&format!("counted {feed}"), self.counted),
             saved(&format!("doubt {feed}"), self.doubt),
             saved(&format!("to repeat {feed}"), self.to_repeat),
             saved(&format!("is settled {feed}"), self.is_settled),
+            saved(&format!("presumed {feed}"), self.presumed),
+            saved(&format!("is presumed last {feed}"), self.is_presumed_last),
             saved(&format!("overrun {feed}"), self.overrun),
             saved(&format!("forgone {feed}"), self.forgone),
             saved(&format!("may be on {feed}"), self.may_be_on),
@@ -81,17 +88,18 @@ impl Share {
     }
 
     pub fn reset(&self, scan: &mut Scan<'_>) {
-        for cell in [
-            self.counted,
-            self.doubt,
-            self.to_repeat,
-            self.overrun,
-            self.forgone,
-            self.earlier_claim,
-        ] {
+        let Self { counted, doubt, to_repeat, presumed, overrun, forgone, earlier_claim, .. } =
+            *self;
+        for cell in [counted, doubt, to_repeat, presumed, overrun, forgone, earlier_claim] {
             scan.set(cell, 0);
         }
-        for flag in [self.is_settled, self.may_be_on, self.is_under_way, self.was_shut] {
+        for flag in [
+            self.is_settled,
+            self.is_presumed_last,
+            self.may_be_on,
+            self.is_under_way,
+            self.was_shut,
+        ] {
             scan.set(flag, false);
         }
     }
@@ -114,13 +122,13 @@ impl Share {
         }
     }
 
-    /// The least and the most that it has fed in all.
-    pub fn interval(&self, scan: &Scan<'_>) -> (Millis, Millis) {
-        let parts = [self.counted, self.to_repeat, self.overrun, self.forgone];
-        (
-            scan.get(self.counted),
-            parts.map(|cell| scan.get(cell)).into_iter().fold(0, Millis::saturating_add),
-        )
+    /// How much of what it has to repeat no other feed has been given.
+    fn own(&self, scan: &Scan<'_>) -> Millis {
+        scan.get(self.to_repeat).saturating_sub(scan.get(self.presumed))
+    }
+
+    fn shared(&self, scan: &Scan<'_>) -> Millis {
+        scan.get(self.to_repeat).min(scan.get(self.presumed))
     }
 
     fn count(&self, scan: &mut Scan<'_>, span: Millis) {
@@ -139,7 +147,14 @@ impl Share {
     fn write_off(&self, scan: &mut Scan<'_>) {
         add(scan, self.overrun, self.claim(scan));
         scan.set(self.to_repeat, 0);
+        scan.set(self.presumed, 0);
         self.settle(scan);
+    }
+
+    /// Another feed has had so much of what both were given.
+    fn yield_up(&self, scan: &mut Scan<'_>, span: Millis) {
+        take(scan, self.to_repeat, span.min(scan.get(self.presumed)));
+        take(scan, self.presumed, span);
     }
 
     fn forgo(&self, scan: &mut Scan<'_>, span: Millis) {
@@ -192,6 +207,9 @@ impl Clock {
             let feeds = self.feeds.iter().filter(|feed| scan.get(feed.is_asked) == is_asked);
             feeds.map(|feed| scan.get(feed.share.doubt)).max().unwrap_or_default()
         };
+        let earlier =
+            self.asked(scan).map(|feed| feed.share.shared(scan)).max().unwrap_or_default();
+        let is_shared = doubt >= UNKNOWN || widest(false) > self.tolerance;
         // Those that are not asked for make their own claims.
         let widest = widest(true).saturating_sub(widest(false));
         for Feed { share, is_asked, .. } in &self.feeds {
@@ -199,7 +217,15 @@ impl Clock {
             let part =
                 if own_doubt >= doubt || doubt >= UNKNOWN { more } else { more.min(own_doubt) };
             if part != 0 {
+                if is_shared && !scan.get(*is_asked) {
+                    // It will give way to what the others have left of an earlier answer, and had no part in that.
+                    let ahead = earlier.saturating_sub(share.shared(scan));
+                    add(scan, share.to_repeat, ahead);
+                    add(scan, share.presumed, ahead);
+                }
+                scan.set(share.is_presumed_last, is_shared);
                 add(scan, share.to_repeat, part);
+                add(scan, share.presumed, if is_shared { part } else { 0 });
                 scan.set(share.is_settled, false);
                 // A feed beside it may have had a little by itself.
                 if scan.get(*is_asked) {
@@ -215,6 +241,23 @@ impl Clock {
         }
     }
 
+    /// The least and the most that one feed has fed in all.
+    pub(super) fn interval_of(
+        &self,
+        scan: &Scan<'_>,
+        Feed { share, .. }: &Feed,
+    ) -> (Millis, Millis) {
+        // Whatever was too little to ask about may have been counted for the wrong feed.
+        let forgone = self.feeds.iter().flat_map(|feed| [feed.share.forgone, feed.share.doubt]);
+        let parts = forgone.chain([share.counted, share.to_repeat, share.overrun]);
+        (scan.get(share.counted), parts.map(|cell| scan.get(cell)).fold(0, Millis::saturating_add))
+    }
+
+    /// By how much a feed that is asked for may be long already, though nobody was asked.
+    pub(super) fn forgone(&self, scan: &Scan<'_>) -> Millis {
+        self.asked(scan).map(|feed| scan.get(feed.share.forgone)).max().unwrap_or_default()
+    }
+
     /// For how long the logic is yet to count with the feeds that it asks for shut.
     pub(super) fn to_repeat(&self, scan: &Scan<'_>) -> Option<Millis> {
         self.asked(scan).map(|feed| scan.get(feed.share.to_repeat)).min()
@@ -226,14 +269,21 @@ impl Clock {
 
     /// The logic has counted so much of that.
     pub(super) fn note_repeated(&self, scan: &mut Scan<'_>, span: Millis) {
-        let left = self.to_repeat(scan).unwrap_or_default().saturating_sub(span);
+        let mut claimed = 0;
         for Feed { share, is_asked, .. } in &self.feeds {
             if scan.get(*is_asked) {
+                let first = if scan.get(share.is_presumed_last) { share.own(scan) } else { 0 };
+                let presumed = span.saturating_sub(first).min(scan.get(share.presumed));
+                claimed = claimed.max(presumed);
                 share.count(scan, span);
                 take(scan, share.to_repeat, span);
-            } else if !scan.get(share.is_settled) {
-                let beyond = scan.get(share.to_repeat).saturating_sub(left);
-                take(scan, share.to_repeat, span.min(beyond));
+                take(scan, share.presumed, presumed);
+            }
+        }
+        // One that the logic has counted already may have run over meanwhile.
+        for Feed { share, is_asked, .. } in &self.feeds {
+            if !scan.get(*is_asked) && !scan.get(share.is_settled) {
+                share.yield_up(scan, claimed);
             }
         }
     }
@@ -264,7 +314,14 @@ impl Clock {
     /// One that the logic asks for, and of which a person must say how much it has had.
     pub(super) fn disputed_feed<'a>(&'a self, scan: &'a Scan<'_>) -> Option<&'a Feed> {
         let feed = self.unsettled_feed(scan)?;
-        self.rival_claims(scan, feed).any(|claim| claim > self.tolerance).then_some(feed)
+        if self.rival_claims(scan, feed).any(|claim| claim > self.tolerance) {
+            return Some(feed);
+        }
+        // What only a blackout has given it may have been written off as another's since.
+        let is_presumed =
+            scan.get(feed.share.was_shut) && self.to_repeat(scan) > Some(self.tolerance);
+        let has_run_over = |other: &Feed| scan.get(other.share.overrun) > self.tolerance;
+        (is_presumed && self.feeds.iter().any(has_run_over)).then_some(feed)
     }
 
     /// Call this when the logic has said which feeds it asks for.
@@ -273,7 +330,11 @@ impl Clock {
             scan.set(share.is_under_way, scan.get(share.is_under_way) && scan.get(*is_asked));
         }
         let has_ended = |feed: &Feed| feed.guarded.was_on(scan) && !scan.get(feed.is_asked);
-        let has_counted_all = self.to_repeat(scan) == Some(0) || self.feeds.iter().any(has_ended);
+        let is_open = |Feed { share, .. }: &Feed| {
+            !scan.get(share.is_settled) && scan.get(share.to_repeat) != 0
+        };
+        let has_counted_all = self.to_repeat(scan) == Some(0)
+            || self.feeds.iter().any(has_ended) && !self.feeds.iter().any(is_open);
         // The logic has come further than it had ever been, so whatever is left of the past was too much.
         if has_counted_all && scan.get(self.fed_anew) > ROUGHNESS {
             for feed in &self.feeds {
@@ -294,8 +355,10 @@ impl Clock {
                 share.settle(scan);
             } else if scan.get(share.was_shut) {
                 share.forgo(scan, contested);
-                add(scan, share.overrun, scan.get(share.earlier_claim));
-                scan.set(share.earlier_claim, 0);
+                if share.claim(scan) <= self.tolerance {
+                    add(scan, share.overrun, share.claim(scan));
+                    scan.set(share.earlier_claim, 0);
+                }
             } else if share.claim(scan) <= self.tolerance {
                 share.write_off(scan);
             }
@@ -306,20 +369,26 @@ impl Clock {
     pub(super) fn settle_dispute(&self, scan: &mut Scan<'_>, fed: Millis) {
         let Some(disputed) = self.disputed_feed(scan) else { return };
         let (id, more) = (disputed.id, fed.saturating_sub(scan.get(disputed.share.counted)));
+        let claimed = more.saturating_sub(disputed.share.own(scan));
         for feed in &self.feeds {
             let share = &feed.share;
+            if !scan.get(feed.is_asked) {
+                // The others give way as the logic counts.
+                if scan.get(share.is_settled) {
+                    share.yield_up(scan, claimed);
+                }
+                continue;
+            }
             if feed.id == id {
                 scan.set(share.overrun, 0);
                 scan.set(share.forgone, 0);
                 scan.set(share.to_repeat, more);
-            } else if scan.get(feed.is_asked) && !scan.get(share.is_under_way) {
-                scan.set(share.to_repeat, scan.get(share.to_repeat).min(more));
-            } else if scan.get(share.is_settled) && !scan.get(feed.is_asked) {
-                take(scan, share.to_repeat, more);
+                scan.set(share.presumed, claimed);
+                scan.set(share.is_presumed_last, true);
+            } else if !scan.get(share.is_under_way) {
+                share.yield_up(scan, scan.get(share.to_repeat).saturating_sub(more));
             }
-            if scan.get(feed.is_asked) {
-                share.settle(scan);
-            }
+            share.settle(scan);
         }
     }
 

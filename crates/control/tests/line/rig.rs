@@ -459,13 +459,17 @@ impl Rig {
                 is_new: gateway.life == 1,
             },
             sample_age: Duration::ZERO,
-            epoch: self.epoch,
+            epoch: if self.is_alone {
+                self.epoch.next_token_for(CopyId(0)).unwrap()
+            } else {
+                self.epoch
+            },
             downtime: self.downtime,
             remote: section.remote_points().map(remote).collect(),
             offers: self.settings[at].offers(section, &self.last[at].state),
             through: self.settings[at].through(section, &self.last[at].state),
             books: self.books.clone(),
-            is_confirmed: !self.is_alone,
+            is_confirmed: true,
             unsettled: Vec::new(),
             forces: self.forces.as_slice().into(),
         }
