@@ -6,10 +6,10 @@ use std::collections::VecDeque;
 
 use baton_model::{Copies, CopyId, LocalTime};
 
-use crate::Effect;
 use crate::message::{Body, News, Question};
 use crate::node::Node;
 use crate::timer::{Repeat, Sending};
+use crate::{Effect, Position};
 
 /// Older surveys give way to newer ones, which answer them too.
 const MOST_OPEN: usize = 8;
@@ -27,6 +27,8 @@ pub(crate) struct Surveys {
     begun: u64,
     open: VecDeque<Survey>,
     repeat: Repeat,
+    /// The furthest last entry among the answers to the newest survey that has any, with its number.
+    furthest: (u64, Position),
 }
 
 impl Surveys {
@@ -40,12 +42,26 @@ impl Surveys {
         if self.open.len() == 1 { self.repeat = Repeat::default() } else { self.repeat.hasten() }
     }
 
-    pub fn take_answer(&mut self, node: &Node, from: CopyId, question: Question, news: News) {
+    pub fn take_answer(
+        &mut self,
+        node: &Node,
+        from: CopyId,
+        question: Question,
+        (news, tip): (News, Position),
+    ) {
         let Question(boot, number) = question;
+        if boot == node.me.boot {
+            self.furthest = self.furthest.max((number, tip));
+        }
         for survey in self.open.iter_mut().filter(|it| boot == node.me.boot && it.number <= number)
         {
             survey.answers[from.index()].get_or_insert(news);
         }
+    }
+
+    pub fn lacks_entries(&self, node: &Node) -> bool {
+        let (_, furthest) = self.furthest;
+        furthest.view == node.label.joined && furthest.index > node.history.tip().index()
     }
 
     /// Whether an answer has shown commits that we lack.

@@ -48,23 +48,18 @@ impl Planner<'_> {
         // A repeat must not find the old ones alone, and take them to have been moved.
         logs.sort_by_key(|it| !it.is_copied);
         for OldLog { at, copy, log, is_copied } in logs {
-            self.check_all_saved(copy, &log)?;
+            ensure!(
+                !log.has_unsaved(),
+                "{line}/{copy} has a survivor's writes, or changes of alarms, that no majority has \
+                 saved; run {line} with the old release until it is healthy, and stop it again. If \
+                 the other copies already run this release, only emptying that disk gives them up",
+                line = self.line.name,
+                copy = self.line.name_of(copy)
+            );
             let is_old = has_moved_on || is_copied && !were_moved;
             files[at] = convert_format_8(log, &Owner::of(self.line, copy), is_old)?;
             self.keep_and(Step::Write(self.log_path(copy), files[at].clone()))?;
         }
-        Ok(())
-    }
-
-    pub fn check_all_saved(&self, copy: CopyId, log: &Recovered) -> Result<()> {
-        ensure!(
-            !log.has_unsaved(),
-            "{line}/{copy} has a survivor's writes, or changes of alarms, that no majority has \
-             saved; run {line} with the old release until it is healthy, and stop it again. If \
-             the other copies already run this release, only emptying that disk gives them up",
-            line = self.line.name,
-            copy = self.line.name_of(copy)
-        );
         Ok(())
     }
 

@@ -274,7 +274,6 @@ impl Planner<'_> {
             let path = self.log_path(copy);
             let converted = convert_format_7(log, &Owner::of(line, copy), roster, ceiling);
             *log = converted.with_context(|| cannot_use(&path))?;
-            self.check_all_saved(copy, &self.open(copy, log)?)?;
             self.keep_and(Step::Write(path, log.clone()))?;
         }
         Ok(())

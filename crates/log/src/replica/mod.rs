@@ -248,9 +248,11 @@ impl Replica {
             (Body::Holding(id), _) => self.requests.note_holder(id, from.copy),
 
             (Body::Ask(question), _) if node.is_serving() => {
-                node.peers.send(from.copy, Body::Tell(question))
+                node.peers.send(from.copy, Body::Tell(question, node.history.tip().position))
             }
-            (Body::Tell(question), _) => self.surveys.take_answer(node, from.copy, question, news),
+            (Body::Tell(question, tip), _) => {
+                self.surveys.take_answer(node, from.copy, question, (news, tip))
+            }
 
             // These are late, or for a role that we do not have. Their news has been taken.
             (
@@ -389,6 +391,11 @@ impl Replica {
     /// While a survey that began at this time has yet to end: the copies whose every commit from before then we have.
     pub fn covered_since(&self, time: LocalTime) -> Copies {
         self.surveys.covered_since(&self.node, time)
+    }
+
+    /// Whether the last answers to our surveys have shown entries of our view that we lack.
+    pub fn lacks_entries(&self) -> bool {
+        self.surveys.lacks_entries(&self.node)
     }
 
     /// Names the copy that drives, which is then sent every commit at once.

@@ -122,7 +122,7 @@ pub struct Recovered {
     pub(crate) history: History,
     pub(crate) open: View,
     pub(crate) table: Table,
-    /// What the survivor of an earlier release has left. The migration refuses it, unless the log has it too.
+    /// What the survivor of an earlier release has left. Only the migration reads it.
     merges: Vec<Merge>,
     slips: Vec<Slip>,
 }
@@ -263,7 +263,7 @@ impl<D: Disk> Store<D> {
         if !disk.read()?.is_empty() {
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, "it already has a log"));
         }
-        let Recovered { label, history, open, merges, .. } = log;
+        let Recovered { label, history, open, table, .. } = log;
         let image = Save {
             label,
             snapshot: Some(history.state().clone()),
@@ -271,8 +271,8 @@ impl<D: Disk> Store<D> {
             entries: history.uncommitted().map(|it| it.entry.clone()).collect(),
             committed: history.committed().index(),
             open,
-            merges: Some(merges),
-            table: None,
+            merges: None,
+            table: (!table.is_empty()).then(|| table.into()),
             sets_aside: false,
         };
         // It names no birth, since it has yet to be carried to its host.

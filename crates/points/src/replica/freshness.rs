@@ -7,6 +7,7 @@ use baton_model::{CopyId, LocalTime};
 
 use super::context::Context;
 use super::peers::OUT_OF_REACH;
+use super::reads::STALE_AFTER;
 
 /// Every third tick, so that the log's links need no heartbeats of their own.
 const SURVEY_EVERY: Duration = Duration::from_millis(250);
@@ -20,6 +21,8 @@ pub(super) struct Freshness {
     level_at: Option<LocalTime>,
     /// When we learned that.
     levelled_at: Option<LocalTime>,
+    /// After a silence, when we were last current. That lasts until we have the entries that have waited meanwhile.
+    silent_since: Option<LocalTime>,
     /// When we last heard a leader.
     led_at: LocalTime,
     /// The uncommitted entries, a tick's at a time: the last index, and since when they have waited.
@@ -32,6 +35,7 @@ impl Freshness {
             surveyed_at: now,
             level_at: None,
             levelled_at: None,
+            silent_since: None,
             led_at: now,
             waiting: VecDeque::new(),
         }
@@ -60,6 +64,9 @@ impl Freshness {
     }
 
     pub fn note_level(&mut self, now: LocalTime, at: LocalTime) {
+        if let Some(before) = self.level_at.filter(|&before| now - before >= STALE_AFTER) {
+            self.silent_since.get_or_insert(before);
+        }
         (self.level_at, self.levelled_at) = (self.level_at.max(Some(at)), Some(now));
     }
 
@@ -74,6 +81,9 @@ impl Freshness {
             Some(last) if tip <= last.0 || now - last.1 < super::TICK => last.0 = tip,
             _ => self.waiting.push_back((tip, now)),
         }
+        if let Some(since) = self.silent_since.take_if(|_| !cx.log.lacks_entries()) {
+            self.waiting.iter_mut().for_each(|it| it.1 = it.1.min(since));
+        }
     }
 
     pub fn is_level_since(&self, time: LocalTime) -> bool {
@@ -87,7 +97,7 @@ impl Freshness {
 
     /// Without a leader, a write may have been committed of which no majority knows.
     pub fn current_at(&self, cx: &Context) -> LocalTime {
-        self.level_at(cx).min(self.led_at)
+        self.silent_since.unwrap_or(self.level_at(cx)).min(self.led_at)
     }
 
     /// Since when the log's uncommitted entries may have been committed without our knowing.

@@ -16,7 +16,7 @@ use crate::stream::Sample;
 use crate::{Error, Quality, Reading, Standing};
 
 /// A copy that may have missed a write which was saved this long ago calls its values stale.
-const STALE_AFTER: Duration = Duration::from_secs(1);
+pub(super) const STALE_AFTER: Duration = Duration::from_secs(1);
 
 /// A measured or computed value is stale once its source has missed this many cycles.
 const STALE_CYCLES: u32 = 10;

@@ -13,7 +13,7 @@ use super::keys::key_of;
 use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 
-/// A refusal waits no longer to be saved. Without a majority it is given all the same.
+/// A refusal waits no longer to be saved. Without a majority this copy's table keeps it until one is back.
 const PATIENCE: Duration = Duration::from_millis(800);
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 
@@ -93,7 +93,7 @@ impl Service {
     pub(super) async fn save_refusal(&self, key: &Key, refusal: &Refusal) {
         let Some(kind) = Final::of(refusal) else { return };
         let is_known = || self.lock().replica.first_answer(key).is_some();
-        if is_known() || self.look(|thread, now| thread.state(now)) != State::Serving {
+        if is_known() || self.look(|thread, now| thread.state(now)) == State::CatchingUp {
             return;
         }
         let deadline = self.change(|thread, now| {
@@ -102,6 +102,9 @@ impl Service {
         });
         while !is_known() && self.lock().clock.now().local < deadline {
             tokio::time::sleep(LOOK_EVERY).await;
+        }
+        if !is_known() {
+            self.change(|thread, now| thread.replica.handle_unsaved_key(now, kind.mark(key)));
         }
     }
 }

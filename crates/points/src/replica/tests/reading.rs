@@ -71,3 +71,24 @@ fn readers_get_a_value_only_once_their_disk_has_it_and_control_gets_each_at_once
         assert_eq!(shown, [1.0, 1.0, 1.0, 4.0]);
     }
 }
+
+#[test]
+fn a_copy_that_wakes_gives_no_good_read_without_a_failed_write_that_can_still_land() {
+    let mut trio = Trio::serving();
+    let [leader, other, woken] = trio.roles();
+    trio.save(leader, 1.0);
+    trio.run(300);
+    trio.copies[woken].is_cut_off = true;
+    [other, woken].into_iter().for_each(|at| trio.copies[at].disk = Health::Hung);
+    assert_eq!(trio.write(leader, vec![(POINT, 2.0)]), Err(Error::NoMajority));
+    trio.copies[woken].is_cut_off = false;
+    for _ in 0..200 {
+        trio.run(3);
+        assert_eq!(trio.read(woken, POINT).quality, Quality::Stale);
+    }
+    assert_eq!(trio.read(woken, OTHER).quality, Quality::Good);
+    [other, woken].into_iter().for_each(|at| trio.copies[at].disk = Health::Sound);
+    trio.run(600);
+    let Reading { value, quality, .. } = trio.read(woken, POINT);
+    assert_eq!((value, quality), (Some(2.0), Quality::Good));
+}

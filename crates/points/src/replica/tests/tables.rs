@@ -176,6 +176,18 @@ fn a_stop_that_a_survivors_disk_does_not_take_has_time_to_reach_control() {
 }
 
 #[test]
+fn the_key_of_a_refusal_that_found_no_majority_reaches_the_log_though_its_copy_restarts() {
+    let (mut trio, key) = (Trio::serving(), Key { name: "refused".into(), digest: 1 });
+    trio.copies[C].is_cut_off = true;
+    trio.copies[C].replica.handle_unsaved_key(trio.now, key.clone());
+    trio.run(300);
+    trio.restart(C);
+    trio.copies[C].is_cut_off = false;
+    trio.run(6_000);
+    assert!(trio.copies[A].replica.first_answer(&key).is_some_and(|it| it.is_ok()));
+}
+
+#[test]
 fn no_start_that_waited_for_the_disk_follows_a_later_stop_to_control() {
     let mut trio =
         with_unit("actuators = [{ name = 'M', safe = 0 }]\nmotors = [{ actuator = 'M' }]");
