@@ -516,15 +516,7 @@ impl State {
                 }
             }
             Operation::Act(id, dose) => change.action = self.act(id, *dose)?.then(|| id.clone()),
-            Operation::Report(id, outcome) => {
-                let known = self.actions.get_mut(&id.0).map(|(_, known)| known);
-                if let Some(known) =
-                    known.filter(|known| known.map(Outcome::rank) < Some(outcome.rank()))
-                {
-                    (*known, change.action) = (Some(*outcome), Some(id.clone()));
-                    self.actions.renew(self.time, &id.0);
-                }
-            }
+            Operation::Report(id, outcome) => self.note_outcome(id, *outcome, change),
         }
         Ok(())
     }
@@ -598,6 +590,15 @@ impl State {
     fn has_judged_at(&self, register: Register, serial: (u32, u64), replaced: Version) -> bool {
         self.merges.get(&register).is_some_and(|&(saved, _)| saved >= serial)
             || self.annex.lost_merges.includes(register, serial, replaced)
+    }
+
+    fn note_outcome(&mut self, id: &ActionId, outcome: Outcome, change: &mut Change) {
+        if let Some((_, known)) = self.actions.get_mut(&id.0)
+            && known.map(Outcome::rank) < Some(outcome.rank())
+        {
+            (*known, change.action) = (Some(outcome), Some(id.clone()));
+            self.actions.renew(self.time, &id.0);
+        }
     }
 
     /// Returns whether the action is new.

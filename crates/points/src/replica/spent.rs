@@ -16,9 +16,11 @@ const MOST_UNLOGGED: usize = 4_096;
 pub(super) struct SpentKeys {
     /// Those of our own control that the log lacks, oldest first.
     unlogged: VecDeque<(PointId, KeyId)>,
-    /// The oldest and the newest that control has: of the log's, and of those.
-    told: ([Option<(KeyId, Register)>; 2], Option<(PointId, KeyId)>),
+    told: Ends,
 }
+
+/// The oldest and the newest of the log's keys, and the newest of those that it lacks.
+type Ends = ([Option<(KeyId, Register)>; 2], Option<(PointId, KeyId)>);
 
 impl SpentKeys {
     /// Control clears a mark by itself, and that lifts nothing.
