@@ -29,4 +29,5 @@ Control's reply needed an operation of its own, `ReplyOver`, to name the overrid
 **A refusal without a majority** was not saved with its key. The table now keeps that key at any copy, and hands it in later. A repeat at another copy before then is still taken. To answer 503 instead would close that, but bad input would then get no clear error during an outage.
 
 **A copy that woke** gave a `good` read without a failed write that then landed. It was current as soon as a majority had told it the commits, and counted an unsettled entry's second from when that arrived.
-An answer to a survey now has its copy's last entry. After a silence, a copy stays stale until it has those entries, and dates their doubt from before the silence. `a_copy_that_wakes_gives_no_good_read_without_a_failed_write_that_can_still_land` fails without the rule. The story has not been told again on real processes.
+An answer to a survey now names its copy's last entry, if that has waited half a second with no commit. After a silence, a copy stays stale until it has those entries, and dates their doubt from before the silence. `a_copy_that_wakes_gives_no_good_read_without_a_failed_write_that_can_still_land` fails without the rule. At first every answer named it. Those few bytes took the story of an overloaded link from passing to 50 writes saved and 35 in doubt. That story swings as much when it merely begins some milliseconds later (from 127 and 1, to 65 and 32), so its margin is thin, and overload is no steadier for this change.
+The woken copy's story has not been told again on real processes.

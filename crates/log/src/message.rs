@@ -66,7 +66,7 @@ impl Message {
         let body = match &self.body {
             Body::Ping => u8::from(self.is_question),
             Body::Ack(_) => 2,
-            Body::Tell(..) => 3,
+            Body::Tell(_) | Body::TellStuck(..) => 3,
             Body::Support { .. } => 4,
             Body::Vote { .. } => 5,
             Body::Ask(_) => 6,
@@ -154,8 +154,10 @@ pub(crate) enum Body {
 
     /// What do you know to be committed?
     Ask(Question),
-    /// I am serving, and my [`News`] is later than your question. This is my last entry.
-    Tell(Question, Position),
+    /// I am serving, and my [`News`] is later than your question.
+    Tell(Question),
+    /// The same, and my entries up to here have long waited to be committed.
+    TellStuck(Question, Position),
 }
 
 /// How a copy's requests stood when it last saw its clients waiting.
@@ -402,7 +404,9 @@ impl fmt::Display for Body {
             Self::Large(id, _) => write!(f, "Large #{}", id.serial),
             Self::Holding(id) => write!(f, "Holding #{}", id.serial),
             Self::Ask(Question(_, number)) => write!(f, "Ask #{number}"),
-            Self::Tell(Question(_, number), _) => write!(f, "Tell #{number}"),
+            Self::Tell(Question(_, number)) | Self::TellStuck(Question(_, number), _) => {
+                write!(f, "Tell #{number}")
+            }
         }
     }
 }

@@ -3,6 +3,7 @@
 //! A saved write is known to be committed at a majority, so one of any majority's fresh answers covers it.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use baton_model::{Copies, CopyId, LocalTime};
 
@@ -13,6 +14,9 @@ use crate::{Effect, Position};
 
 /// Older surveys give way to newer ones, which answer them too.
 const MOST_OPEN: usize = 8;
+
+/// Entries that have waited so long with no commit may be of writes that have failed.
+const STUCK_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 struct Survey {
@@ -27,8 +31,10 @@ pub(crate) struct Surveys {
     begun: u64,
     open: VecDeque<Survey>,
     repeat: Repeat,
-    /// The furthest last entry among the answers to the newest survey that has any, with its number.
+    /// The furthest stuck entry among the answers to the newest survey that has any, with its number.
     furthest: (u64, Position),
+    /// While we have uncommitted entries: our last commit, and since when they have waited at that.
+    waiting: Option<(u64, LocalTime)>,
 }
 
 impl Surveys {
@@ -40,6 +46,16 @@ impl Surveys {
         let answers = vec![None; baton_model::Roster::MOST_COPIES];
         self.open.push_back(Survey { number: self.begun, begun: node.now(), answers });
         if self.open.len() == 1 { self.repeat = Repeat::default() } else { self.repeat.hasten() }
+    }
+
+    /// Ours to another copy's question.
+    pub fn answer(&self, node: &Node, question: Question) -> Body {
+        match self.waiting {
+            Some((_, since)) if node.now() - since >= STUCK_AFTER => {
+                Body::TellStuck(question, node.history.tip().position)
+            }
+            _ => Body::Tell(question),
+        }
     }
 
     pub fn take_answer(
@@ -82,6 +98,12 @@ impl Surveys {
     }
 
     pub fn advance(&mut self, node: &mut Node) {
+        let committed = node.history.committed().index();
+        if node.history.tip().index() == committed {
+            self.waiting = None;
+        } else if self.waiting.is_none_or(|(last, _)| last != committed) {
+            self.waiting = Some((committed, node.now()));
+        }
         // Any majority will do, so an answer that we have yet to reach holds nothing up.
         let is_done = |survey: &Survey| {
             let is_covered =

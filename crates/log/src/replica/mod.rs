@@ -248,9 +248,12 @@ impl Replica {
             (Body::Holding(id), _) => self.requests.note_holder(id, from.copy),
 
             (Body::Ask(question), _) if node.is_serving() => {
-                node.peers.send(from.copy, Body::Tell(question, node.history.tip().position))
+                node.peers.send(from.copy, self.surveys.answer(node, question))
             }
-            (Body::Tell(question, tip), _) => {
+            (Body::Tell(question), _) => {
+                self.surveys.take_answer(node, from.copy, question, (news, Position::default()))
+            }
+            (Body::TellStuck(question, tip), _) => {
                 self.surveys.take_answer(node, from.copy, question, (news, tip))
             }
 
@@ -393,7 +396,7 @@ impl Replica {
         self.surveys.covered_since(&self.node, time)
     }
 
-    /// Whether the last answers to our surveys have shown entries of our view that we lack.
+    /// Whether the last answers to our surveys have shown entries of our view that are stuck, and that we lack.
     pub fn lacks_entries(&self) -> bool {
         self.surveys.lacks_entries(&self.node)
     }
