@@ -3,16 +3,20 @@
 //! A saved write is known to be committed at a majority, so one of any majority's fresh answers covers it.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use baton_model::{Copies, CopyId, LocalTime};
 
-use crate::Effect;
 use crate::message::{Body, News, Question};
 use crate::node::Node;
 use crate::timer::{Repeat, Sending};
+use crate::{Effect, Position};
 
 /// Older surveys give way to newer ones, which answer them too.
 const MOST_OPEN: usize = 8;
+
+/// Entries that have waited so long with no commit may be of writes that have failed.
+const STUCK_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 struct Survey {
@@ -27,6 +31,10 @@ pub(crate) struct Surveys {
     begun: u64,
     open: VecDeque<Survey>,
     repeat: Repeat,
+    /// The furthest stuck entry among the answers to the newest survey that has any, with its number.
+    furthest: (u64, Position),
+    /// While we have uncommitted entries: our last commit, and since when they have waited at that.
+    waiting: Option<(u64, LocalTime)>,
 }
 
 impl Surveys {
@@ -40,12 +48,36 @@ impl Surveys {
         if self.open.len() == 1 { self.repeat = Repeat::default() } else { self.repeat.hasten() }
     }
 
-    pub fn take_answer(&mut self, node: &Node, from: CopyId, question: Question, news: News) {
+    /// Ours to another copy's question.
+    pub fn answer(&self, node: &Node, question: Question) -> Body {
+        match self.waiting {
+            Some((_, since)) if node.now() - since >= STUCK_AFTER => {
+                Body::TellStuck(question, node.history.tip().position)
+            }
+            _ => Body::Tell(question),
+        }
+    }
+
+    pub fn take_answer(
+        &mut self,
+        node: &Node,
+        from: CopyId,
+        question: Question,
+        (news, tip): (News, Position),
+    ) {
         let Question(boot, number) = question;
+        if boot == node.me.boot {
+            self.furthest = self.furthest.max((number, tip));
+        }
         for survey in self.open.iter_mut().filter(|it| boot == node.me.boot && it.number <= number)
         {
             survey.answers[from.index()].get_or_insert(news);
         }
+    }
+
+    pub fn lacks_entries(&self, node: &Node) -> bool {
+        let (_, furthest) = self.furthest;
+        furthest.view == node.label.joined && furthest.index > node.history.tip().index()
     }
 
     /// Whether an answer has shown commits that we lack.
@@ -66,6 +98,12 @@ impl Surveys {
     }
 
     pub fn advance(&mut self, node: &mut Node) {
+        let committed = node.history.committed().index();
+        if node.history.tip().index() == committed {
+            self.waiting = None;
+        } else if self.waiting.is_none_or(|(last, _)| last != committed) {
+            self.waiting = Some((committed, node.now()));
+        }
         // Any majority will do, so an answer that we have yet to reach holds nothing up.
         let is_done = |survey: &Survey| {
             let is_covered =

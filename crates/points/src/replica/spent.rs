@@ -19,7 +19,7 @@ pub(super) struct SpentKeys {
     told: Ends,
 }
 
-/// The oldest and the newest that control has of the log's, and the newest of the others.
+/// The oldest and the newest of the log's keys, and the newest of those that it lacks.
 type Ends = ([Option<(KeyId, Register)>; 2], Option<(PointId, KeyId)>);
 
 impl SpentKeys {
