@@ -168,11 +168,7 @@ impl Metrics {
             log_position: add(r, "log_position", "Entries that this copy knows to be committed"),
             pending: add(r, "pending_writes", "Writes held here and not known to be saved"),
             unsaved: add(r, "unsaved_points", "Points written to this copy as a survivor"),
-            overrides: add(
-                r,
-                "overrides",
-                "Listed values that control uses in place of saved ones",
-            ),
+            overrides: add(r, "overrides", "Points with a listed override"),
             disk_failing: add(r, "disk_failing", "1 while the point log takes no writes"),
             registry,
         }
