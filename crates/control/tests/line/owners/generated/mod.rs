@@ -44,6 +44,8 @@ const PHASES: usize = 3;
 const DOSE: u32 = 40;
 const TOLERANCE: u32 = 6;
 const WATCHDOG: u32 = 30;
+/// For so long a motor goes on while its phase lacks an input.
+const COASTING: u32 = 20;
 const NOTICE: u32 = 3;
 
 /// One output of the rack.
@@ -52,6 +54,7 @@ struct Terminal {
     is_on: bool,
     /// The phase that it was last commanded for.
     phase: Option<usize>,
+    is_forced: bool,
 }
 
 /// One of the three phases that dose.
@@ -61,6 +64,8 @@ struct Doser {
     /// In its present step: the cycles that the rack has counted, and those that a person has said.
     fed: u32,
     said: u32,
+    /// Those for which it was `Running` and forced on. They count only if its work had begun, which the rack cannot see.
+    forced: u32,
 }
 
 struct Story {
@@ -95,8 +100,13 @@ impl Story {
     fn new(seed: u64) -> Self {
         let mut dice = Rng::with_seed(seed);
         let plant = Plant::new(&mut dice);
-        let dosers =
-            plant.feeds.iter().map(|&actuator| Doser { actuator, state: Idle, fed: 0, said: 0 });
+        let dosers = plant.feeds.iter().map(|&actuator| Doser {
+            actuator,
+            state: Idle,
+            fed: 0,
+            said: 0,
+            forced: 0,
+        });
         let mut rig = Rig::of(plant.line_without(""));
         // A revision starts the simulated process afresh.
         rig.force("K-TT", 10.0);
@@ -154,7 +164,8 @@ impl Story {
     fn pass(&mut self) {
         for terminal in self.rack.iter().filter(|terminal| terminal.is_on) {
             if let Some(phase) = terminal.phase {
-                self.dosers[phase].fed += 1;
+                let doser = &mut self.dosers[phase];
+                *(if terminal.is_forced { &mut doser.forced } else { &mut doser.fed }) += 1;
             }
         }
         self.unheard += 1;
@@ -210,14 +221,15 @@ impl Story {
                 lines.iter().rev().take_while(|(_, it)| !matches!(it, Entry::Step { .. }));
             let is_told = lines
                 .any(|(_, it)| matches!(it, Entry::Cause { why, .. } if why.contains("overrun")));
-            let Doser { fed, said, .. } = self.dosers[number];
-            let most = DOSE.max(said) + TOLERANCE + if is_told { WATCHDOG } else { 0 };
-            self.check((DOSE..=most).contains(&fed), || {
+            let Doser { fed, said, forced, .. } = self.dosers[number];
+            let most = DOSE.max(said) + TOLERANCE + if is_told { COASTING + WATCHDOG } else { 0 };
+            self.check(DOSE <= fed + forced && fed <= most, || {
                 format!("P{number} has fed for {fed} cycles")
             });
         }
         if state == Starting && !self.rig.loses_saves {
-            (self.dosers[number].fed, self.dosers[number].said) = (0, 0);
+            let doser = &mut self.dosers[number];
+            (doser.fed, doser.said, doser.forced) = (0, 0, 0);
         }
     }
 
@@ -236,8 +248,6 @@ impl Story {
             let is_on = self.rig.output(actuator) > 0.0;
             let is_its = |doser: &Doser| doser.actuator == actuator;
             let phase = self.dosers.iter().position(|it| is_its(it) && it.state == Running);
-            // A force is no part of a dose. It holds the step before that does any work.
-            let phase = if self.is_forced(actuator) { None } else { phase };
             let is_the_holds = self.plant.in_a_hold.iter().any(|&(ours, _)| ours == actuator);
             let is_kept = is_the_holds && self.may_quench && was_keeping;
             let is_drawn = self.may_draw && was_drawing;
@@ -253,7 +263,8 @@ impl Story {
             };
             self.check(!is_on || may_be_on, || format!("{actuator} is on"));
             if !self.is_silent {
-                (self.rack[position], self.unheard) = (Terminal { is_on, phase }, 0);
+                (self.rack[position], self.unheard) =
+                    (Terminal { is_on, phase, is_forced: self.is_forced(actuator) }, 0);
             }
         }
     }
@@ -319,13 +330,17 @@ impl Story {
             return;
         }
         let fed_s = f64::from(self.dosers[number].fed) / 10.0;
-        let is_within = (least..=most).contains(&fed_s);
+        let forced_s = f64::from(self.dosers[number].forced) / 10.0;
+        let is_within = least <= fed_s + forced_s + 1e-9 && fed_s <= most;
         self.check(is_within, || {
             format!("P{number} has fed for {fed_s} s, and not {least} to {most}")
         });
         self.intervals += 1;
         self.dosers[number].said = self.dosers[number].fed;
-        self.rig.set_together(&[("K-BATCH.PROMPT", line as f64), ("K-BATCH.ANSWER", fed_s)], 0.0);
+        self.rig.set_together(
+            &[("K-BATCH.PROMPT", line as f64), ("K-BATCH.ANSWER", fed_s.max(least))],
+            0.0,
+        );
         self.run(2);
     }
 
@@ -487,7 +502,7 @@ fn nothing_is_on_without_an_owner_and_each_dose_is_whole_or_its_interval_says_ho
 
 #[test]
 fn the_later_seeds_that_once_failed_pass() {
-    for seed in [236, 1102, 1183, 1198, 1214, 1244, 1462, 1503, 100_497] {
+    for seed in [236, 1102, 1183, 1198, 1214, 1244, 1462, 1503, 100_497, 202_785] {
         tell(seed);
     }
 }

@@ -44,9 +44,7 @@ impl Services {
 
 impl Story {
     pub(super) fn judge_services(&mut self) {
-        if !self.is_revised {
-            self.note_settings();
-        }
+        self.note_settings();
         self.services.is_stop_fresh = false;
         for motor in [STIRRER, "K-FAN", PUMP] {
             let state = MotorState::of(self.rig.get(&format!("{motor}.STATE")));
@@ -89,7 +87,8 @@ impl Story {
                 continue;
             }
             services.running = 0;
-            if !is_complete {
+            // After a rollback it is only recalled.
+            if !is_complete || state(&self.rig) != Running {
                 continue;
             }
             for &(actuator, wish) in &self.plant.settings[number] {
