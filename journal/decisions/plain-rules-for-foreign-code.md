@@ -25,7 +25,9 @@ or a check guessed what the author meant, and a line more or less fooled it. The
 | Fault at every overflow | Stops each counter, checksum and random generator, on which all agree |
 | **Work in 64 bits, cut where all cut, and fault elsewhere** | Chosen. The low bits of a sum or a product are the same at any width, so an assignment or a mask needs no check. The bounds of the operands save the check for most `INT`s |
 
-The difference of two 32-bit variables still wraps, as on the narrow controllers: OSCAT's timers rest on it. An assignment to a type narrower than its operands is checked, where it used to wrap.
+The difference of two 32-bit variables still wraps, as on the narrow controllers: OSCAT's timers rest on it.
+So does a sum that has such a difference in it. We had missed that, and so had the tests, which allow a fault there: reading OSCAT's uses of its clock showed that `Tc - tx + last` would have faulted at once.
+An assignment to a type narrower than its operands is checked, where it used to wrap.
 A real that does not fit is now a fault, `REAL_TO_UINT(-0.7)` too. We had kept that as 0 for noisy sensors, but 45,000 kg read 32,767 by the same rule.
 
 The generated test works each expression out as a narrow and as a wide controller would. **With the older one, it found three of our mistakes,** all in `UINT * UINT`.
@@ -68,4 +70,4 @@ The same text is valid for either system, and in Baton's own earlier programs.
 | **An attribute gives the file its system's behaviour** | Chosen. OpenPLC's exports end in a `CONFIGURATION`, which is refused, and that message and the one about seconds both name the attribute |
 
 **Not covered:** a file that names no system, and that nothing refuses, gets the standard's rounding and CODESYS's blocks. In any file, a timer whose `PT` is zero fires in its first scan, and OpenPLC's in the next.
-A difference of two times may be negative, as in OpenPLC, where CODESYS would give some 49 days.
+A difference of two times may be negative, as in OpenPLC, where CODESYS would give some 49 days. `WORD_TO_STRING` gives decimal digits, and OpenPLC's hexadecimal ones.

@@ -14,13 +14,26 @@ use crate::machine::{Binary, Op, Unary};
 pub struct Reckoned {
     /// The bits of its widest operand. The standard gives the result as many.
     width: u32,
-    /// Whether its word may be beyond its type, which has 32 bits.
-    may_overflow: bool,
+    overflow: Overflow,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Overflow {
+    None,
+    /// Its word may be beyond its type, which has 32 bits.
+    Possible,
+    /// It is the difference of two readings of a counter or a clock, which is right across their wrap.
+    /// What is added to that or taken from it must wrap too, as in `Delay - Now + Start`.
+    Meant,
 }
 
 impl Value {
     pub fn may_overflow(&self) -> bool {
-        self.reckoned.is_some_and(|it| it.may_overflow)
+        self.overflow() == Overflow::Possible
+    }
+
+    fn overflow(&self) -> Overflow {
+        self.reckoned.map_or(Overflow::None, |it| it.overflow)
     }
 
     /// The type of its word.
@@ -51,7 +64,7 @@ impl Compiler<'_> {
             return result;
         }
         let width = operands.into_iter().map(|it| self.width(it)).max().unwrap_or(0);
-        Value { reckoned: Some(Reckoned { width, may_overflow: result.may_overflow() }), ..result }
+        Value { reckoned: Some(Reckoned { width, overflow: result.overflow() }), ..result }
     }
 
     /// For any use on which systems would differ after an overflow.
@@ -111,13 +124,16 @@ impl Compiler<'_> {
             let [a, b] = [a, b].map(|it| self.checked(it));
             return self.combine(op, on, &a, &b);
         }
-        // The difference of two readings of a counter or a clock is right across its wrap.
         let is_a_reading = |it: &Value| {
             let is_alike = matches!(it.ty, Type::Scalar(own) if own.range() == on.range());
             is_alike && it.nature == Nature::Variable && it.reckoned.is_none()
         };
-        if op == Binary::Subtract && is_a_reading(a) && is_a_reading(b) {
-            return Some(self.binary(op, on, a, b));
+        let has_wrapped = [a, b].iter().any(|it| it.overflow() == Overflow::Meant);
+        if op == Binary::Subtract && is_a_reading(a) && is_a_reading(b)
+            || op != Binary::Multiply && has_wrapped && !a.may_overflow() && !b.may_overflow()
+        {
+            let reckoned = Some(Reckoned { width: 32, overflow: Overflow::Meant });
+            return Some(Value { reckoned, ..self.binary(op, on, a, b) });
         }
         let ([least_a, most_a], [least_b, most_b]) = (self.bounds(a)?, self.bounds(b)?);
         let extremes = [(least_a, least_b), (least_a, most_b), (most_a, least_b), (most_a, most_b)];
@@ -143,7 +159,7 @@ impl Compiler<'_> {
     }
 
     fn in_64_bits(&mut self, op: Binary, ty: Scalar, a: &Value, b: &Value) -> Value {
-        let reckoned = Some(Reckoned { width: 32, may_overflow: true });
+        let reckoned = Some(Reckoned { width: 32, overflow: Overflow::Possible });
         Value { ty: Type::Scalar(ty), reckoned, ..self.binary(op, Lint, a, b) }
     }
 

@@ -158,6 +158,8 @@ fn a_whole_number_is_cut_only_where_every_system_cuts_it() {
         ("", variables, "U := NOT 16#FF; R := U;", 65280.0),
         ("", variables, "R := ROL(B + 1, 1);", 147.0),
         ("", variables, "R := Now - Last;", 11.0),
+        ("", variables, "R := TO_UDINT(Days) - Now + Last;", 39.0),
+        ("", variables, "R := TO_UDINT(Days) - Last + Last;", 50.0),
         ("", variables, "R := (Last * 1103515245 + 12345) AND 16#FF;", 171.0),
     ]);
 }

@@ -44,6 +44,8 @@ struct Whole {
     /// The bits of its widest operand, and whether one of those is a `UDINT`.
     width: u32,
     is_unsigned: bool,
+    /// Whether it is a sum that has a counter's difference in it.
+    is_of_readings: bool,
     /// Whether a value has been beyond the type that it was worked out in,
     has_overflowed: bool,
     /// and whether anything but a sum, a difference, a product or a cut has then used it.
@@ -59,6 +61,7 @@ impl Whole {
             in_64_bits: value,
             width: ty.bits,
             is_unsigned: ty.bits == 32 && !ty.is_signed,
+            is_of_readings: false,
             has_overflowed: false,
             may_fault: false,
             may_follow_either: false,
@@ -81,16 +84,21 @@ impl Whole {
         let has_overflowed =
             [self, other].iter().any(|it| it.has_overflowed || !ty.holds(it.in_64_bits))
                 || !ty.holds(exact);
+        let is_of_readings = symbol == "-"
+            && self.width == 32
+            && other.width == 32
+            && self.is_unsigned == other.is_unsigned
+            || "+-".contains(symbol) && (self.is_of_readings || other.is_of_readings);
         let is_an_exception = match symbol {
-            "-" => self.width == 32 && other.width == 32 && self.is_unsigned == other.is_unsigned,
             "/" | "MOD" => self.width < 32,
-            _ => false,
+            _ => is_of_readings,
         };
         Ok(Self {
             in_32_bits,
             in_64_bits: LINT.cut(exact),
             width: self.width.max(other.width),
             is_unsigned,
+            is_of_readings,
             has_overflowed,
             may_fault: self.may_fault
                 || other.may_fault
