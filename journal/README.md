@@ -59,6 +59,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A pair switches on proof](decisions/a-pair-switches-on-proof.md): only devices that both gateways have tried count, and a dose makes the spare prove itself for longer. *Current.*
 - [A revision behind a majority](decisions/a-revision-behind-a-majority.md): a holder computes under a revision only once a majority has heard of it. *Current.*
 - [A gateway obeys a token only with an epoch of its own](decisions/a-token-needs-an-own-epoch.md): no token opens a range of epochs, so no empty disk lets one fall. *Current.*
+- [A doubtful start is not repeated](decisions/a-doubtful-start-is-not-repeated.md): a motor that a lost writer may have started, and that reads as off, trips. *Current.*
+- [A new era is saved first](decisions/a-new-era-is-saved-first.md): a gateway waits a bounded time for that sync, except in a takeover. *Current.*
 
 ## What is true
 
@@ -100,7 +102,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Records are made once, and fetched](decisions/records-are-made-once-and-fetched.md): a record is rendered as its entry is applied. *Current.*
 - [History is mended point by point](decisions/history-is-mended-by-point.md)
 - [A client's writes keep their order](decisions/a-clients-writes-keep-their-order.md): one OPC UA connection numbers its writes, and the copy takes them in turn. *Current.*
-- [Whatever goes round the log is an override](decisions/whatever-goes-round-the-log-is-an-override.md): one id and one position in place of pins, witnesses and merges. *Decided and modelled, and not yet built.*
+- [Whatever goes round the log is an override](decisions/whatever-goes-round-the-log-is-an-override.md): one id and one position in place of pins, witnesses and merges. *Current.*
+- [A survivor's table](decisions/a-survivors-table.md): how the log and the points carry overrides, and what was tried first. *Current.*
 
 ## Control
 
@@ -112,10 +115,10 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Standbys that run every step](decisions/standbys-that-run-every-step.md): built and not kept: its gap is shorter on bad networks, but it sends more, and can strand the state. *Current.*
 - [Replies and orders](decisions/replies-and-orders.md): control's write sorts just after the one that it answers, and an order over 5 s old starts nothing. *Partly replaced by [control following the log](decisions/control-follows-the-log.md): all but the deadline.*
 - [Control follows the log](decisions/control-follows-the-log.md): each step takes a prefix of the log, the log refuses an order from before a halt, and a stop that cannot be saved goes straight to the holder. *Partly replaced by [pins](decisions/a-halt-pins-its-point.md): which writes lift that stop.*
-- [A halt pins its point](decisions/a-halt-pins-its-point.md): a survivor's halt, or one that cannot be saved, gives way only to a write that is dated later, until the log shows its entry. *Partly replaced by [dating by age](decisions/a-write-is-dated-by-its-age.md): its reckoned dates.*
+- [A halt pins its point](decisions/a-halt-pins-its-point.md): a survivor's halt, or one that cannot be saved, gives way only to a write that is dated later, until the log shows its entry. *Replaced by [overrides](decisions/whatever-goes-round-the-log-is-an-override.md).*
 - [A write is dated by its age](decisions/a-write-is-dated-by-its-age.md): if a write's stamp does not show that it followed a halt, the holder asks every copy how old it is, and counts back by the oldest answer. *Current.*
 - [A halt keeps its key](decisions/a-halt-keeps-its-key.md): control's state and its reply keep the key of each point's last halt, so that a repeat undoes no later write. *Replaced by [spending the key](decisions/a-halt-spends-its-key.md).*
-- [A halt spends its key](decisions/a-halt-spends-its-key.md): a section keeps the keys of its last 64 halts and tells the log of the unsaved ones, and the log itself refuses a repeat that would undo a later write. *Current.*
+- [A halt spends its key](decisions/a-halt-spends-its-key.md): a section keeps the keys of its last 64 halts and tells the log of the unsaved ones, and the log itself refuses a repeat that would undo a later write. *Partly replaced by [overrides](decisions/whatever-goes-round-the-log-is-an-override.md).*
 - [Latches and alarms are just points](decisions/latches-and-alarms-are-just-points.md): trips, acknowledgements, shelves and the alarm journal are written points. *Partly replaced by [the committed state](decisions/state-travels-with-the-command.md): where a latch lives.*
 - [Batches on the log](decisions/batches-on-the-log.md): records are bounded books in the log's state, and a state that meets a line which it did not enter recalls its batch and holds. *Current.*
 - [Batches, with a record in points](decisions/batches-in-points.md): a batch changes only by a line of its record, and a phase moves nothing until that is saved. *Partly replaced by [batches on the log](decisions/batches-on-the-log.md): the ring of points, and the timed recall.*
@@ -144,6 +147,9 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A start uses up its amounts](decisions/a-start-uses-up-its-amounts.md): a batch gets its amounts once, by any route. *Current.*
 - [Structured Text runs as it does elsewhere, or is refused](decisions/as-it-runs-elsewhere.md): where other systems disagree, Baton does not guess. *Current.*
 - [Retained variables](decisions/retained-variables.md): they are saved as a phase's checkpoint is. *Current.*
+- [Only work moves equipment](decisions/only-work-moves-equipment.md): `check` refuses logic for `Held` and `Restarting`, and a hold's phase only borrows. *Current.*
+- [A dose is counted again as it was fed](decisions/a-dose-is-counted-again-as-it-was-fed.md): each feed has its own share of an answer, and a count that a shut feed stops goes by the readings of its last feeding. *Current.*
+- [Plain rules for foreign code](decisions/plain-rules-for-foreign-code.md): when a whole number is cut, when it faults, and a file that names its system. *Current.*
 
 ## Running it
 
@@ -189,7 +195,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A replaced writer closes its dose](decisions/a-replaced-writer-closes-its-dose.md)
 - [A second look at four weakened promises of writes](decisions/a-second-look-at-weakened-writes.md)
 - [A value keeps its meaning](decisions/a-value-keeps-its-meaning.md)
-- [A write has witnesses](decisions/a-write-has-witnesses.md)
+- [A write has witnesses](decisions/a-write-has-witnesses.md): a write that could lift a stop first asks where control stands. *Replaced by [overrides](decisions/whatever-goes-round-the-log-is-an-override.md).*
 - [Doubt what is not proven](decisions/doubt-what-is-not-proven.md)
 - [One stop, for a release that speaks one protocol](decisions/one-stop-for-one-protocol.md): a line stops once for 0.4.0, which imitates no earlier release. *Current.*
 
@@ -206,6 +212,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Forces as orders](decisions/forces-as-orders.md): the log keeps one table, and control keeps each force and its end in the state. *Current.*
 - [One way to show a value](decisions/one-way-to-show-a-value.md): one piece of code gives every view its digits, quality and marks. *Current.*
 - [Records are made where things happen](decisions/records-are-made-where-things-happen.md): what has no entry in the log is recorded by the copy that sees it, and the alarm journal is a view of those records. *Current.*
+- [No record is lost in silence](decisions/no-record-is-lost-in-silence.md): a reserve for a full disk, and a `gap` whenever no copy is sure. *Current.*
 
 ## Checking it
 
@@ -260,3 +267,4 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 A second baseline is commit `2895020`, the first whose gaps count only computed commands and whose load has a recipe.
 On 60 lines and a healthy network its gap has a median of 200 ms and a p99 of 201 to 208, at 5.6 to 7.8 cores and 1,109 to 1,118 MiB.
 Gaps in entries from before it are [too short](decisions/commands-that-computed-nothing.md).
+- [Where the time goes](decisions/where-the-time-goes.md): sixty paired lines, phase by phase, beside the hardware's limits, and what gives way first. *Current.*

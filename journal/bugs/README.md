@@ -450,6 +450,10 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A sound new rack spoils a planned switch](a-sound-new-rack-spoils-a-planned-switch.md)
 - [A stop just after a dead rack is added loses cycles](a-stop-after-a-dead-new-rack-loses-cycles.md)
 - [An early start trips on a rack with one connection](an-early-start-trips-on-a-one-connection-rack.md)
+- [A copy that has just been healed takes an order's repeat for new](a-healed-copy-takes-a-repeat-for-new.md)
+- [A restore keeps a later amount](a-restore-keeps-a-later-amount.md)
+- [A typed amount becomes the default](a-typed-amount-becomes-the-default.md)
+- [Several answers shorten a later feed](several-answers-shorten-a-later-feed.md)
 
 ## An epoch falls, or output is late
 
@@ -908,6 +912,8 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A dose that waits for its flow is repeated](a-dose-that-waits-for-flow-is-repeated.md) (open)
 - [A hold's order outlasts the resume](a-holds-order-outlasts-the-resume.md)
 - [An answer stops the hold's stirrer](an-answer-stops-the-holds-stirrer.md)
+- [A silent rack outfeeds its interval](a-silent-rack-outfeeds-its-interval.md)
+- [The console asks for an amount with no unit](the-console-asks-for-an-amount-with-no-unit.md)
 
 ## Security, crashes and hangs
 
