@@ -96,6 +96,11 @@ fn output_is_in_time_in_the_storms_that_a_long_search_found() {
 }
 
 #[test]
+fn a_spare_does_not_keep_a_holder_in_office_whose_clock_stands_still() {
+    assert_eq!(run_all([10_681].into_iter(), &Hazard::usual()).runs, 1);
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("../../failed-seeds.txt").lines();
     let numbers = lines.flat_map(|line| line.split('#').next().unwrap().split_whitespace());

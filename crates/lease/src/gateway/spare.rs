@@ -12,6 +12,7 @@ use super::{Gate, Proof};
 pub(super) struct Tended {
     pub epoch: Epoch,
     pub at: LocalTime,
+    sent: Stamp,
     answers: Stamp,
 }
 
@@ -22,7 +23,7 @@ impl Gate {
         &mut self,
         now: Now,
         (from, epoch): (CopyId, Epoch),
-        answers: Stamp,
+        (sent, answers): (Stamp, Stamp),
         proof: Option<&Proof>,
     ) -> bool {
         self.expire(now.local);
@@ -37,14 +38,16 @@ impl Gate {
         if !(is_proven && epoch == self.fence && from == epoch.owner()) {
             return false;
         }
-        // A holder that has gone deaf goes on repeating itself, and that must not keep it in office.
-        if self.tended.is_some_and(|it| it.epoch == epoch && !it.answers.precedes(answers)) {
+        // A holder that has gone deaf goes on repeating itself, and that must not keep it in office. Nor must the
+        // heartbeats of one whose clock stands still, since it renews no lease.
+        let is_no_later = |it: Tended| !it.answers.precedes(answers) || !it.sent.precedes(sent);
+        if self.tended.is_some_and(|it| it.epoch == epoch && is_no_later(it)) {
             return true;
         }
         if is_known {
             self.pulse.measure(now.local, now.local - took);
         }
-        self.tended = Some(Tended { epoch, at: now.local, answers });
+        self.tended = Some(Tended { epoch, at: now.local, sent, answers });
         if !epoch.is_token() {
             self.note_renewal(now.local, epoch);
             (self.obeyed_majority_at, self.inquiry) = (Some(now.local), None);

@@ -274,7 +274,7 @@ impl Gateway {
     pub(super) fn handle_heartbeat(&mut self, now: Now, from: CopyId, heartbeat: Heartbeat) {
         let Heartbeat { turn, is_called, sent, answers, proof, state, .. } = heartbeat;
         let is_admitted = self.pair.is_some()
-            && self.gate.admit_heartbeat(now, (from, turn.epoch), answers, proof.as_ref());
+            && self.gate.admit_heartbeat(now, (from, turn.epoch), (sent, answers), proof.as_ref());
         self.drain_gate(now.local);
         let Some(pair) = self.pair.as_mut().filter(|_| is_admitted) else { return };
         let is_overtaken = pair.is_writer() || pair.heartbeat.is_some_and(|it| sent.precedes(it));
