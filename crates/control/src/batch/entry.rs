@@ -45,7 +45,7 @@ pub enum Entry {
     Found { step: String, phase: String, state: BatchState },
     /// A step's turn has come, and it waits for some equipment that another unit has.
     Waiting { step: String, equipment: String, unit: String },
-    /// The resume will put these written points back to these values: as a hold has found them, or a person has set them since.
+    /// The resume, or the batch's end, will put these written points back to these values: as a halt has found them, or a person has set them since.
     Kept { values: Values },
 }
 

@@ -166,7 +166,8 @@ impl BatchBlock {
         for request in &self.requests {
             let is_idle = |&id: &ActuatorId| {
                 self.item(id).is_some_and(|item| {
-                    !item.is_a_batchs(scan) && self.work_on(scan, item) == Work::None
+                    let is_the_batchs = phase.on.is_empty() && item.is_a_batchs(scan);
+                    !is_the_batchs && self.work_on(scan, item) == Work::None
                 })
             };
             if request.moves.is_disjoint(&phase.equipment.owns)

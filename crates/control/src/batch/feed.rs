@@ -29,7 +29,10 @@ enum Lever {
         position: usize,
     },
     /// A motor's or a loop's.
-    Order(Order),
+    Order {
+        position: usize,
+        order: Order,
+    },
     /// It `is_given` if the phase has last assigned anything but rest to it, whoever has put that back since.
     Point {
         position: usize,
@@ -69,7 +72,7 @@ impl Feed {
             match link {
                 _ if !moves_it(point) => {}
                 Link::Order(order) if order.kind != Kind::Followed => {
-                    levers.push(Lever::Order(order));
+                    levers.push(Lever::Order { position, order });
                 }
                 _ => {
                     let _named = layout.name(Scope::Actuator(id));
@@ -135,6 +138,7 @@ impl Feed {
         for &lever in &self.levers {
             match lever {
                 Lever::Valve { .. } => {}
+                Lever::Point { position, rest, .. } if assigned[position] == Some(rest) => {}
                 Lever::Point { slot, rest, is_given, .. }
                     if scan.get(is_given) || scan.setting(slot) != rest =>
                 {
@@ -144,8 +148,9 @@ impl Feed {
                     return true;
                 }
                 Lever::Point { .. } | Lever::Output(_) => {}
-                Lever::Order(order) => {
-                    let Some(value) = scan.get(order.standing).map(as_shown) else { continue };
+                Lever::Order { position, order } => {
+                    let standing = scan.get(order.standing).map(as_shown);
+                    let Some(value) = assigned[position].or(standing) else { continue };
                     let (least, _) = order.span;
                     match order.kind {
                         Kind::Command if !order.is_halt(value) => return true,

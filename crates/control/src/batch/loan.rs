@@ -1,17 +1,20 @@
-//! A hold changes no value. So a phase that a hold calls only borrows the points by which the batch moves its equipment:
-//! the record says how the hold found them, and the resume puts them back. It does so for the batch's own motors too,
-//! which no step is there to start again after a trip.
+//! A hold, a stop or an abort changes no value. So a phase that it calls only borrows the points by which the batch moves
+//! its equipment: the record says how it found them, and the resume or the batch's end puts them back. A resume does so
+//! for the batch's own motors too, which no step is there to start again after a trip.
 
-use baton_model::BatchState::Holding;
-use baton_model::{BatchUnit, Binding, Command, Phase, PointId, PointKind, Writer};
+use baton_model::{
+    BatchState, BatchUnit, Binding, Command, Phase, PointId, PointKind, Writer, as_shown,
+};
 
+use super::phase::PhaseBlock;
 use super::stops::is_stopped_by_force;
 use super::{BatchBlock, Entry, Values};
 use crate::Offer;
 use crate::carry::Scope;
+use crate::last_stage::Work;
 use crate::layout::{Layout, Slot};
 use crate::owners::Output;
-use crate::program::{Kind, kind_of};
+use crate::program::{Kind, Link, kind_of};
 use crate::scan::Scan;
 use crate::state::Cell;
 
@@ -40,7 +43,7 @@ impl Loan {
             let borrows = |phase: &Phase| {
                 let can_change = !request.moves.is_disjoint(&phase.equipment.owns)
                     || phase.targets().any(|it| it == target);
-                can_change && phase.on.contains(&Holding)
+                can_change && !phase.on.is_empty()
             };
             let is_borrowed = config.phases.iter().any(borrows);
             let kind = Output::of(line, target).map(|output| kind_of(line, point, output));
@@ -87,12 +90,15 @@ impl Loan {
 }
 
 impl BatchBlock {
-    /// Call this as a running batch is held.
-    pub(super) fn lend(&self, scan: &mut Scan<'_>) {
+    /// Call this as a batch ceases to run.
+    pub(super) fn lend(&self, scan: &mut Scan<'_>, is_a_hold: bool) {
         let mut values = Values::new();
         for loan in &self.loans {
-            let value = loan.set_by_hand(scan).unwrap_or(scan.setting(loan.slot));
-            if loan.is_borrowed || loan.is_a_batchs_motor && value != Command::Stop.value() {
+            // A resume may have given it back in this very step.
+            let value = loan.set_by_hand(scan).or(scan.asked(loan.slot));
+            let value = value.unwrap_or(scan.setting(loan.slot));
+            let is_running = loan.is_a_batchs_motor && value != Command::Stop.value();
+            if (loan.is_borrowed || is_running) && (is_a_hold || loan.kind == Some(Kind::Mode)) {
                 values.push((loan.name.clone(), value));
             }
         }
@@ -121,18 +127,38 @@ impl BatchBlock {
                 values.push((loan.name.clone(), value));
             }
         }
+        self.amend(scan, values);
+    }
+
+    /// So does what a step leaves that has worked through the hold, and is complete.
+    pub(super) fn amend_loans_by(&self, scan: &mut Scan<'_>, phase: &PhaseBlock) {
+        let mut values = Values::new();
+        for loan in self.loans.iter().filter(|loan| scan.get(loan.is_lent)) {
+            values
+                .extend(phase.last_order(scan, loan.slot).map(|value| (loan.name.clone(), value)));
+        }
+        self.amend(scan, values);
+    }
+
+    fn amend(&self, scan: &mut Scan<'_>, values: Values) {
         self.note_loans(scan, &values);
         if !values.is_empty() && self.has_spare_room(scan) {
             self.enter(scan, &Entry::Kept { values });
         }
     }
 
-    /// Call this just before the batch is resumed. Its steps give their own orders again after that.
+    /// Call this just before the batch is resumed, or has ended. Its steps give their own orders again after a resume.
     pub(super) fn return_loans(&self, scan: &mut Scan<'_>) {
+        let has_ended = scan.get(self.ending) != BatchState::Idle;
         for loan in &self.loans {
             let found = scan.get(loan.found);
+            let has_worked_on_it = |phase: &PhaseBlock| {
+                scan.get(phase.work) != Work::None && phase.last_order(scan, loan.slot).is_some()
+            };
             match loan.kind {
-                _ if !scan.get(loan.is_lent) => {}
+                _ if !scan.get(loan.is_lent) || self.steps().any(has_worked_on_it) => {}
+                // The next batch puts all else back itself.
+                kind if has_ended && kind != Some(Kind::Mode) => {}
                 Some(Kind::Command | Kind::Mode) => scan.ask(loan.slot, found),
                 _ => scan.reply(loan.slot, found),
             }
@@ -143,5 +169,20 @@ impl BatchBlock {
         for loan in &self.loans {
             scan.set(loan.is_lent, false);
         }
+    }
+}
+
+impl PhaseBlock {
+    /// What it has last asked by this point, unless a person has taken that back.
+    fn last_order(&self, scan: &Scan<'_>, slot: Slot) -> Option<f64> {
+        self.routine.links.iter().find_map(|&link| match link {
+            Link::Order(order) if order.slot.index == slot.index => {
+                let is_withheld = scan.get(order.is_stopped_by_hand);
+                scan.get(order.standing)
+                    .map(|it| if is_withheld { Command::Stop.value() } else { as_shown(it) })
+            }
+            Link::Setting(ours, _) if ours.index == slot.index => Some(scan.setting(slot)),
+            _ => None,
+        })
     }
 }

@@ -4,7 +4,7 @@
 //! `journal/decisions/a-dose-is-an-interval.md` has the reasons.
 
 use baton_logic::{Moment, Program, Scalar};
-use baton_model::{Binding, Phase, PointKind, Stop};
+use baton_model::{BatchState, Phase, Stop};
 
 use super::checkpoint::{Saved, saved};
 use super::phase::PhaseBlock;
@@ -19,7 +19,7 @@ const LAG: Millis = 2_000;
 /// Whatever counts the time has something to show for so much more.
 const WEEK: Millis = 7 * 24 * 3_600_000;
 
-const DONE: &str = "VAR_GLOBAL.Done";
+pub const DONE: &str = "VAR_GLOBAL.Done";
 const FAILED: &str = "VAR_GLOBAL.Failed";
 
 #[derive(Debug)]
@@ -78,11 +78,7 @@ impl Readings {
         }
         let mut past = Vec::new();
         for (position, external) in config.code.externals().iter().enumerate() {
-            let is_measured = match config.bindings[position] {
-                Binding::Actuator(_) => true,
-                Binding::Point(point) => layout.line.catalog.kind(point) != PointKind::Written,
-            };
-            if is_measured && external.is_read {
+            if external.is_read {
                 past.push(Past { position, value: layout.cell_of(Scope::Item(external.tag())) });
             }
         }
@@ -112,17 +108,18 @@ impl Readings {
         }
     }
 
-    /// The variables after a `present` scan. Each timer that it has reset, and the `past` one has not, stands as `before`.
+    /// The variables after a `present` scan. Each timer that it has reset stands as `before`, unless the scan that would
+    /// `otherwise` have run resets it too.
     fn with_timers_put_back(
         &self,
         before: &[u64],
         present: &Finished<'_>,
-        past: &Finished<'_>,
+        otherwise: &[u64],
         moment: Moment,
     ) -> Vec<u64> {
-        let (mut kept, otherwise) = (present.run.kept(), past.run.kept());
+        let mut kept = present.run.kept();
         for timer in &self.timers {
-            if timer.is_running(before) && !timer.is_on(&kept) && timer.is_on(&otherwise) {
+            if timer.is_running(before) && !timer.is_on(&kept) && timer.is_on(otherwise) {
                 let elapsed = timer.elapsed.read(before);
                 timer.is_on.write(&mut kept, 1.0);
                 timer.elapsed.write(&mut kept, elapsed);
@@ -197,10 +194,11 @@ impl PhaseBlock {
         scan: &mut Scan<'_>,
         before: &[u64],
         moment: Moment,
-        is_running: bool,
+        seen: BatchState,
     ) -> Result<Scanned<'_>, Stop> {
         let present = self.run_on(scan, Shown::Present, before, moment)?;
         let is_interrupted = self.clock.is_interrupted(scan);
+        let is_running = seen == BatchState::Running;
         let is_to_repeat = is_running && self.clock.to_repeat(scan).is_some_and(|span| span != 0);
         let left = scan.get(self.readings.disturbed_for).saturating_sub(moment.elapsed_ms);
         let is_disturbed = !self.readings.past.is_empty() && (is_interrupted || left != 0);
@@ -209,6 +207,13 @@ impl PhaseBlock {
             if is_disturbed && is_interrupted { LAG } else { left },
         );
 
+        // No hold resets the timer of a feed, whatever that goes by.
+        if self.clock.asks_for_a_feed(scan)
+            && matches!(seen, BatchState::Held | BatchState::Restarting)
+        {
+            let kept = self.readings.with_timers_put_back(before, &present, before, moment);
+            return Ok(Scanned { kept, finished: present });
+        }
         if is_disturbed || is_to_repeat {
             let counting = self.counting(scan, Shown::Present, before, moment);
             self.clock.note_counting(scan, counting.any() || !is_to_repeat);
@@ -223,7 +228,8 @@ impl PhaseBlock {
                     self.clock.note_counting(scan, true);
                     return Ok(Scanned { kept: past.run.kept(), finished: past });
                 }
-                let kept = self.readings.with_timers_put_back(before, &present, &past, moment);
+                let kept =
+                    self.readings.with_timers_put_back(before, &present, &past.run.kept(), moment);
                 return Ok(Scanned { kept, finished: present });
             }
         }
@@ -234,6 +240,32 @@ impl PhaseBlock {
             }
         }
         Ok(Scanned { kept: present.run.kept(), finished: present })
+    }
+
+    /// After a gap, the logic is shown time only up to the end of a feed. What lies beyond would be taken from the next.
+    pub(super) fn stop_at_a_feeds_end(&self, scan: &mut Scan<'_>, before: &[u64]) {
+        let (time, unseen) = (self.clock.time(scan), self.clock.unseen(scan));
+        let cycle = scan.timing.cycle.as_millis() as Millis;
+        if self.clock.feeds.len() < 2 || unseen < cycle.saturating_mul(2) {
+            return;
+        }
+        let ends_one = |elapsed_ms: Millis| {
+            let clock_ms = time - (unseen - elapsed_ms);
+            let moment = Moment { clock_ms, elapsed_ms, has_lost_memory: false };
+            self.run_on(scan, Shown::Past, before, moment).is_ok_and(|it| {
+                let mut asked = self.clock.feeds.iter().filter(|feed| scan.get(feed.is_asked));
+                asked.any(|feed| !feed.is_wanted(scan, &it.assigned))
+            })
+        };
+        if ends_one(0) || !ends_one(unseen) {
+            return;
+        }
+        let (mut early, mut late) = (0, unseen.div_ceil(cycle));
+        while late - early > 1 {
+            let middle = early.midpoint(late);
+            *(if ends_one(middle * cycle) { &mut late } else { &mut early }) = middle;
+        }
+        self.clock.put_off(scan, unseen.saturating_sub(late.saturating_mul(cycle)));
     }
 
     fn run_on(
@@ -256,7 +288,7 @@ impl PhaseBlock {
         })
     }
 
-    fn says(&self, finished: &Finished<'_>, flag: &str) -> bool {
+    pub(super) fn says(&self, finished: &Finished<'_>, flag: &str) -> bool {
         let variable = self.routine.memory.code.variable(flag);
         variable.and_then(|it| it.number(&finished.run.kept())).is_some_and(|value| value != 0.0)
     }
@@ -264,9 +296,10 @@ impl PhaseBlock {
     /// Tries a scan that may start its timers. Then it tries the next one at once, and as late as that can come without
     /// failing, so that a time limit is no count.
     fn counting(&self, scan: &Scan<'_>, shown: Shown, before: &[u64], moment: Moment) -> Counting {
-        let last_ms = moment.clock_ms - moment.elapsed_ms;
+        let last_ms = moment.clock_ms.saturating_sub(moment.elapsed_ms);
         let run = |kept: &[u64], elapsed_ms: Millis| {
-            let moment = Moment { clock_ms: last_ms + elapsed_ms, elapsed_ms, ..moment };
+            let moment =
+                Moment { clock_ms: last_ms.saturating_add(elapsed_ms), elapsed_ms, ..moment };
             self.run_on(scan, shown, kept, moment).ok().filter(|it| !self.says(it, FAILED))
         };
         let Some(started) = run(before, 0).map(|it| it.run.kept()) else {

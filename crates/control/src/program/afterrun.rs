@@ -20,6 +20,8 @@ pub struct Guarded {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Patience {
+    /// The device's, among its gateway's.
+    pub position: usize,
     /// If the file does not say, it may have any, or none.
     pub watchdog: Option<Duration>,
 }
@@ -29,13 +31,13 @@ impl Guarded {
     pub fn of(layout: &Layout<'_>, id: ActuatorId) -> Option<Self> {
         let line = layout.line;
         let safe = line.actuators[id.index()].safe.filter(|_| layout.has(id))?;
-        let mut devices = line.gateways[layout.gateway.index()].devices.iter();
-        let device =
-            devices.find(|it| it.outputs.iter().any(|it| it.0 == usize::from(layout.position(id))));
+        let mut devices = line.gateways[layout.gateway.index()].devices.iter().enumerate();
+        let device = devices
+            .find(|(_, it)| it.outputs.iter().any(|it| it.0 == usize::from(layout.position(id))));
         Some(Self {
             actuator: layout.output(id),
             safe,
-            device: device.map(|it| Patience { watchdog: it.watchdog }),
+            device: device.map(|(position, it)| Patience { position, watchdog: it.watchdog }),
             is_paired: line.partner(layout.gateway).is_some(),
         })
     }

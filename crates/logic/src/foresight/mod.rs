@@ -27,6 +27,8 @@ pub struct Assignment {
     pub value: Option<f64>,
     /// Whether the usual scan does not make it, or not in the same way.
     pub departs: bool,
+    /// Whether the usual scan never comes to its statement.
+    pub is_its_own: bool,
     /// Whether every usual scan ends with that value too, by another statement.
     pub is_as_usual: bool,
     /// As in a [`Fault`](crate::Fault).
@@ -71,7 +73,7 @@ impl Program {
         let missed = usual.written.keys().filter(|key| !other.written.contains_key(key));
         let last_missed = BTreeMap::from_iter(missed.map(|(site, address)| (*address, site)));
         let mut all = Vec::new();
-        for ((site, address), &word) in &other.written {
+        for (key @ (site, address), &word) in &other.written {
             let Some(&(to, scalar)) = assignees.get(address) else { continue };
             let (end, usual_end) =
                 (other.at_the_end(*address).value(), usual.at_the_end(*address).value());
@@ -81,9 +83,10 @@ impl Program {
                 let departs = word.departs()
                     || last_missed.get(address).is_some_and(|&missed| missed > site)
                     || end.is_some() && end != usual_end;
+                let is_its_own = !usual.written.contains_key(key);
                 let line = site.last().map_or(0, |&at| self.code.lines[at as usize]);
                 let is_as_usual = value.is_some() && usual_end == word.value();
-                all.push(Assignment { to, value, departs, is_as_usual, line });
+                all.push(Assignment { to, value, departs, is_its_own, is_as_usual, line });
             }
         }
         Some(all)

@@ -116,6 +116,20 @@ impl<'a> Flow<'a> {
         found
     }
 
+    /// Every actuator that this point can move, or stop by an interlock.
+    pub fn governed_by(&self, point: PointId) -> Actuators {
+        let mut found = self.reach(Binding::Point(point));
+        for block in &self.blocks {
+            match block.id {
+                _ if block.readings.iter().all(|reading| reading.point != point) => {}
+                BlockId::Station(id) => found.extend([id]),
+                BlockId::Motor(at) => found.extend([self.line.motors[at].actuator]),
+                _ => {}
+            }
+        }
+        found
+    }
+
     /// Whether an interlock reads this point.
     pub fn is_interlocked_on(&self, point: PointId) -> bool {
         let mut readings = self.blocks.iter().flat_map(|block| &block.readings);

@@ -265,6 +265,34 @@ fn a_hold_starts_no_timer_again_that_waits_for_its_flow() {
 }
 
 #[test]
+fn a_hold_starts_no_timer_of_a_feed_again_whatever_that_goes_by() {
+    for (before, after) in [
+        ("T(State = Running, T#8s);", ""),
+        ("T(Flow > 20.0, T#8s);", ""),
+        ("T(NOTE = 1.0, T#8s);", ""),
+        ("", "T(FEED, T#8s);"),
+    ] {
+        let body = format!(
+            "END_IF; {before} IF State = Running THEN FEED := NOT T.Q; Done := T.Q; END_IF; {after} IF FALSE THEN ;"
+        );
+        let (mut rig, mut on_s) = (metered(&format!("; {body}")), 0.0);
+        for cycle in 0..300 {
+            match cycle {
+                50 => rig.set("K-BATCH.HOLD", 1.0),
+                80 => resume(&mut rig),
+                _ => {}
+            }
+            let is_on = rig.output("K-FEED") > 0.0;
+            rig.force("K-FT", if is_on { 50.0 } else { 0.0 });
+            rig.set("K-NOTE", is_on.into());
+            rig.run(0.1);
+            on_s += if is_on { 0.1 } else { 0.0 };
+        }
+        assert!((7.99..8.45).contains(&on_s), "{on_s} s with {before}{after}");
+    }
+}
+
+#[test]
 fn a_flow_that_fails_by_itself_starts_its_timer_again_and_one_that_stays_away_is_noticed() {
     let mut rig = metered(&format!("{} Out := TO_REAL(T.ET);", BY_A_READING[1]));
     seconds_flowing(&mut rig, 10);
@@ -295,5 +323,20 @@ fn logic_that_counts_again_sees_the_present_unless_its_count_needs_the_past_and_
         rig.force("K-KG", 95.0);
         rig.run(0.2);
         assert!(has_held_for(&rig, "asked for a hold"));
+    }
+}
+
+#[test]
+fn what_one_feed_gives_while_the_line_has_no_holder_is_not_taken_from_the_next() {
+    let body = "IF State = Running THEN T(TRUE, T#11s); FEED := T.ET < T#5s; Pump := T.ET >= T#5s AND NOT T.Q; Done := T.Q; END_IF;";
+    for gap_s in [0.8, 2.5] {
+        let mut rig = started(body, &[]);
+        rig.run(3.8);
+        rig.coast(gap_s);
+        let mut pumped_s = seconds_on(&mut rig, "D-PUMP", 1);
+        resume(&mut rig);
+        pumped_s += seconds_on(&mut rig, "D-PUMP", 12);
+        assert_near(pumped_s, 6.0, 0.11);
+        assert_eq!(state(&rig), Complete);
     }
 }

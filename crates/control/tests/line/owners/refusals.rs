@@ -110,7 +110,12 @@ fn logic_that_is_kept_for_a_hold_or_a_resume_is_refused_however_it_is_written() 
         ("", "IF State = Held THEN NOTE := 1.0; END_IF;", moved),
         ("owns = ['FV']", "IF State = Running THEN Sp := 90.0; ELSE Sp := 25.0; END_IF;", moved),
         ("owns = ['YV']", "On := State = Held;", moved),
-        ("leaves = ['XV']", "OPEN := State <> Held;", moved),
+        ("leaves = ['XV']", "OPEN := State = Held;", moved),
+        (
+            "leaves = ['XV']",
+            "IF State = Running THEN OPEN := TRUE; ELSE OPEN := FALSE; END_IF;",
+            "`.STATE`",
+        ),
         ("through_hold = false", "Pump := State = Held;", moved),
         ("through_hold = true", "Pump := TRUE; FEED := State <> Held;", moved),
         ("", "IF State = Starting OR State = Restarting THEN Done := KG < 60.0; END_IF;", waits),
@@ -145,6 +150,10 @@ fn logic_that_asks_nothing_of_a_hold_but_rest_needs_no_edit() {
         ),
         ("", "IF State = Running THEN Once := TRUE; END_IF; Pump := Once;"),
         ("", "Pump := Once; IF State = Running THEN Once := TRUE; END_IF;"),
+        (
+            "",
+            "IF State = Restarting THEN Once := TRUE; END_IF; Once := Once AND KG > 60.0; FEED := NOT Once;",
+        ),
         ("", "On := State = Held; Report := On; Failed := On;"),
         (
             "through_hold = true",
@@ -160,7 +169,8 @@ fn logic_that_asks_nothing_of_a_hold_but_rest_needs_no_edit() {
 #[test]
 fn a_left_motor_with_an_interlock_on_its_phase_is_taken_and_stops_at_an_abort() {
     let interlock = ("\"K-ODD = 2\"", "'K-P.STATE > 6'");
-    let mut rig = start(check("leaves = ['D-PUMP']", "Pump := TRUE;", &[interlock]).unwrap());
+    let mut rig =
+        start(check("leaves = ['D-PUMP']", "Pump := State = Running;", &[interlock]).unwrap());
     give(&mut rig, "K-BATCH.HOLD", 1.0, 1.0);
     assert_eq!(rig.output("D-PUMP"), 100.0);
     give(&mut rig, "K-BATCH.ABORT", 1.0, 0.2);
@@ -248,4 +258,11 @@ fn a_holds_phase_must_own_what_it_moves_though_its_unit_does() {
     let edits = [("{ name = \"P\" }", "{ name = 'Q' }"), ("recipes =", "owns = ['FV']\nrecipes =")];
     let refusal = check("on = ['hold']", "Sp := 9.0;", &edits).err().unwrap_or_default();
     assert!(refusal.contains(r#"write owns = ["FV"]"#), "{refusal}");
+}
+
+#[test]
+fn a_valve_that_goes_by_a_steps_output_has_no_other_owner() {
+    let edits = [FOLLOWS_ON, ("Q_KEYS", "owns = ['YV'], on = ['hold']")];
+    let refusal = check("owns = ['YV']", "On := TRUE;", &edits).err().unwrap_or_default();
+    assert!(refusal.contains("would still move it while phase Q has it"), "{refusal}");
 }

@@ -142,3 +142,101 @@ fn a_dose_whose_request_someone_else_takes_back_holds_and_is_not_complete() {
     give(&mut rig, "K-OPEN", 0.0, 9.0);
     assert!(state(&rig) == BatchState::Held && has_held_for(&rig, "in vain for K-XV"));
 }
+
+#[test]
+fn what_a_step_does_while_it_works_through_the_hold_stands_after_the_resume() {
+    let of_the_unit = ("recipes =", "owns = ['D-PUMP']\nrecipes =");
+    let then_q = ("{ name = \"P\" }", "{ name = 'P' }, { name = 'Q' }");
+    let idle_q = ("\"Q\", file = \"k.st\"", "'Q', file = 'c0.st'");
+    for done in ["Once", "FALSE"] {
+        let body = format!(
+            "IF State = Running THEN IF (KG > 90.0) <> Once OR Out = 0.0 THEN Once := KG > 90.0; Pump := NOT Once; END_IF;
+            Out := 1.0; Done := {done}; END_IF;"
+        );
+        let edits = [of_the_unit, then_q, idle_q, THROUGH_HOLD, (", Q_KEYS", "")];
+        let mut rig = start(line_with(&body, &[("'stop'", "")], &edits));
+        hold(&mut rig);
+        assert_eq!(rig.output("D-PUMP"), 100.0);
+        rig.force("K-KG", 95.0);
+        rig.run(1.0);
+        resume(&mut rig);
+        assert_eq!((seconds_on(&mut rig, "D-PUMP", 3), state(&rig)), (0.0, BatchState::Running));
+    }
+}
+
+#[test]
+fn a_sequence_that_comes_to_its_end_in_a_hold_is_complete_at_the_resume() {
+    let body = "IF Once THEN Done := TRUE; Once := FALSE; Out := KG; ELSE FEED := TRUE; Once := KG > Out + 60.0; END_IF;";
+    let mut rig = started(body, &[]);
+    hold(&mut rig);
+    rig.force("K-KG", 70.0);
+    rig.run(2.0);
+    resume(&mut rig);
+    assert_eq!((seconds_on(&mut rig, "K-FEED", 2), state(&rig)), (0.0, BatchState::Complete));
+}
+
+#[test]
+fn a_stop_that_logic_gives_only_because_it_is_held_ends_with_the_hold() {
+    for stop in
+        ["IF Done THEN Pump := FALSE; END_IF;", "IF State <> Running THEN Pump := FALSE; END_IF;"]
+    {
+        let body = format!(
+            "IF State = Running AND NOT Once THEN Pump := TRUE; Once := TRUE; END_IF; {stop}"
+        );
+        let mut rig = started(&body, &[]);
+        hold(&mut rig);
+        resume(&mut rig);
+        rig.run(1.0);
+        assert_eq!(rig.output("D-PUMP"), 100.0, "{stop}");
+    }
+}
+
+#[test]
+fn a_resume_that_fails_at_once_keeps_nothing_of_the_holds_phase() {
+    let fails = "IF State = Running THEN Failed := NOTE = 1.0; END_IF;";
+    let flushes = ("'hold'", "IF State = Running THEN Pump := TRUE; Done := TRUE; END_IF;");
+    let edits = [THROUGH_HOLD, ("recipes =", "owns = ['D-PUMP']\nrecipes =")];
+    let mut rig = start(line_with(fails, &[flushes], &edits));
+    give(&mut rig, "K-NOTE", 1.0, 2.0);
+    resume(&mut rig);
+    rig.run(2.0);
+    give(&mut rig, "K-NOTE", 0.0, 1.0);
+    resume(&mut rig);
+    assert_eq!((seconds_on(&mut rig, "D-PUMP", 3), state(&rig)), (0.0, BatchState::Running));
+}
+
+#[test]
+fn a_holds_phase_starts_none_of_the_batchs_motors_that_it_does_not_ask_for() {
+    let mut rig =
+        after_a_first_step("Pump := TRUE;", "IF KG > 80.0 THEN Pump := TRUE; END_IF;", &[]);
+    rig.set("K-BATCH.HOLD", 1.0);
+    assert_eq!(seconds_on(&mut rig, "D-PUMP", 5), 0.0);
+    resume(&mut rig);
+    rig.run(1.0);
+    assert_eq!(rig.output("D-PUMP"), 100.0);
+}
+
+#[test]
+fn a_loop_that_a_holds_or_an_aborts_phase_has_put_in_manual_controls_again_for_the_next_batch() {
+    for on in ["'hold'", "'abort'"] {
+        let warms = "IF State = Running THEN Mode := 0; Man := 10.0; Done := TRUE; END_IF;";
+        let mut rig = start(line_with(
+            "Sp := 90.0;",
+            &[(on, warms)],
+            &[("mode = \"manual\"", "mode = 'auto'")],
+        ));
+        hold(&mut rig);
+        give(&mut rig, "K-BATCH.ABORT", 1.0, 2.0);
+        assert_eq!((rig.output("K-FV"), rig.get("K-FIC.MODE")), (0.0, 1.0), "{on}");
+    }
+}
+
+#[test]
+fn a_step_that_works_through_the_hold_has_its_motor_back_once_the_holds_phase_is_done() {
+    let stops = "IF State = Running THEN T(TRUE, T#2s); Pump := FALSE; Done := T.Q; END_IF;";
+    let mut rig = start(line_with("Pump := TRUE;", &[("'hold'", stops)], &[THROUGH_HOLD]));
+    give(&mut rig, "K-BATCH.HOLD", 1.0, 1.0);
+    assert_eq!(rig.output("D-PUMP"), 0.0);
+    rig.run(2.0);
+    assert_eq!(rig.output("D-PUMP"), 100.0);
+}

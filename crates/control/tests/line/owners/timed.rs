@@ -237,6 +237,8 @@ impl Story {
         if self.has_water && upsets.iter().all(|it| format!("{it:?}").contains("Blackout")) {
             self.run(230);
         }
+        // A rack that is left to its watchdog can pass the amount, and nothing more may then be given.
+        let mut said_s: f64 = 0.0;
         for &upset in upsets {
             // What was said to have gone in is counted first, with the feeds shut.
             while ACTUATORS.iter().all(|it| self.rig.output(it) == 0.0)
@@ -247,6 +249,10 @@ impl Story {
             }
             let cycles = self.dice.u32(15..28);
             self.run(cycles);
+            // The rack may have given all that was left, in the last upset.
+            if state(&self.rig) == Complete {
+                break;
+            }
             self.suffer(upset);
             if upset == Upset::AbortAfterTheSafeState {
                 self.rig.set("K-BATCH.ABORT", 1.0);
@@ -256,7 +262,8 @@ impl Story {
             self.rig.set("K-PUMP.TRIP", 0.0);
             self.run(3);
             let fed = self.delivered[if self.has_water { WATER } else { self.feed }];
-            say_what_was_fed(&mut self.rig, f64::from(fed) / 10.0);
+            said_s = f64::from(fed) / 10.0;
+            say_what_was_fed(&mut self.rig, said_s);
             resume(&mut self.rig);
         }
         self.run(400);
@@ -267,7 +274,7 @@ impl Story {
         });
         let recorded = std::collections::BTreeMap::from_iter(recorded.unwrap());
         let fed_s = if is_aborted { recorded[baton_control::batch::FED_AT_LEAST] } else { 24.0 };
-        let water_s = f64::from(self.has_water) * if is_aborted { fed_s } else { 30.0 };
+        let water_s = f64::from(self.has_water) * if is_aborted { fed_s } else { said_s.max(30.0) };
         let slack = 0.15 + 0.2 * upsets.len() as f64;
         for (at, due_s) in [(self.feed, fed_s), (WATER, water_s), (KILL, self.kill_s), (LATE, 0.0)]
         {

@@ -6,13 +6,15 @@ use baton_logic::{Assignee, Assignment};
 use super::super::error::{Checked, Mistake};
 use super::super::file;
 use crate::{
-    BatchState, Binding, Command, Flow, Line, Mode, Phase, PointId, safe_output, value_at_rest,
+    Actuators, BatchState, Binding, Command, Flow, Line, Mode, Phase, PointId, safe_output,
+    value_at_rest,
 };
 
 pub struct Paused<'a> {
     pub table: &'a file::Program,
     pub phase: &'a Phase,
     pub names_held: bool,
+    pub batch_state: PointId,
     pub line: &'a Line,
     pub flow: &'a Flow<'a>,
 }
@@ -56,7 +58,7 @@ impl Paused<'_> {
     fn check_held(&self, assignment: Assignment, is_paused: bool, is_by_name: bool) -> Checked<()> {
         let Some(target) = self.target(assignment.to) else { return Ok(()) };
         let moves = self.flow.reach(target);
-        let is_left = !moves.is_disjoint(&self.phase.equipment.leaves);
+        let left = &moves & &self.phase.equipment.leaves;
         // An output stays true in a hold, and so does all that goes by it and has no owner.
         let is_output = matches!(assignment.to, Assignee::Variable(_));
         if is_output && is_paused && moves.is_subset(&self.phase.equipment.leaves) {
@@ -74,11 +76,17 @@ impl Paused<'_> {
         if is_as_in_running && !may_mean_to_work_on {
             return Ok(());
         }
-        let goes_on = !is_paused || is_left && self.names_held;
-        if !goes_on && self.is_rest(assignment, target) {
+        let is_rest = is_paused && self.is_rest(assignment, target);
+        if is_rest && left.is_subset(&self.going_by_state()) {
             return Ok(());
         }
-        let (problem, remedy) = if !self.phase.on.is_empty() {
+        let (problem, remedy) = if is_rest {
+            (
+                "in which what it `leaves` goes on, as it does after an abort",
+                "move that to `owns`, or have an interlock or a calculation shut it by the phase's `.STATE`, \
+                 or put that logic under `IF State = Running` if it is to go on",
+            )
+        } else if !self.phase.on.is_empty() {
             ("which a phase that has `on` never is", "do that while it is `Running`")
         } else if self.phase.through_hold {
             (
@@ -101,6 +109,13 @@ impl Paused<'_> {
         Err(self.mistake(assignment, &format!("`Held`, {problem}"), remedy))
     }
 
+    /// The actuators that its state, or its batch's, can shut.
+    fn going_by_state(&self) -> Actuators {
+        let mut all = self.flow.governed_by(self.phase.state);
+        all.extend(self.flow.governed_by(self.batch_state));
+        all
+    }
+
     fn check_restarting(&self, assignment: Assignment) -> Checked<()> {
         if !assignment.departs || assignment.is_as_usual {
             return Ok(());
@@ -109,7 +124,11 @@ impl Paused<'_> {
             && self.name_of(assignment.to) == "Done"
             && assignment.value != Some(1.0);
         let opens = match self.target(assignment.to) {
-            Some(valve @ Binding::Actuator(_)) => !self.is_rest(assignment, valve),
+            // One that is worked out as it always is may go by a variable that the resume sets.
+            Some(valve @ Binding::Actuator(_)) => {
+                (assignment.is_its_own || assignment.value.is_some())
+                    && !self.is_rest(assignment, valve)
+            }
             _ => false,
         };
         if !waits && !opens {

@@ -137,7 +137,8 @@ fn spell(mut row: RecordLine, entry: Entry) -> Vec<RecordLine> {
             (row.name, row.text) = (Some(equipment), Some(format!("{unit} has it")));
         }
         Entry::Kept { values: kept } => {
-            (row.text, values) = (Some("the resume puts these back".into()), ("setting", kept));
+            (row.text, values) =
+                (Some("the resume or the batch's end puts these back".into()), ("setting", kept));
         }
         Entry::Withdrawn { .. } => {}
     }
