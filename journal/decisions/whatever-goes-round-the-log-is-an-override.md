@@ -80,14 +80,18 @@ The design gave up two things as the price of being simple. Each had been a bug,
 | A stop acts once for each key | 12 | The copy that passed the stop on remembered its key. But that copy is the one that is cut off from the log, and the repeat goes to another | The *holder's* copy knows the keys, and tells the log. Control's state has none, so a holder that is itself cut off can stop a motor again |
 | A saved value that a survivor has only from a gateway outlasts a blackout | 8 | Its base was the survivor's last entry. The model took 11 steps to show that an older entry, arriving first, then takes control back | It is an override in the table that is never reported from there. Its base is the state's position, and it ends if the log turns out to have that value |
 
-Five more came from the parts meeting.
+More came from the parts meeting.
 
 - **"A table feeds only a lost state" left out a gateway that is away.** Its survivor answers on the disk alone, and the gateway then came back with a living state and never got the write. A state now keeps the epoch of its last step, and takes what the table has from that epoch on.
 - **Ids needed a lease.** A survivor that had lost its gateways refused every write. A token's epoch is its own for as long as the token lasts, so that is enough.
 - **The base left out a survivor's uncommitted entries,** when it led the log and did not run on them. One that was committed afterwards undid its later write.
 - **A write could get a second id,** if its token was renewed or the line revised while it waited for a slow gateway. It would then have lifted a stop that had followed it. This was found by reading. A survivor's write now keeps its first id.
 - **The log took a point that was never written for zero.** It knows no initial values, so it ended an override of zero as needless, and a reseed put a loop back in automatic.
+- **A survivor answered each write as soon as control had it.** A batch that waited for a slow gateway then got a later version than the write which replaced a part of it, and readers saw half a batch. Six seeds of about 2,200 showed that. Writes are now answered in the order of their ids.
+- **A point's reading was frozen while its write was under way,** so that no part of that showed. An uncommitted value then outlived the later entry that replaced it. One seed of 8,000 showed it.
 
 The model got *absences* for the first of these and for inherited values. It holds in 1.5 million states with two writes, two tokens and a lost state, and in 0.6 million with three writes and one token. It needs one more excuse: a stop that control never had acts when its table lands, as one does that was lost with a state.
 
 **Absences do not hold together with a reseed,** in 14 steps. A stop is only in a table. An earlier start is saved after it, and a second token's reseed gives that up and keeps it as an override. The state is lost and the table feeds the stop, and then the report of the kept value lands and outranks it. That starts no motor, since an override is no order, but a valve would open. It is the late report of a reseed again, with two more faults, and is not fixed. I tried to let no kept value outrank a stop. A plain reseed then brings back a stop that the given-up write had rightly lifted, in 12 steps, and the first case fails all the same, in 15.
+
+**It is no smaller.** The design expected to lose over 1,000 lines here. Without tests, `points`, `log` and `control` went from 33,093 lines to 33,337 as it landed. Merges must still be replayed, and keys and inherited values came back. The gain is in the kinds of order, of which one is left, and in the bugs.
