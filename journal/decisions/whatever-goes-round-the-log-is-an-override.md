@@ -95,3 +95,5 @@ The model got *absences* for the first of these and for inherited values. It hol
 **Absences do not hold together with a reseed,** in 14 steps. A stop is only in a table. An earlier start is saved after it, and a second token's reseed gives that up and keeps it as an override. The state is lost and the table feeds the stop, and then the report of the kept value lands and outranks it. That starts no motor, since an override is no order, but a valve would open. It is the late report of a reseed again, with two more faults, and is not fixed. I tried to let no kept value outrank a stop. A plain reseed then brings back a stop that the given-up write had rightly lifted, in 12 steps, and the first case fails all the same, in 15.
 
 **It is no smaller.** The design expected to lose over 1,000 lines here. Without tests, `points`, `log` and `control` went from 33,093 lines to 33,337 as it landed. Merges must still be replayed, and keys and inherited values came back. The gain is in the kinds of order, of which one is left, and in the bugs.
+
+**A bare `--drop` lifted an emergency stop that a reseed had kept.** An outside test found it. To the log such a value is no stop, since it was once saved in order, and the list took its kind from there. The list now calls anything a stop that the saved value would lift.

@@ -26,6 +26,12 @@ impl World {
         replica.read(now, &points)
     }
 
+    /// How many of the overrides that a copy lists it calls stops.
+    pub fn listed_stops(&mut self, copy: CopyId) -> usize {
+        let (replica, _) = self.hosts[copy.index()].replica(self.now).expect("the copy runs");
+        replica.overrides().iter().filter(|it| it.1.kind == baton_model::OverrideKind::Stop).count()
+    }
+
     /// The points whose overrides a copy lists.
     pub fn overridden(&mut self, copy: CopyId) -> Vec<PointId> {
         let written = Vec::from_iter(self.line.catalog.range_of(PointKind::Written).map(PointId));

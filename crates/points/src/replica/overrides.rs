@@ -83,8 +83,15 @@ pub(super) fn is_table_pending(cx: &Context) -> bool {
 
 impl Replica {
     /// The overrides that the log lists. Each stands until a client writes its point.
+    /// To a person any is a stop that the saved value would lift, whatever write or reseed it came from.
     pub fn overrides(&self) -> Vec<(PointId, Override)> {
-        self.overrides.listed().to_vec()
+        let mut listed = self.overrides.listed().to_vec();
+        for (point, it) in &mut listed {
+            if self.cx.halts.halts(*point, self.cx.cell(*point).value, it.value) {
+                it.kind = OverrideKind::Stop;
+            }
+        }
+        listed
     }
 }
 

@@ -97,6 +97,7 @@ fn a_reseed_that_gives_up_a_batch_keeps_its_halts() {
         for (point, value) in [halt, ("T1-FIC.MODE", 0.0), others[0], others[1]] {
             story.assert_in_use(&[A, B, C], point, value);
         }
+        assert_eq!(story.world.listed_stops(copy(A)), 2, "{halt:?} and the manual mode are stops");
         story.end();
     }
 }
