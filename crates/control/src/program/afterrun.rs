@@ -24,6 +24,8 @@ pub struct Patience {
     pub position: usize,
     /// If the file does not say, it may have any, or none.
     pub watchdog: Option<Duration>,
+    /// For so long it can have been dead before that is noticed.
+    pub timeout: Duration,
 }
 
 impl Guarded {
@@ -37,7 +39,11 @@ impl Guarded {
         Some(Self {
             actuator: layout.output(id),
             safe,
-            device: device.map(|(position, it)| Patience { position, watchdog: it.watchdog }),
+            device: device.map(|(position, it)| Patience {
+                position,
+                watchdog: it.watchdog,
+                timeout: it.timeout,
+            }),
             is_paired: line.partner(layout.gateway).is_some(),
         })
     }

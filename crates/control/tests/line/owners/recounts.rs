@@ -118,7 +118,8 @@ fn a_silent_rack_whose_watchdog_is_not_stated_may_have_fed_for_all_its_silence()
         let mut rig = behind_a_rack(body, &[], keys);
         go_through_a_silence(&mut rig, 12.0);
         let (_, least, most) = doubt(&rig).unwrap();
-        assert_near(least, 0.8, 0.15);
+        // It may have been dead for its timeout and two cycles by the time that this was noticed.
+        assert_near(least, 0.8 - 0.4, 0.15);
         assert_near(most, most_s, 0.25);
         say_what_was_fed(&mut rig, most);
         resume(&mut rig);
@@ -160,7 +161,7 @@ fn a_quench_asks_nobody_after_a_silence_and_its_record_has_what_it_may_have_give
     assert_near(fed_s, 9.0, 0.15);
     let [least, most] = last_interval(&rig);
     assert!(
-        least == 6.0 && (fed_s - 1e-6..fed_s + 0.3).contains(&most),
+        least == 5.6 && (fed_s - 1e-6..fed_s + 0.3).contains(&most),
         "{fed_s} s is {least} to {most}"
     );
 }
@@ -174,7 +175,7 @@ fn an_abort_ends_though_the_rack_never_confirms_the_end_of_its_quench() {
     }
     silence_the_rack(&mut rig, true);
     rig.run(1.0);
-    assert_eq!((state(&rig), last_interval(&rig)), (Aborted, [6.0, f64::INFINITY]));
+    assert_eq!((state(&rig), last_interval(&rig)), (Aborted, [5.6, f64::INFINITY]));
 }
 
 #[test]
@@ -339,4 +340,16 @@ fn what_one_feed_gives_while_the_line_has_no_holder_is_not_taken_from_the_next()
         assert_near(pumped_s, 6.0, 0.11);
         assert_eq!(state(&rig), Complete);
     }
+}
+
+#[test]
+fn a_rack_may_have_lost_its_power_before_its_silence_was_noticed() {
+    let body = "IF State = Running THEN T(TRUE, T#9s); Done := T.Q; FEED := NOT Done; END_IF;";
+    let mut rig = behind_a_rack(body, &[], "watchdog_ms = 3000");
+    rig.run(2.0);
+    let fed_s = 2.8 - 0.3;
+    go_through_a_silence(&mut rig, 2.0);
+    assert!(doubt(&rig).is_some());
+    say_what_was_fed(&mut rig, fed_s);
+    assert_eq!(last_outputs(&rig)[FED_AT_LEAST], fed_s);
 }
