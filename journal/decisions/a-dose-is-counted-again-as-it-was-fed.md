@@ -60,7 +60,7 @@ The generated test, `owners/feeds.rs`, failed 90 of its first 400 seeds.
 
 ## What remains
 
-- The shares are the weak part. Five runs of 10,000 fresh stories each found faults in them, mostly with three feeds and several upsets. The last run found none, but [one story still fails](../bugs/several-answers-shorten-a-later-feed.md). To ask about every feed after every doubt would delete most of `shares.rs`, at the price of more questions.
+- The shares are the weak part. Five runs of 10,000 fresh stories each found faults in them, mostly with three feeds and several upsets. The last two runs found none, and [the one story that failed between them](../bugs/several-answers-shorten-a-later-feed.md) is fixed. To ask about every feed after every doubt would delete most of `shares.rs`, at the price of more questions.
 - If a blackout has lost every reading of a feed's flow, that feed opens for its meter's lag, even if it has had its amount. The record has that.
 - A guard that ends the feed without `Failed`, or that asks a person, passes for a count. The phase then counts again under the present readings.
 - Only a `TON` is put back. Logic that resets its own count when the flow stops does so in a hold too.

@@ -77,9 +77,39 @@ Its lines have a hold's phase that shares motors, loops, valves and feeds with s
 | A rollback while a rack was silent ended the count of an open feed | 2 of 1,600 | The recall waits for the device, or its watchdog |
 | After a rollback two units had the shared pump | 1 of 1,600 | The resumed step waits |
 | An abort that was held after a rollback took no resume | 1 of some 7,000 | To go on with an end needs nothing of the recipe |
+| Nor did a batch whose phase was suspended while its recall waited. Our own fix above had brought that | 3 of some 6,000 | Only the recall takes note of the rollback |
 
-The judge was wrong too. It took a force just before a step's work for part of its dose, and judged valves that no phase owned.
+The judge was wrong too. It took a force just before a step's work for part of its dose, and judged valves that no phase owned. Our first remedy, to count no forced time, failed one seed in a hundred. It now takes either.
+
+10,000 fresh seeds then passed, from 300,000 on: 197,324 doses, 23,982 intervals, 9.3 million cycles under a running batch and 2.3 million under a hold's phase. A seed takes about 0.4 s of one core.
+
+## What the next outside test found
+
+It wrote phases as engineers do, where the generated ones have few forms. It found twelve wrong answers in ten minutes, most with one plain hold.
+
+| Showed | Cause | Fix |
+|---|---|---|
+| 12.1 s of 8, with `T(State = Running, …)`, or a timer on a flow or a command | The paused scan reset the timer | No paused scan resets a running `TON` while a feed is asked for |
+| The same after `Failed` | The readings of the last feeding were those that had failed it | Those are not kept |
+| 424 kg of 200, from a sequence that sets `Done` once and begins again | It came to its end in the hold | A paused scan that would lose `Done` is not kept |
+| `IF Done THEN Stir := FALSE` stopped the stirrer for good | `Done` is `TRUE` in a paused scan, and we had let orders to rest through as harmless | What a paused scan assigns waits only if one at work would assign it too |
+| A feed in `leaves` stayed open, though its `ELSE` shuts it | The same guess, for what no hold shuts | Refused, unless it goes by the phase's `.STATE` |
+| A resume restarted a pump that a `through_hold` step had stopped | Only a person could change a noted value | So can a step that works |
+| A resume that failed at once kept the hold's flush running | The next hold noted the point before it was put back | It notes what was asked |
+| An abort's phase ran a pump that it never asked for | The batch's equipment was never idle | It is, for an `on` phase |
+| A step's output kept a valve open under the hold's phase | Only two outputs were refused | One output and any other owner are |
+| An aborted hold left a loop in manual for the next batch | Only a resume put modes back | So does the end |
+| A working step's stirrer stayed off after a hold's phase had stopped it | Its order counts once | It gives its orders again then |
+| Two feeds on two racks got one answer, and acid had 9.3 s of 15 | They were taken to stop together | Each is asked about |
+
+So control does run a paused phase's logic as if it were at work after all, up to three times more in a scan. But it only leaves things out by that, and never works out what a hold means.
+`Done` could have been `FALSE` in a paused scan. Then `FEED := NOT Done`, the commonest line there is, would read as logic that opens a valve in a hold.
+
+Two more were of doses. Time that a device confirmed after a gap jumped past the end of one feed, and was taken from the next: logic now sees it only up to that end.
+And a rack that lost its power counted as feeding until its first timeout: its silence now lowers the interval's lower end by that much.
 
 ## What remains
+
+Logic that restarts a count of its own when its flow stops, and not by a `TON`, does so in a hold too. Feeds that share one timer end together, so one that ran on alone is long, and the record says by how much.
 
 A rollback does not start again what its revision has put to rest. A motor of the batch that trips while the batch runs does not hold that: a stirrer that matters needs a phase that watches it, as the example has.

@@ -233,7 +233,8 @@ impl PhaseBlock {
                 return Ok(Scanned { kept, finished: present });
             }
         }
-        if is_running && self.clock.is_feeding(scan) {
+        // Under readings that make it fail, nothing would count.
+        if is_running && self.clock.is_feeding(scan) && !self.says(&present, FAILED) {
             for past in &self.readings.past {
                 let (value, is_good) = self.routine.read(scan, past.position);
                 scan.set(past.value, is_good.then_some(value as f32));

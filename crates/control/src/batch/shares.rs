@@ -377,7 +377,13 @@ impl Clock {
         }
         let Some(feed) = self.unsettled_feed(scan) else { return };
         // Other feeds keep what is too little to ask about, since a feed is rather long than short.
-        let contested = self.rival_claims(scan, feed).fold(0, Millis::saturating_add);
+        let mut contested = self.rival_claims(scan, feed).fold(0, Millis::saturating_add);
+        // What an earlier feed has forgone may have been its own after all, and is then not this one's.
+        for rival in self.feeds.iter().filter(|other| Self::is_a_rival(scan, other, feed)) {
+            if scan.get(rival.share.is_settled) {
+                contested = contested.max(scan.get(rival.share.forgone));
+            }
+        }
         for Feed { share, is_asked, .. } in &self.feeds {
             if scan.get(*is_asked) {
                 if !scan.get(share.is_settled) {

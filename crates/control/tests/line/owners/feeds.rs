@@ -387,7 +387,5 @@ fn each_feed_of_a_phase_gets_its_amount_once_however_it_is_timed_and_whatever_it
 
 #[test]
 fn the_last_of_three_feeds_is_whole_after_several_answers() {
-    baton_known::still_fails("several-answers-shorten-a-later-feed", "K-V2 is short", || {
-        tell(1_105_577);
-    });
+    tell(1_105_577);
 }

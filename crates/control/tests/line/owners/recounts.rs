@@ -294,6 +294,19 @@ fn a_hold_starts_no_timer_of_a_feed_again_whatever_that_goes_by() {
 }
 
 #[test]
+fn a_hold_that_the_phase_asks_for_starts_no_timer_again_that_waits_for_its_flow() {
+    let mut rig = metered(&format!("{} Failed := KG > 90.0;", BY_A_READING[0]));
+    let mut on_s = seconds_flowing(&mut rig, 22);
+    for reading in [95.0, 50.0] {
+        rig.force("K-KG", reading);
+        on_s += seconds_flowing(&mut rig, 2);
+    }
+    resume(&mut rig);
+    on_s += seconds_flowing(&mut rig, 60);
+    assert!((30.0..30.35).contains(&on_s), "{on_s} s");
+}
+
+#[test]
 fn a_flow_that_fails_by_itself_starts_its_timer_again_and_one_that_stays_away_is_noticed() {
     let mut rig = metered(&format!("{} Out := TO_REAL(T.ET);", BY_A_READING[1]));
     seconds_flowing(&mut rig, 10);
