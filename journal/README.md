@@ -254,6 +254,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [The edit-test loop](decisions/the-edit-test-loop.md): line tables, and not optimisation, made an edit dear, and CI waited in one queue. *Current.*
 - [A second reading of the redesigns' tests](decisions/a-second-reading-of-the-redesigns.md): which were weakened, and which known issues may become limits.
 - [An outside check of the redesigns](decisions/an-outside-check-of-the-redesigns.md): no regression in the promises or the earlier stories, and one old fault.
+- [A second reading of overrides](decisions/a-second-reading-of-overrides.md): which tests and promises were weakened, and which known issues may become limits.
 
 ## Baselines
 
