@@ -38,6 +38,8 @@ pub struct Offer {
     pub(crate) repeats: Option<Turn>,
     /// The clients' writes that it has replaced before the section could take them, if the point's block is shown those.
     pub(crate) hidden: Vec<Setting>,
+    /// Whether it may have replaced others too, of which this copy was never told.
+    pub(crate) follows_a_gap: bool,
 }
 
 /// How a write reaches a section.
@@ -55,6 +57,8 @@ pub enum Route {
 #[derive(Clone, Debug)]
 pub struct Settings {
     through: LogPosition,
+    /// It has been told of every write after this entry.
+    whole_after: LogPosition,
     /// By id. Every section is shown every write, and most are of points that it does not use.
     is_used: FixedBitSet,
     /// The last write of each of [`Section::written_points`]. Most have had none.
@@ -92,6 +96,7 @@ impl Offer {
             is_echo: false,
             repeats: None,
             hidden: Vec::new(),
+            follows_a_gap: false,
         }
     }
 }
@@ -101,6 +106,7 @@ impl Settings {
     pub fn new(section: &Section) -> Self {
         Self {
             through: LogPosition::default(),
+            whole_after: LogPosition::default(),
             is_used: section.settings.iter().map(|it| it.0.index()).collect(),
             saved: vec![None; section.settings.len()],
             repeated: BTreeMap::new(),
@@ -116,6 +122,9 @@ impl Settings {
     /// Takes the next committed entries.
     pub fn update(&mut self, section: &Section, catalog: &Catalog, writes: &Writes) {
         self.through = writes.through;
+        if writes.has_gaps {
+            self.whole_after = writes.through;
+        }
         for (index, setting) in self.used(section, catalog, writes) {
             let point = section.settings[index as usize].0;
             self.note_repeat(index, setting);
@@ -336,6 +345,7 @@ impl<'a> Reader<'a> {
         let mut hidden = Vec::from_iter(untold.chain(each.clone()).filter(is_hidden).copied());
         hidden.sort_by_key(Setting::turn);
         let repeats = repeated.find(|turn| turn.0 > taken).copied();
-        Offer { repeats, hidden, ..Offer::new(slot, entry, Route::Log) }
+        let follows_a_gap = taken < settings.whole_after || settings.alone(slot).is_some();
+        Offer { repeats, hidden, follows_a_gap, ..Offer::new(slot, entry, Route::Log) }
     }
 }

@@ -101,9 +101,7 @@ impl Test {
         let limit = self.movable_limit.map_or(self.limit, |slot| scan.setting(slot));
         let holds_at = |turn| {
             let read = |it: &Signal| match it.setting() {
-                Some(slot) => scan
-                    .is_known_at(slot, turn)
-                    .then(|| scan.setting_at(slot, turn).unwrap_or(slot.value(scan.before))),
+                Some(slot) => scan.is_known_at(slot, turn).then(|| scan.setting_at(slot, turn)),
                 None => scan.value(*it),
             };
             let value = match &self.formula {

@@ -61,8 +61,10 @@ pub struct Setting {
 pub struct Writes {
     /// With those before them, these cover the log up to here.
     pub through: LogPosition,
-    /// Oldest first. A write may be left out if a later one is of the same point.
+    /// Oldest first.
     pub settings: Vec<(PointId, Setting)>,
+    /// Whether a write may be left out, since a later one is of the same point.
+    pub has_gaps: bool,
     /// Each of those points' last [halts that a later write could hide](crate::Halts::is_fleeting), oldest first.
     pub halts: BTreeMap<PointId, Vec<Setting>>,
     /// What the log now says of each point that has ever had an override, if these entries write it or change that.

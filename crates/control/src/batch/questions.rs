@@ -120,7 +120,7 @@ impl BatchBlock {
         (least, most): (f64, f64),
     ) -> Option<(Turn, f64)> {
         self.asks(scan, self.orders.prompt, asked_at).find_map(|turn| {
-            let value = scan.setting_at(self.orders.answer, turn)?;
+            let value = scan.sure_setting_at(self.orders.answer, turn)?;
             (least..=most).contains(&value).then_some((turn, value))
         })
     }

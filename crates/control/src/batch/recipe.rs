@@ -55,10 +55,18 @@ impl RecipeBlock {
 
     /// The values that its parameters had when a start was saved, if those are known.
     pub fn next_parameters(&self, scan: &Scan<'_>, started: Turn) -> Option<Values> {
-        self.parameters
-            .iter()
-            .map(|it| Some((it.name.clone(), scan.setting_at(it.next, started)?)))
-            .collect()
+        let is_another_start = |turn: Turn| {
+            turn != started && scan.writes(self.start).any(|it| it.turn == turn && it.value != 0.0)
+        };
+        let mut values = Values::new();
+        for Parameter { name, next, .. } in &self.parameters {
+            let value = match scan.writes(*next).filter(|it| it.turn <= started).last() {
+                Some(write) if is_another_start(write.turn) => next.initial(),
+                _ => scan.sure_setting_at(*next, started)?,
+            };
+            values.push((name.clone(), value));
+        }
+        Some(values)
     }
 
     /// Those of its parameters, in their order.

@@ -76,3 +76,53 @@ fn every_batch_gets_what_its_parameter_showed_or_its_start_said_and_nothing_of_a
         }
     }
 }
+
+#[test]
+fn an_amount_that_follows_a_start_within_one_cycle_is_the_next_batchs() {
+    for (earlier, beside, given) in [
+        (None, None, 100.0),
+        (Some(200.0), None, 200.0),
+        (None, Some(250.0), 250.0),
+        (Some(200.0), Some(250.0), 250.0),
+    ] {
+        let mut rig = rig(100.0);
+        if let Some(amount) = earlier {
+            rig.set("K-R.Kg", amount);
+        }
+        rig.run(1.0);
+        let mut start = vec![("K-R.START", 1.0)];
+        start.extend(beside.map(|amount| ("K-R.Kg", amount)));
+        rig.set_together(&start, 0.0);
+        rig.set("K-R.Kg", 300.0);
+        rig.run(2.0);
+        assert_eq!((rig.get("K-BATCH.NUMBER"), rig.get("K-P.Given")), (1.0, given));
+        assert_eq!(make(&mut rig, &[]), 300.0);
+    }
+}
+
+#[test]
+fn a_start_does_not_get_the_amount_of_one_that_failed_in_the_same_cycle() {
+    let mut rig = rig(100.0);
+    rig.set_together(&[("K-R.Kg", 300.0), ("K-R.START", 7.0)], 0.0);
+    assert_eq!(make(&mut rig, &[]), 100.0);
+}
+
+#[test]
+fn a_start_does_not_get_the_amount_of_one_that_it_has_beaten() {
+    let mut rig = rig(100.0);
+    rig.set("K-R.START", 1.0);
+    assert_eq!(make(&mut rig, &[("K-R.Kg", 300.0)]), 100.0);
+    assert_eq!(make(&mut rig, &[]), 100.0);
+}
+
+#[test]
+fn a_start_whose_amount_control_never_heard_is_taken_back() {
+    let mut rig = rig(100.0);
+    rig.miss_hidden_writes(|rig| {
+        rig.set_together(&[("K-R.Kg", 250.0), ("K-R.START", 1.0)], 0.0);
+        rig.set("K-R.Kg", 300.0);
+    });
+    rig.run(2.0);
+    assert_eq!((rig.get("K-BATCH.NUMBER"), rig.get("K-R.START")), (0.0, 0.0));
+    assert_eq!(make(&mut rig, &[]), 300.0);
+}

@@ -243,6 +243,16 @@ impl Rig {
         self.write(self.id(name), value);
     }
 
+    /// Control hears only the last of these writes of each point, as when its thread has stalled.
+    pub fn miss_hidden_writes(&mut self, write: impl FnOnce(&mut Self)) {
+        let (settings, heard) = (self.settings.clone(), self.position());
+        write(self);
+        self.settings = settings;
+        let last = self.saved.iter().filter(|(_, it)| it.position > heard);
+        let last = last.map(|(&point, &setting)| (point, setting)).collect();
+        self.tell(&Writes { has_gaps: true, ..Writes::new(self.position(), last) });
+    }
+
     /// The log takes in a write that a survivor had taken, so long ago that it has no date.
     pub fn merge(&mut self, name: &str, value: f64) {
         self.merge_dated(name, value, None);

@@ -53,6 +53,7 @@ impl Renumbering {
             settings: self.keys(writes.settings.iter().copied()),
             marks: self.keys(writes.marks.clone()),
             halts: self.keys(writes.halts.clone()),
+            has_gaps: writes.has_gaps,
         }
     }
 

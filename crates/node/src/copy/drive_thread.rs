@@ -67,6 +67,7 @@ impl Merge for ToDrive {
 impl Merge for Writes {
     fn merge(&mut self, next: Self) -> Option<Self> {
         self.through = next.through;
+        self.has_gaps = true;
         self.marks.extend(next.marks);
         self.halts.extend(next.halts);
         queue::merge_by_key(&mut self.settings, next.settings, |it| it.0);

@@ -69,7 +69,8 @@ impl Control {
             self.through = through;
             self.forces.follow(cx);
             let marks = if is_replaced { all_marks(cx) } else { changed_marks(cx, effects) };
-            cx.effects.notify(Notice::Settings(Writes { marks, ..self.writes(cx, settings) }));
+            let writes = Writes { marks, has_gaps: is_replaced, ..self.writes(cx, settings) };
+            cx.effects.notify(Notice::Settings(writes));
         }
     }
 
@@ -107,8 +108,8 @@ impl Control {
         settings
             .iter()
             .for_each(|&(point, _)| self.told.set(point.index(), cx.cell(point).version));
-        cx.effects
-            .notify(Notice::Revised(Writes { marks: all_marks(cx), ..self.writes(cx, settings) }));
+        let writes = Writes { marks: all_marks(cx), has_gaps: true, ..self.writes(cx, settings) };
+        cx.effects.notify(Notice::Revised(writes));
         spent::tell(cx, true);
     }
 
