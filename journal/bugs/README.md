@@ -457,6 +457,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 
 ## An epoch falls, or output is late
 
+- [An apply counts a copy that no longer votes](an-apply-counts-a-retired-voter.md)
 - [A last life's questions bar every claim](a-last-lifes-questions-bar-every-claim.md)
 - [A sound disk passes for an old one](a-sound-disk-passes-for-an-old-one.md)
 - [The log stalls on a real line](the-log-stalls-on-a-real-line.md)

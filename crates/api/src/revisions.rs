@@ -13,6 +13,9 @@ pub struct Revisions {
     pub running: u64,
     /// The one that each node runs, or `null` if it is not heard.
     pub nodes: BTreeMap<String, Option<u64>>,
+    /// Whether the copies that are heard are a majority of the voters. In a change of copies, not all are voters.
+    #[serde(default)]
+    pub hears_majority: bool,
     /// The last hundred that were applied, newest first.
     pub applied: Vec<AppliedRevision>,
     /// The protocol that the line uses. `baton upgrade finish` raises it.

@@ -45,20 +45,18 @@ pub async fn await_nodes(
     let (began, mut told) = (Instant::now(), 0);
     loop {
         let answer = line.any(async |copy| copy.revisions().await).await;
-        let nodes = answer.map(|it| it.nodes).unwrap_or_default();
+        let (nodes, hears_majority) =
+            answer.map(|it| (it.nodes, it.hears_majority)).unwrap_or_default();
         let done = those(&nodes, |it| it >= Some(number));
         if done.len() > told {
             told = done.len();
             tell(&done);
         }
         let behind = those(&nodes, |it| it.is_some_and(|it| it < number));
-        let copies =
-            line.copies().iter().filter(|copy| done.iter().any(|it| it == copy.id())).count();
-        if 2 * copies > line.copies().len() {
-            if behind.is_empty() {
+        if behind.is_empty() {
+            if hears_majority {
                 return Ok(those(&nodes, |it| it.is_none()));
             }
-        } else if behind.is_empty() {
             // That copy is cut off, or has just started.
             line.choose_copy().await;
         }

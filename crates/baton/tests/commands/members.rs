@@ -358,6 +358,11 @@ fn the_copies_leave_the_line_to_the_new_voters_though_the_command_is_cut_short()
         let output = plant.site.output(&format!("set {RECIPE}=7"));
         output.status.success().then_some(()).ok_or(text(output.stderr))
     });
+    // For a moment the dead still count as heard.
+    eventually(|| {
+        let nodes = block_on(plant.client("a").revisions()).unwrap().nodes;
+        (nodes["b"].or(nodes["c"]).is_none()).then_some(()).ok_or(format!("{nodes:?}"))
+    });
     newcomers.run(APPLY);
     newcomers.black_out();
     plant.assert_is_healthy_with("a b d g1 g2");

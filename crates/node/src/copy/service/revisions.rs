@@ -83,7 +83,10 @@ impl Service {
             let dosed = thread.replica.dosed_actuators().into_iter();
             dosed.map(|it| thread.line.actuators[it.index()].name.clone()).collect()
         });
+        let roster = line.roster();
+        let is_heard = |&copy: &_| nodes.get(line.name_of(copy)).is_some_and(Option::is_some);
         Revisions {
+            hears_majority: roster.voters.is_majority(roster.copy_ids().filter(is_heard).collect()),
             dosing,
             running: line.revision.number,
             protocol: line.protocol,
