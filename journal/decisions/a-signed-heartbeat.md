@@ -13,7 +13,7 @@ The second sign had grown five thresholds and two exceptions, each for some ordi
 
 ## The choice
 
-The heartbeat steps through a fixed permutation of 32,768 places, with a sixteenth bit that alternates. Three strides forward in a row, each no longer than the time allows, show a gateway. Nothing else does.
+The heartbeat steps through a fixed permutation of 32,768 places, with a sixteenth bit that alternates. Three strides forward in a row, each no longer than the time allows, show a gateway. Nothing else does. [They may be a second apart](../bugs/a-cached-heartbeat-hides-a-successor.md).
 At the usual cycle a stride may be 28 steps, so a random number makes one with a chance of 1 in 2,300, and three with 1 in 10¹⁰. A test runs 50 kinds of counter through their whole range.
 Each link begins at a random place, so that two gateways do not take each other's numbers for their own. The count of undone writes is gone.
 

@@ -130,6 +130,16 @@ fn a_successors_heartbeat_keeps_every_write_away() {
 }
 
 #[test]
+fn so_does_one_that_a_bridge_shows_only_every_sixth_cycle() {
+    let beat: Habit = |it, n| {
+        let beats = std::iter::successors(Beat::of(1), |beat| Some(beat.next()));
+        let shown = beats.take(usize::from(n / 6 * 6) + 1).last().unwrap();
+        it.set(Holding, HEARTBEAT, &[shown.word()]);
+    };
+    assert_eq!(writes_until_left_alone("heartbeat = 100\nwatchdog_ms = 3000", beat).len(), 0);
+}
+
+#[test]
 fn a_device_with_a_watchdog_and_no_heartbeat_to_read_is_left_to_that() {
     assert_eq!(writes_until_left_alone("watchdog_ms = 3000", |_, _| ()).len(), 0);
     let refuses: Habit = |it, _| answer_reads(it, Holding, HEARTBEAT, Reply::Refuse(2));

@@ -236,13 +236,19 @@ impl Link {
             || answer
                 .is_some_and(|it| it.is_err_and(|code| code != ExceptionCode::ServerDeviceBusy))
             || ignored_reads >= MOST_IGNORED_READS && self.reach != Reach::Silent;
+        // A successor's next beat may have yet to show. A watchdog makes it safe to wait for that.
+        let awaits_a_beat = may_have_a_successor
+            && self.device.watchdog.is_some()
+            && beat.is_some()
+            && watch.register == Register::Untested
+            && !watch.pulse.has_stood_still(1);
         watch.sight = if is_ours {
             Sight::OnlyUs
         } else if watch.pulse.is_a_gateways() {
             Sight::Stranger
         } else if has_none_to_read && may_have_a_successor && self.device.watchdog.is_some() {
             Sight::LeftToTheWatchdog
-        } else if watch.readings >= enough && !watch.pulse.may_be_a_gateways() {
+        } else if watch.readings >= enough && !watch.pulse.may_be_a_gateways() && !awaits_a_beat {
             Sight::Nobody
         } else {
             Sight::Unclear

@@ -4,6 +4,8 @@
 
 use std::time::Duration;
 
+use baton_model::SHOWN_WITHIN;
+
 use crate::modbus::heartbeat::Beat;
 
 /// So four readings show a gateway.
@@ -19,19 +21,21 @@ pub struct Pulse {
     last: Option<u16>,
     /// The time since that was first read.
     unchanged_for: Duration,
-    /// How often in a row it has moved on along the sequence, and in how many readings since it has not.
+    /// How often in a row it has moved on along the sequence, and in how many readings a next step has been overdue.
     strides: u32,
     still_for: u32,
 }
 
 impl Pulse {
     /// Takes a round's reading, if it had one, so long after the last round.
-    /// A run of strides ends with any other change, or after `patience` rounds with none.
+    /// A run of strides ends with any other change, or once it has [stood still](Self::has_stood_still).
     pub fn note(&mut self, word: Option<u16>, elapsed: Duration, patience: u32) {
         self.unchanged_for += elapsed;
         let Some(word) = word.filter(|&word| Some(word) != self.last) else {
-            self.still_for = self.still_for.saturating_add(1);
-            if self.still_for >= patience {
+            if self.unchanged_for > SHOWN_WITHIN {
+                self.still_for = self.still_for.saturating_add(1);
+            }
+            if self.has_stood_still(patience) {
                 self.strides = 0;
             }
             return;
@@ -48,6 +52,12 @@ impl Pulse {
         u128::from(to.steps_since(from)) <= most.min(LONGEST_STRIDE)
     }
 
+    /// Whether it has not changed for so many rounds, beyond the time that a device may take to show a write.
+    /// A bridge may answer from an image that it renews only so often.
+    pub fn has_stood_still(&self, rounds: u32) -> bool {
+        self.still_for >= rounds
+    }
+
     pub fn may_be_a_gateways(&self) -> bool {
         self.strides > 0
     }
@@ -62,6 +72,11 @@ mod tests {
     use super::*;
 
     const CYCLE: Duration = Duration::from_millis(100);
+
+    /// Each word stays for so many cycles.
+    fn shown_for(cycles: usize, words: impl Iterator<Item = u16>) -> impl Iterator<Item = u16> {
+        words.flat_map(move |word| std::iter::repeat_n(word, cycles))
+    }
 
     fn shows_a_gateway(words: impl Iterator<Item = u16>) -> bool {
         let mut pulse = Pulse::default();
@@ -82,6 +97,25 @@ mod tests {
                 assert!(!shows_a_gateway(words.clone()), "{step}");
                 assert!(!shows_a_gateway(words.map(|word| word.wrapping_add(1))), "{step}");
             }
+        }
+    }
+
+    #[test]
+    fn nor_does_a_slow_one() {
+        for (cycles, step) in [(5, 1), (10, 1), (10, 10), (10, 1_000), (13, 1)] {
+            for step in [step, 0_u16.wrapping_sub(step)] {
+                let words = (0..=u16::MAX).map(|n| n.wrapping_mul(step));
+                assert!(!shows_a_gateway(shown_for(cycles, words)), "{cycles}, {step}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_gateway_shows_through_an_image_that_is_renewed_once_a_second() {
+        for cycles in 1..=11 {
+            let beats = std::iter::successors(Some(Beat::any()), |beat| Some(beat.next()));
+            let words = beats.step_by(cycles).take(4).map(Beat::word);
+            assert!(shows_a_gateway(shown_for(cycles, words)), "{cycles}");
         }
     }
 
