@@ -564,3 +564,24 @@ fn a_writer_that_is_called_back_to_the_only_connection_proves_it_only_once_it_ha
     drop(release);
     writer.idle_until(|it| it.access().reads == Proof::Proven && !it.readings["T-S01"].is_nan());
 }
+
+/// Starts the pump at a device that goes on showing it as off, and then begins a turn under a new holder.
+/// Gives where the writer takes it to stand, unless the machine was too busy for all that to fit in a device's lag.
+fn pump_after_a_takeover() -> Option<f32> {
+    let (rack, [mut writer, _]) = pair("watchdog_ms = 3000");
+    writer.call();
+    writer.io.set_duty(Duty::Writer);
+    writer.io.set_turn(Epoch(8), 1);
+    writer.put(VALVE, 40.0);
+    rack.reply(|it| if it.function == 1 { Reply::Show(0) } else { Reply::Serve });
+    let began = Instant::now();
+    writer.put(PUMP, 100.0);
+    writer.io.set_turn(Epoch(9), 1);
+    writer.put(VALVE, 50.0);
+    (began.elapsed() < baton_model::SHOWN_WITHIN).then(|| writer.io.last_move(PUMP).unwrap().value)
+}
+
+#[test]
+fn a_takeover_stops_no_pump_whose_start_has_yet_to_show() {
+    assert_eq!((0..20).find_map(|_| pump_after_a_takeover()), Some(100.0));
+}

@@ -80,10 +80,11 @@ impl Accounts {
         unwritten(writer) > unwritten(spare)
     }
 
-    /// The newest first.
-    fn of_the_life_of(&self, report: &Report) -> impl Iterator<Item = &Statement> {
-        let told = self.0.get(&report.quote.gateway).into_iter();
-        let statements = told.flat_map(|it| std::iter::once(&it.newest).chain(&it.former));
-        statements.map(Arc::as_ref).filter(|it| it.stamp.boot() == report.quote.stamp.boot())
+    /// The last statements of the life that made this report, newest first. A later one may be on its way.
+    pub fn of_the_life_of(&self, report: &Report) -> impl Iterator<Item = &Statement> + use<'_> {
+        let (told, life) = (self.0.get(&report.quote.gateway), report.quote.stamp.boot());
+        let statements =
+            told.into_iter().flat_map(|it| std::iter::once(&it.newest).chain(&it.former));
+        statements.map(Arc::as_ref).filter(move |it| it.stamp.boot() == life)
     }
 }

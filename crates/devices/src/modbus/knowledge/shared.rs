@@ -12,10 +12,14 @@ impl Knowledge {
     }
 
     /// Takes every output as the partner has left it, which upsets nothing. Gives those that ran before.
+    /// A reading that only lags behind this link's own write changes nothing, as after a takeover that keeps the writer.
     pub fn follow(&mut self, readings: &[(usize, Option<f32>)]) -> Vec<usize> {
-        let mut ran = Vec::new();
+        let (mut ran, lagging) = (Vec::new(), self.lagging(readings));
         for &(at, reading) in readings {
             ran.extend((self.is_running(at) || self.is_dosing(at)).then_some(at));
+            if lagging.contains(&at) {
+                continue;
+            }
             let Some((found, value)) = reading.zip(self.value(at)) else { continue };
             // A dose of our own is judged by the readings that commands make, until it is found shut.
             let is_ours = self.evidence.contains_key(&at)

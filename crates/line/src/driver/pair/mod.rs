@@ -155,18 +155,20 @@ impl Context<'_> {
         Some(self.elector.permit(self.now.local, gateway)?.body.id())
     }
 
-    /// What a stop of each actuator looks like, by the word of the gateway that wrote last.
+    /// What a stop of each actuator looks like, by the last word of the gateway that wrote last.
+    /// Without its word, any device may lag.
     fn stops(&self, gateway: GatewayId) -> Vec<Stop> {
         let actuators = self.line.actuators_of(self.line.section_of(gateway)).iter();
         let mut stops = Vec::from_iter(actuators.map(|it| Stop {
             at: stop_of(it),
-            may_lag: false,
+            may_lag: true,
             is_a_motors: false,
         }));
         for (position, _) in motors_behind(self.line, gateway) {
             stops[position].is_a_motors = true;
         }
-        let stated = self.heard(gateway).and_then(|it| self.elector.accounts().behind(&it.report));
+        let accounts = self.elector.accounts();
+        let stated = self.heard(gateway).and_then(|it| accounts.of_the_life_of(&it.report).next());
         let each = stated.into_iter().flat_map(|it| it.account.iter());
         for (access, device) in each.zip(&self.line.behind(gateway).devices) {
             device.outputs.iter().for_each(|&(at, _)| stops[at].may_lag = access.may_lag);
