@@ -35,7 +35,7 @@ The loop now takes any move, and the gateway alone decides what is too late, sin
 | Toward the safe value | For good. Before, it lapsed after `action_deadline_ms` like any other |
 | Any other | For `action_deadline_ms`, as an order does |
 
-A new writer or a restarted gateway knows nothing of that move. So the loop keeps it until its device has been in reach for 2 s, and makes it again if the device comes back further from safe. A read-back that finds an output at the value of a write that was given up no longer takes that for somebody else's move.
+A new writer or a restarted gateway knows nothing of that move. So the loop keeps it until its device has been in reach for 2 s, and makes it again by the same table if the device comes back elsewhere ([at first only toward safe](../bugs/a-switch-drops-a-bridges-correction.md)). A read-back that finds an output at the value of a write that was given up no longer takes that for somebody else's move.
 
 To let the later move only *withdraw* the earlier was the other option. It leaves the valve at 60% if the bridge lost the write, but at 5% if it delivered that.
 
@@ -47,5 +47,6 @@ To let the later move only *withdraw* the earlier was the other option. It leave
 
 ## What is left
 
+A move is dropped, even toward safe, if a single gateway restarts before control has taken it. [That is still open](../bugs/a-restart-drops-a-saved-move.md).
 After an outage of over `action_deadline_ms`, a valve that a late write has moved toward safe stays there, though a later move for more was saved. That is the deadline's purpose.
 A late write that *shuts* an output after its correction looks like a watchdog's trip, and counts as one.

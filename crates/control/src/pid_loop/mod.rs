@@ -44,6 +44,8 @@ pub struct LoopBlock {
     number: usize,
     points: LoopPoints,
     latches: bool,
+    /// Behind a pair, another life of a gateway is a switch, which voids no order.
+    is_paired: bool,
     limits: Limits,
     /// The width of the measurement's span.
     span: f64,
@@ -93,6 +95,8 @@ pub struct LoopBlock {
     is_resting: Cell<bool>,
     /// Its last move in manual, until its device has been in reach for long enough to have taken that.
     undelivered: Cell<Option<f32>>,
+    /// When a client ordered that, unless the safe state or a gateway's restart has come since.
+    ordered_at: Cell<Millis>,
     in_reach: Timer,
     /// Whether that may have been so when control lost its memory.
     may_rest: Cell<bool>,
@@ -120,6 +124,7 @@ impl LoopBlock {
             number,
             points: config.points,
             latches: config.latch,
+            is_paired: layout.line.partner(layout.gateway).is_some(),
             limits: Limits::new(layout, config),
             span: max - min,
             measurement: layout.signal(config.pv),
@@ -151,6 +156,7 @@ impl LoopBlock {
             is_faulted: layout.cell(),
             is_resting: layout.cell(),
             undelivered: layout.cell(),
+            ordered_at: layout.cell(),
             in_reach: Timer::new(layout),
             may_rest: if has_legs { Cell::ABSENT } else { layout.cell() },
             is_astir: if has_legs && config.remote.is_some() {
@@ -352,7 +358,7 @@ impl LoopBlock {
             scan.set(self.unlimited, None);
         }
         if let (Mode::Manual, Some(_), Downstream::Legs(legs)) = (mode, moved, &self.downstream) {
-            legs.note_order(scan, scan.issued(self.manual).unwrap_or_default());
+            legs.note_order(scan, scan.issued(self.manual).unwrap_or(scan.get(self.ordered_at)));
         }
         if moved.is_some() {
             scan.set(self.is_parked, mode == Mode::Tracking);

@@ -6,6 +6,7 @@ use baton_model::Mode;
 use super::{Downstream, GRACE_S, LoopBlock, Stance};
 use crate::owners::Output;
 use crate::scan::{Scan, Upset};
+use crate::split::Legs;
 
 impl LoopBlock {
     /// A move in manual counts though the device is out of reach, since it must overrule any that is still on its way.
@@ -21,7 +22,7 @@ impl LoopBlock {
         self.manual_move(scan)
     }
 
-    /// Makes the last move again if a device that was lost is found further from its safe state than that.
+    /// Makes the last move again if its device was out of reach, and is found elsewhere.
     /// Only control can remember it through a switch, a takeover or a gateway's restart.
     pub(super) fn with_undelivered_move(
         &self,
@@ -34,26 +35,38 @@ impl LoopBlock {
         let is_by_hand = self.target(scan) == Mode::Manual
             && mode != Mode::Tracking
             && upset.forced_to.is_none();
+        let has_restarted = scan.is_new_life && !self.is_paired;
+        if upset.was_safe || has_restarted {
+            scan.set(self.ordered_at, 0);
+        }
         let mut moved = moved;
-        if is_by_hand
-            && moved.is_none()
-            && upset.is_moved
-            && !scan.before.get(self.is_sound)
-            && let Some(ordered) = scan.get(self.undelivered).map(f64::from)
-            && let Some(found) = scan.read(self.output)
-            && legs.distance_from_safe(ordered) < legs.distance_from_safe(found)
-        {
-            moved = Some(ordered);
+        if is_by_hand && moved.is_some() {
+            scan.set(self.ordered_at, scan.issued(self.manual).unwrap_or_default());
+        } else if is_by_hand && upset.is_moved {
+            moved = self.move_that_stands(scan, legs);
         }
         let awaits_delivery = scan.get(self.undelivered).is_some() && moved.is_none();
         let is_delivered =
             self.in_reach.has_lasted(scan, awaits_delivery && !upset.is_lost, GRACE_S);
         if !is_by_hand || is_delivered {
             scan.set(self.undelivered, None);
+            scan.set(self.ordered_at, 0);
         } else if let Some(output) = moved {
             scan.set(self.undelivered, Some(output as f32));
         }
         moved
+    }
+
+    /// One toward the safe state stands for good. Any other stands until the deadline of an order, and undoes no stop.
+    fn move_that_stands(&self, scan: &Scan<'_>, legs: &Legs) -> Option<f64> {
+        let ordered = f64::from(scan.get(self.undelivered)?);
+        let (found, was_lost) = (scan.read(self.output)?, !scan.before.get(self.is_sound));
+        if legs.distance_from_safe(ordered) < legs.distance_from_safe(found) {
+            return (was_lost || scan.is_new_life).then_some(ordered);
+        }
+        let ordered_at = scan.get(self.ordered_at);
+        let is_in_time = ordered_at != 0 && scan.now.saturating_sub(ordered_at) < scan.deadline();
+        (was_lost && is_in_time && !legs.stand_safe(scan)).then_some(ordered)
     }
 
     /// A move of a loop that holds while those below are interrupted. No order for more may lie in wait for a device.

@@ -27,3 +27,4 @@ mod returns;
 mod revisions;
 mod rig;
 mod strategies;
+mod undelivered_moves;

@@ -1,0 +1,85 @@
+//! A move by hand outlasts the gateway that knew of it. The next one only finds the valve elsewhere.
+
+use crate::rig::Rig;
+
+/// A valve that has stood at 60% for long.
+fn by_hand(safe: &str) -> Rig {
+    let mut rig = Rig::unit(&format!(
+        "actuators = [{{ name = 'V', safe = {safe} }}]
+         loops = [{{ name = 'C', pv = 'S1', actuator = 'V', setpoint = 50, gain = 1, mode = 'manual' }}]"
+    ));
+    rig.set("T-C.MAN", 60.0);
+    rig.run(10.0);
+    assert_eq!(rig.output("T-V"), 60.0);
+    rig
+}
+
+fn order_while_it_is_lost(rig: &mut Rig, output: f64) {
+    rig.lose("T-V", true);
+    rig.run(0.3);
+    rig.set("T-C.MAN", output);
+    rig.run(0.2);
+}
+
+fn after_its_return_at(rig: &mut Rig, found: f32) -> f32 {
+    rig.lose("T-V", false);
+    rig.find("T-V", found);
+    rig.run(0.5);
+    rig.output("T-V")
+}
+
+#[test]
+fn a_move_for_a_lost_device_stands_until_its_deadline_and_for_good_if_it_is_toward_safe() {
+    for (safe, ordered, found, after_a_long_outage) in [
+        ("0", 65.0, 5.0, 5.0),
+        ("0", 10.0, 95.0, 10.0),
+        ("100", 55.0, 95.0, 95.0),
+        ("'hold'", 65.0, 5.0, 5.0),
+        ("'hold'", 10.0, 60.0, 60.0),
+    ] {
+        let stands = [4.0, 6.0].map(|outage_s| {
+            let mut rig = by_hand(safe);
+            order_while_it_is_lost(&mut rig, ordered.into());
+            rig.run(outage_s);
+            after_its_return_at(&mut rig, found)
+        });
+        assert_eq!(stands, [ordered, after_a_long_outage], "safe = {safe}");
+    }
+}
+
+#[test]
+fn it_opens_no_valve_that_a_watchdog_may_have_shut() {
+    let mut rig = by_hand("0");
+    order_while_it_is_lost(&mut rig, 65.0);
+    assert_eq!(after_its_return_at(&mut rig, 0.0), 0.0);
+}
+
+#[test]
+fn a_device_that_had_no_order_stays_where_it_is_found() {
+    let mut rig = by_hand("0");
+    rig.lose("T-V", true);
+    rig.run(0.5);
+    assert_eq!(after_its_return_at(&mut rig, 30.0), 30.0);
+}
+
+#[test]
+fn only_a_move_toward_safe_outlasts_a_gateway_that_dies_before_writing_it() {
+    let stands = [0.0, 90.0].map(|ordered| {
+        let mut rig = by_hand("0");
+        rig.set("T-C.MAN", ordered);
+        rig.run(0.1);
+        rig.power_off_gateways(1.5);
+        after_its_return_at(&mut rig, 60.0)
+    });
+    assert_eq!(stands, [0.0, 60.0]);
+}
+
+#[test]
+fn so_does_one_that_is_saved_as_its_gateway_restarts() {
+    baton_known::still_fails("a-restart-drops-a-saved-move", "it stays open", || {
+        let mut rig = by_hand("0");
+        rig.set("T-C.MAN", 0.0);
+        rig.power_off_gateways(1.5);
+        assert_eq!(after_its_return_at(&mut rig, 60.0), 0.0, "it stays open");
+    });
+}
