@@ -34,6 +34,11 @@ impl Actuators {
         self.upsets = self.upsets.wrapping_add(is_news.into());
     }
 
+    /// An idle spare reads no outputs, so a safe state that it once found says nothing of a device that is out of reach now.
+    pub fn forget_observations(&mut self) {
+        self.each.iter_mut().for_each(|actuator| actuator.was_safe = false);
+    }
+
     /// They give the safe state. If commands return first, control goes on from where it was.
     pub fn leave_to_the_watchdogs(&mut self) {
         self.hold_until = None;

@@ -397,6 +397,9 @@ impl Gateway {
 
     fn take_up(&mut self, duty: Duty) {
         let Some(pair) = self.pair.as_mut().filter(|pair| pair.duty != duty) else { return };
+        if pair.duty == Duty::Spare {
+            self.actuators.forget_observations();
+        }
         if pair.duty == Duty::Spare || duty != Duty::Writer {
             pair.await_readings();
         }

@@ -1,4 +1,4 @@
-//! A writer is lost around a motor's start, and nobody hears whether it wrote that.
+//! A writer is lost around a motor's start, and the spare must tell whether that runs.
 
 use baton_control::Trip;
 use baton_sim::Device;
@@ -126,4 +126,31 @@ fn whenever_the_writer_is_lost_a_start_is_made_once_or_raises_a_trip_and_nothing
     });
     let tripped = trips.iter().filter(|&&it| it).count();
     assert!((1..=12).contains(&tripped), "{tripped} of 120 starts were in doubt");
+}
+
+#[test]
+fn a_spare_that_once_saw_a_motor_at_rest_does_not_stop_it_while_its_device_is_briefly_away() {
+    over_seeds(4, |seed| {
+        let mut story = about_to_start(seed);
+        story.wait(1_000);
+        story.order(A, &[("T1-M.CMD", 0.0)]);
+        story.wait(1_000);
+        let (writer, spare) = (story.writer(G1), story.spare(G1));
+        story.restart(&[spare]);
+        story.wait(5_000);
+        story.forget();
+        story.order(A, &[("T1-M.CMD", 1.0)]);
+        story.wait(3_000);
+
+        let away =
+            [writer, spare].map(|it| story.inject(Fault::DeviceLost(gateway(it), Device::Pump)));
+        story.wait(400);
+        story.deal(Blow::WriterKilled);
+        story.wait(400);
+        away.into_iter().for_each(|it| story.heal(it));
+        story.wait(2_000);
+        assert_eq!(story.writer(G1), spare, "{seed}");
+        assert_eq!((story.motors_moves(), story.motors_trip()), (vec![100.0], None), "{seed}");
+        story.end();
+    });
 }
