@@ -900,6 +900,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A bridge delivers a corrected order](a-bridge-delivers-a-corrected-order.md)
 - [A program that faulted was rolled out to every line](a-faulting-program-passes-the-first-line.md)
 - [A missed start passes an unsaved interlock](a-missed-start-passes-an-unsaved-interlock.md) (open)
+- [A holder that is cut off repeats a stop](a-cut-off-holder-repeats-a-stop.md) (open)
 - [A plan takes an unheard batch for none](a-plan-takes-an-unheard-batch-for-none.md)
 - [A refused release ends a later force](a-refused-release-ends-a-later-force.md)
 - [A restored line repeats batch numbers](a-restored-line-repeats-batch-numbers.md)

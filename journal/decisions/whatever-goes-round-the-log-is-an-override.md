@@ -97,3 +97,14 @@ The model got *absences* for the first of these and for inherited values. It hol
 **It is no smaller.** The design expected to lose over 1,000 lines here. Without tests, `points`, `log` and `control` went from 33,093 lines to 33,337 as it landed. Merges must still be replayed, and keys and inherited values came back. The gain is in the kinds of order, of which one is left, and in the bugs.
 
 **A bare `--drop` lifted an emergency stop that a reseed had kept.** An outside test found it. To the log such a value is no stop, since it was once saved in order, and the list took its kind from there. The list now calls anything a stop that the saved value would lift.
+
+**The same test found four more, all where a survivor lags or a gateway is away.** The model has one gateway, and tells values apart by their writes, so it could show only the last.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| A survivor's emergency stop got 202, was cleared, and never reached a gateway that was away | The table had only the last value | Each value keeps the last stop that it replaced, and the log takes that as a fleeting halt |
+| A survivor's old write opened a valve over a later saved stop, at a blackout or a reseed | A missed entry counted only if its *value* differed, and it often equals the older saved one | A slot keeps the id of its last override. If it has gone back to the log since, that is news whatever the value |
+| A lagging gateway's older value beat another's later one | Found values had one id, or the later finder had the higher | Their base is the state's position, and that decides |
+| A survivor showed a stop that control lacked | A table fed no state that had been driven since | A stop does, since it outlasts any entry until the log has heard of it |
+
+A table first kept only 1,024 keys, to fit in one entry, which broke the promise of 16,384. It keeps 32,768 again. The newest go with the values, and the rest follow. An older key is saved as a success even if its write gave way.

@@ -202,7 +202,7 @@ impl Settings {
         unsaved
     }
 
-    /// What `state` has from entries that this copy lacks.
+    /// What `state` has from entries that this copy lacks: other values, and those that have ended an override.
     pub fn missed(&self, section: &Section, state: &State) -> Vec<(PointId, Setting)> {
         let (reader, mut missed) = (Reader::new(self, section, state), Vec::new());
         let Some(position) = section.position(state).filter(|&it| it > self.through) else {
@@ -210,11 +210,9 @@ impl Settings {
         };
         for &(point, slot) in &section.settings {
             let held = slot.get(state);
-            let values = [self.committed(slot).value, self.latest(slot).value];
-            if held.author == Author::Log
-                && values != [held.value; 2]
-                && reader.offer(slot).is_none()
-            {
+            let differs = [self.committed(slot).value, self.latest(slot).value] != [held.value; 2];
+            let is_news = held.author == Author::Log && (differs || self.has_outlived(slot, held));
+            if is_news && reader.offer(slot).is_none() {
                 let used = Setting::new(held.value, position, Writer::Client(None));
                 missed.push((point, Setting { is_single: held.is_single, ..used }));
             }
@@ -337,11 +335,10 @@ impl<'a> Reader<'a> {
         let taken = self.position.unwrap_or_default();
         let mut repeated = settings.repeated.get(&slot.index).into_iter().flatten();
         let each = settings.each.get(&slot.index).into_iter().flatten();
-        let is_untold = |halt: &&Setting| each.clone().all(|it| it.position != halt.position);
+        let is_untold = |halt: &&Setting| each.clone().all(|it| it.turn() != halt.turn());
         let untold = settings.fleeting.get(&slot.index).into_iter().flatten().filter(is_untold);
-        let is_hidden = |it: &&Setting| {
-            it.position > taken && it.position < entry.position && !held.has_had(it)
-        };
+        let is_hidden =
+            |it: &&Setting| it.position > taken && it.turn() < entry.turn() && !held.has_had(it);
         let mut hidden = Vec::from_iter(untold.chain(each.clone()).filter(is_hidden).copied());
         hidden.sort_by_key(Setting::turn);
         let repeats = repeated.find(|turn| turn.0 > taken).copied();

@@ -94,7 +94,10 @@ impl Override {
 
     /// Whether it counts in place of another. The later does, unless control wrote it without knowing of a stop.
     pub fn outranks(&self, other: &Self) -> bool {
-        if self.id > other.id {
+        if self.id == other.id {
+            // Two sections have found them in use, and one had more of the log.
+            self.base > other.base
+        } else if self.id > other.id {
             other.kind != OverrideKind::Stop || self.last_of_clients() >= other.id
         } else {
             self.kind == OverrideKind::Stop && other.last_of_clients() < self.id

@@ -89,7 +89,7 @@ pub enum Notice {
     Revised(Writes),
     /// These are now all the entries beyond those that a survivor runs on, though it cannot tell that they are saved.
     Alone(Writes),
-    /// All the values of this copy's table that the log leaves standing. It comes before any standing above
+    /// All the values of this copy's table that the log leaves standing, and the last stop that each has replaced. It comes before any standing above
     /// CatchingUp, after each change, and after [`Self::Revised`].
     Table(Vec<(PointId, Override)>),
     /// These are now all the committed lines that are in use. It comes before the settings of the same entries.

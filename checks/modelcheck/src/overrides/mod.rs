@@ -301,7 +301,7 @@ impl Overrides {
             self.has_absences
                 && it.author == Author::Client
                 && it.id > section.last_id
-                && it.id.epoch >= section.epoch
+                && (it.value.is_stop || it.id.epoch >= section.epoch)
         };
         if table.is_some_and(is_missed) || !self.keeps(Rule::TableFeedsNoLivingState) {
             section.held = self.foremost(section.held, table);

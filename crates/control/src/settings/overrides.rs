@@ -44,6 +44,14 @@ impl Settings {
         self.latest(slot).value == held.value && !may_stand
     }
 
+    /// Whether a slot has gone back to the log after an override that still stands for this copy.
+    pub(super) fn has_outlived(&self, slot: Slot, held: Held) -> bool {
+        let marks = self.marks_of(slot);
+        let own = self.overrides.get(&slot.index).into_iter().flatten().map(|it| it.0);
+        held.author == Author::Log
+            && own.chain(marks.listed).any(|it| it.id <= held.id && it.stands(&marks))
+    }
+
     /// What the log has said of a point's overrides, if it has ever had one.
     fn told_marks(&self, slot: Slot) -> Option<&OverrideMarks> {
         let presumed = self.alone.as_ref().and_then(|alone| alone.marks.get(&slot.index));
@@ -92,16 +100,18 @@ impl Reader<'_> {
         let mut untaken = Vec::new();
         // A log that lags may list what the state has seen end.
         if let Some(listed) = marks.listed.filter(|_| self.is_level) {
-            let has_later = held.author == Author::Control
-                || held.clients_override().is_some_and(|it| it.stands(&marks));
-            if listed.id > held.id || !has_later {
+            let is_later = match held.clients_override() {
+                Some(it) => !it.stands(&marks) || listed.outranks(&it),
+                None => held.author == Author::Log || listed.id > held.id,
+            };
+            if is_later {
                 untaken.push((listed, None));
             }
         }
-        for &(it, issued) in overrides.get(&slot.index).into_iter().flatten() {
-            if self.has_missed(slot, held, &it) {
-                untaken.push((it, issued));
-            }
+        // Only the last can be the point's value. The others are the writes that it has replaced.
+        let own = overrides.get(&slot.index).map_or(&[][..], Vec::as_slice);
+        if own.last().is_some_and(|(it, _)| self.has_missed(slot, held, it) && it.stands(&marks)) {
+            untaken.extend(own.iter().filter(|(it, _)| self.has_missed(slot, held, it)));
         }
         untaken.retain(|(it, _)| it.stands(&marks));
         let last = untaken.iter().copied().reduce(|a, b| if a.0.outranks(&b.0) { a } else { b })?;
@@ -119,14 +129,15 @@ impl Reader<'_> {
     }
 
     /// Whether one of this copy's overrides is later than all that the state has. If another holder has driven the
-    /// state since, that may have given it a later entry, which this copy cannot know.
+    /// state since, that may have given it a later entry, which this copy cannot know. A stop outlasts that.
     fn has_missed(&self, slot: Slot, held: Held, it: &Override) -> bool {
         // What has come from a state can be news only to a lost one.
         if matches!(it.kind, OverrideKind::Control { .. }) || it.is_inherited() {
             return self.position.is_none();
         }
-        it.id > held.id
-            && (it.id.epoch >= self.section.epoch(self.state) || slot.is_unread(self.state))
+        let is_driven_since =
+            it.id.epoch < self.section.epoch(self.state) && !slot.is_unread(self.state);
+        it.id > held.id && (it.kind == OverrideKind::Stop || !is_driven_since)
     }
 
     /// The log's value, if the log has ended the state's override.
@@ -152,17 +163,25 @@ impl Reader<'_> {
 
     /// A reseed moves nothing: a value in use that it has given up becomes an override.
     pub(super) fn given_up_by_a_reseed(&self, slot: Slot, held: Held) -> Option<Offer> {
-        let (position, base) = (self.position?, self.settings.newest());
-        if position.reseed() >= base.reseed() || held.author != Author::Log {
+        let (base, newest) = (self.position?, self.settings.newest());
+        if newest.reseed() == 0 || held.author != Author::Log || !self.is_level {
             return None;
         }
         let entry = self.settings.latest(slot);
-        let is_given_up = entry.value != held.value && entry.position <= position;
+        let differs = entry.value != held.value;
+        let is_passed = base.reseed() < newest.reseed() && entry.position <= base;
+        // A table may also save a value that one of the given-up entries had replaced.
+        let is_given_up = is_passed && (differs || self.settings.has_outlived(slot, held))
+            || differs && held.has_had(&entry);
         if !is_given_up || slot.is_record || slot.is_outdated(self.state) {
             return None;
         }
-        // It is later than all that the log knows of, and earlier than the survivor's writes, whenever its table lands.
         let OverrideMarks { ended, replied, listed, .. } = self.settings.marks_of(slot);
+        // Another section had more of the log.
+        if listed.is_some_and(|it| it.base >= base) {
+            return None;
+        }
+        // It is later than all that the log knows of, and earlier than the survivor's writes, whenever its table lands.
         let known = listed.map(|it| it.id).unwrap_or_default().max(ended).max(replied).max(held.id);
         let id = OverrideId::start_of(self.section.epoch(self.state)).max(known.next());
         let it = Override { id, value: held.value, base, kind: OverrideKind::Setting };

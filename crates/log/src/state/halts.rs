@@ -50,11 +50,14 @@ impl State {
     /// The entry at this position has just written its values.
     pub(super) fn note_halting(&mut self, halting: &Halting, position: Position) {
         for &register in &halting.fleeting {
-            let value = self.at(register).value;
-            let halts = self.annex.halts.entry(register).or_default();
-            halts.retain(|it| it.1 != value);
-            halts.push((position, value));
-            halts.drain(..halts.len().saturating_sub(MOST_VALUES));
+            self.note_halt(register, self.at(register).value, position);
         }
+    }
+
+    pub(super) fn note_halt(&mut self, register: Register, value: f64, position: Position) {
+        let halts = self.annex.halts.entry(register).or_default();
+        halts.retain(|it| it.1 != value);
+        halts.push((position, value));
+        halts.drain(..halts.len().saturating_sub(MOST_VALUES));
     }
 }

@@ -204,7 +204,7 @@ fn a_report_of_overrides_keeps_its_bytes() {
         table.keep(1, vec![reported.matched_by(Version(7, 0, 8, 0))], key);
     }
     let value = |name: u8, kind: &[u8]| {
-        [&[1, 3, 4, 5][..], kind, &[0, 1, 1, name], &[0; 8], &[1, 1, b'v'], &[1, 7, 0, 8, 0]]
+        [&[1, 3, 4, 5][..], kind, &[0, 1, 1, name], &[0; 8], &[1, 1, b'v'], &[1, 7, 0, 8, 0, 0]]
             .concat()
     };
     let values = [value(b'y', &[1]), value(b'x', &[0]), value(b'z', &[2, 1, 2])].concat();

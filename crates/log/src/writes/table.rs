@@ -2,9 +2,9 @@
 //!
 //! It goes to the log as one entry, so no copy shows a part of a write that the log has not beaten.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use baton_model::{OverrideId, OverrideKind};
+use baton_model::{KeyId, OverrideId, OverrideKind};
 use serde::{Deserialize, Serialize};
 
 use super::LARGEST_REQUEST;
@@ -16,7 +16,9 @@ pub const MOST_TABLE_POINTS: usize = 5_000;
 /// Nor more bytes, so that they fit in one entry with every key, however long the names are.
 const MOST_SETTING_BYTES: usize = 320 << 10;
 /// A repeat of an older write is taken for a new one.
-pub const MOST_TABLE_KEYS: usize = 1_024;
+pub const MOST_TABLE_KEYS: usize = 2 * KeyId::MOST_KEPT;
+/// The newest so many go with the values, and the rest in later entries.
+const MOST_REPORTED_KEYS: usize = 1_024;
 /// What an entry needs besides its values and keys.
 const ENTRY_OVERHEAD: usize = 64;
 
@@ -76,8 +78,7 @@ impl Table {
     pub(crate) fn lacks_inherited(&self, reported: &Reported) -> bool {
         let it = reported.get();
         let known = self.inherited.get(&reported.name).map(Reported::get);
-        known
-            .is_none_or(|known| it.outranks(&known) || it.id == known.id && it.value != known.value)
+        known.is_none_or(|known| it.outranks(&known))
     }
 
     pub(crate) fn inherit(&mut self, reported: Reported) {
@@ -104,8 +105,9 @@ impl Table {
         if !write.iter().any(is_setting) {
             return Ok(());
         }
+        let write = Vec::from_iter(write.iter().map(|it| it.clone().replacing(self.get(&it.name))));
         let mut after = BTreeMap::new();
-        for reported in self.values().chain(write) {
+        for reported in self.values().chain(&write) {
             after.insert(&reported.name, reported);
         }
         let values = settings_among(after.into_values());
@@ -128,6 +130,8 @@ impl Table {
         }
         for reported in write {
             if self.get(&reported.name).is_none_or(|kept| reported.get().outranks(&kept.get())) {
+                let earlier = self.get(&reported.name);
+                let reported = reported.replacing(earlier);
                 self.values.insert(reported.name.clone(), (reported, token));
             }
         }
@@ -142,9 +146,10 @@ impl Table {
         self.values.len() < before
     }
 
-    /// The next entry. Only stops and control's writes can be too many for it, and the rest of those go in the next.
+    /// The next entry. Only stops, control's writes and keys can be too many for it, and the rest of those go in the next.
     pub fn report(&self) -> Report {
-        let keys = self.keys.iter().map(|kept| (kept.key.clone(), kept.id, kept.version)).collect();
+        let newest = self.keys.range(self.keys.len().saturating_sub(MOST_REPORTED_KEYS)..);
+        let keys = newest.map(|kept| (kept.key.clone(), kept.id, kept.version)).collect();
         let values = settings_among(self.values());
         let mut report = Report { is_table: true, values, keys, spent: Vec::new() };
         let mut bytes = size_of(&report) + ENTRY_OVERHEAD;
@@ -165,7 +170,8 @@ impl Table {
                 self.values.remove(&reported.name);
             }
         }
-        self.keys.retain(|kept| judged.keys.iter().all(|(told, ..)| *told != kept.key));
+        let told = BTreeSet::from_iter(judged.keys.iter().map(|(key, ..)| &key.name));
+        self.keys.retain(|kept| !told.contains(&kept.key.name));
     }
 }
 
@@ -198,7 +204,7 @@ mod tests {
     }
 
     #[test]
-    fn all_settings_and_keys_go_in_the_first_entry_however_many_stops_there_are() {
+    fn all_settings_and_the_newest_keys_go_in_the_first_entry_however_many_stops_there_are() {
         let mut table = Table::default();
         let mut taken = 0;
         while table.check_room(&settings(taken..taken + 50, 100)).is_ok() {
@@ -215,17 +221,19 @@ mod tests {
         }
         let first = table.report();
         assert_eq!(first.values.iter().filter(|it| is_setting(it)).count(), taken);
-        assert_eq!(first.keys.len(), MOST_TABLE_KEYS);
+        assert_eq!(first.keys.len(), MOST_REPORTED_KEYS);
+        assert!(table.key_named(&format!("{:LONGEST_KEY$}", 0)).is_some());
 
-        let mut reported = 0;
+        let (mut reported, mut keys) = (0, 0);
         while !table.is_empty() {
             let report = table.report();
-            assert!(!report.values.is_empty());
+            assert!(!report.values.is_empty() || !report.keys.is_empty());
+            keys += report.keys.len();
             reported += report.values.len();
             table.forget(&report);
             assert!(size_of(&Request::from(Operation::Override(report.into()))) <= LARGEST_REQUEST);
         }
-        assert_eq!(reported, taken + 4_000);
+        assert_eq!((reported, keys), (taken + 4_000, 4_000));
     }
 
     #[test]

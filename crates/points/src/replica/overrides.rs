@@ -137,7 +137,12 @@ impl Overrides {
             let it = Override { id, value, base, kind: OverrideKind::Setting };
             cx.log.inherit(cx.now, reported(cx, point, it));
         }
-        self.missed.extend(writes.settings);
+        for (point, missed) in writes.settings {
+            // One gateway may have had more of the log than another.
+            if self.missed.get(&point).is_none_or(|known| known.position <= missed.position) {
+                self.missed.insert(point, missed);
+            }
+        }
         self.current_to = None;
     }
 
@@ -270,7 +275,10 @@ impl Overrides {
         }
         let table = Vec::from_iter(table);
         if table != self.told {
-            cx.effects.notify(Notice::Table(table.clone()));
+            let kept = |point| cx.log.table().get(cx.line.catalog.point(point).name);
+            let passed = self.own.iter().filter_map(|it| Some((it.0, kept(it.0)?.passed()?)));
+            let all = passed.chain(table.iter().copied()).collect();
+            cx.effects.notify(Notice::Table(all));
             self.told = table;
         }
 
@@ -303,7 +311,7 @@ impl Overrides {
         let mut entries = self.uncommitted.clone();
         for (&point, missed) in &self.missed {
             let known = entries.get(&point).copied().unwrap_or(cx.setting(point));
-            if counts(missed) && missed.position > known.position && missed.value != known.value {
+            if counts(missed) && missed.position > known.position {
                 entries.insert(point, *missed);
             }
         }
@@ -313,7 +321,9 @@ impl Overrides {
     fn whole_writes(&self, cx: &Context) -> BTreeMap<PointId, Unsaved> {
         let (entries, mut all) = (self.entries(cx, |missed| missed.is_single), BTreeMap::new());
         for (&point, entry) in &entries {
-            all.insert(point, Unsaved { value: entry.value, is_override: false });
+            if self.uncommitted.contains_key(&point) || entry.value != cx.cell(point).value {
+                all.insert(point, Unsaved { value: entry.value, is_override: false });
+            }
         }
         for &(point, it) in &self.own {
             if entries.get(&point).is_none_or(|entry| entry.position <= it.base) {

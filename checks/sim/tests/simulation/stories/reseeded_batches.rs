@@ -169,3 +169,38 @@ fn a_reseed_keeps_a_missed_batch_that_feeds_a_calculation_whole_or_not_at_all() 
     assert!([[70.0, 1.0], [80.0, 2.0]].contains(&left), "half a batch");
     story.assert_in_use(&[A, B, C], WANT, 80.0);
 }
+
+/// C's write was listed, and then ended by a write of the value that C has as saved. C knows of neither.
+#[test]
+fn a_survivors_write_that_has_had_its_turn_comes_back_at_no_blackout_or_reseed() {
+    for reseeds in [false, true] {
+        let (mut story, before, cut) = without_c();
+        story.plane = None;
+        let apart = story.part(&[C, G1, G2], &[A, B]);
+        story.wait(4_000);
+        story.survive(C, false);
+        story.wait(1_000);
+        let own = write_batch(&mut story, C);
+        story.kill(&[C]);
+        story.heal(apart);
+        story.wait(10_000);
+        story.assert_listed(&[A, B], POINTS[0], [before, own]);
+        save(&mut story, &[(POINTS[0], before)]);
+        story.kill(&[A, B]);
+        story.start(&[C]);
+        story.wait(4_000);
+        story.survive(C, false);
+        story.wait(1_000);
+        if reseeds {
+            lose_the_other_disks(&mut story, cut);
+            story.start(&[A, B]);
+            reseed(&mut story);
+        } else {
+            story.restart(&[C, G1, G2]);
+            story.wait(4_000);
+            story.survive(C, false);
+            story.wait(2_000);
+        }
+        assert_eq!(followed(&mut story), before, "reseeds: {reseeds}");
+    }
+}

@@ -170,3 +170,32 @@ fn a_survivors_later_write_has_the_later_version_though_control_has_it_first() {
     assert!(versions[0] < versions[1], "{versions:?}");
     story.end();
 }
+
+/// The safe state leaves this motor running, so only the interlock can stop it.
+#[test]
+fn a_gateway_that_was_away_gets_a_survivors_interlock_though_it_has_been_cleared() {
+    for is_back_under_the_token in [true, false] {
+        let amendments = &[
+            (r#"interlocks = ["T1-TE > 98"]"#, "interlocks = ['RCP0001 > 0.5']"),
+            (r#"name = "M", safe = 0"#, r#"name = "M", safe = "hold""#),
+        ];
+        let mut story = Story::steady(Setup { has_logic: true, amendments, ..Setup::default() }, 0);
+        story.order(A, &[unsaved_halts::START]);
+        story.wait(1_000);
+        story.kill(&[B, C]);
+        story.make_survivor(A);
+        story.plane = None;
+        let away = story.part(&[G1], &[A, B, C]);
+        for value in [1.0, 0.0] {
+            unsaved_halts::answer_to(&mut story, A, &[("T1-RCP0001", value)]);
+        }
+        story.wait(4_000);
+        if !is_back_under_the_token {
+            story.start(&[B, C]);
+            story.wait(5_000);
+        }
+        assert!(unsaved_halts::runs(&mut story));
+        story.heal(away);
+        story.within(10_000, |story| !unsaved_halts::runs(story));
+    }
+}

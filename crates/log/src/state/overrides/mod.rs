@@ -38,6 +38,8 @@ pub struct Reported {
     matched_by: Option<Version>,
     /// The version that a survivor has told its client.
     told: Option<Version>,
+    /// The last stop that it has replaced in a table. A gateway that was away must still get that.
+    passed: Option<StoredOverride>,
 }
 
 /// By register, for those that have ever had an override.
@@ -64,7 +66,14 @@ impl Report {
 impl Reported {
     /// An override that stops nothing.
     pub fn new(name: String, it: Override) -> Self {
-        Self { name, stored: it.into(), voids: Vec::new(), matched_by: None, told: None }
+        Self {
+            name,
+            stored: it.into(),
+            voids: Vec::new(),
+            matched_by: None,
+            told: None,
+            passed: None,
+        }
     }
 
     /// The same, for one that makes void the earlier writes of these points. A stop's own point is among them.
@@ -83,6 +92,24 @@ impl Reported {
     #[must_use]
     pub fn told(self, version: Version) -> Self {
         Self { told: Some(version), ..self }
+    }
+
+    /// The same, as it takes the place of this one in a table.
+    pub(crate) fn replacing(self, earlier: Option<&Self>) -> Self {
+        let passed = match earlier {
+            Some(it)
+                if it.get().kind == OverrideKind::Stop && it.get().value != self.get().value =>
+            {
+                Some(it.stored)
+            }
+            _ => earlier.and_then(|it| it.passed),
+        };
+        Self { passed, ..self }
+    }
+
+    /// The last stop that it has replaced so.
+    pub fn passed(&self) -> Option<Override> {
+        self.passed.map(Into::into)
     }
 
     /// Its point's.
@@ -218,6 +245,9 @@ impl State {
             marks.end(&it);
             let present = self.as_read(register).version;
             self.save_override(register, it, change);
+            if let Some(stop) = reported.passed().filter(|stop| stop.stands(&before)) {
+                self.note_halt(register, stop.value, change.position);
+            }
             if let Some(told) = reported.told {
                 self.keep_told_version(register, (present, told), change);
             }

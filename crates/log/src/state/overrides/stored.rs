@@ -59,7 +59,7 @@ pub(super) fn serialize<S: Serializer>(all: &[Reported], to: S) -> Result<S::Ok,
     for run in all.chunk_by(|one, next| head(one) == head(next)) {
         let (id, base, kind, told) = head(&run[0]);
         let values = Vec::from_iter(
-            run.iter().map(|it| (&it.name, it.stored.value, &it.voids, it.matched_by)),
+            run.iter().map(|it| (&it.name, it.stored.value, &it.voids, it.matched_by, it.passed)),
         );
         runs.push(Run { id, base, kind, told, values });
     }
@@ -69,9 +69,9 @@ pub(super) fn serialize<S: Serializer>(all: &[Reported], to: S) -> Result<S::Ok,
 pub(super) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Reported>, D::Error> {
     let mut all = Vec::new();
     for Run { id, base, kind, told, values } in Vec::<Run<Vec<_>>>::deserialize(from)? {
-        for (name, value, voids, matched_by) in values {
+        for (name, value, voids, matched_by, passed) in values {
             let stored = StoredOverride { id, value, base, kind };
-            all.push(Reported { name, stored, voids, matched_by, told });
+            all.push(Reported { name, stored, voids, matched_by, told, passed });
         }
     }
     Ok(all)
