@@ -17,3 +17,13 @@ Falling silent sooner changed no figure in about 1,000 takeovers on twelve slow 
 
 **Tried.** Long probes to every gateway on every network filled a deep queue, even when they were not repeated, and output stopped for 2.7 s. So where no report has been lost for 10 s, only one link is proved.
 Making a candidate wait 1.2 s for every link, and not 0.8, left 5 of 24 runs of the new story late.
+
+## Jitter that passes for a narrow link
+
+**Showed.** Seed 45 of the last story took 2.15 s, once the draws had moved. Over 24 other draws, 1,152 runs, one was late before that move and one after it, so the miss was older. Those two were not traced.
+
+**Cause.** On the congested network, jitter passed three trials of the network's width, and the standby took it for narrow for 5 s. A narrow network never counts as lossy, so that standby proved one link of four, and was elected with a bad one. Its gateway then had to be dark for seven cycles, and a second useless standby had its turn, before a sound one stood.
+
+**Fix.** A candidate that takes the network for narrow, and has lost a report, proves every link, but one after another. A deep queue then still has only one long probe in it.
+
+**Not built.** To prove the links in turn on every slow network would add a round trip for each gateway to takeovers that lose nothing. More trials of the width would find a link that really has narrowed later.

@@ -398,10 +398,11 @@ impl Detector {
 
     /// Whether the network has lately lost a report, and has room for the repeats that this calls for.
     pub fn is_lossy(&self, now: LocalTime) -> bool {
-        !self.is_narrow
-            && self
-                .missed_report_at
-                .is_some_and(|at| now - at < self.timing.cycle * figures::LOSSY_CYCLES)
+        !self.is_narrow && self.has_lost_a_report(now)
+    }
+
+    pub fn has_lost_a_report(&self, now: LocalTime) -> bool {
+        self.missed_report_at.is_some_and(|at| now - at < self.timing.cycle * figures::LOSSY_CYCLES)
     }
 
     /// How often to renew. A slow network spends part of each lease in delivering it, so that less is

@@ -51,6 +51,8 @@ impl Links {
             _ if needed_for >= patience => 0,
             _ if detector.queued >= timing.cycle * figures::QUEUED_CYCLES => 0,
             true => usize::MAX,
+            // Jitter can make a lossy network pass for a narrow one. One proof after another suits both.
+            false if detector.has_lost_a_report(now) => 1,
             false => usize::from(self.proven.is_empty()),
         };
         let mut unproven: Vec<_> = detector.reach(now).without(self.proven).iter().collect();
@@ -94,12 +96,8 @@ mod tests {
     use super::*;
     use crate::{Quote, Report, Start};
 
-    /// The last command came at one second. A proof was made from `since_ms` on, and the holder is suspected at 1.9 s.
-    fn is_proof_kept(since_ms: u64) -> bool {
-        let at = |millis| Now::default() + Duration::from_millis(millis);
-        let (gateway, now) = (GatewayId(0), at(1_900));
-        let mut detector = Detector::new(&baton_model::example(3), CopyId(0));
-        let report = Report {
+    fn report(gateway: GatewayId, now: Now) -> Report {
+        Report {
             has_own_epoch: true,
             quote: Quote { gateway, stamp: Stamp::new(BootId(1), now.local), fence: Epoch(9) },
             ready: true,
@@ -113,8 +111,15 @@ mod tests {
             response_timeout: Duration::ZERO,
             pair: None,
             voters: 0,
-        };
-        detector.hear(now, report);
+        }
+    }
+
+    /// The last command came at one second. A proof was made from `since_ms` on, and the holder is suspected at 1.9 s.
+    fn is_proof_kept(since_ms: u64) -> bool {
+        let at = |millis| Now::default() + Duration::from_millis(millis);
+        let (gateway, now) = (GatewayId(0), at(1_900));
+        let mut detector = Detector::new(&baton_model::example(3), CopyId(0));
+        detector.hear(now, report(gateway, now));
         let mut links = Links::new(at(since_ms).local);
         links.proven.insert(gateway);
         links.forget_if_older_than_the_outage(now.local, &detector);
@@ -124,5 +129,26 @@ mod tests {
     #[test]
     fn a_link_is_proved_again_only_if_its_proof_may_be_from_before_the_holder_failed() {
         assert_eq!([900, 1_100, 1_500].map(is_proof_kept), [false, false, true]);
+    }
+
+    #[test]
+    fn on_a_narrow_network_that_loses_reports_every_link_is_proved_in_turn() {
+        let (line, gateways) = (baton_model::example(3), [GatewayId(0), GatewayId(1)]);
+        for (apart_ms, second) in [(100, None), (200, Some(gateways[1]))] {
+            let now = Now::default() + Duration::from_millis(1_000 + apart_ms);
+            let mut detector = Detector::new(&line, CopyId(0));
+            detector.is_narrow = true;
+            for at in [Now::default() + Duration::from_secs(1), now] {
+                for gateway in gateways {
+                    detector.hear(at, report(gateway, at));
+                }
+            }
+            let mut links = Links::new(now.local);
+            for wanted in [Some(gateways[0]), second, None] {
+                let unproven = links.unproven(now.local, Duration::ZERO, &detector, &line.timing);
+                assert_eq!(unproven, Gateways::from_iter(wanted));
+                links.proven = Gateways::from_iter(links.proven.iter().chain(wanted));
+            }
+        }
     }
 }
