@@ -19,5 +19,7 @@ None of those was built.
 
 [The guide](../../docs/points.md#a-survivor) says what such a survivor shows.
 
-**Ended** with [overrides](../decisions/whatever-goes-round-the-log-is-an-override.md), by the third way after all. A listed override is a part of a write too, so a reading needed a place for such parts. `value`, `unsaved` and `last_known` are now each whole, and `in_use` has what only a gateway knows.
+**It is a limit.** [Overrides](../decisions/whatever-goes-round-the-log-is-an-override.md) took the third way after all. A listed override is a part of a write too, so a reading needed a place for such parts. `value`, `unsaved` and `last_known` are now each whole, and `in_use` has what only a gateway knows.
 The cost is the one in the table: a client that does not know that field shows the saved value, though with the quality `unsaved`.
+
+That was first called a fix. A second reader, a model, showed that every display still has the half, and agreed that no design can have the rest.

@@ -220,6 +220,7 @@ mod tests {
         assert!(clock.trouble().unwrap().contains("3600 s fast"));
     }
 
+    // Limit: a-history-that-starts-alone-has-one-clock
     #[test]
     fn a_confirmed_time_goes_on_through_steps_that_nobody_can_check_and_says_so() {
         let clock = Clock::default();
@@ -235,6 +236,7 @@ mod tests {
         assert_eq!((leap(&clock, 0, &[0]), clock.trouble()), (3_600, None));
     }
 
+    // Limit: a-history-that-starts-alone-has-one-clock
     #[test]
     fn a_clock_that_was_never_confirmed_is_followed_in_doubt_until_a_copy_is_heard() {
         let clock = Clock::default();

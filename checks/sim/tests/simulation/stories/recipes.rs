@@ -349,9 +349,11 @@ fn assert_in_time_under_recipes(seed: u64) {
 }
 
 /// About one in 80 was late while a copy that lacked several recipes could be elected.
+/// `RECIPE_SEEDS=10000` runs more of them, and so finds another [`LATE_SEED`] when the draws have moved.
 #[test]
 fn no_takeover_under_a_stream_of_recipes_is_late_at_a_restarted_gateway() {
-    over_seeds(800, assert_in_time_under_recipes);
+    let seeds = std::env::var("RECIPE_SEEDS").map_or(800, |it| it.parse().expect("a whole number"));
+    over_seeds(seeds, assert_in_time_under_recipes);
 }
 
 #[test]

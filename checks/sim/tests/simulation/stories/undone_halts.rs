@@ -87,6 +87,7 @@ fn an_earlier_write_does_not_undo_an_unsaved_lock_out_interlock_or_change_to_man
     }
 }
 
+// Limit: an-unsaved-stop-outlasts-a-saved-write
 #[test]
 fn a_write_that_is_saved_before_the_log_hears_of_a_halt_is_kept_and_the_next_lifts_that() {
     let mut story = line();

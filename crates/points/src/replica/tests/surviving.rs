@@ -84,8 +84,9 @@ impl Trio {
     }
 }
 
+// Limit: a-survivor-shows-half-a-batch
 #[test]
-fn a_survivor_that_has_missed_a_batch_shows_it_whole_or_not_at_all() {
+fn a_survivor_that_has_missed_a_batch_shows_its_part_apart_from_whole_writes() {
     let mut trio = Trio::serving();
     let [leader, _, survivor] = trio.roles();
     trio.write(survivor, vec![(POINT, 1.0), (OTHER, 1.0)]).unwrap();
