@@ -263,7 +263,10 @@ impl Story {
             self.run(3);
             let fed = self.delivered[if self.has_water { WATER } else { self.feed }];
             said_s = f64::from(fed) / 10.0;
-            say_what_was_fed(&mut self.rig, said_s);
+            // After a second blackout it may be asked about that feed alone too.
+            for _ in 0..2 {
+                say_what_was_fed(&mut self.rig, said_s);
+            }
             resume(&mut self.rig);
         }
         self.run(400);
