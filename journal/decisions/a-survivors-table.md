@@ -31,3 +31,9 @@ Control's reply needed an operation of its own, `ReplyOver`, to name the overrid
 **A copy that woke** gave a `good` read without a failed write that then landed. It was current as soon as a majority had told it the commits, and counted an unsettled entry's second from when that arrived.
 An answer to a survey now names its copy's last entry, if that has waited half a second with no commit. After a silence, a copy stays stale until it has those entries, and dates their doubt from before the silence. `a_copy_that_wakes_gives_no_good_read_without_a_failed_write_that_can_still_land` fails without the rule. At first every answer named it. Those few bytes took the story of an overloaded link from passing to 50 writes saved and 35 in doubt. That story swings as much when it merely begins some milliseconds later (from 127 and 1, to 65 and 32), so its margin is thin, and overload is no steadier for this change.
 The woken copy's story has not been told again on real processes.
+
+## When a write is recorded
+
+At first it was recorded as it was sent to control, when it has no version yet. An outside check failed on a record that listed points and had no version, which no earlier release gave.
+It is now recorded as control takes it, a cycle later at most. One that control does not confirm is recorded when its client is told so, as values that were only asked for.
+A survivor that dies within that cycle leaves no record of the write. Its file of requests has it, and the next holder lists it as an override.

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use baton_model::{AlarmChange, BookLine, NodeId, PointId, Signed};
 
-use crate::{Acted, Error, Key, Ledger, Loss, Message, Note, Notice, Save, Ticket, View, Written};
+use crate::{
+    Acted, Error, Key, Ledger, Loss, Message, Note, Notice, Save, Ticket, Version, View, Written,
+};
 
 /// Something to do, in the order given.
 #[derive(Clone, Debug)]
@@ -58,8 +60,8 @@ pub struct Unsaved {
     pub key: Option<Key>,
     /// Each point, with its value before and after.
     pub values: Vec<(PointId, f64, f64)>,
-    /// Whether they are stops that are about to be sent to the holder. Otherwise a survivor has taken them.
-    pub are_stops: bool,
+    /// That of a survivor's write which control has taken. With none, they were only asked for, and may yet act.
+    pub version: Option<Version>,
 }
 
 /// What a committed entry has added to the line's records.

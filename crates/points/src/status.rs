@@ -38,6 +38,8 @@ pub struct Status {
     pub is_disk_stalled: bool,
     /// The log's leader, if it hears one. That may be itself.
     pub leader: Option<CopyId>,
+    /// Whether it has had none for longer than a doubt or an ordinary election lasts.
+    pub is_leaderless: bool,
     /// The copies that the log has gone on without, as far as this one knows. None of them helps to save a write.
     pub out_of_sync: Copies,
     /// The last view that it joined.

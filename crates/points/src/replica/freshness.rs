@@ -86,6 +86,10 @@ impl Freshness {
         }
     }
 
+    pub fn was_just_led(&self, now: LocalTime) -> bool {
+        now - self.led_at < std::time::Duration::from_millis(500)
+    }
+
     pub fn is_level_since(&self, time: LocalTime) -> bool {
         self.level_at >= Some(time)
     }

@@ -205,7 +205,7 @@ impl Halts {
                 let asked = open.write.values.iter().filter(|it| !cx.halts.is_mark(it.point));
                 let values =
                     asked.map(|it| (it.point, cx.cell(it.point).value, it.value)).collect();
-                cx.effects.push(Effect::Unsaved(Unsaved { note, key, values, are_stops: true }));
+                cx.effects.push(Effect::Unsaved(Unsaved { note, key, values, version: None }));
             }
         }
     }

@@ -383,6 +383,7 @@ impl Replica {
             disk_error: self.disk.error().map(str::to_owned),
             is_disk_stalled: self.disk.is_stalled(now.local),
             leader: log.leader,
+            is_leaderless: log.leader.is_none() && !self.freshness.was_just_led(now.local),
             out_of_sync: log.in_sync.left_out(cx.roster()),
             view: log.joined,
             position: log.committed.index,

@@ -11,7 +11,9 @@ use super::context::Context;
 use super::halts;
 use super::overrides::{Overrides, reported};
 use super::writes::{self, Stamps};
-use crate::{DirectValue, DirectWrite, Effect, Error, Ticket, Unsaved, Version, Write, Written};
+use crate::{
+    DirectValue, DirectWrite, Effect, Error, Ledger, Ticket, Unsaved, Version, Write, Written,
+};
 
 /// No more writes than this are under way at a time, unless they have stops.
 const MOST_PENDING: usize = 1_024;
@@ -33,6 +35,8 @@ struct Pending {
     key: Option<Key>,
     /// Until it has been recorded.
     note: Option<Box<Note>>,
+    /// For its record, from when it is sent: each point, with its value before and after.
+    changes: Vec<(PointId, f64, f64)>,
     /// Whether only its stops are left, since the rest could not be kept.
     is_reduced: bool,
     /// Its client's, and then those of its repeats.
@@ -199,6 +203,7 @@ impl Survivor {
         cx.log.keep(cx.now, pending.token, values, key.map(|key| (key, version)));
         pending.stage =
             Stage::Syncing { changes: cx.log.table_changes(), version, is_repeat: false };
+        pending.record(cx, Some(version));
     }
 
     /// Keeps control's own writes. It asks again until the log has them.
@@ -276,6 +281,7 @@ impl Pending {
             token: cx.token.unwrap_or_default(),
             key,
             note: None,
+            changes: Vec::new(),
             is_reduced: false,
             tickets: Vec::new(),
             deadline: cx.now.local + LONGEST_WAIT,
@@ -316,6 +322,7 @@ impl Pending {
             }
             // Control may yet say that it has the write, and the table must then have all of it.
             Stage::Sent if now >= self.deadline => {
+                self.record(cx, None);
                 self.answer(cx, Err(Error::NoMajority));
                 if now - self.deadline >= LONGEST_WAIT {
                     overrides.show_write(&[]);
@@ -341,21 +348,36 @@ impl Pending {
         true
     }
 
-    /// It may act though no answer comes back, so it is recorded as it is sent.
     fn send(&mut self, cx: &mut Context, overrides: &mut Overrides) {
         self.stage = Stage::Sent;
         self.write.after = self.write.after.max(cx.log.status().tip.into());
-        let mut values = Vec::new();
         for &DirectValue { point, value, .. } in &self.write.values {
             let before = overrides.note_sent(point, value).unwrap_or(cx.cell(point).value);
             if !cx.halts.is_mark(point) {
-                values.push((point, before, value));
+                self.changes.push((point, before, value));
             }
         }
-        if let Some(note) = self.note.take() {
-            let (key, are_stops) = (self.key.clone(), self.is_reduced);
-            cx.effects.push(Effect::Unsaved(Unsaved { note, key, values, are_stops }));
+        if self.is_reduced {
+            self.record(cx, None);
         }
+    }
+
+    /// Without a `version` control has not said that it has the write, which may act all the same.
+    fn record(&mut self, cx: &mut Context, version: Option<Version>) {
+        let Some(note) = self.note.take() else { return };
+        let mut values = std::mem::take(&mut self.changes);
+        if version.is_none() {
+            // Each then gets a record of its own.
+            let mut room = if note.ledger == Ledger::Bulk { 0 } else { note.ledger.most_values() };
+            let stops = self.write.values.iter().filter(|it| it.is_stop);
+            let stops = std::collections::BTreeSet::from_iter(stops.map(|it| it.point));
+            values.retain(|(point, ..)| {
+                let has_room = room > 0;
+                room = room.saturating_sub(1);
+                has_room || stops.contains(point)
+            });
+        }
+        cx.effects.push(Effect::Unsaved(Unsaved { note, key: self.key.clone(), values, version }));
     }
 
     fn answer(&mut self, cx: &mut Context, result: Result<Written, Error>) {

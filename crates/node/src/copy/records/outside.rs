@@ -44,9 +44,9 @@ impl PointThread {
     }
 
     pub fn record_unsaved(&mut self, now: LocalTime, unsaved: &Unsaved) {
-        let Unsaved { note, key, values, are_stops } = unsaved;
+        let Unsaved { note, key, values, version } = unsaved;
         let mut records = Vec::new();
-        if *are_stops {
+        if version.is_none() {
             let Some(remark) = Remark::of_note(note) else { return };
             for &(point, _, value) in values {
                 let subject = self.line.catalog.name(point);

@@ -43,7 +43,7 @@ pub(super) fn unsaved_write(
     line: &Line,
     replica: &Replica,
     number: u64,
-    Unsaved { note, values, .. }: &Unsaved,
+    Unsaved { note, values, version, .. }: &Unsaved,
 ) -> Option<Record> {
     let mut record = plain(Keyed::Unsaved.into(), number, note.unix_ms, Remark::of_note(note)?);
     let listed =
@@ -55,6 +55,7 @@ pub(super) fn unsaved_write(
         .filter_map(|(point, was, value)| Some((replica.register_of(point)?, was, value)));
     let registers = Vec::from_iter(registers);
     let more = values.len() - registers.len();
+    record.version = version.map(|it| it.to_string());
     list_points(&mut record, replica, &gloss, registers, more);
     Some(record)
 }

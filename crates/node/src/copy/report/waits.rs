@@ -180,7 +180,7 @@ fn for_serving(
     if status.state != State::Serving || points.cut_off {
         return Vec::new();
     }
-    let leaderless = points.leader.is_none().then(|| {
+    let leaderless = points.is_leaderless.then(|| {
         wait(
             "it hears no leader of the log, so writes wait",
             "if this lasts, check the copies' disks, and that they reach each other's points ports",
