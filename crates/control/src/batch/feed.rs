@@ -129,8 +129,14 @@ impl Feed {
         })
     }
 
-    /// Whether the phase asks for it, after a scan that has assigned this. One that it cannot move is always wanted.
-    pub fn is_wanted(&self, scan: &Scan<'_>, assigned: &[Option<f64>]) -> bool {
+    /// Whether the phase asks for it, after a scan that has assigned this, and left its outputs so. One that it cannot
+    /// move is always wanted.
+    pub fn is_wanted(
+        &self,
+        scan: &Scan<'_>,
+        assigned: &[Option<f64>],
+        value_of: impl Fn(Variable) -> f64,
+    ) -> bool {
         if self.levers.is_empty() || self.is_assigned(assigned) {
             return true;
         }
@@ -144,7 +150,7 @@ impl Feed {
                 {
                     return true;
                 }
-                Lever::Output(output) if output.read(&scan.next.state) != output.initial() => {
+                Lever::Output(output) if value_of(output) != output.initial() => {
                     return true;
                 }
                 Lever::Point { .. } | Lever::Output(_) => {}

@@ -179,7 +179,7 @@ impl Counting {
 
 /// The readings that a scan is shown.
 #[derive(Clone, Copy)]
-enum Shown {
+pub(super) enum Shown {
     Present,
     Past,
 }
@@ -243,33 +243,7 @@ impl PhaseBlock {
         Ok(Scanned { kept: present.run.kept(), finished: present })
     }
 
-    /// After a gap, the logic is shown time only up to the end of a feed. What lies beyond would be taken from the next.
-    pub(super) fn stop_at_a_feeds_end(&self, scan: &mut Scan<'_>, before: &[u64]) {
-        let (time, unseen) = (self.clock.time(scan), self.clock.unseen(scan));
-        let cycle = scan.timing.cycle.as_millis() as Millis;
-        if self.clock.feeds.len() < 2 || unseen < cycle.saturating_mul(2) {
-            return;
-        }
-        let ends_one = |elapsed_ms: Millis| {
-            let clock_ms = time - (unseen - elapsed_ms);
-            let moment = Moment { clock_ms, elapsed_ms, has_lost_memory: false };
-            self.run_on(scan, Shown::Past, before, moment).is_ok_and(|it| {
-                let mut asked = self.clock.feeds.iter().filter(|feed| scan.get(feed.is_asked));
-                asked.any(|feed| !feed.is_wanted(scan, &it.assigned))
-            })
-        };
-        if ends_one(0) || !ends_one(unseen) {
-            return;
-        }
-        let (mut early, mut late) = (0, unseen.div_ceil(cycle));
-        while late - early > 1 {
-            let middle = early.midpoint(late);
-            *(if ends_one(middle * cycle) { &mut late } else { &mut early }) = middle;
-        }
-        self.clock.put_off(scan, unseen.saturating_sub(late.saturating_mul(cycle)));
-    }
-
-    fn run_on(
+    pub(super) fn run_on(
         &self,
         scan: &Scan<'_>,
         shown: Shown,

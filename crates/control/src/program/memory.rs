@@ -50,6 +50,11 @@ impl Memory {
         Some(Variable { word, scalar: variable.kind.scalar()?, initial: initial.to_ne_bytes() })
     }
 
+    /// Its value among the variables that a scan has `kept`, which need not have been stored.
+    pub fn read_in(&self, kept: &[u64], variable: Variable) -> f64 {
+        variable.scalar.number(kept[(variable.word.0 - self.first) as usize])
+    }
+
     fn words(&self) -> impl Iterator<Item = (Cell<u64>, u64)> {
         (self.first..).map(|at| Cell(at, PhantomData)).zip(self.initial.iter().copied())
     }

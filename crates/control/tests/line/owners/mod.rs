@@ -5,6 +5,7 @@ mod called;
 mod chains;
 mod doses;
 mod feeds;
+mod gaps;
 mod generated;
 mod holds;
 mod orders;

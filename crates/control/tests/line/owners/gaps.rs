@@ -1,0 +1,55 @@
+//! A gap in control takes nothing from a feed that was shut throughout it, wherever it falls.
+
+use baton_model::BatchState::*;
+
+use super::*;
+
+/// Each gives the pump 3 s, at about 4 s from its start. `On` opens YV.
+const DOSES: [&str; 9] = [
+    "T(TRUE, T#7s); FEED := T.ET < T#4s; Pump := NOT FEED AND NOT T.Q; Done := T.Q;",
+    "T(TRUE, T#7s); On := T.ET < T#4s; Pump := NOT On AND NOT T.Q; Done := T.Q;",
+    "T(TRUE, T#7s); FEED := NOT T.Q; Pump := T.ET >= T#4s AND NOT T.Q; Done := T.Q;",
+    "T(TRUE, T#7s); FEED := T.ET < T#3s; Pump := T.ET >= T#4s AND NOT T.Q; Done := T.Q;",
+    "T(TRUE, T#7s); Pump := T.ET >= T#4s AND NOT T.Q; Done := T.Q;",
+    "T(TRUE, T#4s); FEED := NOT T.Q; IF T.Q THEN Since := Since + CYCLE_TIME(); END_IF;
+     Done := Since > T#3s; Pump := T.Q AND NOT Done;",
+    "T(TRUE, T#7s); FEED := NOT Once; Pump := Once AND NOT T.Q; Done := T.Q; Once := T.ET >= T#3.9s;",
+    "FEED := NOT Once; IF Once THEN Since := Since + CYCLE_TIME(); END_IF;
+     Done := Since > T#3s; Pump := Once AND NOT Done; Once := TIME() >= T#4s;",
+    "T(TRUE, T#9s); Pump := T.ET >= T#4s AND T.ET < T#4.5s OR T.ET >= T#6.5s AND NOT T.Q;
+     FEED := NOT Pump AND NOT T.Q; Done := T.Q;",
+];
+
+#[test]
+fn a_feed_that_was_due_in_a_gap_gets_all_its_time_afterwards() {
+    let mut wrong = Vec::new();
+    for dose in DOSES {
+        let body = format!("IF State = Running THEN {dose} END_IF;");
+        let edits: &[_] = if dose.contains("On :=") { &[FOLLOWS_ON] } else { &[] };
+        let line = line(&body, edits);
+        for gap_s in [0.5, 1.2, 2.5] {
+            let mut stories = 0;
+            for cycles in 15..40 {
+                let mut rig = start(line.clone());
+                rig.run(f64::from(cycles) / 10.0);
+                if rig.output("D-PUMP") > 0.0 {
+                    break;
+                }
+                stories += 1;
+                rig.coast(gap_s);
+                let mut pumped_s = 0.0;
+                for _ in 0..4 {
+                    pumped_s += seconds_on(&mut rig, "D-PUMP", 5);
+                    if state(&rig) == Held {
+                        resume(&mut rig);
+                    }
+                }
+                if state(&rig) != Complete || (pumped_s - 3.0).abs() > 0.15 {
+                    wrong.push(format!("{pumped_s} s after {gap_s} s at cycle {cycles}: {dose}"));
+                }
+            }
+            assert!(stories > 10);
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
