@@ -270,3 +270,28 @@ fn a_survivor_keeps_a_key_that_has_no_write_until_the_log_has_it() {
         assert_eq!([POINT, OTHER].map(|it| trio.read(A, it).value), [Some(8.0), Some(1.0)]);
     }
 }
+
+#[test]
+fn a_survivor_honours_as_many_keys_as_the_log_does() {
+    let mut trio = Trio::serving();
+    trio.survive(C);
+    let nth = |nth: usize| Write {
+        key: Some(Key { name: format!("{nth:032}"), digest: 0 }),
+        ..vec![(POINT, (nth % 2) as f64)].into()
+    };
+    let first = trio.write(C, nth(0)).unwrap();
+    for burst in Vec::from_iter(1..baton_model::KeyId::MOST_KEPT).chunks(512) {
+        let tickets = Vec::from_iter(burst.iter().map(|&it| trio.begin(C, nth(it)).unwrap()));
+        trio.run(50);
+        assert!(trio.answer(C, tickets[tickets.len() - 1]).is_some_and(|it| it.is_ok()));
+    }
+    trio.restart(C);
+    trio.survive(C);
+    assert_eq!(trio.write(C, nth(0)), Ok(Written { is_repeat: true, ..first }));
+
+    trio.copies[C].is_cut_off = false;
+    trio.restart(C);
+    trio.run(6_000);
+    assert_eq!(trio.write(A, nth(0)), Ok(Written { is_repeat: true, saved: true, ..first }));
+    assert_eq!(trio.read(A, POINT).value, Some(1.0));
+}
