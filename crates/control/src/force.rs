@@ -102,9 +102,8 @@ impl Forces {
         self.seats.iter().for_each(|&seat| self.uncover(scan, seat));
         // The table is as old as the entries that this step takes, unless it leaves some for later.
         // One that is older than the state would end a later force, or bring back one that was released.
-        // A survivor's is empty on purpose, however old its log is.
         let Step { through, epoch, .. } = *scan.step;
-        if through.is_some() && (through >= taken_through || epoch.is_token()) {
+        if through.is_some() && through >= taken_through && !epoch.is_token() {
             self.take_table(scan, date);
         }
         for seat in self.seats {
@@ -112,7 +111,8 @@ impl Forces {
             // An output stands until the next scan, so a force ends at the last one within its time.
             let next_scan = scan.now.saturating_add(scan.timing.cycle.as_millis() as Millis);
             let phase = match () {
-                _ if has_lost_time => ForcePhase::Forgotten,
+                // A survivor runs on none. Its seat stays, or the log's table would bring the force again as new.
+                _ if has_lost_time || epoch.is_token() => ForcePhase::Forgotten,
                 _ if next_scan > taken.ends_at => ForcePhase::Expired,
                 _ => self.apply(scan, taken),
             };

@@ -176,3 +176,17 @@ fn a_force_that_was_given_before_a_trip_does_not_start_the_motor_after_its_reset
     rig.impose("T-M", 100.0, 60.0);
     assert_eq!((rig.output("T-M"), rig.phase()), (100.0, Standing));
 }
+
+#[test]
+fn a_force_that_a_token_has_ended_stays_ended_though_the_log_never_heard_that_it_stood() {
+    let mut rig = Rig::unit(UNIT);
+    rig.impose("T-H", 100.0, 60.0);
+    assert_eq!(rig.output("T-H"), 100.0);
+    let mut logged = std::mem::take(&mut rig.forces);
+    logged[0].phase = baton_model::ForcePhase::Asked;
+    rig.is_alone = true;
+    rig.run(1.0);
+    assert_eq!(rig.output("T-H"), 30.0);
+    (rig.forces, rig.is_alone) = (logged, false);
+    assert_eq!(after(&mut rig, 1.0, "T-H"), (30.0, Forgotten));
+}
