@@ -20,6 +20,7 @@ pub fn describe(protocol: u8) -> Vec<String> {
         ("the lease plane", trace::<baton_line::Encodings>()),
         ("the point plane and records", trace::<baton_node::Encodings>()),
         ("the log", trace::<(baton_log::Message, baton_log::Save, baton_log::Replacement)>()),
+        ("what follows a save", trace::<baton_log::Encodings>()),
         ("the log's heading", trace::<baton_model::Owner>()),
         ("books", trace::<(baton_control::batch::Entry, baton_model::Forces)>()),
         ("an alarm's state, which books hold by its number", trace::<baton_control::AlarmState>()),

@@ -6,8 +6,10 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use baton_files::disk::{EpochFile, PositionsFile};
-use baton_model::{BootId, CopyId, Epoch, Line, LogPosition, Now, PointId, Setting, Writer};
-use baton_points::{Disk, Effect, MemoryDisk, Replica, Request, Store};
+use baton_model::{
+    BootId, CopyId, Epoch, Line, LogPosition, Now, OverrideId, PointId, Setting, Writer,
+};
+use baton_points::{DirectWrite, Disk, Effect, MemoryDisk, Notice, Replica, Request, Store};
 use tempfile::TempDir;
 
 use crate::{Edit, case};
@@ -101,6 +103,12 @@ fn start_from(disk: &mut MemoryDisk, life: BootId) {
         while let Some(effect) = replica.poll_effect() {
             match effect {
                 Effect::Save { save, .. } => replica.handle_saved(now, store.save(&save)),
+                Effect::Notice(Notice::Direct(writes)) => {
+                    for DirectWrite { asked, after: base, .. } in writes {
+                        let id = OverrideId { epoch: Epoch(1 << 40), count: 1 };
+                        replica.handle_request(now, Request::Taken { asked, id, base });
+                    }
+                }
                 Effect::Written(_, written) => is_written = written.is_ok(),
                 _ => {}
             }

@@ -59,6 +59,6 @@ pub use state::{
     Ledger, LogTime, MOST_ACTIONS, MOST_KEYS, Note, RETENTION, Refusal, Replacement, Replied,
     Reply, Report, Reported, Revise, Spent, State, Terms, UsedIds, Verdict, Winners,
 };
-pub use store::{Loss, OpenError, Recovered, Save, Store, earlier};
+pub use store::{Encodings, Loss, OpenError, Recovered, Save, Store, earlier};
 pub use versions::Versions;
 pub use writes::{LONGEST_KEY, LONGEST_WAIT, MOST_TABLE_KEYS, MOST_TABLE_POINTS, Table};

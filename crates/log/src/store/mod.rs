@@ -90,6 +90,11 @@ enum Trailer {
     Table(Arc<Table>),
 }
 
+/// What a disk holds besides saves, for `checks/formats` to describe.
+#[derive(Deserialize)]
+#[allow(dead_code, reason = "only its shape is used")]
+pub struct Encodings(Trailer);
+
 impl Save {
     /// Whether it holds nothing but the label, as a promise or a probe does.
     pub fn is_label_only(&self) -> bool {
