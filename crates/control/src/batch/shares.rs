@@ -269,6 +269,21 @@ impl Clock {
         }
     }
 
+    /// A person says that so much `less` has been fed than was counted. Gives how much the feeds that are asked for can
+    /// make up, which is none if the logic has gone on to another.
+    pub(super) fn take_from_shares(&self, scan: &mut Scan<'_>, less: Millis) -> Millis {
+        let counted = |Feed { share, .. }: &Feed| {
+            if scan.get(share.is_under_way) { scan.get(share.counted) } else { 0 }
+        };
+        let owed = self.asked(scan).map(counted).min().unwrap_or_default().min(less);
+        for feed in &self.feeds {
+            if scan.get(feed.is_asked) {
+                take(scan, feed.share.counted, owed);
+            }
+        }
+        owed
+    }
+
     /// The least and the most that one feed has fed in all.
     pub(super) fn interval_of(
         &self,

@@ -365,4 +365,7 @@ fn a_rack_may_have_lost_its_power_before_its_silence_was_noticed() {
     assert!(doubt(&rig).is_some());
     say_what_was_fed(&mut rig, fed_s);
     assert_eq!(last_outputs(&rig)[FED_AT_LEAST], fed_s);
+    resume(&mut rig);
+    assert_near(fed_s + seconds_on(&mut rig, "K-FEED", 10), 9.0, 0.01);
+    assert_eq!((state(&rig), last_interval(&rig)), (Complete, [9.0, 9.0]));
 }
