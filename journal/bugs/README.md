@@ -454,6 +454,13 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A restore keeps a later amount](a-restore-keeps-a-later-amount.md)
 - [A typed amount becomes the default](a-typed-amount-becomes-the-default.md)
 - [Several answers shorten a later feed](several-answers-shorten-a-later-feed.md)
+- [A cached heartbeat hides a successor](a-cached-heartbeat-hides-a-successor.md)
+- [An amount for the next batch swallowed a start](a-next-amount-swallows-a-start.md)
+- [A restart drops a saved move](a-restart-drops-a-saved-move.md)
+- [A short outage took from the next feed](a-short-outage-takes-from-the-next-feed.md)
+- [A spare remembers an old rest](a-spare-remembers-an-old-rest.md)
+- [A switch drops a bridge's correction](a-switch-drops-a-bridges-correction.md)
+- [A takeover stops a pump just started](a-takeover-stops-a-pump-just-started.md)
 
 ## An epoch falls, or output is late
 
@@ -569,6 +576,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [`baton switch` needed a majority that had caught up](a-switch-needs-a-majority-that-has-caught-up.md)
 - [An abandoned change waits for its newcomer](an-abandoned-change-waits-for-its-newcomer.md)
 - [A dead new rack stalled its neighbour](a-dead-new-rack-stalls-its-neighbour.md)
+- [A spare kept a holder whose clock stood still](a-spare-keeps-a-frozen-holder.md)
 
 ## An answer is wrong
 
