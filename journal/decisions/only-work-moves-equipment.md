@@ -108,6 +108,8 @@ So control does run a paused phase's logic as if it were at work after all, up t
 Two more were of doses. Time that a device confirmed after a gap jumped past the end of one feed, and was taken from the next: logic now sees it only up to that end.
 And a rack that lost its power counted as feeding until its first timeout: its silence now lowers the interval's lower end by that much.
 
+After these fixes 10,000 more fresh seeds passed, from 400,000 on: 197,717 doses and 24,087 intervals. On real processes the example's rack was safe in a hold at each of nine steps, and the batch still yielded its two tonnes.
+
 ## What remains
 
 Logic that restarts a count of its own when its flow stops, and not by a `TON`, does so in a hold too. Feeds that share one timer end together, so one that ran on alone is long, and the record says by how much.
