@@ -255,6 +255,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A second reading of the redesigns' tests](decisions/a-second-reading-of-the-redesigns.md): which were weakened, and which known issues may become limits.
 - [An outside check of the redesigns](decisions/an-outside-check-of-the-redesigns.md): no regression in the promises or the earlier stories, and one old fault.
 - [A second reading of overrides](decisions/a-second-reading-of-overrides.md): which tests and promises were weakened, and which known issues may become limits.
+- [An outside check of overrides](decisions/an-outside-check-of-overrides.md): 48 finds in four parts, and the record of promises without witnesses. *Current.*
 
 ## Baselines
 
