@@ -341,7 +341,8 @@ fn a_stream_of_recipes_is_saved_whichever_copy_gets_no_long_datagrams() {
     });
 }
 
-const LATE_SEED: u64 = 3_458;
+/// Seed 572 of `STORY_DRAWS=3`.
+const LATE_SEED: u64 = (3 << 32) + 572;
 
 fn assert_in_time_under_recipes(seed: u64) {
     let (wait, _) = under_recipes_at(&[A, C, D, E], seed);
