@@ -576,6 +576,7 @@ mod tests {
             disk_error: None,
             is_disk_stalled: false,
             leader: Some(CopyId(1)),
+            is_leaderless: false,
             out_of_sync: Default::default(),
             view: Default::default(),
             position: 0,
