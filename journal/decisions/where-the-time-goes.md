@@ -99,7 +99,7 @@ The three machines are within a tenth of each other. Even with 41% of the cores 
   A small test agrees in kind: with 1,320 sockets on one port, a datagram to a dead address took 14.5 µs; with a port each, 7.9; to a live one, 4.5. It had one sender, and does not explain the whole size.
   So **much of this gap probably belongs to the layout on one computer.** A plant on real machines gives each node its own ports, and that was not measured.
   The last lines were either elected late (at 733 ms, in a gap of 827), or elected early and obeyed late (at 224, in 879). Their faults came at any phase of the cycle.
-- **A machine's loss: the last lines also needed a new holder.** Eight of the nine longest gaps had an election, at 173 to 300 ms, and ended 7 to 49 ms after it.
+- **A machine's loss: the last lines also needed a new holder.** The three longest gaps of each run all had an election, at 173 to 300 ms, and ended 6 to 49 ms after it.
   The other two thirds of the lines keep their holder and still wait about 168 ms, presumably for their pairs to switch. This case is mostly waiting, to be sure of a silence.
   The slowest writes take 4.8 s in every run, which looks like a client's timeouts on the dead machine. It is not traced.
 - **An apply has no tail: it is slow throughout.** A line's nodes change over within 0.9 s of each other (1.8 on the worst line), but half of the lines have not begun after 29 s, while 29% of the cores are idle. So lines wait for the command. What it does in that time was not profiled.
@@ -122,9 +122,9 @@ The three machines are within a tenth of each other. Even with 41% of the cores 
 
 In runs 1 and 2 the benchmark reported a problem and ended after the burst; we did not keep its words. No promise but G4, control within 2 s, was broken. The nodes started on all cores, and were confined during the first steady case.
 
-1. **Cores.** The plant wants 15 and has 12. Writes slow down a hundredfold and more.
+1. **Cores.** The plant wants 15 and has 12. Writes take 25 to 300 times as long.
 2. **A wait for a core passes for a failure.** The takeovers that follow make more work, and control is lost with no fault.
-3. **The disk, in some runs.** Up to 640 threads waited for it at once. Here all three machines share one.
+3. **The disk, in some runs.** While a machine was lost, about 640 threads waited for it on average. Here all three machines share one.
 
 **A hundred paired lines did not start.** In three runs of three, the benchmark was still waiting for the plant after 110 s, when we ended it. By proportion their nodes need 25 cores, before racks and clients. The cause is not traced.
 
