@@ -461,6 +461,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A spare remembers an old rest](a-spare-remembers-an-old-rest.md)
 - [A switch drops a bridge's correction](a-switch-drops-a-bridges-correction.md)
 - [A takeover stops a pump just started](a-takeover-stops-a-pump-just-started.md)
+- [A hold resets a phase's own count](a-hold-resets-a-phases-own-count.md)
+- [Feeds on one timer end together](feeds-on-one-timer-end-together.md)
+- [A batch runs on without its motor](a-batch-runs-on-without-its-motor.md)
 
 ## An epoch falls, or output is late
 
@@ -925,6 +928,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [An answer stops the hold's stirrer](an-answer-stops-the-holds-stirrer.md)
 - [A silent rack outfeeds its interval](a-silent-rack-outfeeds-its-interval.md)
 - [The console asks for an amount with no unit](the-console-asks-for-an-amount-with-no-unit.md)
+- [Foreign code runs differently](foreign-code-runs-differently.md)
 
 ## Security, crashes and hangs
 

@@ -1,5 +1,6 @@
 //! What was written for CODESYS, TwinCAT or OpenPLC runs as it does there, or is refused at its place.
 
+use baton_known::still_fails;
 use baton_logic::{Cause, Origin, Program, Source};
 
 use crate::Plc;
@@ -240,6 +241,28 @@ fn a_file_that_names_its_system_runs_as_it_does_there() {
         ]);
     }
     all_are_refused(&[("{attribute 'CODESYS'} {attribute 'OpenPLC'}", "", "", "another system")]);
+}
+
+#[test]
+fn what_those_systems_do_otherwise_is_done_their_way_or_refused() {
+    let variables = "T : TON; F : F_TRIG; A : TIME := T#1s; B : TIME := T#2s; W : WORD := 255; X : REAL := 2.5;";
+    let (codesys, openplc) = ("{attribute 'CODESYS'}", "{attribute 'OpenPLC'}");
+    // `R` after the first scan, there and here. The last two are from CODESYS and from OpenPLC.
+    for (before, body, there, here) in [
+        (openplc, "T(TRUE, T#0s); R := TO_INT(T.Q);", 0.0, 1.0),
+        (codesys, "R := TO_INT(A - B > B);", 1.0, 0.0),
+        (openplc, "R := TO_INT(WORD_TO_STRING(W) = '255');", 0.0, 1.0),
+        ("", "R := REAL_TO_INT(X);", 3.0, 2.0),
+        ("", "F(FALSE); R := TO_INT(F.Q);", 1.0, 0.0),
+    ] {
+        let text = text(before, variables, body);
+        still_fails("foreign-code-runs-differently", &format!("gives {here} here"), || {
+            if Program::compile("P", &[Source { name: "p.st", text: &text }]).is_ok() {
+                let given = Plc::of(&text).scan().get("R");
+                assert!(given == there, "{before} {body} gives {given} here, and {there} there");
+            }
+        });
+    }
 }
 
 #[test]

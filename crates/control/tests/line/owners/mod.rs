@@ -8,6 +8,7 @@ mod feeds;
 mod gaps;
 mod generated;
 mod holds;
+mod known;
 mod orders;
 mod passing;
 mod recounts;

@@ -196,7 +196,7 @@ fn a_quench_asks_nobody_after_a_blackout_and_its_record_has_no_upper_end() {
 }
 
 /// Its phase can read the flow, and whether its pump is on.
-fn metered(body: &str) -> Rig {
+pub fn metered(body: &str) -> Rig {
     let body = format!("IF State = Running THEN {body} END_IF;");
     let externals = "Flow AT \"FT\" : REAL; Turning AT \"D-PUMP\" : BOOL; Far AT";
     let source = program(&body, true).replace("Far AT", externals);
@@ -208,7 +208,7 @@ fn metered(body: &str) -> Rig {
 }
 
 /// For how long the feed is on in so many seconds, while its flow follows it.
-fn seconds_flowing(rig: &mut Rig, seconds: u32) -> f64 {
+pub fn seconds_flowing(rig: &mut Rig, seconds: u32) -> f64 {
     let mut cycles = 0;
     for _ in 0..seconds * 10 {
         rig.force("K-FT", if rig.output("K-FEED") > 0.0 { 50.0 } else { 0.0 });
