@@ -399,3 +399,16 @@ fn outputs_whose_writes_fail_do_not_take_the_rest_of_their_device_out_of_reach()
         began.elapsed() > Duration::from_millis(1_500) && rig.rack().value(0) == 100
     });
 }
+
+#[test]
+fn a_feed_is_unconfirmed_until_its_device_acknowledges_that_it_is_shut() {
+    let mut rig = Rig::new(&[Kind::Motor], AMPLE);
+    rig.io.feeds.insert(0, 0.0);
+    rig.command(&[100.0]);
+    rig.scan_until(|rig| rig.io.unconfirmed_feeds().is_empty());
+    rig.fail_writes(|_, _| Some(Reply::ServeAfter(AMPLE / 2)));
+    rig.io.write(&[0.0]);
+    until(|| rig.rack().value(0) == 0);
+    rig.io.scan(&mut Vec::new());
+    assert_eq!(rig.io.unconfirmed_feeds(), [0]);
+}
