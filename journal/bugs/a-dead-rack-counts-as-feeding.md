@@ -8,7 +8,7 @@
 
 **Fix.** A silence lowers the interval's lower end by the device's `timeout_ms` and two cycles.
 
-**The wrong guess** was that this is all. The true answer was then taken, but the timer had counted 2.6 s, so the feed got 4.6 s of 5. With a timeout of 2 s it would have lacked over 2.
+**The wrong guess** was that this is all. The true answer was then taken, but the timer had counted 2.6 s, so the feed got 4.6 s of 5.
 The logic's time cannot go back, so it now stands while the feed makes up the difference.
 
-**What remains.** If the logic ends a feed between the rack's death and its first timeout, that feed is not opened again. One that died at 4.7 s of 5 was recorded as 5.
+**What remains.** If the logic ends a feed before the rack's silence is noticed, that feed is not opened again.

@@ -29,6 +29,8 @@ impl Line {
             programs,
             batch_units,
             alarms,
+            // These follow from the phases.
+            feeds: _,
             // Each program has a digest of its own.
             sources: _,
             // Nodes of two lines have no keys in common.

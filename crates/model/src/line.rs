@@ -61,6 +61,8 @@ pub struct Line {
     pub programs: Vec<Program>,
     /// Its units that make batches.
     pub batch_units: Vec<crate::BatchUnit>,
+    /// The actuators by which their phases keep time. A gateway keeps no phase, and needs these.
+    pub feeds: std::collections::BTreeSet<crate::ActuatorId>,
     /// The files of its programs, phases and graphics.
     pub sources: Sources,
     /// Its units that have a drawing.

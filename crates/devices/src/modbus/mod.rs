@@ -401,9 +401,8 @@ fn longest_freeze(pairing: Pairing, timing: &Timing) -> Duration {
 
 fn feeds_of(line: &Line, gateway: GatewayId) -> BTreeMap<usize, f32> {
     let ours = &line.gateways[gateway.index()].actuators;
-    let phases = line.batch_units.iter().flat_map(|unit| &unit.phases);
     let mut feeds = BTreeMap::new();
-    for id in phases.flat_map(|phase| &phase.equipment.clock) {
+    for id in &line.feeds {
         if let Some(safe) = line.actuators[id.index()].safe
             && ours.contains(&id.0)
         {

@@ -151,6 +151,7 @@ fn resolve(file: &file::File, seated: Option<&Nodes>, read: sources::Reader<'_>)
         calculations: Vec::new(),
         programs: Vec::new(),
         batch_units: Vec::new(),
+        feeds: Default::default(),
         sources: sources::read_all(file, read)?,
         graphics: Vec::new(),
         alarms: Vec::new(),

@@ -53,3 +53,11 @@ fn a_feed_that_was_due_in_a_gap_gets_all_its_time_afterwards() {
     }
     assert!(wrong.is_empty(), "{wrong:#?}");
 }
+
+#[test]
+fn a_gateway_knows_which_of_its_actuators_a_dose_needs_confirmed() {
+    let mut line = line(DOSES[0], &[]);
+    line.keep_only_the_part_of(baton_model::GatewayId(0));
+    let names = line.feeds.iter().map(|id| &*line.actuators[id.index()].name);
+    assert_eq!(Vec::from_iter(names), ["D-PUMP", "K-FEED"]);
+}

@@ -402,8 +402,10 @@ fn outputs_whose_writes_fail_do_not_take_the_rest_of_their_device_out_of_reach()
 
 #[test]
 fn a_feed_is_unconfirmed_until_its_device_acknowledges_that_it_is_shut() {
-    let mut rig = Rig::new(&[Kind::Motor], AMPLE);
-    rig.io.feeds.insert(0, 0.0);
+    let mut rig = Rig::altered(&[Kind::Motor], AMPLE, |line| {
+        line.feeds.insert(ActuatorId(0));
+        line.keep_only_the_part_of(GatewayId(0));
+    });
     rig.command(&[100.0]);
     rig.scan_until(|rig| rig.io.unconfirmed_feeds().is_empty());
     rig.fail_writes(|_, _| Some(Reply::ServeAfter(AMPLE / 2)));
