@@ -22,7 +22,7 @@ impl LoopBlock {
         self.manual_move(scan)
     }
 
-    /// Makes the last move again if its device was out of reach, and is found elsewhere.
+    /// Makes the last move again if its device is found elsewhere before it has stayed in reach for a while.
     /// Only control can remember it through a switch, a takeover or a gateway's restart.
     pub(super) fn with_undelivered_move(
         &self,
@@ -39,15 +39,17 @@ impl LoopBlock {
         if upset.was_safe || has_restarted {
             scan.set(self.ordered_at, 0);
         }
+        // To make it again does not prolong the wait, or a device that limits its output would be given it for ever.
+        let awaits_delivery = scan.get(self.undelivered).is_some() && moved.is_none();
         let mut moved = moved;
         if is_by_hand && moved.is_some() {
             scan.set(self.ordered_at, scan.issued(self.manual).unwrap_or_default());
         } else if is_by_hand && upset.is_moved {
             moved = self.move_that_stands(scan, legs);
         }
-        let awaits_delivery = scan.get(self.undelivered).is_some() && moved.is_none();
+        let stays_in_reach = !upset.is_lost && !scan.is_new_life;
         let is_delivered =
-            self.in_reach.has_lasted(scan, awaits_delivery && !upset.is_lost, GRACE_S);
+            self.in_reach.has_lasted(scan, awaits_delivery && stays_in_reach, GRACE_S);
         if !is_by_hand || is_delivered {
             scan.set(self.undelivered, None);
             scan.set(self.ordered_at, 0);
@@ -60,13 +62,13 @@ impl LoopBlock {
     /// One toward the safe state stands for good. Any other stands until the deadline of an order, and undoes no stop.
     fn move_that_stands(&self, scan: &Scan<'_>, legs: &Legs) -> Option<f64> {
         let ordered = f64::from(scan.get(self.undelivered)?);
-        let (found, was_lost) = (scan.read(self.output)?, !scan.before.get(self.is_sound));
+        let found = scan.read(self.output)?;
         if legs.distance_from_safe(ordered) < legs.distance_from_safe(found) {
-            return (was_lost || scan.is_new_life).then_some(ordered);
+            return Some(ordered);
         }
         let ordered_at = scan.get(self.ordered_at);
         let is_in_time = ordered_at != 0 && scan.now.saturating_sub(ordered_at) < scan.deadline();
-        (was_lost && is_in_time && !legs.stand_safe(scan)).then_some(ordered)
+        (is_in_time && !legs.stand_safe(scan)).then_some(ordered)
     }
 
     /// A move of a loop that holds while those below are interrupted. No order for more may lie in wait for a device.
@@ -156,6 +158,7 @@ impl LoopBlock {
             Downstream::Legs(legs) => {
                 let output = legs.rest(scan, scan.read(self.output));
                 self.note_output(scan, output);
+                scan.set(self.undelivered, None);
                 scan.set(self.is_parked, false);
                 scan.set(self.is_astir, false);
             }

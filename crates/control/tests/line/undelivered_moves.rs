@@ -47,6 +47,28 @@ fn a_move_for_a_lost_device_stands_until_its_deadline_and_for_good_if_it_is_towa
     }
 }
 
+/// A device that misses a request and answers the next is read back, though no scan has it out of reach.
+#[test]
+fn a_move_outlasts_every_read_back_from_before_its_delivery() {
+    for (ordered, was_lost) in [(20.0, true), (90.0, true), (20.0, false), (90.0, false)] {
+        let mut rig = by_hand("0");
+        rig.lose("T-V", was_lost);
+        rig.set("T-C.MAN", ordered.into());
+        rig.run(0.2);
+        for _ in 0..3 {
+            assert_eq!(after_its_return_at(&mut rig, 60.0), ordered, "lost: {was_lost}");
+        }
+    }
+}
+
+#[test]
+fn a_device_that_stays_in_reach_and_keeps_another_position_is_believed_in_the_end() {
+    let mut rig = by_hand("0");
+    order_while_it_is_lost(&mut rig, 10.0);
+    let stands = [(); 6].map(|()| after_its_return_at(&mut rig, 25.0));
+    assert_eq!((stands[0], stands[5]), (10.0, 25.0));
+}
+
 #[test]
 fn it_opens_no_valve_that_a_watchdog_may_have_shut() {
     let mut rig = by_hand("0");
