@@ -181,12 +181,17 @@ impl Service {
     }
 
     /// Waits for a condition, but no longer than the slowest change of holder takes.
+    /// A pause of this copy counts as one cycle, since it has yet to hear what happened meanwhile.
     async fn until(&self, timer: &mut Timer, is_met: impl Fn(&PointThread, Now) -> bool) {
-        for _ in 0..(self.line().timing.lease * 2).div_duration_f32(POLL) as u32 {
+        let timing = self.line().timing;
+        let mut waited = Duration::ZERO;
+        while waited < timing.lease * 2 {
+            let began = clock::moment();
             if self.look(&is_met) {
                 return;
             }
             timer.sleep(POLL).await;
+            waited += clock::since(began).min(timing.cycle);
         }
     }
 }
