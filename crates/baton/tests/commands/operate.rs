@@ -3,7 +3,7 @@
 use baton_audit::LogEvent;
 use serde_json::Value;
 
-use crate::harness::{Plant, RECIPE, Site, block_on, eventually, id};
+use crate::harness::{Plant, RECIPE, Site, block_on, eventually, id, text};
 
 #[test]
 fn a_batch_is_saved_and_read_back_by_pattern_on_the_chosen_line_only() {
@@ -50,11 +50,20 @@ fn commands_find_a_live_copy_whichever_is_frozen() {
 fn without_a_majority_a_write_fails_and_status_names_the_way_out() {
     let plant = Plant::start("");
     plant.kill(&["a", "b"]);
-    plant.site.fails(&format!("set {RECIPE}=1"), "may or may not");
+    let refused = plant.site.output(&format!("set {RECIPE}=1"));
+    assert_eq!(refused.status.code(), Some(1), "{refused:?}");
+    // Which of the two is true depends on whether c had noticed the loss by then.
+    let said = text(refused.stderr);
+    let is_in_doubt = said.contains("may or may not");
+    assert!(is_in_doubt || said.contains("nothing was changed"), "{said}");
     plant.site.wait_for_health("no_output");
     let status = plant.site.ok("status");
     assert!(status.contains("NO OUTPUT") && status.contains("arbiter"), "{status}");
-    plant.kill(&["c"]);
+
+    plant.restart(&["a", "b"]);
+    plant.site.wait_for_health("healthy");
+    assert!(is_in_doubt || plant.site.value(RECIPE) != 1.0, "{said}");
+    plant.kill(&["a", "b", "c"]);
     plant.site.fails("status", "baton up");
 }
 

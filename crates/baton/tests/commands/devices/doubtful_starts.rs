@@ -10,6 +10,9 @@ use crate::harness::send;
 /// With one connection, the spare has not even read the heartbeat.
 const RACKS: [&str; 2] = ["watchdog_ms = 5000", "watchdog_ms = 5000\none_connection = true"];
 
+/// Longer than `action_deadline_ms`.
+const START_WITHIN: Duration = Duration::from_secs(6);
+
 /// Returns once the rack has the start, with the name of the gateway that is left.
 fn lose_the_writer_with_a_start(keys: &str) -> (Rig, &'static str) {
     let rig = Rig::paired(keys);
@@ -27,8 +30,20 @@ fn lose_the_writer_with_a_start(keys: &str) -> (Rig, &'static str) {
         tell.send(partner).unwrap();
         Reply::ServeSilently
     });
-    rig.plant.site.ok("set T-PUMP.TRIP=0 T-PUMP.CMD=1");
-    let partner = told.recv_timeout(PATIENCE).expect("the start");
+    let start = || rig.plant.site.ok("set T-PUMP.TRIP=0 T-PUMP.CMD=1");
+    start();
+    // A start does not lie in wait for a rack that is silent. It is given again only once the line has shown its end.
+    let partner = eventually(|| {
+        if let Ok(partner) = told.recv_timeout(START_WITHIN) {
+            return Ok(partner);
+        }
+        let has_ended =
+            rig.plant.site.value("T-PUMP.CMD") == 0.0 || rig.plant.site.value("T-PUMP.TRIP") != 0.0;
+        if has_ended && rig.rack.openings(PUMP) == 0 {
+            start();
+        }
+        Err("the start".into())
+    });
     // This waits for no poll, so that the test can act before the partner's first reading.
     while rig.rack.openings(PUMP) == 0 {
         std::thread::yield_now();

@@ -1,8 +1,12 @@
 //! A pair owes a removed output its safe value until either gateway has seen it safe, and no longer.
 
+use std::sync::mpsc;
+
 use baton_rack::scripted::Reply;
+use nix::sys::signal::Signal;
 
 use super::*;
+use crate::harness::{PATIENCE, Running, send};
 
 const DEVICE_FAILURE: u8 = 4;
 
@@ -41,6 +45,26 @@ impl Works {
     fn switch_to(&mut self, gateway: &str) {
         eventually(|| self.run(&format!("switch --to {gateway}")));
     }
+
+    /// Removes the first skid. Its rack kills those nodes at the first try to shut its valve, before the writer can give up.
+    fn kill_as_the_valve_refuses_to_shut(&self, nodes: &[&str]) -> Running {
+        let pid = |node: &&str| self.supervisor.pid(&ProcessId::new("north", node)).unwrap();
+        let (mut pids, (tell, told)) = (Vec::from_iter(nodes.iter().map(pid)), mpsc::channel());
+        self.racks[0].reply(move |request| {
+            if request.writes(0) != Some(0) {
+                return Reply::Serve;
+            }
+            for pid in pids.drain(..) {
+                send(Signal::SIGKILL, pid);
+            }
+            _ = tell.send(());
+            Reply::Refuse(DEVICE_FAILURE)
+        });
+        let applying = self.site.spawn(&self.paired_apply(&one_skid()));
+        told.recv_timeout(PATIENCE).expect("the writer to try");
+        self.kill_in_the_north(nodes);
+        applying
+    }
 }
 
 #[test]
@@ -54,22 +78,10 @@ fn one_edit_adds_a_partner_and_shuts_a_removed_valve() {
 #[test]
 fn a_partner_shuts_the_valve_that_a_dead_writer_could_not_even_if_it_has_lost_its_list() {
     let works = Works::paired();
-    let [writer, spare] = ["g1", "g1b"].map(|it| ProcessId::new("north", it));
-    works.racks[0].reply(|it| match it.writes(0) {
-        Some(0) => Reply::Refuse(DEVICE_FAILURE),
-        _ => Reply::Serve,
-    });
-    works.take_writers(0);
-    let _applying = works.site.spawn(&works.paired_apply(&one_skid()));
-    eventually(|| {
-        let is_tried = works.racks[0].state().requests.iter().any(|it| it.writes(0) == Some(0));
-        is_tried.then_some(()).ok_or("the writer to try".into())
-    });
-    works.supervisor.kill(&writer).unwrap();
-    works.supervisor.kill(&spare).unwrap();
+    let _applying = works.kill_as_the_valve_refuses_to_shut(&["g1", "g1b"]);
     fs::remove_file(works.site.path("plant/lines/north/g1b/data/outputs")).unwrap();
     works.racks[0].mend();
-    works.supervisor.start(&spare).unwrap();
+    works.supervisor.start(&ProcessId::new("north", "g1b")).unwrap();
     eventually(|| (works.valve(0) == 0).then_some(()).ok_or("the valve to shut".into()));
 }
 
@@ -104,17 +116,7 @@ impl Works {
 #[test]
 fn a_partner_shuts_a_removed_valve_under_a_survivor() {
     let mut works = Works::paired();
-    works.racks[0].reply(|it| match it.writes(0) {
-        Some(0) => Reply::Refuse(DEVICE_FAILURE),
-        _ => Reply::Serve,
-    });
-    works.take_writers(0);
-    let _applying = works.site.spawn(&works.paired_apply(&one_skid()));
-    eventually(|| {
-        let is_tried = works.racks[0].state().requests.iter().any(|it| it.writes(0) == Some(0));
-        is_tried.then_some(()).ok_or("the writer to try".into())
-    });
-    works.kill_in_the_north(&["b", "c", "g1"]);
+    let _applying = works.kill_as_the_valve_refuses_to_shut(&["b", "c", "g1"]);
     works.racks[0].mend();
     works.survive_with_the_partner();
     eventually(|| (works.valve(0) == 0).then_some(()).ok_or("the valve to shut".into()));
