@@ -269,4 +269,4 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 A second baseline is commit `2895020`, the first whose gaps count only computed commands and whose load has a recipe.
 On 60 lines and a healthy network its gap has a median of 200 ms and a p99 of 201 to 208, at 5.6 to 7.8 cores and 1,109 to 1,118 MiB.
 Gaps in entries from before it are [too short](decisions/commands-that-computed-nothing.md).
-- [Where the time goes](decisions/where-the-time-goes.md): sixty paired lines, phase by phase, beside the hardware's limits, and what gives way first. *Current.*
+- [Where the time goes](decisions/where-the-time-goes.md): sixty paired lines take 14.7 cores, six times the limit, and cores give way first, so each node must do less. *Current.*

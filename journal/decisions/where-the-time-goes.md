@@ -42,7 +42,7 @@ The machine's own lateness was 0.1 ms at the median, and 1 to 6 at p99.
 - *A gap* is a cycle, a timeout of 2 ms, and 1 ms of round trips and signatures. The skeleton sent 99.9% of its commands within 1.4 ms, so no shorter timeout is of use.
 - *An apply* has no true floor here. The old release spent about 2.6 s of CPU on a line, half in the nodes and half in the command. Sixty times that, on the 17 idle cores, is 9 s.
 
-**The redesigns cost no CPU, memory or gap that these runs can show, but an apply takes 17 s longer.** Its writes are quicker meanwhile. Neither change is traced.
+**The redesigns cost no CPU, memory or gap that these runs can show, but an apply takes 17 s longer.** Its writes are quicker meanwhile. Neither change is traced by measurement. By reading, [each line is now watched](../bugs/a-faulting-program-passes-the-first-line.md#three-ways-round-it) for 3 s while it keeps one of the twelve places, which comes to 15 s.
 In six more runs, with no sampler, the new build took 15.0 (16.5) cores and the old 16.2 (16.8), which is the other way round.
 
 ## Phases

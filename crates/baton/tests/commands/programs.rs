@@ -227,7 +227,14 @@ fn retained_values_come_back_from_a_backup_in_a_running_line_and_in_a_new_one() 
     site.ok("restore first.json --with-retained");
     site.wait_for_row("records", &["M1-MIX", "2 retained values from a backup"]);
     site.wait_for_row("alarms", &["M1-MIX", "its memory was lost"]);
-    assert_eq!(site.value("M1-MIX.Most"), 70.5);
+    // A program's variables reach the displays later than an alarm does.
+    let shows_the_backups = |site: &Site| {
+        eventually(|| match site.value("M1-MIX.Most") {
+            found if found == 70.5 => Ok(()),
+            found => Err(format!("Most is {found}")),
+        });
+    };
+    shows_the_backups(site);
 
     let new = mixer();
     fs::write(new.path("mixer.toml"), guide::line_file(GUIDE, &new).replace("mixer", "line-01"))
@@ -237,10 +244,7 @@ fn retained_values_come_back_from_a_backup_in_a_running_line_and_in_a_new_one() 
     new.ok("init plant --from mixer.toml --backup first.json");
     let plant = Plant::run_until(new, "degraded");
     backs_up(&plant.site, "third.json", "70.5");
-    eventually(|| match plant.site.value("M1-MIX.Most") {
-        found if found == 70.5 => Ok(()),
-        found => Err(format!("Most is {found}")),
-    });
+    shows_the_backups(&plant.site);
 }
 
 #[test]

@@ -63,9 +63,12 @@ def days(plant):
 
     setpoints = {72: 30, 24: 35, 0: 40}
     for hours, value in setpoints.items():
+        # The copies get the same clock, since a history that has yet to hear another goes by theirs.
+        env = json.loads((plant.directory.parent / f"slow-{hours}/env.json").read_text())
         plant.kill(*histories)
         plant.baton("set", f"R01-FIC305.SP={value}")
-        plant.start(*histories, env=json.loads((plant.directory.parent / f"slow-{hours}/env.json").read_text()))
+        plant.kill(*plant.copies)
+        plant.start(*plant.copies, *histories, env=env)
         eventually(lambda hours=hours, value=value: is_recorded(hours, value), f"{value} to be recorded")
 
     def strokes():
