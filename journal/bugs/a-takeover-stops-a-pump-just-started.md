@@ -15,7 +15,11 @@
 - Each turn begins with a look at the outputs, also under a new holder that keeps the writer. That look believed a reading that only lagged behind the gateway's own write, which [a read-back had learnt not to do](a-slow-rack-stops-a-pump-just-started.md).
 - The holder asks the old writer's account whether a device may lag. It took only a statement that fitted that gateway's newest report. Just after it has stood down there may be none, and none counted as "does not lag".
 
-**Fix.** The look uses the read-back's rule. The holder goes by the last statement of that gateway's life, and with none takes it that any device may lag.
+**Fix.** The look uses the read-back's rule. The holder goes by that gateway's last statement, and with none takes it that any device may lag.
+
+**The first fix went too far.** It took only a statement of the gateway's present life, and left "may lag" standing for an actuator that no Modbus device lists, which is every one in the simulator.
+A watchdog's trip then passed for a late showing of a recent command, and in seeds 2336 and 2665 of 3,000 a valve leapt from 0 to 1.5% and 1.2%. Both are pinned.
+A device that really may lag still cannot be told from one that has tripped, if its output left the safe value within the last second.
 
 **A wrong guess.** We first blamed a loop whose output goes to and fro, since a late reading of it can look prompt. The switch still failed with every loop in manual.
 

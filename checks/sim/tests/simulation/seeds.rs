@@ -56,6 +56,11 @@ fn a_pairs_approximate_start_begins_from_its_outputs() {
 }
 
 #[test]
+fn pairs_go_on_from_where_a_watchdog_left_a_valve_just_before_a_switch() {
+    assert_eq!(run_all([2_096, 2_336, 2_665].into_iter(), &Hazard::usual()).runs, 3);
+}
+
+#[test]
 fn machinery_behind_watchdogs_and_late_writes_moves_only_as_it_was_asked_to() {
     run_all(0..300, &[Hazard::Flapping, Hazard::Logic, Hazard::Watchdogs, Hazard::LateWrites]);
 }

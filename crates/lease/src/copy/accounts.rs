@@ -80,8 +80,13 @@ impl Accounts {
         unwritten(writer) > unwritten(spare)
     }
 
+    /// Of any life: what a gateway has learnt of its devices stays true when it restarts.
+    pub fn newest_of(&self, gateway: GatewayId) -> Option<&Statement> {
+        Some(&self.0.get(&gateway)?.newest)
+    }
+
     /// The last statements of the life that made this report, newest first. A later one may be on its way.
-    pub fn of_the_life_of(&self, report: &Report) -> impl Iterator<Item = &Statement> + use<'_> {
+    fn of_the_life_of(&self, report: &Report) -> impl Iterator<Item = &Statement> + use<'_> {
         let (told, life) = (self.0.get(&report.quote.gateway), report.quote.stamp.boot());
         let statements =
             told.into_iter().flat_map(|it| std::iter::once(&it.newest).chain(&it.former));

@@ -158,17 +158,16 @@ impl Context<'_> {
     /// What a stop of each actuator looks like, by the last word of the gateway that wrote last.
     /// Without its word, any device may lag.
     fn stops(&self, gateway: GatewayId) -> Vec<Stop> {
+        let stated = self.elector.accounts().newest_of(gateway);
         let actuators = self.line.actuators_of(self.line.section_of(gateway)).iter();
         let mut stops = Vec::from_iter(actuators.map(|it| Stop {
             at: stop_of(it),
-            may_lag: true,
+            may_lag: stated.is_none(),
             is_a_motors: false,
         }));
         for (position, _) in motors_behind(self.line, gateway) {
             stops[position].is_a_motors = true;
         }
-        let accounts = self.elector.accounts();
-        let stated = self.heard(gateway).and_then(|it| accounts.of_the_life_of(&it.report).next());
         let each = stated.into_iter().flat_map(|it| it.account.iter());
         for (access, device) in each.zip(&self.line.behind(gateway).devices) {
             device.outputs.iter().for_each(|&(at, _)| stops[at].may_lag = access.may_lag);

@@ -35,8 +35,12 @@ impl Actuators {
     }
 
     /// An idle spare reads no outputs, so a safe state that it once found says nothing of a device that is out of reach now.
+    /// Control must then be told where that device stands when it is back.
     pub fn forget_observations(&mut self) {
-        self.each.iter_mut().for_each(|actuator| actuator.was_safe = false);
+        for actuator in &mut self.each {
+            actuator.is_untold |= actuator.is_lost && actuator.was_safe;
+            actuator.was_safe = false;
+        }
     }
 
     /// They give the safe state. If commands return first, control goes on from where it was.
