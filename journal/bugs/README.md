@@ -43,6 +43,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [The audit assumed the usual age of settings](the-audit-assumes-the-usual-age-of-settings.md)
 - [The benchmark counted a line's way home as a needless takeover](the-benchmark-counted-a-way-home.md)
 - [A test revises under a lost survivor's value](a-test-revises-under-a-lost-survivors-value.md)
+- [Three set-ups race on a busy host](three-set-ups-race-on-a-busy-host.md)
 
 ## Saved data is lost
 
@@ -464,6 +465,9 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A hold resets a phase's own count](a-hold-resets-a-phases-own-count.md)
 - [Feeds on one timer end together](feeds-on-one-timer-end-together.md)
 - [A batch runs on without its motor](a-batch-runs-on-without-its-motor.md)
+- [A dead rack counted as feeding](a-dead-rack-counts-as-feeding.md)
+- [A running gateway knew no feeds](a-gateway-knew-no-feeds.md)
+- [A second read-back drops a saved move](a-second-read-back-drops-a-move.md)
 
 ## An epoch falls, or output is late
 
@@ -580,6 +584,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [An abandoned change waits for its newcomer](an-abandoned-change-waits-for-its-newcomer.md)
 - [A dead new rack stalled its neighbour](a-dead-new-rack-stalls-its-neighbour.md)
 - [A spare kept a holder whose clock stood still](a-spare-keeps-a-frozen-holder.md)
+- [A refused handover outlasts its client](a-refused-handover-outlasts-its-client.md)
 
 ## An answer is wrong
 
