@@ -90,3 +90,28 @@ An outside list of what had been weakened up to 8d373c71 compares as follows, fo
 ## Not read
 
 The product's code, except for the path round the log, the table, reads, the wait for an era and the history's clock. Tests that were only added. The new judge of `owners/generated`, of which only the counts and floors were read, and `mixed.rs`, whose oracle was corrected twice by its author.
+
+## Afterwards
+
+The same reader then read what followed, up to 2d2da39f.
+
+A survivor has its 32,768 keys back, and a test writes 16,384. The two stories of a repeated stop are back under `still_fails`, as `a-cut-off-holder-repeats-a-stop`. The half of a batch and the lone history are limits, and the write that moves nothing is a choice, which G7 names.
+Foreign code has a failing test, and the failed sync's row says "restart". The other remedies above have not been made.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| Seed 103 of the pairs' storms | Moved to `still_fails` | It passed at 22143b29, with other draws. It still runs, under the paused writer's name, whose row now names a racing clock. That the cause is the same was not checked here |
+| `owners/generated` | Looser | A dose that was said to have overrun may be 20 cycles longer, and forced cycles may count or not. The first is bounded, and needs the record to say so |
+| `owners/timed.rs` | The same gap | It may answer a second question. Its water still has no bound before the last answer |
+| Three lower ends in `recounts.rs` | Follow the wider interval | They are 0.4 s lower, and as exact |
+| `doubtful_starts.rs` | The assertions stand, and the set-up forgives more | It gives a start again that the line has visibly taken back. So a start that trips for no reason no longer fails these two |
+| `without_a_majority_a_write_fails…` | As strict | It takes either true answer, and now checks that "nothing was changed" was true. It no longer shows that the doubtful one is ever given |
+| `paired_removals.rs`, `members.rs`, `trends.py` | As strict | Only their set-ups changed: a kill at the rack's first refusal, a wait until the dead are unheard, and the same clock for the copies as for the histories |
+| `programs.rs` | A little looser | A restored value may reach the display after its alarm. No guide was seen to promise otherwise |
+| The fuzzer's `disks.rs`, the table's own test, `several-answers-shorten-a-later-feed` | As strict | The first plays control, which must now take a survivor's write. The second counts every key. The third passes on its old seed |
+| The seed of `recipes-can-delay-a-start` | Followed | The draws moved, and the 800 ordinary seeds are the same |
+
+G7 has gained one more exception: a stop is saved without the rest of its write, if that is only on an absent survivor. It is a known issue with no test, and no limit.
+Four more bugs have rows and failing tests. Three storms that break G4 or G9 have a line, and neither a test nor a cause.
+
+Ten guides were rewritten meanwhile. Those of points and pairs were read against their old text, and promise no less. Of the other eight, only the figures were compared.
