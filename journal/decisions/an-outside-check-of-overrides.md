@@ -37,6 +37,26 @@ On a development build of 24744641, just after overrides landed. The seeds were 
 
 Of 48 stories of old bugs about saved writes, stops and survivors, 47 were sound, and one tells nothing. Two more need another release, and were not run.
 
+## After the fixes
+
+Another model ran the same checks, with no judge changed, on 45f959cf. Three fixes landed after that: of feeds that a gateway reports as unconfirmed, of a second read-back, and of a regression behind pairs. **No outside check has met those.**
+
+| Check | Seed | Faults | Writes | Rules held |
+|---|--:|--:|--:|---|
+| Six lines, five minutes | 814657425 | 630 | 99,928 | 56: P40 broke in 1 case of 12,547 |
+| | 634227986 | 638 | 102,616 | 57 of 57 |
+| | 121902587 | 636 | 99,548 | 56: P57 broke in 2 of 329 |
+| The mixed load | 492891975 | 188 | 21,567 | 28 of 28 |
+| | 962605652 | 177 | 21,758 | 28 of 28 |
+| | 678276647 | 175 | 22,410 | 28 of 28 |
+
+- P40 was a dose that ran once and ended as `unknown`, after its holder was killed under 10% loss. By reading, no copy's clock vouched for all of it, which is a rule of 8d373c71 too. It is open.
+- P57 was a line that said `degraded` while a reseed had left overrides listed. That is meant, and the rule is older than overrides. One as strict would excuse it only while those points are listed, and nobody has written it.
+
+The 36 stories of writers, amounts and untrue programs were sound, with and without their triggers. So were 47 of the 50 scripts of the four outside tests. The other three are known issues.
+
+Three of 3,000 storms then showed that two of the fixes behind pairs let a valve leap from its safe value. The fixed seeds of CI had passed. That is fixed, and those seeds are kept.
+
 ## Storms that were not traced
 
 Some 19,000 simulated storms ran on the way. Seed 10681 was [a bug, and is fixed](../bugs/a-spare-keeps-a-frozen-holder.md). Seeds 1502 and 17147 were late, by 0.35 and 4.7 s, amid revisions and a change of copies. Seed 20080 reads like `a-paused-writer-obeys-an-old-command`.
