@@ -679,7 +679,7 @@ mod tests {
 
     #[test]
     fn a_serving_copy_without_a_leader_says_so() {
-        let waits = waits_after(State::Serving, Readiness::Voting, |it, _| it.leader = None);
+        let waits = waits_after(State::Serving, Readiness::Voting, |it, _| it.is_leaderless = true);
         assert!(waits.iter().any(|wait| wait.reason.contains("no leader")));
     }
 
