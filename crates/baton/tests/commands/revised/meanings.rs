@@ -43,6 +43,8 @@ fn a_write_that_was_meant_in_the_old_unit_is_refused() {
     let base = |number| json!({"points": {"T-MIX.Feed": number}, "as": {"T-MIX.Feed": "Base"}});
     assert_eq!([2, 3].map(|it| skid.write(base(it))), [412, 200]);
     let seen = block_on(skid.plant.client("a").write(&[("T-MIX.Feed", 0.0)])).unwrap();
+    // Until the program has taken that, it still holds Base, and the revision is rightly refused.
+    skid.wait_for_cycles(10);
     skid.revise("Water, Acid, Base", "Water, Base, Acid");
     assert_eq!(skid.write(json!({"points": {"T-MIX.Feed": 3}, "if": seen.versions})), 412);
 }
