@@ -121,8 +121,16 @@ fn a_survivors_alarms_are_recorded_as_they_were_though_the_majority_has_renamed_
     let plant = with_an_absent_survivors_alarm();
     plant.site.apply_with(&REWORDED);
     plant.restart(&["c"]);
-    let found = records(&plant, "a", RecordKind::Alarm, 2);
-    let told = Vec::from_iter(found.iter().map(|it| format!("{} {}", it.subject, it.text)));
+    let kinds = vec![RecordKind::Alarm];
+    let query = RecordQuery { prefix: "T-".into(), kinds, ..RecordQuery::default() };
+    let told = eventually(|| {
+        let answer = block_on(plant.client("a").records(&query)).map_err(|it| it.to_string())?;
+        let mut told =
+            Vec::from_iter(answer.records.iter().map(|it| format!("{} {}", it.subject, it.text)));
+        // The next holder says this if it has driven for a second before the revision.
+        told.retain(|it| it != "T-HI cleared: Too much (found so)");
+        (!answer.incomplete && told.len() == 2).then_some(told).ok_or(format!("{answer:?}"))
+    });
     assert_eq!(told, ["T-HI cleared: Too much", "T-HI raised: Too much"]);
 }
 
@@ -157,7 +165,10 @@ fn the_record_of_a_write_that_gave_way_to_an_initial_value_is_the_same_under_any
     eventually(|| {
         block_on(plant.client("c").write(&[("T-MIX.Feed", 1.0)])).map_err(|it| it.to_string())
     });
+    // The gateway's state would keep that value in use, as an override.
+    plant.kill(&["g1"]);
     lose_the_survivor(&plant, &others);
+    plant.restart(&["g1"]);
     revise("Nothing");
     plant.kill(&["e"]);
     plant.restart(&["c"]);
