@@ -20,9 +20,11 @@ pub(super) struct ScanTimer {
 
 impl ScanTimer {
     pub fn new(line: &Line, now: LocalTime) -> Self {
-        // Multiples of the golden ratio spread names that differ by one digit evenly round the cycle.
+        // Lines that were made one by one all have the first name. An identity is drawn at random.
         let name = line.name.bytes().fold(0u32, |n, b| n.wrapping_mul(10).wrapping_add(b.into()));
-        let turn = u128::from(name.wrapping_mul(0x9E37_79B9));
+        let number = line.identity.map_or(name, |identity| identity.0 as u32);
+        // Multiples of the golden ratio spread numbers that differ by one evenly round the cycle.
+        let turn = u128::from(number.wrapping_mul(0x9E37_79B9));
         let cycle = line.timing.cycle;
         Self { cycle, phase: (cycle.as_micros() * turn) >> 32, due: now, number: 0 }
     }
@@ -67,5 +69,17 @@ mod tests {
             wall(scan_timer.due).as_micros() % 100_000
         });
         assert_eq!(phases, [phases[0]; 3]);
+    }
+
+    #[test]
+    fn lines_of_one_name_scan_at_different_times() {
+        let mut line = baton_model::example(3);
+        let mut dice = fastrand::Rng::with_seed(1);
+        let mut in_each_tenth = [0; 10];
+        for _ in 0..1_000 {
+            line.identity = Some(baton_model::Identity(dice.u64(..)));
+            in_each_tenth[ScanTimer::new(&line, LocalTime::default()).phase as usize / 10_000] += 1;
+        }
+        assert!(in_each_tenth.iter().all(|lines| (60..140).contains(lines)), "{in_each_tenth:?}");
     }
 }
