@@ -64,7 +64,7 @@ fn a_writer_that_has_a_devices_only_connection_and_no_spare_lives_through_a_free
     };
 
     wait_for_commands();
-    plant.freeze("g1b");
+    plant.freeze_between_commands("g1b");
     thread::sleep(Duration::from_millis(1_200));
     plant.supervisor.resume(&id("g1b")).unwrap();
     // Nobody starts it again.

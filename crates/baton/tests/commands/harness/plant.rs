@@ -105,13 +105,36 @@ impl Plant {
         }
     }
 
+    /// Freezes a paired writer while it has no write in flight, since one that has is rightly killed.
+    pub fn freeze_between_commands(&self, gateway: &str) {
+        let (cycle, between) = (Duration::from_millis(100), 50..85);
+        let since_a_command = || {
+            let records = self.records(gateway);
+            let last = records.iter().rfind(|it| matches!(it.event, LogEvent::Cycle { .. }));
+            Duration::from_nanos(baton_lab::clock::now().0 - last.unwrap().t.0)
+        };
+        eventually(|| {
+            thread::sleep((cycle + Duration::from_millis(55)).saturating_sub(since_a_command()));
+            self.freeze(gateway);
+            if between.contains(&since_a_command().as_millis()) {
+                return Ok(());
+            }
+            self.supervisor.resume(&self.id(gateway)).unwrap();
+            Err("a moment between two commands".into())
+        });
+    }
+
     /// A gateway's log so far.
     pub fn log(&self, gateway: &str) -> Vec<LogEvent> {
+        self.records(gateway).into_iter().map(|record| record.event).collect()
+    }
+
+    fn records(&self, gateway: &str) -> Vec<LogRecord> {
         let dir = self.process(gateway).log.as_ref().unwrap();
         let text: String =
             files_under(dir).iter().map(|f| fs::read_to_string(f).unwrap()).collect();
         let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
-        whole.map(|line| serde_json::from_str::<LogRecord>(line).unwrap().event).collect()
+        whole.map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
     /// The epoch and holder of every command that a gateway has accepted.
