@@ -5,6 +5,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 
 ## A test fails now and then
 
+- [History names a trip before it is renumbered](history-names-a-trip-before-it-is-renumbered.md)
 - [Breaches that the checks would have passed](gaps-in-the-checks.md)
 - [The simulator's devices had no clocks](devices-that-keep-time.md)
 - [The console's takeover test skipped a handover](the-consoles-takeover-test-skipped-a-handover.md)

@@ -271,3 +271,28 @@ fn history_keeps_the_names_that_values_had() {
     has("SP > 70").unwrap();
     assert_eq!(plant.site.json("history T-PUMP.TRIP").get("units"), None);
 }
+
+#[test]
+fn history_does_not_name_a_trip_by_a_new_interlock_before_control_has_renumbered_it() {
+    let motor = r#"{ actuator = "PUMP", interlocks = ["SP > 70"] }"#;
+    let units = LINE.replace(r#"{ actuator = "PUMP" }"#, motor);
+    let plant = Plant::of_units(&format!("\n[history]{units}"));
+    let rows_with = |words: &str| {
+        eventually(|| {
+            let rows = text(plant.site.output("history T-PUMP.TRIP --csv").stdout);
+            if rows.contains(words) { Ok(rows) } else { Err(format!("{words} in {rows}")) }
+        })
+    };
+    plant.site.ok("set T-PUMP.CMD=1");
+    plant.site.ok("set T-SP=80");
+    rows_with("SP > 70");
+    // With no scans, nothing is renumbered.
+    plant.kill(&["g1"]);
+    let file = fs::read_to_string(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
+    fs::write(plant.site.path("new.toml"), file.replace("SP > 70", "SP > 75")).unwrap();
+    let _applying = plant.site.spawn("apply plant new.toml --yes");
+    rows_with(r#","bad""#);
+    plant.restart(&["g1"]);
+    let rows = rows_with("an interlock that a revision has changed");
+    assert!(!rows.contains("SP > 75"), "{rows}");
+}
