@@ -1,7 +1,5 @@
 # Foreign code runs differently
 
-It is still open.
-
 **Showed.** Each of these compiles with no refusal.
 
 | The file names | Code | Here | There |
@@ -15,5 +13,9 @@ It is still open.
 The last column is from those systems' manuals and sources. Neither was run.
 
 **Cause.** [A file's attribute](../decisions/plain-rules-for-foreign-code.md#a-file-names-its-system) does not govern the first three. To refuse the last two would refuse most programs that were written for Baton.
+
+**Fix.** OpenPLC has timers of its own, a `TIME` of CODESYS has 32 bits, and `WORD_TO_STRING` is refused where it might be OpenPLC's. A file that names no system is refused at any rounding, `F_TRIG`, `CTU` or difference of times that could be negative.
+We had guessed that this would refuse most of our own programs. It refused none of the examples, and outside the language's own tests no test. The edit is one line, `{attribute 'Baton'}`.
+A timer whose `PT` is zero still runs out at once in such a file, which is one scan before OpenPLC's.
 
 **Test.** `what_those_systems_do_otherwise_is_done_their_way_or_refused`.

@@ -69,5 +69,5 @@ The same text is valid for either system, and in Baton's own earlier programs.
 | Tell the system from the text, as by its addresses | Another guess |
 | **An attribute gives the file its system's behaviour** | Chosen. OpenPLC's exports end in a `CONFIGURATION`, which is refused, and that message and the one about seconds both name the attribute |
 
-**Not covered:** a file that names no system, and that nothing refuses, gets the standard's rounding and CODESYS's blocks. In any file, a timer whose `PT` is zero fires in its first scan, and OpenPLC's in the next.
+**Not covered then, and [fixed since](../bugs/foreign-code-runs-differently.md):** a file that names no system, and that nothing refuses, gets the standard's rounding and CODESYS's blocks. In any file, a timer whose `PT` is zero fires in its first scan, and OpenPLC's in the next.
 A difference of two times may be negative, as in OpenPLC, where CODESYS would give some 49 days. `WORD_TO_STRING` gives decimal digits, and OpenPLC's hexadecimal ones.

@@ -18,8 +18,16 @@ const COUNTERS: [(&str, Scalar, Scalar); 6] = [
 /// What the name of a block ends with, if it is OpenPLC's version. Its counters stop at `PV`.
 pub const OF_OPENPLC: &str = "_OF_OPENPLC";
 
+/// What its `TON`, `TOF` and `TP` add to the test of their time.
+const OF_OPENPLCS_TIMERS: [&str; 3] = [" AND M", " OR M", " OR IN AND NOT M AND ET = T#0s"];
+
 pub static TEXT: LazyLock<String> = LazyLock::new(|| {
     let mut text = String::from(include_str!("standard.st"));
+    for (suffix, [on_delay, off_delay, pulse]) in [("", [""; 3]), (OF_OPENPLC, OF_OPENPLCS_TIMERS)]
+    {
+        let timers = include_str!("timers.st").replace("$SUFFIX", suffix).replace("$PULSE", pulse);
+        text += &timers.replace("$ON_DELAY", on_delay).replace("$OFF_DELAY", off_delay);
+    }
     for (suffix, scalar, limit) in COUNTERS {
         let (_, most) = limit.range();
         let counters = include_str!("counters.st").replace("$TYPE", scalar.into());

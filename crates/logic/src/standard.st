@@ -40,52 +40,6 @@ VAR_OUTPUT Q1 : BOOL; END_VAR
     Q1 := NOT R1 AND (S OR Q1);
 END_FUNCTION_BLOCK
 
-FUNCTION_BLOCK TON
-VAR_INPUT IN : BOOL; PT : TIME; END_VAR
-VAR_OUTPUT Q : BOOL; ET : TIME; END_VAR
-VAR M : BOOL; Start : TIME; END_VAR
-    IF NOT IN THEN
-        Q := FALSE;
-        ET := T#0s;
-    ELSIF NOT Q THEN
-        IF NOT M THEN Start := TIME(); END_IF;
-        ET := MIN(TIME() - Start, PT);
-        Q := ET >= PT;
-    END_IF;
-    M := IN;
-END_FUNCTION_BLOCK
-
-FUNCTION_BLOCK TOF
-VAR_INPUT IN : BOOL; PT : TIME; END_VAR
-VAR_OUTPUT Q : BOOL; ET : TIME; END_VAR
-VAR M : BOOL; Start : TIME; END_VAR
-    IF IN THEN
-        Q := TRUE;
-        ET := T#0s;
-    ELSIF Q THEN
-        IF M THEN Start := TIME(); END_IF;
-        ET := MIN(TIME() - Start, PT);
-        Q := ET < PT;
-    END_IF;
-    M := IN;
-END_FUNCTION_BLOCK
-
-FUNCTION_BLOCK TP
-VAR_INPUT IN : BOOL; PT : TIME; END_VAR
-VAR_OUTPUT Q : BOOL; ET : TIME; END_VAR
-VAR M : BOOL; Start : TIME; END_VAR
-    IF IN AND NOT M AND NOT Q AND NOT MEMORY_LOST() THEN
-        Q := TRUE;
-        Start := TIME();
-    END_IF;
-    IF Q THEN
-        ET := MIN(TIME() - Start, PT);
-        Q := ET < PT;
-    END_IF;
-    IF NOT Q AND NOT IN THEN ET := T#0s; END_IF;
-    M := IN;
-END_FUNCTION_BLOCK
-
 (* Sunday is 0. *)
 FUNCTION DAY_OF_WEEK : INT
 VAR_INPUT IN : DATE; END_VAR

@@ -191,7 +191,12 @@ impl<'a> Compiler<'a> {
                 let is_standard = self.body.at.file == self.sources.len();
                 self.body.uses.keeps_time |= scalar == Time;
                 self.body.uses.reads_the_clock |= at == machine::CLOCK && !is_standard;
-                Some(Value::variable(Type::Scalar(scalar), at))
+                Some(
+                    self.as_the_dialects_time(
+                        self.body.at,
+                        Value::variable(Type::Scalar(scalar), at),
+                    ),
+                )
             }
             (Builtin::Move, [value]) => Some(value.clone()),
             (Builtin::Math(Unary::Abs), [value]) => {

@@ -112,6 +112,9 @@ impl<'a> Compiler<'a> {
         if let Some(op) = conversion.bcd {
             return Ok(self.bcd(op, &value, conversion.into));
         }
+        if let Type::Scalar(from) = value.ty {
+            self.refuse_if_systems_differ(function, from, conversion.into)?;
+        }
         let (function, gives) = match (&value.ty, conversion.into) {
             (Type::Text(_), Target::Scalar(into)) => {
                 (TextFunction::Parse(into), Type::Scalar(into))
@@ -142,6 +145,29 @@ impl<'a> Compiler<'a> {
         Ok(Some(result))
     }
 
+    fn refuse_if_systems_differ(
+        &mut self,
+        function: Name<'_>,
+        from: Scalar,
+        into: Target,
+    ) -> Checked {
+        let is_decimal =
+            matches!(self.dialect_at(function.at), Some(Dialect::Baton | Dialect::Codesys));
+        match into {
+            Target::Scalar(into) if from.is_real() && into.is_integer() => {
+                self.need_a_dialect(function.at, "how a half is rounded")
+            }
+            Target::Text if matches!(from, Byte | Word | Dword | Lword) && !is_decimal => {
+                let problem = format!(
+                    "{function} gives decimal digits here, and hexadecimal ones in OpenPLC"
+                );
+                self.mistakes
+                    .note(function.at, format!("{problem}; write ULINT_TO_STRING for decimal ones"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn refuse_if_seconds_may_be_meant(
         &mut self,
         function: Name<'_>,
@@ -164,7 +190,7 @@ impl<'a> Compiler<'a> {
             format!(
                 "{function} counts in milliseconds here and in CODESYS, but in seconds in OpenPLC; \
                  write TO_{plain}, and scale by 1000 if seconds are meant, \
-                 or begin the file with {{attribute 'CODESYS'}}, {{attribute 'OpenPLC'}} or {{attribute 'milliseconds'}}"
+                 or begin the file with {{attribute 'CODESYS'}}, {{attribute 'OpenPLC'}} or {{attribute 'Baton'}}"
             ),
         )
     }

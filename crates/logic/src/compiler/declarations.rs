@@ -105,6 +105,9 @@ impl<'a> Compiler<'a> {
         }
         match self.unit_named(name) {
             Some(written) if written.kind == UnitKind::FunctionBlock => {
+                if written.name.at.file == self.sources.len() {
+                    self.check_standard_block(name)?;
+                }
                 let unit = self.unit(written)?;
                 Ok(Declared {
                     initial: unit.instance.clone(),

@@ -9,6 +9,7 @@ mod builtins;
 mod calls;
 mod conversions;
 mod declarations;
+mod dialects;
 mod emit;
 mod expressions;
 mod externals;

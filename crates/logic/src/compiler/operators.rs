@@ -112,6 +112,10 @@ impl<'a> Compiler<'a> {
                 .mistakes
                 .note(at, format!("{operator} does not apply to {a} and {b}; convert one"));
         };
+        if operator == Operator::Subtract {
+            self.check_difference(at, [a, b], &result)?;
+        }
+        let result = self.as_the_dialects_time(at, result);
         let result = self.as_wide_as(result, [a, b]);
         let is_plain = matches!(result.ty, Type::Scalar(it) if it.is_number());
         let stays_literal = is_plain && result.nature == Nature::Constant;

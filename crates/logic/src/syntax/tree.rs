@@ -27,7 +27,7 @@ pub struct Attributes {
 #[strum(ascii_case_insensitive)]
 pub enum Dialect {
     /// Our own, in which `TIME_TO_REAL` and its kin count milliseconds.
-    #[strum(serialize = "milliseconds")]
+    #[strum(serialize = "Baton", serialize = "milliseconds")]
     Baton,
     #[strum(serialize = "CODESYS", serialize = "TwinCAT")]
     Codesys,

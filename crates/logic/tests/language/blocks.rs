@@ -12,7 +12,7 @@ fn trace(plc: &mut Plc, inputs: &str, output: &str) -> String {
 
 fn block(ty: &str, arguments: &str) -> Plc {
     Plc::of(&format!(
-        "PROGRAM P VAR_EXTERNAL In : BYTE; END_VAR VAR B : {ty}; END_VAR B({arguments}); END_PROGRAM"
+        "{{attribute 'Baton'}} PROGRAM P VAR_EXTERNAL In : BYTE; END_VAR VAR B : {ty}; END_VAR B({arguments}); END_PROGRAM"
     ))
 }
 

@@ -1,6 +1,5 @@
 //! What was written for CODESYS, TwinCAT or OpenPLC runs as it does there, or is refused at its place.
 
-use baton_known::still_fails;
 use baton_logic::{Cause, Origin, Program, Source};
 
 use crate::Plc;
@@ -137,7 +136,8 @@ fn what_would_wrap_or_differ_between_systems_is_a_fault() {
         "R := BCD_TO_INT(Days);",
         "R := INT_TO_BCD(Days * 1000);",
     ] {
-        let fault = Plc::of(&text("", variables, body)).try_scan(&[]).expect_err(body);
+        let fault =
+            Plc::of(&text("{attribute 'Baton'}", variables, body)).try_scan(&[]).expect_err(body);
         assert_eq!(fault.cause, Cause::OutOfRange, "{body}");
     }
 }
@@ -147,12 +147,7 @@ fn a_whole_number_is_cut_only_where_every_system_cuts_it() {
     let variables = "Days : INT := 50; U : UINT := 60000; B : BYTE := 200; D : DINT := 2147483646;
         Now : UDINT := 5; Last : UDINT := 4294967290;";
     all_give(&[
-        (
-            "{attribute 'milliseconds'}",
-            variables,
-            "R := TO_LREAL(DINT_TO_TIME(Days * 86400000));",
-            4.32e9,
-        ),
+        ("{attribute 'Baton'}", variables, "R := TO_LREAL(DINT_TO_TIME(Days * 86400000));", 4.32e9),
         ("", variables, "R := U * U / 65535;", 54932.0),
         ("", variables, "D := D + 1; R := D;", -2_147_483_647.0),
         ("", variables, "B := (B + 100) XOR 1; R := B;", 245.0),
@@ -176,7 +171,7 @@ fn a_timer_waits_for_a_year() {
 
 #[test]
 fn a_library_that_takes_the_clock_as_32_bits_is_right_across_their_wrap() {
-    let clock = "{attribute 'milliseconds'} FUNCTION Ms : DWORD VAR T : TIME; END_VAR T := TIME(); Ms := TIME_TO_DWORD(T); END_FUNCTION";
+    let clock = "{attribute 'Baton'} FUNCTION Ms : DWORD VAR T : TIME; END_VAR T := TIME(); Ms := TIME_TO_DWORD(T); END_FUNCTION";
     for (variables, body) in [
         ("Last : DWORD;", "R := Ms() - Last; Last := Ms();"),
         ("Last : DINT;", "R := TIME_TO_DINT(TIME()) - Last; Last := TIME_TO_DINT(TIME());"),
@@ -199,7 +194,7 @@ fn a_conversion_of_a_time_is_taken_only_where_milliseconds_are_meant() {
         ("", variables, "R := TIME_TO_REAL(T) / 1000.0;", 2.0),
         ("", variables, "R := TO_REAL(INT_TO_TIME(N * 60000));", 180_000.0),
         ("", variables, "R := TIME_TO_REAL(CYCLE_TIME());", 100.0),
-        ("{attribute 'milliseconds'}", variables, "R := TIME_TO_REAL(T);", 2000.0),
+        ("{attribute 'Baton'}", variables, "R := TIME_TO_REAL(T);", 2000.0),
     ]);
     let integral = "FUNCTION Step : REAL VAR_INPUT C : TIME; END_VAR Step := 2 * TIME_TO_REAL(C); END_FUNCTION";
     all_are_refused(&[
@@ -234,7 +229,7 @@ fn a_file_that_names_its_system_runs_as_it_does_there() {
         ),
     ] {
         all_give(&[
-            ("{attribute 'milliseconds'}", variables, body, ours),
+            ("{attribute 'Baton'}", variables, body, ours),
             ("{attribute 'CODESYS'}", variables, body, codesys),
             ("{attribute 'TwinCAT'}", variables, body, codesys),
             ("{attribute 'OpenPLC'}", variables, body, openplc),
@@ -245,24 +240,35 @@ fn a_file_that_names_its_system_runs_as_it_does_there() {
 
 #[test]
 fn what_those_systems_do_otherwise_is_done_their_way_or_refused() {
-    let variables = "T : TON; F : F_TRIG; A : TIME := T#1s; B : TIME := T#2s; W : WORD := 255; X : REAL := 2.5;";
+    let times = "A : TIME := T#1s; B : TIME := T#2s;";
     let (codesys, openplc) = ("{attribute 'CODESYS'}", "{attribute 'OpenPLC'}");
-    // `R` after the first scan, there and here. The last two are from CODESYS and from OpenPLC.
-    for (before, body, there, here) in [
-        (openplc, "T(TRUE, T#0s); R := TO_INT(T.Q);", 0.0, 1.0),
-        (codesys, "R := TO_INT(A - B > B);", 1.0, 0.0),
-        (openplc, "R := TO_INT(WORD_TO_STRING(W) = '255');", 0.0, 1.0),
-        ("", "R := REAL_TO_INT(X);", 3.0, 2.0),
-        ("", "F(FALSE); R := TO_INT(F.Q);", 1.0, 0.0),
+    // Each digit is a scan.
+    let digit = "R := 10 * R + TO_INT(T.Q);";
+    for (timer, input, ours, theirs) in [
+        ("T : TON;", "TRUE", 111.0, 11.0),
+        ("T : TOF;", "R = 0", 100.0, 110.0),
+        ("T : TP;", "TRUE", 0.0, 100.0),
     ] {
-        let text = text(before, variables, body);
-        still_fails("foreign-code-runs-differently", &format!("gives {here} here"), || {
-            if Program::compile("P", &[Source { name: "p.st", text: &text }]).is_ok() {
-                let given = Plc::of(&text).scan().get("R");
-                assert!(given == there, "{before} {body} gives {given} here, and {there} there");
-            }
-        });
+        let body = format!("T({input}, T#0s); {digit}");
+        all_give(&[(codesys, timer, &body, ours), (openplc, timer, &body, theirs)]);
     }
+    all_give(&[
+        (codesys, times, "R := TO_LREAL(A - B);", 4_294_966_296.0),
+        (codesys, times, "R := TO_LREAL(A - B + B);", 1000.0),
+        (openplc, times, "R := TO_LREAL(A - B);", -1000.0),
+        ("", times, "R := TO_LREAL(TIME() - A + (T#2s - T#1s));", 300.0),
+        (codesys, "W : WORD := 255;", "R := TO_INT(WORD_TO_STRING(W) = '255');", 1.0),
+        (openplc, "W : WORD := 255;", "R := TO_INT(ULINT_TO_STRING(W) = '255');", 1.0),
+    ]);
+    all_are_refused(&[
+        (openplc, "W : WORD; S : STRING;", "S := WORD_TO_STRING(W);", "hexadecimal"),
+        ("", "W : WORD; S : STRING;", "S := TO_STRING(W);", "hexadecimal"),
+        ("", times, "R := TO_INT(A - B > B);", "can be negative; begin the file with"),
+        ("", "X : REAL;", "R := REAL_TO_INT(X);", "how a half is rounded"),
+        ("", "X : REAL;", "R := TO_DINT(X);", "how a half is rounded"),
+        ("", "F : F_TRIG;", "F(FALSE);", "fires in its first scan"),
+        ("", "C : CTUD_DINT;", "C();", "stops at PV"),
+    ]);
 }
 
 #[test]
@@ -299,12 +305,17 @@ fn the_forms_of_other_systems_are_taken() {
             1.0,
         ),
         (
-            "",
+            "{attribute 'CODESYS'}",
             "C : CTUD_UDINT;",
             "C(LOAD := R = 0, CU := R > 0, PV := 4000000000, QU => , RESET := ); R := C.CV;",
             4_000_000_001.0,
         ),
-        ("", "C : CTU; Most : WORD := 40000;", "C(CU := TRUE, PV := Most); R := TO_INT(C.Q);", 0.0),
+        (
+            "{attribute 'CODESYS'}",
+            "C : CTU; Most : WORD := 40000;",
+            "C(CU := TRUE, PV := Most); R := TO_INT(C.Q);",
+            0.0,
+        ),
         ("", "C : CTD;", "C(CD := TRUE); R := C.CV;", 0.0),
         (
             "",

@@ -32,7 +32,9 @@ impl Plc {
     }
 
     fn with(variables: &str, body: &str) -> Self {
-        Self::of(&format!("PROGRAM P VAR {variables} END_VAR {body} END_PROGRAM"))
+        Self::of(&format!(
+            "{{attribute 'Baton'}} PROGRAM P VAR {variables} END_VAR {body} END_PROGRAM"
+        ))
     }
 
     fn try_scan(&mut self, externals: &[Option<f64>]) -> Result<u32, Fault> {
