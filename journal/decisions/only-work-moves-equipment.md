@@ -112,6 +112,8 @@ After these fixes 10,000 more fresh seeds passed, from 400,000 on: 197,717 doses
 
 ## What remains
 
+These were fixed later: [the count](../bugs/a-hold-resets-a-phases-own-count.md), [the feeds](../bugs/feeds-on-one-timer-end-together.md) and [the motor](../bugs/a-batch-runs-on-without-its-motor.md).
+
 Logic that restarts a count of its own when its flow stops, and not by a `TON`, does so in a hold too. Feeds that share one timer end together, so one that ran on alone is long, and the record says by how much.
 
 A rollback does not start again what its revision has put to rest. A motor of the batch that trips while the batch runs does not hold that: a stirrer that matters needs a phase that watches it, as the example has.

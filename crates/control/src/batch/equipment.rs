@@ -130,6 +130,24 @@ impl BatchBlock {
         self.equipment.iter().find(|item| item.id == id)
     }
 
+    /// Whether the batch or one of its steps has an actuator, if the file lets either.
+    pub(super) fn is_in_use(&self, scan: &Scan<'_>, id: ActuatorId) -> Option<bool> {
+        Some(self.item(id)?.is_a_batchs(scan) || self.is_a_steps(scan, id))
+    }
+
+    pub(super) fn is_a_steps(&self, scan: &Scan<'_>, id: ActuatorId) -> bool {
+        self.steps().any(|it| scan.get(it.state).is_active() && it.equipment.owns.contains(&id))
+    }
+
+    /// The batch has again what a revision had taken from it, if a step can still leave that to it.
+    pub(super) fn take_back(&self, scan: &mut Scan<'_>, id: ActuatorId) -> bool {
+        let Some(item) = self.item(id) else { return false };
+        if self.steps().any(|phase| phase.equipment.leaves_to_batch.contains(&id)) {
+            scan.set(item.is_left_to_batch, true);
+        }
+        item.is_a_batchs(scan)
+    }
+
     fn work_on(&self, scan: &Scan<'_>, item: &Item) -> Work {
         let is_running = matches!(scan.get(self.state), Running | Restarting)
             && self.outbox.saved(&scan.next.state) >= scan.get(self.runs_from);

@@ -8,7 +8,7 @@ use super::phase::PhaseBlock;
 use super::readings::Shown;
 use crate::scan::{Millis, Scan};
 
-/// A gap is tried at so many moments, since a feed may have ended and begun again within it.
+/// Each cycle of a gap is tried, since a feed may have begun and ended within it. The rest of a longer one is put off.
 const MOST_TRIALS: Millis = 32;
 
 impl PhaseBlock {
@@ -21,18 +21,15 @@ impl PhaseBlock {
         if unseen < cycle.saturating_mul(2) || self.clock.feeds.len() < 2 && !has_a_shut_feed {
             return;
         }
-        let changes_within = |cycles: Millis| {
+        let cycles = unseen.div_ceil(cycle);
+        let changes_within = |&cycles: &Millis| {
             self.changes_its_feeds(scan, before, cycles.saturating_mul(cycle).min(unseen))
         };
-        let cycles = unseen.div_ceil(cycle);
-        let stride = cycles.div_ceil(MOST_TRIALS);
-        let mut trials = (1..=cycles.div_ceil(stride)).map(|trial| trial * stride);
-        let Some(mut late) = trials.find(|&it| changes_within(it)) else { return };
-        let mut early = late - stride;
-        while late - early > 1 {
-            let middle = early.midpoint(late);
-            *(if changes_within(middle) { &mut late } else { &mut early }) = middle;
-        }
+        let early = match (1..=cycles.min(MOST_TRIALS)).find(changes_within) {
+            Some(late) => late - 1,
+            None if cycles > MOST_TRIALS => MOST_TRIALS,
+            None => return,
+        };
         // The scan that changes them sees just one cycle, which it may add to the count of the feed that begins.
         self.clock.put_off(scan, unseen.saturating_sub(early.max(1).saturating_mul(cycle)));
     }

@@ -96,6 +96,7 @@ impl BatchBlock {
         for loan in &self.loans {
             // A resume may have given it back in this very step.
             let value = loan.set_by_hand(scan).or(scan.asked(loan.slot));
+            let value = value.or(self.wanted_command(scan, loan.point));
             let value = value.unwrap_or(scan.setting(loan.slot));
             let is_running = loan.is_a_batchs_motor && value != Command::Stop.value();
             if (loan.is_borrowed || is_running) && (is_a_hold || loan.kind == Some(Kind::Mode)) {
@@ -150,6 +151,9 @@ impl BatchBlock {
     /// Call this just before the batch is resumed, or has ended. Its steps give their own orders again after a resume.
     pub(super) fn return_loans(&self, scan: &mut Scan<'_>) {
         let has_ended = scan.get(self.ending) != BatchState::Idle;
+        if !has_ended {
+            self.restart_motors(scan);
+        }
         for loan in &self.loans {
             let found = scan.get(loan.found);
             let has_worked_on_it = |phase: &PhaseBlock| {
@@ -163,6 +167,10 @@ impl BatchBlock {
                 _ => scan.reply(loan.slot, found),
             }
         }
+    }
+
+    pub(super) fn is_lent(&self, scan: &Scan<'_>, point: PointId) -> bool {
+        self.loans.iter().any(|loan| loan.point == point && scan.get(loan.is_lent))
     }
 
     pub(super) fn forget_loans(&self, scan: &mut Scan<'_>) {

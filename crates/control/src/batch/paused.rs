@@ -59,7 +59,7 @@ impl PhaseBlock {
         }
     }
 
-    fn try_as(
+    pub(super) fn try_as(
         &self,
         scan: &Scan<'_>,
         state: BatchState,
@@ -72,7 +72,7 @@ impl PhaseBlock {
         self.routine.run_on(&kept, moment, |position| self.routine.read(scan, position)).ok()
     }
 
-    fn put(&self, kept: &mut [u64], variable: &str, word: u64) {
+    pub(super) fn put(&self, kept: &mut [u64], variable: &str, word: u64) {
         if let Some(variable) = self.routine.memory.code.variable(variable) {
             kept[variable.offset as usize] = word;
         }

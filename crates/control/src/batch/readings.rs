@@ -17,10 +17,10 @@ use crate::state::Cell;
 /// A meter may lag its feed by so much, and so show a short stop only when that is over.
 const LAG: Millis = 2_000;
 /// Whatever counts the time has something to show for so much more.
-const WEEK: Millis = 7 * 24 * 3_600_000;
+pub const WEEK: Millis = 7 * 24 * 3_600_000;
 
 pub const DONE: &str = "VAR_GLOBAL.Done";
-const FAILED: &str = "VAR_GLOBAL.Failed";
+pub const FAILED: &str = "VAR_GLOBAL.Failed";
 
 #[derive(Debug)]
 pub struct Readings {
@@ -212,6 +212,10 @@ impl PhaseBlock {
             && matches!(seen, BatchState::Held | BatchState::Restarting)
         {
             let kept = self.readings.with_timers_put_back(before, &present, before, moment);
+            // What it does for the resume alone, it means.
+            let held = self.try_as(scan, BatchState::Held, before, moment).map(|it| it.run.kept());
+            let is_suspect = |at: usize| held.as_ref().is_some_and(|held| held[at] == kept[at]);
+            let kept = self.with_count_put_back(scan, [before, &kept], moment, is_suspect);
             return Ok(Scanned { kept, finished: present });
         }
         if is_disturbed || is_to_repeat {
@@ -228,8 +232,11 @@ impl PhaseBlock {
                     self.clock.note_counting(scan, true);
                     return Ok(Scanned { kept: past.run.kept(), finished: past });
                 }
-                let kept =
-                    self.readings.with_timers_put_back(before, &present, &past.run.kept(), moment);
+                let otherwise = past.run.kept();
+                let kept = self.readings.with_timers_put_back(before, &present, &otherwise, moment);
+                let changed = present.run.kept();
+                let is_suspect = |at: usize| kept[at] == changed[at] && kept[at] != otherwise[at];
+                let kept = self.with_count_put_back(scan, [before, &kept], moment, is_suspect);
                 return Ok(Scanned { kept, finished: present });
             }
         }

@@ -42,8 +42,6 @@ pub struct Share {
     /// logic comes to ask for it.
     was_shut: Cell<bool>,
     earlier_claim: Cell<Millis>,
-    /// Whether it has fed beside a feed on another device, which may have been shut at another time.
-    is_apart: Cell<bool>,
 }
 
 /// What a share was, before its phase went back to a checkpoint.
@@ -69,11 +67,10 @@ impl Share {
             is_under_way: layout.cell(),
             was_shut: layout.cell(),
             earlier_claim: layout.cell(),
-            is_apart: layout.cell(),
         }
     }
 
-    pub fn words(&self, feed: &str) -> [Saved; 13] {
+    pub fn words(&self, feed: &str) -> [Saved; 12] {
         [
             saved(&format!("counted {feed}"), self.counted),
             saved(&format!("doubt {feed}"), self.doubt),
@@ -87,7 +84,6 @@ impl Share {
             saved(&format!("is under way {feed}"), self.is_under_way),
             saved(&format!("was shut {feed}"), self.was_shut),
             saved(&format!("earlier claim {feed}"), self.earlier_claim),
-            saved(&format!("is apart {feed}"), self.is_apart),
         ]
     }
 
@@ -103,7 +99,6 @@ impl Share {
             self.may_be_on,
             self.is_under_way,
             self.was_shut,
-            self.is_apart,
         ] {
             scan.set(flag, false);
         }
@@ -226,15 +221,6 @@ impl Clock {
         let earlier =
             self.asked(scan).map(|feed| feed.share.shared(scan)).max().unwrap_or_default();
         let is_shared = doubt >= UNKNOWN || widest(false) > self.tolerance;
-        let may_differ = |feed: &&Feed| {
-            more > self.tolerance
-                && (doubt >= UNKNOWN || scan.get(feed.share.doubt) > self.tolerance)
-        };
-        let in_doubt = Vec::from_iter(
-            self.asked(scan)
-                .filter(may_differ)
-                .map(|feed| (feed.share.is_apart, feed.guarded.device.map(|it| it.position))),
-        );
         // Those that are not asked for make their own claims.
         let widest = widest(true).saturating_sub(widest(false));
         for Feed { share, is_asked, .. } in &self.feeds {
@@ -263,9 +249,6 @@ impl Clock {
                 share.write_off(scan);
             }
             scan.set(share.doubt, 0);
-        }
-        for &(is_apart, device) in &in_doubt {
-            scan.set(is_apart, in_doubt.iter().any(|&(_, other)| other != device));
         }
     }
 
@@ -356,9 +339,6 @@ impl Clock {
 
     /// One that the logic asks for, and of which a person must say how much it has had.
     pub(super) fn disputed_feed<'a>(&'a self, scan: &'a Scan<'_>) -> Option<&'a Feed> {
-        if let Some(feed) = self.feeds.iter().find(|feed| scan.get(feed.share.is_apart)) {
-            return Some(feed);
-        }
         let feed = self.unsettled_feed(scan)?;
         if self.rival_claims(scan, feed).any(|claim| claim > self.tolerance) {
             return Some(feed);
@@ -422,13 +402,8 @@ impl Clock {
         let Some(disputed) = self.disputed_feed(scan) else { return };
         let (id, more) = (disputed.id, fed.saturating_sub(scan.get(disputed.share.counted)));
         let claimed = more.saturating_sub(disputed.share.own(scan));
-        let is_apart = scan.get(disputed.share.is_apart);
         for feed in &self.feeds {
             let share = &feed.share;
-            if is_apart && feed.id != id {
-                continue;
-            }
-            scan.set(share.is_apart, false);
             if !scan.get(feed.is_asked) {
                 // The others give way as the logic counts.
                 if scan.get(share.is_settled) {

@@ -20,8 +20,6 @@ pub struct Guarded {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Patience {
-    /// The device's, among its gateway's.
-    pub position: usize,
     /// If the file does not say, it may have any, or none.
     pub watchdog: Option<Duration>,
     /// For so long it can have been dead before that is noticed.
@@ -33,17 +31,13 @@ impl Guarded {
     pub fn of(layout: &Layout<'_>, id: ActuatorId) -> Option<Self> {
         let line = layout.line;
         let safe = line.actuators[id.index()].safe.filter(|_| layout.has(id))?;
-        let mut devices = line.gateways[layout.gateway.index()].devices.iter().enumerate();
-        let device = devices
-            .find(|(_, it)| it.outputs.iter().any(|it| it.0 == usize::from(layout.position(id))));
+        let position = usize::from(layout.position(id));
+        let mut devices = line.gateways[layout.gateway.index()].devices.iter();
+        let device = devices.find(|it| it.outputs.iter().any(|&(at, _)| at == position));
         Some(Self {
             actuator: layout.output(id),
             safe,
-            device: device.map(|(position, it)| Patience {
-                position,
-                watchdog: it.watchdog,
-                timeout: it.timeout,
-            }),
+            device: device.map(|it| Patience { watchdog: it.watchdog, timeout: it.timeout }),
             is_paired: line.partner(layout.gateway).is_some(),
         })
     }

@@ -169,6 +169,7 @@ fn resolve(file: &file::File, seated: Option<&Nodes>, read: sources::Reader<'_>)
     commands::check_fit(&units, &line)?;
     simulation::resolve(&units, &mut line)?;
     devices::resolve(file, &mut line)?;
+    programs::check_clocks(&units, &line)?;
     simulation::check_intended(file, &line)?;
     timing::check_input_age(&line, &file.timing)?;
     timing::check_action_deadline(&line, &file.timing)?;

@@ -55,6 +55,24 @@ fn a_feed_that_was_due_in_a_gap_gets_all_its_time_afterwards() {
 }
 
 #[test]
+fn a_long_gap_skips_no_short_feed() {
+    let body = "IF State = Running THEN T(TRUE, T#12s); Done := T.Q;
+        Pump := T.ET >= T#4s AND T.ET < T#4.1s; FEED := NOT Pump AND NOT Done; END_IF;";
+    let line = line(body, &[("name = \"test\"", "name = 'test'\ntiming = { hold_ms = 10000 }")]);
+    for cycles in 0..10 {
+        let mut rig = start(line.clone());
+        rig.run(f64::from(cycles) / 10.0);
+        rig.coast(8.0);
+        let mut pumped_s = 0.0;
+        for _ in 0..4 {
+            pumped_s += seconds_on(&mut rig, "D-PUMP", 6);
+            resume(&mut rig);
+        }
+        assert_eq!((pumped_s, state(&rig)), (0.1, Complete), "at cycle {cycles}");
+    }
+}
+
+#[test]
 fn a_gateway_knows_which_of_its_actuators_a_dose_needs_confirmed() {
     let mut line = line(DOSES[0], &[]);
     line.keep_only_the_part_of(baton_model::GatewayId(0));

@@ -8,7 +8,7 @@ mod feeds;
 mod gaps;
 mod generated;
 mod holds;
-mod known;
+mod motors;
 mod orders;
 mod passing;
 mod recounts;

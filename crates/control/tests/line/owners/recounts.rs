@@ -1,5 +1,7 @@
 //! What a person adds to a dose is counted once, for the feed that had it, whatever its timer goes by.
 
+use std::collections::VecDeque;
+
 use baton_model::BatchState::*;
 
 use super::*;
@@ -196,7 +198,7 @@ fn a_quench_asks_nobody_after_a_blackout_and_its_record_has_no_upper_end() {
 }
 
 /// Its phase can read the flow, and whether its pump is on.
-pub fn metered(body: &str) -> Rig {
+fn metered(body: &str) -> Rig {
     let body = format!("IF State = Running THEN {body} END_IF;");
     let externals = "Flow AT \"FT\" : REAL; Turning AT \"D-PUMP\" : BOOL; Far AT";
     let source = program(&body, true).replace("Far AT", externals);
@@ -208,7 +210,7 @@ pub fn metered(body: &str) -> Rig {
 }
 
 /// For how long the feed is on in so many seconds, while its flow follows it.
-pub fn seconds_flowing(rig: &mut Rig, seconds: u32) -> f64 {
+fn seconds_flowing(rig: &mut Rig, seconds: u32) -> f64 {
     let mut cycles = 0;
     for _ in 0..seconds * 10 {
         rig.force("K-FT", if rig.output("K-FEED") > 0.0 { 50.0 } else { 0.0 });
@@ -368,4 +370,49 @@ fn a_rack_may_have_lost_its_power_before_its_silence_was_noticed() {
     resume(&mut rig);
     assert_near(fed_s + seconds_on(&mut rig, "K-FEED", 10), 9.0, 0.01);
     assert_eq!((state(&rig), last_interval(&rig)), (Complete, [9.0, 9.0]));
+}
+
+#[test]
+fn a_hold_repeats_no_dose_whose_logic_resets_its_own_count() {
+    const COUNT: &str = "IF Flow > 20.0 THEN Since := Since + CYCLE_TIME(); END_IF;";
+    const END: &str = "Done := Since >= T#30s; FEED := NOT Done;";
+    const RESET: &str = "IF Flow <= 20.0 THEN Since := T#0s;";
+    // What follows an `END_IF` of its own stands outside the test of `State`, so a paused scan reaches it.
+    let bodies = [
+        format!("{COUNT} {END} END_IF; {RESET}"),
+        format!("{COUNT} {RESET} END_IF; {END}"),
+        format!("{COUNT} {END} ELSE Since := T#0s;"),
+        format!("Since := SEL(Flow > 20.0, T#0s, Since + CYCLE_TIME()); {END}"),
+        "Out := (Out + TO_REAL(CYCLE_TIME())) * TO_REAL(Flow > 20.0); Done := Out >= 30000.0; FEED := NOT Done;".into(),
+        "IF Flow <= 20.0 THEN Since := TIME(); END_IF; Done := TIME() - Since >= T#30s; FEED := NOT Done;".into(),
+    ];
+    for (body, lag) in bodies.iter().flat_map(|body| [(body, 0), (body, 7)]) {
+        let (mut rig, mut pipe) = (metered(body), VecDeque::from(vec![false; lag]));
+        let mut cycles = 0;
+        for cycle in 0..700 {
+            match cycle {
+                220 => rig.set("K-BATCH.HOLD", 1.0),
+                270 => resume(&mut rig),
+                _ => {}
+            }
+            pipe.push_back(rig.output("K-FEED") > 0.0);
+            rig.force("K-FT", if pipe.pop_front() == Some(true) { 50.0 } else { 0.0 });
+            rig.run(0.1);
+            cycles += usize::from(rig.output("K-FEED") > 0.0);
+        }
+        // It cannot count what its meter has yet to show, at either opening.
+        assert!((300..=303 + 2 * lag).contains(&cycles), "{cycles} cycles, {lag} late: {body}");
+        assert_eq!(state(&rig), Complete);
+    }
+}
+
+#[test]
+fn a_count_that_a_hold_has_not_reset_is_reset_when_its_flow_fails_by_itself() {
+    let mut rig = metered(
+        "Since := SEL(Flow > 20.0, T#0s, Since + CYCLE_TIME()); Done := Since >= T#30s; FEED := NOT Done;",
+    );
+    seconds_flowing(&mut rig, 10);
+    rig.force("K-FT", 0.0);
+    rig.run(0.5);
+    assert_near(seconds_flowing(&mut rig, 60), 30.0, 0.25);
 }

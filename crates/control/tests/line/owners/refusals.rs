@@ -266,3 +266,26 @@ fn a_valve_that_goes_by_a_steps_output_has_no_other_owner() {
     let refusal = check("owns = ['YV']", "On := TRUE;", &edits).err().unwrap_or_default();
     assert!(refusal.contains("would still move it while phase Q has it"), "{refusal}");
 }
+
+#[test]
+fn two_feeds_on_different_devices_cannot_share_a_clock() {
+    let racks = "[[modbus]]
+        name = 'acid'
+        gateway = 'g1'
+        address = '127.0.0.8'
+        inputs = [{ tag = 'K-KG', table = 'input', address = 0, raw = [0, 10000] }, { tag = 'K-FT', table = 'input', address = 1, raw = [0, 10000] }]
+        outputs = [{ tag = 'K-FEED', table = 'coil', address = 0 }, { tag = 'K-FV', table = 'holding', address = 0, raw = [0, 10000] },
+            { tag = 'K-YV', table = 'coil', address = 1 }, { tag = 'D-PUMP', table = 'coil', address = 2 }]
+        [[modbus]]
+        name = 'water'
+        gateway = 'g1'
+        address = '127.0.0.9'
+        outputs = [{ tag = 'K-XV', table = 'coil', address = 0 }]";
+    let body = "IF State = Running THEN T(TRUE, T#15s); Done := T.Q; FEED := NOT Done; OPEN := NOT Done; END_IF;";
+    let keys = keys_for(body, "");
+    let text =
+        edited(&[UNIT, RECIPE, "\n", racks].concat(), &[("P_KEYS", &keys), ("Q_KEYS", &keys)]);
+    let refusal = try_parse(&text, &[("k.st", &program(body, true))]).unwrap_err();
+    assert!(refusal.contains("one could run on alone"), "{refusal}");
+    assert!(refusal.contains("give each feed a phase of its own"), "{refusal}");
+}
