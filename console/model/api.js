@@ -100,6 +100,9 @@ export async function change(root, path, { body, patience, key }) {
   return (await send(root, path, body, AbortSignal.timeout(patience), headers)).json();
 }
 
+/** Whether the copy answers at all, by the way that a call would take now. It costs the copy next to nothing. */
+export const probe = (root) => fetch(`${ways.get(root)?.[0] ?? root}/icon.svg`, { cache: "no-store", signal: AbortSignal.timeout(PROMPTLY_MS) }).then(() => true, () => false);
+
 /** Yields the data of each server-sent event. It throws if the copy falls silent, or its events come late. */
 export async function* stream(root, path, body, signal) {
   const ended = new AbortController();

@@ -1,6 +1,6 @@
 // Takes a change to a line. A write whose outcome is open is repeated under its key, and so is made once at most.
 
-import { Refusal, change } from "./api.js";
+import { Refusal, call, change, probe } from "./api.js";
 import { sleep } from "./tasks.js";
 
 /** @typedef {import("./line.js").Line} Line */
@@ -10,6 +10,9 @@ const [PATIENCE_MS, WRITES_PATIENCE_MS] = [5000, 3000];
 /** No repeat is begun later, since the operator may have changed their mind by then. */
 const REPEAT_FOR_MS = 4000;
 const PAUSE_MS = 200;
+/** A copy that has not answered a write for this long is probed, and is silent if that takes as long again. */
+const PROBE_AFTER_MS = 75;
+const WRITE = "/v1/write";
 /** How a copy says that a 503 has left everything as it was. */
 const UNCHANGED = /nothing (was|has) changed|catching up/;
 const STOPPED = /carried out, but is not saved/;
@@ -31,13 +34,15 @@ export class Failure extends Error {
  * Gives the answer to a write, with the `copy` that gave it.
  * @type {(line: Line, body: object, isWanted: () => boolean, path?: string) => Promise<object>}
  */
-export async function deliver(line, body, isWanted, path = "/v1/write") {
+export async function deliver(line, body, isWanted, path = WRITE) {
   const [key, until] = [crypto.randomUUID(), performance.now() + REPEAT_FOR_MS];
   let [copy, doubt] = [line.source, /** @type {Failure | undefined} */ (undefined)];
   while (isWanted()) {
     const wasSurvivor = isSurvivor(line, copy);
     try {
-      return { copy, ...(await deliverOnce(line, copy, path, body, key)) };
+      const ask = async (/** @type {string | null} */ copy) => ({ copy, ...(await deliverOnce(line, copy, path, body, key)) });
+      const mayRepeat = () => path === WRITE && !wasSurvivor && isWanted() && performance.now() < until;
+      return await askPastSilence(line, copy, ask, mayRepeat);
     } catch (error) {
       if (!(error instanceof Failure) || VERDICTS.includes(error.status) || error.state === "unsaved") throw error;
       if (!doubt && error.state !== "unknown") throw error;
@@ -49,6 +54,40 @@ export async function deliver(line, body, isWanted, path = "/v1/write") {
     if (wasSurvivor || isSurvivor(line, copy) || performance.now() > until) break;
   }
   throw doubt ?? new Failure("refused", "It was not sent.");
+}
+
+/**
+ * Asks `copy`, and another too if that falls silent. A failure waits for both, since either may still take effect.
+ * @type {(line: Line, copy: string | null, ask: (copy: string | null) => Promise<object>, mayRepeat: () => boolean) => Promise<object>}
+ */
+async function askPastSilence(line, copy, ask, mayRepeat) {
+  let hasEnded = false;
+  const first = ask(copy);
+  const ended = first.catch(() => {}).then(() => void (hasEnded = true));
+  const other = await Promise.race([ended, relief(line, copy, () => !hasEnded && mayRepeat())]);
+  if (!other || hasEnded) return first;
+  return Promise.any([first, ask(other)]).catch((/** @type {AggregateError} */ { errors }) => {
+    const settled = errors.find((it) => VERDICTS.includes(it.status) || it.state === "unsaved");
+    throw settled ?? errors.find((it) => it.state === "unknown") ?? errors[0];
+  });
+}
+
+/**
+ * A copy that serves while `copy` is silent. One that is merely slow to save answers a probe, and needs no relief.
+ * @type {(line: Line, copy: string | null, isNeeded: () => boolean) => Promise<string | null>}
+ */
+async function relief(line, copy, isNeeded) {
+  for (await sleep(PROBE_AFTER_MS); copy && isNeeded(); await sleep(PROBE_AFTER_MS)) {
+    let isHeard = false;
+    const probed = probe(line.roots[copy]).then((answered) => (isHeard = answered));
+    await sleep(PROBE_AFTER_MS);
+    if (isHeard || !isNeeded()) continue;
+    const serves = async (/** @type {string} */ it) => ((await call(line.roots[it], "/v1/status")).state === "serving" ? it : Promise.reject());
+    const other = await Promise.any(line.copies.filter((it) => it !== copy).map(serves)).catch(() => null);
+    if (other && !isHeard && isNeeded()) return other;
+    await probed;
+  }
+  return null;
 }
 
 /** @type {(line: Line, copy: string | null, path: string, body: object, key?: string) => Promise<object>} */

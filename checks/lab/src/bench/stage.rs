@@ -98,7 +98,8 @@ impl Case {
 impl<'a> Stage<'a> {
     pub fn set(rig: &'a Rig, dir: &Path, options: &'a Options) -> Result<Self> {
         let manifest = rig.manifest();
-        let start = || Load::start(manifest, dir, &options.plant, options.workload(), options.seed);
+        let workload = Workload { has_keys: true, ..options.workload() };
+        let start = || Load::start(manifest, dir, &options.plant, workload, options.seed);
         // Real clients have machines of their own. Ours would wait behind a bursting plant's threads.
         let has_burst = options.burst || options.each_case().contains(&Case::Burst);
         let load = if has_burst { with_priority(start) } else { start() }?;

@@ -1,10 +1,12 @@
-//! The clients of one line. They try one copy after another, and record every attempt.
+//! The clients of one line. They record all that they ask, and every answer.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use baton_admin::client::{ActionRequest, ActionState, CopyClient, Error, State};
+use baton_admin::client::{
+    ActionRequest, ActionState, CopyClient, Error, LineClient, State, Write, Written,
+};
 use baton_audit::{self as audit, ActionAnswer, Call, Name, Origin, Record, Time, WriteAnswer};
 use fastrand::Rng;
 use tokio::sync::Semaphore;
@@ -25,6 +27,8 @@ const DOSES_MS: [u64; 2] = [20, 200];
 pub(super) struct Clients {
     pub line: String,
     pub copies: Vec<Lookout>,
+    /// The commands' own client, if the workload's writes go through that.
+    pub usual_client: Option<LineClient>,
     pub targets: Arc<Targets>,
     pub history: History,
     /// The whole plant's. A request that finds no permit is shed.
@@ -41,6 +45,12 @@ pub(super) struct Order<'a> {
     pub is_pressure: bool,
 }
 
+impl<'a> Order<'a> {
+    fn fresh_values(&self, rng: &mut Rng) -> Vec<(&'a Name, f64)> {
+        self.settings.iter().map(|it| (&it.name, it.fresh_value(rng) + self.offset)).collect()
+    }
+}
+
 impl Clients {
     pub fn tally(&self) -> MutexGuard<'_, Tally> {
         self.tally.lock().expect("counting does not panic")
@@ -53,14 +63,14 @@ impl Clients {
     }
 
     pub async fn write(&self, order: Order<'_>, rng: &mut Rng) -> WriteSample {
+        if let Some(line) = self.usual_client.as_ref().filter(|_| !order.is_pressure) {
+            return self.write_with_key(line, &order, rng).await;
+        }
         let copies: Vec<_> = self.in_turn(rng).collect();
         let mut fate = Fate::Unanswered;
         for copy in &copies[..if order.is_pressure { 1 } else { copies.len() }] {
             // Each attempt has values of its own, so that the audit can tell which took effect.
-            let fresh = |setting: &Setting| setting.fresh_value(rng) + order.offset;
-            let values: Vec<_> = order.settings.iter().map(fresh).collect();
-            let names = order.settings.iter().map(|setting| &setting.name);
-            fate = self.write_at(copy, &names.zip(values).collect::<Vec<_>>()).await;
+            fate = self.write_at(copy, &order.fresh_values(rng)).await;
             if matches!(fate, Fate::Saved | Fate::Unsaved) {
                 break;
             }
@@ -70,20 +80,60 @@ impl Clients {
         WriteSample { copy, due, ended, fate, is_pressure }
     }
 
+    /// To the audit it is one write, however many copies are asked.
+    async fn write_with_key(
+        &self,
+        line: &LineClient,
+        order: &Order<'_>,
+        rng: &mut Rng,
+    ) -> WriteSample {
+        let (first, values) = (rng.usize(..self.copies.len()), order.fresh_values(rng));
+        let begun = clock::now();
+        let delivery = line.deliver(first, &Write::new(&values)).await;
+        let ended = clock::now();
+        for (at, failure) in &delivery.attempts {
+            self.heed(&self.copies[*at], failure.as_ref());
+        }
+        for copy in self.copies.iter().filter(|it| it.client.way().is_silent()) {
+            copy.doubt();
+        }
+        let (last, failure) = delivery.attempts.last().expect("some copy is always asked");
+        let call = Call { copy: self.copies[*last].name.clone(), begun, ended };
+        let answer = delivery.written.as_ref().ok();
+        let fate = self.record_write(call, &values, answer, delivery.is_open, failure.as_ref());
+        let copy = self.copies[first].name.clone();
+        WriteSample { copy, due: order.due, ended, fate, is_pressure: false }
+    }
+
     pub async fn write_at(&self, copy: &Lookout, values: &[(&Name, f64)]) -> Fate {
         let (call, answer) = self.ask(copy, async |client| client.write(values).await).await;
+        let is_open =
+            !matches!(answer, Err(Error::NotSent(_) | Error::Refused { status: ..500, .. }));
+        self.record_write(call, values, answer.as_ref().ok(), is_open, answer.as_ref().err())
+    }
+
+    fn record_write(
+        &self,
+        call: Call,
+        values: &[(&Name, f64)],
+        answer: Option<&Written>,
+        is_open: bool,
+        last_failure: Option<&Error>,
+    ) -> Fate {
         let written = |&(point, value): &(&Name, f64)| {
-            let version = answer.as_ref().ok().and_then(|a| a.versions.get(point.as_str()));
+            let version = answer.and_then(|it| it.versions.get(point.as_str()));
             audit::Written { point: point.clone(), value, version: version.map(Name::from) }
         };
         let points = values.iter().map(written).collect();
+        let failed = match last_failure {
+            Some(Error::Refused { .. }) => Fate::Refused,
+            _ => Fate::Unanswered,
+        };
         let (answer, fate) = match answer {
-            Ok(answer) if answer.saved => (WriteAnswer::Saved, Fate::Saved),
-            Ok(_) => (WriteAnswer::Unsaved, Fate::Unsaved),
-            Err(Error::NotSent(_)) => (WriteAnswer::Refused, Fate::Unanswered),
-            Err(Error::Refused { status: ..500, .. }) => (WriteAnswer::Refused, Fate::Refused),
-            Err(Error::Refused { .. }) => (WriteAnswer::InDoubt, Fate::Refused),
-            Err(_) => (WriteAnswer::InDoubt, Fate::Unanswered),
+            Some(answer) if answer.saved => (WriteAnswer::Saved, Fate::Saved),
+            Some(_) => (WriteAnswer::Unsaved, Fate::Unsaved),
+            None if is_open => (WriteAnswer::InDoubt, failed),
+            None => (WriteAnswer::Refused, failed),
         };
         self.history.record(Record::Write(audit::Write { call, points, answer }));
         fate
@@ -91,7 +141,9 @@ impl Clients {
 
     pub async fn read(&self, rng: &mut Rng) {
         let [written, live] = self.targets.draw_read(rng);
-        for copy in self.in_turn(rng) {
+        let mut copies = Vec::from_iter(self.in_turn(rng));
+        copies.sort_by_key(|it| it.client.way().is_silent());
+        for copy in copies {
             if let Some(read) = self.read_at(copy, &written, &live).await {
                 self.history.record(Record::Read(read));
                 self.tally().reads += 1;
@@ -174,17 +226,21 @@ impl Clients {
         let begun = clock::now();
         let answer = request(&copy.client).await;
         let call = Call { copy: copy.name.clone(), begun, ended: clock::now() };
-        match &answer {
-            Ok(_) | Err(Error::Refused { status: 429, .. }) => {}
-            Err(
+        self.heed(copy, answer.as_ref().err());
+        (call, answer)
+    }
+
+    fn heed(&self, copy: &Lookout, failure: Option<&Error>) {
+        match failure {
+            None | Some(Error::Refused { status: 429, .. }) => {}
+            Some(
                 Error::NotSent(_) | Error::NoAnswer(_) | Error::Refused { status: 408 | 503, .. },
             ) => {
                 copy.doubt();
             }
             // Every request of ours is valid.
-            Err(error) => self.note_nonsense(copy, &format!("{error:?}")),
+            Some(error) => self.note_nonsense(copy, &format!("{error:?}")),
         }
-        (call, answer)
     }
 
     fn note_nonsense(&self, copy: &Lookout, what: &str) {

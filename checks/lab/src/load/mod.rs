@@ -20,9 +20,9 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use baton_admin::client::{CopyClient, State};
+use baton_admin::client::{CopyClient, LineClient, State};
 use baton_admin::init::PlantOptions;
-use baton_admin::manifest::{Manifest, Process, ProcessId};
+use baton_admin::manifest::{Manifest, ProcessId};
 use baton_audit::{Fault, FaultKind, Record, Run, Time, Voters};
 use fastrand::Rng;
 use futures_util::future::join_all;
@@ -73,11 +73,10 @@ impl Load {
         // A thread for each core. Among a busy plant's hundreds, each gets less than half of one.
         let runtime = Runtime::new()?;
 
-        let client = |copy: &Process| CopyClient::new(copy, &manifest.token);
         let names = manifest.lines();
         // Generated lines are all alike.
         let first = names.first().and_then(|line| manifest.copies(line).next());
-        let first = client(first.context("the plant has no copies")?);
+        let first = CopyClient::new(first.context("the plant has no copies")?, &manifest.token);
         let targets = Arc::new(runtime.block_on(Targets::survey(&first))?);
         let (recorder, histories) = Recorder::start(&plant.join("history"), &names)
             .context("cannot start the clients' history")?;
@@ -86,9 +85,11 @@ impl Load {
             most_in_flight(names.len(), most_files as usize / usize::from(options.networks));
         let in_flight = Arc::new(Semaphore::new(most_in_flight));
         let clients = |(line, history): (&&str, _)| {
+            let client = LineClient::new(manifest, line);
             Arc::new(Clients {
                 line: line.to_string(),
-                copies: manifest.copies(line).map(client).map(Lookout::new).collect(),
+                copies: client.copies().iter().cloned().map(Lookout::new).collect(),
+                usual_client: workload.has_keys.then_some(client),
                 targets: targets.clone(),
                 history,
                 in_flight: in_flight.clone(),

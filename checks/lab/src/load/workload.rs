@@ -13,6 +13,9 @@ pub struct Workload {
     pub actions: f64,
     /// Whether, beside those, the line gets a recipe once a minute: all its parameters in one batch.
     pub has_recipe: bool,
+    /// Whether writes go as the commands' do, each under one key. Otherwise every attempt has values
+    /// of its own, so that an audit can tell which took effect. A load keeps the way that it began with.
+    pub has_keys: bool,
 }
 
 impl Workload {

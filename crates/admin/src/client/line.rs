@@ -1,19 +1,23 @@
 //! Requests to a line, through whichever of its copies answers.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow};
 use futures_util::StreamExt;
 use futures_util::future::{join, join_all};
 use futures_util::stream::FuturesUnordered;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
+use super::writing::Experience;
 use super::{Catalog, CopyClient, Error, State, Status};
 use crate::manifest::Manifest;
 
 /// A copy answers for its status from memory, so one that takes this long is frozen or cut off.
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// Once most copies have said that the line has a leader and output, the rest get this much longer.
+const STRAGGLERS_WITHIN: Duration = Duration::from_millis(150);
 
 /// A stop waits no longer than this to learn which copy is current.
 const CURRENT_WITHIN: Duration = Duration::from_millis(500);
@@ -24,25 +28,21 @@ pub struct LineClient {
     name: String,
     copies: Vec<CopyClient>,
     seats: Vec<u8>,
-    current: AtomicUsize,
-    has_met_survivor: AtomicBool,
+    pub(super) current: AtomicUsize,
+    pub(super) experience: Experience,
 }
 
 impl LineClient {
     /// A client of every copy of `line`.
     pub fn new(manifest: &Manifest, line: &str) -> Self {
         let copies = manifest.copies(line).map(|copy| CopyClient::new(copy, &manifest.token));
-        Self {
-            name: line.into(),
-            copies: copies.collect(),
-            seats: manifest
-                .copies(line)
-                .zip(0..)
-                .map(|(it, place)| it.seat.unwrap_or(place))
-                .collect(),
-            current: AtomicUsize::new(0),
-            has_met_survivor: AtomicBool::new(false),
-        }
+        let seats = manifest.copies(line).zip(0..).map(|(it, place)| it.seat.unwrap_or(place));
+        Self::of_copies(line, copies.collect(), seats.collect())
+    }
+
+    pub(super) fn of_copies(line: &str, copies: Vec<CopyClient>, seats: Vec<u8>) -> Self {
+        let experience = Experience::new(copies.len());
+        Self { name: line.into(), copies, seats, current: AtomicUsize::new(0), experience }
     }
 
     /// The same client, giving up on each copy after `timeout`.
@@ -90,10 +90,16 @@ impl LineClient {
     pub async fn choose_copy(&self) {
         let ask = async |(at, copy)| (at, prompt_status(copy).await);
         let mut answers: FuturesUnordered<_> = self.copies.iter().enumerate().map(ask).collect();
-        let mut best = None;
-        while let Some((at, answer)) = answers.next().await {
-            let Ok(Status { state, holder, log, waiting, .. }) = answer else { continue };
-            self.has_met_survivor.fetch_or(state == State::Survivor, Ordering::Relaxed);
+        let (mut best, mut led, began) = (None, 0, Instant::now());
+        let mut until = began + STATUS_TIMEOUT * 3;
+        while let Ok(Some((at, answer))) = timeout_at(until, answers.next()).await {
+            let Ok(Status { state, holder, log, waiting, driven, .. }) = answer else { continue };
+            self.experience.hear(at, state);
+            led +=
+                usize::from(state == State::Serving && log.leader.is_some() && !driven.is_empty());
+            if led > self.copies.len() / 2 {
+                until = until.min(Instant::now() + began.elapsed() + STRAGGLERS_WITHIN);
+            }
             let signs = (
                 state != State::CatchingUp,
                 holder.is_some(),
@@ -136,7 +142,7 @@ impl LineClient {
     /// Moves to a [current](Self::current_copy) copy, if one is quick to say so and no survivor drives.
     /// The [chosen](Self::choose_copy) one goes first, since a quicker one may have other trouble.
     pub async fn prefer_current_copy(&self) {
-        if self.has_met_survivor() {
+        if self.experience.has_met_survivor() {
             return;
         }
         let chosen = self.current.load(Ordering::Relaxed);
@@ -145,11 +151,6 @@ impl LineClient {
         if matches!(own, Ok(Ok(it)) if it.state == State::Serving) {
             self.move_to(chosen);
         }
-    }
-
-    /// Whether a survivor was among the copies from which we [chose](Self::choose_copy).
-    pub(super) fn has_met_survivor(&self) -> bool {
-        self.has_met_survivor.load(Ordering::Relaxed)
     }
 
     fn move_to(&self, at: usize) -> &CopyClient {
@@ -174,7 +175,11 @@ impl LineClient {
                 Err(error) => failures += &format!("\n  {}: {error}", self.copies[at].id()),
             }
         }
-        bail!("no copy of {} could answer; `baton status` says more{failures}", self.name)
+        Err(self.none_could_answer(&failures))
+    }
+
+    pub(super) fn none_could_answer(&self, failures: &str) -> anyhow::Error {
+        anyhow!("no copy of {} could answer; `baton status` says more{failures}", self.name)
     }
 }
 

@@ -56,6 +56,11 @@ impl Error {
         matches!(self, Self::Refused { status: 429, .. })
     }
 
+    /// Whether the copy has only just started, and takes no request yet.
+    pub fn is_catching_up(&self) -> bool {
+        matches!(self, Self::Refused { detail, .. } if detail.contains("catching up"))
+    }
+
     /// Whether the request is sure to have had no effect. A 503 says so only in its words.
     pub fn changed_nothing(&self) -> bool {
         let assurances =
@@ -117,6 +122,22 @@ pub struct CopyClient {
     clock: Arc<Mutex<Option<ClockReading>>>,
 }
 
+/// One network's way to a copy. A copy that is merely slow to save still answers a probe, and so is not silent.
+#[derive(Clone, Copy, Debug)]
+pub struct Way<'a>(&'a Route);
+
+impl Way<'_> {
+    /// Whether a probe is overdue, with no answer to any request since.
+    pub fn is_silent(self) -> bool {
+        self.0.is_silent()
+    }
+
+    /// Returns once it [is silent](Self::is_silent), which takes 150 ms from its last answer.
+    pub async fn falls_silent(self) {
+        self.0.falls_silent().await;
+    }
+}
+
 impl CopyClient {
     /// A client of `copy`, which shows it `token`.
     pub fn new(copy: impl Into<Endpoint>, token: &str) -> Self {
@@ -131,6 +152,11 @@ impl CopyClient {
     /// The root of its API, on the network on which it last answered.
     pub fn root(&self) -> &str {
         self.routes.root()
+    }
+
+    /// The way that a request would take now, to be watched while that request is unanswered.
+    pub fn way(&self) -> Way<'_> {
+        Way(self.routes.usual())
     }
 
     /// The same client, giving up on each request after `timeout`.

@@ -9,7 +9,7 @@ mod routes;
 mod watch;
 mod write;
 
-pub use copy::{CopyClient, Endpoint, Error};
+pub use copy::{CopyClient, Endpoint, Error, Way};
 pub use relay::Relay;
 pub use reqwest::Method;
 pub use watch::{LONGEST_SILENCE, Watch};

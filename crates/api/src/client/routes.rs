@@ -19,6 +19,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const MOST_IDLE: usize = 24;
 /// A network that fails may say nothing, so once one has brought no answer for this long, a request takes the other too.
 const HEAD_START: Duration = Duration::from_millis(250);
+/// A route that brings no answer for this long is probed, and is silent if the probe brings none as quickly.
+const PROBE_AFTER: Duration = Duration::from_millis(75);
 /// A body of up to so many bytes fits, with its headers, in a packet that any network carries.
 const SHORT_BODY: usize = 200;
 /// Fills a packet on Ethernet.
@@ -42,7 +44,14 @@ pub(super) struct Routes {
 pub(super) struct Route {
     http: reqwest::Client,
     root: String,
-    answered: Mutex<Option<Instant>>,
+    signs: Arc<Mutex<Signs>>,
+}
+
+/// When a route last brought an answer, and when it was probed since.
+#[derive(Debug, Default)]
+struct Signs {
+    answered: Option<Instant>,
+    probed: Option<Instant>,
 }
 
 impl Route {
@@ -59,19 +68,46 @@ impl Route {
             .pool_max_idle_per_host(MOST_IDLE)
             .build()
             .expect("it loads nothing from the system");
-        Self { http, root, answered: Mutex::default() }
+        Self { http, root, signs: Arc::default() }
     }
 
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
         self.http.request(method, format!("{}{path}", self.root))
     }
 
-    fn answered(&self) -> std::sync::MutexGuard<'_, Option<Instant>> {
-        self.answered.lock().expect("nothing panics while it is held")
+    fn signs(&self) -> std::sync::MutexGuard<'_, Signs> {
+        self.signs.lock().expect("nothing panics while it is held")
     }
 
     fn has_just_answered(&self) -> bool {
-        self.answered().is_some_and(|at| at.elapsed() < HEAD_START)
+        self.signs().answered.is_some_and(|at| at.elapsed() < HEAD_START)
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.signs().probed.is_some_and(|at| at.elapsed() >= PROBE_AFTER)
+    }
+
+    /// Returns once the route [is silent](Self::is_silent). All who wait for that share one probe.
+    pub async fn falls_silent(&self) {
+        let began = Instant::now();
+        while !self.is_silent() {
+            let (now, since) = (Instant::now(), {
+                let signs = self.signs();
+                signs.probed.unwrap_or(signs.answered.map_or(began, |at| at.max(began)))
+            });
+            if now < since + PROBE_AFTER {
+                tokio::time::sleep_until((since + PROBE_AFTER).into()).await;
+            } else if *self.signs().probed.get_or_insert(now) == now {
+                // It outlives this wait, so that a late answer still clears the route.
+                let probe = self.request(Method::HEAD, "/").timeout(CONNECT_TIMEOUT).send();
+                let signs = self.signs.clone();
+                tokio::spawn(async move {
+                    if probe.await.is_ok() {
+                        note_answer(&signs);
+                    }
+                });
+            }
+        }
     }
 
     /// Any request's answer puts this off. To ask a copy twice for being slow would make it slower.
@@ -90,7 +126,12 @@ impl Routes {
 
     /// The root of the route that answered last.
     pub fn root(&self) -> &str {
-        &self.routes[self.current.load(Ordering::Relaxed)].root
+        &self.usual().root
+    }
+
+    /// The route that answered last.
+    pub fn usual(&self) -> &Route {
+        &self.routes[self.current.load(Ordering::Relaxed)]
     }
 
     /// The first response that any route brings, whatever its status.
@@ -146,10 +187,15 @@ impl Routes {
 
     async fn send_on(&self, route: usize, request: RequestBuilder) -> Result<Response, Error> {
         let response = request.send().await?;
-        *self.routes[route].answered() = Some(Instant::now());
+        note_answer(&self.routes[route].signs);
         self.current.store(route, Ordering::Relaxed);
         Ok(response)
     }
+}
+
+fn note_answer(signs: &Mutex<Signs>) {
+    *signs.lock().expect("nothing panics while it is held") =
+        Signs { answered: Some(Instant::now()), probed: None };
 }
 
 fn body_length(request: &RequestBuilder) -> Option<usize> {
