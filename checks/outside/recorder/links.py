@@ -3,12 +3,12 @@
 import subprocess
 
 # Packets are dropped as they arrive, so the sender notices nothing, as with a cut cable.
-# The ports are those that `baton init` gives to a node with an address of its own.
+# The ports are those that `baton init` gives to a node with an address of its own, in blocks of eight from 7400.
 DROPS = {
     "cut": "",
     "lossy": "numgen random mod 100 < 15",
-    "cut_leases": "udp dport 7401",
-    "cut_points": "udp dport { 7402, 7403 }",
+    "cut_leases": "udp dport & 7 == 1",
+    "cut_points": "udp dport & 6 == 2",
 }
 
 

@@ -12,6 +12,12 @@ const PORTS_PER_PROCESS: u16 = 4;
 /// From here up, some systems lend ports to outgoing connections, and one could take a node's.
 const PORT_LIMIT: u16 = 16_384;
 
+/// For a datagram to a dead node, Linux searches every socket on its port. So on one machine only this many
+/// lines have the same ports, and the next have theirs a block higher, until the blocks begin again.
+const LINES_PER_BLOCK: usize = 6;
+const PORTS_PER_BLOCK: usize = 8;
+const BLOCKS: usize = 64;
+
 /// On one machine, a second address is the first with this bit flipped: 127.20.0.1 has 127.148.0.1.
 const SECOND_NETWORK_BIT: u32 = 1 << 23;
 
@@ -116,7 +122,8 @@ fn count_up(options: &PlantOptions) -> Result<Vec<Place>> {
             last.checked_add(1).context("the addresses run out: choose a lower --base-address")?;
         let has_host = options.paired && !matches!(role, Role::Rack(_));
         let host = has_host.then(|| format!("m{}", machine(options, line, role, MACHINES) + 1));
-        Ok((SocketAddr::new(Ipv4Addr::from_bits(last).into(), FIRST_PORT), host))
+        let port = FIRST_PORT + (line / LINES_PER_BLOCK % BLOCKS * PORTS_PER_BLOCK) as u16;
+        Ok((SocketAddr::new(Ipv4Addr::from_bits(last).into(), port), host))
     })
 }
 
@@ -224,6 +231,16 @@ mod tests {
         let addresses: Vec<_> = sockets.iter().map(|socket| socket.ip().to_string()).collect();
         assert_eq!((&*addresses[0], &*addresses[4799]), ("127.20.0.1", "127.20.18.192"));
         assert!(sockets.is_sorted_by(|a, b| a.ip() < b.ip()));
+    }
+
+    #[test]
+    fn on_one_machine_only_six_lines_have_the_same_ports() {
+        let mut lines_by_port = BTreeMap::<_, usize>::new();
+        for place in place(&site(60), &hosts(0)).unwrap() {
+            *lines_by_port.entry(place.copies[0].port()).or_default() += 1;
+        }
+        assert_eq!(lines_by_port.first_key_value(), Some((&FIRST_PORT, &6)));
+        assert_eq!(Vec::from_iter(lines_by_port.into_values()), [6; 10]);
     }
 
     #[test]
