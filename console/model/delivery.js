@@ -10,8 +10,8 @@ const [PATIENCE_MS, WRITES_PATIENCE_MS] = [5000, 3000];
 /** No repeat is begun later, since the operator may have changed their mind by then. */
 const REPEAT_FOR_MS = 4000;
 const PAUSE_MS = 200;
-/** A copy that has not answered a write for this long is probed, and is silent if that takes as long again. */
-const PROBE_AFTER_MS = 75;
+/** A copy that has not answered a write is probed, and is silent unless it answers that. A browser has pauses of its own. */
+const [PROBE_AFTER_MS, SILENT_AFTER_MS] = [100, 400];
 const WRITE = "/v1/write";
 /** How a copy says that a 503 has left everything as it was. */
 const UNCHANGED = /nothing (was|has) changed|catching up/;
@@ -80,7 +80,7 @@ async function relief(line, copy, isNeeded) {
   for (await sleep(PROBE_AFTER_MS); copy && isNeeded(); await sleep(PROBE_AFTER_MS)) {
     let isHeard = false;
     const probed = probe(line.roots[copy]).then((answered) => (isHeard = answered));
-    await sleep(PROBE_AFTER_MS);
+    await sleep(SILENT_AFTER_MS);
     if (isHeard || !isNeeded()) continue;
     const serves = async (/** @type {string} */ it) => ((await call(line.roots[it], "/v1/status")).state === "serving" ? it : Promise.reject());
     const other = await Promise.any(line.copies.filter((it) => it !== copy).map(serves)).catch(() => null);
