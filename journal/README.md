@@ -270,3 +270,4 @@ A second baseline is commit `2895020`, the first whose gaps count only computed 
 On 60 lines and a healthy network its gap has a median of 200 ms and a p99 of 201 to 208, at 5.6 to 7.8 cores and 1,109 to 1,118 MiB.
 Gaps in entries from before it are [too short](decisions/commands-that-computed-nothing.md).
 - [Where the time goes](decisions/where-the-time-goes.md): sixty paired lines take 14.7 cores, six times the limit, and cores give way first, so each node must do less. *Current.*
+- [Leaving a silent copy](decisions/leaving-a-silent-copy.md): a client probes a late copy, and repeats its write elsewhere only if that one is silent and another is not. *Current.*
