@@ -75,6 +75,8 @@ pub struct Setup {
     /// Whether each has a partner. Those come after them all. Copy `a` is then the home, `b` shares a machine with
     /// the gateways, and `c` with their partners.
     pub is_paired: bool,
+    /// Whether the copies' hosts say that they are busy, so that writes may be gathered.
+    pub is_busy: bool,
     /// Whether every node is on a second network too.
     pub has_two_networks: bool,
     /// How a successor ends the old lease.
@@ -129,6 +131,7 @@ impl Default for Setup {
             copies: 3,
             gateways: 2,
             is_paired: false,
+            is_busy: false,
             has_two_networks: false,
             takeover: Takeover::Fence,
             catch_up_rate: None,

@@ -31,6 +31,7 @@ mod effect;
 mod entry;
 mod entry_form;
 mod fetch;
+mod gathering;
 mod history;
 mod message;
 mod node;

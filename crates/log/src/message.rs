@@ -143,8 +143,8 @@ pub(crate) enum Body {
     /// The rest of a log.
     Entries(Entries),
 
-    /// Requests for the leader of this view.
-    Forward { view: View, serials: Serials, proposals: Vec<Proposal> },
+    /// Requests for the leader of this view. They may wait for its [beat](crate::gathering), if they have for ours.
+    Forward { view: View, serials: Serials, proposals: Vec<Proposal>, may_wait: bool },
     /// These requests may have been overtaken. If their clients still wait, forward each with its number.
     Retry { view: View, numbers: Vec<(RequestId, u64)> },
     /// A large request, ahead of its entry. Without one, it only asks whether that has come.

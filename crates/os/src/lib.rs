@@ -5,6 +5,7 @@ pub mod datagrams;
 pub mod directories;
 pub mod first_process;
 pub mod freezer;
+pub mod load;
 pub mod memory;
 pub mod next_hop;
 pub mod outbox;

@@ -8,8 +8,8 @@ use std::time::Duration;
 use baton_audit::Time;
 use baton_log::disk::MemoryDisk;
 use baton_log::{
-    Effect, Message, Options, Register, Replica, Reported, Request, Save, State, Store, Subject,
-    Ticket, Trust,
+    Effect, Message, Operation, Options, Register, Replica, Reported, Request, Save, State, Store,
+    Subject, Ticket, Trust,
 };
 use baton_model::{
     BootId, Clock, CopyId, Epoch, LocalTime, NodeId, Now, Override, OverrideId, OverrideKind, Owner,
@@ -134,7 +134,7 @@ impl Host {
         self.process.as_mut().expect("it runs")
     }
 
-    pub fn start(&mut self, now: Time, rng: &mut Rng) {
+    pub fn start(&mut self, now: Time, is_busy: bool, rng: &mut Rng) {
         let (store, recovered) = Store::open(self.handle(), self.owner(), self.options.roster)
             .expect("a copy can open its own disk");
         assert!(
@@ -159,6 +159,7 @@ impl Host {
             hung_up: Vec::new(),
             surveys: BTreeMap::new(),
         });
+        self.process().replica.set_host_busy(is_busy);
     }
 
     /// A save in flight has not begun, is written but not synced, or is done.
@@ -232,8 +233,14 @@ impl Host {
             }
             Input::Submit(call, request, wait) if judge.is_waiting(call) => {
                 judge.arrive(time, call);
+                let may_wait = matches!(request.operation, Operation::Write { .. });
                 match it.replica.submit(it.now, request, it.now.local + wait) {
-                    Ok(ticket) => drop(it.calls.insert(ticket, call)),
+                    Ok(ticket) => {
+                        it.calls.insert(ticket, call);
+                        if may_wait {
+                            it.replica.gather(ticket);
+                        }
+                    }
                     Err(error) => judge.answer(time, call, Err(error), None),
                 }
             }

@@ -21,7 +21,7 @@ use self::host::{Host, Input};
 pub use self::judge::Call;
 use self::judge::Judge;
 pub use self::load::Load;
-pub use self::swarm::{CONTENDED, run, run_with_tokens};
+pub use self::swarm::{CONTENDED, run, run_on_busy_hosts, run_with_tokens};
 use self::wires::Wires;
 use crate::agenda::Agenda;
 use crate::network::up_to;
@@ -45,6 +45,8 @@ pub struct Setup {
     pub removes_after: Option<Duration>,
     /// For up to how long a copy goes on taking inputs before it polls.
     pub batches: Duration,
+    /// Whether the hosts say that they are busy, so that plain writes may be gathered.
+    pub is_busy: bool,
 }
 
 impl Default for Setup {
@@ -56,6 +58,7 @@ impl Default for Setup {
             sync_time: ms(2),
             removes_after: None,
             batches: Duration::ZERO,
+            is_busy: false,
         }
     }
 }
@@ -297,7 +300,7 @@ impl Plant {
         let at = at.into();
         if self.replica(at).is_none() {
             self.note(at, format_args!("starts"));
-            self.hosts[at.line][at.copy.index()].start(self.now, &mut self.rng);
+            self.hosts[at.line][at.copy.index()].start(self.now, self.setup.is_busy, &mut self.rng);
             self.judges[at.line].start(at.copy);
             self.deliver(at, Input::Timer);
         }

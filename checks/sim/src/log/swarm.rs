@@ -54,17 +54,18 @@ struct Swarm {
 
 /// Runs one seed, and returns what its clients saw. It panics if a promise is broken.
 pub fn run(seed: u64, is_traced: bool) -> Vec<Call> {
-    let mut swarm = swarm(seed, is_traced);
-    swarm.storm();
-    swarm.calm();
-    swarm.leave_one_fault();
-    swarm.plant.calls(0).to_vec()
+    swarm(seed, false, is_traced).live()
+}
+
+/// The same on hosts that gather writes, with enough further ones for that.
+pub fn run_on_busy_hosts(seed: u64) -> Vec<Call> {
+    swarm(seed, true, false).live()
 }
 
 /// The same with survivors and reseeds. Those may give up saved writes, so this asks only
 /// that the copies come to one state, which has every write of its own branch and has judged every survivor's.
 pub fn run_with_tokens(seed: u64, is_traced: bool) {
-    let mut swarm = swarm(seed, is_traced);
+    let mut swarm = swarm(seed, false, is_traced);
     swarm.strikes.extend([Strike::Kill, Strike::Survivor, Strike::Reseed]);
     swarm.plant.judges[0].excuse();
     swarm.storm();
@@ -84,14 +85,16 @@ pub fn run_with_tokens(seed: u64, is_traced: bool) {
     }
 }
 
-fn swarm(seed: u64, is_traced: bool) -> Swarm {
+fn swarm(seed: u64, is_busy: bool, is_traced: bool) -> Swarm {
     let mut rng = Rng::with_seed(seed);
     let copies = [3, 3, 3, 4, 5, 5][rng.usize(..6)];
     let removes_after = rng.bool().then(|| ms(rng.u64(1_500..3_000)));
     let sync_time = ms([1, 2, 10, 60][rng.usize(..4)]);
     let batches = ms(if seed % 4 == 1 { 2 } else { 0 });
-    let mut plant =
-        Plant::new(Setup { copies, sync_time, removes_after, batches, ..Setup::default() }, seed);
+    let mut plant = Plant::new(
+        Setup { copies, sync_time, removes_after, batches, is_busy, ..Setup::default() },
+        seed,
+    );
     if is_traced {
         println!("{:?}", plant.setup);
         plant.trace();
@@ -103,6 +106,13 @@ fn swarm(seed: u64, is_traced: bool) -> Swarm {
 }
 
 impl Swarm {
+    fn live(mut self) -> Vec<Call> {
+        self.storm();
+        self.calm();
+        self.leave_one_fault();
+        self.plant.calls(0).to_vec()
+    }
+
     fn any_copy(&mut self) -> CopyId {
         CopyId(self.rng.u8(..self.copies))
     }
@@ -120,6 +130,10 @@ impl Swarm {
             let longest = ms([1, 10, 60, 120][self.rng.usize(..4)]);
             self.plant.run_for(up_to(longest, &mut self.rng));
             self.act_as_a_client();
+            if self.plant.setup.is_busy {
+                let copy = self.any_copy();
+                self.plant.write(copy, [self.rng.u32(CONTENDED..30)]);
+            }
             if self.rng.u32(..self.odds.0) == 0 {
                 self.strike();
             }

@@ -34,11 +34,12 @@ impl Clients {
         for request in [Request::Write, Request::Read, Request::NewDose] {
             agenda.push(world.now() + dice.up_to(ms(2_000)), request);
         }
+        let write_pause = ms(dice.pick(&[60, 300, 300, 1_500]));
         Self {
             agenda,
             copies: world.line.roster().copy_ids().collect(),
             points: world.writable_points(),
-            write_pause: ms(dice.pick(&[60, 300, 300, 1_500])),
+            write_pause: if world.setup.is_busy { ms(40) } else { write_pause },
             read_pause: ms(dice.pick(&[100, 400])),
             dose_pause: ms(dice.pick(&[600, 2_000, 20_000])),
             doses: 0,

@@ -95,6 +95,8 @@ pub enum Hazard {
     Forces,
     /// As [`Self::Revisions`], with random edits of units, spans, tuning, interlocks and programs, and blocks that go and return.
     Edits,
+    /// The hosts are busy, and clients write so often that their writes are gathered.
+    BusyHosts,
     /// The seed draws any of [`Self::MIXED`], most of them in one seed of three.
     Mixed,
 }
@@ -136,6 +138,7 @@ impl Hazard {
         Self::Forces,
         Self::Mixed,
         Self::Edits,
+        Self::BusyHosts,
     ];
 
     /// What a search has unless it is told otherwise.
@@ -198,7 +201,10 @@ impl Hazards {
         let mut agenda = Agenda::new();
         let begins = Time(0) + LONG_ABSENCE * u32::from(drawn.contains(&Hazard::DeadCopies));
         for &hazard in drawn.iter().filter(|&&hazard| {
-            !matches!(hazard, Hazard::Noise | Hazard::RealState | Hazard::DeadCopies)
+            !matches!(
+                hazard,
+                Hazard::Noise | Hazard::RealState | Hazard::DeadCopies | Hazard::BusyHosts
+            )
         }) {
             let wait = if matches!(hazard, Hazard::Watchdogs | Hazard::SlowLink) {
                 ms(0)
@@ -217,6 +223,7 @@ impl Hazards {
 
         setup.has_logic =
             self.drawn.contains(&Hazard::Logic) || self.drawn.contains(&Hazard::Forces);
+        setup.is_busy = self.drawn.contains(&Hazard::BusyHosts);
         setup.has_programs = self.drawn.contains(&Hazard::Programs);
         setup.edits = self.drawn.contains(&Hazard::Edits).then(|| self.dice.seed());
         setup.is_revised = self.drawn.contains(&Hazard::Revisions) || setup.edits.is_some();
@@ -297,6 +304,7 @@ impl Hazards {
                         | Hazard::OwnLink
                         | Hazard::SlowLink
                         | Hazard::Mixed
+                        | Hazard::BusyHosts
                         | Hazard::DeadCopies => {
                             unreachable!("it stays")
                         }

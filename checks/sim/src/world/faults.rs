@@ -203,7 +203,8 @@ impl World {
             self.keep_log(gateway);
         }
         let (line, host) = (self.line_on_disk(at), &mut self.hosts[at]);
-        let (node, boot) = (host.node, host.start(self.now, &line, &mut self.rng));
+        let (node, boot) =
+            (host.node, host.start(self.now, &line, self.setup.is_busy, &mut self.rng));
         self.equip_for_revisions(at, &line);
         trace!(self, Story, Some(node), "starts as {boot:?} with {:?}", self.hosts[at].disk.epoch);
         if let NodeId::Copy(copy) = node {

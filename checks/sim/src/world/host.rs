@@ -99,13 +99,14 @@ impl Host {
         }
     }
 
-    pub fn start(&mut self, t: Time, line: &Arc<Line>, rng: &mut Rng) -> BootId {
+    pub fn start(&mut self, t: Time, line: &Arc<Line>, is_busy: bool, rng: &mut Rng) -> BootId {
         let (boot, now, epoch) = (BootId(rng.u64(..)), Now::default(), self.disk.epoch);
         let notary = Box::new(HashNotary(Signer::Node(self.node)));
         let machines = match self.node {
             NodeId::Copy(me) => {
                 let recovered = self.disk.open_points(line, me);
-                let replica = Replica::new(line.clone(), me, boot, recovered, now);
+                let mut replica = Replica::new(line.clone(), me, boot, recovered, now);
+                replica.set_host_busy(is_busy);
                 let mut driver = Driver::new(line.clone(), me, boot, notary, now);
                 driver.trace();
                 [

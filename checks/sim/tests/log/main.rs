@@ -2,6 +2,7 @@
 
 mod forks;
 mod garbled;
+mod gathering;
 mod in_sync;
 mod late_messages;
 mod linearizable;

@@ -36,6 +36,11 @@ fn edits_of_every_kind_keep_every_promise_through_any_storm() {
     run_all(0..50, &[Hazard::Edits, Hazard::Pairs, Hazard::Forces]);
 }
 
+#[test]
+fn storms_pass_where_busy_hosts_gather_the_writes() {
+    run_all(0..60, &[Hazard::BusyHosts, Hazard::Logic, Hazard::NamedNetworks, Hazard::Mixed]);
+}
+
 const EDITING: &[Hazard] = &[Hazard::Edits, Hazard::Logic, Hazard::Programs];
 
 /// It shows a known issue, and has a test of its own.

@@ -17,6 +17,8 @@ use crate::{Event, InSync, View};
 
 /// While so many bytes are uncommitted, requests are ignored. Their copies send them again.
 const MOST_UNCOMMITTED: usize = 1 << 20;
+/// So many datagrams of requests wait for the beat, at most.
+const MOST_KEPT: usize = 64;
 /// A view lasts for so many timeouts, or for a second, before it is ended for a restarted copy. An election takes four.
 const LEAST_TERM_TIMEOUTS: u32 = 25;
 
@@ -36,6 +38,8 @@ pub(super) struct Leader {
     /// While the voters change, an index that is not before the entry which began that.
     change_committed_by: Option<u64>,
     fanout: Fanout,
+    /// What followers have sent ahead of the [beat](crate::gathering).
+    kept: Vec<(CopyId, Serials, Vec<Proposal>)>,
     /// The lives that cannot join this view and want another, with what they have promised.
     petitions: Vec<(Life, View)>,
 }
@@ -71,6 +75,7 @@ impl Leader {
             has_tried_the_rest: false,
             change_committed_by: None,
             fanout: Fanout::default(),
+            kept: Vec::new(),
             petitions: Vec::new(),
         }
     }
@@ -133,7 +138,26 @@ impl Leader {
         }
     }
 
-    /// Takes requests that a copy has forwarded, or our own.
+    /// Takes requests that a copy has forwarded. If they cannot wait, those that were kept go first.
+    pub fn take_forward(
+        &mut self,
+        node: &mut Node,
+        forward: (CopyId, Serials, Vec<Proposal>),
+        may_wait: bool,
+    ) {
+        self.kept.push(forward);
+        if !may_wait || self.kept.len() > MOST_KEPT {
+            self.propose_kept(node);
+        }
+    }
+
+    pub fn propose_kept(&mut self, node: &mut Node) {
+        for (from, serials, proposals) in std::mem::take(&mut self.kept) {
+            self.propose(node, from, serials, proposals);
+        }
+    }
+
+    /// Appends a copy's requests, or our own, unless they must be sent again.
     pub fn propose(
         &mut self,
         node: &mut Node,

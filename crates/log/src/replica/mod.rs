@@ -28,6 +28,7 @@ use self::follower::Follower;
 use self::leader::{End, Leader};
 use crate::belief::Belief;
 use crate::fetch::{self, Fetcher, Need};
+use crate::gathering::{Gathering, LEAD};
 use crate::message::{Body, Entries, Fetch, News, Question};
 use crate::node::Node;
 use crate::peers::{Life, Peers};
@@ -47,6 +48,7 @@ pub struct Replica {
     role: Role,
     belief: Belief,
     requests: Requests,
+    gathering: Gathering,
     unsaved: Unsaved,
     fetcher: Fetcher,
     surveys: Surveys,
@@ -122,6 +124,7 @@ impl Replica {
             belief: Belief::new(now.local, label.promised, node.history.tip(), node.history.time()),
             node,
             requests: Requests::default(),
+            gathering: Gathering::default(),
             unsaved: Unsaved::new(table),
             fetcher: Fetcher::default(),
             surveys: Surveys::default(),
@@ -144,6 +147,27 @@ impl Replica {
     /// Keeps a request that has just been submitted behind the earlier ones of this stream. It waits for no disk.
     pub fn put_in_stream(&mut self, ticket: Ticket, stream: u64) {
         self.requests.put_in_stream(ticket, stream);
+    }
+
+    /// Lets a request that has just been submitted wait for others, a cycle at most, if that saves work on a busy host.
+    /// Returns whether it does. It then needs no poll before the [beat](Self::beat).
+    pub fn gather(&mut self, ticket: Ticket) -> bool {
+        let now = self.node.now();
+        let is_kept = self.requests.can_keep(now, ticket) && self.gathering.keeps_write(now);
+        if is_kept {
+            self.requests.keep(ticket);
+        }
+        is_kept
+    }
+
+    /// Says whether this copy's host is short of cores, or its disk has much to do.
+    pub fn set_host_busy(&mut self, is_busy: bool) {
+        self.gathering.is_host_busy = is_busy;
+    }
+
+    /// While writes are [gathered](Self::gather), when the next go. Other work does well to share that wake-up.
+    pub fn beat(&self) -> Option<LocalTime> {
+        self.gathering.beat()
     }
 
     /// A request's client has gone, and gets no answer. Look for that after the last other input, and before polling:
@@ -230,8 +254,11 @@ impl Replica {
             (Body::Fetch(fetch), _) => self.serve(from, news.committed, fetch),
             (Body::Entries(entries), _) => self.take_entries(from, news, entries),
 
-            (Body::Forward { view, serials, proposals }, Role::Leader(it)) if view == it.view => {
-                it.propose(node, from.copy, serials, proposals);
+            (Body::Forward { view, serials, proposals, may_wait }, Role::Leader(it))
+                if view == it.view =>
+            {
+                let may_wait = may_wait && self.gathering.keeps_forwarded(node.now());
+                it.take_forward(node, (from.copy, serials, proposals), may_wait);
             }
             (Body::Forward { .. }, Role::Leader(it)) => it.remind(from.copy),
             (Body::Retry { view, numbers }, _) => self.requests.retry(view, &numbers),
@@ -660,21 +687,33 @@ impl Replica {
     }
 
     fn forward(&mut self) {
-        let Self { node, role, requests, unsaved, .. } = self;
+        let Self { node, role, requests, gathering, unsaved, .. } = self;
         let moment: Option<Moment> = match role {
             Role::Follower(follower) => follower.moment(node),
             Role::Candidate(_) => None,
             Role::Leader(leader) => leader.moment(node),
         };
-        let Some(moment) = moment else { return };
+        let lead = match role {
+            Role::Leader(_) => Duration::ZERO,
+            _ => LEAD + node.peers.pace.round_trip(),
+        };
+        let committed = node.history.committed().index();
+        let is_beat = gathering.advance(&node.timer, committed, moment.map(|it| (it, lead)));
+        let Some(moment) = moment else { return drop(requests.release(is_beat)) };
         node.last_moment = Some(moment);
         if node.is_in(moment.view) {
             node.trust = Trust::Strict;
         }
         unsaved.submit(node, requests);
+        let gathered = requests.release(is_beat);
+        if let Role::Leader(leader) = role
+            && is_beat
+        {
+            leader.propose_kept(node);
+        }
         let held = if let Role::Leader(leader) = role { leader.held() } else { u64::MAX };
         loop {
-            let (serials, own) = requests.forward(node, moment, held);
+            let (serials, own) = requests.forward(node, moment, held, gathered.as_ref());
             let Role::Leader(leader) = role else { return };
             if own.is_empty() {
                 return;

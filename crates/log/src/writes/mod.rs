@@ -5,6 +5,7 @@ mod table;
 mod unsaved;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ pub(crate) use self::large::Large;
 pub use self::table::{MOST_TABLE_KEYS, MOST_TABLE_POINTS, Table};
 pub(crate) use self::unsaved::Unsaved;
 use crate::entry::{RequestId, size_of};
+use crate::gathering::LEAD;
 use crate::message::{Body, LARGE, Proposal, ROOM, Serials, count_fitting};
 use crate::node::Node;
 use crate::timer::Repeat;
@@ -96,6 +98,8 @@ pub(crate) struct Requests {
     flow: Option<(LocalTime, LocalTime)>,
     /// Whether some request, when it last tried, had to wait for an earlier one of its stream.
     pub has_queue: bool,
+    /// The serials of those that wait for the [beat](crate::gathering). Any later request takes them along.
+    kept: Option<RangeInclusive<u64>>,
 }
 
 #[derive(Clone, Debug)]
@@ -138,6 +142,8 @@ struct Attempt {
     begun: LocalTime,
     flight: Flight,
     only_asks: bool,
+    /// Whether it was last sent to wait for the leader's beat.
+    awaits_beat: bool,
     is_in_our_log: bool,
 }
 
@@ -206,6 +212,29 @@ impl Requests {
         self.open.get_mut(&ticket.0).expect("it has just begun").stream = Some(stream);
     }
 
+    /// Whether a request that has just begun could wait for the beat. It must be small, with time to spare.
+    pub fn can_keep(&self, now: LocalTime, Ticket(serial): Ticket) -> bool {
+        let open = &self.open[&serial];
+        open.size <= LARGE
+            && open.stream.is_none()
+            && !open.was_forwarded
+            && open.deadline - now >= LONGEST_WAIT / 2
+            && self.kept.as_ref().is_none_or(|kept| kept.end() + 1 == serial)
+    }
+
+    pub fn keep(&mut self, Ticket(serial): Ticket) {
+        let first = self.kept.as_ref().map_or(serial, |kept| *kept.start());
+        self.kept = Some(first..=serial);
+    }
+
+    /// Lets those go that were kept, at the beat or for a later request. Returns them if they may wait for the leader's.
+    pub fn release(&mut self, is_beat: bool) -> Option<RangeInclusive<u64>> {
+        if self.kept.as_ref()?.end() < &self.serial {
+            self.kept = None;
+        }
+        self.kept.take_if(|_| is_beat)
+    }
+
     pub fn is_open(&self, ticket: Ticket) -> bool {
         self.open.contains_key(&ticket.0)
     }
@@ -264,12 +293,13 @@ impl Requests {
     }
 
     /// Sends the leader what is due. If that is ourselves, returns it instead.
-    /// Some follower has so many entries of the view's log as are `held`.
+    /// Some follower has so many entries of the view's log as are `held`. Those that were `gathered` need not wake it.
     pub fn forward(
         &mut self,
         node: &mut Node,
         moment: Moment,
         held: u64,
+        gathered: Option<&RangeInclusive<u64>>,
     ) -> (Serials, Vec<Proposal>) {
         let (leader, view) = (moment.view.leader(), moment.view);
         let Some(&oldest_open) = self.open.keys().next() else { return Default::default() };
@@ -281,10 +311,22 @@ impl Requests {
         if leader == node.me.copy {
             return (serials, due.into_iter().map(|it| it.0).collect());
         }
+        let may_wait =
+            gathered.is_some_and(|it| due.iter().all(|due| it.contains(&due.0.id.serial)));
+        for (proposal, _) in &due {
+            if let Some((attempt, _)) = self.attempt(proposal.id) {
+                attempt.awaits_beat = may_wait;
+            }
+        }
         let mut due = due.into_iter();
         while let count @ 1.. = count_fitting(due.as_slice().iter().map(|it| it.1)) {
             let proposals = due.by_ref().take(count).map(|it| it.0).collect();
-            node.peers.ask(leader, Body::Forward { view, serials, proposals });
+            let forward = Body::Forward { view, serials, proposals, may_wait };
+            if may_wait {
+                node.peers.post(leader, forward)
+            } else {
+                node.peers.ask(leader, forward)
+            }
         }
         Default::default()
     }
@@ -322,7 +364,8 @@ impl Requests {
         }
         let mut blocked_streams = Vec::new();
         self.has_queue = false;
-        for open in self.open.values_mut() {
+        let first_kept = self.kept.as_ref().map_or(u64::MAX, |kept| *kept.start());
+        for (_, open) in self.open.range_mut(..first_kept) {
             if let Some(stream) = open.stream
                 && !open.is_in_log(view)
             {
@@ -466,6 +509,7 @@ impl Open {
             false if is_large && attempt.flight == Flight::Waiting => {
                 self.repeat.poll_patiently(&node.timer, timeout)?
             }
+            false if attempt.awaits_beat => self.repeat.poll(&node.timer, timeout + LEAD * 2)?,
             // Its entry may be waiting for the leader's window.
             false if node.peers.pace.is_limiting(leader) => {
                 self.repeat.poll(&node.timer, timeout * 2)?

@@ -1,5 +1,6 @@
 //! A copy's two planes, each on its thread, and the [`Service`] through which clients reach them.
 
+mod busy_host;
 mod change_log;
 mod conflicts;
 mod drive_thread;
@@ -23,6 +24,7 @@ use baton_files::disk::{DataDir, host_boot};
 use baton_line::Driver;
 use baton_model::{BootId, CopyId, fingerprint_of_bytes};
 use baton_os::clock::SystemClock;
+use baton_os::load::Gauges;
 use baton_os::random;
 use baton_os::threads::{self, Waker};
 use baton_points::{Replica, Store};
@@ -117,6 +119,9 @@ fn start_planes(
         read_at: now.local,
         clock,
         log,
+        gauges: Gauges::open(&path),
+        host: Default::default(),
+        waiting_readers: Default::default(),
         waker,
         to_drive,
         from_drive,

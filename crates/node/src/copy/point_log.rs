@@ -5,6 +5,7 @@
 use std::io;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use baton_os::threads::{self, Waker};
 use baton_points::{FileDisk, Save, Store};
@@ -26,6 +27,14 @@ struct Job {
 struct Progress {
     result: Option<io::Result<()>>,
     is_awaited: bool,
+    syncs: Syncs,
+}
+
+/// The saves of this life.
+#[derive(Clone, Copy, Default)]
+pub struct Syncs {
+    pub count: u64,
+    pub took: Duration,
 }
 
 impl PointLog {
@@ -36,14 +45,17 @@ impl PointLog {
         let theirs = progress.clone();
         threads::spawn("point-log", move || {
             for Job { save, acknowledgements } in to_do {
+                let began = Instant::now();
                 let result = store.save(&save);
-                let has_failed = result.is_err();
+                let (has_failed, took) = (result.is_err(), began.elapsed());
                 if !has_failed {
                     acknowledgements.send();
                 }
                 let is_awaited = {
                     let mut progress = lock(&theirs);
                     progress.result = Some(result);
+                    progress.syncs.count += 1;
+                    progress.syncs.took += took;
                     progress.is_awaited
                 };
                 if has_failed || is_awaited {
@@ -61,6 +73,10 @@ impl PointLog {
 
     pub fn take_result(&self) -> Option<io::Result<()>> {
         lock(&self.progress).result.take()
+    }
+
+    pub fn syncs(&self) -> Syncs {
+        lock(&self.progress).syncs
     }
 
     /// Says whether to wake us for the save in flight, and learns whether it is too late for that.

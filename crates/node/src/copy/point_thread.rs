@@ -8,11 +8,13 @@ use baton_api::State;
 use baton_lease::Status;
 use baton_model::{BootId, CopyId, Line, LocalTime, NodeId, Now, Revision, Signed};
 use baton_os::clock::SystemClock;
+use baton_os::load::Gauges;
 use baton_os::threads::Waker;
-use baton_points::{Acted, Effect, Error, Notice, Replica, Request, Ticket, Written};
+use baton_points::{Acted, Effect, Error, Notice, Replica, Request, SaveNumber, Ticket, Written};
 use baton_wire::LinkTable;
 use tokio::sync::oneshot;
 
+use super::busy_host::BusyHost;
 use super::change_log::RecordHealth;
 use super::drive_thread::{FromDrive, ToDrive, View};
 use super::last_look::LastLook;
@@ -49,6 +51,10 @@ pub struct PointThread {
     pub clock: SystemClock,
     pub waker: Waker,
     pub log: PointLog,
+    pub gauges: Gauges,
+    pub host: BusyHost,
+    /// Each waits for a save of our own disk.
+    pub waiting_readers: Vec<(SaveNumber, oneshot::Sender<()>)>,
     pub to_drive: queue::Sender<ToDrive>,
     pub from_drive: queue::Receiver<FromDrive>,
     pub view: View,
@@ -136,6 +142,7 @@ impl PointThread {
             self.send_pings(now.local);
             self.send_presence(now.local);
             self.tend_records(now);
+            self.judge_host(now.local);
         }
         if self.start != Start::Over || self.last_look != LastLook::Done {
             self.advance_start(now);
@@ -144,7 +151,9 @@ impl PointThread {
         self.perform_effects(now);
         self.note_impairment(now);
         self.to_drive.flush();
-        if self.log.set_awaited(self.replica.awaits_save()) {
+        self.waiting_readers
+            .retain(|(save, reader)| self.replica.is_saving(*save) && !reader.is_closed());
+        if self.log.set_awaited(self.replica.awaits_save() || !self.waiting_readers.is_empty()) {
             return Duration::ZERO;
         }
         self.to_drive
@@ -161,6 +170,12 @@ impl PointThread {
         self.transport.proofs.take().for_each(|(port, at)| self.links.link_mut(port).note_use(at));
         for ((node, port), heartbeat) in self.links.poll_heartbeats(now, self.boot) {
             self.transport.send_to(now, node, port, &Payload::Ping(port, heartbeat));
+        }
+    }
+
+    fn judge_host(&mut self, now: LocalTime) {
+        if self.host.is_due(now) {
+            self.replica.set_host_busy(self.host.look(now, self.gauges.read(), self.log.syncs()));
         }
     }
 

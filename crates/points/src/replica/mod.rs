@@ -188,6 +188,16 @@ impl Replica {
         self.halts.follow(cx, halt, deadline, begun)
     }
 
+    /// Whether the write that was handed in last waits for the next tick, with others, and so calls for no poll.
+    pub fn is_gathered(&self, ticket: Ticket) -> bool {
+        self.writes.gathered == Some(ticket)
+    }
+
+    /// While the host is busy, a write that can neither stop nor start anything may wait a cycle, to be saved with others.
+    pub fn set_host_busy(&mut self, is_busy: bool) {
+        self.cx.log.set_host_busy(is_busy);
+    }
+
     /// Refuses a write because the rest of the copy is still catching up, but passes its stops on.
     pub fn handle_early_write(&mut self, now: Now, write: Write) -> Result<Ticket, Error> {
         self.take_input(now);
@@ -301,6 +311,9 @@ impl Replica {
     pub fn poll_effect(&mut self) -> Option<Effect> {
         if mem::take(&mut self.has_input) {
             self.advance();
+            if self.next_tick > self.cx.now.local {
+                self.next_tick = self.cx.log.beat().unwrap_or(self.next_tick);
+            }
         }
         let Context { effects, link, log, now, .. } = &mut self.cx;
         effects.poll().or_else(|| {

@@ -30,6 +30,8 @@ pub(super) struct Writes {
     /// The keys of all that have one.
     keys: BTreeMap<Ticket, Key>,
     pub dated: Dated,
+    /// The last that the log keeps for its beat.
+    pub gathered: Option<Ticket>,
 }
 
 impl Writes {
@@ -127,7 +129,7 @@ impl Writes {
         let may_be_stops =
             write.key.is_some() && !write.values.iter().any(|it| cx.halts.is_plain(it.0));
         let kept = may_be_stops.then(|| write.clone());
-        let Write { values, key, conditions, deadline, sent, note, .. } = write;
+        let Write { values, key, conditions, deadline, sent, stream, note } = write;
         let values = with_marks(cx, values);
         let is_outdated = |it: &&(PointId, _)| super::renewals::owed(cx, it.0).is_some();
         conditions.iter().find(is_outdated).map_or(Ok(()), |it| Err(Error::Condition(it.0)))?;
@@ -136,6 +138,7 @@ impl Writes {
         let conditions =
             conditions.into_iter().map(|(point, seen)| Ok((register_of(cx, point)?, seen)));
         let operation = operation(cx, &values, conditions.collect::<Result<_, Error>>()?, heard)?;
+        let may_wait = sent.is_none() && stream.is_none() && are_plain(cx, &values);
         let since = sent.map(|_| cx.log.state().mark().index());
         let request = Request {
             key: key.clone(),
@@ -145,6 +148,12 @@ impl Writes {
             operation,
         };
         let ticket = self.submit(cx, request, deadline)?;
+        if may_wait
+            && let Some((&theirs, _)) = self.tickets.last_key_value()
+            && cx.log.gather(theirs)
+        {
+            self.gathered = Some(ticket);
+        }
         self.keys.extend(key.map(|it| (ticket, it)));
         self.keyed.extend(kept.map(|it| (ticket, it)));
         Ok(ticket)

@@ -24,6 +24,8 @@ const FILE_BYTES: u64 = 16 << 20;
 const HUNG_AFTER: Duration = Duration::from_secs(5);
 /// While the thread hangs, so many records and points wait for it. The rest must come from the other copies.
 const MOST_WAITING: usize = 100_000;
+/// So many wait for the sync that is due anyway, and do not wake the thread.
+const MOST_UNSEEN: usize = 32;
 const MOST_PARCELS: usize = 32;
 const CLOSING: Duration = Duration::from_millis(300);
 
@@ -44,6 +46,8 @@ struct Desk {
     outgoing: Vec<(CopyId, Parcel)>,
     progress: Progress,
     has_dropped_any: bool,
+    /// Whether the thread will wake for a sync anyway.
+    has_records_to_sync: bool,
     coverage: Coverage,
     /// From when the archive counts as failing, unless its disk answers first.
     fails_from: Option<Instant>,
@@ -80,16 +84,18 @@ impl Archivist {
         for record in &records {
             self.recent().learn(record, present_ms());
         }
-        self.leave(|Desk { tray, .. }| {
-            if tray.weight >= MOST_WAITING {
-                tray.has_overflowed = true;
-                return false;
-            }
+        let Desk { tray, has_records_to_sync, .. } = &mut *lock(&self.desk);
+        let has_room = tray.weight < MOST_WAITING;
+        if has_room {
             tray.weight += records.iter().map(|it| 1 + it.points.len()).sum::<usize>();
             tray.records.extend(records);
-            tray.is_urgent |= is_urgent;
-            true
-        })
+        }
+        tray.has_overflowed |= !has_room;
+        tray.is_urgent |= is_urgent && has_room;
+        if !mem::replace(has_records_to_sync, true) || is_urgent || tray.weight >= MOST_UNSEEN {
+            self.thread.unpark();
+        }
+        has_room
     }
 
     /// It knows every record that has been [kept](Self::keep) so far, and those that the thread has read or fetched.
@@ -189,6 +195,7 @@ fn take_turn(worker: &mut Worker, desk: &Mutex<Desk>, waker: &Waker) -> Instant 
     let (now, mut desk) = (Instant::now(), lock(desk));
     desk.fails_from = worker.is_failing.then_some(now);
     desk.is_closing &= !is_closing;
+    desk.has_records_to_sync = worker.has_sync_due();
     desk.has_dropped_any = worker.archive.has_dropped_any();
     desk.coverage = worker.archive.coverage();
     if !desk.tray.has_doubt {
@@ -199,7 +206,8 @@ fn take_turn(worker: &mut Worker, desk: &Mutex<Desk>, waker: &Waker) -> Instant 
         desk.outgoing.truncate(MOST_PARCELS);
         waker.wake();
     }
-    if desk.searches.is_empty() { worker.deadline(now, desk.heard) } else { now }
+    let has_unseen = !desk.tray.records.is_empty() && !desk.has_records_to_sync;
+    if desk.searches.is_empty() && !has_unseen { worker.deadline(now, desk.heard) } else { now }
 }
 
 fn lock(desk: &Mutex<Desk>) -> MutexGuard<'_, Desk> {

@@ -116,6 +116,10 @@ impl Worker {
         outgoing
     }
 
+    pub fn has_sync_due(&self) -> bool {
+        self.sync_at.is_some()
+    }
+
     /// When the next turn is due.
     pub fn deadline(&self, now: Instant, heard: Copies) -> Instant {
         let retry = self.is_failing.then(|| now + SYNC_AFTER);

@@ -32,7 +32,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use baton_api::{Problem, Status};
-use baton_model::{Line, Now};
+use baton_model::{Line, LocalTime, Now};
 use baton_os::random;
 use baton_os::threads::AsyncWaiter;
 use http::StatusCode;
@@ -48,6 +48,9 @@ use super::change_log::ChangeLog;
 use super::point_thread::PointThread;
 use crate::access::Access;
 use crate::copy::plant_directory::DirectoryFile;
+
+/// No timer is set again to gain less than this.
+const TIMERS_SLACK: Duration = Duration::from_millis(1);
 
 /// Why a request was not met, with the words for its client.
 #[derive(Clone, Debug)]
@@ -110,6 +113,8 @@ struct Shared {
     /// Only one thread ever takes this lock, and never across an `await`.
     thread: Mutex<PointThread>,
     has_input: Notify,
+    /// When the next turn comes at the latest.
+    next_turn: Mutex<LocalTime>,
     backlog: Mutex<Backlog>,
     fed: Mutex<Option<history::Fed>>,
 }
@@ -135,6 +140,7 @@ impl Service {
                 streams: Default::default(),
                 thread: Mutex::new(thread),
                 has_input: Notify::new(),
+                next_turn: Mutex::default(),
                 backlog: Mutex::default(),
                 fed: Mutex::default(),
             }),
@@ -154,7 +160,10 @@ impl Service {
                 let mut thread = self.lock();
                 thread.take_up_revisions();
                 self.publish_edition(&thread.line);
-                if self.0.watchers.are_any() { thread.turn_for_reader() } else { thread.turn() }
+                let has_readers = self.0.watchers.are_any() || !thread.waiting_readers.is_empty();
+                let patience = if has_readers { thread.turn_for_reader() } else { thread.turn() };
+                *self.next_turn() = thread.clock.now().local + patience;
+                patience
             };
             tokio::select! {
                 biased;
@@ -212,9 +221,25 @@ impl Service {
 
     /// Takes a turn first, so that whoever looks sees what has come quietly.
     fn look<T>(&self, look: impl FnOnce(&PointThread, Now) -> T) -> T {
+        self.take_readers_turn();
+        self.peek(look)
+    }
+
+    fn take_readers_turn(&self) {
         let mut thread = self.lock();
-        thread.turn_for_reader();
-        self.0.has_input.notify_one();
+        let began = thread.clock.now().local;
+        if began + thread.turn_for_reader() + TIMERS_SLACK < *self.next_turn() {
+            self.0.has_input.notify_one();
+        }
+    }
+
+    fn next_turn(&self) -> MutexGuard<'_, LocalTime> {
+        self.0.next_turn.lock().expect("a panic ends the process")
+    }
+
+    /// The same without a turn, for one who has just had it, or needs nothing that comes quietly.
+    fn peek<T>(&self, look: impl FnOnce(&PointThread, Now) -> T) -> T {
+        let mut thread = self.lock();
         let now = thread.hear_drive_thread();
         // A look changes nothing, so its panic must not poison the lock.
         let seen = panic::catch_unwind(AssertUnwindSafe(|| look(&thread, now)));

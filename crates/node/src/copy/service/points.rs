@@ -36,7 +36,7 @@ impl Service {
             service = self.latest();
             (names, ids) = service.find_each(names)?;
         }
-        Ok(service.by_name(names, service.sample_at_once(&ids)?))
+        Ok(service.by_name(names, service.sample_without_turn(&ids)?))
     }
 
     /// What this copy would drive on as a survivor, whatever its state.
@@ -73,7 +73,15 @@ impl Service {
         &self,
         points: &[PointId],
     ) -> Result<(State, Vec<points::Reading>), Refusal> {
-        self.look(|thread, now| Ok((open_state(thread, now)?, thread.read(now, points)?)))
+        self.take_readers_turn();
+        self.sample_without_turn(points)
+    }
+
+    fn sample_without_turn(
+        &self,
+        points: &[PointId],
+    ) -> Result<(State, Vec<points::Reading>), Refusal> {
+        self.peek(|thread, now| Ok((open_state(thread, now)?, thread.read(now, points)?)))
             .map_err(|error| self.refusal(error))
     }
 
@@ -98,12 +106,9 @@ impl Service {
     /// A value is shown only once this copy's disk has it. A client that has just saved one expects to see it.
     pub async fn await_own_disk(&self) {
         let Some(save) = self.look(|thread, _| thread.replica.save_to_show()) else { return };
-        let began = Instant::now();
-        while self.look(|thread, _| thread.replica.is_saving(save))
-            && began.elapsed() < LONGEST_WAIT_FOR_DISK
-        {
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
+        let (reader, is_over) = oneshot::channel();
+        self.change(|thread, _| thread.waiting_readers.push((save, reader)));
+        _ = tokio::time::timeout(LONGEST_WAIT_FOR_DISK, is_over).await;
     }
 
     /// Has an action done once, and waits for its outcome.

@@ -7,7 +7,7 @@ use baton_model::{Now, PointId, PointKind, Stamp};
 use baton_points::{self as points, Error, LONGEST_WAIT, Ledger, Version, Write};
 
 use super::keys::key_of;
-use super::points::{Answer, enlist, open_state, wait_for};
+use super::points::{enlist, open_state, wait_for};
 use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{Change, Outcome};
@@ -205,14 +205,14 @@ impl Service {
         values: &[(PointId, f64)],
         ledger: Ledger,
     ) -> points::Note {
-        let remark = match self.change(|thread, now| thread.state(now)) {
+        let remark = match self.peek(|thread, now| thread.state(now)) {
             State::Survivor => survivors_remark(caller, request),
             _ => Remark::new(RecordKind::Write, "", "").by(caller),
         };
         let mut note = remark.note(ledger);
         note.signatures = self.signatures(caller, values);
         if self.is_latest() {
-            let gloss = self.change(|thread, now| {
+            let gloss = self.peek(|thread, now| {
                 Gloss::of_write(self.line(), &thread.replica, now, values, ledger.most_values())
             });
             records::add_gloss(&mut note, &gloss);
@@ -285,7 +285,9 @@ impl Service {
             if !self.is_latest() {
                 return Err(Error::Revised);
             }
-            let begun = self.change(|thread, now| {
+            let begun = {
+                let thread = &mut *self.lock();
+                let now = thread.hear_drive_thread();
                 write.deadline.get_or_insert_with(|| terms.last_moment(&thread.clock, now.local));
                 write.sent = terms.sent.map(|sent| thread.clock.time_of(sent).min(now.local));
                 if let Some(place) = terms.place {
@@ -296,8 +298,12 @@ impl Service {
                     write.stream = Some(place.stream);
                     self.0.streams.end_turn(place);
                 }
-                self.hand_in(thread, now, write.clone())
-            });
+                let ticket = self.hand_in(thread, now, write.clone());
+                if !ticket.is_ok_and(|it| thread.replica.is_gathered(it)) {
+                    self.0.has_input.notify_one();
+                }
+                ticket.map(|it| enlist(it, &mut thread.writes))
+            };
             match wait_for(Ok(begun?)).await {
                 // The replica has now seen the rival, and so can tell whether that is really newer.
                 Err(Error::Overtaken) => {}
@@ -311,10 +317,9 @@ impl Service {
         thread: &mut PointThread,
         now: Now,
         write: Write,
-    ) -> Result<Answer<points::Written>, Error> {
+    ) -> Result<points::Ticket, Error> {
         if thread.state(now) == State::CatchingUp {
-            let ticket = thread.replica.handle_early_write(now, write)?;
-            return Ok(enlist(ticket, &mut thread.writes));
+            return thread.replica.handle_early_write(now, write);
         }
         let line = self.line();
         let deadline = line.timing.on_another_clock(line.timing.action_deadline);
@@ -333,7 +338,6 @@ impl Service {
         {
             return open_state(thread, now).and(Err(Error::OrderTooLate));
         }
-        let ticket = thread.replica.handle_write(now, write, &heard)?;
-        Ok(enlist(ticket, &mut thread.writes))
+        thread.replica.handle_write(now, write, &heard)
     }
 }

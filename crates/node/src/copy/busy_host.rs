@@ -1,0 +1,94 @@
+//! Whether a copy's host is busy, so that its writes do better to wait for each other.
+//!
+//! See `journal/decisions/writes-keep-a-beat.md`.
+
+use std::time::Duration;
+
+use baton_model::LocalTime;
+use baton_os::load::Load;
+
+use super::point_log::Syncs;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// A write passes through a dozen turns and two syncs. If the usual one takes so long, it misses its 10 ms anyway.
+const LONG_QUEUE: Duration = Duration::from_micros(500);
+const LONG_SYNC: Duration = Duration::from_millis(4);
+
+/// A disk is crowded if it takes 48 pages for each of our own syncs. Gathering lowers both, and so does not end itself.
+const CROWDED_DISK: u64 = 48 * 4096;
+
+/// One slow second is a hiccup. A host that has been busy is calm only after this many, at half the limits.
+const LOOKS_TO_BUSY: u32 = 2;
+const LOOKS_TO_CALM: u32 = 5;
+
+#[derive(Default)]
+pub struct BusyHost {
+    looked_at: LocalTime,
+    last: Option<(Load, Syncs)>,
+    is_busy: bool,
+    /// How many looks in a row have said otherwise.
+    doubts: u32,
+}
+
+impl BusyHost {
+    pub fn is_due(&self, now: LocalTime) -> bool {
+        now - self.looked_at >= LOOK_EVERY
+    }
+
+    /// Takes the present counts, and says whether it is busy.
+    pub fn look(&mut self, now: LocalTime, load: Load, syncs: Syncs) -> bool {
+        self.looked_at = now;
+        let Some((last_load, last_syncs)) = self.last.replace((load, syncs)) else { return false };
+        let turns = load.turns.saturating_sub(last_load.turns).max(1) as f64;
+        let count = (syncs.count - last_syncs.count).max(1) as f64;
+        let shares = [
+            load.queued.saturating_sub(last_load.queued).div_duration_f64(LONG_QUEUE) / turns,
+            (syncs.took - last_syncs.took).div_duration_f64(LONG_SYNC) / count,
+            load.written.saturating_sub(last_load.written) as f64 / CROWDED_DISK as f64 / count,
+        ];
+        let (limit, enough) =
+            if self.is_busy { (0.5, LOOKS_TO_CALM) } else { (1.0, LOOKS_TO_BUSY) };
+        let seems_busy = shares.iter().any(|&share| share >= limit);
+        self.doubts = if seems_busy == self.is_busy { 0 } else { self.doubts + 1 };
+        if self.doubts == enough {
+            (self.is_busy, self.doubts) = (seems_busy, 0);
+        }
+        self.is_busy
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A second's mean wait for a core and mean sync, in microseconds, and the pages written for each sync.
+    type Second = [u64; 3];
+
+    const QUIET: Second = [50, 400, 6];
+
+    fn verdicts(seconds: &[Second]) -> Vec<bool> {
+        let (mut host, mut load, mut syncs) = <(BusyHost, Load, Syncs)>::default();
+        host.look(LocalTime::default(), load, syncs);
+        let look = |&[queued, took, pages]: &Second| {
+            load.turns += 150;
+            load.queued += Duration::from_micros(queued) * 150;
+            load.written += pages * 4096 * 40;
+            syncs.count += 40;
+            syncs.took += Duration::from_micros(took) * 40;
+            host.look(LocalTime::default(), load, syncs)
+        };
+        seconds.iter().map(look).collect()
+    }
+
+    #[test]
+    fn a_queue_for_cores_or_a_slow_or_crowded_disk_counts_once_it_lasts_and_until_it_is_long_over()
+    {
+        for busy in [[600, 400, 6], [50, 5_000, 6], [50, 400, 60]] {
+            assert_eq!(verdicts(&[QUIET, busy, QUIET, busy, QUIET]), [false; 5]);
+            let eased = busy.map(|it| it * 2 / 3);
+            let spell = [[busy; 2].as_slice(), &[eased; 6], &[QUIET; 5]].concat();
+            assert_eq!(verdicts(&spell), [[false].as_slice(), &[true; 11], &[false]].concat());
+        }
+    }
+}
