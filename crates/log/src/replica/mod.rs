@@ -699,7 +699,10 @@ impl Replica {
         };
         let committed = node.history.committed().index();
         let is_beat = gathering.advance(&node.timer, committed, moment.map(|it| (it, lead)));
-        let Some(moment) = moment else { return drop(requests.release(is_beat)) };
+        let Some(moment) = moment else {
+            requests.release(is_beat);
+            return;
+        };
         node.last_moment = Some(moment);
         if node.is_in(moment.view) {
             node.trust = Trust::Strict;
