@@ -8,6 +8,7 @@ use std::time::Duration;
 const SECTOR: u64 = 512;
 
 /// The open files that hold the counts. Reading them waits for no disk.
+#[derive(Default)]
 pub struct Gauges {
     thread: Option<File>,
     disk: Option<File>,

@@ -2,12 +2,13 @@
 //!
 //! See `journal/decisions/writes-keep-a-beat.md`.
 
+use std::path::Path;
 use std::time::Duration;
 
 use baton_model::LocalTime;
-use baton_os::load::Load;
+use baton_os::load::{Gauges, Load};
 
-use super::point_log::Syncs;
+use super::point_log::{PointLog, Syncs};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -24,6 +25,7 @@ const LOOKS_TO_CALM: u32 = 5;
 
 #[derive(Default)]
 pub struct BusyHost {
+    gauges: Gauges,
     looked_at: LocalTime,
     last: Option<(Load, Syncs)>,
     is_busy: bool,
@@ -32,13 +34,20 @@ pub struct BusyHost {
 }
 
 impl BusyHost {
-    pub fn is_due(&self, now: LocalTime) -> bool {
-        now - self.looked_at >= LOOK_EVERY
+    /// As the calling thread finds it, whose log is at `path`.
+    pub fn watch(path: &Path) -> Self {
+        Self { gauges: Gauges::open(path), ..Self::default() }
     }
 
-    /// Takes the present counts, and says whether it is busy.
-    pub fn look(&mut self, now: LocalTime, load: Load, syncs: Syncs) -> bool {
+    pub fn is_busy(&mut self, now: LocalTime, log: &PointLog) -> bool {
+        if now - self.looked_at < LOOK_EVERY {
+            return self.is_busy;
+        }
         self.looked_at = now;
+        self.look(self.gauges.read(), log.syncs())
+    }
+
+    fn look(&mut self, load: Load, syncs: Syncs) -> bool {
         let Some((last_load, last_syncs)) = self.last.replace((load, syncs)) else { return false };
         let turns = load.turns.saturating_sub(last_load.turns).max(1) as f64;
         let count = (syncs.count - last_syncs.count).max(1) as f64;
@@ -69,14 +78,14 @@ mod tests {
 
     fn verdicts(seconds: &[Second]) -> Vec<bool> {
         let (mut host, mut load, mut syncs) = <(BusyHost, Load, Syncs)>::default();
-        host.look(LocalTime::default(), load, syncs);
+        host.look(load, syncs);
         let look = |&[queued, took, pages]: &Second| {
             load.turns += 150;
             load.queued += Duration::from_micros(queued) * 150;
             load.written += pages * 4096 * 40;
             syncs.count += 40;
             syncs.took += Duration::from_micros(took) * 40;
-            host.look(LocalTime::default(), load, syncs)
+            host.look(load, syncs)
         };
         seconds.iter().map(look).collect()
     }

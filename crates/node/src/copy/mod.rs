@@ -24,7 +24,6 @@ use baton_files::disk::{DataDir, host_boot};
 use baton_line::Driver;
 use baton_model::{BootId, CopyId, fingerprint_of_bytes};
 use baton_os::clock::SystemClock;
-use baton_os::load::Gauges;
 use baton_os::random;
 use baton_os::threads::{self, Waker};
 use baton_points::{Replica, Store};
@@ -101,7 +100,6 @@ fn start_planes(
 
     let (store, recovered) = Store::open(disk, &node.line, me)
         .with_context(|| format!("cannot use {}", path.display()))?;
-    let log = PointLog::start(store, waker.clone())?;
     let now = clock.now();
 
     let links = LinkTable::with_heartbeats(now.local, transport.ports());
@@ -118,10 +116,8 @@ fn start_planes(
         transport,
         read_at: now.local,
         clock,
-        log,
-        gauges: Gauges::open(&path),
-        host: Default::default(),
-        waiting_readers: Default::default(),
+        log: PointLog::start(store, waker.clone())?,
+        host: busy_host::BusyHost::watch(&path),
         waker,
         to_drive,
         from_drive,

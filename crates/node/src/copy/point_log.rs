@@ -8,7 +8,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use baton_os::threads::{self, Waker};
-use baton_points::{FileDisk, Save, Store};
+use baton_points::{FileDisk, Save, SaveNumber, Store};
+use tokio::sync::oneshot;
 
 use crate::transport::Prepared;
 
@@ -16,6 +17,8 @@ use crate::transport::Prepared;
 pub struct PointLog {
     jobs: SyncSender<Job>,
     progress: Arc<Mutex<Progress>>,
+    /// Each waits for a save, until it is dropped from here.
+    pub readers: Vec<(SaveNumber, oneshot::Sender<()>)>,
 }
 
 struct Job {
@@ -63,7 +66,7 @@ impl PointLog {
                 }
             }
         })?;
-        Ok(Self { jobs, progress })
+        Ok(Self { jobs, progress, readers: Vec::new() })
     }
 
     pub fn save(&self, save: Save, acknowledgements: Prepared) {
@@ -82,8 +85,8 @@ impl PointLog {
     /// Says whether to wake us for the save in flight, and learns whether it is too late for that.
     pub fn set_awaited(&self, is_awaited: bool) -> bool {
         let mut progress = lock(&self.progress);
-        progress.is_awaited = is_awaited;
-        is_awaited && progress.result.is_some()
+        progress.is_awaited = is_awaited || !self.readers.is_empty();
+        progress.is_awaited && progress.result.is_some()
     }
 }
 

@@ -8,9 +8,8 @@ use baton_api::State;
 use baton_lease::Status;
 use baton_model::{BootId, CopyId, Line, LocalTime, NodeId, Now, Revision, Signed};
 use baton_os::clock::SystemClock;
-use baton_os::load::Gauges;
 use baton_os::threads::Waker;
-use baton_points::{Acted, Effect, Error, Notice, Replica, Request, SaveNumber, Ticket, Written};
+use baton_points::{Acted, Effect, Error, Notice, Replica, Request, Ticket, Written};
 use baton_wire::LinkTable;
 use tokio::sync::oneshot;
 
@@ -51,10 +50,7 @@ pub struct PointThread {
     pub clock: SystemClock,
     pub waker: Waker,
     pub log: PointLog,
-    pub gauges: Gauges,
     pub host: BusyHost,
-    /// Each waits for a save of our own disk.
-    pub waiting_readers: Vec<(SaveNumber, oneshot::Sender<()>)>,
     pub to_drive: queue::Sender<ToDrive>,
     pub from_drive: queue::Receiver<FromDrive>,
     pub view: View,
@@ -142,7 +138,7 @@ impl PointThread {
             self.send_pings(now.local);
             self.send_presence(now.local);
             self.tend_records(now);
-            self.judge_host(now.local);
+            self.replica.set_host_busy(self.host.is_busy(now.local, &self.log));
         }
         if self.start != Start::Over || self.last_look != LastLook::Done {
             self.advance_start(now);
@@ -151,9 +147,8 @@ impl PointThread {
         self.perform_effects(now);
         self.note_impairment(now);
         self.to_drive.flush();
-        self.waiting_readers
-            .retain(|(save, reader)| self.replica.is_saving(*save) && !reader.is_closed());
-        if self.log.set_awaited(self.replica.awaits_save() || !self.waiting_readers.is_empty()) {
+        self.log.readers.retain(|(save, _)| self.replica.is_saving(*save));
+        if self.log.set_awaited(self.replica.awaits_save()) {
             return Duration::ZERO;
         }
         self.to_drive
@@ -170,12 +165,6 @@ impl PointThread {
         self.transport.proofs.take().for_each(|(port, at)| self.links.link_mut(port).note_use(at));
         for ((node, port), heartbeat) in self.links.poll_heartbeats(now, self.boot) {
             self.transport.send_to(now, node, port, &Payload::Ping(port, heartbeat));
-        }
-    }
-
-    fn judge_host(&mut self, now: LocalTime) {
-        if self.host.is_due(now) {
-            self.replica.set_host_busy(self.host.look(now, self.gauges.read(), self.log.syncs()));
         }
     }
 

@@ -160,7 +160,7 @@ impl Service {
                 let mut thread = self.lock();
                 thread.take_up_revisions();
                 self.publish_edition(&thread.line);
-                let has_readers = self.0.watchers.are_any() || !thread.waiting_readers.is_empty();
+                let has_readers = self.0.watchers.are_any() || !thread.log.readers.is_empty();
                 let patience = if has_readers { thread.turn_for_reader() } else { thread.turn() };
                 *self.next_turn() = thread.clock.now().local + patience;
                 patience

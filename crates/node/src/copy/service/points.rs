@@ -107,7 +107,7 @@ impl Service {
     pub async fn await_own_disk(&self) {
         let Some(save) = self.look(|thread, _| thread.replica.save_to_show()) else { return };
         let (reader, is_over) = oneshot::channel();
-        self.change(|thread, _| thread.waiting_readers.push((save, reader)));
+        self.change(|thread, _| thread.log.readers.push((save, reader)));
         _ = tokio::time::timeout(LONGEST_WAIT_FOR_DISK, is_over).await;
     }
 
