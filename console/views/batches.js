@@ -3,30 +3,32 @@
 import { h } from "../dom.js";
 import { number as digits, sentence, timeOfDay, unit as unitOf } from "../format.js";
 import { Live } from "../model/live.js";
-import { orderBatch, refuse } from "../model/orders.js";
+import { orderBatch } from "../model/orders.js";
 import { Poll } from "../model/polls.js";
 import { onlyFor } from "../model/roles.js";
 import { meantIn } from "../model/sight.js";
 import { announce } from "../model/tasks.js";
-import { Mistake, valuesOf } from "../model/typing.js";
+import { box, typedIn } from "./amounts.js";
+import { formulasPanel } from "./formulas.js";
 import { noSuchTag, notice, waiting } from "./frame.js";
 import { recordPanel } from "./batch-record.js";
-import { choice, disarm, flag, guarded, link, noteTyping, panel, symbol, table, value, valueIn } from "./widgets.js";
+import { choice, disarm, flag, guarded, link, panel, symbol, table, value } from "./widgets.js";
 
 /**
  * @typedef {import("../model/line.js").Line} Line
  * @typedef {Record<string, number>} Values
  * @typedef {Record<string, string>} Texts
- * @typedef {{ name: string, unit: string, min: number, max: number, initial?: number }} Quantity
+ * @typedef {import("./amounts.js").Quantity} Quantity
+ * @typedef {import("./formulas.js").Formula} Formula
  * @typedef {{ name: string, phase: string, state: string, began_ms: number | null, inputs: Values, outputs: Values,
  *   waits_for?: string }} Step
  * @typedef {{ line: number, step: string, text: string, min: number, max: number, settles_a_dose: boolean }} Question
- * @typedef {{ number: number, recipe: string | null, state: string, line: number, why: string | null,
+ * @typedef {{ number: number, recipe: string | null, lot: string | null, formula: string | null, state: string, line: number, why: string | null,
  *   is_stranded: boolean, steps: Step[], questions: Question[] }} Batch
  * @typedef {{ unit: string, recipes: { name: string, parameters: Quantity[] }[], batches: Batch[], next: number,
  *   live_state: string | null, quality: string }} Unit
- * @typedef {{ first?: string, unit?: string, number?: number }} Chosen
- * @typedef {{ recipe: string, typed: Texts, meant: Record<string, object | undefined>, lost: Texts }} Draft
+ * @typedef {{ first?: string, unit?: string, number?: number, edited?: { recipe: string, name?: string } }} Chosen
+ * @typedef {{ recipe: string, formula?: string, lot?: string, typed: Texts, meant: Record<string, object | undefined>, lost: Texts }} Draft
  */
 
 const ENDED = ["stopped", "aborted", "complete", "ended"];
@@ -50,6 +52,8 @@ export function batchesPage(line, signal, chosen) {
   const live = new Live(line, signal);
   /** @type {Poll<Unit[]>} */
   const poll = new Poll(signal, () => line.get("/v1/batches"));
+  /** @type {Poll<{ formulas: Formula[] }>} */
+  const saved = new Poll(signal, () => line.get("/v1/formulas"));
   /** @type {Poll<import("./batch-record.js").BatchRecord>} */
   const record = new Poll(signal, async () => {
     const shown = poll.answer?.find(({ unit }) => unit === chosen.unit);
@@ -64,7 +68,7 @@ export function batchesPage(line, signal, chosen) {
     tag ||= chosen.first ??= units[0].unit;
     const unit = units.find(({ unit }) => unit === tag);
     if (!unit) return noSuchTag(line, tag);
-    if (chosen.unit !== tag) Object.assign(chosen, { unit: tag, number: undefined });
+    if (chosen.unit !== tag) Object.assign(chosen, { unit: tag, number: undefined, edited: undefined });
     const tabs = units.map(({ unit: name, batches: [its] }) => {
       const attributes = { href: link(line.name, "batches", name), "aria-current": name === unit.unit && "true" };
       return h("a", attributes, (its?.why || its?.questions.length > 0) && symbol("medium", undefined), name);
@@ -72,16 +76,18 @@ export function batchesPage(line, signal, chosen) {
     const [batch] = unit.batches;
     const its = record.answer?.unit === unit.unit ? record.answer : undefined;
     const isIdle = !batch || ENDED.includes(batch.state);
+    const formulas = saved.answer?.formulas.filter((it) => it.unit === unit.unit) ?? [];
     return [
       h("nav.units", h("h2", "Unit"), tabs),
-      isIdle && starter(line, unit, chosen),
+      isIdle && starter(line, unit, formulas, chosen),
       batch && h(".batches", progress(line, live, unit), recordPanel(its, batch.number, chosen)),
+      formulasPanel(line, unit.unit, unit.recipes, formulas, chosen),
     ];
   };
 }
 
-/** @param {Line} line @param {Unit} unit @param {Chosen} chosen */
-function starter(line, { unit, recipes, next: number }, chosen) {
+/** @param {Line} line @param {Unit} unit @param {Formula[]} formulas @param {Chosen} chosen */
+function starter(line, { unit, recipes, next: number }, formulas, chosen) {
   if (!recipes.length) return notice(`${unit} has no recipes.`);
   const place = `${line.name} ${unit}`;
   /** @type {(recipe: string) => Draft} */
@@ -92,7 +98,7 @@ function starter(line, { unit, recipes, next: number }, chosen) {
   };
   const draft = drafts.get(place) ?? begin(recipes[0].name);
   const { typed, meant, lost } = draft;
-  const choose = (/** @type {string} */ name) => name !== draft.recipe && begin(name);
+  const choose = (/** @type {string} */ name) => name !== draft.recipe && Object.assign(begin(name), { lot: draft.lot });
   const [title, tools] = [`Start batch ${number}`, choice(recipes.map(({ name }) => [name, name]), draft.recipe, choose)];
   const recipe = recipes.find(({ name }) => name === draft.recipe);
   if (!recipe) return panel(title, tools, loss(`the recipe ${draft.recipe}`, Object.entries(typed), "Choose a recipe."));
@@ -117,14 +123,18 @@ function starter(line, { unit, recipes, next: number }, chosen) {
     const all = /** @type {HTMLInputElement[]} */ ([...document.querySelectorAll("form.recipe input")]);
     return all.filter(({ name }) => name in typed).map((input) => Object.assign(input, { meant: meant[input.name] }));
   };
+  const ours = formulas.filter((it) => it.recipe === recipe.name);
+  const formula = ours.find(({ name }) => name === draft.formula);
+  // What a formula leaves out is the recipe's own amount, which the copy fills in.
+  const given = () => recipe.parameters.filter(({ name }) => !draft.formula || typed[name] || (formula && name in formula.amounts));
   const start = async () => {
     const inputs = typedBoxes();
-    const parameters = typedIn(line, unit, document.querySelector("form.recipe"), recipe.parameters);
+    const parameters = typedIn(line, unit, document.querySelector("form.recipe"), given());
     // One whose unit has changed is now empty.
     inputs.forEach(keep);
     chosen.number = undefined;
     const as = meantIn(line, Object.fromEntries(recipe.parameters.map((it) => [it.name, it.unit])));
-    const body = { order: "start", recipe: recipe.name, parameters, as };
+    const body = { order: "start", recipe: recipe.name, lot: draft.lot?.trim() || undefined, formula: draft.formula, parameters, as };
     if (parameters && (await orderBatch(line, unit, number, "Start", body)) && drafts.get(place) === draft) begin(recipe.name);
   };
   const onsubmit = (/** @type {Event} */ event) => event.preventDefault();
@@ -133,16 +143,28 @@ function starter(line, { unit, recipes, next: number }, chosen) {
     disarm();
   };
   const allowed = { type: "button", disabled: hasLost, ...onlyFor("operator") };
-  const boxes = recipe.parameters.map((it) => h("label", { key: it.name }, `${it.name} `, box(it, typed[it.name]), " ", unitOf(it)));
+  const boxes = recipe.parameters.map((it) => {
+    const initial = draft.formula ? formula?.amounts[it.name] : it.initial;
+    return h("label", { key: it.name }, `${it.name} `, box({ ...it, initial }, typed[it.name]), " ", unitOf(it));
+  });
+  const take = (/** @type {string} */ name) => Object.assign(begin(recipe.name), { lot: draft.lot, formula: name || undefined });
+  const keepLot = (/** @type {{ target: HTMLInputElement }} */ { target }) => {
+    draft.lot = target.value;
+    disarm();
+  };
+  const lot = { type: "text", maxlength: 64, value: draft.lot, "aria-label": "Lot", oninput: keepLot, ...onlyFor("operator") };
+  const names = [["", "No formula"], ...ours.map(({ name }) => [name, name])];
+  const key = `${unit} ${recipe.name} ${number} ${draft.formula} ${formula?.version}`;
   return panel(
     title,
     tools,
     hasLost && loss("a parameter", Object.entries(lost), h("button", { onclick: accept }, "I have checked the amounts")),
+    h(".lot", { key: `${place} ${number}` }, h("label", "Lot ", h("input", lot)), (ours.length > 0 || draft.formula) && choice(names, draft.formula ?? "", take)),
     h(
       "form.recipe",
-      { key: `${unit} ${recipe.name} ${number}`, onsubmit, oninput, onfocusin: typedBoxes },
+      { key, onsubmit, oninput, onfocusin: typedBoxes },
       boxes,
-      guarded(line, `${unit} ${recipe.name} ${number}`, "Start", start, allowed, undefined),
+      guarded(line, key, "Start", start, allowed, undefined),
     ),
   );
 }
@@ -171,7 +193,7 @@ function progress(line, live, { unit, batches: [batch], live_state, quality }) {
   const isLost = quality === "stale" && state !== "held" && !ENDED.includes(state);
   const rows = steps.map((step) => stepRow(step, batch.is_stranded ? undefined : live));
   return panel(
-    `Batch ${number} of ${recipe ?? "a lost recipe"}`,
+    [`Batch ${number} of ${recipe ?? "a lost recipe"}`, batch.lot && `lot ${batch.lot}`, batch.formula && `formula ${batch.formula}`].filter(Boolean).join(", "),
     [doubt, flag(quality), h("b.batch-state", isLost ? `Not known to be ${state}` : sentence(state)), h(".actions", buttons)],
     why && h(".waiting", { role: "alert" }, symbol("medium", undefined), `Held because ${why}.`, batch.is_stranded && STRANDED),
     h(".questions", questions.map((it) => question(line, unit, number, it))),
@@ -223,33 +245,4 @@ function question(line, unit, number, { line: asked, step, text, min, max, settl
   const words = h("span", text, settles_a_dose && " The batch can then be resumed.");
   const answer = h("label", box(quantity), " ", quantity.unit);
   return h("form.waiting", { key: asked, onsubmit }, symbol("medium", undefined), h("b", step), words, answer, button);
-}
-
-/** @param {Quantity} quantity @param {string} [typed] */
-function box({ name, initial, ...span }, typed) {
-  const takes = valuesOf({ point: name, ...span });
-  const oninput = (/** @type {Event} */ { target }) => noteTyping(target, span);
-  const attributes = { type: "text", inputmode: "decimal", autocomplete: "off", value: typed ?? initial, name, "aria-label": name };
-  return h("input", { ...attributes, placeholder: takes, title: takes, oninput, ...onlyFor("operator") });
-}
-
-/**
- * The values in a form's boxes. If one will not do, the operator is told, and there are none.
- * @param {Line} line @param {string} unit @param {Element | null} form @param {Quantity[]} quantities
- */
-function typedIn(line, unit, form, quantities) {
-  /** @type {Values} */
-  const values = {};
-  for (const [at, { name, ...span }] of quantities.entries()) {
-    const input = form?.querySelectorAll("input")[at];
-    const typed = input?.value;
-    try {
-      values[name] = valueIn(input, span);
-    } catch (error) {
-      if (!(error instanceof Mistake)) throw error;
-      refuse(line, `batch ${unit}`, `“${typed}” for ${name}`, error.message);
-      return undefined;
-    }
-  }
-  return values;
 }

@@ -19,7 +19,7 @@ const POINTS_SHOWN = 12;
 /** @type {Record<string, string[]>} */
 const KINDS = {
   All: [],
-  Changes: ["write", "action", "order"],
+  Changes: ["write", "action", "order", "formula"],
   Forces: ["force"],
   Alarms: ["alarm", "acknowledgement", "shelving"],
   "Takeovers and revisions": ["takeover", "revision"],

@@ -56,6 +56,12 @@ pub struct Batch {
     pub number: u32,
     /// Its recipe, unless the record has lost its first lines.
     pub recipe: Option<String>,
+    /// Its lot number, if its start gave one.
+    #[serde(default)]
+    pub lot: Option<String>,
+    /// The formula that its start named.
+    #[serde(default)]
+    pub formula: Option<String>,
     /// `running`, `holding`, `held`, `restarting`, `stopping`, `stopped`, `aborting`, `aborted` or `complete`.
     /// It is `ended` if a reseed has given up the lines that said how.
     pub state: String,
@@ -152,7 +158,7 @@ pub struct RecordLine {
     pub line: u64,
     /// When, by the clock of the holder of the time.
     pub unix_ms: Option<u64>,
-    /// `begun`, `parameter`, `revision`, `state`, `cause`, `phase`, `input`, `report`, `output`, `asked`, `withdrawn`, `answered`, `order`, `alarm`, `upset`, `waiting`, `kept`, `setting` or `full`.
+    /// `begun`, `parameter`, `lot`, `formula`, `departure`, `revision`, `state`, `cause`, `phase`, `input`, `report`, `output`, `asked`, `withdrawn`, `answered`, `order`, `alarm`, `upset`, `waiting`, `kept`, `setting` or `full`.
     /// After a reseed that has given up lines there is a `gap`, and a `found` for each step.
     /// One that has ended also has `force`, `write`, `action` and `doubt`, which share the number of the line above.
     pub kind: String,
@@ -176,7 +182,13 @@ pub enum BatchOrder {
     Start {
         /// The recipe's name.
         recipe: String,
-        /// Any that are left out have their recipe's amounts, or what has been written for this batch.
+        /// The batch's lot number: any text of 1 to 64 characters, on one line.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        lot: Option<String>,
+        /// The name of one of the recipe's formulas, which gives the amounts that `parameters` leaves out.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        formula: Option<String>,
+        /// Any that are left out have their formula's amounts, or else their recipe's, or what has been written for this batch.
         #[serde(default)]
         parameters: BTreeMap<String, f64>,
         /// Nothing starts unless each of these parameters has that unit.
@@ -201,6 +213,14 @@ pub enum BatchOrder {
         /// The answer.
         value: f64,
     },
+}
+
+impl BatchOrder {
+    /// A start with these amounts, and no lot or formula.
+    pub fn start(recipe: &str, parameters: BTreeMap<String, f64>) -> Self {
+        let (lot, formula, units) = Default::default();
+        Self::Start { recipe: recipe.into(), lot, formula, parameters, units }
+    }
 }
 
 /// What became of an order.

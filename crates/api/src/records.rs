@@ -47,6 +47,8 @@ pub enum RecordKind {
     Shelving,
     /// Records before this one have been lost.
     Gap,
+    /// An engineer has changed a recipe's formula.
+    Formula,
 }
 
 /// One thing that happened.

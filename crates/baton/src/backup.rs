@@ -42,6 +42,9 @@ pub struct Backup {
     /// By program: its `RETAIN` and `PERSISTENT` variables.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub retained: BTreeMap<String, RetainedByProgram>,
+    /// Those of every recipe.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub formulas: Vec<baton_api::Formula>,
 }
 
 impl Backup {
@@ -80,6 +83,7 @@ impl Backup {
             idle_units,
             last_batches: BTreeMap::new(),
             retained: BTreeMap::new(),
+            formulas: Vec::new(),
         })
     }
 

@@ -9,6 +9,7 @@ use baton_admin::files;
 use baton_admin::init::LineFile;
 use baton_api::RetainedByProgram;
 use baton_control::RetainedValues;
+use baton_control::batch::{Formula, Formulas};
 use baton_model::{Append, Command, Line, PointId, PointKind, Stop, Usage};
 
 use crate::backup::{Backup, warn_of_amount};
@@ -55,6 +56,7 @@ pub fn take_backups(paths: &[PathBuf], lines: &mut [LineFile]) -> Result<()> {
         }
         *saved = with_latches(line, values);
         *books = retained_by(line, backup)?;
+        books.extend(formulas_in(backup)?);
     }
     Ok(())
 }
@@ -71,6 +73,28 @@ fn retained_by(line: &Line, backup: &Backup) -> Result<Vec<Append>> {
         }
     }
     Ok(books)
+}
+
+/// One that no longer fits its recipe is kept, and starts no batch until it is mended.
+fn formulas_in(backup: &Backup) -> Result<Vec<Append>> {
+    let mut recipes = BTreeMap::<_, Formulas>::new();
+    for saved in &backup.formulas {
+        let (name, line, version) = (&saved.name, &backup.line, saved.version);
+        let is_sound = name.chars().all(|letter| !letter.is_control())
+            && version <= u32::MAX.into()
+            && saved.amounts.keys().eq(saved.meanings.keys());
+        ensure!(
+            is_sound,
+            "formula {name:?} is damaged; correct `formulas` in the backup of {line}"
+        );
+        let amounts = saved.amounts.iter().zip(saved.meanings.values());
+        let amounts = amounts.map(|((name, &it), meaning)| (name.clone(), (it, meaning.clone())));
+        let (who, unix_ms, amounts) = (saved.who.clone(), saved.unix_ms, amounts.collect());
+        let all = recipes.entry((&saved.unit, &saved.recipe)).or_default();
+        all.version = all.version.max(version);
+        all.named.insert(name.clone(), Formula { version, who, unix_ms, amounts });
+    }
+    Ok(recipes.iter().map(|((unit, recipe), all)| all.append(unit, recipe)).collect())
 }
 
 fn values_of(line: &Line, backup: &Backup) -> Result<BTreeMap<PointId, f64>> {

@@ -77,6 +77,7 @@ pub fn property(catalog: &Catalog, node: Node) -> Option<Variant> {
             });
             Some(Vec::from_iter(names.map(ExtensionObject::from_message)).into())
         }
+        Node::Lot(_) | Node::Formula(_) => Some("".into()),
         _ => None,
     }
 }
@@ -86,12 +87,13 @@ fn data_type(node: Node) -> DataTypeId {
         Node::Range(_) => DataTypeId::Range,
         Node::Units(_) => DataTypeId::EUInformation,
         Node::Names(_) => DataTypeId::EnumValueType,
+        Node::Lot(_) | Node::Formula(_) => DataTypeId::String,
         _ => DataTypeId::Double,
     }
 }
 
 fn access_level(node: Node, is_writable: impl Fn(PointId) -> bool) -> u8 {
     let mut level = AccessLevel::CURRENT_READ;
-    level.set(AccessLevel::CURRENT_WRITE, matches!(node, Node::Point(point) if is_writable(point)));
+    level.set(AccessLevel::CURRENT_WRITE, matches!(node, Node::Point(point) | Node::Lot(point) | Node::Formula(point) if is_writable(point)));
     level.bits()
 }

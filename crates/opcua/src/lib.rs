@@ -27,6 +27,7 @@ mod sessions;
 mod settings;
 mod shares;
 mod socket;
+mod starts;
 mod stream;
 mod subscriptions;
 mod tree;

@@ -7,14 +7,15 @@
 //!         └── R01-FT101        s=R01-FT101
 //!             ├── EURange      s=R01-FT101/EURange
 //!             ├── EngineeringUnits
-//!             └── EnumValues   if its values have names
+//!             ├── EnumValues   if its values have names
+//!             └── Lot, Formula if it is a recipe's `.START`
 //! ```
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_adapter::{Adapter, Catalog};
-use baton_model::PointId;
+use baton_model::{PointId, Usage};
 use opcua::server::node_manager::NodeMetadata;
 use opcua::types::{
     Identifier, NodeClass, NodeId, ObjectId, ObjectTypeId, QualifiedName, ReferenceTypeId,
@@ -32,6 +33,9 @@ pub enum Node {
     Range(PointId),
     Units(PointId),
     Names(PointId),
+    /// These two can only be written, together with the start that has them.
+    Lot(PointId),
+    Formula(PointId),
     FolderType,
     AnalogItemType,
     PropertyType,
@@ -78,6 +82,10 @@ impl Tree {
             Some((name, "EURange")) => point(name).map(Node::Range),
             Some((name, "EngineeringUnits")) => point(name).map(Node::Units),
             Some((name, "EnumValues")) => self.names_of(point(name)?),
+            Some((name, "Lot")) => point(name).filter(|&it| self.is_a_start(it)).map(Node::Lot),
+            Some((name, "Formula")) => {
+                point(name).filter(|&it| self.is_a_start(it)).map(Node::Formula)
+            }
             Some(_) => None,
         }
     }
@@ -91,7 +99,11 @@ impl Tree {
             Node::Line => "/".into(),
             Node::Folder(_) => format!("/{}", self.name(node).1),
             Node::Point(_) => self.name(node).1.into(),
-            Node::Range(point) | Node::Units(point) | Node::Names(point) => {
+            Node::Range(point)
+            | Node::Units(point)
+            | Node::Names(point)
+            | Node::Lot(point)
+            | Node::Formula(point) => {
                 format!("{}/{}", self.name(Node::Point(point)).1, self.name(node).1)
             }
         };
@@ -104,6 +116,8 @@ impl Tree {
             Node::Line => (self.namespace, &self.adapter.settings.line),
             Node::Folder(at) => (self.namespace, &self.folders[at].0),
             Node::Point(point) => (self.namespace, &self.catalog.point(point).name),
+            Node::Lot(_) => (self.namespace, "Lot"),
+            Node::Formula(_) => (self.namespace, "Formula"),
             Node::Objects => (0, "Objects"),
             Node::Range(_) => (0, "EURange"),
             Node::Units(_) => (0, "EngineeringUnits"),
@@ -137,9 +151,9 @@ impl Tree {
     /// The same, without going through a folder for the one child that may have this name.
     pub fn references_towards(&self, node: Node, name: &str) -> impl Iterator<Item = Reference> {
         let children = match node {
-            Node::Line => [self.folder_named(name), None, None],
-            Node::Folder(_) => [self.catalog.find(name).map(Node::Point), None, None],
-            _ => [0, 1, 2].map(|at| self.child(node, at)),
+            Node::Line => [self.folder_named(name), None, None, None],
+            Node::Folder(_) => [self.catalog.find(name).map(Node::Point), None, None, None],
+            _ => [0, 1, 2, 3].map(|at| self.child(node, at)),
         };
         let is_ours = move |&child: &Node| self.parent(child) == Some(node);
         self.references_with(node, children.into_iter().flatten().filter(is_ours))
@@ -174,6 +188,9 @@ impl Tree {
             Node::Objects => (at == 0).then_some(Node::Line),
             Node::Line => (at < self.folders.len()).then_some(Node::Folder(at)),
             Node::Folder(folder) => self.folders[folder].1.get(at).copied().map(Node::Point),
+            Node::Point(point) if self.is_a_start(point) => {
+                [Node::Range, Node::Units, Node::Lot, Node::Formula].get(at).map(|node| node(point))
+            }
             Node::Point(point) => [Node::Range(point), Node::Units(point)]
                 .into_iter()
                 .chain(self.names_of(point))
@@ -187,11 +204,18 @@ impl Tree {
             Node::Line => Some(Node::Objects),
             Node::Folder(_) => Some(Node::Line),
             Node::Point(_) => self.folder_named(folder_of(self.name(node).1)),
-            Node::Range(point) | Node::Units(point) | Node::Names(point) => {
-                Some(Node::Point(point))
-            }
+            Node::Range(point)
+            | Node::Units(point)
+            | Node::Names(point)
+            | Node::Lot(point)
+            | Node::Formula(point) => Some(Node::Point(point)),
             _ => None,
         }
+    }
+
+    fn is_a_start(&self, point: PointId) -> bool {
+        let point = self.catalog.point(point);
+        point.name.ends_with(".START") && point.usage == Some(Usage::Record)
     }
 
     fn names_of(&self, point: PointId) -> Option<Node> {
@@ -207,9 +231,12 @@ impl Node {
     pub fn class(self) -> NodeClass {
         match self {
             Self::Objects | Self::Line | Self::Folder(_) => NodeClass::Object,
-            Self::Point(_) | Self::Range(_) | Self::Units(_) | Self::Names(_) => {
-                NodeClass::Variable
-            }
+            Self::Point(_)
+            | Self::Range(_)
+            | Self::Units(_)
+            | Self::Names(_)
+            | Self::Lot(_)
+            | Self::Formula(_) => NodeClass::Variable,
             Self::FolderType => NodeClass::ObjectType,
             Self::AnalogItemType | Self::PropertyType => NodeClass::VariableType,
         }
@@ -219,7 +246,9 @@ impl Node {
         match self {
             Self::Objects | Self::Line | Self::Folder(_) => Some(Self::FolderType),
             Self::Point(_) => Some(Self::AnalogItemType),
-            Self::Range(_) | Self::Units(_) | Self::Names(_) => Some(Self::PropertyType),
+            Self::Range(_) | Self::Units(_) | Self::Names(_) | Self::Lot(_) | Self::Formula(_) => {
+                Some(Self::PropertyType)
+            }
             _ => None,
         }
     }
@@ -227,7 +256,9 @@ impl Node {
     /// The kind of reference by which it hangs from its parent.
     fn tie(self) -> ReferenceTypeId {
         match self {
-            Self::Range(_) | Self::Units(_) | Self::Names(_) => ReferenceTypeId::HasProperty,
+            Self::Range(_) | Self::Units(_) | Self::Names(_) | Self::Lot(_) | Self::Formula(_) => {
+                ReferenceTypeId::HasProperty
+            }
             _ => ReferenceTypeId::Organizes,
         }
     }

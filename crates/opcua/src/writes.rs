@@ -15,6 +15,7 @@ use opcua::types::{ResponseHeader, StatusCode, WriteRequest, WriteResponse, Writ
 use tokio::time::timeout_at;
 
 use crate::lateness::Sent;
+use crate::starts::{Start, Text};
 use crate::stream::Numbered;
 use crate::transport::Result;
 use crate::transport::messages::operations;
@@ -43,23 +44,48 @@ pub async fn write(
     request: WriteRequest,
 ) -> Result<WriteResponse> {
     let writes = operations(request.nodes_to_write, MAX_BATCH)?;
-    let names = Vec::from_iter(writes.iter().map(|it| match tree.find(&it.node_id) {
-        Some(Node::Point(point)) => &*tree.catalog.point(point).name,
-        _ => "",
-    }));
-    let mut wanted: Vec<_> = writes.into_iter().map(|write| to_write(tree, write)).collect();
+    let (mut texts, mut names, mut wanted, mut is_text) = (vec![], vec![], vec![], vec![]);
+    for write in writes {
+        let text = Text::of(tree, &write);
+        is_text.push(text.is_some());
+        if let Some(text) = text {
+            texts.push(text);
+            continue;
+        }
+        names.push(match tree.find(&write.node_id) {
+            Some(Node::Point(point)) => &*tree.catalog.point(point).name,
+            _ => "",
+        });
+        wanted.push(to_write(tree, write));
+    }
     refuse_contradictions(&mut wanted);
+    let start = (!texts.is_empty()).then(|| Start::of(tree, &texts, &wanted));
+    if let Some(Err(refusal)) = start {
+        // No batch starts without its lot. The rest of the request may be a stop.
+        let recipes = texts.iter().map(|text| block_of(&tree.catalog.point(text.start).name));
+        let recipes = HashSet::<_>::from_iter(recipes);
+        for (name, write) in names.iter().zip(&mut wanted) {
+            if write.is_ok() && (recipes.contains(&block_of(name)) || name.ends_with(".START")) {
+                *write = Err(refusal);
+            }
+        }
+    }
     refuse_partial_starts(&names, &mut wanted);
     let batch: Vec<_> = wanted.iter().flatten().cloned().collect();
     let patience = patience(request.request_header.timeout_hint);
-    let saved = match batch.is_empty() {
-        true => None,
-        false => save(tree, writer, patience, &batch).await,
+    let saved = match (batch.is_empty(), &start) {
+        (true, _) => None,
+        (false, Some(Ok(start))) => save(tree, writer, patience, &batch, Some(start)).await,
+        (false, _) => save(tree, writer, patience, &batch, None).await,
     };
     let status = saved.unwrap_or(StatusCode::BadOutOfService);
+    let mut of_points = wanted.into_iter().map(|write| write.err().unwrap_or(status));
+    let of_texts = start.and_then(Result::err).unwrap_or(status);
+    let results =
+        is_text.iter().filter_map(|&it| if it { Some(of_texts) } else { of_points.next() });
     Ok(WriteResponse {
         response_header: ResponseHeader::new_good(&request.request_header),
-        results: Some(wanted.into_iter().map(|write| write.err().unwrap_or(status)).collect()),
+        results: Some(results.collect()),
         diagnostic_infos: None,
     })
 }
@@ -100,6 +126,10 @@ fn refuse_partial_starts(names: &[&str], wanted: &mut [Result<(String, f64)>]) {
     }
 }
 
+fn block_of(tag: &str) -> Option<&str> {
+    tag.split_once('.').map(|(block, _)| block)
+}
+
 fn patience(timeout_hint_ms: u32) -> Duration {
     match timeout_hint_ms {
         0 => CLIENTS_PATIENCE,
@@ -125,6 +155,7 @@ async fn save(
     Writer { user, from, since, number }: Writer<'_>,
     patience: Duration,
     batch: &[(String, f64)],
+    start: Option<&Start>,
 ) -> Option<StatusCode> {
     let Sent { earliest, likeliest, .. } = since?;
     let deadline = earliest + patience;
@@ -132,6 +163,9 @@ async fn save(
     let [sent, deadline] = [likeliest, deadline].map(|moment| adapter.on_copys_clock(moment));
     let timing = ClientTiming { sent: sent?, deadline: deadline?, place: Some(number.place()) };
     let copy = adapter.relay(user.copy.clone(), from).with_timing(timing);
+    if let Some(start) = start {
+        return Some(start.give(&copy).await);
+    }
     // A copy that names no revision is of a release that takes no meanings.
     let described =
         |name: &str| Some(catalog.point(catalog.find(name)?)).filter(|_| catalog.revision > 0);

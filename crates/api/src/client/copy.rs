@@ -289,6 +289,20 @@ impl CopyClient {
         self.change(Method::POST, &format!("/v1/batches/{unit}/{number}"), order, None).await
     }
 
+    /// The formulas of every recipe.
+    pub async fn formulas(&self) -> Result<crate::Formulas, Error> {
+        self.get("/v1/formulas?confirm=true").await
+    }
+
+    /// Changes a formula, unless this key has been used.
+    pub async fn change_formula(
+        &self,
+        request: &crate::FormulaRequest,
+        key: &str,
+    ) -> Result<crate::Formulas, Error> {
+        self.change(Method::POST, "/v1/formulas", request, Some(key)).await
+    }
+
     /// Moves the line to the copy `to`.
     pub async fn handover(&self, to: &str) -> Result<Status, Error> {
         self.change(Method::POST, "/v1/handover", &json!({ "to": to }), None).await

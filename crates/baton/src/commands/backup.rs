@@ -107,6 +107,16 @@ fn take(target: &Target) -> Result<Backup> {
             copy.id()
         );
         backup.retained = retained.programs;
+        let formulas = match copy.formulas().await {
+            Err(Error::Refused { status: 404, .. }) => return Ok(backup),
+            listed => listed?,
+        };
+        ensure!(
+            formulas.confirmed,
+            "no majority has confirmed what copy {} has of the formulas: try again",
+            copy.id()
+        );
+        backup.formulas = formulas.formulas;
         Ok(backup)
     })
 }

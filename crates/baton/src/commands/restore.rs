@@ -1,5 +1,6 @@
 //! `baton restore`.
 
+mod formulas;
 mod plant;
 mod retained;
 
@@ -81,7 +82,7 @@ fn read(args: &Args) -> Result<Backup> {
 /// Returns what to say of it, to a program and to a person.
 fn restore(args: &Args) -> Result<(serde_json::Value, String)> {
     let mut file = read(args)?;
-    let (backup, changes, left_out, saved, programs) = block_on(async {
+    let (backup, changes, left_out, saved, programs, formulas) = block_on(async {
         let line = args.target.connect().await?;
         let (ours, theirs) = (line.name(), &file.line);
         ensure!(
@@ -96,7 +97,11 @@ fn restore(args: &Args) -> Result<(serde_json::Value, String)> {
         let (state, present) = backup::read(copy, &names).await?;
         crate::points::warn_unless_serving(state);
         let programs = retained::choose(args, backup, copy).await?;
+        let mut formulas = formulas::choose(args, backup, (copy, &catalog)).await?;
         if state == State::Survivor {
+            if !std::mem::take(&mut formulas).is_empty() {
+                print::warning("leaving out the formulas, which a survivor cannot save");
+            }
             ensure!(
                 programs.is_empty() || args.dry_run,
                 "a survivor cannot restore retained values; nothing was changed: bring back a majority"
@@ -136,19 +141,29 @@ fn restore(args: &Args) -> Result<(serde_json::Value, String)> {
             saved || args.unsaved || args.dry_run,
             "the line lost its majority, so the restore is NOT SAVED: run it again when one is back"
         );
+        if !args.dry_run {
+            formulas::write(&line, &formulas).await?;
+        }
         Ok((
             backup,
             changes,
             left_out,
             saved,
             Vec::from_iter(programs.into_iter().map(|it| it.program)),
+            Vec::from_iter(
+                formulas.iter().map(|it| format!("{} of {}-{}", it.name, it.unit, it.recipe)),
+            ),
         ))
     })?;
 
     let mut text = describe(backup, &changes, &left_out, args.dry_run, saved);
     let mut report = json!({ "changes": changes, "left_out": left_out, "saved": saved });
+    let verb = if args.dry_run { "would be" } else { "are" };
+    if !formulas.is_empty() {
+        text += &format!("\nThese formulas {verb} restored: {}.", formulas.join(", "));
+        report["formulas"] = json!(formulas);
+    }
     if !programs.is_empty() {
-        let verb = if args.dry_run { "would be" } else { "are" };
         text += &format!("\nThe retained values of {} {verb} restored.", programs.join(", "));
         report["retained"] = json!(programs);
     }

@@ -284,6 +284,7 @@ fn a_viewer_gets_403_from_the_calls_that_change_anything() {
             "/v1/forces" => json!({ "subject": "R01-FV101", "value": 1, "duration_ms": 1000 }),
             "/v1/forces/release" => json!({ "subject": "R01-FV101" }),
             "/v1/batches/{unit}/{number}" => json!({ "order": "abort" }),
+            "/v1/formulas" => json!({ "unit": "R01", "recipe": "R", "name": "A" }),
             "/v1/arbiter/token" => token.clone(),
             "/v1/revisions" | "/v1/tokens" => json!({ "signed": "00" }),
             "/v1/retained" => {

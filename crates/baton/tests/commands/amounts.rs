@@ -24,7 +24,7 @@ steps = [{ name = "P", with = { Amount = "Kg" } }]
 const PHASE: &str = "PROGRAM P VAR_EXTERNAL WAIT : BOOL; END_VAR VAR_INPUT Amount : REAL; END_VAR
     IF State = Running THEN Done := NOT WAIT; END_IF; END_PROGRAM";
 
-fn put_line(site: &Site) {
+pub fn put_line(site: &Site) {
     let mut text = String::from("name = 'line-01'\n");
     for (host, (kind, name)) in
         (1..).zip([("copy", "a"), ("copy", "b"), ("copy", "c"), ("gateway", "g1")])
@@ -35,7 +35,7 @@ fn put_line(site: &Site) {
     fs::write(site.path("t.st"), PHASE).unwrap();
 }
 
-fn plant() -> Plant {
+pub fn plant() -> Plant {
     let site = Site::new();
     put_line(&site);
     site.ok("init plant --from line.toml");
@@ -43,7 +43,7 @@ fn plant() -> Plant {
 }
 
 /// Applies an edit of the file, and gives the plan.
-fn revise(plant: &Plant, from: &str, to: &str) -> String {
+pub fn revise(plant: &Plant, from: &str, to: &str) -> String {
     let text = fs::read_to_string(plant.site.path("line.toml")).unwrap();
     assert!(text.contains(from));
     fs::write(plant.site.path("line.toml"), text.replace(from, to)).unwrap();
@@ -51,7 +51,7 @@ fn revise(plant: &Plant, from: &str, to: &str) -> String {
 }
 
 /// The record of a batch, once that is complete.
-fn completed(plant: &Plant, number: u32) -> baton_api::BatchRecord {
+pub fn completed(plant: &Plant, number: u32) -> baton_api::BatchRecord {
     eventually(|| match block_on(plant.client("a").batch_record("T", number)) {
         Ok(record) if record.batch.state == "complete" => Ok(record),
         other => Err(format!("{other:?}")),
@@ -59,7 +59,7 @@ fn completed(plant: &Plant, number: u32) -> baton_api::BatchRecord {
 }
 
 /// The status of a keyed request, which is sent until that is no 503.
-fn send(plant: &Plant, copy: &str, route: &str, body: &Value, key: &str) -> u16 {
+pub fn send(plant: &Plant, copy: &str, route: &str, body: &Value, key: &str) -> u16 {
     let (body, token) = (body.to_string(), plant.site.manifest().token);
     eventually(|| {
         let mut stream = TcpStream::connect(plant.socket(copy)).unwrap();

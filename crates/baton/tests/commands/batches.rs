@@ -149,13 +149,7 @@ fn the_first_of_two_operators_wins_and_a_survivor_ends_a_batch_but_resumes_none(
         [0, 1].map(|at| plant.client_as(["a", "b"][at], &format!("{} --role operator", names[at])));
     let start = async |at: usize| {
         let parameters = [("Urea".into(), 300.0 + at as f64)].into();
-        clients[at]
-            .order_batch(
-                "K1",
-                2,
-                &BatchOrder::Start { recipe: "UF".into(), parameters, units: [].into() },
-            )
-            .await
+        clients[at].order_batch("K1", 2, &BatchOrder::start("UF", parameters)).await
     };
     let at_once: [_; 2] = block_on(async { tokio::join!(start(0), start(1)) }).into();
     shows(&plant, "batch record", "parameter Urea");
@@ -181,7 +175,7 @@ fn a_batch_whose_start_is_saved_can_be_aborted_before_control_has_taken_that() {
     plant.kill(&["g1", "g1b"]);
     let order =
         |it| block_on(plant.client("a").order_batch("K1", 1, it)).map_err(|it| format!("{it:?}"));
-    let start = BatchOrder::Start { recipe: "UF".into(), parameters: [].into(), units: [].into() };
+    let start = BatchOrder::start("UF", [].into());
     eventually(|| order(&start));
     eventually(|| order(&BatchOrder::Abort {}));
     assert_eq!(block_on(plant.client("a").batch_units(1)).unwrap()[0].starting, Some(1));
@@ -217,7 +211,7 @@ fn a_start_that_waits_is_not_repeated_once_its_batch_is_aborted() {
     plant.kill(&["g1", "g1b"]);
     let order =
         |it| block_on(plant.client("a").order_batch("K1", 1, it)).map_err(|it| format!("{it:?}"));
-    let start = BatchOrder::Start { recipe: "UF".into(), parameters: [].into(), units: [].into() };
+    let start = BatchOrder::start("UF", [].into());
     eventually(|| order(&start));
     let site = &plant.site;
     std::thread::scope(|scope| {

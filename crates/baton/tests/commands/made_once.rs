@@ -62,8 +62,10 @@ fn cases() -> [Case; 7] {
     ]
 }
 
-fn cases_of_the_kettle() -> [Case; 2] {
+fn cases_of_the_kettle() -> [Case; 3] {
+    let formula = json!({"unit": "K1", "recipe": "UF", "name": "A", "amounts": {"Urea": 300}});
     [
+        ("formulas", formula, "batch formula remove UF A"),
         ("batches/{unit}/{number}", json!({"order": "hold"}), "batch restart"),
         ("switch", json!({"to": "g1b"}), "switch --to g1"),
     ]

@@ -43,6 +43,7 @@ mod late_orders;
 mod late_writes;
 mod linearizability;
 mod linking;
+mod lots;
 mod made_once;
 mod members;
 mod modbus;

@@ -47,6 +47,25 @@ def kettle(plant, page):
     assert record["is_whole"]
 
 
+def lots(plant, page):
+    go(page, "line-01/batches")
+    button(page, "New formula of UF").click()
+    form = page.locator("form.formula")
+    form.get_by_role("textbox", name="Formula's name").fill("<b>E1")
+    form.get_by_role("textbox", name="Urea", exact=True).fill("260")
+    confirm(page, button(page, "Save"))
+    expect(page.locator("[data-formula]")).to_contain_text("<b>E1")
+    expect(form).to_have_count(0)
+    page.get_by_role("textbox", name="Lot").fill("<i>L7")
+    button(page, "<b>E1").click()
+    expect(page.get_by_role("textbox", name="Urea", exact=True)).to_have_value("260")
+    picture(page, "batch-formula")
+    confirm(page, button(page, "Start"))
+    expect(page.get_by_role("heading", name="Batch 1 of UF, lot <i>L7, formula <b>E1")).to_be_visible()
+    [batch] = plant.call("/v1/batches")[0]["batches"]
+    assert batch["parameters"]["Urea"] == 260, batch
+
+
 def rivals(plant, page):
     other = page.context.browser.new_page()
     other.goto(plant.nodes["b"]["http"])

@@ -4,7 +4,9 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use baton_api::{BatchOrder, BatchReceipt, BatchRecord, BatchUnit, Problem};
+use baton_api::{
+    BatchOrder, BatchReceipt, BatchRecord, BatchUnit, FormulaRequest, Formulas, Problem,
+};
 use baton_node::access::Caller;
 use baton_node::copy::Service;
 use serde::Deserialize;
@@ -17,7 +19,10 @@ use super::fresh::FreshBody;
 use super::terms::{DeadlineHeader, KeyHeader};
 
 pub fn documented() -> OpenApiRouter<Served> {
-    OpenApiRouter::new().routes(routes!(batch_units)).routes(routes!(batch_record, order_batch))
+    OpenApiRouter::new()
+        .routes(routes!(batch_units))
+        .routes(routes!(batch_record, order_batch))
+        .routes(routes!(formulas, change_formula))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -38,6 +43,13 @@ struct Which {
     /// The batch's number.
     #[param(maximum = 16_777_215)]
     number: u32,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Confirm {
+    /// Whether to ask a majority first, so that no saved change is missing.
+    confirm: Option<bool>,
 }
 
 /// The units that make batches: their recipes, and where their batches stand.
@@ -95,4 +107,31 @@ async fn order_batch(
     let Path(Which { unit, number }) =
         which.map_err(|error| Problem::new(error.status(), error.body_text()))?;
     Ok(Json(service.latest().order_batch(&caller, (&unit, number), &order, terms).await?))
+}
+
+/// The formulas of every recipe: named sets of amounts, of which a start can name one.
+#[utoipa::path(
+    get, path = "/v1/formulas", params(Confirm),
+    responses((status = OK, body = Formulas, description = "As far as this copy knows them.")),
+)]
+async fn formulas(
+    State(service): State<Service>,
+    query: Result<Query<Confirm>, QueryRejection>,
+) -> Result<Json<Formulas>, Problem> {
+    let query = query.map_err(|error| Problem::new(error.status(), error.body_text()))?;
+    Ok(Json(service.latest().formulas(query.confirm == Some(true)).await?))
+}
+
+/// Makes, changes or removes a formula, on the line's record. It takes an engineer.
+#[utoipa::path(
+    post, path = "/v1/formulas", request_body = FormulaRequest, params(DeadlineHeader, KeyHeader),
+    responses((status = OK, body = Formulas, description = "The change is saved.")),
+)]
+async fn change_formula(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+    FreshBody(request, terms): FreshBody<FormulaRequest>,
+) -> Result<Json<Formulas>, Problem> {
+    service.latest().change_formula(&caller, &request, &terms).await?;
+    Ok(Json(service.latest().formulas(true).await?))
 }

@@ -56,6 +56,7 @@ pub enum Change<'a> {
         epoch: u64,
     },
     Force(&'a ForceRequest),
+    Formula(&'a baton_api::FormulaRequest),
     Release {
         subject: &'a str,
     },

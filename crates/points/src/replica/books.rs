@@ -31,6 +31,26 @@ impl Replica {
         _ = self.cx.log.submit(now, Request { key, ..Operation::Append(lines).into() }, deadline);
     }
 
+    /// Begins to save some lines with their record. No leader takes them after the `deadline`. The answer is an
+    /// [`Effect::Written`](crate::Effect::Written), which is [`Error::Overtaken`] if the book has those numbers already.
+    pub fn handle_noted_append(
+        &mut self,
+        now: Now,
+        lines: Append,
+        key: Option<Key>,
+        note: baton_log::Note,
+        deadline: Option<LocalTime>,
+    ) -> Result<crate::Ticket, Error> {
+        self.take_input(now);
+        self.opening.check_answering(&self.cx)?;
+        if self.cx.is_surviving() {
+            return Err(Error::ConditionAtSurvivor);
+        }
+        let (operation, revision) = (Operation::Append(lines), Some(self.cx.revisions.settled()));
+        let request = Request { key, note: Some(note.into()), revision, ..operation.into() };
+        self.writes.submit(&mut self.cx, request, deadline)
+    }
+
     /// Begins to save the key of a change that has found nothing to do. No leader takes it after the `deadline`.
     /// A survivor keeps it with its writes.
     pub fn handle_key(&mut self, now: Now, key: Key, deadline: LocalTime) {

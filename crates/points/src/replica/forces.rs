@@ -1,6 +1,6 @@
 //! The table of forces. It is the last line of a book, so a change that went by an older one is refused.
 
-use baton_log::{Key, Ledger, Note, Operation, Request};
+use baton_log::{Key, Ledger, Note};
 use baton_model::{Append, BookLine, Force, ForcePhase, Forces, LocalTime, Now};
 
 use super::context::Context;
@@ -70,14 +70,7 @@ impl Replica {
         note: Note,
         deadline: Option<LocalTime>,
     ) -> Result<Ticket, Error> {
-        self.take_input(now);
-        self.opening.check_answering(&self.cx)?;
-        if self.cx.is_surviving() {
-            return Err(Error::ConditionAtSurvivor);
-        }
-        let operation = Operation::Append(self.control.forces.followed_by(next));
-        let revision = Some(self.cx.revisions.settled());
-        let request = Request { key, note: Some(note.into()), revision, ..operation.into() };
-        self.writes.submit(&mut self.cx, request, deadline)
+        let lines = self.control.forces.followed_by(next);
+        self.handle_noted_append(now, lines, key, note, deadline)
     }
 }

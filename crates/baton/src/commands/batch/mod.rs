@@ -1,7 +1,9 @@
 //! `baton batch`.
 
+pub mod formulas;
 pub mod text;
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
@@ -42,10 +44,19 @@ enum Command {
     Start {
         /// The recipe's name
         recipe: String,
-        /// Any that are left out have the recipe's amounts, or what `baton set` has given them for this batch
+        /// Any that are left out have the formula's amounts. With no formula they have the recipe's, or what `baton set` has given them for this batch
         #[arg(value_name = "PARAMETER=VALUE")]
         parameters: Vec<String>,
+        /// The batch's lot number, which every list and record shows
+        #[arg(long, value_name = "TEXT")]
+        lot: Option<String>,
+        /// One of the recipe's formulas
+        #[arg(long, value_name = "NAME")]
+        formula: Option<String>,
     },
+    /// Show or change the named sets of amounts that a start can take
+    #[command(subcommand, visible_alias = "formulas")]
+    Formula(formulas::Command),
     /// Have the batch wait, in a safe condition
     Hold,
     /// Let a batch that is held go on
@@ -114,7 +125,21 @@ pub fn run(Args { unit, target, format, command }: Args) -> Result<ExitCode> {
         let names = units.iter().map(|it| &*it.unit).collect::<Vec<_>>().join(", ");
         ensure!(!units.is_empty(), "no unit of {} has recipes: see docs/batches.md", line.name());
         units.retain(|it| unit.as_ref().is_none_or(|unit| it.unit == *unit));
+        // The only unit that has a recipe need not be named.
+        if let Command::Start { recipe, .. } = &command {
+            narrow_to_recipe(&mut units, recipe);
+        } else if let Command::Formula(command) = &command
+            && let Some(recipe) = command.recipe()
+        {
+            narrow_to_recipe(&mut units, recipe);
+        }
         match (command, &units[..]) {
+            (Command::Formula(command), _) if unit.is_some() || command.recipe().is_none() => {
+                formulas::run(&line, unit, command, format).await?;
+            }
+            (Command::Formula(command), [only]) => {
+                formulas::run(&line, Some(only.unit.clone()), command, format).await?;
+            }
             (Command::Status, [_, ..]) => {
                 let all: Vec<_> = units.iter().map(text::status).collect();
                 format.report(&units, all.join("\n\n"))?;
@@ -127,6 +152,23 @@ pub fn run(Args { unit, target, format, command }: Args) -> Result<ExitCode> {
     })
 }
 
+fn narrow_to_recipe(units: &mut Vec<BatchUnit>, recipe: &str) {
+    let has_it = |unit: &BatchUnit| unit.recipes.iter().any(|it| it.name == recipe);
+    if units.iter().any(has_it) {
+        units.retain(has_it);
+    }
+}
+
+/// Each is given as `NAME=VALUE`.
+fn amounts(given: &[String]) -> Result<BTreeMap<String, f64>> {
+    let mut amounts = BTreeMap::new();
+    for (name, text) in set::parse(given)? {
+        let Ok(amount) = number(text) else { bail!("{name} takes a number, and `{text}` is none") };
+        amounts.insert(name.into(), amount);
+    }
+    Ok(amounts)
+}
+
 struct Session<'a> {
     line: &'a LineClient,
     /// As it stood when the command began.
@@ -137,20 +179,10 @@ struct Session<'a> {
 impl Session<'_> {
     async fn run(&self, command: Command) -> Result<()> {
         let order = match command {
-            Command::Start { recipe, parameters } => {
-                let parameters = set::parse(&parameters)?.into_iter().map(|(name, text)| {
-                    let value = text.parse().ok().filter(|it: &f64| it.is_finite());
-                    Ok((
-                        name.into(),
-                        value.with_context(|| {
-                            format!("{name} takes a number, and `{text}` is none")
-                        })?,
-                    ))
-                });
-                let parameters = parameters.collect::<Result<_>>()?;
-                let number = self.unit.next;
-                let start = BatchOrder::Start { recipe, parameters, units: Default::default() };
-                return self.order(number, start).await;
+            Command::Start { recipe, parameters, lot, formula } => {
+                let (parameters, units) = (amounts(&parameters)?, BTreeMap::new());
+                let start = BatchOrder::Start { recipe, lot, formula, parameters, units };
+                return self.order(self.unit.next, start).await;
             }
             Command::Hold => return self.halt(BatchOrder::Hold {}).await,
             Command::Resume => BatchOrder::Restart { line: self.batch()?.line },
@@ -166,7 +198,9 @@ impl Session<'_> {
                 let text = if csv { text::csv(&record)? } else { text::record(&record) };
                 return Ok(self.format.report(&record, text)?);
             }
-            Command::Status | Command::List => unreachable!("they take any number of units"),
+            Command::Status | Command::List | Command::Formula(_) => {
+                unreachable!("they take any number of units")
+            }
         };
         self.order(self.batch()?.number, order).await
     }

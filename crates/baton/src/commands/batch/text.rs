@@ -7,8 +7,20 @@ use baton_api::{Batch, BatchRecord, BatchStep, BatchUnit, Quality, RecordLine};
 use crate::print::{BOLD, DOUBTFUL, styled, table};
 use crate::spreadsheet;
 
-const COLUMNS: [&str; 11] =
-    ["line_name", "unit", "batch", "line", "time", "kind", "step", "name", "value", "text", "by"];
+const COLUMNS: [&str; 12] = [
+    "line_name",
+    "unit",
+    "batch",
+    "line",
+    "time",
+    "kind",
+    "step",
+    "name",
+    "value",
+    "text",
+    "by",
+    "lot",
+];
 
 /// What a batch is, and what it waits for.
 pub fn heading(unit: &str, batch: &Batch) -> String {
@@ -20,8 +32,11 @@ pub fn heading(unit: &str, batch: &Batch) -> String {
     } else {
         why
     };
-    let heading =
-        format!("{} of {recipe} is {state}{why}", styled(BOLD, format!("{unit} batch {number}")));
+    let formula = batch.formula.as_ref().map(|it| format!("formula {it}"));
+    let label = Vec::from_iter(batch.lot.iter().map(|it| format!("lot {it}")).chain(formula));
+    let label = if label.is_empty() { String::new() } else { format!(" ({})", label.join(", ")) };
+    let name = styled(BOLD, format!("{unit} batch {number}"));
+    let heading = format!("{name} of {recipe}{label} is {state}{why}");
     questions.iter().fold(heading, |text, it| {
         format!(
             "{text}\n{} asks: {} ({} to {})",
@@ -59,13 +74,19 @@ pub fn status(it @ BatchUnit { unit, recipes, batches, quality, .. }: &BatchUnit
 
 pub fn list(units: &[BatchUnit]) -> String {
     let rows = units.iter().flat_map(|unit| {
-        unit.batches.iter().map(|Batch { number, recipe, state, began_ms, ended_ms, .. }| {
+        unit.batches.iter().map(|batch| {
+            let Batch { number, recipe, state, began_ms, ended_ms, .. } = batch;
+            let [lot, formula] =
+                [&batch.lot, &batch.formula].map(|it| it.as_deref().unwrap_or("-"));
             let (recipe, began, ended) =
                 (recipe.as_deref().unwrap_or("?"), time(*began_ms), time(*ended_ms));
-            format!("{}\t{number}\t{recipe}\t{state}\t{began}\t{ended}", unit.unit)
+            format!(
+                "{}\t{number}\t{recipe}\t{state}\t{began}\t{ended}\t{formula}\t{lot}",
+                unit.unit
+            )
         })
     });
-    table("UNIT\tBATCH\tRECIPE\tSTATE\tBEGAN\tENDED", rows)
+    table("UNIT\tBATCH\tRECIPE\tSTATE\tBEGAN\tENDED\tFORMULA\tLOT", rows)
 }
 
 pub fn record(BatchRecord { unit, is_whole, batch, lines, .. }: &BatchRecord) -> String {
@@ -94,20 +115,17 @@ pub fn csv(
         let value = value.map(|it| it.to_string()).unwrap_or_default();
         let [line_name, unit, kind] = [line_name, unit, kind].map(|it| spreadsheet::text(it));
         let [step, name, text, by] = [step, name, text, by].map(words);
-        let (batch, line) = (batch.number.to_string(), line.to_string());
-        [line_name, unit, batch, line, time(*unix_ms), kind, step, name, value, text, by]
+        let (lot, batch, line) = (words(&batch.lot), batch.number.to_string(), line.to_string());
+        [line_name, unit, batch, line, time(*unix_ms), kind, step, name, value, text, by, lot]
     };
     spreadsheet::csv(COLUMNS, lines.iter().map(row))
 }
 
+pub fn values(values: &BTreeMap<String, f64>) -> String {
+    Vec::from_iter(values.iter().map(|(name, &it)| format!("{name}={}", number(it)))).join(" ")
+}
+
 fn steps(batch: &Batch) -> String {
-    let values = |values: &BTreeMap<String, f64>| {
-        values
-            .iter()
-            .map(|(name, &it)| format!("{name}={}", number(it)))
-            .collect::<Vec<_>>()
-            .join(" ")
-    };
     let row = |BatchStep { name, state, inputs, outputs, waits_for, .. }: &BatchStep| {
         let state = waits_for.as_ref().map_or(state.clone(), |it| format!("waits for {it}"));
         format!("{name}\t{state}\t{}\t{}", values(inputs), values(outputs))

@@ -103,16 +103,24 @@ impl Service {
         request: WriteRequest,
         terms: Terms,
     ) -> Result<WriteAnswer, Refusal> {
-        let Some(place) = terms.place else { return self.write_now(caller, request, terms).await };
-        let streams = &self.0.streams;
-        let left = terms.deadline.map_or(Duration::MAX, clock::left_until);
-        _ = tokio::time::timeout(LONGEST_GAP.min(left / 3), streams.await_turn(place)).await;
-        let answer = self.write_now(caller, request.clone(), terms.clone()).await;
-        streams.end_turn(place);
-        match answer {
+        if terms.place.is_none() {
+            return self.write_now(caller, request, terms).await;
+        }
+        match self.in_turn(&terms, self.write_now(caller, request.clone(), terms.clone())).await {
             Err(Refusal::Passed) => self.carry_out_late_stops(caller, request, terms).await,
             answer => answer,
         }
+    }
+
+    /// Begins some work once the earlier writes of its stream have had their turns, if it is in one.
+    pub(super) async fn in_turn<T>(&self, terms: &Terms, work: impl Future<Output = T>) -> T {
+        let Some(place) = terms.place else { return work.await };
+        let streams = &self.0.streams;
+        let left = terms.deadline.map_or(Duration::MAX, clock::left_until);
+        _ = tokio::time::timeout(LONGEST_GAP.min(left / 3), streams.await_turn(place)).await;
+        let answer = work.await;
+        streams.end_turn(place);
+        answer
     }
 
     /// A stop is never refused for coming after its turn. At worst it stops what its client has since started.

@@ -26,6 +26,8 @@ pub struct Terms {
     pub held_back: Duration,
     /// The limit that it is beyond, if any.
     pub excess: Option<Excess>,
+    /// A book, and a line for it that is saved in a write's own entry. So a batch's start brings its label.
+    pub enclosure: Option<(String, String)>,
 }
 
 /// Why a request is to be turned away, unless it has a stop.

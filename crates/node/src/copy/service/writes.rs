@@ -140,7 +140,8 @@ impl Service {
             self.check_meanings(request)?;
             let values = batch.iter().map(|&(point, value)| Ok((point, self.fit(point, value)?)));
             let values = values.collect::<Result<Vec<_>, Refusal>>()?;
-            let note = self.note_of(caller, request, &values, ledger);
+            let mut note = self.note_of(caller, request, &values, ledger);
+            note.signatures.extend(terms.enclosure.clone());
             let mut write = Write {
                 values,
                 conditions: self.conditions(request)?,
@@ -229,7 +230,7 @@ impl Service {
     }
 
     /// A client's value, if its point takes it.
-    fn fit(&self, point: PointId, value: f64) -> Result<f64, Refusal> {
+    pub(super) fn fit(&self, point: PointId, value: f64) -> Result<f64, Refusal> {
         let catalog = &self.line().catalog;
         if catalog.kind(point) != PointKind::Written {
             return Err(self.refusal(Error::NotWritable(point)));

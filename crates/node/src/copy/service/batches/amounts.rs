@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 
 use baton_api::{self as api, BatchOrder, RecipeParameter};
-use baton_model::{BatchUnit, Point, Recipe};
+use baton_control::batch::Label;
+use baton_model::{BatchUnit, Point, PointId, Recipe};
 
 use super::super::writes::check_meant;
 use super::{Refusal, Service};
+
+const LONGEST_LOT: usize = 64;
 
 impl Service {
     /// A recipe, with the amounts of its next batch.
@@ -31,37 +34,78 @@ impl Service {
         Ok(api::Recipe { name: recipe.name.clone(), parameters })
     }
 
-    /// The same order, which if it is a start leaves out no parameter.
+    /// The same order, which if it is a start leaves out no parameter, and that start's label.
     pub(super) async fn with_all_amounts(
         &self,
         unit: &BatchUnit,
         order: &BatchOrder,
-    ) -> Result<BatchOrder, Refusal> {
-        let BatchOrder::Start { recipe: name, parameters: given, units } = order else {
-            return Ok(order.clone());
+    ) -> Result<(BatchOrder, Label), Refusal> {
+        let mut order = order.clone();
+        let BatchOrder::Start { recipe, lot, formula, parameters, units } = &mut order else {
+            return Ok((order, Label::default()));
         };
-        let recipe = recipe_named(unit, name)?;
-        let known = Vec::from_iter(recipe.parameters.iter().map(|(name, _)| name.as_str()));
-        if let Some(unknown) =
-            given.keys().chain(units.keys()).find(|it| !known.contains(&it.as_str()))
-        {
-            return Err(Refusal::Invalid(format!(
-                "{name} has no parameter {unknown:.80}; it has {}",
-                known.join(", ")
-            )));
+        let recipe = recipe_named(unit, recipe)?;
+        for name in parameters.keys().chain(units.keys()) {
+            parameter_named(recipe, name)?;
         }
-        // An amount may just have been written at another copy.
-        if given.len() < known.len() {
+        if let Some(lot) = lot {
+            check_text("a lot number", lot, LONGEST_LOT)?;
+        }
+        // An amount or a formula may just have been written at another copy.
+        if parameters.len() < recipe.parameters.len() || formula.is_some() {
             self.confirm(&[]).await?;
         }
-        let mut parameters = BTreeMap::new();
-        for RecipeParameter { name, unit, initial: next, .. } in self.listed(recipe)?.parameters {
-            let amount = given.get(&name).copied().unwrap_or(next);
+        let mut label = Label { lot: lot.clone(), ..Label::default() };
+        let mut in_formula = BTreeMap::new();
+        if let Some(name) = formula {
+            let formula = self.formula_named(&unit.name, &recipe.name, name)?;
+            (label.formula, in_formula) = (Some((name.clone(), formula.version)), formula.amounts);
+        }
+        let listed = self.listed(recipe)?.parameters;
+        for (RecipeParameter { name, unit, initial: next, .. }, (_, point)) in
+            listed.into_iter().zip(&recipe.parameters)
+        {
+            // A formula makes the same grade every time, whatever has been written for the next batch.
+            let usual = match in_formula.get(&name) {
+                Some(&(amount, _)) => amount,
+                None if formula.is_some() => self.line().catalog.initial(*point),
+                None => next,
+            };
+            let amount = parameters.get(&name).copied().unwrap_or(usual);
             check_meant(&name, amount, &unit, units.get(&name).unwrap_or(&unit))?;
+            if formula.is_some() && amount != usual {
+                label.departures.push(name.clone());
+            }
             parameters.insert(name, amount);
         }
-        Ok(BatchOrder::Start { recipe: name.clone(), parameters, units: units.clone() })
+        Ok((order, label))
     }
+}
+
+/// Refuses a text that a table could not show, or that could pass for another.
+pub(super) fn check_text(what: &str, text: &str, longest: usize) -> Result<(), Refusal> {
+    // These break a line, have no width, or turn the text round.
+    let is_unseen = |letter: char| {
+        letter.is_control()
+            || matches!(letter, '\u{200b}'..='\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' | '\u{feff}')
+    };
+    if (1..=longest).contains(&text.chars().count())
+        && text.trim() == text
+        && !text.contains(is_unseen)
+    {
+        return Ok(());
+    }
+    Err(Refusal::Invalid(format!(
+        "{what} takes 1 to {longest} visible characters on one line, with no space at either end"
+    )))
+}
+
+pub(super) fn parameter_named(recipe: &Recipe, name: &str) -> Result<PointId, Refusal> {
+    let found = recipe.parameters.iter().find(|(ours, _)| ours == name);
+    found.map(|&(_, point)| point).ok_or_else(|| {
+        let known = Vec::from_iter(recipe.parameters.iter().map(|(name, _)| &**name)).join(", ");
+        Refusal::Invalid(format!("{} has no parameter {name:.80}; it has {known}", recipe.name))
+    })
 }
 
 pub(super) fn recipe_named<'a>(unit: &'a BatchUnit, name: &str) -> Result<&'a Recipe, Refusal> {

@@ -1,6 +1,8 @@
 //! Batches. All that is shown comes from their saved records, so any copy can answer, and an order is a write.
 
 mod amounts;
+mod bookmarks;
+mod formulas;
 mod record;
 mod rivals;
 
@@ -8,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_api::{self as api, Batch, BatchOrder, BatchReceipt, BatchRecord, State, WriteRequest};
+use baton_control::batch::Label;
 use baton_model::{BatchState, BatchUnit, Line, PointId};
 use baton_points::Book;
 
@@ -27,7 +30,9 @@ impl Service {
             let (book, (_, live)) =
                 (self.book_of(&unit.name)?, self.sample_at_once(&[unit.points.state])?);
             let saved = record::batches(&book).take(last);
-            let mut batches = Vec::from_iter(saved.map(|it| it.summary(line, &unit.name)));
+            let notes = self.notes_of(&unit.name)?;
+            let mut batches =
+                Vec::from_iter(saved.map(|it| it.record(line, &unit.name, &notes).batch));
             let newest = record::batches(&book).next().and_then(|it| it.number()).unwrap_or(0);
             if let (State::Survivor, Some(live)) = self.live_batch(unit)?
                 && live.number > newest
@@ -55,8 +60,9 @@ impl Service {
         let books = self.lock().replica.names_of_books();
         let units = books.iter().filter_map(|it| it.strip_prefix(&BatchUnit::book_of("")));
         let unit = |name: &str| {
-            let book = self.book_of(name)?;
-            let batches = record::batches(&book).take(last).map(|it| it.summary(line, name));
+            let (book, notes) = (self.book_of(name)?, self.notes_of(name)?);
+            let batches =
+                record::batches(&book).take(last).map(|it| it.record(line, name, &notes).batch);
             let (unit, batches) = (name.into(), batches.collect());
             let (recipes, next, starting, live_state) = Default::default();
             Ok(api::BatchUnit { unit, recipes, batches, next, starting, live_state, quality })
@@ -69,8 +75,8 @@ impl Service {
         let book = self.book_of(unit)?;
         let saved = record::batches(&book).find(|it| it.number() <= Some(number));
         let saved = saved.filter(|it| it.number() == Some(number));
-        let signatures = self.book_named(&BatchUnit::signatures_of(unit))?;
-        Ok(saved.map(|it| it.record(self.line(), unit, &signatures)))
+        let notes = self.notes_of(unit)?;
+        Ok(saved.map(|it| it.record(self.line(), unit, &notes)))
     }
 
     /// Gives an order to the batch of this number, and waits a moment for the record to show it.
@@ -82,6 +88,7 @@ impl Service {
         terms: Terms,
     ) -> Result<BatchReceipt, Refusal> {
         let work = self.give_order(caller, (unit, number), order, terms.clone());
+        let work = self.in_turn(&terms, work);
         let key = refusals::key_with_body(caller, &terms, &(unit, number, order));
         self.remembering_refusal(key, work).await
     }
@@ -99,7 +106,20 @@ impl Service {
         self.require(caller, Role::Operator)?;
         let line = self.line();
         let config = unit_named(line, unit)?;
-        let order = &self.with_all_amounts(config, order).await?;
+        // Its formula may have been changed or removed since the first try.
+        if let BatchOrder::Start { formula: Some(_), .. } = order {
+            self.confirm(&[]).await?;
+            if let Some(record) = self.batch_record(unit, number)?
+                && is_taken(&record, order, caller.name())
+            {
+                return Ok(BatchReceipt { is_taken: true, batch: Some(record.batch) });
+            }
+        }
+        let (order, label) = &self.with_all_amounts(config, order).await?;
+        let enclosure = (*label != Label::default()).then(|| {
+            (Label::book_of(unit), serde_json::to_string(label).expect("a label is plain data"))
+        });
+        let terms = Terms { enclosure, ..terms };
         let values = values_for(config, number, order)?;
         let seen = self.batch_record(unit, number)?.map(|it| it.batch.line);
         let receipt = || {
@@ -250,6 +270,14 @@ impl Service {
         units.map(|it| (BatchUnit::signatures_of(&it.name), caller.name().into())).collect()
     }
 
+    /// Ask for these after the record's book, which then has no line that they lack.
+    fn notes_of(&self, unit: &str) -> Result<record::Notes, Refusal> {
+        Ok(record::Notes {
+            signatures: self.book_named(&BatchUnit::signatures_of(unit))?,
+            labels: self.book_named(&Label::book_of(unit))?,
+        })
+    }
+
     fn book_of(&self, unit: &str) -> Result<Arc<Book>, Refusal> {
         self.book_named(&BatchUnit::book_of(unit))
     }
@@ -271,8 +299,14 @@ fn is_taken(record: &BatchRecord, order: &BatchOrder, caller: &str) -> bool {
     let (batch, lines) = (&record.batch, || record.lines.iter());
     let is_callers = |it: &api::RecordLine| it.by.as_ref().is_none_or(|by| by == caller);
     match order {
-        BatchOrder::Start { recipe, parameters, .. } => {
+        BatchOrder::Start { recipe, lot, formula, parameters, .. } => {
+            let departs = |it: &api::RecordLine| {
+                it.kind == "departure"
+                    && it.name.as_ref().is_some_and(|it| !parameters.contains_key(it))
+            };
             batch.recipe.as_ref() == Some(recipe)
+                && (&batch.lot, &batch.formula) == (lot, formula)
+                && !lines().any(departs)
                 && parameters.iter().all(|(name, it)| batch.parameters.get(name) == Some(it))
                 && lines().find(|it| it.kind == "order").is_some_and(is_callers)
         }

@@ -1,10 +1,11 @@
 //! From the saved lines of a unit's book to what people are shown.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use baton_api::{Batch, BatchRecord, BatchStep, Question, RecordLine};
 use baton_control::AlarmState;
-use baton_control::batch::{Entry, FED_AT_MOST, Values, settles_a_dose};
+use baton_control::batch::{Entry, FED_AT_MOST, Label, Order, Values, settles_a_dose};
 use baton_model::{BatchState, BookLine, Line};
 use baton_points::Book;
 
@@ -14,6 +15,13 @@ pub struct Saved<'a> {
     lines: Vec<(&'a BookLine, Entry)>,
     /// Whether its unit has begun another since.
     is_over: bool,
+}
+
+/// What has come with a unit's orders. Each line has the index of its order's entry for a number.
+#[derive(Default)]
+pub struct Notes {
+    pub signatures: Arc<Book>,
+    pub labels: Arc<Book>,
 }
 
 /// Newest first. The last may lack its first lines, and after a reseed any may lack some.
@@ -46,10 +54,10 @@ impl Saved<'_> {
     }
 
     pub fn summary(&self, line: &Line, unit: &str) -> Batch {
-        self.record(line, unit, &Book::default()).batch
+        self.record(line, unit, &Notes::default()).batch
     }
 
-    pub fn record(&self, line: &Line, unit: &str, signatures: &Book) -> BatchRecord {
+    pub fn record(&self, line: &Line, unit: &str, notes: &Notes) -> BatchRecord {
         let is_whole = matches!(self.lines.first(), Some((_, Entry::Begun { .. })))
             && self.lines.windows(2).all(|it| it[0].0.number + 1 == it[1].0.number);
         let (mut batch, mut lines) = (Batch::default(), Vec::new());
@@ -66,10 +74,13 @@ impl Saved<'_> {
                 kind: <&str>::from(entry).into(),
                 ..RecordLine::default()
             };
-            row.by = author(entry, signatures);
+            row.by = author(entry, &notes.signatures);
             add(&mut batch, &row, entry);
             row.step = add_to_step(&mut batch, (unit, &mut steps), &row, entry);
-            lines.extend(spell(row, entry.clone()));
+            lines.extend(spell(row.clone(), entry.clone()));
+            if let Some(label) = label_of(entry, &notes.labels) {
+                lines.extend(add_label(&mut batch, &row, label));
+            }
         }
         if self.is_over && !batch.has_ended() {
             (batch.state, batch.is_stranded) = (Batch::UNKNOWN_END.into(), false);
@@ -83,8 +94,37 @@ impl Saved<'_> {
 
 fn author(entry: &Entry, signatures: &Book) -> Option<String> {
     let (Entry::Order { index, .. } | Entry::Answered { index, .. }) = *entry else { return None };
-    let line = signatures.after(index.checked_sub(1)?).next().filter(|it| it.number == index)?;
-    Some(String::from_utf8_lossy(&line.body).into())
+    Some(String::from_utf8_lossy(note_at(signatures, index)?).into())
+}
+
+fn label_of(entry: &Entry, labels: &Book) -> Option<Label> {
+    let Entry::Order { order: Order::Start, index } = *entry else { return None };
+    serde_json::from_slice(note_at(labels, index)?).ok()
+}
+
+fn note_at(book: &Book, index: u64) -> Option<&[u8]> {
+    let line = book.after(index.checked_sub(1)?).next()?;
+    (line.number == index).then_some(&line.body)
+}
+
+/// Returns the rows that follow the start's.
+fn add_label(batch: &mut Batch, start: &RecordLine, label: Label) -> Vec<RecordLine> {
+    let row = |kind: &str| RecordLine { kind: kind.into(), by: None, ..start.clone() };
+    let mut rows = Vec::new();
+    if let Some(lot) = label.lot {
+        rows.push(RecordLine { name: Some(lot.clone()), ..row("lot") });
+        batch.lot = Some(lot);
+    }
+    if let Some((name, version)) = label.formula {
+        let text = Some(format!("version {version}"));
+        rows.push(RecordLine { name: Some(name.clone()), text, ..row("formula") });
+        batch.formula = Some(name);
+    }
+    for name in label.departures {
+        let (value, text) = (batch.parameters.get(&name).copied(), "is not the formula's".into());
+        rows.push(RecordLine { name: Some(name), value, text: Some(text), ..row("departure") });
+    }
+    rows
 }
 
 /// A row for the line, and one for each of its values.
