@@ -152,14 +152,14 @@ function starter(line, { unit, recipes, next: number }, formulas, chosen) {
     draft.lot = target.value;
     disarm();
   };
-  const lot = { type: "text", maxlength: 64, value: draft.lot, "aria-label": "Lot", oninput: keepLot, ...onlyFor("operator") };
+  const lot = { type: "text", maxlength: 64, value: draft.lot, "aria-label": "Lot number", oninput: keepLot, ...onlyFor("operator") };
   const names = [["", "No formula"], ...ours.map(({ name }) => [name, name])];
   const key = `${unit} ${recipe.name} ${number} ${draft.formula} ${formula?.version}`;
   return panel(
     title,
     tools,
     hasLost && loss("a parameter", Object.entries(lost), h("button", { onclick: accept }, "I have checked the amounts")),
-    h(".lot", { key: `${place} ${number}` }, h("label", "Lot ", h("input", lot)), (ours.length > 0 || draft.formula) && choice(names, draft.formula ?? "", take)),
+    h(".lot", { key: `${place} ${number}` }, h("label", "Lot number ", h("input", lot)), (ours.length > 0 || draft.formula) && choice(names, draft.formula ?? "", take)),
     h(
       "form.recipe",
       { key, onsubmit, oninput, onfocusin: typedBoxes },

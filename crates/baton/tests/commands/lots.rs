@@ -82,7 +82,9 @@ fn a_formula_that_a_revision_has_outdated_starts_nothing_and_a_backup_has_the_re
 fn a_start_over_opc_ua_brings_its_lot_and_formula_or_starts_nothing() {
     let site = Site::new();
     put_line(&site);
-    site.ok("init plant --from line.toml --opcua");
+    let file = fs::read_to_string(site.path("line.toml")).unwrap();
+    fs::write(site.path("line.toml"), file + "[opcua]\n").unwrap();
+    site.ok("init plant --from line.toml");
     let plant = Plant::run(site);
     plant.site.ok("batch formula set R A Kg=310");
     plant.play("opc_ua_lots.py", "start");

@@ -56,7 +56,7 @@ def lots(plant, page):
     confirm(page, button(page, "Save"))
     expect(page.locator("[data-formula]")).to_contain_text("<b>E1")
     expect(form).to_have_count(0)
-    page.get_by_role("textbox", name="Lot").fill("<i>L7")
+    page.get_by_role("textbox", name="Lot number").fill("<i>L7")
     button(page, "<b>E1").click()
     expect(page.get_by_role("textbox", name="Urea", exact=True)).to_have_value("260")
     picture(page, "batch-formula")
