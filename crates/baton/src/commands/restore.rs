@@ -99,23 +99,7 @@ fn restore(args: &Args) -> Result<(serde_json::Value, String)> {
         let programs = retained::choose(args, backup, copy).await?;
         let mut formulas = formulas::choose(args, backup, (copy, &catalog)).await?;
         if state == State::Survivor {
-            if !std::mem::take(&mut formulas).is_empty() {
-                print::warning("leaving out the formulas, which a survivor cannot save");
-            }
-            ensure!(
-                programs.is_empty() || args.dry_run,
-                "a survivor cannot restore retained values; nothing was changed: bring back a majority"
-            );
-            ensure!(
-                args.unsaved || args.dry_run,
-                "a survivor cannot save a restore, and a saved write that it missed would undo it; \
-                 nothing was changed: bring back a majority, or add --unsaved to drive on these \
-                 values until then"
-            );
-            print::warning(
-                "a saved write that this survivor missed will return, whatever is written here: \
-                 restore again when a majority is back",
-            );
+            allow_for_a_survivor(args, !programs.is_empty(), &mut formulas)?;
         }
         let change =
             |point| Change { point, from: present.get(point).copied(), to: backup.points[point] };
@@ -168,6 +152,32 @@ fn restore(args: &Args) -> Result<(serde_json::Value, String)> {
         report["retained"] = json!(programs);
     }
     Ok((report, text))
+}
+
+/// It can save nothing.
+fn allow_for_a_survivor(
+    args: &Args,
+    has_programs: bool,
+    formulas: &mut Vec<baton_api::FormulaRequest>,
+) -> Result<()> {
+    if !std::mem::take(formulas).is_empty() {
+        print::warning("leaving out the formulas, which a survivor cannot save");
+    }
+    ensure!(
+        !has_programs || args.dry_run,
+        "a survivor cannot restore retained values; nothing was changed: bring back a majority"
+    );
+    ensure!(
+        args.unsaved || args.dry_run,
+        "a survivor cannot save a restore, and a saved write that it missed would undo it; \
+                 nothing was changed: bring back a majority, or add --unsaved to drive on these \
+                 values until then"
+    );
+    print::warning(
+        "a saved write that this survivor missed will return, whatever is written here: \
+                 restore again when a majority is back",
+    );
+    Ok(())
 }
 
 fn describe(
