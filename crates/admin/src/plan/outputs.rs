@@ -146,9 +146,9 @@ fn essence(line: &Line, it: &Program) -> String {
 /// Each with its tag.
 fn changed_phases<'a>(old: &'a Line, new: &'a Line) -> impl Iterator<Item = (String, &'a Phase)> {
     let all = |line: &'a Line| {
-        line.batch_units.iter().flat_map(|unit| {
-            unit.phases.iter().map(|it| (format!("{}-{}", unit.name, it.name), it))
-        })
+        line.batch_units
+            .iter()
+            .flat_map(|unit| unit.own_phases().map(|it| (format!("{}-{}", unit.name, it.name), it)))
     };
     let essence = |line: &Line, (tag, it): &(String, &Phase)| {
         line.spell(&(

@@ -201,7 +201,7 @@ impl Summary {
     }
 
     fn of(line: &Line) -> Self {
-        let phases = line.batch_units.iter().flat_map(|it| &it.phases).map(|it| it.budget);
+        let phases = line.batch_units.iter().flat_map(|it| it.own_phases()).map(|it| it.budget);
         let budgets = Vec::from_iter(line.programs.iter().map(|it| it.budget).chain(phases));
         Self {
             line: line.name.clone(),

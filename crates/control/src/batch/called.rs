@@ -40,6 +40,9 @@ impl BatchBlock {
     }
 
     fn is_called(&self, scan: &Scan<'_>, phase: &PhaseBlock) -> bool {
+        if !self.has_vessel(scan, phase.vessels[0]) {
+            return false;
+        }
         match (scan.get(self.ending), scan.get(self.state)) {
             (Idle, Holding | Held) => phase.on.contains(&Holding),
             (ending, _) => phase.on.contains(&ending),

@@ -47,6 +47,8 @@ pub enum Entry {
     Waiting { step: String, equipment: String, unit: String },
     /// The resume, or the batch's end, will put these written points back to these values: as a halt has found them, or a person has set them since.
     Kept { values: Values },
+    /// It has no more steps in another unit, and has given that back.
+    Released { unit: String },
 }
 
 /// What an operator can tell a batch. Disks hold these by number.

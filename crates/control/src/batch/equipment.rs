@@ -3,8 +3,8 @@
 use baton_model::BatchState::{self, *};
 use baton_model::{ActuatorId, Actuators, BatchUnit, Binding, Command, Line, Mode, PointKind};
 
-use super::BatchBlock;
 use super::phase::PhaseBlock;
+use super::{BatchBlock, vessels};
 use crate::carry::Scope;
 use crate::last_stage::{Claim, Work};
 use crate::layout::{Layout, Slot};
@@ -14,12 +14,14 @@ use crate::scan::{Millis, Scan};
 use crate::state::Cell;
 use crate::watch::GRACE_S;
 
-/// One actuator that the unit or any of its phases owns.
+/// One actuator that the unit, a unit that it uses, or any of their phases owns.
 #[derive(Debug)]
 pub struct Item {
     pub id: ActuatorId,
     pub name: String,
-    /// Whether the file gives it to the whole batch.
+    /// The position of the vessel that it comes with.
+    vessel: usize,
+    /// Whether the file gives it to the whole batch, while that has the vessel.
     is_the_units: bool,
     /// Whether another unit's phases own it too.
     pub is_shared: bool,
@@ -42,23 +44,31 @@ pub struct RequestedPoint {
 impl Item {
     pub fn all(layout: &mut Layout<'_>, config: &BatchUnit) -> Box<[Self]> {
         let (line, shared) = (layout.line, layout.line.shared_equipment());
-        let item = |id: ActuatorId| {
-            let name = line.actuators[id.index()].name.clone();
-            let _named = layout.name(Scope::Item(&name));
-            Self {
-                id,
-                is_the_units: config.owns.contains(&id),
-                is_shared: shared.contains(&id),
-                is_left_to_batch: layout.cell(),
-                handed_on_until: layout.cell(),
-                name,
+        let mut all: Vec<Self> = Vec::new();
+        for unit in line.train(config) {
+            for id in unit.equipment() {
+                if all.iter().any(|item| item.id == id) {
+                    continue;
+                }
+                let name = line.actuators[id.index()].name.clone();
+                let _named = layout.name(Scope::Item(&name));
+                let is_shared = shared.contains(&id);
+                all.push(Self {
+                    id,
+                    vessel: if is_shared {
+                        vessels::HOME
+                    } else {
+                        vessels::position(line, config, &unit.name)
+                    },
+                    is_the_units: unit.owns.contains(&id),
+                    is_shared,
+                    is_left_to_batch: layout.cell(),
+                    handed_on_until: layout.cell(),
+                    name,
+                });
             }
-        };
-        config.equipment().into_iter().map(item).collect()
-    }
-
-    fn is_a_batchs(&self, scan: &Scan<'_>) -> bool {
-        self.is_the_units || scan.get(self.is_left_to_batch)
+        }
+        all.into()
     }
 
     fn is_handed_on(&self, scan: &Scan<'_>) -> bool {
@@ -111,6 +121,9 @@ impl BatchBlock {
     /// What this unit says of an actuator, as far as the step has gone.
     pub fn claim(&self, scan: &Scan<'_>, id: ActuatorId) -> Claim {
         let Some(item) = self.item(id) else { return Claim::default() };
+        if !self.has_vessel(scan, item.vessel) {
+            return Claim::default();
+        }
         let state = scan.get(self.state);
         let is_to_run = matches!(state, Running | Restarting);
         let has_taken_an_order = scan.get(self.ordered_at) != scan.before.get(self.ordered_at);
@@ -120,8 +133,9 @@ impl BatchBlock {
         Claim {
             work: self.work_on(scan, item),
             // What the batch is about to have anyway need not stop meanwhile.
-            is_ordered: has_taken_an_order && !(is_to_run && item.is_a_batchs(scan)),
-            will_go_on: state.is_active() && item.is_a_batchs(scan) || self.steps().any(has_begun),
+            is_ordered: has_taken_an_order && !(is_to_run && self.is_a_batchs(scan, item)),
+            will_go_on: state.is_active() && self.is_a_batchs(scan, item)
+                || self.steps().any(has_begun),
             is_lent: self.called_phases().any(is_at_work),
         }
     }
@@ -130,9 +144,19 @@ impl BatchBlock {
         self.equipment.iter().find(|item| item.id == id)
     }
 
+    fn is_a_batchs(&self, scan: &Scan<'_>, item: &Item) -> bool {
+        item.is_the_units && self.has_vessel(scan, item.vessel) || scan.get(item.is_left_to_batch)
+    }
+
+    /// Whether the batch has the vessel of each of these that it can own.
+    pub(super) fn has_vessels_of(&self, scan: &Scan<'_>, actuators: &Actuators) -> bool {
+        let mut items = actuators.iter().filter_map(|&id| self.item(id));
+        items.all(|item| self.has_vessel(scan, item.vessel))
+    }
+
     /// Whether the batch or one of its steps has an actuator, if the file lets either.
     pub(super) fn is_in_use(&self, scan: &Scan<'_>, id: ActuatorId) -> Option<bool> {
-        Some(self.item(id)?.is_a_batchs(scan) || self.is_a_steps(scan, id))
+        Some(self.is_a_batchs(scan, self.item(id)?) || self.is_a_steps(scan, id))
     }
 
     pub(super) fn is_a_steps(&self, scan: &Scan<'_>, id: ActuatorId) -> bool {
@@ -145,13 +169,13 @@ impl BatchBlock {
         if self.steps().any(|phase| phase.equipment.leaves_to_batch.contains(&id)) {
             scan.set(item.is_left_to_batch, true);
         }
-        item.is_a_batchs(scan)
+        self.is_a_batchs(scan, item)
     }
 
     fn work_on(&self, scan: &Scan<'_>, item: &Item) -> Work {
         let is_running = matches!(scan.get(self.state), Running | Restarting)
             && self.outbox.saved(&scan.next.state) >= scan.get(self.runs_from);
-        let is_kept = is_running && (item.is_a_batchs(scan) || item.is_handed_on(scan));
+        let is_kept = is_running && (self.is_a_batchs(scan, item) || item.is_handed_on(scan));
         let mut work = if is_kept { Work::Full } else { Work::None };
         for phase in &self.phases {
             let is_to_work = is_running && scan.get(phase.state).is_active()
@@ -168,23 +192,39 @@ impl BatchBlock {
 
     /// A batch begins with nothing left over from the last one's requests.
     pub(super) fn acquire_for_batch(&self, scan: &mut Scan<'_>) {
+        if self.has_vessel(scan, vessels::HOME) {
+            self.acquire_vessel(scan, vessels::HOME);
+        }
+    }
+
+    fn acquire_vessel(&self, scan: &mut Scan<'_>, vessel: usize) {
         for request in &self.requests {
-            let is_ours = |&id: &ActuatorId| self.item(id).is_some_and(|item| !item.is_shared);
+            let is_ours = |&id: &ActuatorId| {
+                self.item(id).is_some_and(|item| !item.is_shared && item.vessel == vessel)
+            };
             if request.moves.iter().all(is_ours) {
                 request.put_back(scan);
             }
         }
-        for phase in &self.phases {
-            phase.reset_requesting_outputs(scan);
+        // One that has just begun has its inputs.
+        for phase in self.phases.iter().filter(|phase| phase.vessels[0] == vessel) {
+            if !scan.get(phase.state).is_active() {
+                phase.reset_requesting_outputs(scan);
+            }
         }
     }
 
     /// So does a phase, while its equipment is still safe. What is in use passes to it as it is.
     pub(super) fn acquire(&self, scan: &mut Scan<'_>, phase: &PhaseBlock) {
+        for &vessel in &phase.vessels {
+            if self.has_just_taken(scan, vessel) {
+                self.acquire_vessel(scan, vessel);
+            }
+        }
         for request in &self.requests {
             let is_idle = |&id: &ActuatorId| {
                 self.item(id).is_some_and(|item| {
-                    let is_the_batchs = phase.on.is_empty() && item.is_a_batchs(scan);
+                    let is_the_batchs = phase.on.is_empty() && self.is_a_batchs(scan, item);
                     !is_the_batchs && self.work_on(scan, item) == Work::None
                 })
             };
@@ -235,8 +275,11 @@ impl BatchBlock {
         }
     }
 
-    /// A batch has ceased to run, and is in this state.
-    pub(super) fn release(&self, scan: &mut Scan<'_>, state: BatchState) {
+    /// A batch has ceased to run, and is in this state since this line.
+    pub(super) fn release(&self, scan: &mut Scan<'_>, line: u64, state: BatchState) {
+        if !state.is_active() {
+            self.note_release(scan, line, None);
+        }
         for phase in &self.phases {
             scan.set(phase.awaited_unit, 0);
         }
@@ -248,19 +291,36 @@ impl BatchBlock {
         }
     }
 
-    /// Some of a phase's equipment that another unit has, and that unit's name.
+    /// The batch has given this vessel back.
+    pub(super) fn release_equipment_of(&self, scan: &mut Scan<'_>, vessel: usize) {
+        for item in self.equipment.iter().filter(|item| item.vessel == vessel) {
+            scan.set(item.handed_on_until, 0);
+            scan.set(item.is_left_to_batch, false);
+        }
+    }
+
+    /// The name of a vessel or an actuator that keeps a phase from beginning, and that of the unit whose batch has it.
     pub(super) fn obstacle<'a>(
         &'a self,
         scan: &Scan<'a>,
         phase: &PhaseBlock,
-    ) -> Option<(&'a Item, &'a str)> {
+    ) -> Option<(&'a str, &'a str)> {
+        if let Some(awaited) = self.awaited_vessel(scan, phase) {
+            return Some(awaited);
+        }
         for item in &self.equipment {
             if !item.is_shared || !phase.equipment.owns.contains(&item.id) {
                 continue;
             }
             let mut others = scan.section.batches().filter(|other| other.unit != self.unit);
             if let Some(other) = others.find(|other| other.has(scan, item.id)) {
-                return Some((item, &other.unit));
+                return Some((&item.name, &other.unit));
+            }
+            let is_using = |step: &PhaseBlock| {
+                scan.get(step.state).is_active() && step.equipment.owns.contains(&item.id)
+            };
+            if self.steps().any(|step| step.vessels[0] != phase.vessels[0] && is_using(step)) {
+                return Some((&item.name, &self.unit));
             }
         }
         None
@@ -268,6 +328,9 @@ impl BatchBlock {
 
     /// Another unit may have taken a step's equipment while a revision had taken that step away.
     pub(super) fn is_in_use_elsewhere(&self, scan: &Scan<'_>, phase: &PhaseBlock) -> bool {
+        if self.is_in_anothers_vessel(scan, phase) {
+            return true;
+        }
         let others = scan.section.batches().filter(|other| other.unit != self.unit);
         others.flat_map(BatchBlock::steps).any(|theirs| {
             let is_using = matches!(scan.get(theirs.state), Starting | Running)

@@ -75,7 +75,7 @@ impl Feed {
                     levers.push(Lever::Order { position, order });
                 }
                 _ => {
-                    let _named = layout.name(Scope::Actuator(id));
+                    let _named = layout.name(Scope::Item(&line.actuators[id.index()].name));
                     let (rest, is_given) =
                         (value_at_rest(line, point), layout.cell_of(Scope::Order(point)));
                     levers.push(Lever::Point { position, slot, rest, is_given });

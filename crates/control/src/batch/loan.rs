@@ -3,7 +3,7 @@
 //! for the batch's own motors too, which no step is there to start again after a trip.
 
 use baton_model::{
-    BatchState, BatchUnit, Binding, Command, Phase, PointId, PointKind, Writer, as_shown,
+    Actuators, BatchState, BatchUnit, Binding, Command, Phase, PointId, PointKind, Writer, as_shown,
 };
 
 use super::phase::PhaseBlock;
@@ -23,6 +23,7 @@ use crate::state::Cell;
 pub struct Loan {
     name: String,
     point: PointId,
+    moves: Actuators,
     slot: Slot,
     kind: Option<Kind>,
     /// Whether a hold's phase can change it.
@@ -35,7 +36,8 @@ pub struct Loan {
 impl Loan {
     pub fn all(layout: &mut Layout<'_>, config: &BatchUnit) -> Box<[Self]> {
         let line = layout.line;
-        let mut of_the_batch = config.owns.clone();
+        let mut of_the_batch =
+            Actuators::from_iter(line.train(config).flat_map(|it| &it.owns).copied());
         of_the_batch.extend(config.phases.iter().flat_map(|it| &it.equipment.leaves_to_batch));
         let mut all = Vec::new();
         for request in &config.requests {
@@ -57,6 +59,7 @@ impl Loan {
                 all.push(Self {
                     name,
                     point,
+                    moves: request.moves.clone(),
                     slot,
                     kind,
                     is_borrowed,
@@ -93,7 +96,7 @@ impl BatchBlock {
     /// Call this as a batch ceases to run.
     pub(super) fn lend(&self, scan: &mut Scan<'_>, is_a_hold: bool) {
         let mut values = Values::new();
-        for loan in &self.loans {
+        for loan in self.loans.iter().filter(|loan| self.has_vessels_of(scan, &loan.moves)) {
             // A resume may have given it back in this very step.
             let value = loan.set_by_hand(scan).or(scan.asked(loan.slot));
             let value = value.or(self.wanted_command(scan, loan.point));

@@ -22,6 +22,8 @@ use crate::state::Cell;
 pub struct Subject {
     pub name: String,
     sort: Sort,
+    /// It concerns a batch that has the vessel at any of these positions.
+    vessels: Vec<usize>,
     /// A digest of what the record last said of it, or zero if that was nothing amiss.
     entered: Cell<u64>,
 }
@@ -43,12 +45,14 @@ const STOP_WHILE_ON: &str = "set to stop by hand while on";
 const STOP_BY_FORCE: &str = "set to stop by a force";
 
 impl Subject {
-    /// `actuators` are the unit's, and any others that its phases move.
-    pub fn all(
+    /// Adds those of the unit that is this `vessel`. `actuators` are its own, and any others that its phases move.
+    pub fn add(
         layout: &mut Layout<'_>,
         unit: &BatchUnit,
+        vessel: usize,
         actuators: &BTreeSet<ActuatorId>,
-    ) -> Box<[Self]> {
+        subjects: &mut Vec<Self>,
+    ) {
         let line = layout.line;
         let is_ours =
             |output: Output| output.actuators(line).iter().any(|it| actuators.contains(it));
@@ -66,7 +70,7 @@ impl Subject {
         let interlocks = Vec::from_iter(interlocks);
 
         let read =
-            unit.phases.iter().flat_map(|it| &it.bindings).copied().filter_map(Binding::point);
+            unit.own_phases().flat_map(|it| &it.bindings).copied().filter_map(Binding::point);
         let conditions = interlocks
             .iter()
             .map(|it| it.1)
@@ -98,11 +102,15 @@ impl Subject {
             ));
             all.extend([it.setpoint, it.manual].map(|it| (tag(it), Sort::Control(it, |_| None))));
         }
-        let subject = |(name, sort): (String, _)| {
-            let _named = layout.name(Scope::Item(&name));
-            Self { entered: layout.cell(), name, sort }
-        };
-        all.into_iter().map(subject).collect()
+        let earlier = subjects.len();
+        for (name, sort) in all {
+            if let Some(subject) = subjects[..earlier].iter_mut().find(|it| it.name == name) {
+                subject.vessels.push(vessel);
+            } else {
+                let entered = layout.cell_of(Scope::Item(&name));
+                subjects.push(Self { name, sort, vessels: vec![vessel], entered });
+            }
+        }
     }
 
     /// The record has said this of it.
@@ -172,6 +180,9 @@ impl BatchBlock {
     /// A full record leaves out all that can chatter. It still says of each subject that it has been forced or bypassed.
     pub(super) fn note_upsets(&self, scan: &mut Scan<'_>) {
         for subject in &self.subjects {
+            if !subject.vessels.iter().any(|&vessel| self.has_vessel(scan, vessel)) {
+                continue;
+            }
             let Some((text, value)) = subject.news(scan) else { continue };
             let is_a_first_force =
                 ["forced", "bypassed"].contains(&&*text) && scan.get(subject.entered) == 0;

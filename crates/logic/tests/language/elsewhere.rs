@@ -272,6 +272,24 @@ fn what_those_systems_do_otherwise_is_done_their_way_or_refused() {
 }
 
 #[test]
+fn the_counters_of_codesys_are_taken() {
+    all_give(&[
+        (
+            "{attribute 'CODESYS'}",
+            "C : CTUD_UDINT;",
+            "C(LOAD := R = 0, CU := R > 0, PV := 4000000000, QU => , RESET := ); R := C.CV;",
+            4_000_000_001.0,
+        ),
+        (
+            "{attribute 'CODESYS'}",
+            "C : CTU; Most : WORD := 40000;",
+            "C(CU := TRUE, PV := Most); R := TO_INT(C.Q);",
+            0.0,
+        ),
+    ]);
+}
+
+#[test]
 fn the_forms_of_other_systems_are_taken() {
     let bump =
         "FUNCTION Bump : BOOL VAR_STAT N : INT; END_VAR N := N + 1; Bump := N = 2; END_FUNCTION";
@@ -303,18 +321,6 @@ fn the_forms_of_other_systems_are_taken() {
             "A : SR; B : RS;",
             "A(SET1 := TRUE, RESET := TRUE); B.SET := TRUE; B(RESET1 := TRUE); R := TO_INT(A.Q1) - TO_INT(B.Q1);",
             1.0,
-        ),
-        (
-            "{attribute 'CODESYS'}",
-            "C : CTUD_UDINT;",
-            "C(LOAD := R = 0, CU := R > 0, PV := 4000000000, QU => , RESET := ); R := C.CV;",
-            4_000_000_001.0,
-        ),
-        (
-            "{attribute 'CODESYS'}",
-            "C : CTU; Most : WORD := 40000;",
-            "C(CU := TRUE, PV := Most); R := TO_INT(C.Q);",
-            0.0,
         ),
         ("", "C : CTD;", "C(CD := TRUE); R := C.CV;", 0.0),
         (

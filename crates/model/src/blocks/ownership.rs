@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 
 use crate::{
-    ActuatorId, BatchState, BatchUnit, Binding, BlockId, Described, Line, Phase, PointId,
-    PointKind, Purpose, Target,
+    ActuatorId, BatchState, BatchUnit, Binding, BlockId, Described, GatewayId, Line, Phase,
+    PointId, PointKind, Purpose, Target,
 };
 
 /// Some actuators.
@@ -141,9 +141,9 @@ impl<'a> Flow<'a> {
 }
 
 impl BatchUnit {
-    /// All that it and its phases own.
+    /// All that it and its own phases own.
     pub fn equipment(&self) -> Actuators {
-        let of_phases = self.phases.iter().flat_map(|phase| &phase.equipment.owns);
+        let of_phases = self.own_phases().flat_map(|phase| &phase.equipment.owns);
         of_phases.chain(&self.owns).copied().collect()
     }
 }
@@ -175,6 +175,22 @@ impl Line {
             }
         }
         followers
+    }
+
+    /// A unit, and then those that it uses.
+    pub fn train<'a>(&'a self, unit: &'a BatchUnit) -> impl Iterator<Item = &'a BatchUnit> {
+        let used = self.batch_units.iter().filter(|other| unit.uses.contains(&other.name));
+        [unit].into_iter().chain(used)
+    }
+
+    /// The names of the units behind a gateway that another unit's batch can have.
+    pub fn shared_units(&self, gateway: GatewayId) -> BTreeSet<&str> {
+        let mut shared = BTreeSet::new();
+        for unit in self.batch_units.iter().filter(|unit| unit.gateway == gateway) {
+            let needed = unit.own_phases().flat_map(|phase| &phase.needs);
+            shared.extend(unit.uses.iter().chain(needed).map(String::as_str));
+        }
+        shared
     }
 
     /// All that any batch or phase owns.
@@ -209,7 +225,7 @@ impl Line {
             if unit.owns.contains(&id) {
                 owners.push(unit.name.clone());
             }
-            for phase in unit.phases.iter().filter(|phase| phase.equipment.owns.contains(&id)) {
+            for phase in unit.own_phases().filter(|phase| phase.equipment.owns.contains(&id)) {
                 let tag = format!("{}-{}", unit.name, phase.name);
                 owners.push(tag.clone());
                 phases.push(Owner { tag, unit, phase });

@@ -121,7 +121,13 @@ impl Line {
         for (block, at) in numbered() {
             let assigned = match block.id {
                 BlockId::Program(it) => Vec::from_iter(self.programs[it].assigned_points()),
-                BlockId::Batch(it) => Vec::from_iter(self.batch_units[it].assigned_points()),
+                BlockId::Batch(it) => {
+                    let unit = &self.batch_units[it];
+                    let borrowed = unit.phases.iter().filter(|phase| phase.unit != unit.name);
+                    // So whatever reads another unit's phase runs after each batch that can work that.
+                    let states = borrowed.map(|phase| phase.state);
+                    Vec::from_iter(unit.assigned_points().into_iter().chain(states))
+                }
                 _ => continue,
             };
             for point in assigned {

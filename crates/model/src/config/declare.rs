@@ -24,7 +24,7 @@ pub fn declare(units: &[Unit<'_>], programs: &Programs, line: &mut Line) -> Chec
     for unit in units {
         points(unit, programs, &mut families)?;
         unit.table.programs.iter().for_each(|table| programs.declare(unit, table, &mut families));
-        programs::batches::declare(unit, programs, &mut families)?;
+        programs::batches::declare(unit, units, programs, &mut families)?;
     }
     let plain = families.iter().filter(|family| family.kind == PointKind::Written).count();
     for unit in units {

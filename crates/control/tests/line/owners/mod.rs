@@ -17,6 +17,7 @@ mod rest;
 mod resumed;
 mod stops;
 mod timed;
+mod trains;
 
 use std::collections::BTreeMap;
 
@@ -158,13 +159,21 @@ fn state(rig: &Rig) -> BatchState {
 }
 
 fn record(rig: &Rig) -> Vec<(u64, Entry)> {
-    let lines = rig.books.get("batch/K").into_iter().flat_map(|it| it.iter());
+    record_of(rig, "K")
+}
+
+fn record_of(rig: &Rig, unit: &str) -> Vec<(u64, Entry)> {
+    let lines = rig.books.get(&format!("batch/{unit}")).into_iter().flat_map(|it| it.iter());
     lines.map(|it| (it.number, Entry::of(it).unwrap())).collect()
 }
 
 fn resume(rig: &mut Rig) {
-    let held_at = record(rig).into_iter().rfind(|it| matches!(it.1, Entry::State { .. }));
-    rig.set("K-BATCH.RESTART", held_at.map_or(0, |it| it.0) as f64);
+    resume_in(rig, "K");
+}
+
+fn resume_in(rig: &mut Rig, unit: &str) {
+    let held_at = record_of(rig, unit).into_iter().rfind(|it| matches!(it.1, Entry::State { .. }));
+    rig.set(&format!("{unit}-BATCH.RESTART"), held_at.map_or(0, |it| it.0) as f64);
 }
 
 /// For how long an actuator is on in so many seconds.

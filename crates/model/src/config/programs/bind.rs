@@ -9,7 +9,7 @@ use super::super::error::{Checked, Mistake, require};
 use super::super::file;
 use super::super::scope::Unit;
 use super::unshared::{self, Bound};
-use super::{Programs, alarm_tag, batches, fit, is_own_actuator, owns, published};
+use super::{Programs, alarm_tag, batches, fit, is_own_actuator, owns, published, recipes, trains};
 use crate::{
     ActuatorId, Alarm, Binding, Comparison, Condition, GatewayId, Line, PointId, PointKind,
     Priority, Program,
@@ -75,7 +75,7 @@ pub fn resolve(
         retained_bytes += program.retained_bytes();
         check_retained(table, program.retained_bytes(), retained_bytes)?;
         line.programs.push(program);
-        check_size(table, unit.gateway, line)?;
+        check_size(&table.name, unit.gateway, line)?;
     }
     let makers = units.iter().filter(|unit| unit.table.makes_batches());
     let bound = binder.bind_phases(makers, programs);
@@ -89,10 +89,14 @@ pub fn resolve(
     Mistake::in_programs(unshared::mistakes(&all, binder.line))?;
     for (unit, bindings) in bound {
         batches::resolve(unit, programs, (bindings, share), line)?;
-        unit.table.phases.iter().try_for_each(|table| check_size(table, unit.gateway, line))?;
+        for table in &unit.table.phases {
+            check_size(&table.name, unit.gateway, line)?;
+        }
     }
     units.iter().try_for_each(|unit| check_spans(unit, line))?;
-    owns::resolve(units, programs, line)
+    owns::resolve(units, programs, line)?;
+    trains::resolve(units, line)?;
+    recipes::resolve_all(units, line)
 }
 
 /// A program's number has only the range of its type. Across that, a valve would stand at 50% for 0.
@@ -158,21 +162,16 @@ fn check_retained(table: &file::Program, own: usize, of_the_line: usize) -> Chec
     Ok(())
 }
 
-fn check_size(table: &file::Program, gateway: GatewayId, line: &Line) -> Checked<()> {
+pub fn check_size(at: &file::Name, gateway: GatewayId, line: &Line) -> Checked<()> {
     let (bytes, most, name) =
         (line.program_bytes(gateway), Program::MOST_PATCH_BYTES, line.name_of(gateway));
     require!(
         bytes <= most,
-        &table.name,
+        at,
         "the variables of {name}'s programs could add {bytes} bytes to one command, and {most} is the most",
         "make tables VAR CONSTANT and working space VAR_TEMP, or move a unit to another gateway"
     );
-    require!(
-        line.alarms.len() <= Alarm::MAX,
-        &table.name,
-        "too many alarms",
-        "have fewer programs"
-    );
+    require!(line.alarms.len() <= Alarm::MAX, at, "too many alarms", "have fewer programs");
     Ok(())
 }
 

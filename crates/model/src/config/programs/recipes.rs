@@ -15,7 +15,17 @@ use crate::{BatchUnit, Binding, Given, Line, Phase, PointId, Recipe, RecipeStep}
 /// The record of one batch must fit in its book.
 const MOST_STEPS: usize = 64;
 
-pub fn resolve(
+/// Call this once each unit has all the phases that it can run.
+pub fn resolve_all(units: &[Unit<'_>], line: &mut Line) -> Checked<()> {
+    for (position, unit) in units.iter().filter(|unit| unit.table.makes_batches()).enumerate() {
+        let phases = &line.batch_units[position].phases;
+        let all = unit.table.recipes.iter().map(|table| resolve(unit, table, phases, line));
+        line.batch_units[position].recipes = all.collect::<Checked<_>>()?;
+    }
+    Ok(())
+}
+
+fn resolve(
     unit: &Unit<'_>,
     table: &file::Recipe,
     phases: &[Phase],
@@ -92,13 +102,16 @@ fn given_time(input: &Name, scalar: Scalar, text: &str) -> Checked<Given> {
 /// Whether any step gives this parameter to an input that has no fraction. No point has an id yet.
 pub fn goes_to_a_whole_number(
     unit: &Unit<'_>,
+    units: &[Unit<'_>],
     programs: &Programs,
     steps: &[file::Step],
     parameter: &Name,
 ) -> bool {
     for step in steps {
-        let wanted = step.phase.as_ref().unwrap_or(&step.name);
-        let Some(phase) = unit.table.phases.iter().find(|it| it.name == *wanted) else { continue };
+        let wanted = step.phase.as_ref().unwrap_or(&step.name).get_ref();
+        let (owner, wanted) = wanted.split_once('.').unwrap_or((&unit.name, wanted));
+        let mut phases = units.iter().filter(|it| it.name == owner).flat_map(|it| &it.table.phases);
+        let Some(phase) = phases.find(|it| it.name.get_ref() == wanted) else { continue };
         for (input, given) in &step.with {
             if matches!(given, file::Given::Parameter(name) if name == parameter.get_ref())
                 && let Some(input) = programs.get(phase).code.variable(input.get_ref())
@@ -127,10 +140,13 @@ impl Resolver<'_> {
         let file::Step { name, phase, with, after } = &self.table.steps[position];
         let wanted = phase.as_ref().unwrap_or(name);
         let phase = self.phases.iter().position(|it| it.name == *wanted.get_ref());
-        let phase = phase.ok_or_else(|| {
-            let problem = format!("unit {} has no phase `{wanted}`", self.unit.name);
-            Mistake::at(wanted, problem, "name one of its `phases`")
-        })?;
+        let phase = phase.ok_or_else(|| self.unknown_phase(wanted))?;
+        require!(
+            self.phases[phase].on.is_empty(),
+            wanted,
+            "phase {wanted} has `on`, and is a step of a recipe too",
+            "list its program twice, under two names"
+        );
         let earlier = |name: &Name| {
             self.table.steps[..position].iter().position(|it| it.name == *name).ok_or_else(|| {
                 let problem = format!("no step above this one is called `{name}`");
@@ -160,6 +176,28 @@ impl Resolver<'_> {
             after,
             with,
         })
+    }
+
+    fn unknown_phase(&self, wanted: &Name) -> Mistake {
+        let ours = &self.unit.name;
+        let mut phases = self.line.batch_units.iter().flat_map(BatchUnit::own_phases);
+        let is_meant = |it: &&Phase| {
+            [".", "-"].iter().any(|sign| *wanted.get_ref() == [&*it.unit, &it.name].join(sign))
+        };
+        let remedy = match phases.find(is_meant) {
+            Some(Phase { name, unit, .. }) if unit == ours => format!("write \"{name}\""),
+            Some(Phase { name, unit, needs, .. }) => {
+                let used = [unit].into_iter().chain(needs).filter(|&it| it != ours);
+                format!(
+                    "write \"{unit}.{name}\", and have {:?} in {ours}'s `uses`",
+                    Vec::from_iter(used)
+                )
+            }
+            None => {
+                "name one of its `phases`, or write UNIT.PHASE for a unit that it `uses`".into()
+            }
+        };
+        Mistake::at(wanted, format!("unit {ours} has no phase `{wanted}`"), remedy)
     }
 
     fn give(&self, phase: &Phase, name: &Name, given: &file::Given) -> Checked<(PointId, Given)> {

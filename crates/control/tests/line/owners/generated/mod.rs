@@ -8,6 +8,7 @@
 
 mod plant;
 mod services;
+mod trains;
 
 use std::fmt::Write;
 

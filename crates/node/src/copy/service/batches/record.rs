@@ -176,6 +176,7 @@ fn spell(mut row: RecordLine, entry: Entry) -> Vec<RecordLine> {
         Entry::Waiting { equipment, unit, .. } => {
             (row.name, row.text) = (Some(equipment), Some(format!("{unit} has it")));
         }
+        Entry::Released { unit } => row.name = Some(unit),
         Entry::Kept { values: kept } => {
             (row.text, values) =
                 (Some("the resume or the batch's end puts these back".into()), ("setting", kept));
@@ -231,7 +232,7 @@ fn add_to_step<'a>(
 ) -> Option<String> {
     let named = |step: &str, phase| BatchStep {
         name: step.into(),
-        phase: format!("{unit}-{phase}"),
+        phase: baton_model::BatchUnit::tag_of_phase(unit, phase),
         ..BatchStep::default()
     };
     if let Entry::Found { step, phase, state } = entry {
@@ -303,7 +304,7 @@ fn add_to_step<'a>(
 fn add_steps_to_come(batch: &mut Batch, line: &Line, unit: &str) -> Option<()> {
     let config = line.batch_units.iter().find(|it| it.name == unit && !batch.has_ended())?;
     for step in &config.recipes.iter().find(|it| Some(&it.name) == batch.recipe.as_ref())?.steps {
-        let phase = format!("{unit}-{}", config.phases[step.phase].name);
+        let phase = baton_model::BatchUnit::tag_of_phase(unit, &config.phases[step.phase].name);
         if let Some(listed) = batch.steps.iter_mut().find(|it| it.name == step.name) {
             if listed.waits_for.is_some() {
                 listed.phase = phase;

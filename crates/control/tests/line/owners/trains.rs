@@ -1,0 +1,220 @@
+//! One recipe spans several units, each of which has one batch at a time.
+
+use baton_model::BatchState::*;
+
+use super::*;
+
+/// The reactors A and B share the feed tank F, the tank T and the header's pump.
+const PLANT: &str = r#"
+name = "test"
+copy = [{ name = "a", address = "127.0.0.1" }, { name = "b", address = "127.0.0.2" }, { name = "c", address = "127.0.0.3" }]
+gateway = [{ name = "g1", address = "127.0.0.4", simulate = true }, { name = "g2", address = "127.0.0.5", simulate = true }]
+[[unit]]
+name = "FAR"
+gateways = ["g2"]
+actuators = [{ name = "FEED", safe = 0 }]
+phases = [{ name = "FILL", file = "k.st" }]
+[[unit]]
+name = "H"
+gateways = ["g1"]
+actuators = [{ name = "PUMP", safe = 0 }]
+motors = [{ actuator = "PUMP" }]
+[[unit]]
+name = "F"
+gateways = ["g1"]
+actuators = [{ name = "FEED", safe = 0 }]
+phases = [{ name = "FILL", file = "k.st" }]
+[[unit]]
+name = "T"
+gateways = ["g1"]
+points = [{ name = "HOT", span = [0, 1] }]
+actuators = [{ name = "FEED", safe = 0 }, { name = "INLET", safe = 0 }, { name = "MIXER", safe = 0 }, { name = "COLD", safe = 0 }]
+motors = [{ actuator = "MIXER" }]
+alarms = [{ name = "TAH", when = "HOT = 1", text = "hot" }]
+phases = [{ name = "FILL", file = "k.st" }, { name = "MIX", file = "k.st" }, { name = "COOL", file = "k.st", on = ["hold"] }]
+recipes = [{ name = "R", steps = [{ name = "FILL", with = { Span = "T#2s" } }] }]
+[[unit]]
+name = "A"
+gateways = ["g1"]
+uses = ["F", "T"]
+actuators = [{ name = "FEED", safe = 0 }]
+phases = [{ name = "FILL", file = "k.st" }, { name = "SEND", file = "k.st", owns = ["H-PUMP", "T-INLET"], clock = [], needs = ["T"] }]
+recipes = [{ name = "R", steps = [
+  { name = "CHARGE", phase = "F.FILL", with = { Span = "T#2s" } }, { name = "FILL", with = { Span = "T#2s" } },
+  { name = "SEND" }, { name = "MIX", phase = "T.MIX" }, { name = "THIN", phase = "T.FILL", with = { Span = "T#4s" } },
+  { name = "RINSE", phase = "F.FILL", with = { Span = "T#1s" } },
+] }]
+[[unit]]
+name = "B"
+gateways = ["g1"]
+uses = ["T", "F"]
+actuators = [{ name = "FEED", safe = 0 }]
+phases = [{ name = "FILL", file = "k.st" }]
+recipes = [{ name = "R", steps = [
+  { name = "FILL", with = { Span = "T#1s" } }, { name = "FIRST", phase = "T.FILL", with = { Span = "T#3s" } },
+  { name = "CHARGE", phase = "F.FILL", with = { Span = "T#1s" } }, { name = "THIN", phase = "T.FILL", with = { Span = "T#1s" } },
+  { name = "LAST", phase = "FILL", with = { Span = "T#5s" } },
+] }]
+"#;
+
+const PHASES: &str = r#"
+PROGRAM Fill VAR_EXTERNAL FEED : BOOL; END_VAR VAR_INPUT Span : TIME; END_VAR VAR T : TON; END_VAR
+    IF State = Running THEN T(TRUE, Span); Done := T.Q; FEED := NOT Done; END_IF;
+END_PROGRAM
+PROGRAM Send VAR_EXTERNAL Pump AT "H-PUMP.CMD" : BOOL; Inlet AT "T-INLET" : BOOL; END_VAR VAR T : TON; END_VAR
+    IF State = Running THEN T(TRUE, T#1s); Done := T.Q; Pump := NOT Done; Inlet := NOT Done; END_IF;
+END_PROGRAM
+PROGRAM Mix VAR_EXTERNAL Run AT "MIXER.CMD" : BOOL; END_VAR
+    IF State = Running THEN Run := TRUE; Done := TRUE; END_IF;
+END_PROGRAM
+PROGRAM Cool VAR_EXTERNAL COLD : BOOL; END_VAR VAR T : TON; END_VAR
+    IF State = Running THEN T(TRUE, T#1s); Done := T.Q; COLD := NOT Done; END_IF;
+END_PROGRAM"#;
+
+fn try_plant(edits: &[(&str, &str)]) -> Result<Line, String> {
+    try_parse(&edited(PLANT, edits), &[("k.st", PHASES)])
+}
+
+fn starting(units: &[&str]) -> Rig {
+    let mut rig = Rig::of(try_plant(&[]).unwrap());
+    for unit in units {
+        rig.set(&format!("{unit}-R.START"), 1.0);
+    }
+    rig
+}
+
+pub fn state_of(rig: &Rig, tag: &str) -> BatchState {
+    BatchState::of(rig.get(&format!("{tag}.STATE")))
+}
+
+#[track_caller]
+fn run_until(rig: &mut Rig, tag: &str, state: BatchState) {
+    let is_reached = (0..600).any(|_| (rig.run(0.1), state_of(rig, tag) == state).1);
+    assert!(is_reached, "{tag} is {:?}, and not {state:?}", state_of(rig, tag));
+}
+
+/// What its steps have waited for, and who had that.
+fn waits(rig: &Rig, unit: &str) -> Vec<String> {
+    let mut waits = Vec::new();
+    for (_, entry) in record_of(rig, unit) {
+        if let Entry::Waiting { step, equipment, unit } = entry {
+            waits.push(format!("{step} {equipment} {unit}"));
+        }
+    }
+    waits
+}
+
+#[test]
+fn one_start_runs_the_phases_of_three_units_and_gives_one_record() {
+    for (valve, seconds) in [("F-FEED", 3.0), ("A-FEED", 2.0), ("T-FEED", 4.0), ("H-PUMP", 1.0)] {
+        let mut rig = starting(&["A"]);
+        crate::rig::assert_near(seconds_on(&mut rig, valve, 20), seconds, 0.11);
+        assert_eq!(state_of(&rig, "A-BATCH"), Complete);
+        let steps = record_of(&rig, "A").into_iter().filter_map(|(_, entry)| match entry {
+            Entry::Step { phase, .. } => Some(phase),
+            Entry::Released { unit } => Some(format!("-{unit}")),
+            _ => None,
+        });
+        let steps = Vec::from_iter(steps).join(" ");
+        assert_eq!(steps, "F.FILL FILL SEND T.MIX T.FILL -T F.FILL");
+        assert!(record_of(&rig, "T").is_empty() && record_of(&rig, "F").is_empty());
+    }
+}
+
+#[test]
+fn one_hold_stops_every_unit_that_the_batch_has_and_calls_their_phases() {
+    let mut rig = starting(&["A"]);
+    run_until(&mut rig, "F-FILL", Running);
+    rig.set("A-BATCH.HOLD", 1.0);
+    assert_eq!((seconds_on(&mut rig, "T-COLD", 3), rig.output("F-FEED")), (0.0, 0.0));
+    resume_in(&mut rig, "A");
+    run_until(&mut rig, "T-FILL", Running);
+    rig.run(1.0);
+    assert_eq!((rig.output("T-MIXER"), rig.output("T-FEED")), (100.0, 100.0));
+    rig.set("A-BATCH.HOLD", 1.0);
+    assert_eq!(seconds_on(&mut rig, "T-COLD", 3), 1.0);
+    assert_eq!((rig.output("T-MIXER"), rig.output("T-FEED")), (0.0, 0.0));
+    assert_eq!(state_of(&rig, "T-FILL"), Held);
+    resume_in(&mut rig, "A");
+    rig.run(1.0);
+    assert_eq!((rig.output("T-MIXER"), rig.output("T-FEED")), (100.0, 100.0));
+    // What its steps have left running there ends with its last step there.
+    run_until(&mut rig, "A-R-RINSE", Running);
+    assert_eq!((rig.output("T-MIXER"), state_of(&rig, "A-BATCH")), (0.0, Running));
+}
+
+#[test]
+fn a_units_own_batch_waits_through_a_hold_and_a_blackout_of_the_one_that_has_it() {
+    let mut rig = starting(&["A"]);
+    run_until(&mut rig, "A-R-THIN", Running);
+    give(&mut rig, "T-R.START", 1.0, 0.5);
+    assert_eq!((waits(&rig, "T"), rig.output("T-MIXER")), (vec!["FILL T A".into()], 100.0));
+    give(&mut rig, "A-BATCH.HOLD", 1.0, 3.0);
+    rig.restart();
+    rig.run(1.0);
+    resume_in(&mut rig, "T");
+    assert_eq!((seconds_on(&mut rig, "T-FEED", 5), state_of(&rig, "T-BATCH")), (0.0, Running));
+    rig.set("A-BATCH.ABORT", 1.0);
+    assert_eq!((seconds_on(&mut rig, "T-FEED", 5), state_of(&rig, "T-BATCH")), (2.0, Complete));
+}
+
+#[test]
+fn a_unit_passes_on_only_once_its_release_is_saved() {
+    let mut rig = starting(&["A"]);
+    run_until(&mut rig, "A-R-THIN", Running);
+    give(&mut rig, "T-R.START", 1.0, 1.0);
+    rig.loses_saves = true;
+    rig.run(10.0);
+    assert_eq!((state_of(&rig, "A-R-THIN"), state_of(&rig, "T-R-FILL")), (Complete, Idle));
+    rig.loses_saves = false;
+    run_until(&mut rig, "T-BATCH", Complete);
+}
+
+#[test]
+fn two_batches_that_take_two_units_in_opposite_orders_do_not_deadlock() {
+    let mut rig = starting(&["A", "B"]);
+    run_until(&mut rig, "B-BATCH", Complete);
+    assert_eq!(state_of(&rig, "A-BATCH"), Complete);
+    // T is free then, but with it B would wait for F, and A for T.
+    assert_eq!((waits(&rig, "A"), &*waits(&rig, "B")[0]), (vec![], "FIRST F A"));
+}
+
+#[test]
+fn a_units_alarm_is_in_the_record_of_the_batch_that_has_it() {
+    let mut rig = starting(&["A", "B"]);
+    run_until(&mut rig, "A-R-THIN", Running);
+    give(&mut rig, "T-HOT", 1.0, 3.0);
+    let has_it = |unit| record_of(&rig, unit).iter().any(|it| matches!(it.1, Entry::Alarm { .. }));
+    assert_eq!((has_it("A"), has_it("B")), (true, false));
+}
+
+#[test]
+fn a_revision_that_leaves_the_recipe_alone_disturbs_no_batch_in_another_unit() {
+    let mut rig = starting(&["A"]);
+    run_until(&mut rig, "A-R-THIN", Running);
+    let mut fed_s = seconds_on(&mut rig, "T-FEED", 2);
+    rig.revise(try_plant(&[("[\"F\", \"T\"]", "['T', 'F']")]).unwrap());
+    fed_s += seconds_on(&mut rig, "T-FEED", 3);
+    assert_eq!((fed_s, state_of(&rig, "A-R-THIN")), (4.0, Complete));
+}
+
+#[test]
+fn whatever_is_wider_or_could_mix_two_batches_is_refused_with_its_edit() {
+    for (from, to, words) in [
+        ("[\"F\", \"T\"]", "['F', 'T', 'FAR']", "FAR is behind another gateway than A"),
+        ("needs = [\"T\"]", "needs = ['T', 'FAR']", "FAR is behind another gateway than A"),
+        ("[\"F\", \"T\"]", "['F', 'T', 'X']", "there is no unit `X`"),
+        ("[\"F\", \"T\"]", "['F', 'T', 'A']", "always has A"),
+        ("[\"F\", \"T\"]", "['F', 'T', 'F']", "uses F twice"),
+        ("[\"F\", \"T\"]", "['F']", "have [\"T\"] in A's `uses`"),
+        ("\"T.MIX\"", "'T-MIX'", "write \"T.MIX\""),
+        ("\"T.MIX\"", "'T.COOL'", "has `on`"),
+        (", needs = [\"T\"]", "", "write needs = [\"T\"]"),
+        ("on = [\"hold\"]", "on = ['hold'], needs = ['F']", "cannot wait for another unit"),
+        ("HOT = 1", "BATCH.STATE = 2", "says nothing of a batch of A in T"),
+        ("name = \"H\"", "name = 'H'\nuses = ['T']", "has no recipe that could use T"),
+    ] {
+        let refusal = try_plant(&[(from, to)]).map(|_| ()).expect_err(to);
+        assert!(refusal.contains(words), "{to}: {refusal}");
+    }
+}

@@ -1,0 +1,38 @@
+# A recipe spans units
+
+Code: `crates/model/src/config/programs/trains.rs` and `crates/control/src/batch/vessels.rs`. It builds on [declared owners](equipment-has-declared-owners.md).
+
+## The problem
+
+An outside test engineered an emulsion line: a feed tank, a reactor and a thinning tank on one header. One product took three starts, six recipes and three records.
+Phases could already own another unit's valves, but only for one step. Nothing kept a second batch out of a tank between two steps of the first.
+
+## Who runs another unit's phase
+
+| Option | |
+|---|---|
+| A master batch that starts a batch in each unit | Three records and three states. A hold would take a cycle or a saved line to reach each, and a blackout could recall them at different places |
+| One batch for a whole train | The simplest, but two reactors could never share a tank, and the feed tank could not be charged for the next batch |
+| **Each batch has its own copy of the phases that it can run** | Chosen. The sequencer, the record, holds and recall are as they were. A copy costs its variables, and shows itself in the phase's one set of points while its batch has the unit |
+
+We first meant a step to name its unit, and the copies to follow from the steps. But then an edit of a recipe would take a tank's phases from a batch that is still in it. So the unit says what it `uses`.
+A transfer needs two vessels. That could be inferred from what its phase owns, but one that only reads the other's scale would be missed. So it says what it `needs`, and `check` refuses one that owns a shared unit's valve without.
+
+## No deadlock
+
+| Option | |
+|---|---|
+| Take every unit at the start | A second reactor would wait for the whole of the first's batch, for a tank that it needs at the very end |
+| Refuse recipes that take units in opposite orders | It cannot see a batch that began under an earlier revision, and refuses recipes that never run together |
+| **The banker's rule** | Chosen. A step takes a unit only if its batch could then still end, after others have. It is 15 lines, and reads only the steps that are left |
+
+It assumes that a batch keeps what it has until its end, so a step may wait that need not. Shared equipment is not counted: a step takes all of that at once, and waits for nothing while it has it.
+To count it would keep a reactor off the header until the tank's last batch had left. What remains is a step that has the header and whose own logic waits for a later step.
+
+A unit passes on only when the line that gives it back is saved, so no blackout recalls two owners.
+
+## What it showed
+
+The words of a phase were known across a revision by its `.STATE`. Copies share that point, so two batches would have swapped their doses when a revision put the units in another order. They are now known by their batch and their name.
+
+The generated test gives three batches random recipes over three vessels and a header. Each opens valves to a percentage of its own, so the rack can tell whose a dose is.
