@@ -160,7 +160,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A queue keeps the order](decisions/a-queue-keeps-the-order.md): a piece is sent again only once something later has come without it, and silence draws a small poll. *Current.*
 - [Pacing the log](decisions/pacing-the-log.md): a window of bytes for each peer, a few turns in each round trip, and no repeat into silence. *Partly replaced by [one pacer](decisions/one-pacer.md): its windows, and its guess at a narrow link.*
 - [One pacer](decisions/one-pacer.md): heartbeats measure whether the network is narrow, nothing is repeated in haste on one that is, and a copy's bulk traffic has one window. *Current.*
-- [Two networks](decisions/two-networks.md): every datagram goes on both and the first counts, so nothing has to notice a failure. *Current.*
+- [Two networks](decisions/two-networks.md): every datagram goes on both and the first counts, so nothing has to notice a failure. *Current, but for displays.*
+- [Few datagrams](decisions/few-datagrams.md): one probe tries an idle port, displays use the networks in turn, and gateways take turns to save positions. *Current.*
 - [Threads](decisions/threads.md): one drive thread owns the lease and never blocks, and all that can be slow runs on others. *Current.*
 - [A status that is true](decisions/a-status-that-is-true.md): health follows the outputs that gateways accept, files are compared by a second digest, and reads share control's clamp. *Current.*
 - [A new plant starts from a backup](decisions/a-new-plant-starts-from-a-backup.md): `init` writes it to the disks as saved values, lock-outs included, so that nothing is driven without it. *Partly replaced by [changing the members](decisions/changing-the-members.md): its use for changing a line's nodes.*

@@ -104,7 +104,7 @@ pub fn probe_if_apart(dir: &Path, data: &Path) -> io::Result<Option<KeptFile>> {
         return Ok(None);
     }
     let probe = KeptFile::start("log-probe", dir.join(PROBE))?;
-    probe.save("This file is written to try the disk.".into());
+    probe.save("This file is written to try the disk.".into(), true);
     Ok(Some(probe))
 }
 

@@ -36,7 +36,7 @@ pub use node::{Diagnostics, HAS_LEFT, Live, Node, NodeOptions};
 /// What this crate decodes, for `checks/formats` to describe.
 #[derive(serde::Deserialize)]
 #[allow(dead_code, reason = "only its shape is used")]
-pub struct Encodings(transport::Payload, copy::Remark);
+pub struct Encodings(Vec<transport::Payload>, copy::Remark);
 
 /// The same, for what protocol 15 has added to the records. The list above is part of the released description.
 #[derive(serde::Deserialize)]

@@ -1,15 +1,23 @@
-//! Reads several datagrams with one system call.
+//! Finds the sockets that have datagrams, and reads several with one system call.
 
 use std::io;
 use std::mem::MaybeUninit;
 use std::net::UdpSocket;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::{mem, ptr};
 
 use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 /// The most that one call reads. A cycle seldom brings a socket more.
 pub const BATCH: usize = 8;
+
+/// Which of these have something to read. In doubt, all do.
+pub fn are_readable<const COUNT: usize>(sockets: [&UdpSocket; COUNT]) -> [bool; COUNT] {
+    let mut files = sockets.map(|socket| PollFd::new(socket.as_fd(), PollFlags::POLLIN));
+    let has_failed = poll(&mut files, PollTimeout::ZERO).is_err();
+    files.map(|file| has_failed || file.any() != Some(false))
+}
 
 /// Gives `take` the first `SIZE` bytes of each of up to [`BATCH`] datagrams, and returns whether that has
 /// emptied the socket. So no second call is needed to find that out. It never blocks.

@@ -104,16 +104,22 @@ impl Waker {
         let _ = self.0.read();
     }
 
-    /// Blocks until it is woken, `socket` is readable or `timeout` has passed.
+    /// Blocks until it is woken, either socket is readable or `timeout` has passed. Says which may be readable.
     ///
     /// The timeout is relative, so it means the same whatever has been done to our clocks.
-    pub fn wait(&self, socket: BorrowedFd<'_>, timeout: Duration) {
-        let mut files = [self.0.as_fd(), socket].map(|file| PollFd::new(file, PollFlags::POLLIN));
+    pub fn wait(&self, [first, second]: [BorrowedFd<'_>; 2], timeout: Duration) -> [bool; 2] {
+        let mut files =
+            [self.0.as_fd(), first, second].map(|file| PollFd::new(file, PollFlags::POLLIN));
         match ppoll(&mut files, Some(timeout.into()), None) {
-            Ok(_) if files[0].any() == Some(true) => self.reset(),
-            Ok(_) | Err(Errno::EINTR) => {}
-            Err(error) => panic!("cannot wait for the socket: {error}"),
+            Ok(_) => {}
+            Err(Errno::EINTR) => return [true; 2],
+            Err(error) => panic!("cannot wait for the sockets: {error}"),
         }
+        let [is_woken, first, second] = files.map(|file| file.any() != Some(false));
+        if is_woken {
+            self.reset();
+        }
+        [first, second]
     }
 }
 
@@ -166,7 +172,8 @@ impl AsyncWaiter {
         }
         self.keep_timer_within(timeout.min(Timer::LONGEST));
         poll_fn(|context| {
-            let has_expired = self.timer.poll_expired(context).is_ready();
+            // It is not read, to save the call. If an earlier expiry has left it looking ready, it is only set again.
+            let has_expired = poll_news(&self.timer.0, context).is_ready();
             self.expires.take_if(|_| has_expired);
             let has_woken = self.waker.poll_woken(context).is_ready();
             let is_readable = poll_news(&self.readable, context).is_ready();

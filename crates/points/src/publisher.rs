@@ -19,8 +19,8 @@ const LIFE_BITS: u32 = 32;
 /// Earlier releases put a token's generation in the highest bits, and disks may still hold those.
 pub(crate) const GENERATION_SHIFT: u32 = Epoch::LAST_GENERATION.leading_zeros() + u32::BITS;
 
-/// A copy sends a report every second, and usually five receipts. Behind a queue it sends fewer, and
-/// then it is its pings that outlast a loss.
+/// A copy usually sends five receipts a second. Behind a queue it sends fewer, and then it is its reports that
+/// outlast a loss.
 const UNHEARD_AFTER: Duration = Duration::from_millis(1_500);
 
 /// Each new era costs the copies a save, and two partners that cannot hear each other may both want the stream.
@@ -158,13 +158,6 @@ impl Publisher {
         self.is_hidden |= self.place.is_some();
     }
 
-    /// A node has been heard in some other way than by a message.
-    pub fn handle_sign_of_life(&mut self, now: Now, from: NodeId) {
-        if let NodeId::Copy(copy) = from {
-            self.heard[copy.index()] = now.local;
-        }
-    }
-
     /// Takes a message from a copy.
     pub fn handle_message(&mut self, now: Now, from: NodeId, message: Message) {
         let Some(copy) = self.roster.copy_ids().find(|&copy| from == copy.into()) else { return };
@@ -291,12 +284,20 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_whose_pings_arrive_is_not_told_that_it_is_unheard() {
+    fn a_copy_whose_reports_arrive_is_not_told_that_it_is_unheard() {
         let mut publisher = Publisher::new(baton_model::example(3).into(), GatewayId(0), BootId(1));
-        let [pinging, silent] = [CopyId(0), CopyId(1)].map(NodeId::from);
-        [pinging, silent].into_iter().for_each(|copy| _ = publisher.outbox.meet(copy, BootId(2)));
+        let [reporting, silent] = [CopyId(0), CopyId(1)].map(NodeId::from);
+        [reporting, silent].into_iter().for_each(|copy| _ = publisher.outbox.meet(copy, BootId(2)));
         let now = Now { local: LocalTime::default() + UNHEARD_AFTER, ..Now::default() };
-        publisher.handle_sign_of_life(now, pinging);
+        let report = Part::Report {
+            remembered: Vec::new(),
+            era: 0,
+            wants_answer: false,
+            is_caught_up: true,
+            landmarks: Default::default(),
+        };
+        let outbox = Outbox::new(&baton_model::example(3), BootId(2));
+        publisher.handle_message(now, reporting, outbox.address(GatewayId(0).into(), report));
         publisher.handle_scan(now, &Scanned::default());
         let sent = std::iter::from_fn(|| publisher.poll_effect());
         let told = sent.filter(|(_, message)| message.parts.contains(&Part::Unheard));

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
+use std::time::Duration;
 
 use baton_model::{BootId, LocalTime, Network, NodeId, Release};
 use serde::Serialize;
@@ -9,7 +10,15 @@ use serde::de::DeserializeOwned;
 
 use crate::link::{Link, Local};
 use crate::session::claimed_sender;
-use crate::{Dropped, Keyring, Likeness, LinkState, MAX_DATAGRAM, MAX_MESSAGE, is_greeting};
+use crate::{
+    Dropped, Keyring, Likeness, LinkState, MAX_DATAGRAM, MAX_MESSAGE, Obstacle, PROBE_EVERY,
+    is_greeting,
+};
+
+/// The links are looked through for probes that are due at most this often, however often the thread wakes.
+const LOOK_EVERY: Duration = Duration::from_millis(40);
+/// Nodes that start together have agreed their sessions by then.
+const FIRST_PROBE_AFTER: Duration = Duration::from_millis(600);
 
 /// The two planes have keys of their own, so that a datagram of one is nothing to the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -20,11 +29,24 @@ pub enum Plane {
     Points,
 }
 
-/// Bytes to send on every network that both ends are on.
+/// One of a node's ports on a plane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Port {
+    /// What arrives there wakes the node.
+    Main,
+    /// Only the point plane has it. What arrives there lies until the node next wakes.
+    Quiet,
+}
+
+/// Bytes to send.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Datagram {
     /// Where they go.
     pub to: NodeId,
+    /// Which of that node's ports.
+    pub port: Port,
+    /// The network whose turn it is. Otherwise they go on every network that both ends are on.
+    pub only_on: Option<Network>,
     /// At most [`MAX_DATAGRAM`] of them.
     pub bytes: Vec<u8>,
 }
@@ -46,6 +68,7 @@ pub struct Endpoint {
     outbox: VecDeque<Datagram>,
     /// Whether no link needs a greeting. Only another greeting, or new keys, can end that.
     is_settled: bool,
+    next_look: LocalTime,
     /// Room in which to encode a message.
     encoded: Vec<u8>,
 }
@@ -56,8 +79,9 @@ impl Endpoint {
     /// `boot` must be freshly drawn: it is what keeps this process's keys from an earlier one's.
     pub fn new(keys: &Keyring, plane: Plane, likeness: impl Into<Likeness>, boot: BootId) -> Self {
         let us = Local { node: keys.owner(), boot, plane, likeness: likeness.into() };
-        let (links, former, outbox, encoded) = Default::default();
-        let mut endpoint = Self { links, former, us, outbox, is_settled: false, encoded };
+        let (links, former, outbox, next_look, encoded) = Default::default();
+        let mut endpoint =
+            Self { links, former, us, outbox, is_settled: false, next_look, encoded };
         endpoint.handle_keys(keys);
         endpoint
     }
@@ -71,6 +95,7 @@ impl Endpoint {
             let link = self.former.remove(&peer).unwrap_or_else(|| Link::new(self.us, peer).into());
             self.links.entry(peer).or_insert(link).handle_keys(keys);
         }
+        self.former.values_mut().for_each(|link| link.end_trials());
     }
 
     /// The node now runs an applied revision, and no longer its file. Its sessions go on, with all who speak `protocol`.
@@ -88,13 +113,37 @@ impl Endpoint {
         to: NodeId,
         message: &impl Serialize,
     ) -> Result<(), TooLarge> {
+        self.seal(now, to, Port::Main, false, message)
+    }
+
+    /// The same for its quiet port. If the message is one of a stream that `may_take_turns`, and nothing has lately been
+    /// lost, the two networks carry every other one. The loss of a network then halves that stream until the peer says so.
+    pub fn post(
+        &mut self,
+        now: LocalTime,
+        to: NodeId,
+        may_take_turns: bool,
+        message: &impl Serialize,
+    ) -> Result<(), TooLarge> {
+        self.seal(now, to, Port::Quiet, may_take_turns, message)
+    }
+
+    fn seal(
+        &mut self,
+        now: LocalTime,
+        to: NodeId,
+        port: Port,
+        may_take_turns: bool,
+        message: &impl Serialize,
+    ) -> Result<(), TooLarge> {
         let mut encoded = postcard::to_extend(message, mem::take(&mut self.encoded))
             .expect("messages are plain data");
         if encoded.len() > MAX_MESSAGE {
             return Err(TooLarge(encoded.len()));
         }
         if let Some(link) = self.links.get_mut(&to) {
-            link.send(now, &encoded, &mut self.outbox);
+            let only_on = if may_take_turns { link.take_turn(now, encoded.len()) } else { None };
+            link.send(now, (port, only_on), &encoded, &mut self.outbox);
         }
         encoded.clear();
         encoded.shrink_to(2 * MAX_DATAGRAM);
@@ -134,6 +183,28 @@ impl Endpoint {
         let earliest = || self.links.values().filter_map(|link| link.deadline()).min();
         debug_assert!(!self.is_settled || earliest().is_none());
         if self.is_settled { None } else { earliest() }
+    }
+
+    /// Tries the ports that may long be idle, and settles doubts about the networks with each peer that `is_on_both`.
+    /// It needs no timer of its own: call it at every wake-up, which must come a few times a second.
+    pub fn probe(&mut self, now: LocalTime, is_on_both: impl Fn(NodeId) -> bool) {
+        if now < self.next_look {
+            return;
+        }
+        self.next_look = now + LOOK_EVERY;
+        let apart = PROBE_EVERY / (2 * self.links.len().max(1) as u32);
+        for ((&peer, link), nth) in self.links.iter_mut().zip(0..) {
+            for &port in self.us.ports_to_try(peer) {
+                link.begin_trial(port, now + FIRST_PROBE_AFTER + apart * (2 * nth + port as u32));
+            }
+            link.probe(now, is_on_both(peer), &mut self.outbox);
+        }
+    }
+
+    /// The nodes to which the probes have found this obstacle.
+    pub fn obstructed(&self, obstacle: Obstacle) -> impl Iterator<Item = NodeId> {
+        let found = self.links.iter().filter(move |it| it.1.obstacles().any(|it| it == obstacle));
+        found.map(|(&node, _)| node)
     }
 
     /// The next datagram to send.

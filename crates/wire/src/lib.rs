@@ -6,7 +6,8 @@
 //!
 //! A message that is of use only now, such as a command, goes at once, with spare datagrams against loss.
 //! A [`ReliableTransport`] carries what must arrive however long that takes.
-//! A [`LinkTable`] says how soon each peer answers, and whether it has failed.
+//! A [`LinkTable`] says how soon each peer answers, and whether it has failed. The endpoint itself
+//! tries the ports that may long be idle, and says which have an [`Obstacle`].
 
 mod dropped;
 mod endpoint;
@@ -18,6 +19,7 @@ mod likeness;
 mod link;
 mod liveness;
 mod pacer;
+mod probes;
 mod reliable;
 mod replay;
 mod session;
@@ -25,7 +27,7 @@ mod silence;
 mod spares;
 
 pub use dropped::Dropped;
-pub use endpoint::{Datagram, Endpoint, Plane, TooLarge};
+pub use endpoint::{Datagram, Endpoint, Plane, Port, TooLarge};
 pub use fragments::{Fragment, Reassembly};
 pub use greeting::is_greeting;
 pub use keyring::Keyring;
@@ -39,9 +41,9 @@ pub use liveness::{
     MOST_PATIENCE, PATIENCE_MEMORY, Padding, PeerLink,
 };
 pub use pacer::{Pacer, QueueWatch, Room, Spacer};
+pub use probes::{Obstacle, PROBE_EVERY};
 pub use reliable::{MAX_CARRIED, Outlook, Packet, ReliableTransport};
-pub use session::claimed_sender;
-pub use silence::FULL_DATAGRAM_EVERY;
+pub use session::{MAX_FRAGMENT, claimed_order, claimed_sender};
 
 /// The first byte of every datagram. It stays as it is in later protocols, which greetings tell apart.
 pub const PROTOCOL_VERSION: u8 = 14;

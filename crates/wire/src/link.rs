@@ -18,9 +18,10 @@ use ring::hmac;
 use crate::greeting::{Challenge, Greeting, Step, Terms, is_greeting};
 use crate::keyring::SharedSecrets;
 use crate::keys::derive;
-use crate::session::{Opened, Session, SessionKey};
+use crate::probes::{Probe, Trial};
+use crate::session::{Flags, MAX_FRAGMENT, Opened, Session, SessionKey};
 use crate::silence::Silence;
-use crate::{Datagram, Dropped, Likeness, Plane};
+use crate::{Datagram, Dropped, Likeness, Obstacle, Plane, Port};
 
 /// How often we greet a peer that is not known to share our session.
 const HELLO_EVERY: Duration = Duration::from_millis(500);
@@ -30,6 +31,9 @@ const HELLO_AT_MOST_EVERY: Duration = Duration::from_millis(20);
 
 /// A hello that comes again this soon after its answer is a replay: the peer itself waits twice as long.
 const ANSWER_LASTS: Duration = Duration::from_millis(10);
+
+/// The networks take turns only with a stream that is this dense, so that one loss is soon made good and noticed.
+const TURNS_WITHIN: Duration = Duration::from_millis(500);
 
 /// What a node knows of its link with another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +57,18 @@ pub(crate) struct Local {
     pub likeness: Likeness,
 }
 
+impl Local {
+    /// An answer proves a port both ways, so one end tries it: a copy, or the earlier of two gateways. A copy's lease
+    /// ports are left to the lease's own heartbeats, which also time them.
+    pub fn ports_to_try(&self, peer: NodeId) -> &'static [Port] {
+        match (self.plane, self.node, peer) {
+            (Plane::Points, NodeId::Copy(_), _) => &[Port::Main, Port::Quiet],
+            (Plane::Lease, NodeId::Gateway(us), NodeId::Gateway(it)) if us < it => &[Port::Main],
+            _ => &[],
+        }
+    }
+}
+
 pub(crate) struct Link {
     us: Local,
     peer: NodeId,
@@ -71,7 +87,13 @@ pub(crate) struct Link {
     /// The hellos that have just been answered. Each is limited by itself, so that replays of old
     /// ones cannot use up the answer that a restarted peer needs.
     answered: Vec<(LocalTime, Step)>,
-    silence: Silence,
+    /// By port, as are the trials. Only one end of a link may have those.
+    silences: [Silence; 2],
+    trials: [Option<Trial>; 2],
+    /// What the peer last said.
+    wants_both: bool,
+    /// When we last posted anything, and the network that last carried something alone.
+    posted: (LocalTime, Network),
 }
 
 type Outbox = VecDeque<Datagram>;
@@ -92,7 +114,10 @@ impl Link {
             state: LinkState::Greeting,
             last_hello: None,
             answered: Vec::new(),
-            silence: Silence::default(),
+            silences: Default::default(),
+            trials: [None; 2],
+            wants_both: true,
+            posted: (LocalTime::default(), Network::First),
         }
     }
 
@@ -124,7 +149,49 @@ impl Link {
     }
 
     pub fn silent_network(&self, now: LocalTime) -> Option<Network> {
-        self.silence.network(now)
+        self.silences.iter().find_map(|silence| silence.network(now))
+    }
+
+    pub fn obstacles(&self) -> impl Iterator<Item = Obstacle> {
+        self.trials.iter().flatten().filter_map(Trial::obstacle)
+    }
+
+    /// Tries this port from now on, unless it does already.
+    pub fn begin_trial(&mut self, port: Port, first_turn: LocalTime) {
+        self.trials[port as usize].get_or_insert(Trial::new(first_turn));
+    }
+
+    pub fn end_trials(&mut self) {
+        self.trials = [None; 2];
+    }
+
+    /// Sends the probes that are due.
+    pub fn probe(&mut self, now: LocalTime, is_on_both: bool, outbox: &mut Outbox) {
+        for port in [Port::Main, Port::Quiet] {
+            let trial = &mut self.trials[port as usize];
+            let mut probes = trial.as_mut().map_or(&[][..], |trial| trial.poll(now));
+            if is_on_both && probes.is_empty() {
+                probes = self.silences[port as usize].poll_questions(now);
+            }
+            for &probe in probes {
+                self.send_probe(now, port, probe, outbox);
+            }
+        }
+    }
+
+    fn send_probe(&mut self, now: LocalTime, port: Port, probe: Probe, outbox: &mut Outbox) {
+        let flags = self.flags(now, port);
+        let Some((_, session)) = &mut self.session else { return };
+        let bytes = session.seal_probe(self.us.node, flags, probe);
+        outbox.push_back(Datagram { to: self.peer, port, only_on: None, bytes });
+    }
+
+    fn flags(&self, now: LocalTime, port: Port) -> Flags {
+        Flags {
+            port,
+            is_alone: false,
+            wants_both: self.silences[Port::Quiet as usize].has_lost(now),
+        }
     }
 
     pub fn state(&self) -> LinkState {
@@ -144,10 +211,30 @@ impl Link {
     }
 
     /// Seals `message`. Without a session it is lost, as any message may be.
-    pub fn send(&mut self, now: LocalTime, message: &[u8], outbox: &mut Outbox) {
+    pub fn send(
+        &mut self,
+        now: LocalTime,
+        (port, only_on): (Port, Option<Network>),
+        message: &[u8],
+        outbox: &mut Outbox,
+    ) {
+        let (to, flags) =
+            (self.peer, Flags { is_alone: only_on.is_some(), ..self.flags(now, port) });
         let Some((_, session)) = &mut self.session else { return self.hello(now, outbox) };
-        let to = self.peer;
-        outbox.extend(session.seal(self.us.node, message).map(|bytes| Datagram { to, bytes }));
+        let sealed = session.seal(self.us.node, flags, message);
+        outbox.extend(sealed.map(|bytes| Datagram { to, port, only_on, bytes }));
+    }
+
+    /// The network whose turn it is to carry a posted message of this length, unless both must.
+    pub fn take_turn(&mut self, now: LocalTime, length: usize) -> Option<Network> {
+        let is_dense = now - std::mem::replace(&mut self.posted.0, now) <= TURNS_WITHIN;
+        // What we miss, the peer may miss too. It says so only with its next datagram.
+        let has_lost = self.wants_both || self.flags(now, Port::Quiet).wants_both;
+        if !is_dense || has_lost || length >= MAX_FRAGMENT {
+            return None;
+        }
+        self.posted.1 = self.posted.1.other();
+        Some(self.posted.1)
     }
 
     /// Takes a datagram that claims to be from the peer, and returns the message that it completes.
@@ -165,13 +252,29 @@ impl Link {
             }
             return self.handle_greeting(greeting, outbox).map(|()| None);
         }
-        let length = datagram.len();
+        let (length, Flags { port, is_alone, wants_both }) = (datagram.len(), Flags::of(datagram));
         let opened = self.open(now, network, datagram, outbox)?;
-        self.silence.hear(now, network, length, !matches!(opened, Opened::Twin));
-        Ok(match opened {
-            Opened::Message(message) => Some(message),
-            Opened::Twin | Opened::Fragment => None,
-        })
+        let is_first = !matches!(opened, Opened::Twin);
+        self.silences[port as usize].hear(now, network, length, is_first);
+        if is_alone {
+            self.silences[port as usize].hear_turn(now, network);
+        }
+        if is_first {
+            self.wants_both = wants_both;
+        }
+        match opened {
+            Opened::Message(message) => return Ok(Some(message)),
+            Opened::Probe(Probe { is_answer: false, is_full }) => {
+                self.send_probe(now, port, Probe { is_answer: true, is_full }, outbox);
+            }
+            Opened::Probe(Probe { is_answer: true, is_full }) => {
+                if let Some(trial) = &mut self.trials[port as usize] {
+                    trial.note_answer(now, is_full);
+                }
+            }
+            Opened::Twin | Opened::Fragment => {}
+        }
+        Ok(None)
     }
 
     fn open<'a>(
@@ -273,6 +376,7 @@ impl Link {
         };
         self.replaced = old.filter(is_followed).or(self.replaced.take().filter(is_followed));
         self.state = state;
+        self.trials.iter_mut().flatten().for_each(Trial::forget);
         self.greet(Step::Agreed(terms), outbox);
     }
 
@@ -303,7 +407,7 @@ impl Link {
         let greeting = Greeting { likeness: self.us.likeness, newest: self.newest(), step };
         let (_, used) = &self.shared[0];
         let bytes = greeting.seal(self.us.node, &self.greeting_key(used, self.us.node));
-        outbox.push_back(Datagram { to: self.peer, bytes });
+        outbox.push_back(Datagram { to: self.peer, port: Port::Main, only_on: None, bytes });
     }
 
     fn greeting_key(&self, shared: &hmac::Key, sender: NodeId) -> hmac::Key {

@@ -1,14 +1,15 @@
-//! Notices a network that has stopped carrying what one peer sends.
+//! Notices a network that has stopped carrying what one peer sends to one port.
 //!
-//! Every datagram goes on both networks, so each is the other's probe. Those of full length are also judged
-//! by themselves, since a network with too small an MTU carries all the others.
-//! It raises an alarm and no more: nothing is sent or accepted differently for it.
+//! A datagram goes on both networks, or they take turns, so each is the other's probe. Those of full length are also
+//! judged by themselves, since a network with too small an MTU carries all the others.
+//! It raises an alarm, and ends the taking of turns. Nothing is accepted differently for it.
 
 use std::time::Duration;
 
 use baton_model::{LocalTime, Network};
 
 use crate::MAX_DATAGRAM;
+use crate::probes::Probe;
 
 /// Longer than a ring takes to reconverge, and than any burst of a congested network.
 const SILENT_AFTER: Duration = Duration::from_secs(1);
@@ -16,14 +17,23 @@ const SILENT_AFTER: Duration = Duration::from_secs(1);
 const FEWEST_MISSED: u32 = 5;
 /// A link that has been idle for this long says nothing of the networks as they are now.
 const STALE_AFTER: Duration = Duration::from_secs(3);
-
-/// How often a link must carry a datagram of full length, for the loss of those to be noticed.
-pub const FULL_DATAGRAM_EVERY: Duration = Duration::from_secs(2);
+/// Those of full length are rarer.
+const FULL_STALE_AFTER: Duration = Duration::from_secs(5);
+/// If a network has missed something, and nothing has come since for so long, a probe is sent to settle it.
+const ASK_AFTER: Duration = Duration::from_millis(700);
+/// While a twin is on its way, a network may have missed that and the last that went alone. More are a loss...
+const MOST_MISSED_WITHOUT_LOSS: u32 = 2;
+/// ...which is remembered so long.
+const LOSS_MEMORY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(crate) struct Silence {
     of_all: Misses,
     of_full: Misses,
+    lost_at: Option<LocalTime>,
+    /// The network that last brought a datagram which was sent on that alone.
+    last_turn: Option<Network>,
+    asked_at: LocalTime,
 }
 
 /// By network.
@@ -41,16 +51,50 @@ struct Missed {
 impl Silence {
     /// `network` has brought an authentic datagram, which it had not brought before.
     pub fn hear(&mut self, now: LocalTime, network: Network, length: usize, is_first: bool) {
-        self.of_all.hear(now, network, is_first);
-        if length == MAX_DATAGRAM {
+        // A network that has brought nothing at all has not been tried at full length.
+        if self.of_all.network(now, STALE_AFTER).is_some() {
+            self.of_full = Misses::default();
+        } else if length == MAX_DATAGRAM {
             self.of_full.hear(now, network, is_first);
+        }
+        self.of_all.hear(now, network, is_first);
+        if self.of_all.0.iter().flatten().any(|missed| missed.count > MOST_MISSED_WITHOUT_LOSS) {
+            (self.lost_at, self.last_turn) = (Some(now), None);
+        }
+    }
+
+    /// That datagram was sent on this network alone. The other's turn came before it.
+    pub fn hear_turn(&mut self, now: LocalTime, network: Network) {
+        if self.last_turn.replace(network) == Some(network) {
+            self.lost_at = Some(now);
         }
     }
 
     /// The network that is silent while the other is not.
     pub fn network(&self, now: LocalTime) -> Option<Network> {
-        let of_full = || self.of_full.network(now, STALE_AFTER + FULL_DATAGRAM_EVERY);
+        let of_full = || self.of_full.network(now, FULL_STALE_AFTER);
         self.of_all.network(now, STALE_AFTER).or_else(of_full)
+    }
+
+    /// Whether either network has lately lost anything.
+    pub fn has_lost(&self, now: LocalTime) -> bool {
+        self.lost_at.is_some_and(|at| now - at < LOSS_MEMORY)
+    }
+
+    /// The probes whose answers would show whether a network still misses what it last did, if those are due.
+    pub fn poll_questions(&mut self, now: LocalTime) -> &'static [Probe] {
+        let is_open = |misses: &Misses| {
+            let mut missed = misses.0.iter().flatten();
+            missed.any(|it| (ASK_AFTER..STALE_AFTER).contains(&(now - it.last)))
+        };
+        let probes: &[_] = match (is_open(&self.of_full), is_open(&self.of_all)) {
+            _ if now - self.asked_at < ASK_AFTER => return &[],
+            (true, _) => &[Probe::FULL, Probe::SHORT],
+            (false, true) => &[Probe::SHORT],
+            (false, false) => return &[],
+        };
+        self.asked_at = now;
+        probes
     }
 }
 

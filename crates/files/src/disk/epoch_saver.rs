@@ -106,11 +106,11 @@ mod tests {
         let saver = EpochSaver::start(file.clone(), waker.clone()).unwrap();
 
         saver.save(Epoch(8));
-        waker.wait(socket.as_fd(), 2 * RETRY);
+        waker.wait([socket.as_fd(); 2], 2 * RETRY);
         assert_eq!(saver.take_saved(), None);
 
         std::fs::create_dir(data).unwrap();
-        waker.wait(socket.as_fd(), Duration::from_secs(30));
+        waker.wait([socket.as_fd(); 2], Duration::from_secs(30));
         assert_eq!((saver.take_saved(), file.load()), (Some(Epoch(8)), Some(Epoch(8))));
     }
 }

@@ -1,5 +1,6 @@
 //! How far a gateway knows each copy's log to have come, kept for after a blackout.
 
+use std::cell::Cell;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -27,6 +28,8 @@ pub struct PositionsFile {
     copies: Vec<String>,
     seats: usize,
     file: KeptFile,
+    /// Of the last save. They seldom change, and a change waits for no slow disk.
+    rarities: Cell<Option<(Copies, Landmarks)>>,
 }
 
 impl PositionsFile {
@@ -38,7 +41,7 @@ impl PositionsFile {
         // A later copy goes by its seat, since it may have the name of an earlier one.
         let name = |seat| owner.first_copies().nth(seat).map_or(format!("#{seat}"), String::from);
         let copies = (0..baton_model::Roster::MOST_COPIES).map(name).collect();
-        Ok(Self { path, owner, copies, seats: line.copies.len(), file })
+        Ok(Self { path, owner, copies, seats: line.copies.len(), file, rarities: Cell::default() })
     }
 
     /// Each copy's position, which is zero if the file is missing or damaged, or does not name it.
@@ -73,7 +76,8 @@ impl PositionsFile {
         if *landmarks != Landmarks::default() {
             text += &format!(" {RESEED}{} {TOKEN}{}", landmarks.reseed, landmarks.token);
         }
-        self.file.save(text);
+        let rarities = Some((*witnessed, *landmarks));
+        self.file.save(text, self.rarities.replace(rarities) != rarities);
     }
 
     /// What the file says on a line whose log has yet to begin, after the reseed of this number.

@@ -1,7 +1,5 @@
 //! A copy's drive thread. Nothing here may block: no disk, no lock, not even a line of diagnostics.
 
-use std::os::fd::AsFd;
-
 use baton_lease as lease;
 use baton_line::{Courier, Driver, DriverEffect, DriverRevision, HolderHistory, Message};
 use baton_model::{BootId, GatewayId, LocalTime, Now, Stamp, Writes};
@@ -127,7 +125,7 @@ impl DriveThread {
 
             let deadline = self.courier.deadline_or(self.driver.deadline());
             let patience = self.transport.patience(self.clock.now().local, deadline);
-            self.waker.wait(self.transport.as_fd(), patience);
+            self.transport.wait(&self.waker, patience);
         }
     }
 

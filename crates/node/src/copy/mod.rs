@@ -27,7 +27,7 @@ use baton_os::clock::SystemClock;
 use baton_os::random;
 use baton_os::threads::{self, Waker};
 use baton_points::{Replica, Store};
-use baton_wire::{LinkTable, Plane};
+use baton_wire::Plane;
 
 use self::change_log::ChangeLog;
 use self::drive_thread::{DriveThread, View};
@@ -102,7 +102,6 @@ fn start_planes(
         .with_context(|| format!("cannot use {}", path.display()))?;
     let now = clock.now();
 
-    let links = LinkTable::with_heartbeats(now.local, transport.ports());
     Ok(PointThread {
         line: node.line.clone(),
         me,
@@ -112,7 +111,6 @@ fn start_planes(
         reviser: revising::start(node, me, &path, &waker)?,
         applied: node.applied.clone(),
         file: node.file.clone(),
-        links,
         transport,
         read_at: now.local,
         clock,

@@ -10,7 +10,6 @@ use baton_model::{BootId, CopyId, Line, LocalTime, NodeId, Now, Revision, Signed
 use baton_os::clock::SystemClock;
 use baton_os::threads::Waker;
 use baton_points::{Acted, Effect, Error, Notice, Replica, Request, Ticket, Written};
-use baton_wire::LinkTable;
 use tokio::sync::oneshot;
 
 use super::busy_host::BusyHost;
@@ -25,7 +24,7 @@ use super::revising::Prepared;
 use super::start::Start;
 use crate::queue;
 use crate::revisions::{Offer, Reviser};
-use crate::transport::{Payload, Port, Transport};
+use crate::transport::{Payload, Transport};
 
 /// A turn comes at least once a tick. After four without one, the thread has been stalled.
 const LONGEST_IN_SOCKET: Duration = Duration::from_millis(400);
@@ -42,8 +41,6 @@ pub struct PointThread {
     pub applied: Option<Arc<Signed>>,
     pub file: Arc<Revision>,
     pub transport: Transport,
-    /// For each port of each other node.
-    pub links: LinkTable<(NodeId, Port)>,
     pub boot: BootId,
     /// When the sockets were last read.
     pub read_at: LocalTime,
@@ -85,9 +82,7 @@ impl PointThread {
         let (now, payloads) = self.receive();
         for (from, payload) in payloads {
             match payload {
-                Payload::Points(message) | Payload::Heard(message) => {
-                    self.replica.handle_message(now, from, message)
-                }
+                Payload::Points(message) => self.replica.handle_message(now, from, message),
                 Payload::Telemetry(telemetry) => {
                     self.files.hear(from, telemetry.file_digest);
                     self.metrics.gateways.hear(from, *telemetry);
@@ -106,7 +101,7 @@ impl PointThread {
                 Payload::Ailments(it) => drop(self.ailments.insert(from, (now.local, it))),
                 Payload::AskLeftovers(number) => {
                     if let Some(word) = self.files.last_leftovers(&self.line, from) {
-                        self.transport.post(now.local, from, &Payload::LastLeftovers(number, word));
+                        self.transport.post(now.local, from, Payload::LastLeftovers(number, word));
                     }
                 }
                 Payload::AskOutputs(_) | Payload::LastLeftovers(..) => {}
@@ -115,13 +110,6 @@ impl PointThread {
                     if let NodeId::Copy(from) = from {
                         self.hear_of_records(now.local, from, parcel);
                     }
-                }
-                Payload::Filler(_) => {}
-                Payload::Ping(port, heartbeat) => {
-                    self.transport.send_to(now.local, from, port, &Payload::Pong(port, heartbeat))
-                }
-                Payload::Pong(port, heartbeat) => {
-                    self.links.note_heartbeat(now.local, self.boot, (from, port), heartbeat)
                 }
             }
         }
@@ -135,7 +123,6 @@ impl PointThread {
         if self.replica.deadline() <= now.local {
             self.replica.handle_timeout(now);
             // That is at least once a tick. A write's turns need not even look at these.
-            self.send_pings(now.local);
             self.send_presence(now.local);
             self.tend_records(now);
             self.replica.set_host_busy(self.host.is_busy(now.local, &self.log));
@@ -146,6 +133,7 @@ impl PointThread {
         self.drop_abandoned_writes(now);
         self.perform_effects(now);
         self.note_impairment(now);
+        self.transport.send_posted(now.local);
         self.to_drive.flush();
         self.log.readers.retain(|(save, _)| self.replica.is_saving(*save));
         if self.log.set_awaited(self.replica.awaits_save()) {
@@ -159,13 +147,6 @@ impl PointThread {
     pub fn turn_for_reader(&mut self) -> Duration {
         self.replica.expect_reader(self.clock.now());
         self.turn()
-    }
-
-    fn send_pings(&mut self, now: LocalTime) {
-        self.transport.proofs.take().for_each(|(port, at)| self.links.link_mut(port).note_use(at));
-        for ((node, port), heartbeat) in self.links.poll_heartbeats(now, self.boot) {
-            self.transport.send_to(now, node, port, &Payload::Ping(port, heartbeat));
-        }
     }
 
     fn ask_for_outputs(&mut self, now: LocalTime) {
@@ -182,9 +163,9 @@ impl PointThread {
             self.transport.post(
                 now,
                 copy.into(),
-                &Payload::Presence(digest, is_drained, hosts_ms()),
+                Payload::Presence(digest, is_drained, hosts_ms()),
             );
-            self.transport.post(now, copy.into(), &ailments);
+            self.transport.post(now, copy.into(), ailments.clone());
         }
     }
 

@@ -35,8 +35,6 @@ impl PointThread {
                 self.transport.handle_revised(self.line.clone());
                 let is_same =
                     |node| transition.old.fate_in(&self.line, node) != baton_model::Fate::Forgotten;
-                self.links
-                    .change_peers(now.local, self.transport.ports(), |(node, _)| is_same(node));
                 self.metrics.gateways.revise(self.line.clone(), is_same);
                 self.files.revise(running);
                 self.tokens.revise(&self.line);

@@ -4,7 +4,6 @@ mod revising;
 
 use std::convert::Infallible;
 use std::io;
-use std::os::fd::AsFd;
 use std::path::PathBuf;
 
 use baton_control::Readout;
@@ -23,9 +22,8 @@ use super::devices::Devices;
 use super::leaving::Leaving;
 use super::log::{self, Log};
 use super::meter::Meter;
+use super::newsline::{News, Newsline};
 use super::outputs::Outputs;
-use super::point_thread::News;
-use super::siblings::Siblings;
 use super::uncommanded::{Note, last_cycle, uncommanded_for};
 use super::{logged_actions, logged_latches};
 use crate::node::Node;
@@ -45,8 +43,7 @@ pub struct DriveThread {
     pub data: DataDir,
     pub fence_saver: EpochSaver,
     pub log_dir: PathBuf,
-    pub scans: queue::Sender<News>,
-    pub siblings: Siblings,
+    pub scans: Newsline,
     pub leaving: Leaving,
     pub meter: Meter,
     pub telemetry: queue::Sender<Box<Telemetry>>,
@@ -144,7 +141,6 @@ impl DriveThread {
                 self.decide(life, |gateway, now| gateway.handle_fence_saved(now, fence))?;
             }
             for (from, message) in self.transport.drain(self.clock.now().local) {
-                self.siblings.hear(self.clock.now().local, from, &message);
                 match message {
                     Message::Parcel(parcel) => self.revising.courier.handle_parcel(from, parcel),
                     message => self
@@ -159,7 +155,6 @@ impl DriveThread {
                     findings.into_iter().for_each(|finding| gateway.handle_finding(now, finding));
                     gateway.handle_scan(now, wall, inputs);
                 })?;
-                self.siblings.ping(self.clock.now().local, &mut self.transport);
                 let is_hidden = !life.gateway.shows_sensors(self.clock.now());
                 let scanned = Scanned { changed, needs_room: life.gateway.needs_room(), is_hidden };
                 self.publish(scanned, life.gateway.lost_actuators());
@@ -177,7 +172,7 @@ impl DriveThread {
             }
             let deadline = self.tend_revisions(life, inputs)?;
             let patience = self.transport.patience(self.clock.now().local, deadline);
-            self.waker.wait(self.transport.as_fd(), patience);
+            self.transport.wait(&self.waker, patience);
         }
     }
 
@@ -258,7 +253,8 @@ impl DriveThread {
     fn publish(&mut self, scanned: Scanned, are_lost: impl Iterator<Item = bool>) {
         self.node.heartbeat.beat();
         let (now, keys) = (self.clock.now().local, self.transport.editions());
-        if let Some(telemetry) = self.meter.report(now, keys, self.siblings.blocked(now)) {
+        if let Some(telemetry) = self.meter.report(now, keys, self.transport.obstructed_gateways())
+        {
             let is_simulated = self.node.line.behind(self.me).devices.is_empty();
             self.telemetry.post(Box::new(Telemetry {
                 is_simulated,
@@ -280,7 +276,6 @@ impl DriveThread {
         self.io.note_safe_state(&self.node.line, percent.iter().any(|it| it.is_nan()));
         self.io.note_shown(&self.node.line, |position| percent[position].is_nan());
         let outputs = Outputs { revision: self.node.line.revision, at: now, percent };
-        self.scans.send(News::Scan(scanned, outputs));
-        self.scans.flush();
+        self.scans.end_scan(now, scanned, outputs);
     }
 }

@@ -8,11 +8,11 @@ mod log;
 mod logged_actions;
 mod logged_latches;
 mod meter;
+mod newsline;
 mod output_list;
 mod outputs;
 mod point_thread;
 mod shown;
-mod siblings;
 mod simulated;
 mod uncommanded;
 
@@ -32,8 +32,8 @@ pub use self::leaving::Leaving;
 pub use self::log::{check_log_owner, last_epoch_obeyed};
 pub use self::logged_actions::read as logged_actions;
 use self::meter::Meter;
+use self::newsline::Newsline;
 use self::point_thread::PointThread;
-use self::siblings::Siblings;
 use crate::node::{Node, NodeOptions};
 use crate::queue;
 use crate::transport::{Running, TrafficMetrics, Transport};
@@ -88,11 +88,10 @@ pub fn start(mut node: Node, options: &NodeOptions) -> Result<(PointThread, Leav
         io,
         revising: Revising::start(&node, me, &data.path, mapper, doubt, &drive_waker)?,
         transport: Transport::bind(&node, Plane::Lease, &traffic)?,
-        siblings: Siblings::new(node.line.roster(), me, clock.now().local),
         clock,
         fence_saver: EpochSaver::start(data.epoch_file.clone(), drive_waker.clone())?,
         waker: drive_waker,
-        scans: scans_in,
+        scans: Newsline::new(scans_in),
         meter: Meter::new(
             &traffic,
             Running::with(node.digests, node.line.revision)[1],

@@ -1,44 +1,20 @@
 //! A gateway's point thread, which tells the copies what the sensors read.
 
 use std::os::fd::AsFd;
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::Result;
 use baton_files::disk::{KeptFile, PositionsFile};
-use baton_model::{LocalTime, NodeId, Roster, Transition};
+use baton_model::{LocalTime, NodeId, Roster};
 use baton_os::clock::SystemClock;
 use baton_os::threads::{AsyncWaiter, Waker};
-use baton_points::{Publisher, Scanned};
+use baton_points::Publisher;
 
-use super::outputs::{Outputs, ShownOutputs};
+use super::newsline::News;
+use super::outputs::ShownOutputs;
 use crate::queue;
 use crate::transport::{Payload, Telemetry, Transport};
-
-/// What the drive thread tells of its scans.
-pub enum News {
-    Scan(Scanned, Outputs),
-    /// The scans that follow are of a later revision.
-    Revised(Arc<Transition>),
-    Leftovers(baton_api::Leftovers),
-    AskLeftovers(u64),
-}
-
-impl queue::Merge for News {
-    fn merge(&mut self, next: Self) -> Option<Self> {
-        match (self, next) {
-            (Self::Scan(ours, outputs), Self::Scan(next, later)) => {
-                (ours.needs_room, ours.is_hidden) = (next.needs_room, next.is_hidden);
-                if let Some(changed) = ours.changed.merge(next.changed) {
-                    return Some(Self::Scan(Scanned { changed, ..next }, later));
-                }
-                *outputs = later;
-                None
-            }
-            (_, next) => Some(next),
-        }
-    }
-}
 
 pub struct PointThread {
     pub publisher: Publisher,
@@ -62,18 +38,11 @@ impl PointThread {
         loop {
             for (from, payload) in self.transport.drain_points(clock.now().local) {
                 match payload {
-                    Payload::Points(it) | Payload::Heard(it) => {
-                        self.publisher.handle_message(clock.now(), from, it)
-                    }
-                    Payload::Ping(port, heartbeat) => {
-                        self.publisher.handle_sign_of_life(clock.now(), from);
-                        let pong = Payload::Pong(port, heartbeat);
-                        self.transport.send_to(clock.now().local, from, port, &pong);
-                    }
+                    Payload::Points(it) => self.publisher.handle_message(clock.now(), from, it),
                     Payload::AskOutputs(question) => {
                         let now = clock.now().local;
                         if let Some(answer) = self.outputs.answer(now, question) {
-                            self.transport.post(now, from, &Payload::Outputs(answer));
+                            self.transport.post(now, from, Payload::Outputs(answer));
                         }
                     }
                     Payload::LastLeftovers(number, word) => {
@@ -88,9 +57,7 @@ impl PointThread {
                     | Payload::Telemetry(_)
                     | Payload::Presence(..)
                     | Payload::Tokens(_)
-                    | Payload::Records(_)
-                    | Payload::Filler(_)
-                    | Payload::Pong(..) => {}
+                    | Payload::Records(_) => {}
                 }
             }
             let (mut leftovers, mut question) = (None, None);
@@ -118,6 +85,7 @@ impl PointThread {
             }
             leftovers.iter().chain(&question).for_each(|it| self.tell_copies(now, it));
             self.send_telemetry(now);
+            self.transport.send_posted(now);
             waiter.wait(self.transport.patience(now, now + Duration::MAX)).await;
         }
     }
@@ -136,6 +104,8 @@ impl PointThread {
     }
 
     fn tell_copies(&mut self, now: LocalTime, payload: &Payload) {
-        self.roster.copy_ids().for_each(|to| self.transport.post(now, to.into(), payload));
+        for copy in self.roster.copy_ids() {
+            self.transport.post(now, copy.into(), payload.clone());
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! One plane's port, and for the point plane a second, quiet one that wakes nobody. Each is on every network of the node.
 
+mod bundles;
 mod counters;
 mod farewells;
 mod flood_filter;
@@ -7,7 +8,6 @@ mod outlets;
 pub mod outputs;
 mod payload;
 mod precedence;
-mod proofs;
 pub mod records;
 mod senders;
 
@@ -18,22 +18,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_model::{BootId, Farewell, Line, LocalTime, Network, NodeId, Release, Sockets};
+use baton_model::{BootId, Farewell, Gateways, Line, LocalTime, Network, NodeId, Release, Sockets};
+use baton_os::threads::Waker;
 use baton_os::{datagrams, ports, random};
 use baton_wire::{
-    Datagram, Editions, Endpoint, Keyring, Likeness, LinkState, MAX_DATAGRAM, Plane,
-    claimed_sender, is_greeting,
+    Datagram, Editions, Endpoint, Keyring, Likeness, LinkState, MAX_DATAGRAM, Obstacle, Plane,
+    Port, TooLarge, claimed_order, claimed_sender, is_greeting,
 };
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::bundles::Bundles;
 pub use self::counters::{Traffic, TrafficMetrics};
 use self::farewells::Farewells;
 use self::flood_filter::FloodFilter;
 use self::outlets::{Outlets, Route};
-pub use self::payload::{Buckets, Payload, Port, Running, Telemetry};
-use self::proofs::Proofs;
+pub use self::payload::{Buckets, Payload, Running, Telemetry};
 use crate::node::{Live, Node};
 
 /// The most datagrams read in one go, so that a flood cannot keep a thread from its timers.
@@ -65,9 +66,10 @@ pub struct Transport {
     flood_filter: FloodFilter,
     farewells: Farewells,
     heard: BTreeMap<NodeId, LocalTime>,
-    pub proofs: Proofs,
+    bundles: Bundles,
+    /// By network, as the last [`Self::wait`] found them, until they are read.
+    readable: Option<[bool; 2]>,
     is_drained: bool,
-    fillers_due: LocalTime,
 }
 
 impl Transport {
@@ -102,9 +104,9 @@ impl Transport {
             flood_filter,
             farewells: Farewells::new(node.departure.clone()),
             heard: BTreeMap::new(),
-            proofs: Proofs::default(),
+            bundles: Bundles::default(),
+            readable: None,
             is_drained: true,
-            fillers_due: LocalTime::default(),
         })
     }
 
@@ -130,35 +132,37 @@ impl Transport {
         }
     }
 
-    /// Both ports of each other node, on the point plane.
-    pub fn ports(&self) -> impl Iterator<Item = (NodeId, Port)> {
-        self.links().flat_map(|(it, ..)| [(it, Port::Points), (it, Port::Quiet)])
-    }
-
-    /// Sends `message`, or loses it.
+    /// Sends `message` at once, or loses it. On the point plane it is a [`Payload`], and follows what has been posted.
     pub fn send(&mut self, now: LocalTime, to: NodeId, message: &impl Serialize) {
+        if let Some(posted) = self.bundles.take(to) {
+            self.seal_bundle(now, to, &posted);
+        }
         self.seal(now, to, message);
         self.flush();
     }
 
-    /// Sends `message` to a node's quiet socket, where it lies until that node next wakes.
-    pub fn post(&mut self, now: LocalTime, to: NodeId, message: &impl Serialize) {
-        self.seal(now, to, message);
-        self.flush_to(quiet_address);
+    /// Has `payload` sent to a node's quiet socket by the next [`Self::send_posted`]. It lies there until that node next wakes.
+    pub fn post(&mut self, now: LocalTime, to: NodeId, payload: Payload) {
+        if let Some(earlier) = self.bundles.add(to, payload) {
+            self.seal_bundle(now, to, &earlier);
+            self.flush();
+        }
+    }
+
+    /// Call it at the end of every turn of the point plane.
+    pub fn send_posted(&mut self, now: LocalTime) {
+        while let Some((to, payloads)) = self.bundles.take_any() {
+            self.seal_bundle(now, to, &payloads);
+        }
+        self.flush();
     }
 
     /// Sends or posts a message of the point plane, as it asks.
     pub fn send_points(&mut self, now: LocalTime, to: NodeId, message: baton_points::Message) {
-        let port = if message.is_quiet() { Port::Quiet } else { Port::Points };
-        let wrap =
-            if self.proofs.has_heard(now, (to, port)) { Payload::Heard } else { Payload::Points };
-        self.send_to(now, to, port, &wrap(message));
-    }
-
-    pub fn send_to(&mut self, now: LocalTime, to: NodeId, port: Port, payload: &Payload) {
-        match port {
-            Port::Points => self.send(now, to, payload),
-            Port::Quiet => self.post(now, to, payload),
+        if message.is_quiet() {
+            self.post(now, to, Payload::Points(message));
+        } else {
+            self.send(now, to, &Payload::Points(message));
         }
     }
 
@@ -168,74 +172,86 @@ impl Transport {
         now: LocalTime,
         messages: Option<(NodeId, baton_points::Message)>,
     ) -> Prepared {
-        messages
-            .into_iter()
-            .for_each(|(to, message)| self.seal(now, to, &Payload::Points(message)));
-        let datagrams = std::iter::from_fn(|| self.endpoint.poll_datagram());
-        let addressed = |Datagram { to, bytes }| {
-            (self.outlets.route(to, address(&self.line, self.plane, to)), bytes)
-        };
-        Prepared { datagrams: datagrams.map(addressed).collect(), traffic: self.traffic.clone() }
+        if let Some((to, message)) = messages {
+            self.seal(now, to, &Payload::Points(message));
+        }
+        let datagrams = std::iter::from_fn(|| self.next_datagram()).collect();
+        Prepared { datagrams, traffic: self.traffic.clone() }
     }
 
     fn seal(&mut self, now: LocalTime, to: NodeId, message: &impl Serialize) {
-        // It would be our own bug, but not one for which every copy of a line should stop at once.
-        if self.endpoint.send(now, to, message).is_err() {
+        let sealed = match self.plane {
+            Plane::Lease => self.endpoint.send(now, to, message),
+            Plane::Points => self.endpoint.send(now, to, &[message].as_slice()),
+        };
+        self.count_if_oversized(sealed);
+    }
+
+    /// No cycle and no write waits for what is posted to a gateway or by one, so there the networks may take turns.
+    fn seal_bundle(&mut self, now: LocalTime, to: NodeId, payloads: &[Payload]) {
+        let ends = (self.keys_in_use.owner(), to);
+        let is_between_copies = matches!(ends, (NodeId::Copy(_), NodeId::Copy(_)));
+        let may_take_turns = !is_between_copies && self.is_on_both(to);
+        let sealed = self.endpoint.post(now, to, may_take_turns, &payloads);
+        self.count_if_oversized(sealed);
+    }
+
+    /// It would be our own bug, but not one for which every copy of a line should stop at once.
+    fn count_if_oversized(&self, sealed: Result<(), TooLarge>) {
+        if sealed.is_err() {
             self.traffic.count_oversized();
         }
     }
 
-    /// The messages that have arrived. It also keeps the sessions up, so call it at every wake-up.
-    pub fn drain<M: DeserializeOwned>(&mut self, now: LocalTime) -> Vec<(NodeId, M)> {
-        self.read_ports(now).0
+    /// Blocks a drive thread until `waker` is woken, a datagram has come or `timeout` has passed.
+    pub fn wait(&mut self, waker: &Waker, timeout: Duration) {
+        self.readable = Some(waker.wait(both(&self.sockets).map(AsFd::as_fd), timeout));
     }
 
-    /// The same on the point plane, where they may prove a port.
+    /// The messages that have arrived. It also keeps the sessions up and tries the ports, so call it at every wake-up.
+    pub fn drain<M: DeserializeOwned>(&mut self, now: LocalTime) -> Vec<(NodeId, M)> {
+        let readable = self.readable.take().unwrap_or([true; 2]);
+        self.read(now, [false; 2], readable)
+    }
+
+    /// The same on the point plane.
     pub fn drain_points(&mut self, now: LocalTime) -> Vec<(NodeId, Payload)> {
-        let (payloads, quiet) = self.read_ports(now);
-        for (nth, (from, payload)) in payloads.iter().enumerate() {
-            let port = if nth < quiet { Port::Quiet } else { Port::Points };
-            self.proofs.hear((*from, port), matches!(payload, Payload::Heard(_)));
+        let ([a, b], [c, d]) = (both(&self.quiet), both(&self.sockets));
+        let [a, b, c, d] = datagrams::are_readable([a, b, c, d]);
+        let mut payloads = Vec::new();
+        for (from, bundle) in self.read::<Vec<Payload>>(now, [a, b], [c, d]) {
+            payloads.extend(bundle.into_iter().map(|payload| (from, payload)));
         }
-        if self.is_drained {
-            self.proofs.emptied_at = now;
-        }
-        self.post_fillers(now);
         payloads
     }
 
-    /// A line may need datagrams of full length only in a takeover, which is too late to find that a network loses them.
-    fn post_fillers(&mut self, now: LocalTime) {
-        if now < self.fillers_due {
-            return;
-        }
-        self.fillers_due = now + baton_wire::FULL_DATAGRAM_EVERY;
-        let us = self.keys_in_use.owner();
-        let needs_one = |&peer: &NodeId| {
-            self.is_on_both(peer) && [us, peer].iter().any(|it| matches!(it, NodeId::Copy(_)))
-        };
-        for peer in Vec::from_iter(self.links().map(|it| it.0).filter(needs_one)) {
-            self.post(now, peer, &Payload::Filler(vec![0; MAX_DATAGRAM]));
-        }
-    }
-
-    /// Also says how many of the first came to the quiet port.
-    fn read_ports<M: DeserializeOwned>(&mut self, now: LocalTime) -> (Vec<(NodeId, M)>, usize) {
+    /// Reads the quiet sockets and the main ones of these networks.
+    fn read<M: DeserializeOwned>(
+        &mut self,
+        now: LocalTime,
+        quiet: [bool; 2],
+        main: [bool; 2],
+    ) -> Vec<(NodeId, M)> {
         self.take_up_keys();
-        let (mut messages, mut quiet) = (Vec::new(), 0);
-        self.is_drained = true;
-        // The quiet socket goes first, since what lies in it is the older.
-        for port in [self.quiet.clone(), self.sockets.clone()] {
-            quiet = messages.len();
-            for (network, socket) in Network::BOTH.into_iter().zip(&*port) {
-                self.is_drained &= self.read_until_empty(now, network, socket, &mut messages);
-            }
+        let (mut messages, mut posted) = (Vec::new(), Vec::new());
+        // What lies in the quiet sockets is the older. The networks take turns with it, so it must be put in order.
+        let is_quiet_drained =
+            read_until_empty(&self.quiet, quiet, |on, bytes| posted.push((on, bytes.to_vec())));
+        posted.sort_by_key(|(_, bytes)| claimed_order(bytes));
+        for (network, mut bytes) in posted {
+            messages.extend(self.open(now, network, &mut bytes));
         }
+        let is_main_drained = read_until_empty(&self.sockets.clone(), main, |network, bytes| {
+            messages.extend(self.open(now, network, bytes));
+        });
+        self.is_drained = is_quiet_drained && is_main_drained;
+
         self.outlets.handle_timeout(now, &self.sockets);
         self.endpoint.handle_timeout(now);
+        self.endpoint.probe(now, |peer| are_on_both(&self.line, &self.sockets, peer));
         self.flood_filter.handle_timeout(now);
         self.flush();
-        (messages, quiet)
+        messages
     }
 
     /// Throws away whatever lies in the sockets.
@@ -243,22 +259,6 @@ impl Transport {
         for socket in self.quiet.iter().chain(&*self.sockets) {
             _ = (0..MOST_IN_SOCKET).try_for_each(|_| socket.recv(&mut [0]).map(drop));
         }
-    }
-
-    /// Returns false if it had to stop before the socket was empty.
-    fn read_until_empty<M: DeserializeOwned>(
-        &mut self,
-        now: LocalTime,
-        network: Network,
-        socket: &UdpSocket,
-        messages: &mut Vec<(NodeId, M)>,
-    ) -> bool {
-        // One byte more, so that an oversized datagram is not cut down to a valid size.
-        const SIZE: usize = MAX_DATAGRAM + 1;
-        (0..MAX_DRAIN / datagrams::BATCH).any(|_| {
-            let take = |bytes: &mut [u8]| messages.extend(self.open(now, network, bytes));
-            datagrams::read::<SIZE>(socket, take).is_ok_and(|is_empty| is_empty)
-        })
     }
 
     fn open<M: DeserializeOwned>(
@@ -292,7 +292,9 @@ impl Transport {
     fn bid_farewell(&mut self, now: LocalTime, datagram: &[u8]) {
         let (Plane::Lease, Ok(seat)) = (self.plane, claimed_sender(datagram)) else { return };
         for farewell in self.farewells.answers(now, &self.line, seat) {
-            self.outlets.route(seat, farewell.address).transmit(&farewell.signed, &self.traffic);
+            self.outlets
+                .route(seat, farewell.address, None)
+                .transmit(&farewell.signed, &self.traffic);
         }
     }
 
@@ -302,16 +304,20 @@ impl Transport {
     }
 
     fn flush(&mut self) {
-        let plane = self.plane;
-        self.flush_to(|line, to| address(line, plane, to));
+        while let Some((route, bytes)) = self.next_datagram() {
+            route.transmit(&bytes, &self.traffic);
+        }
     }
 
-    fn flush_to(&mut self, address: impl Fn(&Line, NodeId) -> Sockets) {
-        while let Some(Datagram { to, bytes }) = self.endpoint.poll_datagram() {
-            if self.line.roster().has(to) {
-                self.outlets.route(to, address(&self.line, to)).transmit(&bytes, &self.traffic);
-            }
-        }
+    fn next_datagram(&mut self) -> Option<(Route, Vec<u8>)> {
+        let mut waiting = std::iter::from_fn(|| self.endpoint.poll_datagram());
+        let Datagram { to, port, only_on, bytes } =
+            waiting.find(|datagram| self.line.roster().has(datagram.to))?;
+        let address = match (self.plane, port) {
+            (Plane::Points, Port::Quiet) => quiet_address(&self.line, to),
+            _ => address(&self.line, self.plane, to),
+        };
+        Some((self.outlets.route(to, address, only_on), bytes))
     }
 
     /// How long its thread may sleep, given when that thread's machine needs it.
@@ -328,9 +334,19 @@ impl Transport {
     }
 
     fn is_on_both(&self, node: NodeId) -> bool {
-        self.sockets.len() == 2
-            && self.line.roster().has(node)
-            && self.line.is_on(node, Network::Second)
+        are_on_both(&self.line, &self.sockets, node)
+    }
+
+    /// The nodes to which our probes have found this obstacle.
+    pub fn obstructed(&self, obstacle: Obstacle) -> impl Iterator<Item = NodeId> {
+        self.endpoint.obstructed(obstacle).filter(|&node| self.line.roster().has(node))
+    }
+
+    /// The gateways to which they have found any.
+    pub fn obstructed_gateways(&self) -> Gateways {
+        let nodes = self.obstructed(Obstacle::Blocked).chain(self.obstructed(Obstacle::Narrow));
+        let gateway = |node| if let NodeId::Gateway(it) = node { Some(it) } else { None };
+        nodes.filter_map(gateway).collect()
     }
 
     pub fn release_of(&self, node: NodeId) -> Option<Release> {
@@ -366,6 +382,34 @@ impl Prepared {
     pub fn send(self) {
         self.datagrams.iter().for_each(|(route, bytes)| route.transmit(bytes, &self.traffic));
     }
+}
+
+/// Whether a node with these sockets shares two networks with `peer`.
+fn are_on_both(line: &Line, sockets: &[UdpSocket], peer: NodeId) -> bool {
+    sockets.len() == 2 && line.roster().has(peer) && line.is_on(peer, Network::Second)
+}
+
+/// By network. A node that has only one has the same socket twice.
+fn both(sockets: &[UdpSocket]) -> [&UdpSocket; 2] {
+    [&sockets[0], &sockets[sockets.len() - 1]]
+}
+
+/// Reads those of a port's sockets that are `readable`. Returns false if it had to stop before they were empty.
+fn read_until_empty(
+    sockets: &[UdpSocket],
+    readable: [bool; 2],
+    mut take: impl FnMut(Network, &mut [u8]),
+) -> bool {
+    // One byte more, so that an oversized datagram is not cut down to a valid size.
+    const SIZE: usize = MAX_DATAGRAM + 1;
+    let mut are_empty = true;
+    for (network, socket) in Network::BOTH.into_iter().zip(sockets) {
+        let mut read = || datagrams::read::<SIZE>(socket, |bytes| take(network, bytes));
+        if readable[network.index()] {
+            are_empty &= (0..MAX_DRAIN / datagrams::BATCH).any(|_| read().unwrap_or(false));
+        }
+    }
+    are_empty
 }
 
 fn bind(addresses: Sockets) -> Result<Vec<UdpSocket>> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_model::{LocalTime, NodeId, Sockets};
+use baton_model::{LocalTime, Network, NodeId, Sockets};
 
 use super::senders::{self, Senders};
 use super::{Traffic, precedence};
@@ -60,13 +60,16 @@ impl Outlets {
         }
     }
 
-    /// The way to one of a peer's ports.
-    pub fn route(&self, peer: NodeId, to: Sockets) -> Route {
-        let on = |network: usize| {
-            let senders = self.senders.get(network)?.as_ref()?;
+    /// The way to one of a peer's ports: on the given network, or else on both.
+    pub fn route(&self, peer: NodeId, to: Sockets, only_on: Option<Network>) -> Route {
+        let on = |network: Network| {
+            if only_on == Some(network.other()) {
+                return None;
+            }
+            let senders = self.senders.get(network.index())?.as_ref()?;
             senders.get(&peer).or(senders.values().next()).cloned()
         };
-        Route { from: [on(0), on(1)], to }
+        Route { from: Network::BOTH.map(on), to }
     }
 
     fn senders_from(&self, receiver: &UdpSocket) -> std::io::Result<Senders> {
@@ -85,7 +88,7 @@ pub struct Route {
 }
 
 impl Route {
-    /// Sends on every network that both ends are on. A firewall's refusal or a full buffer is a loss like any other.
+    /// Sends on each of its networks that both ends are on. A firewall's refusal or a full buffer is a loss like any other.
     pub fn transmit(&self, bytes: &[u8], traffic: &Traffic) {
         for (from, to) in self.from.iter().zip(self.to.all()) {
             match from.as_ref().map(|socket| socket.send_to(bytes, to)) {

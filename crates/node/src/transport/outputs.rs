@@ -18,7 +18,7 @@ pub struct Question {
     pub page: u8,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Answer {
     pub question: Question,
     /// How long ago the gateway had last looked.

@@ -1,22 +1,17 @@
-//! What travels on the point plane's socket.
+//! What travels on the point plane's sockets. A message there is a list of payloads.
 
 use std::time::Duration;
 
 use baton_lease::Rejection;
 use baton_model::{DeviceFault, Digests, Gateways, Line, RevisionId};
-use baton_wire::Heartbeat;
 use baton_wire::{Dropped, Editions};
 use serde::{Deserialize, Serialize};
 use strum::EnumCount;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Payload {
     Points(baton_points::Message),
     Telemetry(Box<Telemetry>),
-    /// From a copy, to this port. What arrives at the one hides that the other is blocked.
-    Ping(Port, Heartbeat),
-    /// The answer, of the same length, to the same port of that copy.
-    Pong(Port, Heartbeat),
     /// From a copy to the others: what it runs, whether it is drained, and its host's time since 1970, in ms.
     Presence(Running, bool, u64),
     /// Between copies: of the list of API tokens.
@@ -24,16 +19,12 @@ pub enum Payload {
     /// From a copy to a gateway: where do its actuators stand?
     AskOutputs(super::outputs::Question),
     Outputs(super::outputs::Answer),
-    /// As `Points`, from a node that has [lately heard](super::proofs) us at the same port.
-    Heard(baton_points::Message),
     /// From a gateway that writes.
     Leftovers(baton_api::Leftovers),
     /// From a copy to the others.
     Ailments(Vec<baton_api::Ailment>),
     /// Between copies: of the records that one lacks.
     Records(super::records::RecordParcel),
-    /// Fills a datagram, to show that both networks carry those.
-    Filler(Vec<u8>),
     /// From a paired gateway: what is the last word of its section?
     AskLeftovers(u64),
     /// The answer, with the question's number. It is of revision 0 if the copy has none.
@@ -59,13 +50,6 @@ impl Running {
     ) -> [Self; 2] {
         [of_copy, of_gateway].map(|it| Self { revision: number, digest: it ^ u64::from(digest) })
     }
-}
-
-/// One of a node's two ports on this plane.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Port {
-    Points,
-    Quiet,
 }
 
 /// What a gateway says of itself. It serves no HTTP, so the copies publish this for it.

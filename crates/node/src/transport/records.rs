@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum RecordParcel {
     /// For the ids from a bookmark on, and for the records at these positions.
     Question(u64, Bookmark, Vec<u32>),
@@ -14,7 +14,7 @@ pub enum RecordParcel {
 }
 
 /// Each has what its sender has on record under an order's key, packed as news is.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum KeyParcel {
     Question { question: u64, number: u64, records: Vec<Vec<u8>> },
     Answer { question: u64, records: Vec<Vec<u8>> },

@@ -1,6 +1,7 @@
 //! Two nodes, and an adversary who owns the network between them.
 
 mod networks;
+mod probes;
 mod releases;
 
 use std::collections::BTreeSet;

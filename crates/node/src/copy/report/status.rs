@@ -8,6 +8,7 @@ use baton_lease::GatewayView;
 use baton_model::{GatewayId, NodeId, Now};
 use baton_points::{self as points, Standing};
 use baton_wire::LinkState;
+use baton_wire::Obstacle;
 
 use super::waits::{self, DriveTroubles};
 use crate::copy::point_thread::PointThread;
@@ -97,7 +98,7 @@ impl PointThread {
         let drive = DriveTroubles { is_stuck, is_uncounted };
         status.waiting = waits::all(line, &status, &points, &self.view.lease, drive);
         status.waiting.extend(super::overrides::wait(line, &self.replica.overrides()));
-        status.waiting.extend(self.unanswered_pings(now.local, &status));
+        status.waiting.extend(self.unanswered_probes(&status));
         status.waiting.extend(super::files::wait_for_change_of_nodes(line));
         status.networks = self.networks(&status, now.local);
         status.machines = self.machines(&status, &points, now);
@@ -109,11 +110,11 @@ impl PointThread {
         status
     }
 
-    /// What this copy's pings of the points ports have found, and the gateways' of each other.
-    fn unanswered_pings(&self, now: baton_model::LocalTime, status: &Status) -> Vec<Wait> {
+    /// What this copy's probes of the points ports have found, and the gateways' of each other.
+    fn unanswered_probes(&self, status: &Status) -> Vec<Wait> {
         let line = &self.line;
-        let blocked = BTreeSet::from_iter(self.links.blocked(now).map(|(node, _)| node));
-        let narrow = self.links.narrow().map(|(node, _)| node);
+        let blocked = BTreeSet::from_iter(self.transport.obstructed(Obstacle::Blocked));
+        let narrow = self.transport.obstructed(Obstacle::Narrow);
         let narrow = BTreeSet::from_iter(narrow.chain(self.view.lease.narrow.iter().copied()));
         let own = [
             waits::for_points_ports(line, status, blocked.into_iter()),

@@ -79,7 +79,6 @@ impl DriveThread {
             courier.handle_taken(revision.transition().new.revision.number, offer.signed);
             let line = &revision.transition().new;
             courier.handle_roster(line.roster());
-            self.siblings.revise(line.roster(), self.me, now.local);
             self.transport.handle_revised(line.clone());
             waiting.push_back(revision);
             extras.push_back(more);

@@ -1,0 +1,56 @@
+# Few datagrams
+
+## The problem
+
+A paired line on two networks sent 3,430 datagrams a second, of which 160 were scans and commands. The aim was 1,200, and 4,500 system calls in place of 12,800.
+We counted them by sender and port with a packet socket, and system calls by thread with `perf`, on two lines under the standard load.
+
+| Messages a second, each sent on both networks | Before |
+|---|--:|
+| Pings, pongs and fillers | 478 |
+| Reports to gateways | 234 |
+| Pages of displayed values | 133 |
+| Telemetry and the rest | 118 |
+
+The lease's and the log's own messages are other decisions.
+
+## Idle ports
+
+Three mechanisms tried them. Heartbeats went every 600 ms, with a trial of three every 3 s. A flag on other messages stood in for some of those. Fillers of full length showed a network with a small MTU.
+
+| Option | |
+|---|---|
+| The same, a fifth as often | Three mechanisms still, and a trial is six messages. Only the lease plane uses what a trial measures |
+| A keepalive each way, with a bit for "I hear you", as in BFD | As many datagrams as a question and its answer, and it needs something else for long ones |
+| **One datagram of full length every 4 s, which is sent back** | Chosen. It proves the port, both directions, both networks and the MTU. Short probes follow only when it is missed |
+
+It lives in the endpoint (`wire/src/probes.rs`), so no thread's loop or message has a ping any more, and it is tested without sockets. The copies' lease ports keep their heartbeats, since the detector needs their times.
+
+**The price:** an idle port that is blocked is named within 6 s, where it took 2. No guide had promised a time. A port that carries displays shows sooner, by stale values.
+
+A silent network is judged by five missed datagrams, which would now take 20 s on an idle port. Our first plan was a bit that asks the prober to hurry. It was wrong whenever the answer left before the twin had been read.
+Instead, whoever has a miss standing, and has heard nothing since for 0.7 s, asks a question itself. Traffic makes that needless, so a busy link pays nothing while a network is down.
+Silence is now judged for each port. Before, traffic to one port hid that a network was shut to the other.
+
+## One network at a time
+
+[Everything on both](two-networks.md) stays for the lease plane, and for all that passes between copies. That leaves what is posted between a copy and a gateway: pages, receipts and reports.
+
+| Option | |
+|---|---|
+| The first network, until the peer's word is overdue | Its loss is a silence of 0.5 to 1 s, which is just when a sensor turns `stale`. The second network needs probes of its own |
+| The same, with a twin every 300 ms | No decision is needed, but a third more datagrams |
+| The lease plane tells the point plane which network works | The planes share nothing today, and a firewall can shut one port |
+| **The networks take turns** | Chosen. Each is still the other's probe. The loss of one takes every other datagram, and a page repeats the last one's changes |
+
+If one network has two turns running, something was lost. (We first counted two misses, and so took every probe whose twin was still unread for a loss.) The receiver then sends on both, and sets a bit in its headers that makes the sender do the same, until 5 s after the last. So two lossy networks still make up for each other.
+A message of several datagrams, and a link that carries under two a second, always use both. The two quiet sockets are read into one list and sorted by counter, or every turn would look like a loss.
+
+## Bundles
+
+What a turn posts to one node shares a datagram. The lease plane is not bundled: its messages to one peer seldom fall in one turn, and a short one that rode with a long one would be lost on a link with a small MTU, unseen by the simulator.
+
+## System calls
+
+Every turn read all of its plane's sockets: two, or four. A drive thread now reads those that its wait has named. A point thread asks once which are ready.
+The second network's twin still costs a wake-up when it comes after the first has been read. To spare that, one network would have to wait for the other.
