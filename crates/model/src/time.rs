@@ -98,36 +98,54 @@ impl Clock {
 
     /// One of this clock's times, for another thread to keep to.
     pub fn deadline(&self, time: LocalTime) -> Deadline {
-        Deadline(self.last.map(|reading| reading + (time - self.now.local)))
+        Deadline::at(self.last).later_by(time - self.now.local)
     }
 
     /// This clock's time at a moment that another thread has noted.
     pub fn time_of(&self, moment: Deadline) -> LocalTime {
-        self.now.local + moment.left(self.last) - moment.overdue(self.last)
+        let last = Deadline::at(self.last);
+        self.now.local + moment.left_at(last) - last.after(moment)
     }
 }
 
 /// A [`LocalTime`] in terms of the system's two clocks, so that it means the same on every thread
 /// of the process. It has come when either clock says so.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Deadline([Duration; 2]);
+pub struct Deadline([u64; 2]);
 
 impl Deadline {
-    /// How long is left, given the two clocks' present readings.
-    pub fn left(self, readings: [Duration; 2]) -> Duration {
-        self.0[0].saturating_sub(readings[0]).min(self.0[1].saturating_sub(readings[1]))
+    /// The moment at which the two clocks had these readings.
+    pub fn at(readings: [Duration; 2]) -> Self {
+        Self(readings.map(nanos))
     }
 
-    /// How long ago it came, given the same.
-    pub fn overdue(self, readings: [Duration; 2]) -> Duration {
-        readings[0].saturating_sub(self.0[0]).max(readings[1].saturating_sub(self.0[1]))
+    /// How long is left of it at that moment.
+    pub fn left_at(self, now: Self) -> Duration {
+        let [one, other] = [0, 1].map(|clock| self.0[clock].saturating_sub(now.0[clock]));
+        Duration::from_nanos(one.min(other))
+    }
+
+    /// How long after the `earlier` one it is, by the clock that has moved more.
+    pub fn after(self, earlier: Self) -> Duration {
+        let [one, other] = [0, 1].map(|clock| self.0[clock].saturating_sub(earlier.0[clock]));
+        Duration::from_nanos(one.max(other))
     }
 
     /// The one that comes `span` before it.
     #[must_use]
     pub fn earlier_by(self, span: Duration) -> Self {
-        Self(self.0.map(|reading| reading.saturating_sub(span)))
+        Self(self.0.map(|reading| reading.saturating_sub(nanos(span))))
     }
+
+    /// The one that comes `span` after it.
+    #[must_use]
+    pub fn later_by(self, span: Duration) -> Self {
+        Self(self.0.map(|reading| reading.saturating_add(nanos(span))))
+    }
+}
+
+fn nanos(span: Duration) -> u64 {
+    span.as_nanos().try_into().unwrap_or(u64::MAX)
 }
 
 /// A clock reading inside a message. Others can echo it, or compare it with another from the same life,
@@ -207,8 +225,8 @@ mod tests {
     fn a_suspend_ends_a_deadline() {
         let deadline =
             Clock::new(secs([5, 70])).deadline(LocalTime::default() + Duration::from_secs(3));
-        assert_eq!(deadline.left(secs([6, 71])), Duration::from_secs(2));
-        assert_eq!(deadline.left(secs([6, 100])), Duration::ZERO);
+        assert_eq!(deadline.left_at(Deadline::at(secs([6, 71]))), Duration::from_secs(2));
+        assert_eq!(deadline.left_at(Deadline::at(secs([6, 100]))), Duration::ZERO);
     }
 
     #[test]

@@ -40,22 +40,26 @@ impl SystemClock {
 
 /// The deadline that is `span` from now.
 pub fn deadline_in(span: Duration) -> Deadline {
-    SystemClock::start().deadline(LocalTime::default() + span)
+    moment().later_by(span)
 }
 
 /// How long there is until `deadline`.
 pub fn left_until(deadline: Deadline) -> Duration {
-    deadline.left(readings())
+    deadline.left_at(moment())
 }
 
 /// The present, in a form that means the same on every thread.
 pub fn moment() -> Deadline {
-    deadline_in(Duration::ZERO)
+    Deadline::at([read(ClockId::CLOCK_MONOTONIC_RAW), read(ClockId::CLOCK_BOOTTIME)])
 }
 
 /// How long ago a [`moment`] was. It counts through a stall, and through a suspend.
-pub fn since(moment: Deadline) -> Duration {
-    moment.overdue(readings())
+pub fn since(earlier: Deadline) -> Duration {
+    moment().after(earlier)
+}
+
+fn read(clock: ClockId) -> Duration {
+    clock_gettime(clock).expect("Linux has had both clocks since 2.6.39").into()
 }
 
 /// A thread that is held up between its two readings sees that time pass first on one clock and then on the
@@ -63,9 +67,6 @@ pub fn since(moment: Deadline) -> Duration {
 fn readings() -> [Duration; 2] {
     const AT_ONCE: Duration = Duration::from_micros(200);
     const MOST_TRIES: usize = 3;
-    let read = |clock| {
-        Duration::from(clock_gettime(clock).expect("Linux has had both clocks since 2.6.39"))
-    };
     let mut both = [read(ClockId::CLOCK_MONOTONIC_RAW), Duration::ZERO];
     for tries in 1..=MOST_TRIES {
         both[1] = read(ClockId::CLOCK_BOOTTIME);
@@ -88,14 +89,9 @@ pub fn wall() -> SystemTime {
     SystemTime::UNIX_EPOCH + time_of_day()
 }
 
-/// The host's `CLOCK_MONOTONIC`, from the kernel itself, so that a gateway's log stays true when
+/// The host's `CLOCK_MONOTONIC`, from the kernel's own vDSO, so that a gateway's log stays true when
 /// libc's clocks are bent. It is for the record only: nothing may be decided by it.
-#[allow(unsafe_code)]
 pub fn host_time() -> Duration {
-    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-    // SAFETY: the kernel writes one `timespec`, and `time` is one that outlives the call.
-    let result =
-        unsafe { libc::syscall(libc::SYS_clock_gettime, libc::CLOCK_MONOTONIC, &mut time) };
-    assert_eq!(result, 0, "the kernel has a monotonic clock");
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+    time.try_into().expect("the host's clock begins at zero")
 }
