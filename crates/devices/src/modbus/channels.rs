@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use baton_model::modbus::{Channel, Device, Run, Sensors, Table};
+use baton_model::modbus::{Channel, Device, Table};
 use baton_model::words::{BITS_IN_A_REGISTER, decode, encode};
 
 /// Channels that one request covers. It has no gaps, since a device may refuse an unused address.
@@ -40,33 +40,18 @@ pub fn writes<'a, T>(
     }
 }
 
-/// The readings of sensors whose `words` begin at address `first`, with NaN for one that cannot be true.
-///
-/// Most do not change in a cycle, so it takes the words and the readings of the answer `before`, if there was one.
-pub fn readings(
-    sensors: &Sensors,
-    (first, words): (u16, &[u16]),
-    before: Option<(&[u16], &[f32])>,
-) -> Vec<f32> {
-    let mut readings = before.map_or_else(|| vec![0.0; sensors.count()], |it| it.1.to_vec());
-    let mut done = 0;
-    for Run { points, first: channel } in sensors.runs() {
-        let (offset, width) =
-            (usize::from(channel.address - first), usize::from(channel.format.width()));
-        let words = &words[offset..][..points.len() * width];
-        let mut take = |nth: usize| {
-            readings[done + nth] = decode(channel, &words[nth * width..]).unwrap_or(f32::NAN);
-        };
-        match before {
-            Some((old, _)) => {
-                let pairs = words.iter().zip(&old[offset..]).enumerate();
-                pairs.filter(|(_, (new, old))| new != old).for_each(|(at, _)| take(at / width));
-            }
-            None => (0..points.len()).for_each(take),
-        }
-        done += points.len();
+/// How many bytes of data the answer to a read of so many addresses has.
+pub fn data_length(table: Table, count: u16) -> usize {
+    if table.has_bits() { count.div_ceil(8).into() } else { usize::from(count) * 2 }
+}
+
+/// The register or the bit that such data has, so many addresses after its first.
+pub fn word_at(table: Table, data: &[u8], offset: usize) -> u16 {
+    if table.has_bits() {
+        (data[offset / 8] >> (offset % 8) & 1).into()
+    } else {
+        u16::from_be_bytes([data[2 * offset], data[2 * offset + 1]])
     }
-    readings
 }
 
 /// Splits channels that are in the order of their tables and addresses.
@@ -106,7 +91,23 @@ impl<T: Copy> Block<'_, T> {
     }
 
     pub fn encode(&self, value_of: impl Fn(T) -> f32) -> Vec<u16> {
-        self.channels.iter().flat_map(|(key, channel)| encode(channel, value_of(*key))).collect()
+        let mut words = Vec::with_capacity(self.count.into());
+        for (key, channel) in self.channels {
+            words.extend(encode(channel, value_of(*key)));
+        }
+        words
+    }
+}
+
+impl<T> Block<'_, T> {
+    /// One word for each address of an answer's data, be it a register or a bit.
+    pub fn words(&self, data: &[u8]) -> Vec<u16> {
+        (0..self.count.into()).map(|offset| word_at(self.table, data, offset)).collect()
+    }
+
+    pub fn covers(&self, channel: &Channel) -> bool {
+        channel.table == self.table
+            && channel.address.checked_sub(self.first).is_some_and(|it| it < self.count)
     }
 }
 

@@ -15,12 +15,13 @@ use baton_model::modbus::{Device, TURN_REGISTERS, Table};
 use baton_model::{Deadline, Epoch, Timing};
 use baton_os::clock::{deadline_in, moment, since};
 use baton_os::threads::Timer;
-use tokio_modbus::{ExceptionCode, Request, Response};
+use tokio_modbus::bytes::Bytes;
+use tokio_modbus::{ExceptionCode, Request};
 
 use self::overdue::{Markers, Overdue};
 use super::channels::{self, Block};
 use super::laps::Laps;
-use super::mailbox::Inputs;
+use super::readings::Inputs;
 use super::serial;
 use super::server::{Answer, Caller, Server, is_write, wait_until};
 use super::stream::Stream;
@@ -68,8 +69,8 @@ pub async fn read_device(stream: impl Stream, device: &Device) -> Result<Vec<f32
     connection.overdue.forget();
     for together in Inputs::all_of(device, &[]).chunks(device.reads_at_once) {
         let requests = Vec::from_iter(together.iter().map(Inputs::request));
-        for (inputs, words) in together.iter().zip(connection.read(&requests, || ()).await?) {
-            readings.extend(words.iter().flat_map(|words| inputs.decode(words)));
+        for (inputs, data) in together.iter().zip(connection.read_data(&requests, || ()).await?) {
+            readings.extend(data.iter().flat_map(|data| inputs.decode(data)));
         }
     }
     for block in channels::writes(device, &device.outputs) {
@@ -174,28 +175,25 @@ impl Connection {
         !self.has_answered && self.unanswered >= MOST_UNANSWERED
     }
 
-    /// Gives each block's answer: one word for each address, be it a register or a bit.
-    pub async fn read<T>(
+    /// Gives one word for each address, be it a register or a bit.
+    pub async fn read<T>(&mut self, block: &Block<'_, T>) -> Result<Answer<Vec<u16>>> {
+        let answer = self.read_data(from_ref(block), || ()).await?.remove(0);
+        Ok(answer.map(|data| block.words(&data)))
+    }
+
+    /// Gives the data of each block's answer.
+    pub async fn read_data<T>(
         &mut self,
         blocks: &[Block<'_, T>],
         mut on_leaving: impl FnMut(),
-    ) -> Result<Vec<Answer<Vec<u16>>>> {
+    ) -> Result<Vec<Answer<Bytes>>> {
         let mut may_leave = || {
             on_leaving();
             true
         };
         let answers =
             self.read_all(&Vec::from_iter(blocks.iter().map(read_of)), &mut may_leave).await;
-        let answers = answers.with_context(|| format!("reading {}", blocks[0]))?;
-        let words = |response, count: u16| match response {
-            Response::ReadHoldingRegisters(words) | Response::ReadInputRegisters(words) => words,
-            Response::ReadCoils(bits) | Response::ReadDiscreteInputs(bits) => {
-                bits[..count.into()].iter().map(|&bit| bit.into()).collect()
-            }
-            _ => unreachable!("the answer has been matched with its request"),
-        };
-        let answers = answers.into_iter().zip(blocks);
-        Ok(answers.map(|(answer, block)| answer.map(|it| words(it, block.count))).collect())
+        answers.with_context(|| format!("reading {}", blocks[0]))
     }
 
     /// Reads why the device has refused the turn of a command that was `given_at` that time. Returns whether a new lap is yet to mend that.
@@ -208,8 +206,8 @@ impl Connection {
         let Some(first) = self.device.turn else { return false };
         let block =
             Block::<()> { table: Table::Holding, first, count: TURN_REGISTERS, channels: &[] };
-        match self.read(&[block], || ()).await.as_deref() {
-            Ok([Ok(words)]) => self.laps.note_refusal(turn, words, given_at, timing.lease * 2),
+        match self.read(&block).await {
+            Ok(Ok(words)) => self.laps.note_refusal(turn, &words, given_at, timing.lease * 2),
             _ => false,
         }
     }
@@ -250,7 +248,7 @@ impl Connection {
         &mut self,
         requests: &[Request<'_>],
         may_leave: &mut impl FnMut() -> bool,
-    ) -> Result<Vec<Answer<Response>>> {
+    ) -> Result<Vec<Answer<Bytes>>> {
         let mut all = Vec::new();
         while let rest @ [first, others @ ..] = &requests[all.len()..] {
             let answers =
@@ -271,7 +269,7 @@ impl Connection {
         &mut self,
         request: &Request<'_>,
         may_leave: &mut impl FnMut() -> bool,
-    ) -> Result<Option<Vec<Answer<Response>>>> {
+    ) -> Result<Option<Vec<Answer<Bytes>>>> {
         let Some(parts) = self.device.manners.bus.and_then(|_| serial::unlike_an_echo(request))
         else {
             return self.read_in_step(request, may_leave).await;
@@ -280,13 +278,11 @@ impl Connection {
         for part in parts {
             let answers = self.read_in_step(&part, may_leave).await?;
             match answers.as_deref() {
-                Some([Ok(Response::ReadCoils(bits) | Response::ReadDiscreteInputs(bits))]) => {
-                    all.extend(bits)
-                }
+                Some([Ok(data)]) => all.extend_from_slice(data),
                 _ => return Ok(answers),
             }
         }
-        Ok(Some(vec![Ok(Response::ReadCoils(all))]))
+        Ok(Some(vec![Ok(all.into())]))
     }
 
     /// Reads once no overdue answer could pass for this one's. Each answer to a marker rules out one at least.
@@ -294,7 +290,7 @@ impl Connection {
         &mut self,
         read: &Request<'_>,
         may_leave: &mut impl FnMut() -> bool,
-    ) -> Result<Option<Vec<Answer<Response>>>> {
+    ) -> Result<Option<Vec<Answer<Bytes>>>> {
         while self.overdue.could_pass_for(read) {
             let is_only = self.markers.is_first_and_only(read);
             let marker = self.markers.next(read).filter(|_| !is_only);
@@ -321,7 +317,7 @@ impl Connection {
         requests: &[Request<'_>],
         permit: Option<Deadline>,
         mut may_leave: impl FnMut() -> bool,
-    ) -> Result<Option<Vec<Answer<Response>>>> {
+    ) -> Result<Option<Vec<Answer<Bytes>>>> {
         let began = moment();
         loop {
             let answer = self.ask(requests, permit, &mut may_leave).await?;
@@ -340,7 +336,7 @@ impl Connection {
         requests: &[Request<'_>],
         permit: Option<Deadline>,
         mut may_leave: impl FnMut() -> bool,
-    ) -> Result<Option<Vec<Answer<Response>>>> {
+    ) -> Result<Option<Vec<Answer<Bytes>>>> {
         wait_until(self.rests_until, &mut self.timer).await;
         let mut probe = None;
         if self.is_only_probed() {

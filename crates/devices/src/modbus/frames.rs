@@ -5,10 +5,12 @@
 
 use std::io;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio_modbus::bytes::Bytes;
+use baton_model::modbus::Table;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio_modbus::bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio_modbus::{ExceptionCode, FunctionCode, Request, Response};
 
+use super::channels::data_length;
 use super::server::Answer;
 use super::stream::Shared;
 
@@ -17,6 +19,7 @@ const HEADER: usize = 7;
 /// Where a request has its function, and after the first address its count or value.
 pub const FUNCTION_AT: usize = HEADER;
 pub const COUNT_AT: usize = FUNCTION_AT + 3;
+const READ_FRAME: usize = COUNT_AT + 2;
 const LONGEST_FRAME: usize = 260;
 const EXCEPTION: u8 = 0x80;
 const COIL_ON: u16 = 0xFF00;
@@ -26,33 +29,101 @@ pub async fn exchange(
     mut stream: Shared,
     (unit, first_id): (u8, u16),
     requests: &[Request<'_>],
-) -> io::Result<Vec<Answer<Response>>> {
-    let frames = (0..).zip(requests).flat_map(|(n, it)| frame(first_id.wrapping_add(n), unit, it));
-    stream.write_all(&frames.collect::<Vec<_>>()).await?;
-    let mut stream = BufReader::with_capacity(LONGEST_FRAME * requests.len(), stream);
+) -> io::Result<Vec<Answer<Bytes>>> {
+    let mut frames = Vec::with_capacity(LONGEST_FRAME + requests.len() * READ_FRAME);
+    for (nth, request) in (0..).zip(requests) {
+        add_frame(&mut frames, (unit, first_id.wrapping_add(nth)), request);
+    }
+    stream.write_all(&frames).await?;
+    let mut unread = BytesMut::with_capacity(LONGEST_FRAME * requests.len());
     let mut answers = vec![None; requests.len()];
     for _ in requests {
-        let mut header = [0; HEADER];
-        stream.read_exact(&mut header).await?;
-        let [high, low, 0, 0, 0, length @ 2..=254, from] = header else { return Err(unasked()) };
+        while unread.len() < HEADER {
+            stream.read_buf(&mut unread).await?;
+        }
+        let [high, low, 0, 0, 0, length @ 2..=254, from] = unread[..HEADER] else {
+            return Err(unasked());
+        };
         let nth = usize::from(u16::from_be_bytes([high, low]).wrapping_sub(first_id));
         let awaited = answers.get_mut(nth).filter(|it| it.is_none() && from == unit);
         let answer = awaited.ok_or_else(unasked)?;
-        let mut body = vec![0; usize::from(length) - 1];
-        stream.read_exact(&mut body).await?;
-        *answer = Some(match body[..] {
-            [function, code] if function == requests[nth].function_code().value() | EXCEPTION => {
-                Err(ExceptionCode::new(code))
-            }
-            _ => Ok(Response::try_from(Bytes::from(body))?),
-        });
+        unread.advance(HEADER);
+        let length = usize::from(length) - 1;
+        while unread.len() < length {
+            stream.read_buf(&mut unread).await?;
+        }
+        *answer = Some(answer_to(&requests[nth], unread.split_to(length).freeze())?);
     }
     Ok(answers.into_iter().flatten().collect())
 }
 
-fn frame(id: u16, unit: u8, request: &Request<'_>) -> Vec<u8> {
+/// A read's answer gives its data, and a write's gives nothing.
+fn answer_to(request: &Request<'_>, mut body: Bytes) -> io::Result<Answer<Bytes>> {
+    let (function, length) = shape(request);
+    match body[..] {
+        [echo, code] if echo == function | EXCEPTION => Ok(Err(ExceptionCode::new(code))),
+        [echo, stated, ref data @ ..]
+            if length > 0 && (echo, stated.into(), data.len()) == (function, length, length) =>
+        {
+            body.advance(2);
+            Ok(Ok(body))
+        }
+        _ => data_of(request, Response::try_from(body)?).map(Ok),
+    }
+}
+
+/// The same for an answer that the library has taken apart. That compares only the header and the function.
+pub fn data_of(request: &Request<'_>, response: Response) -> io::Result<Bytes> {
+    use {Request as Q, Response as A};
+    let (data, is_its_answer) = match (request, response) {
+        (Q::ReadHoldingRegisters(..), A::ReadHoldingRegisters(words))
+        | (Q::ReadInputRegisters(..), A::ReadInputRegisters(words)) => {
+            (words.iter().flat_map(|it| it.to_be_bytes()).collect(), true)
+        }
+        (Q::ReadCoils(..), A::ReadCoils(bits))
+        | (Q::ReadDiscreteInputs(..), A::ReadDiscreteInputs(bits)) => {
+            (bits.chunks(8).map(byte_of).collect(), true)
+        }
+        (Q::WriteMultipleRegisters(first, words), A::WriteMultipleRegisters(echo, count)) => {
+            (Bytes::new(), (*first, words.len()) == (echo, count.into()))
+        }
+        (Q::WriteMultipleCoils(first, bits), A::WriteMultipleCoils(echo, count)) => {
+            (Bytes::new(), (*first, bits.len()) == (echo, count.into()))
+        }
+        (Q::WriteSingleRegister(at, word), A::WriteSingleRegister(echo, echoed)) => {
+            (Bytes::new(), (*at, *word) == (echo, echoed))
+        }
+        (Q::WriteSingleCoil(at, bit), A::WriteSingleCoil(echo, echoed)) => {
+            (Bytes::new(), (*at, *bit) == (echo, echoed))
+        }
+        _ => (Bytes::new(), false),
+    };
+    if !is_its_answer || data.len() != shape(request).1 {
+        let why = "its answer has another address, length or value than the request";
+        return Err(io::Error::new(io::ErrorKind::InvalidData, why));
+    }
+    Ok(data)
+}
+
+/// All that an answer shows of its read: the function, and the length of its data. A write's has none.
+pub fn shape(request: &Request<'_>) -> (u8, usize) {
     use Request::*;
-    let byte = |bits: &[bool]| bits.iter().rev().fold(0, |byte, &bit| byte << 1 | u8::from(bit));
+    let length = match *request {
+        ReadCoils(_, count) | ReadDiscreteInputs(_, count) => data_length(Table::Coil, count),
+        ReadHoldingRegisters(_, count) | ReadInputRegisters(_, count) => {
+            data_length(Table::Holding, count)
+        }
+        _ => 0,
+    };
+    (request.function_code().value(), length)
+}
+
+fn byte_of(bits: &[bool]) -> u8 {
+    bits.iter().rev().fold(0, |byte, &bit| byte << 1 | u8::from(bit))
+}
+
+fn add_frame(frames: &mut Vec<u8>, (unit, id): (u8, u16), request: &Request<'_>) {
+    use Request::*;
     let (first, number, data): (_, _, Vec<u8>) = match *request {
         ReadCoils(first, number)
         | ReadDiscreteInputs(first, number)
@@ -61,17 +132,25 @@ fn frame(id: u16, unit: u8, request: &Request<'_>) -> Vec<u8> {
         | WriteSingleRegister(first, number) => (first, number, Vec::new()),
         WriteSingleCoil(first, bit) => (first, COIL_ON * u16::from(bit), Vec::new()),
         WriteMultipleCoils(first, ref bits) => {
-            (first, bits.len() as u16, bits.chunks(8).map(byte).collect())
+            (first, bits.len() as u16, bits.chunks(8).map(byte_of).collect())
         }
         WriteMultipleRegisters(first, ref words) => {
             (first, words.len() as u16, words.iter().flat_map(|it| it.to_be_bytes()).collect())
         }
         _ => unreachable!("no other request is made"),
     };
-    let mut body = vec![unit, request.function_code().value()];
-    body.extend([first, number].into_iter().flat_map(u16::to_be_bytes));
-    body.extend((!data.is_empty()).then_some(data.len() as u8).into_iter().chain(data));
-    [id, 0, body.len() as u16].into_iter().flat_map(u16::to_be_bytes).chain(body).collect()
+    let counted = if data.is_empty() { 0 } else { 1 + data.len() };
+    frames.put_u16(id);
+    frames.put_u16(0);
+    // It counts from the unit id on.
+    frames.put_u16((READ_FRAME + counted - (HEADER - 1)) as u16);
+    frames.put_slice(&[unit, request.function_code().value()]);
+    frames.put_u16(first);
+    frames.put_u16(number);
+    if !data.is_empty() {
+        frames.put_u8(data.len() as u8);
+        frames.put_slice(&data);
+    }
 }
 
 /// The function that reads what this frame writes, if it is a write.

@@ -23,7 +23,7 @@ pub async fn is_in_its_safe_state(device: &Device, actuators: &[Actuator]) -> Re
         server,
     )?;
     for block in channels::outputs(device) {
-        let answer = connection.read(std::slice::from_ref(&block), || ()).await?.remove(0);
+        let answer = connection.read(&block).await?;
         let words = answer.map_err(|why| anyhow!("it will not read back {block}: {why}"))?;
         for ((at, found), (_, channel)) in block.positions(&words).zip(block.channels) {
             let is_at =

@@ -1,23 +1,22 @@
-//! Where the drive thread and one device's link meet. Nothing queues: the latest word stands.
+//! Where the drive thread and one device's link meet. Of orders and reports, the latest stands.
 
 mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
-use arc_swap::{ArcSwap, ArcSwapOption};
-use baton_model::modbus::{Device, Sensors, Table};
+use arc_swap::ArcSwap;
+use baton_model::modbus::Device;
 use baton_model::{Access, Deadline, DeviceFault, Duty, Epoch, Move, PointId, Proof};
-use baton_os::clock::{moment, since};
+use baton_os::clock::moment;
 use baton_os::threads::Waker;
 use tokio::sync::Notify;
 
 use super::by_position::ByPosition;
-use super::channels::{self, Block};
+use super::readings::{Inputs, Polled, Readings};
 use super::revision::Heir;
 
 /// What the gateway wants of a device.
@@ -167,59 +166,6 @@ pub struct Output {
     pub is_stopping: bool,
 }
 
-/// The answer to one request for inputs.
-pub struct Readings {
-    /// None, if the values are from the requests of an earlier revision.
-    pub words: Vec<u16>,
-    pub values: Vec<f32>,
-    pub asked_at: Deadline,
-}
-
-/// One request for inputs, and its last answer.
-pub struct Inputs {
-    table: Table,
-    first: u16,
-    count: u16,
-    /// Which of the device's inputs it covers.
-    pub channels: Range<usize>,
-    pub sensors: Sensors,
-    /// Whether control uses any.
-    pub is_used: bool,
-    pub readings: ArcSwapOption<Readings>,
-}
-
-impl Inputs {
-    /// `used` are the sensors that control reads, in order.
-    pub fn all_of(device: &Device, used: &[PointId]) -> Vec<Self> {
-        let mut end = 0;
-        let of = |Block { table, first, count, channels }: Block<'_, PointId>| {
-            let is_used = channels.iter().any(|(point, _)| used.binary_search(point).is_ok());
-            let sensors = channels.iter().cloned().collect();
-            end += channels.len();
-            let (channels, readings) = (end - channels.len()..end, ArcSwapOption::empty());
-            Self { table, first, count, channels, sensors, is_used, readings }
-        };
-        channels::reads(device, &Vec::from_iter(device.inputs.iter())).map(of).collect()
-    }
-
-    pub fn request(&self) -> Block<'static, ()> {
-        let Self { table, first, count, .. } = *self;
-        Block { table, first, count, channels: &[] }
-    }
-
-    /// What the words of the next answer mean.
-    pub fn decode(&self, words: &[u16]) -> Vec<f32> {
-        let last = self.readings.load();
-        let before = last.as_deref().filter(|it| !it.words.is_empty());
-        let before = before.map(|it| (&*it.words, &*it.values));
-        channels::readings(&self.sensors, (self.first, words), before)
-    }
-
-    pub fn age(&self) -> Option<Duration> {
-        self.readings.load().as_ref().map(|readings| since(readings.asked_at))
-    }
-}
-
 /// The access to a device whose requests have all fared alike.
 pub fn for_every_request(device: &Device, inputs: &[Inputs], proof: Proof) -> Access {
     let if_any = |has_any: bool| if has_any { proof } else { Proof::Proven };
@@ -234,8 +180,10 @@ pub fn for_every_request(device: &Device, inputs: &[Inputs], proof: Proof) -> Ac
 pub struct Mailbox {
     orders: ArcSwap<Orders>,
     report: ArcSwap<Report>,
-    /// Each block has its own, so that a slow device's first readings do not wait for its last.
     pub inputs: Vec<Inputs>,
+    /// Answers go as they come, so that a slow device's first readings do not wait for its last.
+    /// A link polls only for scans and commands, so few can gather here.
+    polled: mpsc::Sender<Polled>,
     is_writing: AtomicBool,
     /// The last command that the link has taken. It never takes one twice.
     taken: AtomicU64,
@@ -251,8 +199,11 @@ pub struct Mailbox {
 pub struct Writing(Arc<Mailbox>);
 
 impl Mailbox {
-    pub fn new(device: &Device, used: &[PointId], drive_waker: Waker) -> Self {
+    /// Also gives the drive thread's end of the readings.
+    pub fn new(device: &Device, used: &[PointId], drive_waker: Waker) -> (Arc<Self>, Readings) {
         let inputs = Inputs::all_of(device, used);
+        let (polled, answers) = mpsc::channel();
+        let readings = Readings::new(&inputs, answers);
         let first = if device.has_one_connection { Proof::Untried } else { Proof::Failed };
         let unheard = Report {
             read_backs: 0,
@@ -267,17 +218,19 @@ impl Mailbox {
             command_takes: Duration::ZERO,
             cut_short: 0,
         };
-        Self {
+        let mailbox = Self {
             orders: ArcSwap::default(),
             report: ArcSwap::from_pointee(unheard),
             inputs,
+            polled,
             is_writing: AtomicBool::new(false),
             taken: AtomicU64::new(0),
             news: Notify::new(),
             is_relieved: AtomicBool::new(false),
             heir: Mutex::new(None),
             drive_waker,
-        }
+        };
+        (Arc::new(mailbox), readings)
     }
 
     /// The link sees them at its next request, or once its thread is woken.
@@ -291,6 +244,11 @@ impl Mailbox {
 
     pub fn file(&self, report: Report) {
         self.report.store(Arc::new(report));
+    }
+
+    /// Nobody listens once a revision has replaced the mailbox.
+    pub fn tell(&self, polled: Polled) {
+        _ = self.polled.send(polled);
     }
 
     pub fn report(&self) -> Arc<Report> {

@@ -17,6 +17,7 @@ mod link;
 mod mailbox;
 #[cfg(test)]
 mod rack_tests;
+mod readings;
 mod refusals;
 mod remote;
 mod retired;
@@ -212,7 +213,7 @@ impl Modbus {
         for (config, as_filed) in configs.into_iter().zip(&ours.devices) {
             let pause_among = |all| as_filed.longest_pause(all, line.timing.cycle);
             let times = (line.timing, pause_among(&ours.devices).max(pause_among(former)));
-            let mailbox = Arc::new(Mailbox::new(&config, &ours.inputs, self.drive_waker.clone()));
+            let (mailbox, readings) = Mailbox::new(&config, &ours.inputs, self.drive_waker.clone());
             let connection =
                 Connection::new(config.clone(), self.servers.of(&config, self.servers.caller))?;
             self.owners.extend(config.outputs.iter().map(|&(position, _)| (position, links.len())));
@@ -221,7 +222,7 @@ impl Modbus {
                 warrant: self.warrant.clone(),
                 ..Orders::default()
             };
-            self.devices.push(Remote::new(config.clone(), mailbox.clone(), orders));
+            self.devices.push(Remote::new(config.clone(), mailbox.clone(), readings, orders));
             links.push((Link::new(config, actuators, &modulated, times, mailbox), connection));
         }
         self.list_mailboxes();
@@ -253,8 +254,7 @@ impl Modbus {
         if self.were_silent.contains(&(device.address.clone(), device.unit_id)) {
             connection.presume_dead();
         }
-        let permits =
-            self.pairing.map(|_| Mailbox::new(&left, &[], self.drive_waker.clone()).into());
+        let permits = self.pairing.map(|_| Mailbox::new(&left, &[], self.drive_waker.clone()).0);
         let retirement =
             Arc::new(Retirement::new(debt, device.turn, stays.is_some(), self.timing, permits));
         self.retirements.push(retirement.clone());
@@ -429,6 +429,7 @@ impl Io for Modbus {
         let Timing { max_input_age, cycle, .. } = self.timing;
         for device in &mut self.devices {
             let found = device.take_report(is_called, max_input_age);
+            device.readings.catch_up();
             is_early |= is_called && !device.is_fresh(&device.report, max_input_age);
             lost.extend(&device.report.lost);
             if duty != Some(Duty::Spare) {

@@ -3,21 +3,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::modbus::{Device, Sensors};
+use baton_model::modbus::Device;
 use baton_model::{
     Access, Deadline, DeviceFault, Duty, Finding, Found, PointId, Proof, Renumbering,
 };
 use baton_os::clock::{deadline_in, moment, since};
 
 use super::mailbox::{Mailbox, Orders, Output, Report};
+use super::readings::{Freshness, Readings};
 use super::revision::{Heir, Places};
 
 /// A device is slow once this many scans have found a reading too old, with no long spell between
 /// them. A lost request or a stall of the gateway accounts for fewer.
 const MOST_LATE_SCANS: u32 = 5;
 const LATE_SCANS_APART: Duration = Duration::from_secs(5);
-/// No reading has these bits, so the first one is always a change.
-const UNTOLD: f32 = f32::from_bits(u32::MAX);
 
 pub struct Remote {
     pub config: Arc<Device>,
@@ -25,7 +24,7 @@ pub struct Remote {
     pub orders: Orders,
     /// What the last scan was told of the outputs, and what it made of each input.
     pub report: Arc<Report>,
-    readings: Vec<f32>,
+    pub readings: Readings,
     /// The last read-back that the gateway was told of, if there has been news since that it was not.
     untold_since: Option<u64>,
     /// Of the readings that control uses and the last scan found good, when the oldest was asked for.
@@ -37,11 +36,16 @@ pub struct Remote {
 }
 
 impl Remote {
-    pub fn new(config: Arc<Device>, mailbox: Arc<Mailbox>, orders: Orders) -> Self {
+    pub fn new(
+        config: Arc<Device>,
+        mailbox: Arc<Mailbox>,
+        readings: Readings,
+        orders: Orders,
+    ) -> Self {
         mailbox.order(&orders);
         Self {
             report: mailbox.report(),
-            readings: vec![UNTOLD; config.inputs.count()],
+            readings,
             untold_since: None,
             oldest_reading: None,
             late_scans: None,
@@ -54,8 +58,7 @@ impl Remote {
 
     /// What was last published is the partner's, so the next scans tell of every sensor.
     pub fn note_call(&mut self) {
-        self.readings.fill(UNTOLD);
-        self.mailbox.inputs.iter().for_each(|block| block.readings.store(None));
+        self.readings.forget();
         (self.called_at, self.late_scans) = (Some(moment()), None);
     }
 
@@ -99,11 +102,11 @@ impl Remote {
     }
 
     /// Goes on from what the last revision knew of the device. `back` leads to its sensors' ids.
-    pub fn inherit(&mut self, old: &Self, places: &Places, back: &Renumbering) {
+    pub fn inherit(&mut self, old: &mut Self, places: &Places, back: &Renumbering) {
         let renumbered = |report: &Report| report.renumbered(&self.config, places);
         self.mailbox.file(renumbered(&old.mailbox.report()));
         self.report = renumbered(&old.report).into();
-        self.mailbox.inherit_readings(&old.mailbox, back);
+        self.readings.inherit(&self.mailbox.inputs, (&mut old.readings, &old.mailbox.inputs), back);
         let was_confirmed = old.orders.warrant.was_confirmed();
         let retreats =
             places.keys(old.orders.retreats.clone().into_iter().filter(|_| was_confirmed));
@@ -147,48 +150,17 @@ impl Remote {
     }
 
     pub fn read(&mut self, max_input_age: Duration, changed: &mut Vec<(PointId, f32)>) {
-        let (good_for, mut used, mut is_late) =
-            (self.config.good_for(max_input_age), vec![], false);
-        // A spare that is called reads what control uses first. The rest is not bad for having to wait.
+        let good_for = self.config.good_for(max_input_age);
+        // A spare that is called reads what control uses first.
         let is_catching_up = self.called_at.is_some_and(|at| since(at) <= good_for);
-        for block in &self.mailbox.inputs {
-            let mut answer = block.readings.load_full();
-            is_late |= answer.take_if(|answer| since(answer.asked_at) > good_for).is_some();
-            used.extend(answer.as_ref().filter(|_| block.is_used).map(|it| it.asked_at));
-            if answer.is_none() && is_catching_up && !block.is_used {
-                continue;
-            }
-            let told = &mut self.readings[block.channels.clone()];
-            match answer {
-                Some(answer) => tell_changes(&block.sensors, told, &answer.values, changed),
-                None => tell_changes(&block.sensors, told, &vec![f32::NAN; told.len()], changed),
-            }
-        }
-        self.oldest_reading = used.into_iter().max_by_key(|&asked_at| since(asked_at));
+        let Freshness { oldest_used, is_any_late } =
+            self.readings.tell(&self.mailbox.inputs, (good_for, is_catching_up), changed);
+        self.oldest_reading = oldest_used;
         self.late_scans
             .take_if(|(_, last)| self.report.fault.is_some() || since(*last) > LATE_SCANS_APART);
-        if is_late {
+        if is_any_late {
             let before = self.late_scans.map_or(0, |(count, _)| count);
             self.late_scans = Some((before.saturating_add(1), moment()));
         }
-    }
-}
-
-fn tell_changes(
-    sensors: &Sensors,
-    told: &mut [f32],
-    readings: &[f32],
-    changed: &mut Vec<(PointId, f32)>,
-) {
-    let mut done = 0;
-    for run in sensors.runs() {
-        let pairs = told[done..].iter_mut().zip(&readings[done..]);
-        for (point, (last, &reading)) in run.points.clone().zip(pairs) {
-            if last.to_bits() != reading.to_bits() {
-                *last = reading;
-                changed.push((PointId(point), reading));
-            }
-        }
-        done += run.points.len();
     }
 }

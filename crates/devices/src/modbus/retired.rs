@@ -411,9 +411,9 @@ impl Retirement {
 
 /// Whether the device has no such address, or the safe value there. One that is locked refuses in the same words.
 async fn has_nothing_on(connection: &mut Connection, output: &DrivenOutput) -> bool {
-    match connection.read(&[output.block()], || ()).await.as_deref() {
-        Ok([Ok(words)]) => *words == output.safe_words,
-        Ok([Err(IllegalFunction | IllegalDataAddress)]) => output.seen == Seen::Never,
+    match connection.read(&output.block()).await {
+        Ok(Ok(words)) => words == output.safe_words,
+        Ok(Err(IllegalFunction | IllegalDataAddress)) => output.seen == Seen::Never,
         _ => false,
     }
 }

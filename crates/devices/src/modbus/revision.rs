@@ -64,7 +64,7 @@ impl Modbus {
         }
         let links = self.map(line, gateway, configs, &transition.old.behind(gateway).devices)?;
         for ((mut link, mut connection), device) in links.into_iter().zip(&mut self.devices) {
-            let Some(before) = take_predecessor(&mut old, &device.config) else {
+            let Some(mut before) = take_predecessor(&mut old, &device.config) else {
                 device.ask_for_readings(self.timing.cycle);
                 connection.laps.is_newcomer = true;
                 link.note_that_it_is_new();
@@ -72,7 +72,7 @@ impl Modbus {
                 continue;
             };
             let places = Places::on(&device.config, &positions);
-            device.inherit(&before, &places, &transition.back);
+            device.inherit(&mut before, &places, &transition.back);
             if !device.config.has_the_map_of(&before.config) {
                 link.note_that_it_is_new();
             }

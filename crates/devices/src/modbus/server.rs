@@ -11,14 +11,15 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use baton_model::Deadline;
 use baton_model::modbus::{Bus, Device, Place};
 use baton_os::clock::{deadline_in, left_until, moment};
 use baton_os::threads::Timer;
 use tokio::sync::Mutex;
+use tokio_modbus::bytes::Bytes;
 use tokio_modbus::client::{Client, rtu};
-use tokio_modbus::{ExceptionCode, Request, Response, Slave};
+use tokio_modbus::{ExceptionCode, Request, Slave};
 
 use self::turns::Turns;
 use super::frames;
@@ -246,7 +247,7 @@ impl Wire {
         device: &Device,
         requests: &[Request<'_>],
         timer: &mut Timer,
-    ) -> Result<Vec<Answer<Response>>> {
+    ) -> Result<Vec<Answer<Bytes>>> {
         let mut open = self.open.take().expect("it has been prepared");
         let first_id = self.next_id;
         self.next_id = first_id.wrapping_add(requests.len() as u16);
@@ -261,14 +262,6 @@ impl Wire {
             result = open.call(device, first_id, requests) => result.map_err(|error| self.explain(error)),
             () = timeout => Err(anyhow::anyhow!("no answer came in {:?}", device.timeout)),
         };
-        let result = result.and_then(|answers| {
-            let mut pairs = requests.iter().zip(&answers);
-            ensure!(
-                pairs.all(|(request, answer)| answer.iter().all(|it| is_answer_to(request, it))),
-                "its answer has another address, length or value than the request"
-            );
-            Ok(answers)
-        });
         result.iter().for_each(|_| self.sources.note_answer());
         self.answers = self.answers.saturating_add(requests.len() as u32);
         if result.is_ok() && Some(self.answers) > self.most_answers.max(self.closed_after) {
@@ -321,11 +314,14 @@ impl Open {
         device: &Device,
         first_id: u16,
         requests: &[Request<'_>],
-    ) -> Result<Vec<Answer<Response>>, tokio_modbus::Error> {
+    ) -> Result<Vec<Answer<Bytes>>, tokio_modbus::Error> {
         let (stream, unit) = (self.stream.clone(), device.unit_id);
         let answers = match device.manners.bus {
             Some(_) => {
-                vec![rtu::attach_slave(stream, Slave(unit)).call(requests[0].clone()).await?]
+                match rtu::attach_slave(stream, Slave(unit)).call(requests[0].clone()).await? {
+                    Ok(response) => vec![Ok(frames::data_of(&requests[0], response)?)],
+                    Err(why) => vec![Err(why)],
+                }
             }
             None => frames::exchange(stream, (unit, first_id), requests).await?,
         };
@@ -351,32 +347,4 @@ pub fn is_write(request: &Request<'_>) -> bool {
         request,
         ReadCoils(..) | ReadDiscreteInputs(..) | ReadHoldingRegisters(..) | ReadInputRegisters(..)
     )
-}
-
-/// The library compares only the header and the function.
-fn is_answer_to(request: &Request<'_>, response: &Response) -> bool {
-    use {Request as Q, Response as A};
-    match (request, response) {
-        (Q::ReadHoldingRegisters(_, count), A::ReadHoldingRegisters(words))
-        | (Q::ReadInputRegisters(_, count), A::ReadInputRegisters(words)) => {
-            words.len() == usize::from(*count)
-        }
-        (Q::ReadCoils(_, count), A::ReadCoils(bits))
-        | (Q::ReadDiscreteInputs(_, count), A::ReadDiscreteInputs(bits)) => {
-            bits.len() == usize::from(*count).next_multiple_of(8)
-        }
-        (Q::WriteMultipleRegisters(first, words), A::WriteMultipleRegisters(echo, count)) => {
-            (first, words.len()) == (echo, usize::from(*count))
-        }
-        (Q::WriteMultipleCoils(first, bits), A::WriteMultipleCoils(echo, count)) => {
-            (first, bits.len()) == (echo, usize::from(*count))
-        }
-        (Q::WriteSingleRegister(at, word), A::WriteSingleRegister(echo, echoed)) => {
-            (at, word) == (echo, echoed)
-        }
-        (Q::WriteSingleCoil(at, bit), A::WriteSingleCoil(echo, echoed)) => {
-            (at, bit) == (echo, echoed)
-        }
-        _ => false,
-    }
 }

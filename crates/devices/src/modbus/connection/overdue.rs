@@ -7,11 +7,13 @@ use std::collections::VecDeque;
 
 use tokio_modbus::Request;
 
+use crate::modbus::frames::shape;
+
 /// No unit keeps more requests than this waiting, besides one batch.
 const MOST_KEPT: usize = 8;
 
 /// A function, and the bytes that a read gives.
-type Shape = (u8, u16);
+type Shape = (u8, usize);
 
 pub struct Overdue {
     /// Oldest first. `None` stands for whatever an earlier process, or the partner, had asked.
@@ -43,7 +45,9 @@ impl Overdue {
     }
 
     pub fn note_sent(&mut self, request: &Request<'_>) {
-        self.shapes.drain(..self.shapes.len().saturating_sub(self.most - 1));
+        while self.shapes.len() >= self.most {
+            self.shapes.pop_front();
+        }
         self.shapes.push_back(Some(shape(request)));
     }
 
@@ -139,14 +143,4 @@ fn made_up(read: &Request<'_>) -> [Request<'static>; 2] {
         }
         _ => unreachable!("a write's answer names its addresses"),
     }
-}
-
-fn shape(request: &Request<'_>) -> Shape {
-    use Request::*;
-    let bytes = match *request {
-        ReadCoils(_, count) | ReadDiscreteInputs(_, count) => count.div_ceil(8),
-        ReadHoldingRegisters(_, count) | ReadInputRegisters(_, count) => count * 2,
-        _ => 0,
-    };
-    (request.function_code().value(), bytes)
 }

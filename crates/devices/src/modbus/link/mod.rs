@@ -55,6 +55,8 @@ pub struct Link {
     /// That for which it last made a round, and how long its poll took.
     polled_for: Round,
     poll_took: Duration,
+    /// For each request for inputs: when its last answer was asked for, if that is good.
+    asked_at: Vec<Option<Deadline>>,
     /// When the last round began.
     round_at: Deadline,
     beat: Beat,
@@ -108,6 +110,7 @@ impl Link {
             reach: Reach::Silent,
             polled_for: Round::default(),
             poll_took: Duration::ZERO,
+            asked_at: vec![None; mailbox.inputs.len()],
             round_at: moment(),
             beat: Beat::any(),
             last_beat_taken: None,
@@ -348,7 +351,7 @@ impl Link {
         };
         if self.reach == Reach::Silent && !has_answered {
             self.note_absence();
-            self.mailbox.inputs.iter().for_each(|block| block.readings.store(None));
+            self.lose_the_readings();
         }
         if !std::mem::replace(&mut self.is_down, true) {
             let Device { name, address, .. } = &*self.device;

@@ -1,13 +1,13 @@
 //! The reading of a device's sensors.
 
-use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use baton_os::clock::{moment, since};
 
 use super::Link;
 use crate::modbus::connection::Connection;
-use crate::modbus::mailbox::{Inputs, Readings};
+use crate::modbus::readings::{Inputs, Polled};
 
 impl Link {
     pub(super) async fn poll(&mut self, connection: &mut Connection) -> Result<()> {
@@ -38,17 +38,30 @@ impl Link {
     }
 
     async fn read_inputs(&mut self, connection: &mut Connection, which: &[usize]) -> Result<()> {
-        let (mailbox, asked_at) = (self.mailbox.clone(), moment());
-        let blocks: Vec<_> = which.iter().map(|&at| mailbox.inputs[at].request()).collect();
+        let asked_at = moment();
+        let blocks: Vec<_> = which.iter().map(|&at| self.mailbox.inputs[at].request()).collect();
         let answers = self.read_together(connection, &blocks).await?;
+        let mut polled = Vec::with_capacity(which.len());
         for ((&at, block), answer) in which.iter().zip(&blocks).zip(answers) {
             self.refusals.note_read(block, &answer);
-            let inputs = &mailbox.inputs[at];
-            let readings =
-                |words: Vec<_>| Readings { values: inputs.decode(&words), words, asked_at };
-            inputs.readings.store(answer.ok().map(readings).map(Arc::new));
+            self.asked_at[at] = answer.is_ok().then_some(asked_at);
+            polled.push((at, answer.ok()));
         }
+        self.mailbox.tell(Polled::Answers(asked_at, polled));
         Ok(())
+    }
+
+    /// Makes every sensor bad.
+    pub(super) fn lose_the_readings(&mut self) {
+        self.asked_at.fill(None);
+        self.mailbox.tell(Polled::Lost);
+    }
+
+    /// Which request for inputs has the oldest good answer, and its age.
+    pub(super) fn oldest_readings(&self) -> Option<(usize, Duration)> {
+        let now = moment();
+        let ages = self.asked_at.iter().enumerate();
+        ages.filter_map(|(at, &asked_at)| Some((at, now.after(asked_at?)))).max_by_key(|it| it.1)
     }
 
     /// Keeps a command of many requests from letting the sensors go bad.
@@ -56,11 +69,9 @@ impl Link {
         &mut self,
         connection: &mut Connection,
     ) -> Result<()> {
-        let ages = self.mailbox.inputs.iter().map(Inputs::age);
-        let oldest = ages.enumerate().max_by_key(|&(_, age)| age);
-        match oldest.filter(|&(_, age)| age > Some(self.timing.cycle)) {
-            Some((at, _)) => self.read_inputs(connection, &[at]).await,
-            None => Ok(()),
+        match self.oldest_readings() {
+            Some((at, age)) if age > self.timing.cycle => self.read_inputs(connection, &[at]).await,
+            _ => Ok(()),
         }
     }
 }

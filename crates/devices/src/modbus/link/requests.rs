@@ -4,6 +4,7 @@ use anyhow::Result;
 use baton_model::Deadline;
 use baton_model::modbus::{FEED_WITHIN_CYCLES, Table};
 use baton_os::clock::{left_until, moment};
+use tokio_modbus::bytes::Bytes;
 
 use super::Link;
 use crate::modbus::channels::Block;
@@ -38,16 +39,18 @@ impl Link {
         connection: &mut Connection,
         block: &Block<'_, T>,
     ) -> Result<Answer<Vec<u16>>> {
-        Ok(self.read_together(connection, std::slice::from_ref(block)).await?.remove(0))
+        let answer = self.read_together(connection, std::slice::from_ref(block)).await?.remove(0);
+        Ok(answer.map(|data| block.words(&data)))
     }
 
     pub(super) async fn read_together<T>(
         &mut self,
         connection: &mut Connection,
         blocks: &[Block<'_, T>],
-    ) -> Result<Vec<Answer<Vec<u16>>>> {
+    ) -> Result<Vec<Answer<Bytes>>> {
         let mut sent = moment();
-        let answers = connection.read(blocks, || sent = self.knowledge.begin_request()).await?;
+        let answers =
+            connection.read_data(blocks, || sent = self.knowledge.begin_request()).await?;
         if answers.iter().any(Result::is_ok) {
             self.note_served(sent);
         }

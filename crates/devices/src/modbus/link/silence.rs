@@ -181,7 +181,7 @@ impl Link {
         tracing::error!("device {} {why} until the copies confirm this gateway", self.device.name);
         connection.close().await;
         self.knowledge.doubt();
-        self.mailbox.inputs.iter().for_each(|block| block.readings.store(None));
+        self.lose_the_readings();
         (self.reach, self.is_down) = (Reach::Silent, true);
         self.report();
     }

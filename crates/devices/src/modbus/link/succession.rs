@@ -6,6 +6,7 @@ use crate::modbus::revision::Heir;
 
 impl Link {
     pub(super) fn give_way(self, old_connection: Connection, heir: Heir) -> (Self, Connection) {
+        let oldest = self.oldest_readings().and_then(|(at, _)| self.asked_at[at]);
         let Heir { link, mut connection, places } = heir;
         let Self {
             device, timing, mailbox, mut knowledge, refusals, fallbacks, dosed, unread, ..
@@ -26,6 +27,7 @@ impl Link {
             refusals: if has_the_same_map { self.refusals } else { refusals },
             owed: places.keys(self.owed.into_iter().filter(|_| is_confirmed)),
             watch: self.watch.filter(|_| is_confirmed).map(|it| it.renumbered(&places)),
+            asked_at: vec![oldest; mailbox.inputs.len()],
             device,
             timing,
             mailbox,

@@ -13,7 +13,7 @@ use super::Link;
 use super::requests::{Purpose, Written};
 use crate::modbus::channels::{self, Block};
 use crate::modbus::connection::Connection;
-use crate::modbus::mailbox::{Command, Inputs, Orders};
+use crate::modbus::mailbox::{Command, Orders};
 
 /// A lease that merely runs out costs a timeout's worth of commands. This many cycles more is a fault.
 const MOST_MISSED_CYCLES: u32 = 2;
@@ -233,9 +233,8 @@ impl Link {
             return Ok(());
         }
         let device = self.device.clone();
-        let ages = self.mailbox.inputs.iter().filter_map(Inputs::age);
-        let renewed_at_age =
-            ages.max().unwrap_or_default() + since(self.written_at) * 2 + self.poll_took;
+        let age = self.oldest_readings().map_or(Duration::ZERO, |(_, age)| age);
+        let renewed_at_age = age + since(self.written_at) * 2 + self.poll_took;
         let is_idle = !device.outputs.iter().any(|&(at, _)| self.knowledge.is_running(at));
         let has_time = is_idle || renewed_at_age <= device.good_for(self.timing.max_input_age);
         if !has_time && commands < SURVEY_AT_LEAST_EVERY_COMMANDS {
