@@ -1,6 +1,6 @@
 //! Something for each of a device's outputs, by its position at the gateway.
 
-use std::ops::Index;
+use std::ops::{Index, IndexMut};
 
 /// A sorted list. A command looks each output up some thirty times, and a device's positions mostly
 /// have no gaps, so a look-up first tries the place that this would give it.
@@ -34,6 +34,7 @@ impl<T> ByPosition<T> {
         self.0.iter()
     }
 
+    #[inline]
     fn find(&self, position: usize) -> Result<usize, usize> {
         let guess = position.wrapping_sub(self.0.first().map_or(0, |it| it.0));
         match self.0.get(guess) {
@@ -54,6 +55,22 @@ impl<T> Index<usize> for ByPosition<T> {
 
     fn index(&self, position: usize) -> &T {
         self.get(position).expect("the output is this device's")
+    }
+}
+
+impl<T> IndexMut<usize> for ByPosition<T> {
+    fn index_mut(&mut self, position: usize) -> &mut T {
+        let at = self.find(position).expect("the output is this device's");
+        &mut self.0[at].1
+    }
+}
+
+impl<T> IntoIterator for ByPosition<T> {
+    type Item = (usize, T);
+    type IntoIter = std::vec::IntoIter<(usize, T)>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.into_iter()
     }
 }
 

@@ -1,10 +1,12 @@
 //! What readings say of writes that a device has acknowledged.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_model::{Deadline, DeviceFault, ROUNDING};
 use baton_os::clock::{moment, since};
+
+use super::by_position::ByPosition;
 
 /// A dose's move that has not shown is looked for this often, for as long as the dose can still be on time.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
@@ -79,8 +81,8 @@ impl Evidence {
 pub struct Stuck {
     /// Those that were last read far from where they were put, by position.
     far: BTreeMap<usize, Standstill>,
-    /// Those that have been written since they were last read where they were put.
-    written: BTreeSet<usize>,
+    /// Whether each has been written since it was last read where it was put.
+    is_written: ByPosition<bool>,
 }
 
 struct Standstill {
@@ -98,20 +100,20 @@ impl Stuck {
         let distance = |at: Option<f32>| at.map_or(f32::INFINITY, |at| (at - given).abs());
         let before = self.far.remove(&position);
         if distance(found) <= STUCK_BEYOND {
-            self.written.remove(&position);
+            self.is_written.modify(position, |it| *it = false);
             return;
         }
         let before = before.filter(|it| {
             it.at.is_some() == found.is_some() && distance(found) + ROUNDING >= distance(it.at)
         });
         let (at, began) = before.map_or((found, moment()), |it| (it.at, it.began));
-        let was_written = self.written.contains(&position);
+        let was_written = self.is_written.get(position) == Some(&true);
         self.far.insert(position, Standstill { at, began, lasted: since(began), was_written });
     }
 
     /// An output that has been told to stand where it was read may have moved since.
     pub fn note_given(&mut self, position: usize, given: f32) {
-        self.written.insert(position);
+        self.is_written.insert(position, true);
         let at = self.far.get(&position).and_then(|it| it.at);
         if at.is_some_and(|at| (at - given).abs() <= STUCK_BEYOND) {
             self.far.remove(&position);
@@ -119,7 +121,7 @@ impl Stuck {
     }
 
     pub fn renumbered(self, places: &super::revision::Places) -> Self {
-        Self { far: places.keys(self.far), written: places.of(self.written) }
+        Self { far: places.keys(self.far), is_written: places.keys(self.is_written) }
     }
 
     /// Whether its last reading was no position.

@@ -43,9 +43,26 @@ struct Wiring {
     off: f32,
     /// Where a stop leaves it. That is `off`, except for a dose whose rest is not its safe value.
     rest: f32,
+    /// What those two read back as.
+    reads_off: f32,
+    reads_at_rest: f32,
     /// Whether a loop moves it. Anything else may be a switch.
     modulates: bool,
     is_dosed: bool,
+}
+
+/// What the link remembers of an output, and does not report.
+#[derive(Default)]
+struct Notes {
+    /// What the value of its last move reads back as.
+    given: f32,
+    /// Whether it has been read as running since it was last safe. Only then can it be seen at once to have stopped.
+    is_seen_running: bool,
+    /// If it has been read since it was started: whether any reading was away from rest.
+    has_left_rest: Option<bool>,
+    /// Whether it was last read elsewhere than it was put, though it had not stopped.
+    is_astray: bool,
+    replaced: lag::Replaced,
 }
 
 pub struct Knowledge {
@@ -59,19 +76,14 @@ pub struct Knowledge {
     fed_at: Option<Deadline>,
     /// When the outputs were last known to stand as `outputs` has them.
     seen_at: Deadline,
+    /// When the device's last answer came, which dates all that is learnt from it.
+    answered_at: Deadline,
     pub outputs: ByPosition<Output>,
+    notes: ByPosition<Notes>,
     /// The values of failed writes, which may have been applied all the same.
     attempted: BTreeMap<usize, f32>,
-    replaced: lag::Replaced,
     /// It may until it has been seen to show a move at once, and again after any reading that lags.
     pub may_lag: bool,
-    /// The outputs that have been read as running since they were last safe. Only these can be seen
-    /// at once to have stopped.
-    seen_running: BTreeSet<usize>,
-    /// Of those that have been read since they were started: whether any reading was away from rest.
-    has_left_rest: BTreeMap<usize, bool>,
-    /// The outputs that were last read elsewhere than they were put, though they had not stopped.
-    astray: BTreeSet<usize>,
     /// The switches that read as running though they are put off: since when, and for how long.
     running_on: BTreeMap<usize, (Deadline, Duration)>,
     /// For the doses that are open, or whose end no reading has shown yet.
@@ -92,7 +104,8 @@ impl Knowledge {
             let (safe, off) = (actuator.safe, actuator.fallback().unwrap_or(0.0));
             let rest = if actuator.actions { actuator.rest } else { off };
             let (modulates, is_dosed) = (modulated.contains(&at), actuator.actions);
-            (at, Wiring { channel, safe, off, rest, modulates, is_dosed })
+            let [reads_off, reads_at_rest] = [off, rest].map(|it| rounded(&channel, it));
+            (at, Wiring { channel, safe, off, rest, reads_off, reads_at_rest, modulates, is_dosed })
         };
         Self {
             longest_pause,
@@ -101,13 +114,11 @@ impl Knowledge {
             certainty: Certainty::Doubt,
             fed_at: None,
             seen_at: moment(),
+            answered_at: moment(),
             outputs: ByPosition::default(),
+            notes: device.outputs.iter().map(|&(at, _)| (at, Notes::default())).collect(),
             attempted: BTreeMap::new(),
-            replaced: lag::Replaced::new(),
             may_lag: true,
-            seen_running: BTreeSet::new(),
-            has_left_rest: BTreeMap::new(),
-            astray: BTreeSet::new(),
             running_on: BTreeMap::new(),
             evidence: BTreeMap::new(),
             stuck: Stuck::default(),
@@ -148,7 +159,7 @@ impl Knowledge {
 
     /// Whether an output was left so far from off, as its device has the two, that a stop would show.
     pub fn is_running(&self, position: usize) -> bool {
-        self.was_left_far_from(position, self.wiring[position].off)
+        self.was_left_far_from(position, self.wiring[position].reads_off)
     }
 
     /// Whether it is a switch that has been put off, and has yet to be read as off.
@@ -161,6 +172,10 @@ impl Knowledge {
         self.running_on.get(&position).is_some_and(|&(_, lasted)| lasted > SHOWN_WITHIN)
     }
 
+    pub fn ignores_any_stop(&self) -> bool {
+        self.running_on.keys().any(|&position| self.ignores_its_stop(position))
+    }
+
     /// Whether it was left running or dosing, at just this value.
     pub fn runs_at(&self, position: usize, value: f32) -> bool {
         (self.is_running(position) || self.is_dosing(position))
@@ -168,12 +183,12 @@ impl Knowledge {
     }
 
     pub fn is_seen_running(&self, position: usize) -> bool {
-        self.seen_running.contains(&position)
-            || self.is_dosing(position) && self.has_left_rest.get(&position) == Some(&true)
+        let Notes { is_seen_running, has_left_rest, .. } = self.notes[position];
+        is_seen_running || self.is_dosing(position) && has_left_rest == Some(true)
     }
 
     pub fn is_astray(&self, position: usize) -> bool {
-        self.astray.contains(&position)
+        self.notes[position].is_astray
     }
 
     /// Whether it takes doses, and was left away from its rest.
@@ -183,8 +198,8 @@ impl Knowledge {
 
     /// Whether this value would open a dose.
     pub fn is_a_dose(&self, position: usize, value: f32) -> bool {
-        let Wiring { channel, rest, is_dosed, .. } = &self.wiring[position];
-        *is_dosed && rounded(channel, value) != rounded(channel, *rest)
+        let Wiring { reads_at_rest, is_dosed, .. } = self.wiring[position];
+        is_dosed && self.rounded(position, value) != reads_at_rest
     }
 
     /// The doses that are to be read without waiting for a command, and how soon.
@@ -203,14 +218,14 @@ impl Knowledge {
         self.note_standing(position, found);
         self.date_move(position, found);
         let Some(found) = found else { return self.note_no_position(position) };
-        self.astray.remove(&position);
+        self.notes[position].is_astray = false;
         let Some(output) = self.outputs.get(position) else { return };
         let Move { value, latest, .. } = output.last_move;
         let (modulates, lags) = (self.modulates(position), self.lags(position, found));
         let (is_running, is_started) = (self.is_running(position), self.is_started(position));
         if is_started {
             let is_at_rest = self.is_at_rest(position, value, found);
-            let has_left_rest = self.has_left_rest.entry(position).or_default();
+            let has_left_rest = self.notes[position].has_left_rest.get_or_insert_default();
             *has_left_rest |= !is_at_rest;
             if *has_left_rest && is_at_rest && self.is_dosing(position) {
                 self.doubt();
@@ -221,9 +236,9 @@ impl Knowledge {
             self.note_stop(position, is_elsewhere && !modulates || self.lacks_its_end(position));
         }
         if !(is_running && self.is_off(position, found)) {
-            self.seen_running.extend(is_running.then_some(position));
-            self.astray.extend((!self.explains(position, value, found)).then_some(position));
-        } else if self.seen_running.contains(&position) && !lags || since(latest) > SHOWN_WITHIN {
+            self.notes[position].is_seen_running |= is_running;
+            self.notes[position].is_astray = !self.explains(position, value, found);
+        } else if self.notes[position].is_seen_running && !lags || since(latest) > SHOWN_WITHIN {
             self.doubt();
         }
     }
@@ -232,7 +247,7 @@ impl Knowledge {
     fn note_no_position(&mut self, position: usize) {
         let Some(output) = self.outputs.get(position) else { return };
         if !self.is_running(position) && !self.is_dosing(position) {
-            self.astray.insert(position);
+            self.notes[position].is_astray = true;
             self.note_stop(position, self.is_stopping(position));
         } else if self.is_seen_running(position) || since(output.last_move.latest) > SHOWN_WITHIN {
             self.doubt();
@@ -242,6 +257,9 @@ impl Knowledge {
     /// Readings change a dose's verdict, and not when it is ended. So a device that is only slow
     /// to show writes gives the right amount.
     fn date_move(&mut self, position: usize, found: Option<f32>) {
+        if !self.evidence.contains_key(&position) {
+            return;
+        }
         let Some(found) = found else {
             self.evidence.entry(position).and_modify(|it| it.note(false));
             return;
@@ -294,6 +312,11 @@ impl Knowledge {
         sent
     }
 
+    /// An answer has just come.
+    pub fn note_answer(&mut self) {
+        self.answered_at = moment();
+    }
+
     pub fn note_fed(&mut self, sent: Deadline) {
         self.fed_at = Some(sent);
         if self.certainty == Certainty::Sure {
@@ -311,10 +334,10 @@ impl Knowledge {
         }
         before.into_iter().for_each(|before| self.note_replaced(position, before.value));
         // What was only ever read at rest, or was rounded to it, is not known to have run at all.
-        let Wiring { rest, modulates, .. } = self.wiring[position];
+        let Wiring { rest, reads_at_rest, modulates, .. } = self.wiring[position];
         let has_not_run = |before: &Move<_>| {
-            self.has_left_rest.get(&position) == Some(&false)
-                || self.rounded(position, before.value) == self.rounded(position, rest)
+            self.notes[position].has_left_rest == Some(false)
+                || self.rounded(position, before.value) == reads_at_rest
         };
         let in_vain = before.filter(|before| value == rest && has_not_run(before));
         let earliest = if is_blind { self.seen_at } else { sent };
@@ -373,7 +396,7 @@ impl Knowledge {
                 let value = self.safe(at).filter(|_| self.is_safe(at, found)).unwrap_or(found);
                 self.note_move(at, value, self.seen_at);
                 self.note_upset(at);
-                self.replaced.remove(&at);
+                self.notes[at].replaced.clear();
             }
             self.date_move(at, reading);
             self.note_standing(at, reading);
@@ -381,11 +404,7 @@ impl Knowledge {
                 self.note_stray(at, value);
             }
             let is_presumed = reading != Some(found);
-            if is_presumed && !lagging.contains(&at) {
-                self.astray.insert(at)
-            } else {
-                self.astray.remove(&at)
-            };
+            self.notes[at].is_astray = is_presumed && !lagging.contains(&at);
             self.note_stop(at, self.lacks_its_end(at) || is_presumed && self.is_stopping(at));
         }
         self.seen_at = began;
@@ -451,29 +470,32 @@ impl Knowledge {
         // A dose is known to have lasted from its opening's `latest` to its end's `earliest`.
         let earliest =
             self.evidence.remove(&position).map_or(earliest, |it| it.counts_until(earliest));
-        let last_move = Move { value, earliest, latest: moment(), stray };
+        let last_move = Move { value, earliest, latest: self.answered_at, stray };
+        self.notes[position].given = rounded(&self.wiring[position].channel, value);
         self.outputs.insert(position, Output { last_move, upset_at, is_stopping: false });
         self.running_on.remove(&position);
         if !self.is_running(position) {
-            self.seen_running.remove(&position);
+            self.notes[position].is_seen_running = false;
         }
         if !self.is_started(position) {
-            self.has_left_rest.remove(&position);
+            self.notes[position].has_left_rest = None;
         }
     }
 
     pub fn rounded(&self, position: usize, value: f32) -> f32 {
+        if self.value(position) == Some(value) {
+            return self.notes[position].given;
+        }
         rounded(&self.wiring[position].channel, value)
     }
 
     fn is_started(&self, position: usize) -> bool {
-        self.is_dosing(position) || self.was_left_far_from(position, self.wiring[position].rest)
+        self.is_dosing(position)
+            || self.was_left_far_from(position, self.wiring[position].reads_at_rest)
     }
 
-    fn was_left_far_from(&self, position: usize, place: f32) -> bool {
-        let channel = &self.wiring[position].channel;
-        let is_far = |value| (rounded(channel, value) - rounded(channel, place)).abs() > ROUNDING;
-        self.value(position).is_some_and(is_far)
+    fn was_left_far_from(&self, position: usize, reading: f32) -> bool {
+        self.value(position).is_some() && (self.notes[position].given - reading).abs() > ROUNDING
     }
 
     /// Whether a device that was given `value` could read it back as `found`.
@@ -487,8 +509,7 @@ impl Knowledge {
     /// Whether an output that was given `value` reads as at rest. The faintest doses are within the
     /// margin for that, so they go by which of the two is nearer.
     fn is_at_rest(&self, position: usize, value: f32, found: f32) -> bool {
-        let Wiring { channel, rest, .. } = &self.wiring[position];
-        let [given, rest] = [value, *rest].map(|it| rounded(channel, it));
+        let (given, rest) = (self.rounded(position, value), self.wiring[position].reads_at_rest);
         let is_faint_dose =
             stands_safe(given, rest) && (found - given).abs() < (found - rest).abs();
         stands_safe(found, rest) && !is_faint_dose
@@ -499,7 +520,6 @@ impl Knowledge {
     }
 
     fn is_off(&self, position: usize, found: f32) -> bool {
-        let Wiring { channel, off, .. } = &self.wiring[position];
-        stands_safe(found, rounded(channel, *off))
+        stands_safe(found, self.wiring[position].reads_off)
     }
 }

@@ -46,6 +46,7 @@ use baton_os::threads::{self, Waker, Wakeups};
 use baton_os::tripwire::DeadMansSwitch;
 use tokio::runtime::{Builder, Handle};
 
+use self::by_position::ByPosition;
 use self::connection::Connection;
 pub use self::connection::read_device;
 pub use self::heartbeat::Beat;
@@ -76,7 +77,7 @@ const STARVE_FOR_HOLDS: u32 = 2;
 pub struct Modbus {
     devices: Vec<Remote>,
     /// By position: which of the devices has each actuator.
-    owners: BTreeMap<usize, usize>,
+    owners: ByPosition<usize>,
     outputs: Vec<f32>,
     /// By position: the safe value of each actuator that a phase times.
     feeds: BTreeMap<usize, f32>,
@@ -130,7 +131,7 @@ impl Modbus {
         let mut modbus = Self {
             findings: Vec::new(),
             devices: Vec::new(),
-            owners: BTreeMap::new(),
+            owners: ByPosition::default(),
             outputs: Vec::new(),
             feeds: BTreeMap::new(),
             permit: None,
@@ -206,7 +207,7 @@ impl Modbus {
         let _timers_are_its_own = self.runtime.enter();
         let position = |it: &Leg| it.actuator.index().checked_sub(ours.actuators.start.into());
         let modulated = line.loops.iter().flat_map(legs).filter_map(position).collect();
-        (self.devices, self.owners, self.timing) = (Vec::new(), BTreeMap::new(), line.timing);
+        (self.devices, self.owners, self.timing) = (Vec::new(), ByPosition::default(), line.timing);
         self.outputs = actuators.iter().map(|actuator| actuator.rest).collect();
         self.feeds = feeds_of(line, gateway);
         let mut links = Vec::new();
@@ -216,7 +217,9 @@ impl Modbus {
             let (mailbox, readings) = Mailbox::new(&config, &ours.inputs, self.drive_waker.clone());
             let connection =
                 Connection::new(config.clone(), self.servers.of(&config, self.servers.caller))?;
-            self.owners.extend(config.outputs.iter().map(|&(position, _)| (position, links.len())));
+            for &(position, _) in &config.outputs {
+                self.owners.insert(position, links.len());
+            }
             let orders = Orders {
                 pairing: self.pairing,
                 warrant: self.warrant.clone(),
@@ -297,7 +300,7 @@ impl Modbus {
     fn unconfirmed_feeds(&self) -> Vec<usize> {
         let mut positions = Vec::new();
         for (&position, &safe) in &self.feeds {
-            let Some(&owner) = self.owners.get(&position) else { continue };
+            let Some(&owner) = self.owners.get(position) else { continue };
             let Remote { report, orders, .. } = &self.devices[owner];
             let is_shut = stands_safe(self.outputs[position], safe);
             let is_on_its_way =
@@ -475,7 +478,7 @@ impl Io for Modbus {
     }
 
     fn write_one(&mut self, outputs: &[f32], position: usize) {
-        if let Some(&owner) = self.owners.get(&position) {
+        if let Some(&owner) = self.owners.get(position) {
             self.command(owner..owner + 1, outputs);
         }
     }
@@ -499,7 +502,7 @@ impl Io for Modbus {
         let number = self.last_order;
         let mut concerned = BTreeSet::new();
         for &(position, value) in moves {
-            let Some(&owner) = self.owners.get(&position) else { continue };
+            let Some(&owner) = self.owners.get(position) else { continue };
             self.devices[owner].orders.retreats.insert(position, Retreat { number, value });
             concerned.insert(owner);
         }
@@ -512,7 +515,7 @@ impl Io for Modbus {
 
     /// A stop is not told until the device has shown it, so that a dose that runs on is never `done`.
     fn last_move(&self, position: usize) -> Option<Move<Deadline>> {
-        let output = self.devices[*self.owners.get(&position)?].mailbox.output(position)?;
+        let output = self.devices[*self.owners.get(position)?].mailbox.output(position)?;
         (!output.is_stopping).then_some(output.last_move)
     }
 
@@ -603,6 +606,8 @@ impl Io for Modbus {
     }
 
     fn set_turn(&mut self, epoch: Epoch, turn: u32) {
-        self.change_pairing(|pairing| pairing.turn = (epoch, turn));
+        if self.pairing.is_some_and(|it| it.turn != (epoch, turn)) {
+            self.change_pairing(|pairing| pairing.turn = (epoch, turn));
+        }
     }
 }

@@ -95,6 +95,10 @@ impl Refusals {
         !self.reads.is_empty()
     }
 
+    pub fn has_failed_writes(&self) -> bool {
+        !self.writes.is_empty() || !self.commands.is_empty()
+    }
+
     pub fn is_refused(&self, output: &Channel) -> bool {
         self.failures(output) >= REFUSED
     }
@@ -132,7 +136,9 @@ fn count<T>(failures: &mut Failures, block: &Block<'_, T>, weight: u32) -> bool 
 }
 
 fn forget<T>(failures: &mut Failures, block: &Block<'_, T>) {
-    failures.extract_if(addresses(block), |_, _| true).for_each(drop);
+    if !failures.is_empty() {
+        failures.extract_if(addresses(block), |_, _| true).for_each(drop);
+    }
 }
 
 fn addresses<T>(block: &Block<'_, T>) -> RangeInclusive<(Table, u16)> {

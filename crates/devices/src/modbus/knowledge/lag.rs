@@ -1,41 +1,38 @@
 //! Where a device that is slow to show its writes may still show an output.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_model::{Deadline, SHOWN_WITHIN};
-use baton_os::clock::{moment, since};
 
 use super::Knowledge;
 
 /// At the usual cycle, the next command's look at an output comes within this time.
 const AT_ONCE: Duration = Duration::from_millis(150);
 
-/// By position and oldest first: the values that acknowledged writes have replaced, and when.
-pub(super) type Replaced = BTreeMap<usize, VecDeque<(f32, Deadline)>>;
+/// Oldest first: the values of an output that acknowledged writes have replaced, and when.
+pub(super) type Replaced = VecDeque<(f32, Deadline)>;
 
 impl Knowledge {
     pub(super) fn note_replaced(&mut self, position: usize, value: f32) {
-        let replaced = self.replaced.entry(position).or_default();
-        replaced.retain(|&(_, at)| since(at) <= SHOWN_WITHIN);
-        replaced.push_back((value, moment()));
+        let (replaced, now) = (&mut self.notes[position].replaced, self.answered_at);
+        replaced.retain(|&(_, at)| now.after(at) <= SHOWN_WITHIN);
+        replaced.push_back((value, now));
     }
 
     /// Takes a reading, and says whether it only lags behind the writes. A device that has shown one never goes back before it.
     pub(super) fn lags(&mut self, position: usize, found: f32) -> bool {
-        let Some(mut replaced) = self.replaced.remove(&position) else { return false };
-        let is_past = |&mut (value, at): &mut _| {
-            since(at) > SHOWN_WITHIN || !self.explains(position, value, found)
-        };
-        let last_past = std::iter::from_fn(|| replaced.pop_front_if(is_past)).last();
-        self.may_lag &= last_past.is_none_or(|(_, at)| since(at) > AT_ONCE);
-        if replaced.is_empty() {
-            return false;
+        while let Some(&(value, at)) = self.notes[position].replaced.front() {
+            let age = self.answered_at.after(at);
+            if age <= SHOWN_WITHIN && self.explains(position, value, found) {
+                let lags = !self.stands_as_put(position, found);
+                self.may_lag |= lags;
+                return lags;
+            }
+            self.may_lag &= age > AT_ONCE;
+            self.notes[position].replaced.pop_front();
         }
-        self.replaced.insert(position, replaced);
-        let lags = !self.stands_as_put(position, found);
-        self.may_lag |= lags;
-        lags
+        false
     }
 
     /// The outputs of a read-back that only lag. None do if another shows that a watchdog or a reset may have been at work.
@@ -68,6 +65,7 @@ impl Knowledge {
 #[cfg(test)]
 mod tests {
     use baton_model::{GatewayId, Line};
+    use baton_os::clock::moment;
 
     use super::*;
 

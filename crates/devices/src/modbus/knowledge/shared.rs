@@ -28,8 +28,7 @@ impl Knowledge {
                 let value = self.safe(at).filter(|_| self.is_safe(at, found)).unwrap_or(found);
                 self.note_move(at, value, self.seen_at);
             }
-            self.seen_running
-                .extend((self.is_running(at) && !self.is_off(at, found)).then_some(at));
+            self.notes[at].is_seen_running |= self.is_running(at) && !self.is_off(at, found);
         }
         ran
     }

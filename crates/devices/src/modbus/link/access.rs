@@ -37,7 +37,9 @@ impl Link {
             return Access { may_lag, ..for_every_request(&self.device, inputs, Proof::Failed) };
         }
         let refused = |is_used| {
-            let blocks = inputs.iter().filter(move |it| it.is_used == is_used);
+            // While nothing is refused, there is no need to ask after each.
+            let suspects = if self.refusals.refuses_any_read() { &inputs[..] } else { &[] };
+            let blocks = suspects.iter().filter(move |it| it.is_used == is_used);
             blocks.map(|it| self.refusals.refuses_to_read(&it.request()))
         };
         let read_back = self.device.is_written().then_some(self.refusals.is_unreadable);

@@ -23,6 +23,7 @@ use baton_model::modbus::Device;
 use baton_model::{Actuator, Deadline, DeviceFault, SHOWN_WITHIN, Timing};
 use baton_os::clock::{deadline_in, left_until, moment, since};
 
+use super::by_position::ByPosition;
 use super::connection::{Connection, is_from_bridge};
 use super::heartbeat::Beat;
 use super::knowledge::Knowledge;
@@ -78,8 +79,8 @@ pub struct Link {
     commands: usize,
     /// Until when the device may show its outputs as they were before the last writes of an earlier life.
     may_lag_until: Option<Deadline>,
-    /// The outputs that have yet to be read in this survey, and `commands` at its last step.
-    unread: BTreeSet<usize>,
+    /// Whether each output has yet to be read in this survey, and `commands` at its last step.
+    unread: ByPosition<bool>,
     surveyed_after: usize,
     /// Since when every command has come too late in its lease, and whether that is now a fault.
     dropping_since: Option<Deadline>,
@@ -126,7 +127,7 @@ impl Link {
             written_at: moment(),
             commands: 0,
             may_lag_until: Some(deadline_in(SHOWN_WITHIN)),
-            unread: BTreeSet::new(),
+            unread: ByPosition::default(),
             surveyed_after: 0,
             dropping_since: None,
             misses_commands: false,
@@ -393,6 +394,9 @@ impl Link {
         let is_reached = matches!(self.reach, Reach::Good | Reach::Retrying)
             && !self.misses_commands
             && !self.is_called_in_vain();
+        if is_reached && !self.refusals.has_failed_writes() && !self.knowledge.ignores_any_stop() {
+            return BTreeSet::new();
+        }
         let outputs = self.device.outputs.iter();
         let lost = outputs.filter(|(at, channel)| {
             !is_reached || self.refusals.is_refused(channel) || self.knowledge.ignores_its_stop(*at)
@@ -401,13 +405,12 @@ impl Link {
     }
 
     fn fault(&self) -> Option<DeviceFault> {
-        let is_ignored = |&(at, _): &(usize, _)| self.knowledge.ignores_its_stop(at);
         match self.reach {
             Reach::Silent => Some(DeviceFault::Silent),
             _ if self.is_cut_off => Some(DeviceFault::Silent),
             Reach::Refusing => self.refusals.fault().or(Some(DeviceFault::Silent)),
             _ if self.misses_commands => Some(DeviceFault::MissesCommands),
-            _ if self.device.outputs.iter().any(is_ignored) => Some(DeviceFault::RefusesWrites),
+            _ if self.knowledge.ignores_any_stop() => Some(DeviceFault::RefusesWrites),
             _ => self.knowledge.stuck.fault().or(self.refusals.fault()),
         }
     }

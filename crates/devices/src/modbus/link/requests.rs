@@ -51,6 +51,7 @@ impl Link {
         let mut sent = moment();
         let answers =
             connection.read_data(blocks, || sent = self.knowledge.begin_request()).await?;
+        self.knowledge.note_answer();
         if answers.iter().any(Result::is_ok) {
             self.note_served(sent);
         }
@@ -94,13 +95,16 @@ impl Link {
         let Some(sent) = sent else { return result };
         let is_blind = purpose == Purpose::Blind;
         for &(at, _) in block.channels {
-            self.pair.doses.extend(self.knowledge.is_a_dose(at, value_at(at)).then_some(at));
+            let value = value_at(at);
+            if self.knowledge.is_a_dose(at, value) {
+                self.pair.doses.insert(at);
+            }
             match result {
                 Ok(Written::Taken) => {
-                    self.knowledge.note_written(at, value_at(at), sent, is_blind);
-                    self.note_try(at, value_at(at));
+                    self.knowledge.note_written(at, value, sent, is_blind);
+                    self.note_try(at, value);
                 }
-                _ => self.knowledge.note_failed(at, value_at(at)),
+                _ => self.knowledge.note_failed(at, value),
             }
         }
         if let Ok(Written::Taken) = result {
@@ -200,6 +204,7 @@ impl Link {
             Some(Err(error)) if sent.is_none() => return (None, Err(error)),
             Some(result) => result,
         };
+        self.knowledge.note_answer();
         self.refusals.note_write(block, &result, matches!(purpose, Purpose::Command(_)));
         if !matches!(result, Ok(Ok(()))) {
             self.knowledge.doubt();

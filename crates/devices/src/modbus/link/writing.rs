@@ -52,10 +52,10 @@ impl Link {
             return Ok(());
         }
         let Some((orders, _)) = self.prepare_request(connection).await? else { return Ok(()) };
-        let (device, began, mut seen) = (self.device.clone(), moment(), BTreeSet::new());
-        for block in self.witnesses(&device.outputs, |at| self.stays_on(at, orders.wanted(at))) {
-            self.look_for_a_trip(connection, &block).await?;
-            seen.extend(block.channels.iter().map(|&(at, _)| at));
+        let (device, began) = (self.device.clone(), moment());
+        let seen = self.witnesses(&device.outputs, |at| self.stays_on(at, orders.wanted(at)));
+        for block in &seen {
+            self.look_for_a_trip(connection, block).await?;
             if self.prepare_request(connection).await?.is_none() {
                 return Ok(());
             }
@@ -148,8 +148,8 @@ impl Link {
     ///
     /// With no heartbeat the watchdog may be one that only writes feed, so one output is written all the same.
     /// It must have been seen running: one that has yet to show its start may have been stopped again.
-    fn due_for_a_write(&self, orders: &Orders, seen: &BTreeSet<usize>) -> Vec<(usize, Channel)> {
-        let outputs = self.device.outputs.iter().cloned();
+    fn due_for_a_write(&self, orders: &Orders, seen: &[Block<'_, usize>]) -> Vec<(usize, Channel)> {
+        let outputs = self.device.outputs.iter();
         let is_due = |&(at, ref channel): &(usize, Channel)| {
             // What its device has done to a dose must stand. The safe state is no dose.
             let can_mend = !self.knowledge.is_dosing(at) || self.standing_retreat(at).is_some();
@@ -158,13 +158,16 @@ impl Link {
                 || self.refusals.is_refused(channel)
         };
         let is_repeat = |&(at, ref channel): &(usize, Channel)| {
-            seen.contains(&at)
-                && self.knowledge.value(at) == Some(orders.wanted(at))
+            self.knowledge.value(at) == Some(orders.wanted(at))
+                && seen.iter().any(|block| block.covers(channel))
                 && !self.knowledge.is_astray(at)
                 && self.refusals.failures(channel) == 0
         };
-        let writable: Vec<_> =
-            outputs.clone().filter(|it| is_due(it) || self.knowledge.modulates(it.0)).collect();
+        let writable: Vec<_> = outputs
+            .clone()
+            .filter(|it| self.knowledge.modulates(it.0) || is_due(it))
+            .cloned()
+            .collect();
         let trimmed =
             channels::writes(&self.device, &writable).filter_map(|Block { channels, .. }| {
                 Some(
@@ -178,8 +181,8 @@ impl Link {
         let mut due = requests.concat();
         due.sort_by_key(|(_, channel)| (channel.table, channel.address));
         if due.is_empty() && self.device.heartbeat.is_none() {
-            let running = outputs.filter(|&(at, _)| self.knowledge.is_seen_running(at));
-            due.extend(running.min_by_key(|(at, _)| self.dosed.contains(at)));
+            let running = outputs.filter(|&&(at, _)| self.knowledge.is_seen_running(at));
+            due.extend(running.min_by_key(|(at, _)| self.dosed.contains(at)).cloned());
         }
         due
     }
@@ -201,7 +204,7 @@ impl Link {
             Ok(words) => {
                 for (at, found) in self.positions(block, &words) {
                     self.knowledge.note_glimpse(at, found);
-                    self.unread.remove(&at);
+                    self.unread.modify(at, |it| *it = false);
                 }
                 self.report();
             }
@@ -241,7 +244,7 @@ impl Link {
             return Ok(());
         }
         self.surveyed_after = self.commands;
-        let is_unread = |(at, _): &(usize, _)| self.unread.contains(at);
+        let is_unread = |&(at, _): &(usize, _)| self.unread.get(at) == Some(&true);
         let block = channels::outputs(&device).find(|it| it.channels.iter().any(is_unread));
         if let Some(block) = block.filter(|_| self.knowledge.is_sure()) {
             self.feed_if_due(connection).await?;
@@ -251,11 +254,13 @@ impl Link {
             {
                 self.knowledge.note_standing(at, found);
             }
-            block.channels.iter().for_each(|(at, _)| _ = self.unread.remove(at));
+            for &(at, _) in block.channels {
+                self.unread.modify(at, |it| *it = false);
+            }
             self.write_retreats(connection).await?;
         }
-        if self.unread.is_empty() {
-            self.unread.extend(device.outputs.iter().map(|&(at, _)| at));
+        if !self.unread.iter().any(|&(_, is_unread)| is_unread) {
+            self.unread = device.outputs.iter().map(|&(at, _)| (at, true)).collect();
         }
         Ok(())
     }
@@ -435,8 +440,10 @@ impl Link {
     /// A write that fails ends the run of them, and must not keep the others from ever being tried.
     fn soundest_first<'a>(&self, outputs: &'a [(usize, Channel)]) -> Vec<Block<'a, usize>> {
         let mut blocks: Vec<_> = channels::writes(&self.device, outputs).collect();
-        let failures = |(_, channel): &(usize, Channel)| self.refusals.failures(channel);
-        blocks.sort_by_cached_key(|block| block.channels.iter().map(failures).max());
+        if self.refusals.has_failed_writes() {
+            let failures = |(_, channel): &(usize, Channel)| self.refusals.failures(channel);
+            blocks.sort_by_cached_key(|block| block.channels.iter().map(failures).max());
+        }
         blocks
     }
 
@@ -456,10 +463,10 @@ impl Link {
         channel: &Channel,
         wanted: f32,
     ) -> bool {
-        Some(wanted) == self.knowledge.safe(position)
+        self.refusals.is_refused(channel)
+            && Some(wanted) == self.knowledge.safe(position)
             && Some(wanted) != self.knowledge.value(position)
             && !self.knowledge.is_a_dose(position, wanted)
-            && self.refusals.is_refused(channel)
     }
 
     /// Whatever the cause of the doubt, a stop must not wait behind it for ever on a line that looks healthy.
