@@ -90,7 +90,7 @@ pub fn wall() -> SystemTime {
 }
 
 /// The host's `CLOCK_MONOTONIC`, from the kernel's own vDSO, so that a gateway's log stays true when
-/// libc's clocks are bent. It is for the record only: nothing may be decided by it.
+/// libc's clocks are bent. It is for the record, and for the kernel's timers, which count on it.
 pub fn host_time() -> Duration {
     let time = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
     time.try_into().expect("the host's clock begins at zero")

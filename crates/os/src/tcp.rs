@@ -18,14 +18,20 @@ pub(crate) fn time_in_queues(socket: RawFd) -> Option<Duration> {
     Some(Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()))
 }
 
-/// How many segments with data it has sent, unless the peer has hung up. A signal handler may ask.
-pub(crate) fn segments_sent(socket: RawFd) -> Option<u32> {
-    established(socket).map(|info| info.tcpi_data_segs_out)
+/// How a connection stands with what it sends.
+#[derive(Clone, Copy)]
+pub(crate) struct Sending {
+    /// How many segments with data it has sent.
+    pub segments: u32,
+    /// How long TCP would wait before it sent a lost one again.
+    pub time_to_a_repeat: Duration,
 }
 
-/// How long TCP would wait before it sent a lost segment again, unless the peer has hung up.
-pub fn time_to_a_repeat(socket: RawFd) -> Option<Duration> {
-    established(socket).map(|info| Duration::from_micros(info.tcpi_rto.into()))
+/// There is none if the peer has hung up. A signal handler may ask.
+pub(crate) fn sending(socket: RawFd) -> Option<Sending> {
+    let info = established(socket)?;
+    let time_to_a_repeat = Duration::from_micros(info.tcpi_rto.into());
+    Some(Sending { segments: info.tcpi_data_segs_out, time_to_a_repeat })
 }
 
 /// Connecting to no address makes TCP forget all that it has yet to send, and leaves the file open.

@@ -15,6 +15,8 @@ use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFl
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+use crate::clock::host_time;
+
 const OPEN: &str = "the runtime outlives its tasks";
 
 /// Nine times the weight of an ordinary thread.
@@ -197,6 +199,46 @@ impl AsyncWaiter {
 ///
 /// Tokio's timers compare readings of libc's clock, and all fire at once after it has stepped back.
 pub struct Timer(AsyncFd<TimerFile>);
+
+/// A [`Timer`] for waits that mostly end by other means, and so need not set it each time.
+pub struct Alarm {
+    timer: Timer,
+    /// By when that will have expired, by the clock that it counts on.
+    expires: Duration,
+}
+
+impl Alarm {
+    /// It must be made inside a Tokio runtime.
+    pub fn new() -> io::Result<Self> {
+        Ok(Self { timer: Timer::new()?, expires: Duration::ZERO })
+    }
+
+    /// See [`Timer::sleep`].
+    pub async fn sleep(&mut self, span: Duration) {
+        self.timer.set(span);
+        self.expires = host_time() + span.clamp(Timer::SHORTEST, Timer::LONGEST);
+        self.expiry().await;
+    }
+
+    async fn expiry(&mut self) {
+        poll_fn(|context| self.timer.poll_expired(context)).await;
+        self.expires = Duration::ZERO;
+    }
+
+    /// The same, for a sleep that will probably be given up. A timer that is running and ends sooner is left so until then.
+    pub async fn time_out(&mut self, span: Duration) {
+        let now = host_time();
+        let due = now.saturating_add(span);
+        if self.expires <= now || due < self.expires {
+            return self.sleep(span).await;
+        }
+        self.expiry().await;
+        let left = due.saturating_sub(host_time());
+        if !left.is_zero() {
+            self.sleep(left).await;
+        }
+    }
+}
 
 struct TimerFile(TimerFd);
 

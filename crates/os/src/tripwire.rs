@@ -24,7 +24,7 @@ use nix::errno::Errno;
 use nix::sys::time::TimeSpec;
 
 use crate::clock::left_until;
-use crate::tcp::{reset, segments_sent, time_to_a_repeat};
+use crate::tcp::{reset, sending};
 
 /// Where a timeout allows for TCP's repeats, a sender has this long after it to give a write up by itself.
 pub const KILL_AFTER: Duration = Duration::from_millis(90);
@@ -69,8 +69,17 @@ impl Tripwire {
 
     /// Call this before deciding that a write may leave whose permit ends at `until`.
     /// It can then leave only while its device's whole `timeout` fits in that.
-    pub fn arm(&self, until: Deadline, timeout: Duration) {
-        self.watched.segments.store(segments_sent(self.socket.as_raw_fd()).unwrap_or(0), SeqCst);
+    ///
+    /// Returns false, and sets no timer, if this host has been set to repeat a lost write so soon that none could come first.
+    #[must_use]
+    pub fn arm(&self, until: Deadline, timeout: Duration) -> bool {
+        let sending = sending(self.socket.as_raw_fd());
+        if timeout <= LONGEST_PAIRED_TIMEOUT
+            && sending.is_some_and(|it| it.time_to_a_repeat < SOONEST_REPEAT)
+        {
+            return false;
+        }
+        self.watched.segments.store(sending.map_or(0, |it| it.segments), SeqCst);
         // Spans mean the same whatever has been done to our clocks, and times would not.
         loop {
             let left = left_until(until);
@@ -82,15 +91,9 @@ impl Tripwire {
                 self.kill.set(left.max(timeout + KILL_AFTER));
             }
             if left.saturating_sub(left_until(until)) <= AT_ONCE {
-                return;
+                return true;
             }
         }
-    }
-
-    /// Whether this host has been set to repeat a lost write so soon that no timer could come first.
-    pub fn is_outrun_by_repeats(&self, timeout: Duration) -> bool {
-        timeout <= LONGEST_PAIRED_TIMEOUT
-            && time_to_a_repeat(self.socket.as_raw_fd()).is_some_and(|time| time < SOONEST_REPEAT)
     }
 
     /// The write has been answered, or has not left.
@@ -174,7 +177,7 @@ fn install_handler() {
             // SAFETY: only our timers send this signal, each with a `Watched` that is never freed.
             let Watched { socket, segments } = unsafe { &*value.sival_ptr.cast() };
             let socket = socket.load(SeqCst);
-            if segments_sent(socket).is_none_or(|sent| sent == segments.load(SeqCst)) {
+            if sending(socket).is_none_or(|it| it.segments == segments.load(SeqCst)) {
                 reset(socket);
             }
             Errno::set_raw(errno);

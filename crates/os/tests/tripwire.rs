@@ -26,7 +26,7 @@ fn after_arming(
     if let Ok(device) = env::var(DEVICE) {
         let stream = TcpStream::connect(device).unwrap();
         let tripwire = Tripwire::new(stream.as_fd()).unwrap();
-        tripwire.arm(deadline_in(permit), timeout);
+        assert!(tripwire.arm(deadline_in(permit), timeout));
         sender(&tripwire, stream);
         std::process::exit(0);
     }

@@ -14,7 +14,7 @@ use anyhow::{Context as _, Result};
 use baton_model::modbus::{Device, TURN_REGISTERS, Table};
 use baton_model::{Deadline, Epoch, Timing};
 use baton_os::clock::{deadline_in, moment, since};
-use baton_os::threads::Timer;
+use baton_os::threads::Alarm;
 use tokio_modbus::bytes::Bytes;
 use tokio_modbus::{ExceptionCode, Request};
 
@@ -39,7 +39,7 @@ pub struct Connection {
     /// One of [`Server::users`].
     seat: Arc<()>,
     /// The device's one timer, which is free between requests.
-    pub timer: Timer,
+    pub timer: Alarm,
     unanswered: u32,
     /// On a serial bus, a late answer would collide with the next request, so that waits until then.
     rests_until: Deadline,
@@ -102,7 +102,7 @@ impl Connection {
             device,
             seat: server.users.clone(),
             server,
-            timer: Timer::new()?,
+            timer: Alarm::new()?,
             unanswered: 0,
             rests_until: moment(),
             has_answered: false,

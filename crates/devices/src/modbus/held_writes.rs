@@ -85,11 +85,10 @@ impl Guard {
             self.uses_arp = is_resolved;
         }
         ensure!(
-            !self.tripwire.is_outrun_by_repeats(timeout),
+            self.tripwire.arm(until, timeout),
             "this host's TCP could repeat a frozen gateway's write, so none was sent; \
              put the route's `rto_min` and net.ipv4.tcp_rto_min_us back to 200 ms"
         );
-        self.tripwire.arm(until, timeout);
         let may_leave = may_leave();
         if !may_leave {
             self.tripwire.disarm();

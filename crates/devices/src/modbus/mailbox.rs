@@ -185,6 +185,8 @@ pub struct Mailbox {
     /// A link polls only for scans and commands, so few can gather here.
     polled: mpsc::Sender<Polled>,
     is_writing: AtomicBool,
+    /// Whether the link's own timer will wake it in time for the next regular scan's round.
+    pub keeps_time: AtomicBool,
     /// The last command that the link has taken. It never takes one twice.
     taken: AtomicU64,
     /// Only the `modbus` thread touches this, when the drive thread has woken it.
@@ -224,6 +226,7 @@ impl Mailbox {
             inputs,
             polled,
             is_writing: AtomicBool::new(false),
+            keeps_time: AtomicBool::new(false),
             taken: AtomicU64::new(0),
             news: Notify::new(),
             is_relieved: AtomicBool::new(false),

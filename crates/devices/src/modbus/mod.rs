@@ -102,6 +102,7 @@ pub struct Modbus {
     mailboxes: Arc<ArcSwap<Vec<Arc<Mailbox>>>>,
     drive_waker: Waker,
     warrant: Warrant,
+    has_dead_mans_switch: bool,
 }
 
 impl Modbus {
@@ -148,6 +149,7 @@ impl Modbus {
             mailboxes: Arc::default(),
             drive_waker: drive_waker.clone(),
             warrant: Warrant::None,
+            has_dead_mans_switch: false,
         };
         for (link, connection) in modbus.map(line, gateway, configs, &[])? {
             runtime.spawn(link.run(connection));
@@ -156,9 +158,6 @@ impl Modbus {
             let _timers_are_its_own = runtime.enter();
             Wakeups::new(modbus.waker.clone())?
         };
-        if modbus.pairing.is_some() {
-            runtime.spawn(let_go_if_frozen(modbus.mailboxes.clone(), modbus.timing));
-        }
         let passing_on = pass_on_orders(wakeups, modbus.mailboxes.clone());
         threads::spawn_urgent("modbus", priority, move || runtime.block_on(passing_on))?;
         Ok(modbus)
@@ -229,6 +228,11 @@ impl Modbus {
             links.push((Link::new(config, actuators, &modulated, times, mailbox), connection));
         }
         self.list_mailboxes();
+        let may_keep_a_partner_out =
+            self.pairing.is_some() && self.devices.iter().any(|it| it.config.has_one_connection);
+        if may_keep_a_partner_out && !std::mem::replace(&mut self.has_dead_mans_switch, true) {
+            self.runtime.spawn(let_go_if_frozen(self.mailboxes.clone(), self.timing));
+        }
         Ok(links)
     }
 
@@ -448,8 +452,7 @@ impl Io for Modbus {
                 _ => Duration::ZERO,
             };
             if device.orders.next_scan.is_none_or(|scan| since(scan) + cycle >= pause) {
-                device.ask_for_readings(self.timing.cycle);
-                has_orders = true;
+                has_orders |= device.ask_for_readings(self.timing.cycle);
             }
         }
         // Losses are told at every scan, since the gateway may have begun a life that has not heard.

@@ -1,13 +1,14 @@
 //! One device, as the drive thread sees it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use baton_model::modbus::Device;
 use baton_model::{
     Access, Deadline, DeviceFault, Duty, Finding, Found, PointId, Proof, Renumbering,
 };
-use baton_os::clock::{deadline_in, moment, since};
+use baton_os::clock::{deadline_in, left_until, moment, since};
 
 use super::mailbox::{Mailbox, Orders, Output, Report};
 use super::readings::{Freshness, Readings};
@@ -17,6 +18,8 @@ use super::revision::{Heir, Places};
 /// them. A lost request or a stall of the gateway accounts for fewer.
 const MOST_LATE_SCANS: u32 = 5;
 const LATE_SCANS_APART: Duration = Duration::from_secs(5);
+/// A poll's margin has room for a scan that comes this much sooner than it was announced.
+const HARDLY_EARLY: Duration = Duration::from_millis(2);
 
 pub struct Remote {
     pub config: Arc<Device>,
@@ -96,9 +99,12 @@ impl Remote {
     }
 
     /// Its link reads the device now, for a scan that comes after so long.
-    pub fn ask_for_readings(&mut self, cycle: Duration) {
-        self.orders.next_scan = Some(deadline_in(cycle));
+    /// Returns whether it must be woken for that. It lowers its flag before it looks at the orders, so it misses none.
+    pub fn ask_for_readings(&mut self, cycle: Duration) -> bool {
+        let announced = self.orders.next_scan.replace(deadline_in(cycle));
         self.mailbox.order(&self.orders);
+        announced.is_none_or(|it| left_until(it) > HARDLY_EARLY)
+            || !self.mailbox.keeps_time.load(SeqCst)
     }
 
     /// Goes on from what the last revision knew of the device. `back` leads to its sensors' ids.

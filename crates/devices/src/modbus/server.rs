@@ -15,7 +15,7 @@ use anyhow::Result;
 use baton_model::Deadline;
 use baton_model::modbus::{Bus, Device, Place};
 use baton_os::clock::{deadline_in, left_until, moment};
-use baton_os::threads::Timer;
+use baton_os::threads::Alarm;
 use tokio::sync::Mutex;
 use tokio_modbus::bytes::Bytes;
 use tokio_modbus::client::{Client, rtu};
@@ -183,7 +183,7 @@ impl Server {
 
 impl Wire {
     /// Connects if need be, and returns when a request can leave at once.
-    pub async fn prepare(&mut self, timeout: Duration, timer: &mut Timer) -> Result<()> {
+    pub async fn prepare(&mut self, timeout: Duration, timer: &mut Alarm) -> Result<()> {
         wait_until(self.free_at, timer).await;
         match (&self.address, self.bus) {
             (Place::Serial(path), Some(bus)) => {
@@ -246,7 +246,7 @@ impl Wire {
         &mut self,
         device: &Device,
         requests: &[Request<'_>],
-        timer: &mut Timer,
+        timer: &mut Alarm,
     ) -> Result<Vec<Answer<Bytes>>> {
         let mut open = self.open.take().expect("it has been prepared");
         let first_id = self.next_id;
@@ -255,7 +255,7 @@ impl Wire {
         // This begins once the request has left.
         let timeout = async {
             times_out_at = Some(deadline_in(device.timeout));
-            timer.sleep(device.timeout).await;
+            timer.time_out(device.timeout).await;
         };
         let result = tokio::select! {
             biased;
@@ -334,7 +334,7 @@ impl Open {
     }
 }
 
-pub async fn wait_until(deadline: Deadline, timer: &mut Timer) {
+pub async fn wait_until(deadline: Deadline, timer: &mut Alarm) {
     let left = left_until(deadline);
     if !left.is_zero() {
         timer.sleep(left).await;

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use baton_os::threads::Timer;
+use baton_os::threads::Alarm;
 use nix::sys::socket::{setsockopt, sockopt};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
@@ -24,7 +24,7 @@ pub async fn connect(
     earlier: Option<SocketAddr>,
     device: SocketAddr,
     timeout: Duration,
-    timer: &mut Timer,
+    timer: &mut Alarm,
 ) -> Result<TcpStream> {
     let socket = if device.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     let ours = ours.filter(|ours| ours.is_ipv4() == device.is_ipv4() && is_local(device));

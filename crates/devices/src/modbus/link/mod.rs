@@ -16,6 +16,7 @@ mod writing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -149,7 +150,7 @@ impl Link {
             while (self.mailbox.orders().round() == tried_for || self.keeps_away())
                 && !self.mailbox.is_relieved()
             {
-                self.await_news(&mut connection, None).await;
+                self.await_news(&mut connection, None, None).await;
             }
             if self.mailbox.is_relieved() {
                 let Some(heir) = self.mailbox.take_heir() else { return };
@@ -266,24 +267,45 @@ impl Link {
             }
             let looks = self.knowledge.looks_due().filter(|_| is_sure).map(|(_, wait)| wait);
             let wait = looks.chain(round).min();
-            self.await_news(connection, wait).await;
+            // The next scan has yet to be announced. That need not wake the link, which knows when to expect it.
+            let expected = match next.scan {
+                Some(last) if round.is_none() && is_sure && self.device.poll.is_none() => {
+                    left_until(last.later_by(self.timing.cycle)).saturating_sub(lead)
+                }
+                _ => Duration::ZERO,
+            };
+            self.await_news(connection, wait, (!expected.is_zero()).then_some(expected)).await;
         }
     }
 
     /// Waits for so long at most. A drive thread that hangs sends none, so a pair's link hangs up by its own timer.
-    async fn await_news(&mut self, connection: &mut Connection, longest: Option<Duration>) {
+    /// If it waits only until a round is `expected`, a command will probably come first.
+    async fn await_news(
+        &mut self,
+        connection: &mut Connection,
+        longest: Option<Duration>,
+        expected: Option<Duration>,
+    ) {
         let kept_for = self.keeps_the_only_connection_for();
         if self.leaves_the_device_alone() && !self.pair.has_left {
             self.leave_the_device(connection).await;
             return self.report();
         }
-        match longest.into_iter().chain(kept_for).min() {
-            Some(wait) => tokio::select! {
-                () = self.mailbox.news.notified() => {}
-                () = connection.timer.sleep(wait) => {}
-            },
-            None => self.mailbox.news.notified().await,
+        let longest = longest.into_iter().chain(kept_for).min();
+        let sleep = async {
+            match (longest, expected) {
+                (Some(wait), _) => connection.timer.sleep(wait.min(expected.unwrap_or(wait))).await,
+                (None, Some(wait)) => connection.timer.time_out(wait).await,
+                (None, None) => std::future::pending().await,
+            }
+        };
+        self.mailbox.keeps_time.store(expected.is_some(), SeqCst);
+        tokio::select! {
+            biased;
+            () = self.mailbox.news.notified() => {}
+            () = sleep => {}
         }
+        self.mailbox.keeps_time.store(false, SeqCst);
     }
 
     /// The first read-back may not have shown them yet, and control would then undo them.
