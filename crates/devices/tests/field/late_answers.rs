@@ -84,7 +84,9 @@ fn an_answer_that_a_bridge_owes_the_partner_is_not_taken_for_a_read_back() {
     let partner = "'127.0.0.5' }, { name = 'g1b', address = '127.0.0.6', partner_of = 'g1' }";
     let text =
         serve(&bridge, &format!("one_connection = true\nheartbeat = 100\n{METER}\n{outputs}"));
-    let line = patient_pair(&text.replace("'127.0.0.5' }", partner));
+    let mut line = patient_pair(&text.replace("'127.0.0.5' }", partner));
+    // Its read-back takes most of the usual age, and no scan follows that would bring a younger one.
+    line.timing.max_input_age = PATIENCE;
     let mut gateway = Gateway::start(line);
     for owed in [None, Some(vec![3, 2, 31, 64])] {
         bridge.lock().unwrap().owed = owed;
