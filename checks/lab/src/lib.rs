@@ -5,6 +5,7 @@
 
 pub mod bench;
 pub mod clock;
+mod counts;
 pub mod drill;
 pub mod faults;
 mod guests;

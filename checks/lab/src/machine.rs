@@ -14,6 +14,7 @@ use nix::unistd::Pid;
 use serde::Serialize;
 
 use crate::clock;
+use crate::counts::{Counts, Totals, field};
 
 /// With less of the machine idle than this, the plant has been waiting for cores.
 pub(crate) const CROWDED_PERCENT: f64 = 10.0;
@@ -37,10 +38,30 @@ pub struct Cost {
     pub pss_mib: f64,
     /// How much of that was added during the case.
     pub pss_growth_mib: f64,
+    /// How much of it is no file's. The rest is mostly the program, which a machine holds once.
+    pub private_mib: f64,
+    /// What they did.
+    pub counts: Counts,
     /// Their data directories at the end.
     pub data_mib: f64,
     /// The gateways' logs at the end.
     pub log_mib: f64,
+}
+
+/// From the launch of the first process until every line was driven.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Start {
+    /// How long that took.
+    pub seconds: f64,
+    /// The CPU time of all copies and gateways by then.
+    pub cpu_seconds: f64,
+}
+
+impl Start {
+    pub(crate) fn ends_now(began: Time, supervisor: &Supervisor) -> Self {
+        let cpu_seconds = pids_of(supervisor).into_iter().filter_map(cpu_seconds).sum();
+        Self { seconds: (clock::now() - began).as_secs_f64(), cpu_seconds }
+    }
 }
 
 /// What had been used by one moment.
@@ -51,6 +72,9 @@ pub(crate) struct Usage {
     rack_seconds: f64,
     bench_seconds: f64,
     pss_mib: f64,
+    private_mib: f64,
+    lines: usize,
+    totals: Totals,
     data_mib: f64,
     log_mib: f64,
 }
@@ -68,14 +92,23 @@ impl Usage {
                 .sum()
         };
         let ours = || processes.iter().filter(|process| process.kind != Kind::Device);
+        let pids = pids_of(supervisor);
+        let totals = Totals::of(&pids);
+        let read = |pid| fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok();
+        let rollups = Vec::from_iter(pids.iter().filter_map(read));
+        let mib =
+            |name| rollups.iter().filter_map(|it| field(it, name)).sum::<u64>() as f64 / 1024.0;
         Self {
             t: clock::now(),
+            totals,
+            lines: supervisor.manifest().lines().len(),
             // An adapter does what it does for its copy.
             copy_seconds: seconds(|kind| matches!(kind, Kind::Copy | Kind::Adapter(_))),
             gateway_seconds: seconds(|kind| kind == Kind::Gateway),
             rack_seconds: seconds(|kind| kind == Kind::Device),
             bench_seconds: cpu_seconds(std::process::id()).unwrap_or_default(),
-            pss_mib: ours().filter_map(pid).filter_map(pss_mib).sum(),
+            pss_mib: mib("Pss:"),
+            private_mib: mib("Pss_Anon:"),
             data_mib: ours().map(|process| size_mib(&process.data)).sum(),
             log_mib: ours().filter_map(|p| p.log.as_deref()).map(size_mib).sum(),
         }
@@ -93,6 +126,8 @@ impl Usage {
             bench_cores: (self.bench_seconds - before.bench_seconds) / seconds,
             pss_mib: self.pss_mib,
             pss_growth_mib: self.pss_mib - before.pss_mib,
+            private_mib: self.private_mib,
+            counts: self.totals.since(&before.totals, seconds * self.lines as f64),
             data_mib: self.data_mib,
             log_mib: self.log_mib,
         }
@@ -111,10 +146,10 @@ pub(crate) fn is_loading(pid: u32) -> bool {
     !threads.any(|it| fs::read(it.path().join("comm")).is_ok_and(|name| name == b"drive\n"))
 }
 
-fn pss_mib(pid: u32) -> Option<f64> {
-    let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
-    let pss = rollup.lines().find_map(|line| line.strip_prefix("Pss:"))?;
-    Some(pss.trim().strip_suffix(" kB")?.parse::<f64>().ok()? / 1024.0)
+/// Those of a plant's processes that run, but for the racks.
+pub(crate) fn pids_of(supervisor: &Supervisor) -> Vec<u32> {
+    let ours = supervisor.manifest().processes.iter().filter(|it| it.kind != Kind::Device);
+    ours.filter_map(|it| supervisor.pid(&it.process_id())).collect()
 }
 
 fn size_mib(path: &Path) -> f64 {

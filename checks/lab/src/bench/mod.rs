@@ -24,8 +24,9 @@ use self::measure::Requests;
 pub use self::options::{Case, Options};
 pub use self::report::Report;
 use self::stage::Stage;
+use crate::clock;
 use crate::faults::Sandbox;
-use crate::machine::JitterProbe;
+use crate::machine::{JitterProbe, Start};
 use crate::rig::Rig;
 
 /// Runs the benchmark with nodes started from `binary`, and tells `progress` of each step.
@@ -47,7 +48,9 @@ pub fn run(
     progress("starting the plant");
     let stalls_disks = cases.iter().any(|c| matches!(c, Case::DiskStall | Case::DiskStallAll));
     let manifest = init::init(&dir, &options.plant, binary)?;
+    let launched = clock::now();
     let rig = Rig::start(sandbox, &dir, manifest, stalls_disks)?;
+    let start = Start::ends_now(launched, &rig.supervisor);
     let jitter_probe = JitterProbe::start();
     let run = Stage::set(&rig, &dir, options)?.play(&cases, progress)?;
     let lateness = jitter_probe.stop();
@@ -58,7 +61,7 @@ pub fn run(
         |records: &_, line: &_| (measure::line(&run, records, line), Requests::of(records));
     let (audit, lines) = audit_paths_with(&[&dir], &Default::default(), measure)?;
     let (lines, requests): (Vec<_>, Requests) = lines.into_iter().unzip();
-    let mut report = Report::new(options, &run, &lines, &lateness, requests, audit);
+    let mut report = Report::new(options, start, &run, &lines, &lateness, requests, audit);
     if let Some(path) = &options.samples {
         fs::write(path, report.samples_as_csv())
             .with_context(|| format!("cannot write {}", path.display()))?;

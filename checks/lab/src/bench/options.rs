@@ -89,6 +89,8 @@ pub enum Case {
     Sensors,
     /// The standard load and no faults
     Steady,
+    /// The same, with its system calls and syncs counted too. That takes root and `perf`, and costs CPU time
+    Counts,
     /// The holder gets SIGKILL
     Kill,
     /// The holder dies, and not even a reset comes from its address
@@ -103,6 +105,8 @@ pub enum Case {
     Deaf,
     /// The holder hears all, but is not heard
     Mute,
+    /// The holder loses power together with one gateway that writes, and another in the next round
+    HolderAndGateway,
     /// The log's leader gets SIGKILL
     LeaderKill,
     /// It dies, and not even a reset comes from its address
@@ -199,7 +203,7 @@ impl Case {
             Self::Writers | Self::Machines | Self::Drain | Self::Upgrade if !plant.paired => {
                 Some("--paired")
             }
-
+            Self::HolderAndGateway if plant.gateways < 2 && !plant.paired => Some("--gateways 2"),
             Self::ChangeCopies if matches!(plant.copies, Copies::Five | Copies::Mixed) => {
                 Some("--copies 3")
             }
@@ -214,9 +218,11 @@ impl Case {
         let cut = |from, direction| NodeFault::Cut { from, direction };
         Some(match self {
             Self::Kill | Self::LeaderKill | Self::WriterKill => NodeFault::Kill,
-            Self::PowerCut | Self::LeaderPowerCut | Self::MachinePowerCut | Self::Drain => {
-                NodeFault::PowerCut
-            }
+            Self::PowerCut
+            | Self::HolderAndGateway
+            | Self::LeaderPowerCut
+            | Self::MachinePowerCut
+            | Self::Drain => NodeFault::PowerCut,
             Self::Stall | Self::WriterStall | Self::MachineStall => NodeFault::Stall,
             Self::CutPeers | Self::WriterCutCopies => cut(Far::Peers, Direction::Both),
             Self::CutGateways => cut(Far::Gateways, Direction::Both),

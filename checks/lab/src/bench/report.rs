@@ -12,7 +12,7 @@ use super::options::{Case, Options};
 use super::stage::{Phase, Run};
 use crate::faults::Traffic;
 use crate::load::{Fate, WriteSample};
-use crate::machine::Cost;
+use crate::machine::{Cost, Start};
 use crate::statistics::{Distribution, ms};
 
 /// What a benchmark found. `docs/benchmarks.md` defines each figure.
@@ -22,6 +22,8 @@ pub struct Report {
     pub options: Options,
     /// The machine's cores.
     pub cores: usize,
+    /// What it took to start the plant.
+    pub start: Start,
     /// Each case, in the order in which they ran.
     pub cases: Vec<CaseReport>,
     /// The output gaps of all kinds of failure together.
@@ -158,6 +160,7 @@ impl Report {
     /// `lines` holds each line's samples for each phase.
     pub(super) fn new(
         options: &Options,
+        start: Start,
         run: &Run,
         lines: &[Vec<Samples>],
         lateness: &[(Time, Duration)],
@@ -174,6 +177,7 @@ impl Report {
             cases.iter().filter(|it| it.case.group().is_some_and(|of| of != Case::Leaders));
         Self {
             options: options.clone(),
+            start,
             cores: std::thread::available_parallelism().map_or(1, usize::from),
             failure_gap_ms: Distribution::of(failures.flat_map(|c| &c.gaps).map(GapSample::ms)),
             cases,

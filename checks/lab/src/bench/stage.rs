@@ -16,10 +16,11 @@ use fastrand::Rng;
 use super::options::{Case, Options};
 use super::strikes::Strike;
 use crate::clock;
+use crate::counts::trace_calls;
 use crate::faults::{Fault, Injected, NodeFault, Traffic};
 use crate::load::{Load, Pressure, Tally, Targets, Workload};
 use crate::log_tails::LogTails;
-use crate::machine::{Cost, Ticks, Usage, with_priority};
+use crate::machine::{Cost, Ticks, Usage, pids_of, with_priority};
 use crate::rig::Rig;
 
 /// For connections to open, and for a change of load or of network to have its effect.
@@ -184,6 +185,7 @@ impl<'a> Stage<'a> {
         let (peak, size) = (Pressure::Clients(PEAK_CLIENTS), phase.case.batch());
         match phase.case {
             Case::Steady => self.meter(phase, || sleep(span)),
+            Case::Counts => self.count(phase, span),
             Case::Sensors => {
                 self.load.set_workload(Workload::default());
                 self.meter(phase, || sleep(span));
@@ -222,6 +224,20 @@ impl<'a> Stage<'a> {
         work();
         phase.until = clock::now();
         phase.cost = Some(Usage::of(&self.rig.supervisor).since(&before));
+    }
+
+    fn count(&self, phase: &mut Phase, span: Duration) {
+        let (mut calls, pids) = (None, pids_of(&self.rig.supervisor));
+        self.meter(phase, || {
+            let end = clock::now() + span;
+            calls = trace_calls(&pids, span);
+            sleep(end - clock::now());
+        });
+        if let (Some(cost), Some(calls)) = (&mut phase.cost, calls) {
+            let line_seconds = span.as_secs_f64() * self.rig.manifest().lines().len() as f64;
+            [cost.counts.system_calls, cost.counts.syncs] =
+                calls.map(|count| Some(count as f64 / line_seconds));
+        }
     }
 
     fn set_burst(&self, is_on: bool) -> Result<()> {

@@ -170,7 +170,9 @@ impl Stage<'_> {
                 self.rig.have_guests(&line, &self.load, |_| strike.last = clock::now())
             }
             Case::Upgrade => self.upgrade(round, strike),
-            Case::MachinePowerCut => self.reboot(&self.victims(case, round, holder), strike),
+            Case::MachinePowerCut | Case::HolderAndGateway => {
+                self.reboot(&self.victims(case, round, holder), strike)
+            }
             Case::RollingRestart => copies.iter().try_for_each(|copy| {
                 strike.last = clock::now();
                 self.inflict(&NodeFault::Terminate, &[copy], Duration::ZERO)?;
@@ -195,9 +197,10 @@ impl Stage<'_> {
     fn victims<'a>(&'a self, case: Case, round: usize, holder: &'a Process) -> Vec<&'a Process> {
         let nodes = self.rig.manifest().nodes().filter(|node| node.line == holder.line);
         match case.group().unwrap_or(case) {
-            Case::Writers => {
+            Case::Writers | Case::HolderAndGateway => {
                 let writers = self.log_tails.writers(&holder.line);
-                nodes.filter(|node| node.id == writers[round % writers.len()]).collect()
+                let writer = nodes.filter(|node| node.id == writers[round % writers.len()]);
+                writer.chain((case == Case::HolderAndGateway).then_some(holder)).collect()
             }
             Case::Machines | Case::Drain => {
                 let machines = BTreeSet::from_iter(nodes.clone().map(Process::machine));

@@ -6,6 +6,7 @@ use baton_audit::Status;
 
 use super::options::{Case, typed};
 use super::report::{CaseReport, Pressed, Report, Writes};
+use crate::counts::Counts;
 use crate::faults::Traffic;
 use crate::machine::CROWDED_PERCENT;
 use crate::statistics::Distribution;
@@ -29,6 +30,9 @@ impl fmt::Display for Report {
             self.cases.iter().try_for_each(|case| case.write_racks(f))?;
         }
         self.cases.iter().try_for_each(|case| case.write_recipes(f))?;
+        for case in self.cases.iter().filter(|it| it.case.group() == Some(Case::Machines)) {
+            writeln!(f, "all writes, {}: {}", case.case, spread(case.writes.saved_ms))?;
+        }
         for case in self.cases.iter().filter(|case| case.write_pause_ms.is_some()) {
             writeln!(f, "pause in writes, {}: {}", case.case, spread(case.write_pause_ms))?;
         }
@@ -171,6 +175,15 @@ impl CaseReport {
         if let Some(cost) = &self.cost {
             write!(f, "\n  cost {:.3} cores ({:.3} copies), ", cost.cores, cost.copy_cores)?;
             write!(f, "{:.0} MiB ({:+.0})", cost.pss_mib, cost.pss_growth_mib)?;
+            write!(f, ", {:.0} private", cost.private_mib)?;
+            let Counts { sleeps, datagrams, written_kb, system_calls, syncs, .. } = cost.counts;
+            write!(f, "\n  each line and second: {sleeps:.0} sleeps, {datagrams:.0} datagrams, ")?;
+            write!(f, "{written_kb:.0} kB to disk")?;
+            match system_calls.zip(syncs) {
+                Some((calls, syncs)) => write!(f, ", {calls:.0} system calls, {syncs:.0} syncs")?,
+                None if self.case == Case::Counts => write!(f, "; `perf` could not count calls")?,
+                None => {}
+            }
         }
         writeln!(f)
     }
