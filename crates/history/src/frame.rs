@@ -20,6 +20,7 @@ const QUALITY_BITS: u8 = 3;
 
 /// A reading as integers, or the difference of two. The default has no value.
 #[derive(Clone, Copy, Default, PartialEq)]
+#[repr(Rust, packed)]
 pub struct Cell {
     /// The quality's number, and above it one more than the scale's if there is a value.
     form: u8,
@@ -139,6 +140,7 @@ impl Present {
             layout.push(name, *kind == Kind::Measured, unit.as_deref());
             ranks[place] = rank;
         }
+        layout.shrink_to_fit();
         let (is_same, mut cells) = (layout == *self.layout, vec![Cell::default(); points.len()]);
         match is_same {
             true => self.points.iter().for_each(|point| cells[point.rank as usize] = point.cell),

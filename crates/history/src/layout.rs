@@ -2,7 +2,8 @@
 //!
 //! In a file their units follow their names. Release 0.2.0 neither writes nor reads them.
 
-use std::collections::BTreeSet;
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -13,27 +14,29 @@ use crate::series::Unit;
 pub struct Layout {
     /// End to end.
     names: String,
-    entries: Vec<Entry>,
-    /// Each once, for the entries to share.
-    units: BTreeSet<Arc<str>>,
-}
-
-#[derive(PartialEq)]
-struct Entry {
-    start: u32,
-    end: u32,
-    is_measured: bool,
-    unit: Unit,
+    /// For each point: where its name ends, and its place in `traits`.
+    entries: Vec<(u32, u32)>,
+    /// Whether a point is a sensor, and its unit. Thousands share a few of these.
+    traits: Vec<(bool, Unit)>,
+    places: BTreeMap<(bool, Unit), u32>,
 }
 
 impl Layout {
     /// Adds a point whose name sorts after all the others.
     pub fn push(&mut self, name: &str, is_measured: bool, unit: Option<&str>) {
-        let unit = unit.map(|it| self.units.get(it).cloned().unwrap_or_else(|| it.into()));
-        self.units.extend(unit.clone());
-        let start = self.names.len() as u32;
+        let place =
+            self.places.entry((is_measured, unit.map(Arc::from))).or_insert_with_key(|it| {
+                self.traits.push(it.clone());
+                self.traits.len() as u32 - 1
+            });
         self.names.push_str(name);
-        self.entries.push(Entry { start, end: self.names.len() as u32, is_measured, unit });
+        self.entries.push((self.names.len() as u32, *place));
+    }
+
+    /// Call it after the last point.
+    pub fn shrink_to_fit(&mut self) {
+        self.names.shrink_to_fit();
+        self.entries.shrink_to_fit();
     }
 
     pub fn len(&self) -> usize {
@@ -42,15 +45,24 @@ impl Layout {
 
     /// A point's name, and whether it is a sensor.
     pub fn point(&self, rank: usize) -> (&str, bool) {
-        (self.name_of(&self.entries[rank]), self.entries[rank].is_measured)
+        (self.name_of(rank), self.traits_of(rank).0)
     }
 
     pub fn unit(&self, rank: usize) -> Unit {
-        self.entries[rank].unit.clone()
+        self.traits_of(rank).1.clone()
     }
 
     pub fn rank_of(&self, name: &str) -> Option<usize> {
-        self.entries.binary_search_by(|entry| self.name_of(entry).cmp(name)).ok()
+        let (mut low, mut high) = (0, self.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            match self.name_of(middle).cmp(name) {
+                Ordering::Less => low = middle + 1,
+                Ordering::Equal => return Some(middle),
+                Ordering::Greater => high = middle,
+            }
+        }
+        None
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -58,7 +70,7 @@ impl Layout {
             Some((Spelling::of(name, std::mem::replace(before, name)), is_measured))
         };
         let names = Vec::from_iter((0..self.len()).map(|rank| self.point(rank)).scan("", spell));
-        pack(&(names, Vec::from_iter(self.entries.iter().map(|entry| &entry.unit))))
+        pack(&(names, Vec::from_iter((0..self.len()).map(|rank| &self.traits_of(rank).1))))
     }
 
     pub fn decode(bytes: &[u8]) -> io::Result<Self> {
@@ -70,10 +82,16 @@ impl Layout {
             spelling.follow(&mut name).ok_or_else(damaged)?;
             layout.push(&name, is_measured, units.next().flatten());
         }
+        layout.shrink_to_fit();
         Ok(layout)
     }
 
-    fn name_of(&self, entry: &Entry) -> &str {
-        &self.names[entry.start as usize..entry.end as usize]
+    fn name_of(&self, rank: usize) -> &str {
+        let start = rank.checked_sub(1).map_or(0, |before| self.entries[before].0);
+        &self.names[start as usize..self.entries[rank].0 as usize]
+    }
+
+    fn traits_of(&self, rank: usize) -> &(bool, Unit) {
+        &self.traits[self.entries[rank].1 as usize]
     }
 }

@@ -53,9 +53,13 @@ pub async fn keep_recording(historian: &Historian) -> Infallible {
             && is_timely
         {
             request.after = Some(feed.number);
+            let is_whole = feed.points.is_some();
             let changes = present.take(clamped(second), feed);
             store.record(clamped(second), clock.take_leap(), &present, changes);
             has_recorded.notify_one();
+            if is_whole {
+                baton_os::memory::release_free_pages();
+            }
         }
         // The timer is another clock's, and may ring a little early.
         while let Some(now) = Some(time()).filter(|now| now.as_secs() == second) {
