@@ -11,7 +11,7 @@ use baton_admin::client::LineClient;
 use baton_admin::init::LineFile;
 use baton_admin::manifest::Manifest;
 use baton_admin::supervisor::Supervisor;
-use baton_model::{Line, Step};
+use baton_model::{Line, Remembering, Step};
 
 use crate::clock;
 use crate::load::Load;
@@ -33,6 +33,7 @@ impl Rig {
         if guests.is_empty() {
             return Ok(());
         }
+        let _remembering = Remembering::up_to(3);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let client = LineClient::new(self.manifest(), line);
         let before = runtime.block_on(Running::of(&client))?.revision.text().to_owned();

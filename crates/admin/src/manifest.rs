@@ -164,10 +164,14 @@ impl Manifest {
 
     /// Gives each copy the realm of the key that it signs with. `dir` is where `baton init` ran.
     pub(crate) fn note_realms(&mut self, dir: &Path) -> Result<()> {
-        for copy in self.processes.iter_mut().filter(|process| process.kind == Kind::Copy) {
-            let path = PlantDir::new(dir).line(&copy.line).public_keys();
+        for line in self.processes.chunk_by_mut(|one, next| one.line == next.line) {
+            let mut copies = line.iter_mut().filter(|it| it.kind == Kind::Copy).peekable();
+            let Some(first) = copies.peek() else { continue };
+            let path = PlantDir::new(dir).line(&first.line).public_keys();
             let keys = read_text(&path, PublicKeys::from_text)?;
-            copy.realm = keys.nodes.get(&copy.id).map(|key| key.realm().to_string());
+            for copy in copies {
+                copy.realm = keys.nodes.get(&copy.id).map(|key| key.realm().to_string());
+            }
         }
         Ok(())
     }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_model::{Halts, PointId};
+use baton_model::{Halts, PointId, Schedule};
 
 use crate::State;
 use crate::carry::Scope;
@@ -21,8 +21,8 @@ pub struct UnsavedStops {
 
 impl UnsavedStops {
     /// Call this once every block has its slots.
-    pub fn new(layout: &mut Layout<'_>) -> Self {
-        let mut halts = Halts::new(layout.line);
+    pub fn new(layout: &mut Layout<'_>, schedule: &Schedule) -> Self {
+        let mut halts = Halts::with_schedule(layout.line, schedule);
         let points = layout.settings.iter().flat_map(|it| halts.ever_halted_by(it.0));
         let mut dates = BTreeMap::new();
         for point in Vec::from_iter(points) {

@@ -5,7 +5,6 @@
 //! its other names are spelled out only when someone asks for one.
 
 use std::collections::{BTreeSet, HashMap};
-use std::fmt::Write;
 use std::mem::discriminant;
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -118,9 +117,15 @@ impl Catalog {
         }
         let sorted = catalog.families.is_sorted_by_key(|family| catalog.traits_of(family).kind);
         assert!(sorted, "points must be grouped by kind");
-        let hashes = catalog.families.iter().map(|family| hash_of_stem(catalog.first_name(family)));
+        let hashes = catalog
+            .families
+            .iter()
+            .map(|family| hash_of_stem(sort_key(catalog.first_name(family)).0));
         let mut by_name: Vec<_> = hashes.zip(0..).collect();
-        by_name.sort_by_key(|&(hash, at)| (hash, catalog.sort_key_at(at)));
+        by_name.sort_by(|one, other| {
+            let by_names = || catalog.sort_key_at(one.1).cmp(&catalog.sort_key_at(other.1));
+            one.0.cmp(&other.0).then_with(by_names)
+        });
         catalog.by_name = by_name;
         catalog.families.shrink_to_fit();
         catalog.first_names.shrink_to_fit();
@@ -234,15 +239,15 @@ impl Catalog {
 
     /// The id of the point with this name.
     pub fn find(&self, name: &str) -> Option<PointId> {
-        let hash = hash_of_stem(name);
+        let key = sort_key(name);
+        let hash = hash_of_stem(key.0);
         // A search by the hash alone takes no branch, and most stems have one family.
         let later = &self.by_name[self.by_name.partition_point(|it| it.0 < hash)..];
         let alike = match later.get(1).is_some_and(|it| it.0 == hash) {
             true => &later[1..later.partition_point(|it| it.0 == hash)],
             false => &[],
         };
-        let &(_, at) =
-            later.get(alike.partition_point(|it| self.sort_key_at(it.1) <= sort_key(name)))?;
+        let &(_, at) = later.get(alike.partition_point(|it| self.sort_key_at(it.1) <= key))?;
         self.find_in(&self.families[at as usize], name)
     }
 
@@ -270,20 +275,23 @@ impl Catalog {
         for family in &self.families {
             let (first, kind) =
                 (self.first_name(family), discriminant(&self.traits_of(family).kind));
-            let count = family.ids.len();
-            let names = if count == 1 { first.into() } else { spell(first, 0..count as u32) };
-            for (id, at) in family.ids.clone().zip((0..).step_by(first.len())) {
-                let found = other.find(&names[at..][..first.len()]);
-                let Some(PointId(to)) = found.filter(|&it| discriminant(&other.kind(it)) == kind)
-                else {
+            let mut id = family.ids.start;
+            while id < family.ids.end {
+                let name = spell(first, id - family.ids.start..id - family.ids.start + 1);
+                let found = other.find(&name).filter(|&it| discriminant(&other.kind(it)) == kind);
+                let Some(to) = found else {
+                    id += 1;
                     continue;
                 };
+                // From one name on, two families have the same names until either ends.
+                let count = (family.ids.end - id).min(other.family_of(to).ids.end - to.0);
                 match runs.last_mut() {
-                    Some((ids, start)) if ids.end == id && *start + ids.len() as u32 == to => {
-                        ids.end += 1
+                    Some((ids, start)) if ids.end == id && *start + ids.len() as u32 == to.0 => {
+                        ids.end += count
                     }
-                    _ => runs.push((id..id + 1, to)),
+                    _ => runs.push((id..id + count, to.0)),
                 }
+                id += count;
             }
         }
         runs
@@ -362,15 +370,26 @@ pub(crate) fn sort_key(name: &str) -> (&str, usize, u32) {
     (stem, width, digits.bytes().fold(0, |number, digit| number * 10 + u32::from(digit - b'0')))
 }
 
-fn hash_of_stem(name: &str) -> u32 {
-    fingerprint_of_bytes(sort_key(name).0.as_bytes()) as u32
+fn hash_of_stem(stem: &str) -> u32 {
+    fingerprint_of_bytes(stem.as_bytes()) as u32
 }
 
 pub(crate) fn spell(first_name: &str, members: Range<u32>) -> String {
     let (stem, width, first) = sort_key(first_name);
     let mut names = String::with_capacity(first_name.len() * members.len());
     for number in members.map(|at| first + at) {
-        write!(names, "{stem}{number:0width$}").expect("a string takes any text");
+        push_name(&mut names, stem, width, number);
     }
     names
+}
+
+/// Adds a stem, and a number that fits in `width` digits. It is several times quicker than `write!`.
+pub(crate) fn push_name(names: &mut String, stem: &str, width: usize, mut number: u32) {
+    let mut digits = [b'0'; MAX_DIGITS];
+    for digit in digits[..width].iter_mut().rev() {
+        *digit += (number % 10) as u8;
+        number /= 10;
+    }
+    names.push_str(stem);
+    names.extend(digits[..width].iter().map(|&it| char::from(it)));
 }

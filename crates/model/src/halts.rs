@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use fixedbitset::FixedBitSet;
 
 use crate::{
-    BlockId, Command, GatewayId, Line, Mode, PointId, PointKind, Purpose, Reading, StopPoint, Test,
+    BlockId, Command, Described, GatewayId, Line, Mode, PointId, PointKind, Purpose, Reading,
+    Schedule, StopPoint, Test,
 };
 
 /// What a write of each of a line's points means to the blocks that use it.
@@ -56,6 +57,11 @@ enum Use {
 impl Halts {
     /// Those of a line.
     pub fn new(line: &Line) -> Self {
+        Self::with_schedule(line, &line.schedule())
+    }
+
+    /// The same, for one who has its schedule.
+    pub fn with_schedule(line: &Line, schedule: &Schedule) -> Self {
         let motors = line.motors.iter().flat_map(|it| {
             let marks = [it.held, it.locked].map(|mark| (mark, Role::Mark));
             let trip = Role::Trip { command: it.command };
@@ -80,7 +86,7 @@ impl Halts {
             stops: line.stops.clone(),
             special,
         };
-        note_uses(line, &mut halts);
+        note_uses(line, &schedule.blocks, &mut halts);
         let orders = line.orders().into_iter().chain(halts.readers.iter().copied()).map(|it| it.0);
         for point in halts.roles.keys().chain(halts.uses.keys()).copied().chain(orders) {
             halts.special.grow_and_insert(point.index());
@@ -240,11 +246,10 @@ impl Use {
 }
 
 /// An alarm that a block reads is taken to stand in that block's way while it is raised.
-fn note_uses(line: &Line, Halts { uses, uses_at, readers, .. }: &mut Halts) {
-    let blocks = line.schedule().blocks;
+fn note_uses(line: &Line, blocks: &[Described], Halts { uses, uses_at, readers, .. }: &mut Halts) {
     let of_blocks = BTreeSet::from_iter(blocks.iter().flat_map(|block| &block.points));
     let is_setting = |point| !line.stops.contains_key(&point) && !of_blocks.contains(&point);
-    for block in &blocks {
+    for block in blocks {
         let is_written = |it: &&Reading| line.catalog.kind(it.point) == PointKind::Written;
         for &Reading { point, test } in block.readings.iter().filter(is_written) {
             let station = if let BlockId::Station(id) = block.id { Some(id) } else { None };

@@ -62,7 +62,8 @@ pub use blocks::{
 pub use book::{Append, BookLine, OpenBooks};
 pub use catalog::{Catalog, Point, PointKind, Usage};
 pub use config::{
-    ConfigError, Descriptions, Diagnostic, Entries, entries, example, has_device_at, with_addresses,
+    ConfigError, Descriptions, Diagnostic, Entries, Remembering, differing_entries, entries,
+    example, has_device_at, with_addresses,
 };
 pub use domain::{Domain, Misfit, Steps};
 pub use epoch::{Epoch, LoggedCeiling};

@@ -151,7 +151,8 @@ impl LineFile {
 
     /// The lines of these files, each of which is a line's or a list that names a template.
     pub fn load_all(paths: &[PathBuf]) -> Result<Vec<Self>, ConfigError> {
-        let all = paths.iter().map(|path| Line::load_all(path)).collect::<Result<Vec<_>, _>>()?;
+        let each: Vec<_> = paths.par_iter().map(|path| Line::load_all(path)).collect();
+        let all = each.into_iter().collect::<Result<Vec<_>, _>>()?;
         Ok(all
             .into_iter()
             .flatten()

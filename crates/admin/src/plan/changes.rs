@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use baton_model::{Entries, Line};
+use baton_model::{Entries, Line, differing_entries};
 use serde::Serialize;
 
 /// One difference, and all that have it.
@@ -35,7 +35,8 @@ type Keys = BTreeMap<String, String>;
 const FILE: &str = "file";
 
 pub fn between(old: (&str, &Line), new: (&str, &Line)) -> Vec<Change> {
-    let (old, new) = (entries(old), entries(new));
+    let [of_old, of_new] = differing_entries([old.0, new.0]);
+    let (old, new) = (with_sources(of_old, old.1), with_sources(of_new, new.1));
     let mut alike = BTreeMap::<_, Vec<_>>::new();
     for entry @ (kind, tag) in BTreeSet::from_iter(old.keys().chain(new.keys())) {
         let (verb, keys) = match (old.get(entry), new.get(entry)) {
@@ -50,8 +51,7 @@ pub fn between(old: (&str, &Line), new: (&str, &Line)) -> Vec<Change> {
     alike.into_iter().map(|((verb, kind, keys), tags)| Change { verb, kind, tags, keys }).collect()
 }
 
-fn entries((text, line): (&str, &Line)) -> Entries {
-    let mut all = baton_model::entries(text);
+fn with_sources(mut all: Entries, line: &Line) -> Entries {
     for (path, text) in &line.sources {
         all.insert((FILE.into(), path.clone()), Rc::new([(String::new(), text.clone())].into()));
     }

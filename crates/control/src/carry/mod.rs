@@ -154,7 +154,7 @@ impl Slot {
 impl Reset {
     /// All that a revision resets, behind every gateway.
     pub fn all_between(old: &Line, new: &Line, ids: &Renumbering) -> Vec<Self> {
-        let carries = old.roster().gateway_ids().filter_map(|it| Carry::between(old, new, ids, it));
+        let carries = old.sections().filter_map(|it| Carry::between(old, new, ids, it));
         let mut all = BTreeSet::from_iter(carries.flat_map(|carry| carry.resets));
         let keepers = BTreeMap::from_iter(new.keepers());
         let mut assigned =

@@ -86,6 +86,14 @@ impl Schedule {
 }
 
 impl Line {
+    /// As much of the [schedule](Self::schedule) as one gateway's section needs. A partner's is empty.
+    pub fn schedule_for(&self, gateway: GatewayId) -> Schedule {
+        match self.gateways[gateway.index()].partner_of {
+            Some(_) => Schedule { blocks: Vec::new(), links: Vec::new() },
+            None => self.schedule(),
+        }
+    }
+
     /// Works out the order in which the blocks run.
     pub fn schedule(&self) -> Schedule {
         let watched = self.watched_alarms();

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU16, NonZeroU32};
 use std::time::Duration;
 
+use fixedbitset::FixedBitSet;
 use serde::Deserialize;
 
 use super::error::{Checked, Mistake, require};
@@ -111,7 +112,7 @@ fn sockets(addresses: Addresses, port: Option<NonZeroU16>) -> Sockets {
 #[derive(Default)]
 struct Taken {
     names: BTreeSet<String>,
-    sensors: BTreeSet<PointId>,
+    sensors: FixedBitSet,
     /// By gateway and position.
     actuators: BTreeSet<(GatewayId, usize)>,
     /// A server that two gateways could write would be behind neither one's fence.
@@ -177,7 +178,9 @@ impl Taken {
             for (nth, tag) in Pattern::parse(&table.tag)?.names().enumerate() {
                 let is_ours = |&id: &PointId| line.catalog.kind(id) == PointKind::Measured(gateway);
                 let found = line.catalog.find(&tag).filter(is_ours);
-                let id = claim(&mut self.sensors, "sensor", found, tag, device, table)?;
+                self.sensors.grow(line.catalog.len());
+                let take = |id: PointId| !self.sensors.put(id.index());
+                let id = claim(take, "sensor", found, tag, device, table)?;
                 inputs
                     .push((id, channels::input(device, table, nth, line.catalog.span(id).into())?));
             }
@@ -211,7 +214,7 @@ impl Taken {
                 let found = line.actuators_of(gateway).iter().position(|ours| ours.name == tag);
                 let found = found.map(|position| (gateway, position));
                 let (_, position) =
-                    claim(&mut self.actuators, "actuator", found, tag, device, table)?;
+                    claim(|it| self.actuators.insert(it), "actuator", found, tag, device, table)?;
                 let channel = channels::output(device, table, nth)?;
                 for address in channel.addresses() {
                     require!(
@@ -232,7 +235,7 @@ impl Taken {
     fn check_complete(&self, at: &Name, line: &Line) -> Checked<()> {
         let gateway = scope::gateway(line, at)?;
         let sensors = line.gateways[gateway.index()].sensors.clone();
-        let sensor = sensors.map(PointId).find(|id| !self.sensors.contains(id));
+        let sensor = sensors.map(PointId).find(|id| !self.sensors.contains(id.index()));
         let mut actuators = line.actuators_of(gateway).iter().enumerate();
         let actuator = actuators.find(|&(at, _)| !self.actuators.contains(&(gateway, at)));
         let missing =
@@ -245,8 +248,9 @@ impl Taken {
     }
 }
 
-fn claim<T: Copy + Ord>(
-    taken: &mut BTreeSet<T>,
+/// `take` says whether it was still free.
+fn claim<T: Copy>(
+    take: impl FnOnce(T) -> bool,
     what: &str,
     found: Option<T>,
     tag: String,
@@ -256,7 +260,7 @@ fn claim<T: Copy + Ord>(
     let problem = || format!("there is no {what} `{tag}` behind {}", device.gateway);
     let remedy = "write the full tag, with its unit";
     let found = found.ok_or_else(|| Mistake::at(&table.tag, problem(), remedy))?;
-    require!(taken.insert(found), &table.tag, "{tag} has two channels", "remove one");
+    require!(take(found), &table.tag, "{tag} has two channels", "remove one");
     Ok(found)
 }
 

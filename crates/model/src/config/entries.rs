@@ -2,7 +2,7 @@
 //!
 //! It knows only how the file nests. So it needs no change when a table gains a key, and can miss none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use toml::{Spanned, Table, Value};
@@ -15,23 +15,51 @@ pub type Entries = BTreeMap<(String, String), Rc<BTreeMap<String, String>>>;
 /// The keys that can name an entry, in the order in which they are looked for.
 const NAMING: [&str; 3] = ["name", "tag", "actuator"];
 
+/// A table of the file, which may name a whole family: its kind, what goes before its names, its name and its keys.
+type Listed = (String, String, String, Rc<BTreeMap<String, String>>);
+
 /// What a file that has been checked declares, with every family spelled out.
 pub fn entries(text: &str) -> Entries {
-    let (mut file, mut entries) = (text.parse::<Table>().unwrap_or_default(), Entries::new());
+    spelled(listed(text).iter())
+}
+
+/// The same for two files, without the tables that both have. A small edit thus spells out next to nothing.
+pub fn differing_entries(texts: [&str; 2]) -> [Entries; 2] {
+    let [old, new] = texts.map(listed);
+    [(&old, &new), (&new, &old)].map(|(ours, theirs)| {
+        let theirs = BTreeSet::from_iter(theirs);
+        spelled(ours.iter().filter(|it| !theirs.contains(it)))
+    })
+}
+
+fn spelled<'a>(all: impl Iterator<Item = &'a Listed>) -> Entries {
+    let mut entries = Entries::new();
+    for (kind, prefix, name, keys) in all {
+        for name in members(name) {
+            entries.insert((kind.clone(), format!("{prefix}{name}")), keys.clone());
+        }
+    }
+    entries
+}
+
+fn listed(text: &str) -> Vec<Listed> {
+    let (mut file, mut entries) = (text.parse::<Table>().unwrap_or_default(), Vec::new());
     for mut unit in file.remove("unit").and_then(|it| tables(&it)).unwrap_or_default() {
         let gateways =
             unit.remove("gateways").and_then(|it| it.as_array().cloned()).unwrap_or_default();
-        for (name, gateway) in take_names(&mut unit).into_iter().zip(gateways.iter().cycle()) {
+        for (name, gateway) in
+            members(&take_name(&mut unit)).into_iter().zip(gateways.iter().cycle())
+        {
             let mut own = unit.clone();
             for (kind, mut part) in take_parts(&mut own) {
                 part.insert("gateway".into(), gateway.clone());
                 add(&mut entries, &kind, &format!("{name}-"), part);
             }
-            entries.insert(("unit".into(), name), keys(own));
+            entries.push(("unit".into(), String::new(), name, keys(own)));
         }
     }
     for (kind, mut node) in take_parts(&mut file) {
-        let prefix = format!("{}/", take_names(&mut node.clone()).concat());
+        let prefix = format!("{}/", members(&take_name(&mut node.clone())).concat());
         for (kind, channel) in take_parts(&mut node) {
             add(&mut entries, &kind, &prefix, channel);
         }
@@ -41,10 +69,8 @@ pub fn entries(text: &str) -> Entries {
     entries
 }
 
-fn add(entries: &mut Entries, kind: &str, prefix: &str, mut table: Table) {
-    let (names, keys) = (take_names(&mut table), keys(table));
-    entries
-        .extend(names.iter().map(|name| ((kind.into(), format!("{prefix}{name}")), keys.clone())));
+fn add(entries: &mut Vec<Listed>, kind: &str, prefix: &str, mut table: Table) {
+    entries.push((kind.into(), prefix.into(), take_name(&mut table), keys(table)));
 }
 
 /// The tables in a table's lists, each with its kind.
@@ -63,10 +89,13 @@ fn tables(value: &Value) -> Option<Vec<Table>> {
     value.as_array()?.iter().map(|it| it.as_table().cloned()).collect()
 }
 
-fn take_names(table: &mut Table) -> Vec<String> {
+fn take_name(table: &mut Table) -> String {
     let name = NAMING.iter().find_map(|&key| table.remove(key));
-    let name =
-        Spanned::new(0..0, name.as_ref().and_then(Value::as_str).unwrap_or_default().to_owned());
+    name.as_ref().and_then(Value::as_str).unwrap_or_default().to_owned()
+}
+
+fn members(name: &str) -> Vec<String> {
+    let name = Spanned::new(0..0, name.to_owned());
     Pattern::parse(&name).map_or_else(|_| vec![name.to_string()], |it| it.names().collect())
 }
 

@@ -25,6 +25,7 @@ mod nodes;
 mod paired_devices;
 mod pairs;
 mod programs;
+mod remembered;
 mod restart;
 mod review;
 mod scope;
@@ -43,10 +44,11 @@ use std::path::Path;
 
 pub use descriptions::Descriptions;
 pub use devices::has_device_at;
-pub use entries::{Entries, entries};
+pub use entries::{Entries, differing_entries, entries};
 use error::{Checked, Mistake};
 pub use error::{ConfigError, Diagnostic};
 pub use moving::with_addresses;
+pub use remembered::Remembering;
 
 use crate::revision::Nodes;
 use crate::{Line, RevisionId, Simulation, Sources, read_text};
@@ -97,7 +99,8 @@ fn parse_or_review(
     read: sources::Reader<'_>,
 ) -> Result<Line, ConfigError> {
     let line = parse(file_name, text, (|_| None, None), read).map_err(|first| {
-        review::all(file_name, text, |file| resolve(file, None, read).map(drop)).unwrap_or(first)
+        review::all(file_name, text, |file| resolve(file, bare(file, read)?).map(drop))
+            .unwrap_or(first)
     })?;
     restart::check(text)
         .and_then(|()| timing::check_rows(&line, text))
@@ -112,19 +115,35 @@ fn parse(
     (seat, seated): (impl Fn(&str) -> Option<u8>, Option<&Nodes>),
     read: sources::Reader<'_>,
 ) -> Result<Line, ConfigError> {
+    if let Some(line) = remembered::recall(text, &seat, seated, read) {
+        return Ok(line);
+    }
     let file = toml::from_str(text).map_err(|error| slips::explain(text, error));
     let line = file.and_then(|mut file: file::File| {
+        let written = [&file.copy, &file.gateway]
+            .map(|nodes| Vec::from_iter(nodes.iter().map(|it| it.name.get_ref().clone())));
         for nodes in [&mut file.copy, &mut file.gateway] {
             nodes.sort_by_key(|node| seat(node.name.get_ref()));
         }
-        let line = resolve(&file, seated, read)?;
+        let bare = bare(&file, read)?;
+        let mut line = bare.clone();
+        if let Some(seated) = seated {
+            seated.seat_in(&mut line);
+        }
+        let mut line = resolve(&file, line)?;
         // A review leaves this out, since a drawing would echo each mistake of the file.
-        Ok(Line { graphics: graphics::resolve(&scope::units(&file, &line)?, &line)?, ..line })
+        line.graphics = graphics::resolve(&scope::units(&file, &line)?, &line)?;
+        if remembered::has_room() {
+            let (text, line) = (text.into(), line.clone());
+            remembered::keep(remembered::Parsed { text, written, bare, line });
+        }
+        Ok(line)
     });
     line.map_err(|mistake| mistake.locate(file_name, text))
 }
 
-fn resolve(file: &file::File, seated: Option<&Nodes>, read: sources::Reader<'_>) -> Checked<Line> {
+/// The file's nodes, with nothing behind them.
+fn bare(file: &file::File, read: sources::Reader<'_>) -> Checked<Line> {
     let (copies, gateways) = nodes::resolve(file)?;
     let mut line = Line {
         name: names::plain(&file.name)?.to_owned(),
@@ -160,7 +179,11 @@ fn resolve(file: &file::File, seated: Option<&Nodes>, read: sources::Reader<'_>)
         simulation: Simulation { sensor_rate: file.simulation.sensor_rate, ..Default::default() },
     };
     pairs::resolve(file, &mut line)?;
-    seated.into_iter().for_each(|it| it.seat_in(&mut line));
+    Ok(line)
+}
+
+/// Adds all the rest. None of it may depend on the copies: see [`remembered`].
+fn resolve(file: &file::File, mut line: Line) -> Checked<Line> {
     let units = scope::units(file, &line)?;
     let programs = programs::Programs::compile(file, &line.sources)?;
     declare::declare(&units, &programs, &mut line)?;

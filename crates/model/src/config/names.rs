@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use super::error::{Checked, Mistake, require};
 use super::file::Name;
-use crate::catalog::MAX_DIGITS;
+use crate::catalog::{MAX_DIGITS, push_name};
 
 const MAX_LENGTH: usize = 40;
 
@@ -48,8 +48,9 @@ impl<'a> Pattern<'a> {
     }
 
     fn name(&self, number: u32) -> String {
-        let Self { stem, width, .. } = *self;
-        if width == 0 { stem.to_owned() } else { format!("{stem}{number:0width$}") }
+        let mut name = String::with_capacity(self.stem.len() + self.width);
+        push_name(&mut name, self.stem, self.width, number);
+        name
     }
 }
 

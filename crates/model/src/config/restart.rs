@@ -12,6 +12,10 @@ struct Heading {
 
 /// Refuses a person's file that expects a bare majority to resume.
 pub(super) fn check(text: &str) -> Checked<()> {
+    // A key has one spelling, but for escapes.
+    if !text.contains("restart") && !text.contains('\\') {
+        return Ok(());
+    }
     match toml::from_str(text) {
         Ok(Heading { restart }) if restart.get_ref() != "strict" => Err(Mistake::at(
             &restart,

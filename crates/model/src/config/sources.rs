@@ -38,10 +38,21 @@ pub fn read_all(file: &file::File, read: Reader<'_>) -> Checked<Sources> {
             "`{path}` is too long",
             "keep it to {MOST_SOURCE_BYTES} bytes"
         );
-        // Hosts whose copies differ only in this must still agree.
-        sources.insert(key, text.replace("\r\n", "\n").replace('\r', "\n"));
+        sources.insert(key, with_plain_endings(&text));
     }
     Ok(sources)
+}
+
+/// Whether reading them all again would give the same.
+pub fn are_still(sources: &Sources, read: Reader<'_>) -> bool {
+    sources.iter().all(|(key, known)| {
+        read(key).is_ok_and(|it| it.len() <= MOST_SOURCE_BYTES && with_plain_endings(&it) == *known)
+    })
+}
+
+/// Hosts whose copies differ only in this must still agree.
+fn with_plain_endings(text: &str) -> String {
+    text.replace("\r\n", "\n").replace('\r', "\n")
 }
 
 /// Sources are written out again beside a plant's keys, so none may lie elsewhere or pass for one of those.
