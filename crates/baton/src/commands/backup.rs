@@ -9,10 +9,15 @@ use baton_admin::client::{CopyClient, Error, State};
 use baton_api::Batch;
 
 use super::batch::text::unsaved_state;
+use rayon::prelude::*;
+
 use crate::backup::{self, Backup};
 use crate::block_on;
 use crate::print::{self, Format};
 use crate::target::Target;
+
+/// Each costs its copy a catalog and a large read, and copies share machines.
+const LINES_AT_ONCE: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -46,8 +51,12 @@ fn back_up(Args { file, target, format }: Args) -> Result<ExitCode> {
     );
     // A line that is down must not cost the others their backups.
     let (mut written, mut failed) = (Vec::new(), Vec::new());
-    for (name, target) in &lines {
-        match take(target).and_then(|it| it.save(&backup::file_in(&file, name))) {
+    let save =
+        |(name, target): &(String, Target)| take(target)?.save(&backup::file_in(&file, name));
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(LINES_AT_ONCE).build()?;
+    let outcomes: Vec<_> = pool.install(|| lines.par_iter().map(save).collect());
+    for ((name, _), outcome) in lines.iter().zip(outcomes) {
+        match outcome {
             Ok(report) => written.push(report),
             Err(error) => {
                 print::error(format!("{name} has no new backup: {error:#}"));

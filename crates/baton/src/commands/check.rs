@@ -10,8 +10,9 @@ use baton_admin::manifest::{Manifest, Process};
 use baton_files::disk::DataDir;
 use baton_files::layout::{LineDir, PlantDir};
 use baton_files::load;
-use baton_model::{Conduct, Line, NodeId, Revision};
+use baton_model::{Conduct, Line, NodeId, Remembering, Revision};
 use baton_node::gateway::check_log_owner;
+use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::print::{self, Format};
@@ -74,7 +75,11 @@ pub fn run(Args { mut paths, format }: Args) -> Result<ExitCode> {
     }));
     for dir in plants {
         let manifest = Manifest::load(&dir)?;
-        report.add_together(manifest.lines().iter().map(|line| check_line(&dir, &manifest, line)));
+        // Each host's share has the same text, and so has the revision beside it.
+        let _remembering = Remembering::up_to(2 * rayon::current_num_threads());
+        let lines = manifest.lines().into_par_iter();
+        let verdicts: Vec<_> = lines.map(|line| check_line(&dir, &manifest, line)).collect();
+        report.add_together(verdicts.into_iter());
         let adapters = mistrustful_adapters(&dir, &manifest).filter(|_| !manifest.is_share());
         report.errors.extend(adapters.map(|it| {
             format!(
