@@ -23,6 +23,7 @@ const FILES_IN_A_RUSH: u16 = 4_096;
 /// Runs a copy until SIGTERM or SIGINT, and then hands the line over if it has it. The process
 /// must then exit, which ends its threads.
 pub fn run_copy(options: NodeOptions) -> Result<()> {
+    memory::keep_heaps_short();
     baton_os::reserve_files(FILES_IN_A_RUSH);
     let mut started = None;
     let result = on_point_thread(options.diagnostics, async {
@@ -36,6 +37,9 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
         let access = Access::watch(&node, &node.changes_dir(&options), &data)?;
         let listener = http::Listener::open(&node, node.line.copies[me.index()].http)?;
         let service = &*started.insert(copy::start(&node, me, data, access, &options)?);
+        // Or the line that it started on would outlast every revision.
+        let heartbeat = node.heartbeat.clone();
+        drop(node);
         // A task of its own, so that its many wake-ups do not poll all the rest.
         let turning = tokio::spawn(service.clone().keep_turning());
         tokio::spawn(service.clone().keep_records());
@@ -44,7 +48,7 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
             result = turning => result?,
             result = service.keep_beat() => Ok(result?),
             result = listener.serve(service.clone()) => Ok(result?),
-            Err(error) = manager.keep_told(&node.heartbeat, || service.status().summary()) => Err(error),
+            Err(error) = manager.keep_told(&heartbeat, || service.status().summary()) => Err(error),
             () = async { stop.await; manager.tell_of_stopping(); service.leave().await } => Ok(()),
         }
     });
@@ -57,6 +61,7 @@ pub fn run_copy(options: NodeOptions) -> Result<()> {
 
 /// Runs a gateway until SIGTERM or SIGINT. The process must then exit, which ends its threads.
 pub fn run_gateway(options: NodeOptions) -> Result<()> {
+    memory::keep_heaps_short();
     on_point_thread(options.diagnostics, async {
         let stop = stop_signal()?;
         let (node, manager) = (Node::load(&options)?, Manager::find()?);

@@ -3,17 +3,25 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
 use baton_files::disk::RevisionFile;
 use baton_line::{Courier, CourierEffect, Message};
-use baton_model::{Declined, Fate, Line, LocalTime, Signed, Succession, Transition};
+use baton_model::{
+    Declined, Deed, Fate, Line, LocalTime, NodeId, Remembering, Signed, Succession, Transition,
+};
+use baton_os::memory::{apart, tidy_up};
 use baton_os::threads::{self, Waker};
+use baton_wire::Keyring;
+use tokio::sync::{oneshot, watch};
 
-use crate::node::Node;
+use crate::node::{KeyWatch, Live, Node};
 use crate::queue::{self, Merge};
 use crate::transport::Transport;
+
+/// What was parsed or prepared is kept for so long, since a change of nodes takes several revisions of one text.
+const KEPT_FOR: Duration = Duration::from_secs(10);
 
 /// A node runs a revision even if its disk has not taken it after so long. Its next life can fetch it again.
 const LONGEST_WAIT_FOR_DISK: Duration = Duration::from_millis(100);
@@ -35,8 +43,14 @@ impl<T> Merge for Checked<T> {
 
 /// A plane's end of the thread.
 pub struct Reviser<T> {
-    offers: Sender<Offer>,
+    jobs: Sender<Job>,
     pub checked: queue::Receiver<Checked<T>>,
+}
+
+enum Job {
+    Take(Offer),
+    /// It is about to be logged. The sender is dropped once it has been prepared.
+    Foresee(Arc<Signed>, oneshot::Sender<()>),
 }
 
 impl<T: Send + 'static> Reviser<T> {
@@ -45,60 +59,149 @@ impl<T: Send + 'static> Reviser<T> {
         node: &Node,
         data: &Path,
         waker: &Waker,
-        mut prepare: impl FnMut(Transition, &Signed) -> (T, Arc<Line>) + Send + 'static,
+        prepare: impl FnMut(Transition, &Signed) -> (T, Arc<Line>) + Send + 'static,
     ) -> io::Result<Self> {
-        let ((offers, offered), (mut outbox, checked)) = (channel::<Offer>(), queue::to(waker));
-        let (line, keys, keep) = (node.line.clone(), node.keys.clone(), keeper(data)?);
-        let mut succession = match node.applied.as_ref().and_then(|it| it.deed()) {
-            Some(deed) => Succession::starting_on(deed.revision, line.revision),
-            None => Succession::starting_on(node.file.clone(), line.revision),
+        let ((jobs, to_do), (outbox, checked)) = (channel(), queue::to(waker));
+        let running = match node.applied.as_ref().and_then(|it| it.deed()) {
+            Some(deed) => Arc::new(deed.revision),
+            None => node.file.clone(),
+        };
+        let worker = Worker {
+            us: node.id,
+            line: node.line.clone(),
+            succession: Succession::starting_on(running, node.line.revision),
+            keys: node.keys.clone(),
+            key_watch: node.key_watch.clone(),
+            fate: node.fate.clone(),
+            prepare: Box::new(prepare),
+            keeper: Keeper::start(data)?,
+            foreseen: None,
         };
         // One that came from beside the line's file must outlast that directory.
         let kept = RevisionFile::new(data).load().map(Arc::new);
-        node.applied.iter().filter(|_| node.applied != kept).for_each(&keep);
-        let mut check = move |Offer { signed, .. }: &Offer| {
-            if !signed
-                .is_signed(|text, signature| keys.load().verify_any_plant_key(text, signature))
-            {
-                tracing::error!(
-                    "a revision has come that the plant's key has not signed; it is ignored"
-                );
-                return None;
-            }
-            let deed = signed.deed()?;
-            let number = deed.revision.number();
-            match succession.step(deed, &line) {
-                Ok(transition) => return Some(transition),
-                Err(Declined::Outdated) => {}
-                Err(why) => tracing::warn!("this node does not run revision {number}: {why}"),
-            }
-            None
-        };
-        let (us, fate, key_watch) = (node.id, node.fate.clone(), node.key_watch.clone());
-        threads::spawn("revisions", move || {
-            for offer in offered {
-                let prepared =
-                    check(&offer).inspect(|_| keep(&offer.signed)).and_then(|transition| {
-                        let ours = transition.old.fate_in(&transition.new, us);
-                        if *fate.borrow() != Fate::Stays {
-                            return None;
-                        }
-                        fate.send_replace(ours);
-                        let (prepared, line) = matches!(ours, Fate::Stays | Fate::Dismissed)
-                            .then(|| prepare(transition, &offer.signed))?;
-                        key_watch.follow(line);
-                        Some(prepared)
-                    });
-                outbox.send(Checked(offer, prepared.map(Box::new)));
-                outbox.flush();
-            }
-        })?;
-        Ok(Self { offers, checked })
+        if let Some(applied) = node.applied.as_ref().filter(|&it| Some(it) != kept.as_ref()) {
+            worker.keeper.keep(applied);
+        }
+        threads::spawn("revisions", move || worker.run(&to_do, outbox))?;
+        Ok(Self { jobs, checked })
     }
 
     pub fn offer(&self, offer: Offer) {
-        self.offers.send(offer).expect("the thread lasts as long as the process");
+        self.send(Job::Take(offer));
     }
+
+    /// Prepares a revision that may soon be offered, so that nothing need then wait. It changes nothing.
+    pub fn foresee(&self, signed: Arc<Signed>) -> impl Future<Output = ()> + use<T> {
+        let (done, is_done) = oneshot::channel();
+        self.send(Job::Foresee(signed, done));
+        async { _ = is_done.await }
+    }
+
+    fn send(&self, job: Job) {
+        self.jobs.send(job).expect("the thread lasts as long as the process");
+    }
+}
+
+type Prepare<T> = dyn FnMut(Transition, &Signed) -> (T, Arc<Line>) + Send;
+
+/// The thread's own.
+struct Worker<T> {
+    us: NodeId,
+    /// The newest that the node has been given.
+    line: Arc<Line>,
+    succession: Succession,
+    keys: Live<Keyring>,
+    key_watch: KeyWatch,
+    fate: watch::Sender<Fate>,
+    prepare: Box<Prepare<T>>,
+    keeper: Keeper,
+    /// It leads on from the revision that `succession` has now.
+    foreseen: Option<(Arc<Signed>, Ready<T>)>,
+}
+
+/// A revision to which the node can go on.
+struct Ready<T> {
+    deed: Deed,
+    fate: Fate,
+    /// Unless this process will not run it.
+    prepared: Option<(T, Arc<Line>)>,
+}
+
+impl<T: Send> Worker<T> {
+    fn run(mut self, jobs: &Receiver<Job>, mut outbox: queue::Sender<Checked<T>>) {
+        while let Ok(first) = jobs.recv() {
+            let (remembering, mut next) = (Remembering::up_to(2), Some(first));
+            while let Some(job) = next {
+                match job {
+                    Job::Foresee(signed, _done) => {
+                        self.foreseen = self.ready(&signed).map(|it| (signed, it));
+                    }
+                    Job::Take(offer) => {
+                        let prepared = self.take(&offer.signed);
+                        outbox.send(Checked(offer, prepared.map(Box::new)));
+                        outbox.flush();
+                    }
+                }
+                tidy_up();
+                next = jobs.recv_timeout(KEPT_FOR).ok();
+            }
+            drop((remembering, self.foreseen.take()));
+            tidy_up();
+        }
+    }
+
+    fn take(&mut self, signed: &Arc<Signed>) -> Option<T> {
+        let Ready { deed, fate, prepared } = self.ready(signed)?;
+        self.succession.go_on_to(deed, &self.line);
+        self.foreseen = None;
+        self.keeper.keep(signed);
+        if *self.fate.borrow() != Fate::Stays {
+            return None;
+        }
+        self.fate.send_replace(fate);
+        let (prepared, line) = prepared?;
+        self.key_watch.follow(line.clone());
+        self.line = line;
+        Some(prepared)
+    }
+
+    fn ready(&mut self, signed: &Arc<Signed>) -> Option<Ready<T>> {
+        if !signed.is_signed(|text, by| self.keys.load().verify_any_plant_key(text, by)) {
+            tracing::error!(
+                "a revision has come that the plant's key has not signed; it is ignored"
+            );
+            return None;
+        }
+        match self.foreseen.take_if(|it| it.0 == *signed) {
+            Some((_, ready)) => Some(ready),
+            None => self.make_ready(signed),
+        }
+    }
+
+    fn make_ready(&mut self, signed: &Signed) -> Option<Ready<T>> {
+        let (deed, succession, line) = (signed.deed()?, &self.succession, &*self.line);
+        // This thread's heap is for what the node keeps.
+        let transition = match in_the_background(|| succession.transition_to(&deed, line)) {
+            Ok(transition) => transition,
+            Err(Declined::Outdated) => return None,
+            Err(why) => {
+                tracing::warn!("this node does not run revision {}: {why}", deed.revision.number());
+                return None;
+            }
+        };
+        let fate = transition.old.fate_in(&transition.new, self.us);
+        let is_run =
+            *self.fate.borrow() == Fate::Stays && matches!(fate, Fate::Stays | Fate::Dismissed);
+        Some(Ready { deed, fate, prepared: is_run.then(|| (self.prepare)(transition, signed)) })
+    }
+}
+
+/// Does work [`apart`]. Many nodes of a machine may be at it, and clients must not queue behind them.
+pub fn in_the_background<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    apart(|| {
+        threads::give_way();
+        work()
+    })
 }
 
 /// Does all that a courier has due.
@@ -117,19 +220,28 @@ pub fn run_courier(
     }
 }
 
-/// Gives what saves a revision, and waits a while for that.
-fn keeper(data: &Path) -> io::Result<impl Fn(&Arc<Signed>) + use<>> {
-    let (file, (jobs, to_do)) = (RevisionFile::new(data), channel::<(Arc<Signed>, Sender<()>)>());
-    threads::spawn("revision-file", move || {
-        for (signed, _done) in to_do {
-            if let Err(error) = file.save(&signed) {
-                tracing::warn!("cannot keep the revision, so the next life must fetch it: {error}");
+/// The thread that saves revisions.
+struct Keeper(Sender<(Arc<Signed>, Sender<()>)>);
+
+impl Keeper {
+    fn start(data: &Path) -> io::Result<Self> {
+        let (file, (jobs, to_do)) = (RevisionFile::new(data), channel::<(Arc<Signed>, _)>());
+        threads::spawn("revision-file", move || {
+            for (signed, _done) in to_do {
+                if let Err(error) = file.save(&signed) {
+                    tracing::warn!(
+                        "cannot keep the revision, so the next life must fetch it: {error}"
+                    );
+                }
             }
-        }
-    })?;
-    Ok(move |signed: &Arc<Signed>| {
+        })?;
+        Ok(Self(jobs))
+    }
+
+    /// It waits a while for the disk.
+    fn keep(&self, signed: &Arc<Signed>) {
         let (done, is_done) = channel();
-        jobs.send((signed.clone(), done)).expect("the thread lasts as long as the process");
+        self.0.send((signed.clone(), done)).expect("the thread lasts as long as the process");
         _ = is_done.recv_timeout(LONGEST_WAIT_FOR_DISK);
-    })
+    }
 }

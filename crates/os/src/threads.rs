@@ -23,6 +23,8 @@ const OPEN: &str = "the runtime outlives its tasks";
 const URGENT_NICENESS: i32 = -10;
 /// The shortest turn that Linux grants.
 const URGENT_TURN: Duration = Duration::from_micros(100);
+/// Ten times the usual.
+const PATIENT_TURN: Duration = Duration::from_millis(30);
 
 /// Starts a thread under the name that `ps` and profilers show.
 pub fn spawn(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
@@ -51,8 +53,17 @@ pub fn spawn_urgent(
 ///
 /// Since Linux 6.12 a thread with short turns goes before those with long ones, and anyone may ask
 /// for them. The weight needs `RLIMIT_NICE`. Threads that this one starts inherit neither.
-#[allow(unsafe_code)]
 fn get_ahead() {
+    ask_for_turns(URGENT_TURN, URGENT_NICENESS);
+}
+
+/// Asks that any thread which wakes go before this one. It keeps its share of a busy core, so it cannot starve.
+pub fn give_way() {
+    ask_for_turns(PATIENT_TURN, i32::MAX);
+}
+
+#[allow(unsafe_code)]
+fn ask_for_turns(turn: Duration, most_niceness: i32) {
     // SAFETY: it takes no pointer, and on Linux it speaks of this thread.
     let niceness = unsafe { libc::getpriority(libc::PRIO_PROCESS, 0) };
     // SAFETY: the same.
@@ -60,14 +71,14 @@ fn get_ahead() {
         // Whoever started us has chosen otherwise.
         return;
     }
-    for sched_nice in [niceness, niceness.min(URGENT_NICENESS)] {
+    for sched_nice in [niceness, niceness.min(most_niceness)] {
         let wish = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: libc::SCHED_OTHER as u32,
             sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
             sched_nice,
             sched_priority: 0,
-            sched_runtime: URGENT_TURN.as_nanos() as u64,
+            sched_runtime: turn.as_nanos() as u64,
             sched_deadline: 0,
             sched_period: 0,
         };

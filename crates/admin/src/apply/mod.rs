@@ -28,7 +28,7 @@ use self::letting_go::{GivenUp, Words, note_finished};
 pub use self::nodes::NodeChange;
 pub use self::other_lines::Taker;
 pub(crate) use self::progress::silent;
-pub use self::progress::{await_health, await_nodes};
+pub use self::progress::{await_health, await_nodes, take_turn};
 pub use self::stopped::propose_while_stopped;
 pub(crate) use self::stopped::{is_locked, newest_on_disk};
 pub use self::upgrade::{finish_upgrade, unready_nodes};

@@ -80,6 +80,7 @@ impl<'a> NodeChange<'a> {
 
     /// Takes every step that it can, and `tell`s of each. Returns the nodes that must be started before it can go on, or none if it is done.
     pub async fn advance(&mut self, tell: impl Fn(&Step)) -> Result<Vec<String>> {
+        let _turn = super::take_turn().await;
         let mut since = Instant::now();
         loop {
             let progress = match Running::of(&self.line).await {

@@ -5,9 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use baton_api::SignedRevision;
+use futures_util::future::join_all;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::sleep;
 
-use crate::client::LineClient;
+use crate::client::{CopyClient, LineClient};
 use crate::manifest::Manifest;
 use crate::survey::{Health, health_of, survey};
 
@@ -18,9 +20,29 @@ const PATIENCE_FOR_A_MAJORITY: Duration = Duration::from_secs(4);
 /// Every running node speaks three times a second.
 const PATIENCE_FOR_A_WORD: Duration = Duration::from_millis(1500);
 const PATIENCE_FOR_HEALTH: Duration = Duration::from_secs(3);
+/// A copy that is getting ready is waited for this long in any case, and then for as long as it answers a probe.
+const PATIENCE_FOR_SILENCE: Duration = Duration::from_millis(300);
+/// Lines share machines, and each of a line's nodes works for a while on a revision.
+const LINES_CHANGING: usize = 8;
+
+/// Waits until few enough of this process's lines are changing. The caller's counts until the result is dropped.
+pub async fn take_turn() -> SemaphorePermit<'static> {
+    static TURNS: Semaphore = Semaphore::const_new(LINES_CHANGING);
+    TURNS.acquire().await.expect("it is never closed")
+}
+
+/// A copy takes no write between a revision's saving and its being ready for it. Any that fails here is merely late.
+async fn get_ready(copy: &CopyClient, revision: &SignedRevision) {
+    let copy = copy.clone().with_timeout(PATIENCE);
+    tokio::select! {
+        _ = copy.foresee(revision) => {}
+        () = async { sleep(PATIENCE_FOR_SILENCE).await; copy.way().falls_silent().await } => {}
+    }
+}
 
 /// Any copy takes a repeat for what it is.
 pub(super) async fn save(line: &LineClient, revision: &SignedRevision) -> Result<()> {
+    join_all(line.copies().iter().map(|copy| get_ready(copy, revision))).await;
     let began = Instant::now();
     loop {
         match line.any(async |copy| copy.apply(revision).await).await {

@@ -212,6 +212,14 @@ impl CopyClient {
         self.get("/v1/revisions/state").await
     }
 
+    /// Has it get ready for a revision that is about to be saved. That changes nothing.
+    pub async fn foresee(
+        &self,
+        revision: &crate::SignedRevision,
+    ) -> Result<crate::Revisions, Error> {
+        self.call(Method::POST, "/v1/revisions/next", revision).await
+    }
+
     /// Has a revision saved. It is safe to repeat.
     pub async fn apply(&self, revision: &crate::SignedRevision) -> Result<crate::Revisions, Error> {
         self.call(Method::POST, "/v1/revisions", revision).await

@@ -17,6 +17,7 @@ use baton_admin::client::LineClient;
 use baton_admin::init::{LineFile, check_apart};
 use baton_admin::manifest::Manifest;
 use baton_admin::plan::{Change, Move};
+use baton_model::Remembering;
 use serde_json::json;
 
 use self::rollout::Rollout;
@@ -104,7 +105,9 @@ enum Work {
 }
 
 pub fn run(Args { dir, files, stopped, manner }: Args) -> Result<ExitCode> {
-    let (manifest, files) = (manifest_in(&dir)?, LineFile::load_all(&files)?);
+    let manifest = manifest_in(&dir)?;
+    let _remembering = Remembering::up_to(manifest.lines().len());
+    let files = LineFile::load_all(&files)?;
     check_apart(files.iter().map(|it| &it.line))?;
     let name = |it: &LineFile| find_line(&manifest, Some(&it.line.name)).map(String::from);
     let names = files.iter().map(name).collect::<Result<Vec<_>>>()?;
@@ -126,6 +129,8 @@ pub async fn change(
     file_for: impl Fn(&str, &Running) -> Result<LineFile> + Sync,
 ) -> Result<ExitCode> {
     let author = manner.author.name()?;
+    // What each line ran before, what it runs and what it is to run.
+    let _remembering = Remembering::up_to(3 * names.len());
     let key = (!manner.dry_run).then(|| apply::plants_key(dir)).transpose()?;
     let lock = || names.iter().map(|it| apply::lock(dir, it)).collect::<Result<Vec<File>>>();
     // A question may go unanswered for long, and must not keep others out meanwhile.

@@ -13,5 +13,6 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    baton_os::memory::keep_heaps_short();
     PROGRAM.keep_open(&args.options, baton_history::serve).map(|()| ExitCode::SUCCESS)
 }

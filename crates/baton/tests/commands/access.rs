@@ -286,7 +286,7 @@ fn a_viewer_gets_403_from_the_calls_that_change_anything() {
             "/v1/batches/{unit}/{number}" => json!({ "order": "abort" }),
             "/v1/formulas" => json!({ "unit": "R01", "recipe": "R", "name": "A" }),
             "/v1/arbiter/token" => token.clone(),
-            "/v1/revisions" | "/v1/tokens" => json!({ "signed": "00" }),
+            "/v1/revisions" | "/v1/revisions/next" | "/v1/tokens" => json!({ "signed": "00" }),
             "/v1/retained" => {
                 json!({ "program": "P", "values": { "time_ms": 0, "variables": {} } })
             }

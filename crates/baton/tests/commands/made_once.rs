@@ -22,7 +22,8 @@ motors = [{ actuator = "M1", interlocks = ["HOT > 5"] }, { actuator = "M2", inte
 "#;
 
 /// These change nothing that a line keeps or does.
-const ONLY_ASK: [&str; 8] = [
+const ONLY_ASK: [&str; 9] = [
+    "revisions/next",
     "read",
     "last-known",
     "watch",

@@ -17,6 +17,7 @@ const COST: usize = 10;
 pub fn documented() -> OpenApiRouter<Served> {
     OpenApiRouter::new()
         .routes(routes!(revisions, apply))
+        .routes(routes!(foresee))
         .routes(routes!(what_runs))
         .routes(routes!(control_state))
 }
@@ -46,6 +47,21 @@ async fn apply(
 ) -> Result<Json<Revisions>, Problem> {
     caller.charge(COST);
     Ok(Json(service.apply(&caller, &request).await?))
+}
+
+/// Has this copy get ready for a signed revision, so that its writes need not wait when that is saved. It changes nothing, and takes an engineer.
+#[utoipa::path(
+    post, path = "/v1/revisions/next", request_body = SignedRevision,
+    responses((status = OK, body = Revisions, description = "It has done what it can.")),
+)]
+async fn foresee(
+    State(service): State<Service>,
+    Extension(caller): Extension<Caller>,
+    JsonBody(request): JsonBody<SignedRevision>,
+) -> Result<Json<Revisions>, Problem> {
+    caller.charge(COST);
+    service.foresee(&caller, &request).await?;
+    Ok(Json(service.revisions()))
 }
 
 /// The files that the line runs, from which `baton apply` makes its plan. It takes an engineer.

@@ -45,8 +45,8 @@ impl Succession {
         Self { running: running.into(), id, protocol: 0 }
     }
 
-    /// Goes on to a revision. `any` is the line of any that the node has run.
-    pub fn step(&mut self, deed: Deed, any: &Line) -> Result<Transition, Declined> {
+    /// The way to a later revision. `any` is the line of any that the node has run.
+    pub fn transition_to(&self, deed: &Deed, any: &Line) -> Result<Transition, Declined> {
         if deed.revision.number() <= self.id.number {
             return Err(Declined::Outdated);
         }
@@ -58,7 +58,12 @@ impl Succession {
             protocol,
             ..self.running.line().expect("it has been read before")
         };
-        (self.running, self.id, self.protocol) = (deed.revision.into(), new.revision, new.protocol);
         Ok(Transition::between(old, new))
+    }
+
+    /// Goes on to a revision to which there is a way.
+    pub fn go_on_to(&mut self, deed: Deed, any: &Line) {
+        (self.id, self.protocol) = (deed.id(), deed.protocol.max(any.protocol));
+        self.running = deed.revision.into();
     }
 }

@@ -16,7 +16,8 @@ use baton_files::layout::{LineDir, NodeDir};
 use baton_files::load;
 use baton_lease::Notary;
 use baton_line::Courier;
-use baton_model::{Digests, Fate, Line, NodeId, Revision, Signed};
+use baton_model::{Digests, Fate, Line, NodeId, Remembering, Revision, Signed};
+use baton_os::memory::{apart, tidy_up};
 use baton_os::systemd::Heartbeat;
 use baton_wire::Keyring;
 use tokio::sync::watch;
@@ -24,6 +25,7 @@ use tokio::sync::watch;
 pub(crate) use self::departure::Departure;
 use self::housekeeping::Housekeeping;
 pub use self::housekeeping::Live;
+pub(crate) use self::keys::KeyWatch;
 use self::keys::KeyringNotary;
 pub use self::options::{Diagnostics, NodeOptions};
 
@@ -46,7 +48,7 @@ pub struct Node {
     pub applied: Option<Arc<Signed>>,
     /// Its own keys, and the others' public ones.
     pub keys: Live<Keyring>,
-    pub(crate) key_watch: keys::KeyWatch,
+    pub(crate) key_watch: KeyWatch,
     /// What the revisions that it has taken up mean for this process.
     pub fate: watch::Sender<Fate>,
     pub(crate) departure: Departure,
@@ -71,10 +73,20 @@ impl Node {
             let dir = options.dir.display();
             format!("{dir} is not a node's directory; `baton init` makes PLANT/lines/LINE/NODE")
         })?;
+        // The parser's leavings stay in another heap, and this one gets only a tidy copy of the line.
+        let remembering = Remembering::up_to(3);
+        apart(|| revision::read_ahead(&line_dir, &data_path(&line_dir.node(&name), options)));
+        let node = Self::load_from(line_dir, &name, options);
+        drop(remembering);
+        tidy_up();
+        node
+    }
+
+    fn load_from(line_dir: LineDir, name: &str, options: &NodeOptions) -> Result<Self> {
         let (text, line) = load::file(&line_dir)?;
         let file = Arc::new(Revision::first(&text, &line));
         let line = load::with_identity(&line_dir, line)?;
-        let Some(id) = line.member_named(&name) else {
+        let Some(id) = line.member_named(name) else {
             let names = line.roster().node_ids().map(|node| line.name_of(node));
             let names = Vec::from_iter(names.filter(|it| line.member_named(it).is_some()));
             bail!(
@@ -84,12 +96,12 @@ impl Node {
             );
         };
         load::check_node(&line_dir, &line, id)?;
-        let (dir, housekeeping) = (line_dir.node(&name), Housekeeping::start()?);
+        let (dir, housekeeping) = (line_dir.node(name), Housekeeping::start()?);
         let (data, keys) = (data_path(&dir, options), load::keys(&line_dir, &line, id)?);
         let joined = options.joined.or(line.membership.joined(id));
         let (mut line, applied) = revision::at_start((&file, line), &line_dir, &data, &keys)?;
         anyhow::ensure!(
-            line.member_named(&name) == Some(id) && line.membership.joined(id) == joined,
+            line.member_named(name) == Some(id) && line.membership.joined(id) == joined,
             "this {name} is no node of {} in revision {}; {HAS_LEFT}",
             line.name,
             line.revision.number
@@ -101,7 +113,7 @@ impl Node {
             line.keep_only_the_part_of(me);
         }
         let line = Arc::new(line);
-        let key_watch = keys::KeyWatch::start(&housekeeping, &line_dir, line.clone(), id)?;
+        let key_watch = KeyWatch::start(&housekeeping, &line_dir, line.clone(), id)?;
         let fate = watch::Sender::new(Fate::Stays);
         let departure = Departure::new((&line, id), &data, key_watch.live.clone(), fate.clone());
         anyhow::ensure!(

@@ -4,14 +4,17 @@ use std::path::Path;
 use std::sync::OnceLock;
 
 use anyhow::{Result, anyhow};
-use baton_admin::apply::{ArbiterKey, await_nodes};
+use baton_admin::apply::{ArbiterKey, await_nodes, take_turn};
 use baton_admin::manifest::Manifest;
 use tokio::time::sleep;
 
 use super::watch::Shown;
-use super::{Job, LINES_AT_ONCE, Outcome, Work, keep_drafts};
+use super::{Job, Outcome, Work, keep_drafts};
 use crate::print::{self, Format};
 use crate::side_by_side;
+
+/// No more lines than this have an edit, or are getting it, before their watch has ended.
+const MOST_UNWATCHED: usize = 30;
 
 pub struct Rollout<'a> {
     pub dir: &'a Path,
@@ -41,10 +44,17 @@ impl Rollout<'_> {
         }
         let failure = OnceLock::new();
         let attempt = async |job: &'a Job| {
+            // A change of nodes takes its own turns, and none while it waits for newcomers.
+            let turn = if job.of_nodes().is_none() { Some(take_turn().await) } else { None };
             if failure.get().is_some() {
                 return Err(job);
             }
-            let shown = self.change_and_watch(job).await.unwrap_or_else(|error| {
+            let changed = async {
+                self.change(job).await?;
+                drop(turn);
+                job.watch(&Manifest::load(self.dir)?).await
+            };
+            let shown = changed.await.unwrap_or_else(|error| {
                 _ = failure.set(error);
                 Shown::Nothing
             });
@@ -58,7 +68,7 @@ impl Rollout<'_> {
             if ready.is_empty() {
                 ready.push(waiting.remove(0));
             }
-            for attempted in side_by_side::each(ready, LINES_AT_ONCE, attempt) {
+            for attempted in side_by_side::each(ready, MOST_UNWATCHED, attempt) {
                 match attempted {
                     Ok((job, Shown::Sound)) => proven.extend(job.edit()),
                     Err(job) if job.edit().is_some() => untouched.push(job.line.name()),
@@ -73,11 +83,6 @@ impl Rollout<'_> {
                 Err(anyhow!("{error:#}. These lines are as they were: {}", untouched.join(", ")))
             }
         }
-    }
-
-    async fn change_and_watch(&self, job: &Job) -> Result<Shown> {
-        self.change(job).await?;
-        job.watch(&Manifest::load(self.dir)?).await
     }
 
     async fn change(&self, job @ Job { line, file, .. }: &Job) -> Result<()> {

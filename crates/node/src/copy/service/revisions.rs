@@ -1,14 +1,16 @@
 //! Revisions: which one the line runs, and applying the next.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use baton_api::{
     AppliedRevision, ControlState, Link, NodeRelease, RecordKind, Revisions, SignedRevision, State,
     Status, WhatRuns,
 };
-use baton_model::{Deed, Keeping, Line, Now, PointId, PointKind, Release, Settlement, Signed};
+use baton_model::{
+    Applied, Deed, Keeping, Line, Now, PointId, PointKind, Release, Settlement, Signed,
+};
 use baton_points::{Error, LONGEST_WAIT, Ledger, Version};
 
 use super::orders::new_timer;
@@ -26,11 +28,24 @@ const LOOK_AT_VOTERS_EVERY: Duration = Duration::from_millis(500);
 pub(super) struct Edition {
     pub line: Arc<Line>,
     engineers_points: Vec<PointId>,
+    /// The history in the deed that was last asked about. A command asks again and again, and a deed is slow to unpack.
+    history: Mutex<Option<(Arc<Signed>, Vec<Applied>)>>,
 }
 
 impl Edition {
     pub fn of(line: Arc<Line>) -> Arc<Self> {
-        Arc::new(Self { engineers_points: engineers_points(&line), line })
+        Arc::new(Self {
+            engineers_points: engineers_points(&line),
+            line,
+            history: Mutex::default(),
+        })
+    }
+
+    fn history_in(&self, signed: Arc<Signed>) -> Vec<Applied> {
+        let mut known = self.history.lock().expect("a panic ends the process");
+        known.take_if(|it| it.0 != signed);
+        let unpack = || (signed.clone(), signed.deed().map_or(Vec::new(), |it| it.history));
+        known.get_or_insert_with(unpack).1.clone()
     }
 }
 
@@ -78,7 +93,7 @@ impl Service {
             let status = thread.status(now);
             (thread.line.clone(), nodes(thread, &status), releases(thread, &status), newest(thread))
         });
-        let history = newest.and_then(|it| it.deed()).map_or(Vec::new(), |it| it.history);
+        let history = newest.map_or(Vec::new(), |it| self.1.history_in(it));
         let dosing = self.look(|thread, _| {
             let dosed = thread.replica.dosed_actuators().into_iter();
             dosed.map(|it| thread.line.actuators[it.index()].name.clone()).collect()
@@ -130,6 +145,15 @@ impl Service {
             forces: self.lock().replica.forces().to_vec(),
             books,
         })
+    }
+
+    /// Gets ready for a revision that is about to be saved, so that writes need not wait when it is.
+    pub async fn foresee(&self, caller: &Caller, request: &SignedRevision) -> Result<(), Refusal> {
+        self.require(caller, Role::Engineer)?;
+        let (signed, _) = self.verified(request)?;
+        let prepared = self.lock().reviser.foresee(signed);
+        prepared.await;
+        Ok(())
     }
 
     /// Saves a revision in the log. The nodes then change over by themselves.
@@ -195,7 +219,9 @@ impl Service {
     ) -> Result<baton_points::Written, Refusal> {
         let remark = remark_on(&deed, caller);
         let (ours, settled) = (self.line().clone(), deed.settled.clone());
-        let last = self.look(|thread, _| newest(thread));
+        let (last, prepared) =
+            self.look(|thread, _| (newest(thread), thread.reviser.foresee(signed.clone())));
+        prepared.await;
         let judge = move || {
             let refuse = |why: &dyn std::fmt::Display| {
                 Refusal::Invalid(format!("this line cannot run the revision: {why}"))
