@@ -39,7 +39,7 @@ const ORDERS = [
   { order: "stop", label: "Stop", states: ["running", "holding", "held", "restarting"] },
   { order: "abort", label: "Abort", states: ["running", "holding", "held", "restarting", "stopping"] },
 ];
-const STRANDED = " Its recipe no longer fits what it has begun. Roll that revision back, or stop or abort the batch.";
+const STRANDED = " Its unit no longer fits it. Roll that revision back, or stop or abort the batch.";
 
 /**
  * What has been typed for each unit's next batch. It outlasts its boxes, which would come back with their defaults.

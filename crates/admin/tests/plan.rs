@@ -208,19 +208,23 @@ fn it_names_a_changed_phase_and_a_batch_that_would_be_held() {
     };
     let old = kettle("", "");
     let present = present(&old.line, &running(&old.line, &[("K1-UF.START", 1.0)]));
-    for (new, is_held) in
-        [(kettle("120.0", "125.0"), false), (kettle("Target = 38", "Target = 39"), true)]
-    {
+    for (new, is_held) in [(kettle("120.0", "125.0"), false), (kettle("Tare", "Zero"), true)] {
         let first = Revision::first(&old.text, &old.line);
         let plan = Plan::of_revision(&first, &new, &present, &ALL).unwrap().1.to_string();
         let says = ["its batch will be held", "may act otherwise on [K1-UREA]"]
             .map(|it| plan.contains(it));
-        assert_eq!(says, [is_held, !is_held], "{plan}");
+        assert_eq!(says, [is_held, true], "{plan}");
 
         // A copy that has just started shows no batch, which does not say that there is none.
         let plan = Plan::of_revision(&first, &new, &Present::default(), &ALL).unwrap().1;
         assert_eq!(plan.to_string().contains("its batch will be held"), is_held, "{plan}");
     }
+    let (first, new) =
+        (Revision::first(&old.text, &old.line), kettle("Target = 38", "Target = 39"));
+    let plan = Plan::of_revision(&first, &new, &present, &ALL).unwrap().1.to_string();
+    let says =
+        ["finishes on the recipe", "be held", "may act otherwise"].map(|it| plan.contains(it));
+    assert_eq!(says, [true, false, false], "{plan}");
 }
 
 #[test]

@@ -69,7 +69,7 @@ pub struct Batch {
     pub line: u64,
     /// Why it is held, if it is.
     pub why: Option<String>,
-    /// Whether it cannot be restarted: a revision has changed a step that had begun, or its record has lost lines.
+    /// Whether it cannot be restarted: a revision has changed a phase that it needs, or its record has lost lines.
     pub is_stranded: bool,
     /// When it began, since 1970.
     pub began_ms: Option<u64>,
@@ -85,7 +85,7 @@ pub struct Batch {
 
 impl Batch {
     /// What to tell the operator of one that is stranded.
-    pub const WHEN_STRANDED: &str = "its recipe no longer fits what its record shows as begun. Roll back the revision that changed it, or stop or abort the batch";
+    pub const WHEN_STRANDED: &str = "its unit no longer fits what its record shows. Roll back the revision that changed it, or stop or abort the batch";
 
     /// The state of one that is over, though its record does not say how.
     pub const UNKNOWN_END: &str = "ended";
@@ -158,7 +158,7 @@ pub struct RecordLine {
     pub line: u64,
     /// When, by the clock of the holder of the time.
     pub unix_ms: Option<u64>,
-    /// `begun`, `parameter`, `lot`, `formula`, `departure`, `revision`, `state`, `cause`, `phase`, `input`, `report`, `output`, `asked`, `withdrawn`, `answered`, `order`, `alarm`, `upset`, `waiting`, `kept`, `setting` or `full`.
+    /// `begun`, `parameter`, `lot`, `formula`, `departure`, `revision`, `plan`, `state`, `cause`, `phase`, `input`, `report`, `output`, `asked`, `withdrawn`, `answered`, `order`, `alarm`, `upset`, `waiting`, `kept`, `setting` or `full`.
     /// After a reseed that has given up lines there is a `gap`, and a `found` for each step.
     /// One that has ended also has `force`, `write`, `action` and `doubt`, which share the number of the line above.
     pub kind: String,

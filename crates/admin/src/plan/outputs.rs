@@ -51,9 +51,11 @@ pub enum Doubt {
     RenumberedTrip(String),
     /// This motor is new, or comes back, with a command to run. A revision is no order to start.
     Unstarted(String),
-    /// This unit is making a batch whose recipe changes or goes.
+    /// This unit is making a batch whose recipe changes or goes, and which finishes on the old one.
+    OldRecipe(String),
+    /// This unit is making a batch, one of whose phases goes, or gets other inputs or outputs.
     Batch(String),
-    /// It is not known whether this unit is making a batch of a recipe that changes or goes.
+    /// It is not known whether this unit is making a batch with such a phase.
     UnknownBatch(String),
     /// This actuator is new to an address that the line has not written, and goes on from whatever is found there.
     Unfound(String),
@@ -167,17 +169,23 @@ fn changed_phases<'a>(old: &'a Line, new: &'a Line) -> impl Iterator<Item = (Str
 
 fn of_batch((old, was): (&Line, &BatchUnit), new: &Line, present: &Present) -> Option<Doubt> {
     let now = new.batch_units.iter().find(|it| it.name == was.name);
-    let stays = |recipe: &Recipe| {
-        let mut recipes = now.iter().flat_map(|unit| &unit.recipes);
-        recipes.any(|it| (&it.name, it.digest) == (&recipe.name, recipe.digest))
+    let stays = |phase: &Phase| {
+        let mut phases = now.iter().flat_map(|unit| &unit.phases);
+        phases.any(|it| (&it.name, it.shape(), &it.on) == (&phase.name, phase.shape(), &phase.on))
     };
     if let Some(running) = was.recipe_in_use(|point| present.value(old, point)) {
-        return (!stays(running)).then(|| Doubt::Batch(was.name.clone()));
+        if !running.steps.iter().all(|step| stays(&was.phases[step.phase])) {
+            return Some(Doubt::Batch(was.name.clone()));
+        }
+        let mut recipes = now.iter().flat_map(|unit| &unit.recipes);
+        let is_same = |it: &Recipe| (&it.name, it.digest) == (&running.name, running.digest);
+        return (!recipes.any(is_same)).then(|| Doubt::OldRecipe(was.name.clone()));
     }
     // Soon after a start, a copy may have yet to hear how the batch and its steps stand.
     let state = present.value(old, was.points.state).map(BatchState::of);
     let may_be_active = state.is_none_or(BatchState::is_active);
-    (may_be_active && !was.recipes.iter().all(stays)).then(|| Doubt::UnknownBatch(was.name.clone()))
+    let all_stay = was.phases.iter().filter(|phase| phase.on.is_empty()).all(stays);
+    (may_be_active && !all_stay).then(|| Doubt::UnknownBatch(was.name.clone()))
 }
 
 fn of_trip(was: &Motor, new: &Line, trip: Trip) -> Option<Doubt> {

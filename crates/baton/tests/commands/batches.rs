@@ -124,10 +124,10 @@ fn a_batch_is_resumed_to_its_weight_after_a_blackout_and_after_a_revision_that_i
 
     edit(site, PHASES, "Tare", "Zero");
     assert!(site.ok(&format!("apply plant {KETTLE} --yes")).contains("its batch will be held"));
-    shows(&plant, "batch status", "is held: a revision changed its recipe");
+    shows(&plant, "batch status", "is held: a revision changed phase METER");
     site.fails("batch resume", "Roll back the revision");
     site.ok("rollback --yes");
-    shows(&plant, "batch status", "is held: a revision changed its recipe again");
+    shows(&plant, "batch status", "is held: a revision has made it fit again");
     site.ok("batch resume");
     site.ok("batch follow");
     site.ok("batch answer 10");

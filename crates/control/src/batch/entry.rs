@@ -3,6 +3,8 @@
 use baton_model::{BatchState, BookLine, HoldCause};
 use serde::{Deserialize, Serialize};
 
+use super::{PlannedParameter, PlannedStep};
+
 /// Numbers, each with its name.
 pub type Values = Vec<(String, f64)>;
 
@@ -11,7 +13,7 @@ pub type Values = Vec<(String, f64)>;
 #[strum(serialize_all = "lowercase")]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Entry {
-    /// A batch began, of a recipe that then had this [digest](baton_model::Recipe::digest).
+    /// A batch began, whose [plan](super::Plan) has this digest.
     Begun { number: u32, recipe: String, digest: u64, parameters: Values, units: Vec<String> },
     /// From here on it ran under the revision of this number.
     Revision(u64),
@@ -19,7 +21,7 @@ pub enum Entry {
     Order { order: Order, index: u64 },
     /// The batch of this number entered a state.
     State { number: u32, state: BatchState },
-    /// It is to be held, or a phase cannot help to end it, and `why` says so in words. If it `is_stranded`, it cannot go on under the recipe of this digest.
+    /// It is to be held, or a phase cannot help to end it, and `why` says so in words. If it `is_stranded`, it cannot go on while its unit's phases have this digest.
     Cause { cause: HoldCause, why: String, digest: u64, is_stranded: bool },
     /// A step began, and its phase, of this [shape](baton_model::Phase::shape), is `Starting`.
     Step { step: String, phase: String, shape: u64, inputs: Values },
@@ -49,6 +51,14 @@ pub enum Entry {
     Kept { values: Values },
     /// It has no more steps in another unit, and has given that back.
     Released { unit: String },
+    /// The batch's [plan](super::Plan) has these steps, from the position `first` on. Only its first line has the parameters.
+    Plan {
+        recipe: String,
+        parameters: Vec<PlannedParameter>,
+        first: u8,
+        steps: Vec<PlannedStep>,
+        is_last: bool,
+    },
 }
 
 /// What an operator can tell a batch. Disks hold these by number.

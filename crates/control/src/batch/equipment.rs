@@ -253,12 +253,11 @@ impl BatchBlock {
 
     /// A step has just been completed. Its motors and loops go on for the steps that can now begin, if those own them.
     pub(super) fn hand_on(&self, scan: &mut Scan<'_>, phase: &PhaseBlock) {
-        let Some(recipe) = self.chosen_recipe(scan) else { return };
         // The next step waits for its record, which a survivor cannot save.
         let until = scan.now.saturating_add((GRACE_S * 1000.0) as Millis);
         let mut heirs = Actuators::new();
-        for position in recipe.steps_that_can_begin(scan) {
-            heirs.extend(&self.phases[recipe.config.steps[position].phase].equipment.owns);
+        for heir in self.next_phases(scan) {
+            heirs.extend(&heir.equipment.owns);
         }
         for item in &self.equipment {
             let is_handed_on = phase.equipment.hands_on.contains(&item.id);

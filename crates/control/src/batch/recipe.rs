@@ -1,25 +1,26 @@
-//! What a batch remembers of its recipe.
+//! A recipe as the present revision has it, which the next batch gets.
 //!
 //! A parameter's point holds the next batch's amount: the recipe's, unless someone has written another. A start uses that
 //! up. See `journal/decisions/a-start-uses-up-its-amounts.md`.
 
-use baton_model::{BatchState, PointId, Recipe, Writer};
+use baton_model::{BatchState, BatchUnit, Recipe, Writer};
 
 use super::Values;
-use crate::carry::Scope;
+use super::course::{Course, digest_of_name};
+use super::plan::Plan;
 use crate::layout::{Layout, Slot};
 use crate::scan::{Scan, Turn};
 use crate::state::Cell;
 
 #[derive(Debug)]
 pub struct RecipeBlock {
-    pub config: Recipe,
+    pub plan: Plan,
+    /// That of its plan, and that of its name.
+    pub digest: u64,
+    pub name: u64,
     pub start: Slot,
-    /// Whether the present or last batch is of this recipe.
-    pub is_chosen: Cell<bool>,
-    /// By its steps: the state of each, and where that is shown.
-    pub steps: Box<[Cell<BatchState>]>,
-    shown: Box<[Cell<Option<f32>>]>,
+    /// By its steps: a digest of the name of each, and where its state is shown.
+    shown: Box<[(u64, Cell<Option<f32>>)]>,
     parameters: Box<[Parameter]>,
 }
 
@@ -27,29 +28,25 @@ pub struct RecipeBlock {
 struct Parameter {
     name: String,
     unit: String,
-    point: PointId,
     /// As it is written for the next batch.
     next: Slot,
-    /// A batch that began before a revision added it has none.
-    is_given: Cell<bool>,
-    given: Cell<f64>,
 }
 
 impl RecipeBlock {
-    pub fn new(layout: &mut Layout<'_>, config: &Recipe) -> Self {
+    pub fn new(layout: &mut Layout<'_>, unit: &BatchUnit, config: &Recipe) -> Self {
         let parameters = config.parameters.iter().cloned().map(|(name, point)| {
-            let (next, _named) =
-                (layout.slot_showing_each(point), layout.name(Scope::Batch(point)));
             let unit = layout.line.catalog.unit(point).into();
-            Parameter { name, unit, point, next, is_given: layout.cell(), given: layout.cell() }
+            Parameter { name, unit, next: layout.slot_showing_each(point) }
         });
+        let (parameters, plan) = (parameters.collect(), Plan::of(layout.line, unit, config));
+        let shown = config.steps.iter().map(|it| (digest_of_name(&it.name), layout.kept(it.state)));
         Self {
-            parameters: parameters.collect(),
-            config: config.clone(),
+            shown: shown.collect(),
+            parameters,
+            digest: plan.digest(),
+            plan,
+            name: digest_of_name(&config.name),
             start: layout.slot_showing_each(config.start),
-            is_chosen: layout.cell_of(Scope::Batch(config.start)),
-            steps: config.steps.iter().map(|it| layout.cell_of(Scope::Batch(it.state))).collect(),
-            shown: config.steps.iter().map(|it| layout.kept(it.state)).collect(),
         }
     }
 
@@ -84,7 +81,7 @@ impl RecipeBlock {
     }
 
     /// An amount that came with a start was meant for that start alone, even if it has lapsed or been beaten.
-    pub fn drop_amounts_of_starts(&self, scan: &mut Scan<'_>, batch: u64) {
+    pub fn drop_amounts_of_starts(&self, scan: &mut Scan<'_>, batch: u64, is_chosen: bool) {
         let starts = Vec::from_iter(scan.writes(self.start).filter(|start| start.value != 0.0));
         for parameter in &self.parameters {
             let Some(last) = scan.writes(parameter.next).last() else { continue };
@@ -102,54 +99,20 @@ impl RecipeBlock {
         }
         // The state that was lost may have begun this batch, and not yet saved what that did to the amounts.
         if scan.is_start
-            && scan.get(self.is_chosen)
+            && is_chosen
             && let Some(start) = starts.last().filter(|start| start.value == batch as f64)
         {
             self.use_up_amounts(scan, start.turn);
         }
     }
 
-    /// The parameters that the batch began with.
-    pub fn given(&self, scan: &Scan<'_>) -> Values {
-        let given = self.parameters.iter().filter(|it| scan.get(it.is_given));
-        given.map(|it| (it.name.clone(), scan.get(it.given))).collect()
-    }
-
-    pub fn has_all(&self, given: &Values) -> bool {
-        given.iter().all(|(name, _)| self.parameters.iter().any(|it| it.name == *name))
-    }
-
-    /// The batch's own value of a parameter.
-    pub fn parameter(&self, scan: &Scan<'_>, point: PointId) -> Option<f64> {
-        let it = self.parameters.iter().find(|it| it.point == point)?;
-        Some(if scan.get(it.is_given) { scan.get(it.given) } else { it.next.initial() })
-    }
-
-    /// A batch begins: of this recipe if there are `parameters`, and otherwise of another.
-    pub fn begin(&self, scan: &mut Scan<'_>, parameters: Option<&Values>) {
-        scan.set(self.is_chosen, parameters.is_some());
-        self.steps.iter().for_each(|&it| scan.set(it, BatchState::Idle));
-        for parameter in &self.parameters {
-            let given = parameters.into_iter().flatten().find(|it| it.0 == parameter.name);
-            scan.set(parameter.is_given, given.is_some());
-            scan.set(parameter.given, given.map_or(0.0, |it| it.1));
-        }
-    }
-
-    /// The positions of the steps that have not begun, and wait for no other.
-    pub fn steps_that_can_begin(&self, scan: &Scan<'_>) -> Vec<usize> {
-        let state = |position: usize| scan.get(self.steps[position]);
-        let can_begin = |&position: &usize| {
-            let after = &self.config.steps[position].after;
-            state(position) == BatchState::Idle
-                && after.iter().all(|&earlier| state(earlier) == BatchState::Complete)
-        };
-        (0..self.steps.len()).filter(can_begin).collect()
-    }
-
-    pub fn compute_points(&self, scan: &mut Scan<'_>) {
-        for (&step, &shown) in self.steps.iter().zip(&self.shown) {
-            scan.set(shown, Some(scan.get(step).value() as f32));
+    /// Each step shows the state of the batch's step of the same name.
+    pub fn compute_points(&self, scan: &mut Scan<'_>, course: &Course) {
+        let is_chosen = course.is_of(scan, self.name);
+        for (usual, &(name, shown)) in self.shown.iter().enumerate() {
+            let position = if is_chosen { course.position_of(scan, name, usual) } else { None };
+            let state = position.map_or(BatchState::Idle, |it| course.state_at(scan, it));
+            scan.set(shown, Some(state.value() as f32));
         }
     }
 }

@@ -30,27 +30,37 @@ impl Restating {
 impl BatchBlock {
     pub(super) fn restate(&self, scan: &mut Scan<'_>) {
         let Restating { whole_from, steps_left } = self.restating;
-        let recipe = self.chosen_recipe(scan);
         if self.has_lost_lines(scan) && self.outbox.has_room(&scan.next.state) {
+            let plan = self.plan(scan);
             let gap = Entry::Gap {
                 number: scan.get(self.number) as u32,
-                recipe: recipe.map(|it| it.config.name.clone()),
-                parameters: recipe.map(|it| it.given(scan)).unwrap_or_default(),
+                recipe: plan.as_ref().map(|plan| plan.recipe.clone()),
+                parameters: plan
+                    .as_ref()
+                    .map(|it| self.course.amounts(scan, it))
+                    .unwrap_or_default(),
             };
             let line = self.enter(scan, &gap);
             scan.set(whole_from, line);
-            scan.set(steps_left, recipe.map_or(0, |it| it.steps.len() as u64));
+            scan.set(steps_left, plan.map_or(0, |plan| plan.steps.len() as u64));
             self.restate_what_orders_name(scan);
+            if scan.get(self.state).is_active() {
+                self.course.record_again(scan);
+                self.record_plan(scan);
+            }
         }
-        let Some(recipe) = recipe else { return };
-        let done = recipe.steps.len().saturating_sub(scan.get(steps_left) as usize);
-        for (at, step) in recipe.config.steps.iter().enumerate().skip(done) {
+        if scan.get(steps_left) == 0 {
+            return;
+        }
+        let Some(plan) = self.plan(scan) else { return scan.set(steps_left, 0) };
+        let done = plan.steps.len().saturating_sub(scan.get(steps_left) as usize);
+        for (at, step) in plan.steps.iter().enumerate().skip(done) {
             if !self.outbox.has_room(&scan.next.state) {
                 return;
             }
-            let (phase, state) = (self.phases[step.phase].name.clone(), scan.get(recipe.steps[at]));
+            let (phase, state) = (step.phase.clone(), self.course.state_at(scan, at));
             self.enter(scan, &Entry::Found { step: step.name.clone(), phase, state });
-            scan.set(steps_left, (recipe.steps.len() - at - 1) as u64);
+            scan.set(steps_left, (plan.steps.len() - at - 1) as u64);
         }
     }
 
@@ -86,11 +96,13 @@ impl BatchBlock {
     /// Such a batch cannot be resumed once it is recalled, but its phases must still hold and end it.
     pub(super) fn recall_restated(&self, scan: &mut Scan<'_>, line: u64, entry: &Entry) {
         match entry.clone() {
-            Entry::Gap { number, recipe, parameters } if self.chosen_recipe(scan).is_none() => {
+            Entry::Gap { number, recipe, parameters } if self.course.is_of(scan, 0) => {
                 scan.set(self.number, number.into());
                 let chosen =
-                    self.recipes.iter().find(|it| Some(&it.config.name) == recipe.as_ref());
-                chosen.into_iter().for_each(|it| it.begin(scan, Some(&parameters)));
+                    self.recipes.iter().find(|it| Some(&it.plan.recipe) == recipe.as_ref());
+                if let Some(it) = chosen {
+                    self.course.begin(scan, &it.plan.recipe, it.digest, &parameters);
+                }
             }
             Entry::Found { step, phase, state } => {
                 let Some(block) = self.phases.iter().find(|it| it.name == phase) else { return };

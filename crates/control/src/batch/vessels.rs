@@ -132,12 +132,9 @@ impl BatchBlock {
     /// Those of the steps that have yet to begin, and all that are active.
     fn unfinished_phases(&self, scan: &Scan<'_>) -> Vec<&PhaseBlock> {
         let mut phases = Vec::from_iter(self.steps().filter(|it| scan.get(it.state).is_active()));
-        if let Some(recipe) = self.chosen_recipe(scan) {
-            for (step, &state) in recipe.config.steps.iter().zip(&recipe.steps) {
-                if scan.get(state) == BatchState::Idle {
-                    phases.push(&self.phases[step.phase]);
-                }
-            }
+        for name in self.course.phases_to_come(scan) {
+            let position = self.interfaces.iter().position(|interface| interface.name == name);
+            phases.extend(position.map(|position| &self.phases[position]));
         }
         phases
     }

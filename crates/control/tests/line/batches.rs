@@ -343,36 +343,123 @@ fn a_batch_is_recalled_again_if_an_earlier_holders_lines_turn_up() {
 }
 
 #[test]
-fn a_revision_holds_a_batch_only_if_it_changes_its_steps() {
-    let harmless = [
-        ("VAR Was", "VAR More : INT; Was"),
-        ("initial = 50", "initial = 60"),
-        ("How much?", "How many?"),
+fn a_batch_finishes_on_the_recipe_that_it_began_with_whatever_else_happens() {
+    let edits: [&[(&str, &str)]; 9] = [
+        &[
+            ("VAR Was", "VAR More : INT; Was"),
+            ("initial = 50", "initial = 60"),
+            ("How much?", "How many?"),
+        ],
+        &[("Amount = 20", "Amount = 200")],
+        &[
+            ("Amount = 20", "Amount = 'Kg'"),
+            ("span = [1, 500], initial = 50", "span = [1, 9], initial = 5"),
+        ],
+        &[("FIRST", "ONE")],
+        &[("SECOND", "TWO")],
+        &[("\"R\"", "\"Q\"")],
+        &[("\"Kg\"", "\"Lb\"")],
+        &[("steps = [", "steps = [{ name = 'MORE', phase = 'CHARGE', with = { Amount = 9 } },")],
+        &[("after = [\"FIRST\", \"ASK\"]", "after = ['FIRST']")],
     ];
+    for edit in edits {
+        for (seconds, fault) in [(0.0, 0), (5.0, 0), (0.0, 1), (0.0, 2), (5.0, 2)] {
+            let mut rig = charging();
+            rig.run(seconds);
+            rig.revise_kettle(edit);
+            assert_eq!(rig.batch_state(), Running, "{edit:?}");
+            if fault == 1 {
+                rig.take_over();
+            } else if fault == 2 {
+                rig.restart();
+                rig.run(2.0);
+                assert_eq!((rig.cause().0, rig.cause().2), (HoldCause::MemoryLost, false));
+                rig.restart_batch(0.0);
+            }
+            rig.run(5.0);
+            assert!(rig.get("K-KG") <= 151.0, "SECOND has not waited for ASK: {edit:?}");
+            rig.finish();
+        }
+    }
+}
+
+#[test]
+fn the_next_batch_gets_the_revised_recipe() {
     let mut rig = charging();
-    rig.revise_kettle(&harmless);
-    assert_eq!(rig.valves(), (Running, 100.0, 0.0));
+    rig.revise_kettle(&[("Amount = 20", "Amount = 40")]);
     rig.finish();
+    let before = rig.get("K-KG");
+    rig.order("K-R.START", 2.0, 2.0);
+    rig.answer(7.0, 15.0);
+    assert!((90.0..=92.0).contains(&(rig.get("K-KG") - before)), "{}", rig.get("K-KG"));
+}
+
+#[test]
+fn a_holder_whose_log_lacks_the_old_recipe_waits_for_it() {
     let mut rig = charging();
-    rig.revise_kettle(&[("Amount = 20", "Amount = 20.01")]);
-    assert_eq!((rig.valves(), rig.cause().0), ((Held, 0.0, 0.0), HoldCause::Revised));
-    rig.restart_batch(2.0);
+    rig.revise_kettle(&[("Amount = 20", "Amount = 200")]);
+    rig.answer(7.0, 0.3);
+    let books = std::mem::take(&mut rig.books);
+    (rig.loses_saves, rig.is_alone) = (true, true);
+    rig.take_over();
+    rig.run(5.0);
+    assert_eq!(rig.valves(), (Running, 0.0, 0.0));
+    (rig.books, rig.loses_saves, rig.is_alone) = (books, false, false);
     rig.finish();
 }
 
 #[test]
-fn a_batch_whose_tare_step_or_recipe_is_renamed_goes_on_only_once_that_is_rolled_back() {
-    for (seconds, edit) in [
-        (0.0, ("Tare", "Zero")),
-        (0.0, ("FIRST", "ONE")),
-        (5.0, ("FIRST", "ONE")),
-        (0.0, ("\"R\"", "\"Q\"")),
-    ] {
+fn a_long_recipe_gets_into_the_record_whole_and_outlasts_its_removal_and_a_blackout() {
+    let step = |at| format!("{{ name = 'S{at:030}', phase = 'CHARGE', with = {{ Amount = 1 }} }},");
+    let steps = String::from_iter((0..BatchUnit::MOST_STEPS).map(step));
+    let long = format!("[[unit.recipes]]\nname = 'LONG'\nsteps = [{steps}]\n[[unit.recipes]]");
+    let mut rig = Rig::of(line(&[("[[unit.recipes]]", &long)]).unwrap());
+    rig.order("K-LONG.START", 1.0, 2.0);
+    rig.revise_kettle(&[]);
+    rig.restart();
+    rig.run(2.0);
+    rig.restart_batch(60.0);
+    let is_complete = |it: &(u64, Entry)| matches!(&it.1, Entry::Phase { phase, state: Complete, .. } if phase == "CHARGE");
+    let complete = rig.record().into_iter().filter(is_complete).count();
+    assert_eq!((rig.batch_state(), complete), (Complete, BatchUnit::MOST_STEPS));
+}
+
+#[test]
+fn a_batch_whose_phase_no_longer_fits_it_goes_on_only_once_that_is_rolled_back() {
+    let more = ("VAR_INPUT Amount", "VAR_INPUT More : REAL; Amount");
+    let edits: [(f64, &[(&str, &str)]); 6] = [
+        (0.0, &[("Tare", "Zero")]),
+        (5.0, &[("Amount", "Mass")]),
+        (5.0, &[("Amount : REAL", "Amount : DINT")]),
+        (
+            5.0,
+            &[
+                more,
+                ("Amount = 20", "More = 1, Amount = 20"),
+                ("Amount = \"", "More = 1, Amount = \""),
+            ],
+        ),
+        (5.0, &[("CHARGE", "OTHER"), ("PROGRAM Charge", "PROGRAM Other")]),
+        (
+            0.0,
+            &[
+                ("after = []", "after = ['FIRST']"),
+                ("PROGRAM Ask\n", "PROGRAM Ask VAR_EXTERNAL FEED : BOOL; END_VAR\n"),
+                ("IF Lab.Answered", "FEED := FALSE; IF Lab.Answered"),
+            ],
+        ),
+    ];
+    for (seconds, edit) in edits {
         let mut rig = charging();
         rig.run(seconds);
-        rig.revise_kettle(&[edit]);
+        rig.revise_kettle(edit);
         rig.restart_batch(2.0);
-        assert_eq!((rig.valves(), rig.cause().2), ((Held, 0.0, 0.0), true), "{edit:?}");
+        let (cause, _, is_stranded) = rig.cause();
+        assert_eq!(
+            (rig.valves(), cause, is_stranded),
+            ((Held, 0.0, 0.0), HoldCause::Revised, true),
+            "{edit:?}"
+        );
         rig.revise_kettle(&[]);
         rig.restart_batch(2.0);
         rig.finish();
@@ -436,7 +523,7 @@ fn a_restart_from_before_a_revision_does_not_let_its_changed_recipe_run() {
     let held_at = rig.last_line("state").0 as f64;
     rig.revise_kettle(&[("Amount = 20", "Amount = 200")]);
     rig.order("K-BATCH.RESTART", held_at, 2.0);
-    assert_eq!((rig.batch_state(), rig.cause().0), (Held, HoldCause::Revised));
+    rig.finish();
 }
 
 #[test]

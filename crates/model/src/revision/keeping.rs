@@ -117,7 +117,7 @@ impl Keeping<'_> {
         self.check_choices(|point, _| was.parameters.iter().any(|it| it.1 == point))
     }
 
-    /// A batch whose recipe goes altogether is held until that is back.
+    /// A recipe that goes altogether takes its points with it, and its batch has a copy.
     fn lost_parameter(self, unit: &BatchUnit, was: &Recipe) -> Option<String> {
         let units = self.1.batch_units.iter().filter(|it| it.name == unit.name);
         let now = units.flat_map(|it| &it.recipes).find(|it| it.name == was.name)?;

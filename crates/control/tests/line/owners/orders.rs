@@ -109,12 +109,31 @@ fn a_start_or_a_resume_that_is_not_recorded_in_time_does_not_lie_in_wait() {
 }
 
 #[test]
-fn a_batch_whose_parameter_was_renamed_while_the_line_was_down_is_not_resumed() {
-    let (old, mut rig) = (started("", &[]), Rig::of(line("", &[("\"Kg\"", "'Mass'")])));
+fn a_batch_whose_parameter_was_renamed_while_the_line_was_down_keeps_its_amount() {
+    let with = |name| {
+        let (parameter, step) = (
+            format!("'{name}'"),
+            format!("steps = [{{ name = 'P', with = {{ Amount = '{name}' }} }}]"),
+        );
+        let text = edited(
+            &[UNIT, RECIPE].concat(),
+            &[
+                ("\"Kg\"", &parameter),
+                ("steps = [{ name = \"P\" }]", &step),
+                ("steps = [", "steps = [{ name = 'Q', with = { Amount = 0 } }, "),
+            ],
+        );
+        let body = "VAR_EXTERNAL OPEN : BOOL; END_VAR VAR_INPUT Amount : REAL; END_VAR Done := State <> Running OR OPEN AND Amount = 0.0;";
+        parse(&text, format!("PROGRAM P {body} END_PROGRAM"))
+    };
+    let mut old = Rig::of(with("Kg"));
+    old.set_together(&[("K-R.Kg", 70.0), ("K-R.START", 1.0)], 0.0);
+    old.run(1.0);
+    let mut rig = Rig::of(with("Mass"));
     rig.books = old.books.clone();
     rig.start_on_the_disks_of(&old, |_| true);
-    rig.run(1.0);
+    give(&mut rig, "K-OPEN", 1.0, 1.0);
     resume(&mut rig);
-    rig.run(1.0);
-    assert_eq!(state(&rig), Held);
+    rig.run(2.0);
+    assert_eq!((state(&rig), rig.get("K-P.Amount")), (Running, 70.0));
 }

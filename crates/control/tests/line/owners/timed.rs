@@ -215,7 +215,15 @@ impl Story {
             Upset::RenamedVariable => {
                 self.revise(&[("Acid1", "Acid2"), ("Sum1", "Sum2"), ("Once1", "Once2")]);
             }
-            Upset::InsertedStep => self.revise(&[("steps = [", "steps = [{ name = 'Q' }, ")]),
+            // That holds nothing, so an operator does. It is not rolled back, and Q would give the dose again.
+            Upset::InsertedStep => {
+                let text = self.files[0].replace("steps = [", "steps = [{ name = 'Q' }, ");
+                self.rig.revise(parse(&text, self.files[1].clone()));
+                self.rig.set("K-BATCH.HOLD", 1.0);
+                self.run(60);
+                let ordered = f64::from(baton_model::HoldCause::Ordered as u8);
+                assert_eq!(self.rig.get("K-BATCH.CAUSE"), ordered);
+            }
         }
         self.run(120);
         if state(&self.rig) == Held && self.rig.get("K-INHIBIT.STATE") != Complete.value() {

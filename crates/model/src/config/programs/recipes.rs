@@ -12,8 +12,7 @@ use super::{Programs, fit};
 use crate::fingerprint::fingerprint;
 use crate::{BatchUnit, Binding, Given, Line, Phase, PointId, Recipe, RecipeStep};
 
-/// The record of one batch must fit in its book.
-const MOST_STEPS: usize = 64;
+const MOST_STEPS: usize = BatchUnit::MOST_STEPS;
 
 /// Call this once each unit has all the phases that it can run.
 pub fn resolve_all(units: &[Unit<'_>], line: &mut Line) -> Checked<()> {

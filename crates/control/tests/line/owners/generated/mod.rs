@@ -7,6 +7,7 @@
 //! To control, a token is a time of lost saves. `BATON_SEEDS=5000+1000` runs a thousand seeds from 5,000 on.
 
 mod plant;
+mod recipes;
 mod services;
 mod trains;
 
@@ -17,6 +18,7 @@ use baton_model::{ForcePhase, Mode};
 use fastrand::Rng;
 
 use self::plant::{Plant, SERVICES};
+use self::recipes::Recipes;
 use self::services::Services;
 use super::*;
 
@@ -74,6 +76,7 @@ struct Story {
     dice: Rng,
     plant: Plant,
     services: Services,
+    recipes: Recipes,
     dosers: Vec<Doser>,
     rack: [Terminal; AT_THE_RACK.len()],
     /// For how many cycles the rack has had no command.
@@ -118,6 +121,7 @@ impl Story {
             dosers: dosers.collect(),
             plant,
             services: Services::default(),
+            recipes: Recipes::default(),
             dice,
             rack: Default::default(),
             unheard: 0,
@@ -207,6 +211,7 @@ impl Story {
             }
             self.judge_commands();
             self.judge_services();
+            self.judge_steps();
             self.judge_dump(was_running);
         }
     }
@@ -383,6 +388,7 @@ impl Story {
             }
             _ => self.go_on(),
         }
+        self.meddle();
         let cycles = self.dice.u32(1..25);
         self.run(cycles);
     }
@@ -465,7 +471,10 @@ impl Story {
 
 /// Gives how many doses and intervals it has judged, and how many cycles of a running batch and of a hold's phase.
 fn tell(seed: u64) -> [u64; 4] {
-    let mut story = Story::new(seed);
+    tell_story(&mut Story::new(seed))
+}
+
+fn tell_story(story: &mut Story) -> [u64; 4] {
     for _ in 0..80 {
         story.act();
     }

@@ -99,7 +99,7 @@ pub struct Plant {
     /// Each with its entry in the file.
     phases: Vec<(String, String)>,
     /// Their phases.
-    steps: Vec<String>,
+    pub steps: Vec<String>,
     source: String,
 }
 
@@ -187,13 +187,18 @@ impl Plant {
     }
 
     pub fn line_without(&self, phase: &str) -> Line {
+        self.line_with(phase, &self.steps)
+    }
+
+    /// The same, with a recipe of these steps.
+    pub fn line_with(&self, phase: &str, steps: &[String]) -> Line {
         let mut text = format!("{PLANT}phases = [");
         for (name, keys) in self.phases.iter().filter(|(name, _)| name != phase) {
             let comma = if keys.is_empty() { "" } else { "," };
             write!(text, "{{ name = '{name}', file = 'k.st'{comma} {keys} }},").unwrap();
         }
         text += "]\nrecipes = [{ name = 'R', steps = [";
-        for (number, name) in self.steps.iter().enumerate().filter(|(_, name)| *name != phase) {
+        for (number, name) in steps.iter().enumerate().filter(|(_, name)| *name != phase) {
             write!(text, "{{ name = 'S{number}', phase = '{name}' }},").unwrap();
         }
         text += &["] }]", NEIGHBOUR, if self.is_shared { NEIGHBOURS_BATCH } else { "" }].concat();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use baton_api::{Batch, BatchRecord, BatchStep, Question, RecordLine};
 use baton_control::AlarmState;
-use baton_control::batch::{Entry, FED_AT_MOST, Label, Order, Values, settles_a_dose};
+use baton_control::batch::{Entry, FED_AT_MOST, Label, Order, Plan, Values, settles_a_dose};
 use baton_model::{BatchState, BookLine, Line};
 use baton_points::Book;
 
@@ -53,6 +53,10 @@ impl Saved<'_> {
         self.lines.iter().find_map(|it| number_in(&it.1))
     }
 
+    pub fn plan(&self) -> Option<Plan> {
+        Plan::in_record(self.lines.iter().map(|(_, entry)| entry))
+    }
+
     pub fn summary(&self, line: &Line, unit: &str) -> Batch {
         self.record(line, unit, &Notes::default()).batch
     }
@@ -87,7 +91,11 @@ impl Saved<'_> {
             batch.why = Some("a reseed has given up the end of its record".into());
             batch.questions.clear();
         }
-        add_steps_to_come(&mut batch, line, unit);
+        if !batch.has_ended()
+            && let Some(plan) = self.plan()
+        {
+            add_steps_to_come(&mut batch, &plan, unit);
+        }
         BatchRecord { line_name: line.name.clone(), unit: unit.into(), is_whole, batch, lines }
     }
 }
@@ -180,6 +188,10 @@ fn spell(mut row: RecordLine, entry: Entry) -> Vec<RecordLine> {
         Entry::Kept { values: kept } => {
             (row.text, values) =
                 (Some("the resume or the batch's end puts these back".into()), ("setting", kept));
+        }
+        Entry::Plan { recipe, steps, .. } => {
+            let steps = Vec::from_iter(steps.into_iter().map(|step| step.name));
+            (row.name, row.text) = (Some(recipe), Some(steps.join(", ")));
         }
         Entry::Withdrawn { .. } => {}
     }
@@ -300,11 +312,9 @@ fn add_to_step<'a>(
     Some(step.name.clone())
 }
 
-/// A batch that has ended has no more to come, and its recipe may have changed since.
-fn add_steps_to_come(batch: &mut Batch, line: &Line, unit: &str) -> Option<()> {
-    let config = line.batch_units.iter().find(|it| it.name == unit && !batch.has_ended())?;
-    for step in &config.recipes.iter().find(|it| Some(&it.name) == batch.recipe.as_ref())?.steps {
-        let phase = baton_model::BatchUnit::tag_of_phase(unit, &config.phases[step.phase].name);
+fn add_steps_to_come(batch: &mut Batch, plan: &Plan, unit: &str) {
+    for step in &plan.steps {
+        let phase = baton_model::BatchUnit::tag_of_phase(unit, &step.phase);
         if let Some(listed) = batch.steps.iter_mut().find(|it| it.name == step.name) {
             if listed.waits_for.is_some() {
                 listed.phase = phase;
@@ -318,5 +328,4 @@ fn add_steps_to_come(batch: &mut Batch, line: &Line, unit: &str) -> Option<()> {
             });
         }
     }
-    Some(())
 }

@@ -1,0 +1,36 @@
+# A batch keeps its recipe
+
+## The problem
+
+An engineer changed one number in a step that no batch had reached, and all twelve running batches were held. Once resumed, each went on under the new number, so its record was of neither recipe.
+Control read the recipe from the running revision, and kept a word for each of that recipe's steps.
+
+## Options
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Refuse a revision of a recipe that is in use | None | A plant whose kettles overlap could never be revised |
+| Keep the old revision while a batch needs it | Two layouts in every node, and a rule for when the old may go | No |
+| Keep the whole recipe in control's state | Up to 36 KiB for each unit, copied in every cycle. A blackout loses it, so the record needs it too | No |
+| Write it into the record, and read that when a step is due | About 0.5 kB for each batch of the example | Chosen |
+
+The *plan* has names and no ids. Its lines go through the outbox like any others, 768 bytes at a time, and no step begins until the last is saved.
+The state has two words for each of 64 steps, and one for each of 32 amounts, by position. These belong to no recipe, so every revision carries them.
+
+While some recipe of the running revision has the plan's digest, control uses that, and reads no record. Otherwise it decodes the record, but only in a cycle that follows a new line, or while a step waits for equipment.
+A cycle with no news now does less than before: it no longer lists the steps that can begin, nor works out the recipe's digest.
+
+## Phases are not copied
+
+A phase is equipment logic. A fix of one must reach the running batch, as it does in DeltaV and FactoryTalk Batch. So after each revision of the unit, control asks once whether the plan still fits the phases, and holds the batch if not.
+
+- `baton check` proves that parallel steps share nothing, but only of the new recipe. An old plan may run two phases at once that now move one valve. So control checks that again, when a step begins and at a revision.
+- An input that a step leaves out is in the plan with its initial value. Otherwise an edit of the phase's source would have changed an amount in silence.
+- An input's type is in the plan as a digest. An enumeration may gain members at its end.
+- A complete step's phase must stay too, since it may have left a motor to the batch.
+
+## What remains
+
+- A revision in the cycle or two before the plan is saved leaves the batch with no copy. It is held until a rollback.
+- A holder whose log lacks the plan's lines begins no step until it has them. It could not have saved that step's line anyway.
+- `baton apply` still refuses to remove a parameter of the running recipe, or to change its unit. The batch would now survive that, but a start that is saved and not yet taken would not.
