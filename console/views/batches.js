@@ -9,6 +9,7 @@ import { onlyFor } from "../model/roles.js";
 import { meantIn } from "../model/sight.js";
 import { announce } from "../model/tasks.js";
 import { box, typedIn } from "./amounts.js";
+import { amountsForm, handForm, stepButtons } from "./corrections.js";
 import { formulasPanel } from "./formulas.js";
 import { noSuchTag, notice, waiting } from "./frame.js";
 import { recordPanel } from "./batch-record.js";
@@ -24,10 +25,10 @@ import { choice, disarm, flag, guarded, link, panel, symbol, table, value } from
  *   waits_for?: string }} Step
  * @typedef {{ line: number, step: string, text: string, min: number, max: number, settles_a_dose: boolean }} Question
  * @typedef {{ number: number, recipe: string | null, lot: string | null, formula: string | null, state: string, line: number, why: string | null,
- *   is_stranded: boolean, steps: Step[], questions: Question[] }} Batch
+ *   is_stranded: boolean, steps: Step[], questions: Question[], adjustable?: Quantity[] }} Batch
  * @typedef {{ unit: string, recipes: { name: string, parameters: Quantity[] }[], batches: Batch[], next: number,
- *   live_state: string | null, quality: string }} Unit
- * @typedef {{ first?: string, unit?: string, number?: number, edited?: { recipe: string, name?: string } }} Chosen
+ *   phases: { name: string, inputs: Quantity[] }[], live_state: string | null, quality: string }} Unit
+ * @typedef {{ first?: string, unit?: string, number?: number, phase?: string, edited?: { recipe: string, name?: string } }} Chosen
  * @typedef {{ recipe: string, formula?: string, lot?: string, typed: Texts, meant: Record<string, object | undefined>, lost: Texts }} Draft
  */
 
@@ -80,7 +81,7 @@ export function batchesPage(line, signal, chosen) {
     return [
       h("nav.units", h("h2", "Unit"), tabs),
       isIdle && starter(line, unit, formulas, chosen),
-      batch && h(".batches", progress(line, live, unit), recordPanel(its, batch.number, chosen)),
+      batch && h(".batches", progress(line, live, unit, chosen), recordPanel(its, batch.number, chosen)),
       formulasPanel(line, unit.unit, unit.recipes, formulas, chosen),
     ];
   };
@@ -175,8 +176,8 @@ function loss(what, typed, remedy) {
   return h(".waiting", { role: "alert" }, symbol("medium", undefined), h("span", `A revision renamed or removed ${what}.`, amounts), remedy);
 }
 
-/** @param {Line} line @param {Live} live @param {Unit} unit */
-function progress(line, live, { unit, batches: [batch], live_state, quality }) {
+/** @param {Line} line @param {Live} live @param {Unit} unit @param {Chosen} chosen */
+function progress(line, live, { unit, phases, batches: [batch], live_state, quality }, chosen) {
   const { number, recipe, state, why, steps, questions } = batch;
   live.want(steps.filter(isActive).flatMap(({ phase, outputs }) => Object.keys(outputs).filter(isVariable).map((name) => `${phase}.${name}`)));
   const canGoOn = !batch.is_stranded && !questions.some((it) => it.settles_a_dose);
@@ -191,26 +192,28 @@ function progress(line, live, { unit, batches: [batch], live_state, quality }) {
   const doubt = live_state && live_state !== state && h("span.muted", `control last showed ${live_state}`);
   // The record says what was last saved. Only control's own word shows that the batch still goes on.
   const isLost = quality === "stale" && state !== "held" && !ENDED.includes(state);
-  const rows = steps.map((step) => stepRow(step, batch.is_stranded ? undefined : live));
+  const isHeld = state === "held";
+  const rows = steps.map((step) => stepRow(step, batch.is_stranded ? undefined : live, isHeld && stepButtons(line, unit, batch, step)));
   return panel(
     [`Batch ${number} of ${recipe ?? "a lost recipe"}`, batch.lot && `lot ${batch.lot}`, batch.formula && `formula ${batch.formula}`].filter(Boolean).join(", "),
     [doubt, flag(quality), h("b.batch-state", isLost ? `Not known to be ${state}` : sentence(state)), h(".actions", buttons)],
     why && h(".waiting", { role: "alert" }, symbol("medium", undefined), `Held because ${why}.`, batch.is_stranded && STRANDED),
     h(".questions", questions.map((it) => question(line, unit, number, it))),
-    h(".scroll", table(["Step", "State", "Began", "Asked", "Reported"], rows, "No step has begun.")),
+    h(".scroll", table(["Step", "State", "Began", "Asked", "Reported", ""], rows, "No step has begun.")),
+    isHeld && h(".corrections", amountsForm(line, unit, batch), handForm(line, unit, batch, phases, chosen)),
   );
 }
 
 /** @param {Step} step */
-const isActive = ({ state }) => state !== "idle" && !ENDED.includes(state);
+const isActive = ({ state }) => state !== "idle" && state !== "skipped" && !ENDED.includes(state);
 
 /** @param {string} name */
 function isVariable(name) {
   return !name.startsWith("(");
 }
 
-/** @param {Step} step @param {Live | undefined} live */
-function stepRow(step, live) {
+/** @param {Step} step @param {Live | undefined} live @param {object | false} buttons */
+function stepRow(step, live, buttons) {
   /** @type {(values: Values, isLive: boolean) => object[]} */
   const figures = (values, isLive) =>
     Object.entries(values).map(([name, saved]) => {
@@ -226,6 +229,7 @@ function stepRow(step, live) {
     h("td", step.began_ms && timeOfDay(step.began_ms)),
     h("td", figures(step.inputs, false)),
     h("td.text", figures(step.outputs, isActive(step))),
+    h("td", buttons),
   );
 }
 

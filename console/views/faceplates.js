@@ -98,11 +98,19 @@ function loopPlate(line, live, loop, alarms) {
         row("OUT", loop.output, entry(line, live, loop.manual, { disabled: actual !== MANUAL })),
         meter(live.reading(loop.output.point).value / 100, { class: live.reading(loop.output.point).quality }),
         h(".row.modes", h("label", "Mode"), choice(modes, target, setMode, onlyFor("operator"))),
+        ownerRow(loop),
         h(".tuning", loop.tuning.map(tuning)),
       ),
     ),
     alarms,
   );
+}
+
+/** Who has its actuators, if batches own them. */
+function ownerRow(block) {
+  const { all, quality } = block.owners();
+  const words = all.map(({ now, owners }) => now ?? `nobody now, so it can be run by hand (${owners.join(", ")} can take it)`);
+  return all.length > 0 && h(".row.modes", h("label", "Owner"), h("span.owner", [...new Set(words)].join("; "), " ", flag(quality)));
 }
 
 /** The measurement across its whole span, with a pointer at the setpoint in force. */
@@ -153,6 +161,7 @@ function motorPlate(line, live, motor, alarms) {
       h(".row", h("label", "First out"), h("span", first_out ?? "–", " ", flag(quality)), reset),
       h(".row.modes", h("label", "Blocked by"), h("span", blocked_by.join(", ") || "–", " ", doubt)),
       bypassed.length > 0 && h(".row.modes", h("label", "Bypassed"), h("span", bypassed.join(", "))),
+      ownerRow(motor),
       h("p.muted", "After a trip it needs a reset, and then a new command."),
     ),
     alarms,

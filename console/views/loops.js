@@ -10,6 +10,8 @@ import { LOOP, MOTOR } from "./faceplates.js";
 import { noSuchTag, notice, waiting } from "./frame.js";
 import { link, symbol } from "./widgets.js";
 
+const UNOWNED_MS = 10_000;
+
 const unitOf = ({ name }) => (name.includes("-") ? name.split("-")[0] : "Line");
 
 /** An alarm belongs to a block if it watches that block's measurement, or a point of its own. */
@@ -38,9 +40,17 @@ export function followBlocks(line, signal) {
     const now = poll.answer?.motors.find(({ name }) => name === plate.name);
     return now ? { ...now, quality: poll.quality(now.trip.quality) } : { first_out: null, blocked_by: [], quality: "pending" };
   };
+  // A line on which batches own nothing is asked only once in a while.
+  let askedAt = -Infinity;
+  const owned = new Poll(signal, async () => {
+    if (!blocks.chosen || (owned.answer?.length === 0 && performance.now() - askedAt < UNOWNED_MS)) return undefined;
+    askedAt = performance.now();
+    return line.get("/v1/owners");
+  });
+  const owners = (actuators) => () => ({ all: owned.answer?.filter((it) => actuators.includes(it.actuator)) ?? [], quality: owned.quality() });
   persist(signal, () => line.get("/v1/faceplates", { patience: 10_000 })).then((plates) => {
-    const motors = plates?.motors.map((plate) => ({ ...plate, kind: MOTOR, causes: () => causes(plate) }));
-    blocks.all = plates && [...plates.loops.map((plate) => ({ ...plate, kind: LOOP })), ...motors];
+    const motors = plates?.motors.map((plate) => ({ ...plate, kind: MOTOR, causes: () => causes(plate), owners: owners([plate.name]) }));
+    blocks.all = plates && [...plates.loops.map((plate) => ({ ...plate, kind: LOOP, owners: owners(plate.drives) })), ...motors];
     announce();
   });
   return blocks;

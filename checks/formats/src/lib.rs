@@ -23,6 +23,7 @@ pub fn describe(protocol: u8) -> Vec<String> {
         ("what follows a save", trace::<baton_log::Encodings>()),
         ("the log's heading", trace::<baton_model::Owner>()),
         ("books", trace::<(baton_control::batch::Entry, baton_model::Forces)>()),
+        ("a batch's correction", trace::<baton_control::batch::Wanted>()),
         ("formulas", trace::<baton_control::batch::Formulas>()),
         ("a batch's label, as JSON", trace::<baton_control::batch::Label>()),
         ("an alarm's state, which books hold by its number", trace::<baton_control::AlarmState>()),

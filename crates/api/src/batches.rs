@@ -12,6 +12,9 @@ pub struct BatchUnit {
     pub unit: String,
     /// What it can make.
     pub recipes: Vec<Recipe>,
+    /// What can be run by hand while a batch is held.
+    #[serde(default)]
+    pub phases: Vec<HandPhase>,
     /// Its latest batches, newest first.
     pub batches: Vec<Batch>,
     /// The number that a start must name. It goes on from the backup's, in a line that was made from one.
@@ -49,6 +52,41 @@ pub struct RecipeParameter {
     pub initial: f64,
 }
 
+/// A phase that can be run by hand.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct HandPhase {
+    /// Its name.
+    pub name: String,
+    /// What it can be given. A time is in seconds.
+    pub inputs: Vec<Quantity>,
+}
+
+/// A number that an operator can give to a held batch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Quantity {
+    /// Its name.
+    pub name: String,
+    /// Its engineering unit, if that is known.
+    pub unit: String,
+    /// The least that it can be.
+    pub min: f64,
+    /// The most.
+    pub max: f64,
+    /// What it is if it is left out. With none, it must be given.
+    pub initial: Option<f64>,
+}
+
+/// Who has an actuator that batches own.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Ownership {
+    /// Its tag.
+    pub actuator: String,
+    /// The tags of the phases and units that can own it.
+    pub owners: Vec<String>,
+    /// The step or the batch that has it now and its state, in words, as far as the record is saved.
+    pub now: Option<String>,
+}
+
 /// One batch, as far as its record is saved on a majority.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Batch {
@@ -77,6 +115,15 @@ pub struct Batch {
     pub ended_ms: Option<u64>,
     /// The values that it was started with.
     pub parameters: BTreeMap<String, f64>,
+    /// The amounts that an operator has given some of those since.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub corrected: BTreeMap<String, f64>,
+    /// How many corrections it has taken.
+    #[serde(default)]
+    pub corrections: u32,
+    /// While it is held: its parameters as it began with them, each with its present amount.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub adjustable: Vec<Quantity>,
     /// The steps that have begun, in that order, and then those that it has yet to begin.
     pub steps: Vec<BatchStep>,
     /// What it is waiting to be told.
@@ -99,11 +146,11 @@ impl Batch {
 /// One step of a batch.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct BatchStep {
-    /// Its name in the recipe.
+    /// Its name in the recipe. An earlier run of one that was repeated has `.1` added, and a phase that was run by hand is `PHASE.hand1`.
     pub name: String,
     /// Its phase's tag. The points `TAG.Variable` show the phase's inputs and outputs live.
     pub phase: String,
-    /// One of a batch's states, or `idle` or `starting`.
+    /// One of a batch's states, or `idle`, `starting` or `skipped`.
     pub state: String,
     /// When it began, since 1970.
     pub began_ms: Option<u64>,
@@ -159,6 +206,7 @@ pub struct RecordLine {
     /// When, by the clock of the holder of the time.
     pub unix_ms: Option<u64>,
     /// `begun`, `parameter`, `lot`, `formula`, `departure`, `revision`, `plan`, `state`, `cause`, `phase`, `input`, `report`, `output`, `asked`, `withdrawn`, `answered`, `order`, `alarm`, `upset`, `waiting`, `kept`, `setting` or `full`.
+    /// A correction is a `correction`, with a `set` for each amount and a `withheld` for each actuator, or is `refused`.
     /// After a reseed that has given up lines there is a `gap`, and a `found` for each step.
     /// One that has ended also has `force`, `write`, `action` and `doubt`, which share the number of the line above.
     pub kind: String,
@@ -206,6 +254,37 @@ pub enum BatchOrder {
     Stop {},
     /// Ends it as fast as can be.
     Abort {},
+    /// Gives parameters of a held batch other amounts, for every step that is not yet complete.
+    Set {
+        /// The batch's `line`, while it is held.
+        line: u64,
+        /// Each within the span that it had when the batch began.
+        parameters: BTreeMap<String, f64>,
+    },
+    /// Leaves out a step of a held batch, or the rest of it.
+    Skip {
+        /// The batch's `line`, while it is held.
+        line: u64,
+        /// The step's name.
+        step: String,
+    },
+    /// Has a step of a held batch run again from its beginning, once the batch is restarted.
+    Repeat {
+        /// The batch's `line`, while it is held.
+        line: u64,
+        /// The step's name.
+        step: String,
+    },
+    /// Runs one phase now, after which the batch is held again.
+    Run {
+        /// The batch's `line`, while it is held.
+        line: u64,
+        /// The phase's name.
+        phase: String,
+        /// Its inputs. A time is in seconds.
+        #[serde(default)]
+        inputs: BTreeMap<String, f64>,
+    },
     /// Answers a question.
     Answer {
         /// The question's `line`.

@@ -297,6 +297,11 @@ impl CopyClient {
         self.change(Method::POST, &format!("/v1/batches/{unit}/{number}"), order, None).await
     }
 
+    /// Who has each actuator that batches own.
+    pub async fn owners(&self) -> Result<Vec<crate::Ownership>, Error> {
+        self.get("/v1/owners").await
+    }
+
     /// The formulas of every recipe.
     pub async fn formulas(&self) -> Result<crate::Formulas, Error> {
         self.get("/v1/formulas?confirm=true").await

@@ -18,6 +18,7 @@ mod conditional_writes;
 mod console;
 mod console_operating;
 mod control;
+mod corrections;
 mod costly_connections;
 mod default_alarms;
 mod deployment;

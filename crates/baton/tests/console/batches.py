@@ -66,6 +66,29 @@ def lots(plant, page):
     assert batch["parameters"]["Urea"] == 260, batch
 
 
+def corrections(plant, page):
+    plant.baton("batch", "start", "UF", "Formalin=700", "Urea=250")
+    go(page, "line-01/batches")
+    expect(page.locator("form.waiting")).to_contain_text("Take a sample")
+    button(page, "Hold").click()
+    expect(page.locator(".batch-state")).to_have_text("Held")
+    record = page.get_by_label("Record of batch 1")
+    page.get_by_role("textbox", name="Urea", exact=True).fill("260")
+    confirm(page, button(page, "Set amounts"))
+    expect(record).to_contain_text("set Urea 260 was 250")
+    expect(page.get_by_role("textbox", name="Urea", exact=True)).to_have_attribute("value", "260")
+    confirm(page, button(page.locator('[data-step="DISCHARGE"]'), "Skip"))
+    expect(page.locator('[data-step="DISCHARGE"]')).to_contain_text("skipped")
+    button(page, "WEIGH").click()
+    page.get_by_role("textbox", name="Amount").fill("20")
+    picture(page, "batch-corrections")
+    confirm(page, button(page, "Run WEIGH"))
+    expect(page.locator('[data-step="WEIGH.hand1"]')).to_contain_text("complete")
+    expect(page.locator(".batch-state")).to_have_text("Held")
+    go(page, "line-01/loops/K1-AGITATOR")
+    expect(page.locator(".owner")).to_contain_text("K1 batch 1")
+
+
 def rivals(plant, page):
     other = page.context.browser.new_page()
     other.goto(plant.nodes["b"]["http"])

@@ -29,6 +29,9 @@ pub struct Course {
     /// By those: a digest of the name of its phase.
     phases: [Cell<u64>; BatchUnit::MOST_STEPS],
     amounts: [Cell<f64>; BatchUnit::MOST_PARAMETERS],
+    /// The word of the step in which a phase is run by hand, until the batch is held after it. And how many there have been.
+    by_hand: Cell<u64>,
+    steps_by_hand: Cell<u64>,
     /// No step can begin until the record has a line after this.
     pub settled_at: Cell<u64>,
 }
@@ -43,13 +46,16 @@ impl Course {
             steps: std::array::from_fn(|_| layout.cell()),
             phases: std::array::from_fn(|_| layout.cell()),
             amounts: std::array::from_fn(|_| layout.cell()),
+            by_hand: layout.cell(),
+            steps_by_hand: layout.cell(),
             settled_at: layout.cell(),
         }
     }
 
     pub fn forget(&self, scan: &mut Scan<'_>) {
-        for cell in
-            [self.recipe, self.plan, self.recorded, self.settled_at].iter().chain(&self.steps).chain(&self.phases)
+        let Self { recipe, plan, recorded, by_hand, steps_by_hand, settled_at, .. } = *self;
+        let singles = [recipe, plan, recorded, by_hand, steps_by_hand, settled_at];
+        for cell in singles.iter().chain(&self.steps).chain(&self.phases)
         {
             scan.set(*cell, 0);
         }
@@ -117,8 +123,39 @@ impl Course {
     }
 
     pub fn set_state(&self, scan: &mut Scan<'_>, name: u64, state: BatchState) {
-        if let Some(position) = self.position_of(scan, name, 0) {
-            scan.set(self.steps[position], name & !STATE_BITS | state.to_word());
+        let word = name & !STATE_BITS | state.to_word();
+        if (scan.get(self.by_hand) ^ name) & !STATE_BITS == 0 {
+            scan.set(self.by_hand, word);
+        } else if let Some(position) = self.position_of(scan, name, 0) {
+            scan.set(self.steps[position], word);
+        }
+    }
+
+    /// The name of the next step in which a phase is run by hand.
+    pub fn next_step_by_hand(&self, scan: &Scan<'_>, phase: &str) -> String {
+        format!("{phase}.hand{}", scan.get(self.steps_by_hand).wrapping_add(1))
+    }
+
+    pub fn begin_by_hand(&self, scan: &mut Scan<'_>, step: &str) {
+        scan.set(self.by_hand, digest_of_name(step) & !STATE_BITS);
+        scan.set(self.steps_by_hand, scan.get(self.steps_by_hand).wrapping_add(1));
+    }
+
+    pub fn state_by_hand(&self, scan: &Scan<'_>) -> Option<BatchState> {
+        let word = scan.get(self.by_hand);
+        (word != 0).then(|| BatchState::of_word(word & STATE_BITS))
+    }
+
+    /// The batch is held, or is leaving a hold. So a step by hand that has ended need hold it no more.
+    pub fn forget_ended_step_by_hand(&self, scan: &mut Scan<'_>) {
+        if self.state_by_hand(scan).is_some_and(|state| !state.is_active()) {
+            scan.set(self.by_hand, 0);
+        }
+    }
+
+    pub fn set_amount(&self, scan: &mut Scan<'_>, position: usize, amount: f64) {
+        if let Some(&cell) = self.amounts.get(position) {
+            scan.set(cell, amount);
         }
     }
 
@@ -174,6 +211,9 @@ impl BatchBlock {
         scan: &Scan<'_>,
         plan: &'a Plan,
     ) -> Vec<&'a PlannedStep> {
+        if self.course.state_by_hand(scan).is_some() {
+            return Vec::new();
+        }
         let done = self.course.done(scan);
         let steps = plan.steps.iter().zip(self.course.states(scan));
         let ready = steps.filter(|(step, state)| *state == Idle && step.follows_only(done));
@@ -226,7 +266,8 @@ impl BatchBlock {
                 return Some(format!("a revision made {name} and {other} move the same thing"));
             }
         }
-        if self.course.states(scan).filter(|state| state.is_active()).count() != active.len() {
+        let states = self.course.states(scan).chain(self.course.state_by_hand(scan));
+        if states.filter(|state| state.is_active()).count() != active.len() {
             return Some("a revision removed a phase in the middle of its step".into());
         }
         let Some(plan) = self.plan(scan) else {
@@ -245,6 +286,18 @@ impl BatchBlock {
                     "a revision changed the inputs of {phase}, which step {name} runs"
                 ));
             }
+            // It has been repeated, and would wait for a step that waits for it.
+            let is_in_the_way = |later: &PlannedStep| {
+                let clashes = |&it: &usize| {
+                    self.phases[it].runs_for(scan, &later.name) && self.clashes(found, it)
+                };
+                later.follows(position) && active.iter().any(clashes)
+            };
+            if state == Idle && plan.steps.iter().any(is_in_the_way) {
+                return Some(format!(
+                    "a revision made {phase} move the same thing as a later step"
+                ));
+            }
         }
         None
     }
@@ -254,6 +307,7 @@ pub fn digest_of_name(name: &str) -> u64 {
     fingerprint_of_bytes(name.as_bytes())
 }
 
-fn is_done(state: BatchState) -> bool {
-    state == Complete
+/// A step that has been skipped is `Stopped`.
+pub fn is_done(state: BatchState) -> bool {
+    matches!(state, Complete | Stopped)
 }

@@ -3,7 +3,7 @@
 use baton_model::{BatchState, BookLine, HoldCause};
 use serde::{Deserialize, Serialize};
 
-use super::{PlannedParameter, PlannedStep};
+use super::{Correction, PlannedParameter, PlannedStep};
 
 /// Numbers, each with its name.
 pub type Values = Vec<(String, f64)>;
@@ -59,6 +59,19 @@ pub enum Entry {
         steps: Vec<PlannedStep>,
         is_last: bool,
     },
+    /// The correction of this [serial](super::Wanted::serial) was taken. It has `replaced` the amounts of the parameters at these positions.
+    /// If it has cut a step short, what that could move of the batch's equipment is `withheld` until a step that moves it runs.
+    Corrected {
+        serial: u64,
+        by: String,
+        correction: Correction,
+        replaced: Vec<(u8, f64)>,
+        withheld: Vec<String>,
+    },
+    /// It was not.
+    Refused { serial: u64, by: String, correction: Correction, why: String },
+    /// A correction has changed these inputs of a step that is half done.
+    Inputs { phase: String, inputs: Values },
 }
 
 /// What an operator can tell a batch. Disks hold these by number.
@@ -71,6 +84,8 @@ pub enum Order {
     Restart,
     Stop,
     Abort,
+    /// Runs one phase by hand.
+    Run,
 }
 
 impl Entry {
@@ -86,6 +101,7 @@ impl Entry {
             Self::Step { phase, .. }
             | Self::Phase { phase, .. }
             | Self::Report { phase, .. }
+            | Self::Inputs { phase, .. }
             | Self::Asked { phase, .. }
             | Self::Withdrawn { phase }
             | Self::Answered { phase, .. } => Some(phase),

@@ -27,6 +27,8 @@ pub struct Item {
     pub is_shared: bool,
     /// Whether a complete step has left it to the batch.
     is_left_to_batch: Cell<bool>,
+    /// Whether a step that could move it has been cut short. It stays safe until another that can is at work.
+    is_withheld: Cell<bool>,
     /// Until when it goes on between a complete step and the next.
     handed_on_until: Cell<Millis>,
 }
@@ -63,6 +65,7 @@ impl Item {
                     is_the_units: unit.owns.contains(&id),
                     is_shared,
                     is_left_to_batch: layout.cell(),
+                    is_withheld: layout.cell(),
                     handed_on_until: layout.cell(),
                     name,
                 });
@@ -156,7 +159,8 @@ impl BatchBlock {
 
     /// Whether the batch or one of its steps has an actuator, if the file lets either.
     pub(super) fn is_in_use(&self, scan: &Scan<'_>, id: ActuatorId) -> Option<bool> {
-        Some(self.is_a_batchs(scan, self.item(id)?) || self.is_a_steps(scan, id))
+        let item = self.item(id)?;
+        Some(self.is_a_batchs(scan, item) && !scan.get(item.is_withheld) || self.is_a_steps(scan, id))
     }
 
     pub(super) fn is_a_steps(&self, scan: &Scan<'_>, id: ActuatorId) -> bool {
@@ -175,7 +179,10 @@ impl BatchBlock {
     fn work_on(&self, scan: &Scan<'_>, item: &Item) -> Work {
         let is_running = matches!(scan.get(self.state), Running | Restarting)
             && self.outbox.saved(&scan.next.state) >= scan.get(self.runs_from);
-        let is_kept = is_running && (self.is_a_batchs(scan, item) || item.is_handed_on(scan));
+        let is_kept = is_running
+            && (self.is_a_batchs(scan, item) || item.is_handed_on(scan))
+            && !scan.get(item.is_withheld)
+            && !self.is_moved_by_a_paused_step(scan, item.id);
         let mut work = if is_kept { Work::Full } else { Work::None };
         for phase in &self.phases {
             let is_to_work = is_running && scan.get(phase.state).is_active()
@@ -244,6 +251,46 @@ impl BatchBlock {
         }
     }
 
+    /// The names of those that the batch itself owns.
+    pub(super) fn batchs_equipment_among(&self, scan: &Scan<'_>, some: &Actuators) -> Vec<String> {
+        let items =
+            self.equipment.iter().filter(|it| some.contains(&it.id) && self.is_a_batchs(scan, it));
+        items.map(|item| item.name.clone()).collect()
+    }
+
+    /// A step that is cut short does not take back what it has asked of the batch's equipment.
+    pub(super) fn withhold(&self, scan: &mut Scan<'_>, names: &[String]) {
+        for item in self.equipment.iter().filter(|item| names.contains(&item.name)) {
+            scan.set(item.is_withheld, true);
+        }
+    }
+
+    /// So the next step that moves it finds nothing of that, as with any idle equipment.
+    pub(super) fn acquire_withheld(&self, scan: &mut Scan<'_>, moves: &Actuators) {
+        let is_taken = |scan: &Scan<'_>, id: &ActuatorId| {
+            moves.contains(id) && self.item(*id).is_some_and(|item| scan.get(item.is_withheld))
+        };
+        for request in &self.requests {
+            if request.moves.iter().any(|id| is_taken(scan, id)) {
+                request.put_back(scan);
+            }
+        }
+        for (phase, interface) in self.phases.iter().zip(&self.interfaces) {
+            if scan.get(phase.state) == Stopped
+                && interface.moves.iter().any(|id| is_taken(scan, id))
+            {
+                phase.reset_requesting_outputs(scan);
+            }
+        }
+    }
+
+    /// Such a step has begun its work.
+    pub(super) fn end_withholding(&self, scan: &mut Scan<'_>, moves: &Actuators) {
+        for item in self.equipment.iter().filter(|item| moves.contains(&item.id)) {
+            scan.set(item.is_withheld, false);
+        }
+    }
+
     /// A step is complete. Call this for each such line, whether it is new or recalled.
     pub(super) fn leave_to_batch(&self, scan: &mut Scan<'_>, phase: &PhaseBlock) {
         for item in self.equipment.iter().filter(|item| phase.equipment.owns.contains(&item.id)) {
@@ -286,6 +333,7 @@ impl BatchBlock {
             scan.set(item.handed_on_until, 0);
             if !state.is_active() {
                 scan.set(item.is_left_to_batch, false);
+                scan.set(item.is_withheld, false);
             }
         }
     }
@@ -295,6 +343,7 @@ impl BatchBlock {
         for item in self.equipment.iter().filter(|item| item.vessel == vessel) {
             scan.set(item.handed_on_until, 0);
             scan.set(item.is_left_to_batch, false);
+            scan.set(item.is_withheld, false);
         }
     }
 

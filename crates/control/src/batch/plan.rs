@@ -8,7 +8,8 @@ use baton_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Values};
+use super::correction::admit;
+use super::{Correction, Entry, HandInput, Values};
 
 /// A line of the record has steps up to about this weight.
 const LINE_BYTES: usize = 768;
@@ -75,6 +76,7 @@ pub struct Interface {
     /// The owned actuators that it can move, be they its own or its batch's.
     #[serde(skip)]
     pub moves: Actuators,
+    pub by_hand: Vec<HandInput>,
 }
 
 #[derive(Debug, Serialize)]
@@ -124,6 +126,39 @@ impl Plan {
             }
         }
         whole
+    }
+
+    /// Refuses a correction that no state of the batch would allow.
+    pub fn check(&self, correction: &Correction) -> Result<(), String> {
+        match correction {
+            Correction::Set(amounts) if amounts.is_empty() => Err("give some amount".into()),
+            Correction::Set(amounts) => {
+                for (name, amount) in amounts {
+                    let Some(parameter) = self.parameters.iter().find(|it| it.name == *name) else {
+                        let known = Vec::from_iter(self.parameters.iter().map(|it| &*it.name));
+                        let known = known.join(", ");
+                        return Err(format!("it has no parameter {name:.40}; it has {known}"));
+                    };
+                    admit(name, *amount, parameter.span, parameter.is_whole)?;
+                }
+                Ok(())
+            }
+            Correction::Skip(step) if Self::is_by_hand(step) && step.len() < 100 => Ok(()),
+            Correction::Skip(step) | Correction::Repeat(step) => self.position_of(step).map(drop),
+            Correction::Run { .. } => Ok(()),
+        }
+    }
+
+    /// Whether this is the name of a step in which a phase is run by hand. No step of a recipe has a dot.
+    pub fn is_by_hand(step: &str) -> bool {
+        step.contains(".hand")
+    }
+
+    pub(super) fn position_of(&self, step: &str) -> Result<usize, String> {
+        self.steps.iter().position(|it| it.name == step).ok_or_else(|| {
+            let known = Vec::from_iter(self.steps.iter().map(|it| &*it.name)).join(", ");
+            format!("its recipe has no step {step:.40}; it has {known:.300}")
+        })
     }
 
     /// It is the same in any revision that leaves all this alone.
@@ -182,7 +217,7 @@ impl Interface {
         };
         let mut moves = phase.equipment.owns.clone();
         moves.extend(phase.targets().filter_map(Binding::actuator));
-        for request in &unit.requests {
+        for request in line.train(unit).flat_map(|unit| &unit.requests) {
             let is_an_output = phase.variables(Role::Output).any(|(_, it)| it == request.point);
             if is_an_output || phase.targets().any(|it| it == Binding::Point(request.point)) {
                 moves.extend(&request.moves);
@@ -197,6 +232,7 @@ impl Interface {
             inputs: phase.variables(Role::Input).map(input).collect(),
             targets: phase.targets().map(|it| fingerprint_of_bytes(tag(it).as_bytes())).collect(),
             moves,
+            by_hand: HandInput::all(line, unit, phase),
         }
     }
 
@@ -245,7 +281,7 @@ fn inputs_of(recipe: &Recipe, step: &RecipeStep, phase: &Phase) -> Vec<PlannedIn
     inputs
 }
 
-fn initial_of(phase: &Phase, input: &Variable) -> f64 {
+pub fn initial_of(phase: &Phase, input: &Variable) -> f64 {
     let scalar = input.kind.scalar().expect("an input is a number");
     baton_model::value_of(scalar, input.number(&phase.code.initial()).unwrap_or_default())
 }

@@ -49,7 +49,7 @@ impl PhaseBlock {
 impl BatchBlock {
     /// Call this for each line that is recalled.
     pub(super) fn recall_stops(&self, scan: &mut Scan<'_>, entry: &Entry) {
-        if let Entry::Order { order: super::Order::Restart, .. } = entry {
+        if let Entry::Order { order: super::Order::Restart | super::Order::Run, .. } = entry {
             self.phases.iter().for_each(|it| it.forget_stops(scan, None));
         } else if let Some((point, Some(is_stop))) = self.command_in(entry) {
             self.note_stop(scan, point, is_stop);
@@ -60,9 +60,10 @@ impl BatchBlock {
     pub(super) fn recall_unrecorded_stops(&self, scan: &mut Scan<'_>, lines: &[BookLine]) {
         let entries = Vec::from_iter(lines.iter().rev().filter_map(Entry::of));
         let last_go = entries.iter().enumerate().find_map(|(at, it)| match *it {
-            Entry::Order { order: super::Order::Start | super::Order::Restart, index } => {
-                Some((&entries[..at], index))
-            }
+            Entry::Order {
+                order: super::Order::Start | super::Order::Restart | super::Order::Run,
+                index,
+            } => Some((&entries[..at], index)),
             _ => None,
         });
         let Some((since, index)) = last_go.filter(|_| scan.is_start) else { return };

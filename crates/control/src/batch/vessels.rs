@@ -180,6 +180,13 @@ impl BatchBlock {
         first_obstacle(&wanted, &others).or_else(|| deadlock(ours, others))
     }
 
+    /// The same for a step that is to be repeated, if that need would close a circle of waits.
+    pub(super) fn would_wait_for_ever<'a>(&'a self, scan: &Scan<'a>, phase: &PhaseBlock) -> Option<(&'a str, &'a str)> {
+        let mut ours = self.stake(scan);
+        ours.needs.extend(&self.shared_vessels_of(phase) - &ours.has);
+        deadlock(ours, self.stakes_of_others(scan))
+    }
+
     /// The same, for a batch that has the vessels of a phase. A revision or a late line may have let another take them.
     pub(super) fn is_in_anothers_vessel(&self, scan: &Scan<'_>, phase: &PhaseBlock) -> bool {
         let wanted = self.shared_vessels_of(phase);

@@ -7,6 +7,7 @@ mod batches;
 mod bindings;
 mod connections;
 mod control_law;
+mod corrections;
 mod dead_devices;
 mod expressions;
 mod floods;

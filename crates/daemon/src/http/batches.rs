@@ -5,7 +5,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use baton_api::{
-    BatchOrder, BatchReceipt, BatchRecord, BatchUnit, FormulaRequest, Formulas, Problem,
+    BatchOrder, BatchReceipt, BatchRecord, BatchUnit, FormulaRequest, Formulas, Ownership, Problem,
 };
 use baton_node::access::Caller;
 use baton_node::copy::Service;
@@ -23,6 +23,7 @@ pub fn documented() -> OpenApiRouter<Served> {
         .routes(routes!(batch_units))
         .routes(routes!(batch_record, order_batch))
         .routes(routes!(formulas, change_formula))
+        .routes(routes!(owners))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -93,7 +94,7 @@ async fn batch_record(
     Ok(Json(record))
 }
 
-/// Starts, holds, restarts, stops or aborts a batch, or answers its question. Safe to repeat, at any copy.
+/// Starts, holds, corrects, restarts, stops or aborts a batch, or answers its question. Safe to repeat, at any copy.
 #[utoipa::path(
     post, path = "/v1/batches/{unit}/{number}", params(Which, KeyHeader, DeadlineHeader), request_body = BatchOrder,
     responses((status = OK, body = BatchReceipt, description = "The order is saved, unless this copy is a survivor.")),
@@ -134,4 +135,13 @@ async fn change_formula(
 ) -> Result<Json<Formulas>, Problem> {
     service.latest().change_formula(&caller, &request, &terms).await?;
     Ok(Json(service.latest().formulas(true).await?))
+}
+
+/// Who has each actuator that batches own. A motor or a loop can be run by hand while no owner is running.
+#[utoipa::path(
+    get, path = "/v1/owners",
+    responses((status = OK, body = [Ownership], description = "In the order of the line's file.")),
+)]
+async fn owners(State(service): State<Service>) -> Result<Json<Vec<Ownership>>, Problem> {
+    Ok(Json(service.latest().owners()?))
 }

@@ -57,6 +57,11 @@ pub enum Change<'a> {
     },
     Force(&'a ForceRequest),
     Formula(&'a baton_api::FormulaRequest),
+    Correction {
+        unit: &'a str,
+        number: u32,
+        asked: &'a str,
+    },
     Release {
         subject: &'a str,
     },

@@ -62,6 +62,31 @@ enum Command {
     /// Let a batch that is held go on
     #[command(visible_alias = "restart")]
     Resume,
+    /// Give parameters of a held batch other amounts, for every step that is not yet complete
+    Set {
+        #[arg(value_name = "NAME=VALUE", required = true)]
+        parameters: Vec<String>,
+    },
+    /// Leave out a step of a held batch, or the rest of it
+    Skip {
+        /// The step's name
+        step: String,
+    },
+    /// Have a step of a held batch run again from its beginning, once the batch is resumed
+    Repeat {
+        /// The step's name
+        step: String,
+    },
+    /// Run one phase of a held batch now. The batch is then held again
+    Run {
+        /// The phase's name
+        phase: String,
+        /// A time is in seconds
+        #[arg(value_name = "INPUT=VALUE")]
+        inputs: Vec<String>,
+    },
+    /// Show who has each actuator that batches own
+    Owners,
     /// End the batch early, in good order
     Stop,
     /// End the batch as fast as can be
@@ -144,6 +169,10 @@ pub fn run(Args { unit, target, format, command }: Args) -> Result<ExitCode> {
                 let all: Vec<_> = units.iter().map(text::status).collect();
                 format.report(&units, all.join("\n\n"))?;
             }
+            (Command::Owners, _) => {
+                let owners = line.any(async |copy| copy.owners().await).await?;
+                format.report(&owners, text::owners(&owners))?;
+            }
             (Command::List, [_, ..]) => format.report(&units, text::list(&units))?,
             (command, [unit]) => Session { line: &line, unit, format }.run(command).await?,
             _ => bail!("choose a unit with --unit: {names}"),
@@ -186,6 +215,14 @@ impl Session<'_> {
             }
             Command::Hold => return self.halt(BatchOrder::Hold {}).await,
             Command::Resume => BatchOrder::Restart { line: self.batch()?.line },
+            Command::Set { parameters } => {
+                BatchOrder::Set { line: self.batch()?.line, parameters: amounts(&parameters)? }
+            }
+            Command::Skip { step } => BatchOrder::Skip { line: self.batch()?.line, step },
+            Command::Repeat { step } => BatchOrder::Repeat { line: self.batch()?.line, step },
+            Command::Run { phase, inputs } => {
+                BatchOrder::Run { line: self.batch()?.line, phase, inputs: amounts(&inputs)? }
+            }
             Command::Stop => return self.halt(BatchOrder::Stop {}).await,
             Command::Abort => return self.halt(BatchOrder::Abort {}).await,
             Command::Answer { value, step } => {
@@ -198,7 +235,7 @@ impl Session<'_> {
                 let text = if csv { text::csv(&record)? } else { text::record(&record) };
                 return Ok(self.format.report(&record, text)?);
             }
-            Command::Status | Command::List | Command::Formula(_) => {
+            Command::Status | Command::List | Command::Owners | Command::Formula(_) => {
                 unreachable!("they take any number of units")
             }
         };
@@ -253,7 +290,15 @@ impl Session<'_> {
                 format!("batch {number} was held, stopped or aborted while its start waited, so that is not repeated")
             })?;
             if let Some(batch) = receipt.batch.filter(|_| receipt.is_taken) {
-                return Ok(self.format.report(&batch, text::heading(unit, &batch))?);
+                let mut text = text::heading(unit, &batch);
+                if let BatchOrder::Skip { .. }
+                | BatchOrder::Repeat { .. }
+                | BatchOrder::Set { .. } = order
+                {
+                    let record = self.record(number).await.map(|it| it.lines).unwrap_or_default();
+                    text = format!("{text}\n{}", text::last_correction(&record));
+                }
+                return Ok(self.format.report(&batch, text.trim_end())?);
             }
         }
         let outcome = match self.line.any(async |copy| copy.status().await).await?.state {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_api::{Batch, BatchRecord, BatchStep, BatchUnit, Quality, RecordLine};
+use baton_api::{Batch, BatchRecord, BatchStep, BatchUnit, Ownership, Quality, RecordLine};
 
 use crate::print::{BOLD, DOUBTFUL, styled, table};
 use crate::spreadsheet;
@@ -87,6 +87,20 @@ pub fn list(units: &[BatchUnit]) -> String {
         })
     });
     table("UNIT\tBATCH\tRECIPE\tSTATE\tBEGAN\tENDED\tFORMULA\tLOT", rows)
+}
+
+pub fn owners(all: &[Ownership]) -> String {
+    let row = |Ownership { actuator, owners, now }: &_| {
+        format!("{actuator}\t{}\t{}", now.as_deref().unwrap_or("nobody"), owners.join(", "))
+    };
+    table("ACTUATOR\tNOW\tOWNERS", all.iter().map(row))
+}
+
+/// The rows of a record that tell what its last correction has done.
+pub fn last_correction(lines: &[RecordLine]) -> String {
+    let last = lines.iter().rfind(|row| row.kind == "correction").map(|row| row.line);
+    let rows = lines.iter().filter(|row| Some(row.line) == last);
+    Vec::from_iter(rows.map(|row| line(row).replace('\t', "  "))).join("\n")
 }
 
 pub fn record(BatchRecord { unit, is_whole, batch, lines, .. }: &BatchRecord) -> String {

@@ -331,7 +331,11 @@ impl Story {
     /// The operator looks into the vessel. What the rack has counted must be in the interval.
     fn say_what_was_fed(&mut self) {
         let Some((line, least, most)) = doubt(&self.rig) else { return };
-        let Some(number) = self.dosers.iter().position(|doser| doser.state == Held) else { return };
+        let asked = record(&self.rig).into_iter().find(|&(number, _)| number == line).unwrap().1;
+        let number: usize = asked.phase().unwrap()[1..].parse().unwrap();
+        if self.dosers[number].state != Held {
+            return;
+        }
         if self.rig.loses_saves || self.is_silent {
             return;
         }
@@ -389,6 +393,7 @@ impl Story {
             _ => self.go_on(),
         }
         self.meddle();
+        self.correct();
         let cycles = self.dice.u32(1..25);
         self.run(cycles);
     }

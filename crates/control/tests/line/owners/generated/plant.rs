@@ -144,7 +144,7 @@ impl Plant {
         let leaves = if number == 0 { "'DUMP'" } else { "" };
         let keys = format!("owns = ['{actuator}'], clock = ['{actuator}'], leaves = [{leaves}]");
         let body = format!(
-            "VAR_OUTPUT Most : REAL := 0.0; END_VAR VAR Once : BOOL; N : REAL; {counter} END_VAR
+            "VAR_INPUT Grade : REAL; END_VAR VAR_OUTPUT Most : REAL := 0.0; END_VAR VAR Once : BOOL; N : REAL; {counter} END_VAR
             N := (KG + Far) / (ODD - 1.0); Most := 99.0; IF {counts_in} THEN {count} END_IF;
             IF State = Running THEN IF Done THEN {off} ; ELSIF {when} THEN {on} END_IF; Once := TRUE; ELSE Done := TRUE; END_IF;"
         );
@@ -197,9 +197,11 @@ impl Plant {
             let comma = if keys.is_empty() { "" } else { "," };
             write!(text, "{{ name = '{name}', file = 'k.st'{comma} {keys} }},").unwrap();
         }
-        text += "]\nrecipes = [{ name = 'R', steps = [";
+        text += "]\nrecipes = [{ name = 'R', parameters = [{ name = 'Grade', span = [0, 99] }], steps = [";
         for (number, name) in steps.iter().enumerate().filter(|(_, name)| *name != phase) {
-            write!(text, "{{ name = 'S{number}', phase = '{name}' }},").unwrap();
+            let with = if name.starts_with('P') { "Grade = 'Grade'" } else { "" };
+            write!(text, "{{ name = 'S{number}', phase = '{name}', with = {{ {with} }} }},")
+                .unwrap();
         }
         text += &["] }]", NEIGHBOUR, if self.is_shared { NEIGHBOURS_BATCH } else { "" }].concat();
         parse(&text, self.source.replace("EXTERNALS", EXTERNALS) + OTHER_LOGIC)

@@ -1,5 +1,7 @@
-//! The same stories, in which an engineer also revises the recipe under the batch. Each batch must run the steps that it
-//! began with, once each and in their order. They have dice of their own, so the stories without them stay as they were.
+//! The same stories, in which an engineer also revises the recipe under the batch, or an operator corrects it. Each batch
+//! must run the steps that it began with, in their order and as often as its record says. They have dice of their own, so the stories without them stay as they were.
+
+use baton_control::batch::{Correction, Plan};
 
 use super::*;
 
@@ -13,6 +15,12 @@ pub struct Recipes {
     /// The number of the batch that the engineer's edits have last met, and how many have been completed after some.
     edited: f64,
     completed: u32,
+    operator: Option<Rng>,
+    /// The present batch's amount, and the phase that it runs by hand.
+    grade: f64,
+    by_hand: Option<(String, String)>,
+    /// How many sets, skips, repeats and runs have been taken.
+    corrections: [u32; 4],
 }
 
 impl Story {
@@ -56,7 +64,37 @@ impl Story {
         self.check(!lines.iter().skip(revised_at).any(is_held_for_it), || "an edit held it".into());
     }
 
+    /// The steps that set the services are left alone, so that the judges of those know what to expect.
+    pub(super) fn correct(&mut self) {
+        let Some(dice) = &mut self.recipes.operator else { return };
+        let position = dice.usize(..self.plant.steps.len());
+        let (step, grade) = (format!("S{position}"), vec![("Grade".into(), dice.u8(1..99).into())]);
+        let correction = match dice.u8(..6) {
+            0 => Correction::Set(grade),
+            1 => Correction::Skip(self.recipes.by_hand.clone().map_or(step, |(step, _)| step)),
+            2 => Correction::Repeat(step),
+            3 => Correction::Run { phase: format!("P{}", dice.usize(..PHASES)), inputs: grade },
+            _ => return,
+        };
+        let sets_services = !self.plant.steps[position].starts_with('P')
+            || ["K-SET0", "K-SET1"].iter().any(|phase| self.state_of(phase).is_active());
+        if state(&self.rig) != Held || sets_services {
+            return;
+        }
+        writeln!(self.log, "the operator asks to {}", correction.words()).unwrap();
+        let is_a_run = matches!(correction, Correction::Run { .. });
+        self.rig.ask_for("K", correction);
+        self.run(2);
+        let is_ready = |(_, it): &(u64, Entry)| matches!(it, Entry::Corrected { .. });
+        if is_a_run && record(&self.rig).iter().rev().take(2).any(is_ready) {
+            self.rig.order_the_run("K");
+            (self.may_feed, self.may_quench) = (true, true);
+        }
+    }
+
     pub(super) fn judge_steps(&mut self) {
+        let running = self.dosers.iter().filter(|doser| doser.state == Running).count();
+        self.check(running <= 1, || "two doses run at once".into());
         let lines = self.rig.books.get("batch/K").cloned().unwrap_or_default();
         for line in &lines[lines.partition_point(|line| line.number <= self.recipes.line)..] {
             self.recipes.line = line.number;
@@ -67,12 +105,32 @@ impl Story {
     fn judge_line(&mut self, entry: Entry) {
         let next = self.recipes.steps.iter().position(|(_, is_done)| !is_done);
         match entry {
+            Entry::Begun { .. } => (self.recipes.grade, self.recipes.by_hand) = (0.0, None),
+            Entry::Corrected { correction, .. } => self.note_correction(correction),
+            Entry::Step { step, phase, .. } if Plan::is_by_hand(&step) => {
+                self.recipes.by_hand = Some((step, phase));
+            }
+            Entry::Phase { phase, state, .. }
+                if self.recipes.by_hand.as_ref().is_some_and(|(_, ours)| *ours == phase) =>
+            {
+                self.recipes.by_hand.take_if(|_| !state.is_active());
+            }
             Entry::Plan { steps, .. } => {
                 self.recipes.steps = steps.into_iter().map(|step| (step.phase, false)).collect();
             }
-            Entry::Step { phase, .. } => {
+            Entry::Step { phase, .. } | Entry::Phase { phase, state: Running | Restarting, .. }
+                if phase.starts_with(['P', 'S']) =>
+            {
                 let is_next = next.is_some_and(|at| self.recipes.steps[at].0 == phase);
-                self.check(is_next, || format!("{phase} begins out of turn"));
+                let is_alone = self.recipes.by_hand.is_none();
+                self.check(is_next && is_alone, || format!("{phase} runs out of turn"));
+                if phase.starts_with('P') && self.state_of(&format!("K-{phase}")) == Running {
+                    let grade = self.shown(&format!("K-{phase}.Grade"));
+                    // A dose that has had all of its amount keeps that.
+                    let doser = &self.dosers[phase[1..].parse::<usize>().unwrap()];
+                    let is_over = doser.fed + doser.forced >= DOSE;
+                    self.check(grade == self.recipes.grade || is_over, || format!("{phase} has {grade}"));
+                }
             }
             Entry::Phase { phase, state: Complete, .. } if phase.starts_with(['P', 'S']) => {
                 self.recipes.steps[next.unwrap()].1 = true;
@@ -84,6 +142,42 @@ impl Story {
             _ => {}
         }
     }
+
+    fn note_correction(&mut self, correction: Correction) {
+        let (kind, step) = match &correction {
+            Correction::Set(amounts) => {
+                self.recipes.grade = amounts[0].1;
+                (0, "")
+            }
+            Correction::Skip(step) => (1, &**step),
+            Correction::Repeat(step) => (2, &**step),
+            Correction::Run { .. } => (3, ""),
+        };
+        self.recipes.corrections[kind] += 1;
+        if let Some(position) = step.strip_prefix('S').and_then(|it| it.parse::<usize>().ok()) {
+            self.recipes.steps[position].1 = matches!(correction, Correction::Skip(_));
+        }
+    }
+}
+
+#[test]
+fn a_batch_that_is_corrected_runs_what_its_record_says_and_nothing_beside_it() {
+    let (seeds, mut totals, mut failed) = (crate::rig::seeds(60), [0; 4], Vec::new());
+    for seed in seeds.clone() {
+        let told = std::panic::catch_unwind(|| {
+            let mut story = Story::new(seed);
+            story.recipes.operator = Some(Rng::with_seed(!seed));
+            tell_story(&mut story);
+            story.recipes.corrections
+        });
+        match told {
+            Ok(counts) => totals = std::array::from_fn(|at| totals[at] + counts[at]),
+            Err(_) => failed.push(seed),
+        }
+    }
+    println!("{totals:?} sets, skips, repeats and runs");
+    assert!(failed.is_empty(), "these seeds have failed: {failed:?}");
+    assert!(seeds.count() < 60 || totals.iter().all(|&count| count >= 20), "hardly any was taken");
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 mod amounts;
 mod bookmarks;
+mod corrections;
 mod formulas;
+mod owners;
 mod record;
 mod rivals;
 
@@ -45,6 +47,7 @@ impl Service {
                 unit: unit.name.clone(),
                 next,
                 recipes: unit.recipes.iter().map(|it| self.listed(it)).collect::<Result<_, _>>()?,
+                phases: corrections::hand_phases(line, unit),
                 starting: self.has_saved_start(unit, next)?.then_some(next),
                 batches,
                 live_state: live[0].latest().map(|it| BatchState::of(it).to_string()),
@@ -64,8 +67,17 @@ impl Service {
             let batches =
                 record::batches(&book).take(last).map(|it| it.record(line, name, &notes).batch);
             let (unit, batches) = (name.into(), batches.collect());
-            let (recipes, next, starting, live_state) = Default::default();
-            Ok(api::BatchUnit { unit, recipes, batches, next, starting, live_state, quality })
+            let (recipes, phases, next, starting, live_state) = Default::default();
+            Ok(api::BatchUnit {
+                unit,
+                recipes,
+                phases,
+                batches,
+                next,
+                starting,
+                live_state,
+                quality,
+            })
         };
         units.filter(|it| unit_named(line, it).is_err()).map(unit).collect()
     }
@@ -100,20 +112,17 @@ impl Service {
         order: &BatchOrder,
         terms: Terms,
     ) -> Result<BatchReceipt, Refusal> {
+        if let Some(correction) = corrections::correction_in(order) {
+            return self.correct_batch(caller, (unit, number), correction, &terms).await;
+        }
         let is_stop =
             matches!(order, BatchOrder::Hold {} | BatchOrder::Stop {} | BatchOrder::Abort {});
         self.check_limits(&terms, || is_stop)?;
         self.require(caller, Role::Operator)?;
         let line = self.line();
         let config = unit_named(line, unit)?;
-        // Its formula may have been changed or removed since the first try.
-        if let BatchOrder::Start { formula: Some(_), .. } = order {
-            self.confirm(&[]).await?;
-            if let Some(record) = self.batch_record(unit, number)?
-                && is_taken(&record, order, caller.name())
-            {
-                return Ok(BatchReceipt { is_taken: true, batch: Some(record.batch) });
-            }
+        if let Some(batch) = self.started_already(caller, (unit, number), order).await? {
+            return Ok(BatchReceipt { is_taken: true, batch: Some(batch) });
         }
         let (order, label) = &self.with_all_amounts(config, order).await?;
         let enclosure = (*label != Label::default()).then(|| {
@@ -173,6 +182,14 @@ impl Service {
             tokio::time::sleep(LOOK_EVERY).await;
         }
         receipt()
+    }
+
+    /// The batch, if this is the repeat of a start with a formula, which may have been changed or removed since.
+    async fn started_already(&self, caller: &Caller, (unit, number): (&str, u32), order: &BatchOrder) -> Result<Option<Batch>, Refusal> {
+        let BatchOrder::Start { formula: Some(_), .. } = order else { return Ok(None) };
+        self.confirm(&[]).await?;
+        let record = self.batch_record(unit, number)?;
+        Ok(record.filter(|it| is_taken(it, order, caller.name())).map(|it| it.batch))
     }
 
     /// Whether the batch's state allows this order.
@@ -316,10 +333,13 @@ fn is_taken(record: &BatchRecord, order: &BatchOrder, caller: &str) -> bool {
         BatchOrder::Restart { line } => {
             let mut states =
                 lines().filter(|it| it.kind == "state").skip_while(|it| it.line != *line);
+            let mut orders = lines().filter(|it| it.kind == "order" && it.line > *line);
             states.nth(1).is_some_and(|it| it.text.as_deref() == Some("restarting"))
+                && orders.next().is_none_or(|it| it.name.as_deref() != Some("run"))
         }
         BatchOrder::Answer { line, value } => answer_to(&record.lines, *line)
             .is_some_and(|it| it.value == Some(*value) && is_callers(it)),
+        _ => unreachable!("a correction has its own verdict"),
     }
 }
 
@@ -364,7 +384,7 @@ fn check(last: Option<&Batch>, next: u32, number: u32, order: &BatchOrder) -> Re
         }
         (BatchOrder::Restart { line }, Some(it)) if it.state == "held" && it.line != *line => {
             refuse(format!(
-                "batch {number} has been held anew: {}",
+                "batch {number} has been held anew, or corrected: {}",
                 it.why.as_deref().unwrap_or("look again")
             ))
         }
@@ -418,5 +438,6 @@ fn values_for(
             let amounts = recipe.parameters.iter().map(|(name, point)| (*point, parameters[name]));
             amounts.chain([(recipe.start, number)]).collect()
         }
+        _ => unreachable!("a correction is no write"),
     })
 }

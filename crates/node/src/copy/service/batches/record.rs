@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use baton_api::{Batch, BatchRecord, BatchStep, Question, RecordLine};
+use baton_api::{Batch, BatchRecord, BatchStep, Quantity, Question, RecordLine};
 use baton_control::AlarmState;
-use baton_control::batch::{Entry, FED_AT_MOST, Label, Order, Plan, Values, settles_a_dose};
+use baton_control::batch::{
+    Correction, Entry, FED_AT_MOST, Label, Order, Plan, PlannedParameter, Values, settles_a_dose,
+};
 use baton_model::{BatchState, BookLine, Line};
 use baton_points::Book;
 
@@ -57,6 +59,51 @@ impl Saved<'_> {
         Plan::in_record(self.lines.iter().map(|(_, entry)| entry))
     }
 
+    /// The names of the units that its steps have taken, and that it has not released.
+    pub fn vessels_taken<'u>(&self, unit: &'u baton_model::BatchUnit) -> Vec<&'u str> {
+        let mut taken = Vec::new();
+        for (_, entry) in &self.lines {
+            match entry {
+                Entry::Step { phase: name, .. } => {
+                    for phase in unit.phases.iter().filter(|phase| phase.name == *name) {
+                        let needed = [&unit.name, &phase.unit].into_iter().chain(&phase.needs);
+                        taken.extend(needed.map(String::as_str));
+                    }
+                }
+                Entry::Released { unit: released } => taken.retain(|name| name != released),
+                _ => {}
+            }
+        }
+        taken
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.lines.iter().map(|(line, _)| line.body.len() as u64).sum()
+    }
+
+    /// Those that follow this line, each with its number. There are none unless the batch was held at it.
+    pub fn entries_after_hold(self, number: u64) -> Vec<(u64, Entry)> {
+        let all = self.lines.into_iter().map(|(line, entry)| (line.number, entry));
+        let mut rest = all.skip_while(|&(line, _)| line != number);
+        match rest.next() {
+            Some((_, Entry::State { state: BatchState::Held, .. })) => rest.collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Its parameters, each with its present amount.
+    fn adjustable(&self, batch: &Batch, plan: Plan) -> Vec<Quantity> {
+        let Some((_, Entry::Begun { units, .. })) = self.lines.first() else { return Vec::new() };
+        let mut all = Vec::new();
+        for (PlannedParameter { name, span: (min, max), .. }, unit) in
+            plan.parameters.into_iter().zip(units)
+        {
+            let initial = batch.corrected.get(&name).or(batch.parameters.get(&name)).copied();
+            all.push(Quantity { name, unit: unit.clone(), min, max, initial });
+        }
+        all
+    }
+
     pub fn summary(&self, line: &Line, unit: &str) -> Batch {
         self.record(line, unit, &Notes::default()).batch
     }
@@ -95,12 +142,18 @@ impl Saved<'_> {
             && let Some(plan) = self.plan()
         {
             add_steps_to_come(&mut batch, &plan, unit);
+            if batch.state == "held" {
+                batch.adjustable = self.adjustable(&batch, plan);
+            }
         }
         BatchRecord { line_name: line.name.clone(), unit: unit.into(), is_whole, batch, lines }
     }
 }
 
 fn author(entry: &Entry, signatures: &Book) -> Option<String> {
+    if let Entry::Corrected { by, .. } | Entry::Refused { by, .. } = entry {
+        return Some(by.clone());
+    }
     let (Entry::Order { index, .. } | Entry::Answered { index, .. }) = *entry else { return None };
     Some(String::from_utf8_lossy(note_at(signatures, index)?).into())
 }
@@ -193,17 +246,84 @@ fn spell(mut row: RecordLine, entry: Entry) -> Vec<RecordLine> {
             let steps = Vec::from_iter(steps.into_iter().map(|step| step.name));
             (row.name, row.text) = (Some(recipe), Some(steps.join(", ")));
         }
+        Entry::Corrected { correction, replaced, withheld, .. } => {
+            return spell_correction(row, &correction, &replaced, withheld);
+        }
+        Entry::Refused { correction, why, .. } => {
+            row.text = Some(format!("to {}: {why}", correction.words()));
+        }
+        Entry::Inputs { phase, inputs } => (row.name, values) = (Some(phase), ("input", inputs)),
         Entry::Withdrawn { .. } => {}
     }
+    with_values(row, values, units)
+}
+
+fn with_values(row: RecordLine, (kind, values): (&str, Values), mut units: impl Iterator<Item = String>) -> Vec<RecordLine> {
     let of_value = |(name, value): (String, f64)| {
         let value = Some(value).filter(|it| it.is_finite());
         let mut text = units.next().filter(|unit: &String| !unit.is_empty());
         if value.is_none() && name == FED_AT_MOST {
             text = Some("unknown".into());
         }
-        RecordLine { kind: values.0.into(), name: Some(name), value, text, ..row.clone() }
+        RecordLine { kind: kind.into(), name: Some(name), value, text, ..row.clone() }
     };
-    [row.clone()].into_iter().chain(values.1.into_iter().map(of_value)).collect()
+    [row.clone()].into_iter().chain(values.into_iter().map(of_value)).collect()
+}
+
+fn spell_correction(
+    row: RecordLine,
+    correction: &Correction,
+    replaced: &[(u8, f64)],
+    withheld: Vec<String>,
+) -> Vec<RecordLine> {
+    let part = |kind: &str, name: &str, text: String| RecordLine {
+        kind: kind.into(),
+        name: Some(name.into()),
+        text: Some(text),
+        by: None,
+        ..row.clone()
+    };
+    let text = Some(correction.words());
+    let mut rows = vec![RecordLine { kind: "correction".into(), text, ..row.clone() }];
+    if let Correction::Set(amounts) = correction {
+        for ((name, amount), (_, was)) in amounts.iter().zip(replaced) {
+            rows.push(RecordLine {
+                value: Some(*amount),
+                ..part("set", name, format!("was {was}"))
+            });
+        }
+    }
+    for actuator in withheld {
+        rows.push(part("withheld", &actuator, "stays safe until a step that moves it runs".into()));
+    }
+    rows
+}
+
+/// A step that is skipped or repeated keeps its row, with what it had reported.
+fn add_correction(batch: &mut Batch, correction: &Correction) {
+    batch.corrections += 1;
+    match correction {
+        Correction::Set(amounts) => batch.corrected.extend(amounts.clone()),
+        Correction::Skip(name) => {
+            if batch.steps.iter().all(|step| step.name != *name) {
+                batch.steps.push(BatchStep { name: name.clone(), ..BatchStep::default() });
+            }
+            for step in batch.steps.iter_mut().filter(|step| step.name == *name) {
+                step.state = "skipped".into();
+            }
+        }
+        Correction::Repeat(name) => {
+            batch.steps.retain(|step| {
+                step.name != *name || step.began_ms.is_some() || step.state != "skipped"
+            });
+            let mut earlier = (1..).map(|run| format!("{name}.{run}"));
+            let earlier = earlier.find(|it| batch.steps.iter().all(|step| step.name != *it));
+            if let Some(step) = batch.steps.iter_mut().find(|step| step.name == *name) {
+                step.name = earlier.expect("some number is free");
+            }
+        }
+        Correction::Run { .. } => {}
+    }
 }
 
 fn add(batch: &mut Batch, row: &RecordLine, entry: &Entry) {
@@ -217,6 +337,7 @@ fn add(batch: &mut Batch, row: &RecordLine, entry: &Entry) {
             batch.parameters.extend(parameters.clone());
             batch.questions.clear();
         }
+        Entry::Corrected { ref correction, .. } => add_correction(batch, correction),
         Entry::Cause { ref why, is_stranded, .. } => {
             (batch.why, batch.is_stranded) = (Some(why.clone()), is_stranded)
         }
@@ -284,7 +405,10 @@ fn add_to_step<'a>(
     }
     let name = *steps.get(entry.phase()?)?;
     let step = batch.steps.iter_mut().find(|it| it.name == name)?;
-    if !matches!(entry, Entry::Report { .. }) {
+    if let Entry::Inputs { inputs, .. } = entry {
+        step.inputs.extend(inputs.clone());
+    }
+    if !matches!(entry, Entry::Report { .. } | Entry::Inputs { .. }) {
         batch.questions.retain(|it| it.step != step.name);
     }
     if let Entry::Phase { outputs, .. } | Entry::Report { outputs, .. } = entry {
@@ -316,7 +440,7 @@ fn add_steps_to_come(batch: &mut Batch, plan: &Plan, unit: &str) {
     for step in &plan.steps {
         let phase = baton_model::BatchUnit::tag_of_phase(unit, &step.phase);
         if let Some(listed) = batch.steps.iter_mut().find(|it| it.name == step.name) {
-            if listed.waits_for.is_some() {
+            if listed.waits_for.is_some() || listed.phase.is_empty() {
                 listed.phase = phase;
             }
         } else {

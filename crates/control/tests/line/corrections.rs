@@ -1,0 +1,318 @@
+//! A held batch is put right: what each correction does, what is refused, and what a fault leaves of it.
+
+use baton_control::batch::{Correction, Entry, Wanted};
+use baton_model::BatchState::{self, *};
+use baton_model::Line;
+
+use crate::rig::Rig;
+
+const LINE: &str = r#"
+name = "test"
+copy = [{ name = "a", address = "127.0.0.1" }, { name = "b", address = "127.0.0.2" }, { name = "c", address = "127.0.0.3" }]
+gateway = [{ name = "g1", address = "127.0.0.4" }]
+[[unit]]
+name = "K"
+gateways = ["g1"]
+points = [{ name = "EMPTY", span = [0, 1] }]
+actuators = [{ name = "FEED", safe = 0 }, { name = "ACID", safe = 0 }, { name = "PUMP", safe = 0 }, { name = "STIRRER", safe = 0 }]
+motors = [{ actuator = "PUMP" }, { actuator = "STIRRER" }]
+sensors = [{ name = "KG", span = [0, 1000], simulate = { start = 100, fill_rate = 0, noise_percent = 0, gains = { FEED = 0.1 } } }]
+owns = ["PUMP"]
+phases = [{ name = "STIR", file = "k.st" }, { name = "CHARGE", file = "k.st" }, { name = "DOSE", file = "k.st" },
+          { name = "DRAIN", file = "k.st", owns = [] }, { name = "REST", file = "k.st", clock = [] }]
+[[unit.recipes]]
+name = "R"
+parameters = [{ name = "Kg", span = [10, 500], initial = 50 }, { name = "Acid", unit = "s", span = [1, 9], initial = 3 }]
+steps = [{ name = "STIR" }, { name = "CHARGE", with = { Amount = "Kg" } }, { name = "DOSE", with = { Span = "Acid" } },
+         { name = "DRAIN" }, { name = "REST" }, { name = "RINSE", phase = "DRAIN" }]
+"#;
+
+/// The drain's pump is the batch's, and only its step would stop it.
+const PHASES: &str = r#"
+PROGRAM Stir VAR_EXTERNAL On AT "STIRRER.CMD" : BOOL; END_VAR IF State = Running THEN On := TRUE; Done := TRUE; END_IF; END_PROGRAM
+PROGRAM Charge VAR_EXTERNAL KG : REAL; FEED : BOOL; END_VAR VAR_INPUT Amount : REAL; END_VAR VAR_OUTPUT Tare, Charged : REAL; END_VAR
+    IF State = Starting THEN Tare := KG; END_IF;
+    Charged := KG - Tare;
+    IF State = Running THEN Done := Charged >= Amount; FEED := NOT Done; END_IF;
+END_PROGRAM
+PROGRAM Dose VAR_EXTERNAL ACID : BOOL; END_VAR VAR_INPUT Span : TIME; END_VAR VAR T : TON; END_VAR
+    IF State = Running THEN T(TRUE, Span); Done := T.Q; ACID := NOT Done; END_IF;
+END_PROGRAM
+PROGRAM Drain VAR_EXTERNAL EMPTY : BOOL; Pump AT "PUMP.CMD" : BOOL; END_VAR
+    IF State = Running THEN Done := EMPTY; Pump := NOT Done; END_IF;
+END_PROGRAM
+PROGRAM Rest VAR T : TON; END_VAR IF State = Running THEN T(TRUE, T#5s); Done := T.Q; END_IF; END_PROGRAM"#;
+
+/// What may befall control between a correction and the resume.
+const FAULTS: [fn(&mut Rig); 3] = [
+    |_| {},
+    Rig::take_over,
+    |rig| {
+        rig.restart();
+        rig.run(2.0);
+        for motor in ["K-PUMP.TRIP", "K-STIRRER.TRIP"] {
+            rig.set(motor, 0.0);
+        }
+        rig.run(0.5);
+    },
+];
+
+struct Kettle {
+    rig: Rig,
+    /// For how many cycles each of these has been on.
+    acid: u32,
+    pump: u32,
+}
+
+impl Rig {
+    fn entries(&self, unit: &str) -> Vec<(u64, Entry)> {
+        self.books[&format!("batch/{unit}")]
+            .iter()
+            .map(|it| (it.number, Entry::of(it).unwrap()))
+            .collect()
+    }
+
+    fn line_of_state(&self, unit: &str) -> u64 {
+        self.entries(unit).into_iter().rfind(|(_, it)| matches!(it, Entry::State { .. })).unwrap().0
+    }
+
+    /// Saves it as a copy would, for the hold at which the record shows the batch.
+    pub fn ask_for(&mut self, unit: &str, correction: Correction) {
+        self.ask_at(unit, self.line_of_state(unit), correction);
+    }
+
+    fn ask_at(&mut self, unit: &str, line: u64, correction: Correction) {
+        let last = self.books.get(&Wanted::bookmark_of(unit)).and_then(|it| Wanted::of(it.last()?));
+        let serial = last.map_or(0, |it| it.serial) + 1;
+        Wanted { serial, line, by: "ann".into(), correction }.append(unit).add_to(&mut self.books);
+    }
+
+    /// Gives the order that runs the phase which the last correction has readied.
+    pub fn order_the_run(&mut self, unit: &str) {
+        let readied =
+            self.entries(unit).into_iter().rfind(|(_, it)| matches!(it, Entry::Corrected { .. }));
+        self.set(&format!("{unit}-BATCH.RESTART"), readied.unwrap().0 as f64);
+    }
+}
+
+impl Kettle {
+    /// It is held once this step has run for a second.
+    fn held_in(step: &str) -> Self {
+        let line = Line::parse_with("k.toml", LINE, &[("k.st".into(), PHASES.into())].into());
+        let mut kettle = Self { rig: Rig::of(line.unwrap()), acid: 0, pump: 0 };
+        kettle.rig.set("K-R.START", 1.0);
+        while kettle.step(step) != Running {
+            kettle.run(0.1);
+        }
+        kettle.run(1.0);
+        kettle.hold();
+        kettle
+    }
+
+    fn run(&mut self, seconds: f64) {
+        for _ in 0..(seconds * 10.0).round() as u32 {
+            self.rig.run(0.1);
+            self.acid += u32::from(self.rig.output("K-ACID") > 0.0);
+            self.pump += u32::from(self.rig.output("K-PUMP") > 0.0);
+        }
+    }
+
+    fn hold(&mut self) {
+        self.rig.set("K-BATCH.HOLD", 1.0);
+        self.run(1.0);
+    }
+
+    fn resume(&mut self, then_s: f64) {
+        self.rig.set("K-BATCH.RESTART", self.rig.line_of_state("K") as f64);
+        self.run(then_s);
+    }
+
+    fn state(&self) -> BatchState {
+        BatchState::of(self.rig.get("K-BATCH.STATE"))
+    }
+
+    fn step(&self, name: &str) -> BatchState {
+        BatchState::of(self.rig.get(&format!("K-R-{name}.STATE")))
+    }
+
+    /// Gives the words of its refusal, or none.
+    fn correct(&mut self, correction: Correction) -> String {
+        let before = self.rig.entries("K").len();
+        self.rig.ask_for("K", correction);
+        self.run(0.3);
+        let verdict = self.rig.entries("K").into_iter().skip(before).find_map(|(_, it)| match it {
+            Entry::Corrected { .. } => Some(String::new()),
+            Entry::Refused { why, .. } => Some(why),
+            _ => None,
+        });
+        verdict.unwrap_or("it was passed over".into())
+    }
+
+    #[track_caller]
+    fn take(&mut self, correction: Correction) {
+        assert_eq!(self.correct(correction), "");
+        assert_eq!(self.state(), Held);
+    }
+
+    /// Gives the kilograms that have been charged.
+    #[track_caller]
+    fn finish(&mut self) -> f64 {
+        self.rig.set("K-EMPTY", 1.0);
+        self.resume(40.0);
+        assert_eq!(self.state(), Complete);
+        self.rig.get("K-KG") - 100.0
+    }
+}
+
+fn set(name: &str, amount: f64) -> Correction {
+    Correction::Set(vec![(name.into(), amount)])
+}
+
+fn run(phase: &str, input: &str, value: f64) -> Correction {
+    Correction::Run { phase: phase.into(), inputs: vec![(input.into(), value)] }
+}
+
+fn skip(step: &str) -> Correction {
+    Correction::Skip(step.into())
+}
+
+fn repeat(step: &str) -> Correction {
+    Correction::Repeat(step.into())
+}
+
+#[test]
+fn a_new_amount_reaches_the_step_that_is_half_done_and_those_to_come() {
+    for fault in FAULTS {
+        let mut kettle = Kettle::held_in("CHARGE");
+        kettle.take(Correction::Set(vec![("Acid".into(), 6.0), ("Kg".into(), 80.0)]));
+        fault(&mut kettle.rig);
+        assert!((80.0..=81.0).contains(&kettle.finish()));
+        assert_eq!(kettle.acid, 60);
+    }
+    let mut kettle = Kettle::held_in("DOSE");
+    kettle.take(set("Acid", 5.0));
+    kettle.finish();
+    assert_eq!(kettle.acid, 50);
+}
+
+#[test]
+fn a_step_that_is_skipped_lets_no_later_one_pass_an_earlier() {
+    for fault in FAULTS {
+        let mut kettle = Kettle::held_in("CHARGE");
+        kettle.take(skip("DOSE"));
+        fault(&mut kettle.rig);
+        kettle.resume(2.0);
+        assert_eq!(["CHARGE", "DOSE", "DRAIN"].map(|it| kettle.step(it)), [Running, Stopped, Idle]);
+        kettle.hold();
+        assert!((50.0..=51.0).contains(&kettle.finish()));
+        assert_eq!(kettle.acid, 0);
+    }
+}
+
+#[test]
+fn what_a_step_that_is_cut_short_has_asked_of_the_batchs_pump_does_not_come_back() {
+    for fault in FAULTS {
+        let mut kettle = Kettle::held_in("DRAIN");
+        kettle.take(skip("DRAIN"));
+        fault(&mut kettle.rig);
+        kettle.pump = 0;
+        kettle.resume(4.0);
+        assert_eq!((kettle.step("REST"), kettle.pump), (Running, 0));
+        assert_eq!(kettle.rig.output("K-STIRRER"), 100.0);
+        kettle.run(4.0);
+        assert_eq!((kettle.step("RINSE"), kettle.rig.output("K-PUMP")), (Running, 100.0));
+    }
+}
+
+#[test]
+fn a_later_step_stays_paused_with_its_pump_safe_until_the_repeated_one_is_complete() {
+    for fault in FAULTS {
+        let mut kettle = Kettle::held_in("DRAIN");
+        kettle.take(repeat("CHARGE"));
+        kettle.take(set("Kg", 30.0));
+        fault(&mut kettle.rig);
+        kettle.pump = 0;
+        kettle.resume(2.0);
+        assert_eq!((kettle.state(), kettle.step("DRAIN"), kettle.pump), (Running, Held, 0));
+        assert_eq!(kettle.rig.output("K-STIRRER"), 100.0);
+        kettle.run(3.0);
+        assert_eq!((kettle.step("DRAIN"), kettle.rig.output("K-PUMP")), (Running, 100.0));
+        kettle.hold();
+        assert!((80.0..=82.0).contains(&kettle.finish()));
+        assert_eq!(kettle.acid, 30, "the step between them was not repeated");
+    }
+}
+
+#[test]
+fn a_phase_that_is_run_by_hand_runs_alone_and_once_and_leaves_the_batch_held() {
+    for fault in FAULTS {
+        let mut kettle = Kettle::held_in("DRAIN");
+        kettle.take(run("CHARGE", "Amount", 40.0));
+        kettle.run(2.0);
+        assert_eq!(kettle.rig.output("K-FEED"), 0.0, "only an order starts it");
+        kettle.pump = 0;
+        kettle.rig.order_the_run("K");
+        kettle.run(1.0);
+        assert_eq!(["K-FEED", "K-STIRRER"].map(|it| kettle.rig.output(it)), [100.0; 2]);
+        fault(&mut kettle.rig);
+        if kettle.state() == Held {
+            kettle.resume(0.0);
+        }
+        kettle.run(8.0);
+        assert_eq!((kettle.state(), kettle.step("DRAIN"), kettle.pump), (Held, Held, 0));
+        kettle.rig.order_the_run("K");
+        kettle.run(2.0);
+        assert!((90.0..=92.0).contains(&kettle.finish()));
+    }
+}
+
+#[test]
+fn a_phase_that_has_been_readied_is_not_run_by_a_resume_a_late_order_or_after_a_blackout() {
+    let mut kettle = Kettle::held_in("DRAIN");
+    kettle.take(run("DOSE", "Span", 2.0));
+    kettle.run(10.0);
+    let readied_at = kettle.rig.line_of_state("K") - 1;
+    kettle.rig.write_issued(kettle.rig.id("K-BATCH.RESTART"), readied_at as f64, 6.0);
+    kettle.run(1.0);
+    FAULTS[2](&mut kettle.rig);
+    kettle.rig.order_the_run("K");
+    kettle.run(1.0);
+    kettle.take(run("DOSE", "Span", 2.0));
+    kettle.finish();
+    assert_eq!(kettle.acid, 30);
+}
+
+#[test]
+fn a_correction_and_a_resume_that_name_one_hold_are_not_both_taken() {
+    let mut kettle = Kettle::held_in("CHARGE");
+    let line = kettle.rig.line_of_state("K");
+    kettle.rig.ask_for("K", set("Kg", 70.0));
+    kettle.resume(1.0);
+    assert_eq!(kettle.state(), Held);
+    kettle.rig.ask_at("K", line, set("Kg", 90.0));
+    kettle.run(1.0);
+    assert!((70.0..=71.0).contains(&kettle.finish()));
+}
+
+#[test]
+fn what_cannot_be_done_is_refused_with_its_reason_and_changes_nothing() {
+    let mut kettle = Kettle::held_in("CHARGE");
+    for (correction, words) in [
+        (set("Kg", 501.0), "10 to 500"),
+        (set("Kg", f64::NAN), "10 to 500"),
+        (set("Lb", 5.0), "no parameter Lb"),
+        (skip("STIR"), "STIR is complete"),
+        (skip("CHARGE.hand1"), "no step"),
+        (repeat("DOSE"), "has yet to run"),
+        (run("CHARGE", "Amount", 5.0), "in the middle of a step"),
+        (run("DOSE", "Span", 9.5), "0 to 9"),
+        (run("DOSE", "Time", 1.0), "no input Time"),
+        (run("NONE", "Span", 1.0), "no phase NONE"),
+        (Correction::Run { phase: "DOSE".into(), inputs: Vec::new() }, "needs its input Span"),
+    ] {
+        let why = kettle.correct(correction);
+        assert!(why.contains(words), "{words}: {why}");
+    }
+    assert!((50.0..=51.0).contains(&kettle.finish()));
+    assert_eq!(kettle.acid, 30);
+}
