@@ -55,8 +55,7 @@ impl Course {
     pub fn forget(&self, scan: &mut Scan<'_>) {
         let Self { recipe, plan, recorded, by_hand, steps_by_hand, settled_at, .. } = *self;
         let singles = [recipe, plan, recorded, by_hand, steps_by_hand, settled_at];
-        for cell in singles.iter().chain(&self.steps).chain(&self.phases)
-        {
+        for cell in singles.iter().chain(&self.steps).chain(&self.phases) {
             scan.set(*cell, 0);
         }
         for amount in self.amounts {

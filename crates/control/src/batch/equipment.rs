@@ -160,7 +160,10 @@ impl BatchBlock {
     /// Whether the batch or one of its steps has an actuator, if the file lets either.
     pub(super) fn is_in_use(&self, scan: &Scan<'_>, id: ActuatorId) -> Option<bool> {
         let item = self.item(id)?;
-        Some(self.is_a_batchs(scan, item) && !scan.get(item.is_withheld) || self.is_a_steps(scan, id))
+        Some(
+            self.is_a_batchs(scan, item) && !scan.get(item.is_withheld)
+                || self.is_a_steps(scan, id),
+        )
     }
 
     pub(super) fn is_a_steps(&self, scan: &Scan<'_>, id: ActuatorId) -> bool {

@@ -181,7 +181,11 @@ impl BatchBlock {
     }
 
     /// The same for a step that is to be repeated, if that need would close a circle of waits.
-    pub(super) fn would_wait_for_ever<'a>(&'a self, scan: &Scan<'a>, phase: &PhaseBlock) -> Option<(&'a str, &'a str)> {
+    pub(super) fn would_wait_for_ever<'a>(
+        &'a self,
+        scan: &Scan<'a>,
+        phase: &PhaseBlock,
+    ) -> Option<(&'a str, &'a str)> {
         let mut ours = self.stake(scan);
         ours.needs.extend(&self.shared_vessels_of(phase) - &ours.has);
         deadlock(ours, self.stakes_of_others(scan))

@@ -129,7 +129,9 @@ impl Story {
                     // A dose that has had all of its amount keeps that.
                     let doser = &self.dosers[phase[1..].parse::<usize>().unwrap()];
                     let is_over = doser.fed + doser.forced >= DOSE;
-                    self.check(grade == self.recipes.grade || is_over, || format!("{phase} has {grade}"));
+                    self.check(grade == self.recipes.grade || is_over, || {
+                        format!("{phase} has {grade}")
+                    });
                 }
             }
             Entry::Phase { phase, state: Complete, .. } if phase.starts_with(['P', 'S']) => {

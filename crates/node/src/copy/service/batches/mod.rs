@@ -185,7 +185,12 @@ impl Service {
     }
 
     /// The batch, if this is the repeat of a start with a formula, which may have been changed or removed since.
-    async fn started_already(&self, caller: &Caller, (unit, number): (&str, u32), order: &BatchOrder) -> Result<Option<Batch>, Refusal> {
+    async fn started_already(
+        &self,
+        caller: &Caller,
+        (unit, number): (&str, u32),
+        order: &BatchOrder,
+    ) -> Result<Option<Batch>, Refusal> {
         let BatchOrder::Start { formula: Some(_), .. } = order else { return Ok(None) };
         self.confirm(&[]).await?;
         let record = self.batch_record(unit, number)?;

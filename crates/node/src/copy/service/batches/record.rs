@@ -258,7 +258,11 @@ fn spell(mut row: RecordLine, entry: Entry) -> Vec<RecordLine> {
     with_values(row, values, units)
 }
 
-fn with_values(row: RecordLine, (kind, values): (&str, Values), mut units: impl Iterator<Item = String>) -> Vec<RecordLine> {
+fn with_values(
+    row: RecordLine,
+    (kind, values): (&str, Values),
+    mut units: impl Iterator<Item = String>,
+) -> Vec<RecordLine> {
     let of_value = |(name, value): (String, f64)| {
         let value = Some(value).filter(|it| it.is_finite());
         let mut text = units.next().filter(|unit: &String| !unit.is_empty());
