@@ -1,11 +1,26 @@
 # A restart drops a saved move
 
-**Found by** an outside test. It is still open.
+**Found by** an outside test. It is fixed, in `control/src/pid_loop/by_hand.rs`.
 
 **Showed.** A valve at 80% was shut by hand, and the write was saved. Its gateway had no partner, and was down at that moment or was killed within a cycle. It was back in 2 s, and the valve stayed at 80%, with `.MAN` at 0 and no alarm, in 9 rounds of 10.
+A move that opened a valve from its safe state was dropped as silently, if the device was silent just then.
 
-**Cause.** An order is dated on its gateway's clock, which a restart ends. So this one is late, and a late `.MAN` moves nothing. The guide says so, but it also says that a move toward the safe state waits for a device for good.
+**Cause.** An order is dated on its gateway's clock, which a restart ends. So the first was late, and a late `.MAN` moved nothing. The second cannot be told from a move that arrived and that a watchdog undid.
+What they share is that nothing ever asked what had become of a move. There are more such ends: a deadline, a force, tracking, a follower's return that is broken off, and a device that keeps another position.
 
-**Why it is not fixed.** A late move toward safe could count, as a late stop does. But control cannot date it, so it might be from before the loop last latched, or from before a token. Whether such a value can be an old one that comes again has not been checked.
+**Fix.** Two rules.
 
-**Test.** `so_does_one_that_is_saved_as_its_gateway_restarts`.
+1. A move toward the safe state has no deadline, as a stop has none. We had thought that control cannot date it across a restart. It can: the state keeps the last scan of the life before, for a pair's switches. So it still knows whether the loop has latched since.
+   A write with no date, such as one that a survivor inherits or an old one that comes again, moves nothing.
+2. Every client's move of a loop in manual is judged once it is no longer on its way. If the output is elsewhere, `.MAN` goes back to it and `SYS-MOVE-tag` stands.
+
+| Option | Verdict |
+|---|---|
+| An alarm at each place that drops a move | There are six, and the next would be forgotten |
+| Make an opening again after a silence | It could undo a watchdog |
+| Let late moves count only across a restart | Two rules for one move. It would have kept a test as it was, which had a late move from 50% to 9% do nothing. That test now opens the valve |
+| Raise the alarm wherever control wrote `.MAN` last | It needs no new field in a command, but a batch keeps its output there too |
+
+**What remains.** After an approximate start, control cannot tell a move that was dropped from last week's. `SYS-APPROXIMATE` now names the loops in manual.
+
+**Tests.** `control/tests/line/undelivered_moves.rs`, which also tries 144 combinations of a lost device, a restart and a late write.

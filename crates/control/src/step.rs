@@ -197,6 +197,8 @@ pub struct Stepped {
     pub forced: Vec<u16>,
     /// The loops that a fault has stopped.
     pub faulted: Loops,
+    /// Those whose last move by hand has been taken back.
+    pub dropped_moves: Loops,
     /// How long before the scan the oldest good value from behind another gateway may have been read.
     pub remote_lag: Duration,
 }
@@ -208,6 +210,7 @@ impl From<State> for Stepped {
             interlocked: Vec::new(),
             forced: Vec::new(),
             faulted: Loops::default(),
+            dropped_moves: Loops::default(),
             remote_lag: Duration::ZERO,
         }
     }

@@ -180,6 +180,8 @@ pub struct Computed {
     pub forced: Vec<u16>,
     /// The loops that a fault has stopped.
     pub faulted: Loops,
+    /// Those whose last move by hand has been taken back.
+    pub dropped_moves: Loops,
     /// Present if the gateway has a partner.
     pub permit: Option<Permit>,
 }

@@ -44,6 +44,7 @@ pub enum SystemAlarmKind {
     Adapter,
     LateCycle,
     Override,
+    Move,
 }
 
 impl SystemAlarmKind {

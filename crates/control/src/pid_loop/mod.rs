@@ -4,6 +4,7 @@
 //! loop can work only if the one below is listening, and then computes from the outside in.
 
 mod blind;
+mod by_hand;
 mod cadence;
 mod controller;
 mod interruption;
@@ -15,6 +16,7 @@ mod stance;
 use baton_model::{LoopPoints, Mode, Remote, Target};
 
 use self::blind::Above;
+use self::by_hand::HandMove;
 use self::cadence::Cadence;
 use self::controller::{Controller, Fault};
 use self::others::{Limits, Others};
@@ -98,6 +100,7 @@ pub struct LoopBlock {
     /// When a client ordered that, unless the safe state or a gateway's restart has come since.
     ordered_at: Cell<Millis>,
     in_reach: Timer,
+    hand_move: HandMove,
     /// Whether that may have been so when control lost its memory.
     may_rest: Cell<bool>,
     /// Whether its own actuators have been seen out of their safe states since then, and since it last rested.
@@ -158,6 +161,7 @@ impl LoopBlock {
             undelivered: layout.cell(),
             ordered_at: layout.cell(),
             in_reach: Timer::new(layout),
+            hand_move: HandMove::new(layout),
             may_rest: if has_legs { Cell::ABSENT } else { layout.cell() },
             is_astir: if has_legs && config.remote.is_some() {
                 layout.cell()
@@ -366,6 +370,7 @@ impl LoopBlock {
             scan.set(self.is_suspended, false);
         }
         self.keep_at_rest(scan, mode, moved);
+        self.judge_hand_move(scan, mode, upset);
         if let Some(inner) = self.inner().filter(|_| scan.get(self.is_suspended)) {
             inner.await_setpoint(scan);
         }
@@ -385,6 +390,7 @@ impl LoopBlock {
         let asked = scan.asked(self.manual).filter(|_| !scan.get(self.is_faulted));
         is_ordered
             .then(|| scan.setting(self.manual))
+            .or_else(|| self.late_move_toward_safe(scan))
             .or(asked)
             .inspect(|_| self.controller.forget(scan))
     }

@@ -43,7 +43,9 @@ impl LoopBlock {
         let awaits_delivery = scan.get(self.undelivered).is_some() && moved.is_none();
         let mut moved = moved;
         if is_by_hand && moved.is_some() {
-            scan.set(self.ordered_at, scan.issued(self.manual).unwrap_or_default());
+            // The gateway gives up a late one, should that turn out to lead away from the safe state.
+            let late = self.late_move_toward_safe(scan).map(|_| scan.now - scan.deadline());
+            scan.set(self.ordered_at, scan.issued(self.manual).or(late).unwrap_or_default());
         } else if is_by_hand && upset.is_moved {
             moved = self.move_that_stands(scan, legs);
         }

@@ -130,6 +130,10 @@ impl KeptMove {
         }
     }
 
+    pub fn waits(&self, scan: &Scan<'_>) -> bool {
+        scan.get(self.output).is_some()
+    }
+
     pub fn forget(&self, scan: &mut Scan<'_>) {
         scan.set(self.output, None);
     }

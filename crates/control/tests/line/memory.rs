@@ -225,7 +225,7 @@ fn an_order_past_its_deadline_is_taken_back_but_a_stop_is_obeyed() {
     let before = rig.output("R01-FV101");
     for (command, ago_s, output) in [(0.0, 6.0, 0.0), (1.0, 6.0, 0.0), (1.0, 4.0, 100.0)] {
         rig.write_issued(rig.id("R01-XV405.CMD"), command, ago_s);
-        rig.write_issued(rig.id("R01-FIC101.MAN"), 9.0, 6.0);
+        rig.write_issued(rig.id("R01-FIC101.MAN"), 90.0, 6.0);
         rig.run(5.0);
         assert_eq!(rig.output("R01-XV405"), output);
         assert_eq!(rig.get("R01-XV405.CMD"), f64::from(output) / 100.0);

@@ -98,10 +98,95 @@ fn only_a_move_toward_safe_outlasts_a_gateway_that_dies_before_writing_it() {
 
 #[test]
 fn so_does_one_that_is_saved_as_its_gateway_restarts() {
-    baton_known::still_fails("a-restart-drops-a-saved-move", "it stays open", || {
+    for outage_s in [1.5, 60.0] {
         let mut rig = by_hand("0");
         rig.set("T-C.MAN", 0.0);
-        rig.power_off_gateways(1.5);
+        rig.power_off_gateways(outage_s);
         assert_eq!(after_its_return_at(&mut rig, 60.0), 0.0, "it stays open");
-    });
+        assert_eq!(outcome(&mut rig), (0.0, 0.0, false));
+    }
+}
+
+/// Once all has settled: the valve, `.MAN`, and whether there is an alarm.
+fn outcome(rig: &mut Rig) -> (f32, f64, bool) {
+    rig.run(3.0);
+    (rig.output("T-V"), rig.get("T-C.MAN"), rig.last[0].dropped_moves.iter().next().is_some())
+}
+
+#[test]
+fn a_late_move_counts_toward_safe_and_is_otherwise_taken_back_with_an_alarm() {
+    for (safe, ordered, expected) in [
+        ("0", 9.0, (9.0, 9.0, false)),
+        ("0", 90.0, (60.0, 60.0, true)),
+        ("100", 9.0, (60.0, 60.0, true)),
+        ("'hold'", 9.0, (60.0, 60.0, true)),
+    ] {
+        let mut rig = by_hand(safe);
+        rig.write_issued(rig.id("T-C.MAN"), ordered, 6.0);
+        assert_eq!(outcome(&mut rig), expected, "safe = {safe}");
+    }
+}
+
+#[test]
+fn a_move_that_cannot_be_dated_is_taken_back_even_toward_safe() {
+    let mut rig = by_hand("0");
+    rig.merge("T-C.MAN", 0.0);
+    assert_eq!(outcome(&mut rig), (60.0, 60.0, true));
+}
+
+#[test]
+fn a_late_move_does_not_undo_a_later_latch_across_a_restart() {
+    let mut rig = Rig::unit(
+        "actuators = [{ name = 'V', safe = 0 }]
+         loops = [{ name = 'C', pv = 'S1', actuator = 'V', setpoint = 50, gain = 1, mode = 'manual', \
+         latch = true, track = { when = ['S2 > 80'], output = 90 } }]",
+    );
+    rig.run(10.0);
+    let before_the_latch = rig.date();
+    for reading in [99.0, 50.0] {
+        rig.force("T-S2", reading);
+        rig.run(1.0);
+    }
+    rig.merge_dated("T-C.MAN", 0.0, Some(before_the_latch));
+    rig.power_off_gateways(1.5);
+    assert_eq!(outcome(&mut rig), (90.0, 90.0, true));
+}
+
+#[test]
+fn the_alarm_for_an_opening_that_was_dropped_stands_until_the_next_move_or_mode() {
+    for (point, value) in [("T-C.MAN", 65.0), ("T-C.MODE", 1.0)] {
+        let mut rig = by_hand("0");
+        order_while_it_is_lost(&mut rig, 65.0);
+        after_its_return_at(&mut rig, 0.0);
+        assert_eq!(outcome(&mut rig), (0.0, 0.0, true));
+        rig.take_over();
+        assert_eq!(outcome(&mut rig), (0.0, 0.0, true));
+        rig.set(point, value);
+        assert!(!outcome(&mut rig).2, "{point}");
+    }
+}
+
+/// A device is lost and comes back where it was or where its watchdog has put it, and a gateway restarts.
+#[test]
+fn whatever_befalls_a_move_it_ends_at_its_valve_or_in_an_alarm() {
+    for case in 0..2 * 2 * 3 * 3 * 4_usize {
+        let (is_lost, restarts) = (case % 2 == 1, case / 2 % 2 == 1);
+        let ordered = [0.0, 20.0, 90.0][case / 4 % 3];
+        let found = [0.0, 40.0, 60.0][case / 12 % 3];
+        let (late_s, runs_s) = [(0.0, 0.0), (0.0, 0.3), (0.0, 1.5), (6.0, 0.3)][case / 36];
+        let mut rig = by_hand("0");
+        rig.lose("T-V", is_lost);
+        rig.write_issued(rig.id("T-C.MAN"), ordered, late_s);
+        rig.run(runs_s);
+        if restarts {
+            rig.power_off_gateways(1.5);
+        }
+        after_its_return_at(&mut rig, found);
+        let (valve, point, has_alarm) = outcome(&mut rig);
+        assert_eq!([f64::from(valve) != ordered, point != ordered], [has_alarm; 2], "case {case}");
+        assert!(
+            f64::from(valve) <= ordered,
+            "case {case}: the valve is further open than its last move"
+        );
+    }
 }

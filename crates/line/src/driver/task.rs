@@ -466,6 +466,7 @@ impl Task {
             interlocked: stepped.interlocked,
             forced: stepped.forced,
             faulted: stepped.faulted,
+            dropped_moves: stepped.dropped_moves,
             permit: None,
         };
         let read = scan.earlier_by(input_lag);

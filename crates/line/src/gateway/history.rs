@@ -25,6 +25,8 @@ pub struct HolderHistory {
     pub approximate: Option<Duration>,
     /// The loops that a fault has stopped.
     pub faulted: Loops,
+    /// Those whose last move by hand has been taken back.
+    pub dropped_moves: Loops,
     /// The revision that those are of.
     pub revision: RevisionId,
 }
@@ -52,6 +54,7 @@ pub(super) struct HistoryKeeper {
     /// When we learned of it, and how long ago it was then.
     approximate: Option<(LocalTime, Duration)>,
     faulted: Loops,
+    dropped_moves: Loops,
     /// When the copies were last told, unless there is news that should not wait.
     told_at: Option<LocalTime>,
 }
@@ -64,6 +67,7 @@ impl HistoryKeeper {
             late: None,
             approximate: None,
             faulted: Loops::default(),
+            dropped_moves: Loops::default(),
             told_at: None,
         }
     }
@@ -86,6 +90,7 @@ impl HistoryKeeper {
 
     pub fn renumber(&mut self, ids: &Renumbering) {
         (self.faulted, self.told_at) = (ids.loops(&self.faulted), None);
+        self.dropped_moves = ids.loops(&self.dropped_moves);
     }
 
     pub fn note_control(&mut self, now: LocalTime, since_lost_s: Option<u16>, faulted: Loops) {
@@ -93,6 +98,12 @@ impl HistoryKeeper {
         self.approximate = self.approximate.or(told);
         if self.faulted != faulted {
             (self.faulted, self.told_at) = (faulted, None);
+        }
+    }
+
+    pub fn note_dropped_moves(&mut self, loops: Loops) {
+        if self.dropped_moves != loops {
+            (self.dropped_moves, self.told_at) = (loops, None);
         }
     }
 
@@ -123,6 +134,7 @@ impl HistoryKeeper {
             late: self.late.map(|(at, gap)| (now - at, gap)),
             approximate: self.approximate.map(|(at, ago)| ago + (now - at)),
             faulted: self.faulted.clone(),
+            dropped_moves: self.dropped_moves.clone(),
         })
     }
 }

@@ -567,6 +567,7 @@ impl Gateway {
         self.history_keeper.obeyed(now, epoch, cause);
         let since_lost_s = if is_approximate { Some(0) } else { computed.since_lost_s };
         self.history_keeper.note_control(now, since_lost_s, computed.faulted);
+        self.history_keeper.note_dropped_moves(computed.dropped_moves);
         let read_at = now - input_age - computed.input_lag;
         let moves =
             self.actuators.command(now, read_at, outputs, computed.interlocked, &computed.forced);

@@ -34,7 +34,10 @@ impl History {
     }
 
     pub fn renumber(&mut self, ids: &baton_model::Renumbering) {
-        self.0.values_mut().for_each(|(history, _)| history.faulted = ids.loops(&history.faulted));
+        for (history, _) in self.0.values_mut() {
+            history.faulted = ids.loops(&history.faulted);
+            history.dropped_moves = ids.loops(&history.dropped_moves);
+        }
     }
 
     /// Newest first. `driving` is the epoch that drives now, if one does. An epoch names only a seat, which another
@@ -98,6 +101,12 @@ impl History {
         positions.filter_map(|position| line.loops.get(position))
     }
 
+    /// The loops whose last move by hand has been taken back.
+    pub fn dropped_moves<'a>(&self, line: &'a Line) -> impl Iterator<Item = &'a Loop> {
+        let positions = self.0.values().flat_map(|(history, _)| history.dropped_moves.iter());
+        positions.filter_map(|position| line.loops.get(position))
+    }
+
     /// The gaps that no gateway was spared, oldest first.
     pub fn shared_gaps(&self, now: LocalTime) -> impl Iterator<Item = Outage> {
         let mut shortest = BTreeMap::<Epoch, [Duration; 2]>::new();
@@ -147,6 +156,7 @@ mod tests {
             late: None,
             approximate: None,
             faulted: Default::default(),
+            dropped_moves: Default::default(),
             revision: line.revision,
         };
         history.hear(now, GatewayId(0), heard);

@@ -80,6 +80,7 @@ fn causes(thread: &PointThread, bad: &BadSensors, now: Now) -> BTreeMap<String, 
         let version = reading.version.filter(|_| (reading.value == Some(0.0)) == is_zero)?;
         Some(Cause::Failure(name_of(point), version))
     };
+    let version_of = |point| thread.replica.read(now, &[point]).ok()?.pop()?.version;
     for motor in &thread.line.motors {
         let Some(trip) = failure(motor.trip, false) else { continue };
         note(format!("SYS-TRIP-{}", motor.name), trip.clone());
@@ -88,6 +89,13 @@ fn causes(thread: &PointThread, bad: &BadSensors, now: Now) -> BTreeMap<String, 
     for block in thread.history.faulted_loops(&thread.line) {
         let Some(fault) = failure(block.points.mode, true) else { continue };
         note(format!("SYS-FAULT-{}", block.name), fault);
+    }
+    for block in thread.history.dropped_moves(&thread.line) {
+        let Some(version) = version_of(block.points.manual) else { continue };
+        note(
+            format!("SYS-MOVE-{}", block.name),
+            Cause::Failure(name_of(block.points.manual), version),
+        );
     }
     for force in thread.replica.forces().iter().filter(|it| it.phase.is_open()) {
         note(format!("SYS-FORCE-{}", force.subject), Cause::Force(force.id));

@@ -63,6 +63,7 @@ pub fn all(
         )
     }));
     alarms.extend(history.faulted_loops(line).map(faulted));
+    alarms.extend(history.dropped_moves(line).map(dropped_move));
     alarms
 }
 
@@ -166,13 +167,20 @@ fn approximate(line: &Line, history: &History, now: LocalTime) -> Option<SystemA
     let gateways = recent.map(|(gateway, _)| line.name_of(gateway).to_owned());
     let gateways = gateways.reduce(|all, next| format!("{all}, {next}"))?;
     let text = format!("Control lost its memory at {gateways}, and began again from the outputs");
-    let remedy = "check the loops without integral action, the ramps and the delays there";
+    let remedy =
+        "check the loops in manual or without integral action, the ramps and the delays there";
     Some(alarm("APPROXIMATE", Priority::Medium, text, remedy))
 }
 
 fn faulted(Loop { name, .. }: &Loop) -> SystemAlarm {
     let text = format!("Loop {name} has stopped in manual: its numbers are out of all range");
     alarm(&format!("FAULT-{name}"), Priority::High, text, "check its sensors, then set its mode")
+}
+
+fn dropped_move(Loop { name, .. }: &Loop) -> SystemAlarm {
+    let text = format!("The last move of {name} by hand was not carried out, or did not last");
+    let remedy = "see where its output stands, and move it again or set its mode";
+    alarm(&format!("MOVE-{name}"), Priority::High, text, remedy)
 }
 
 fn late_cycle(line: &Line, late: &Lateness) -> SystemAlarm {
