@@ -217,6 +217,7 @@ impl<'a> Trial<'a> {
             books: self.books.clone(),
             is_confirmed: true,
             unsettled: Vec::new(),
+            stop_keys: Vec::new(),
             forces: self.forces.clone(),
         }
     }

@@ -82,6 +82,7 @@ impl Gateway {
             is_confirmed: true,
             through: Some(Default::default()),
             unsettled: Vec::new(),
+            stop_keys: Vec::new(),
             forces: Default::default(),
         };
         let began = Instant::now();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Epoch, Forces, LogPosition, Loops, OpenBooks, PointId, Stamp};
+use baton_model::{Epoch, Forces, KeyId, LogPosition, Loops, OpenBooks, PointId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Offer, State};
@@ -176,6 +176,8 @@ pub struct Step {
     pub offers: Vec<Offer>,
     /// How far those cover the log. It is `None` if the step leaves entries for later.
     pub through: Option<LogPosition>,
+    /// The keys of the saved stops beyond the state's position, each with the index of its entry, oldest first.
+    pub stop_keys: Vec<(u64, KeyId)>,
     /// What the log has of each unit's present or last batch.
     pub books: OpenBooks,
     /// Whether a majority has lately confirmed that there are no others.

@@ -460,6 +460,7 @@ mod tests {
             books: Default::default(),
             is_confirmed: true,
             unsettled: Vec::new(),
+            stop_keys: Vec::new(),
             forces: Default::default(),
         };
         judge.stepped(

@@ -481,6 +481,7 @@ impl Rig {
             books: self.books.clone(),
             is_confirmed: true,
             unsettled: Vec::new(),
+            stop_keys: Vec::new(),
             forces: self.forces.as_slice().into(),
         }
     }

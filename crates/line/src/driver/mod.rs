@@ -705,6 +705,7 @@ impl Driver {
             moment: self.chains.moment,
             remote: remote.map(tell).collect(),
             unsettled,
+            stop_keys: self.taking.keys_beyond(task),
             lacks_settings: self.lacks_settings(now, epoch, task),
             is_newest_backed: self.backing.backs(epoch, self.line.revision),
             is_refreshed: self.currency.refreshed >= epoch,

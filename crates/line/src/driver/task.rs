@@ -10,8 +10,8 @@ use std::time::Duration;
 use baton_control::{Aged, Section, Settings, State, Step, Stepped};
 use baton_lease::{Cause, Certificate, Lease, Proof, Report, Start};
 use baton_model::{
-    BootId, CopyId, Epoch, Forces, GatewayId, Halts, Line, LocalTime, LogPosition, OpenBooks,
-    PointId, Stamp, Timing,
+    BootId, CopyId, Epoch, Forces, GatewayId, Halts, KeyId, Line, LocalTime, LogPosition,
+    OpenBooks, PointId, Stamp, Timing,
 };
 
 pub(super) use self::revision::Successor;
@@ -120,6 +120,7 @@ pub(super) struct Context {
     pub moment: Moment,
     pub remote: Vec<Option<Aged>>,
     pub unsettled: Vec<PointId>,
+    pub stop_keys: Vec<(u64, KeyId)>,
     pub forces: Forces,
     /// Whether nothing may be computed until the point plane has brought more.
     pub lacks_settings: bool,
@@ -609,6 +610,7 @@ impl Task {
             through: self.settings.through(&self.section, &parent.state),
             is_confirmed: context.is_confirmed,
             unsettled: context.unsettled,
+            stop_keys: context.stop_keys,
             forces: context.forces,
         };
         // A stop that a survivor cannot hear may have followed any order that it has inherited.

@@ -270,31 +270,27 @@ fn held_by_a_successor_that_lacks_a_stop() -> Story {
 
 #[test]
 fn a_keyed_stop_is_not_carried_out_again_by_a_successor_that_lacks_its_entry() {
-    baton_known::still_fails("a-cut-off-holder-repeats-a-stop", "stopped again", || {
-        let mut story = held_by_a_successor_that_lacks_a_stop();
-        assert!(runs_after_a_repeat(&mut story, C), "the motor was stopped again");
-        assert_eq!(answer_to(&mut story, C, &[STOP]), Answer::Failed(Error::HaltedUnsaved));
-        assert!(!runs(&mut story), "another stop must get through");
-    });
+    let mut story = held_by_a_successor_that_lacks_a_stop();
+    assert!(runs_after_a_repeat(&mut story, C), "the motor was stopped again");
+    assert_eq!(answer_to(&mut story, C, &[STOP]), Answer::Failed(Error::HaltedUnsaved));
+    assert!(!runs(&mut story), "another stop must get through");
 }
 
 #[test]
 fn a_successor_knows_a_keyed_stop_that_its_section_took_in_one_step_with_the_next_start() {
-    baton_known::still_fails("a-cut-off-holder-repeats-a-stop", "stopped again", || {
-        let mut story = running();
-        story.plane = Some(Plane::Points);
-        story.part(&[C], &[A, B]);
-        story.wait(500);
-        story.plane = Some(Plane::Lease);
-        let queue = story.clog(&[G1], &[A]);
-        assert!(under_one_key(&mut story, A, STOP).saved().is_some());
-        assert!(answer_to(&mut story, A, &[START]).saved().is_some());
-        story.heal(queue);
-        story.wait(300);
-        story.world.hand_over(copy(A), Some(copy(C)));
-        story.within(2_000, |story| story.holder() == Some(C));
-        assert!(runs_after_a_repeat(&mut story, C), "the motor was stopped again");
-    });
+    let mut story = running();
+    story.plane = Some(Plane::Points);
+    story.part(&[C], &[A, B]);
+    story.wait(500);
+    story.plane = Some(Plane::Lease);
+    let queue = story.clog(&[G1], &[A]);
+    assert!(under_one_key(&mut story, A, STOP).saved().is_some());
+    assert!(answer_to(&mut story, A, &[START]).saved().is_some());
+    story.heal(queue);
+    story.wait(300);
+    story.world.hand_over(copy(A), Some(copy(C)));
+    story.within(2_000, |story| story.holder() == Some(C));
+    assert!(runs_after_a_repeat(&mut story, C), "the motor was stopped again");
 }
 
 #[test]

@@ -3,7 +3,8 @@
 //!
 //! A stop that the network has held up must not undo what its client has written since. So the holder first answers
 //! another copy with a stamp, which that echoes only while its client still waits. The stamp lapses when a client's
-//! write of those points reaches the holder. Nor does the holder carry out a stop again whose key its copy knows.
+//! write of those points reaches the holder. Nor does the holder carry out a stop again whose key its copy or
+//! its sections know.
 
 mod asking;
 
@@ -131,6 +132,13 @@ impl Taking {
         self.saved.extend(new);
     }
 
+    /// The keys of the saved stops that a section has yet to pass.
+    pub fn keys_beyond(&self, task: &Task) -> Vec<(u64, KeyId)> {
+        let passed = task.parent().and_then(|state| task.section.position(state));
+        let first = self.saved.partition_point(|it| it.0 <= passed.unwrap_or_default().index);
+        self.saved.range(first..).copied().collect()
+    }
+
     /// Returns the news of the keys that this has spent.
     pub fn note_commit(
         &mut self,
@@ -169,11 +177,17 @@ impl Taking {
     }
 
     /// The points of a write that have had it before, with their marks.
-    fn repeated(&self, line: &Line, asked: &Asked) -> Vec<PointId> {
+    fn repeated(&self, line: &Line, tasks: &[Task], asked: &Asked) -> Vec<PointId> {
         let Some(key) = asked.key else { return Vec::new() };
         let is_saved = self.saved.iter().any(|it| it.1 == key);
+        // One section may have passed the entry, and another still need the stop.
+        let is_passed = |point| {
+            let mut users = tasks.iter().filter(|task| task.uses(point)).peekable();
+            users.peek().is_some() && users.all(|task| task.has_passed_unknown_stop(key))
+        };
         let mut repeated = asked.values.clone();
-        repeated.retain(|it| is_saved || self.spent.contains(&(it.point, key)));
+        repeated
+            .retain(|it| is_saved || self.spent.contains(&(it.point, key)) || is_passed(it.point));
         let marks = line.marks(|point| Some(repeated.iter().find(|it| it.point == point)?.value));
         repeated.iter().map(|it| it.point).chain(marks.into_iter().map(|it| it.0)).collect()
     }
@@ -319,7 +333,7 @@ impl Driver {
         }
         let id = self.taking.next_id(epoch);
         let base = self.tasks.iter().map(Task::furthest).fold(self.taking.open[at].after, Ord::max);
-        let repeated = self.taking.repeated(&self.line, &self.taking.open[at]);
+        let repeated = self.taking.repeated(&self.line, &self.tasks, &self.taking.open[at]);
         let asked = &mut self.taking.open[at];
         let uses = |gateway: &GatewayId| {
             asked.values.iter().any(|it| self.tasks[gateway.index()].uses(it.point))

@@ -1,7 +1,7 @@
 //! What a section has to do with the writes that go round the log. Points have the newest revision's ids.
 
 use baton_control::Dated;
-use baton_model::{Epoch, LogPosition, PointId};
+use baton_model::{Epoch, KeyId, LogPosition, PointId};
 use baton_points::DirectValue;
 
 use super::Task;
@@ -26,6 +26,12 @@ impl Task {
         let own = values.iter().filter_map(|it| Some((self.own_id(it.point)?, it.value)));
         let mut used = own.filter(|it| self.section.uses(it.0));
         used.all(|(point, value)| self.halts.spares(self.gateway, point, value))
+    }
+
+    /// Whether the state has passed a stop with this key, in an entry that this copy lacks.
+    pub fn has_passed_unknown_stop(&self, key: KeyId) -> bool {
+        let index = self.parent().and_then(|state| self.section.stop_with_key(state, key));
+        index > Some(self.settings.newest().index)
     }
 
     /// Whether we have the state from which this epoch's steps go on.
