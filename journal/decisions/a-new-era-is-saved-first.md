@@ -5,7 +5,7 @@ Code: `crates/lease/src/gateway/new_era.rs` and `crates/line/src/gateway/waiting
 ## The problem
 
 A token takes its era from the gateways' disks. A gateway obeyed a new era at once, and synced it meanwhile. After a power cut in between, [a token was below what it had obeyed](../bugs/a-token-can-be-below-a-forgotten-era.md).
-A wait for the sync removes that, but no takeover may wait for a disk, and a failed disk must stop no output.
+A wait for the sync removes that, but a failed disk must stop no output.
 
 ## Why nothing can be saved ahead
 
@@ -19,19 +19,18 @@ So the era that a start opens is always one that the siblings have not saved. Sa
 
 ## The choice
 
-Eras open when a gateway starts, after an outage or a token, and once in 768 takeovers. Hardly any of those is a takeover, so the gateway waits in all but that case, for a bounded time:
+Eras open when a gateway starts, after an outage or a token, and once in 768 takeovers. The gateway waits for each, for a bounded time:
 
 | The gateway | Waits at most | Why |
 |---|---|---|
 | Has just started, or has had no command for two leases | 0.3 s | It has no output to lose, and the 2 s leave that room |
-| Is driven by the same holder, or by a survivor | Half a cycle | That costs no cycle |
-| Is being taken over | Nothing | |
+| Is being driven, or taken over | Half a cycle | That costs no cycle while it is driven. A sound disk adds a few milliseconds to the rare takeover that opens an era |
 
 The time counts from the fence, so on a slow network the sync is over before the first command comes. A disk that still owes an earlier era gets no more time. Later epochs of one era never wait.
 
 | Option | Verdict |
 |---|---|
-| Wait in a takeover too, for half a cycle | It closes the rest for a sound disk, and makes a takeover's gap depend on one |
+| No wait in a takeover | Built first, so that no takeover's gap would depend on a disk. It left a sound disk outrun when the holder died just as a gateway started. An independent reader judged that a wrong answer is worse than half a cycle in so rare a takeover, and the rule is simpler without the exception |
 | Wait without a bound | A gateway with a failed disk would never be driven again after any gateway's restart |
 | Hide the fence until it is saved | The holder waits for every fence, so one starting gateway's disk would delay a takeover at all the others |
 | Mark the disk when a sibling starts, and take no token on a marked one | No wait. But a power cut within 1.5 s of any start would then need a reseed, which gives up saved writes, to protect a number |
@@ -40,5 +39,5 @@ The time counts from the fence, so on a slow network the sync is over before the
 
 ## What is left
 
-A power cut can still outrun the sync in a takeover that opens an era, as when the holder dies just as a gateway starts, or on a disk that takes longer than the wait. A disk that has hung since before the era is no different from an image.
+A power cut can still outrun a disk that takes longer than the wait. One that has hung since before the era is no different from an image. The same reader agreed that this is a choice, and the arbiter's warning names it.
 The token must also be granted where nobody else knows that era. Two copies still never drive at once.

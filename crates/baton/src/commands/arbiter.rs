@@ -222,7 +222,7 @@ fn warn(proposal: &Proposal, terms: &Terms) {
 fn explain(risk: Risk) -> String {
     match risk {
         Risk::RestsOnDisks => "no gateway has been driven since it started. If their disks were \
-            restored from backups, this token's epoch may be lower than one that they have obeyed."
+            restored from backups, or were slow or hung just before a power cut, this token's epoch may be lower than one that they have obeyed."
             .into(),
         Risk::FewLeft(left) => format!(
             "this era has room for {left} more tokens. Bring a majority back, or give a longer --duration."

@@ -1,6 +1,6 @@
 //! A gateway puts a new era on its disk before it obeys in it, or a power cut would let a token be below that.
 //!
-//! The wait is bounded, so that a failed disk stops no output, and a takeover has none. The reasons are in
+//! The wait is bounded, so that a failed disk stops no output. The reasons are in
 //! `journal/decisions/a-new-era-is-saved-first.md`.
 
 use std::time::Duration;
@@ -25,22 +25,18 @@ impl Gate {
             return;
         }
         // A disk that has yet to take the last era gets no more time.
-        let awaited_until = now + self.wait_for_the_disk(now, epoch);
+        let awaited_until = now + self.wait_for_the_disk(now);
         self.unsaved_era.get_or_insert(UnsavedEra { epoch, awaited_until }).epoch = epoch;
     }
 
-    fn wait_for_the_disk(&self, now: LocalTime, epoch: Epoch) -> Duration {
+    fn wait_for_the_disk(&self, now: LocalTime) -> Duration {
         let timing = &self.out.timing;
-        let commanded = self.last_command.map(|last| (last.at, last.epoch));
-        let tended = self.tended.map(|last| (last.at, last.epoch));
-        let Some((driven_at, driven_in)) = commanded.max(tended) else {
-            return figures::ERA_SYNC_WITH_NO_OUTPUT;
-        };
-        if now - driven_at >= timing.lease * figures::OUTAGE_LEASES {
-            return figures::ERA_SYNC_WITH_NO_OUTPUT;
+        let driven_at = self.last_command.map(|last| last.at).max(self.tended.map(|last| last.at));
+        if driven_at.is_some_and(|at| now - at < timing.lease * figures::OUTAGE_LEASES) {
+            figures::era_sync_while_driven(timing.cycle)
+        } else {
+            figures::ERA_SYNC_WITH_NO_OUTPUT
         }
-        let is_takeover = driven_in.owner() != epoch.owner() && !driven_in.is_token();
-        if is_takeover { Duration::ZERO } else { figures::era_sync_while_driven(timing.cycle) }
     }
 
     /// Until when commands must wait for the disk, unless it takes their era sooner.

@@ -1,4 +1,4 @@
-//! A gateway puts a new era on its disk before it obeys in it, but neither a takeover nor a failed disk waits for that.
+//! A gateway puts a new era on its disk before it obeys in it, but waits for a failed disk only briefly.
 
 use baton_line::Record;
 
@@ -31,14 +31,19 @@ impl Story {
     }
 
     /// Every node loses its power, and only C and the gateways come back.
-    fn expect_a_token_above(mut self, obeyed: Epoch, stalls: Vec<FaultId>) {
+    fn epoch_of_a_token_after_a_blackout(&mut self, stalls: Vec<FaultId>) -> Epoch {
         self.inject_at(&self.nodes(), Fault::PowerCut);
         self.heal(stalls);
         self.reconnect();
         self.start(&[C, G1, G2]);
         self.wait(4_000);
         self.make_survivor(C);
-        assert!(self.epoch() > obeyed, "the epoch fell to {:?} from {obeyed:?}", self.epoch());
+        self.epoch()
+    }
+
+    fn expect_a_token_above(mut self, obeyed: Epoch) {
+        let epoch = self.epoch_of_a_token_after_a_blackout(Vec::new());
+        assert!(epoch > obeyed, "the epoch fell to {epoch:?} from {obeyed:?}");
         self.end();
     }
 }
@@ -52,7 +57,7 @@ fn a_token_is_above_an_era_that_a_gateway_first_obeyed_just_as_the_power_failed(
         let first = [G1, G2][seed as usize % 2];
         let obeyed = story.until_a_new_era_at(first, before);
         assert!(story.world.epoch_on_disk(first) >= Some(before.next_era()), "{seed}");
-        story.expect_a_token_above(obeyed, Vec::new());
+        story.expect_a_token_above(obeyed);
     });
 }
 
@@ -68,23 +73,25 @@ fn so_is_one_after_an_outage_though_the_disk_is_slow() {
         let first = [G1, G2][seed as usize % 2];
         let obeyed = story.until_a_new_era_at(first, before);
         assert!(story.world.epoch_on_disk(first) >= Some(before.next_era()), "{seed}");
-        story.expect_a_token_above(obeyed, Vec::new());
+        story.expect_a_token_above(obeyed);
     });
 }
 
+// Limit: a-power-cut-outruns-a-new-era
 /// A power cut may or may not lose a write that is under way.
 #[test]
-fn so_is_one_whose_sync_outlasts_the_wait() {
-    baton_known::still_fails("a-power-cut-outruns-a-new-era", "the epoch fell", || {
-        for seed in 0..64 {
-            let mut story = Story::before_a_new_era(seed, 2);
-            let before = story.epoch();
-            let stalls = story.inject_at(&[G1, G2], Fault::DiskStall);
-            story.respawn(G1);
-            let obeyed = story.until_a_new_era_at(G1, before);
-            story.expect_a_token_above(obeyed, stalls);
-        }
-    });
+fn a_token_can_be_below_an_era_whose_sync_outlasted_the_wait() {
+    let falls = |seed| {
+        let mut story = Story::before_a_new_era(seed, 2);
+        let before = story.epoch();
+        let stalls = story.inject_at(&[G1, G2], Fault::DiskStall);
+        story.respawn(G1);
+        let obeyed = story.until_a_new_era_at(G1, before);
+        let token = story.epoch_of_a_token_after_a_blackout(stalls);
+        assert!(token > before, "{seed}: it is below what the disks had");
+        token < obeyed
+    };
+    assert!((0..64).any(falls));
 }
 
 #[test]
@@ -106,24 +113,43 @@ fn gateways_whose_disks_hang_are_driven_in_a_new_era_and_a_running_one_loses_no_
     });
 }
 
-/// A starting gateway's floor makes the successor open an era.
+/// The holder dies as G1 starts, whose floor makes the successor open an era. Returns how long G2 then waits.
+fn take_over_into_a_new_era(story: &mut Story, hangs: bool) -> Duration {
+    let (before, holder) = (story.epoch(), story.holder().unwrap());
+    let unheard = story.part(&[holder], &[G1]);
+    story.respawn(G1);
+    story.wait(1_490);
+    if hangs {
+        story.inject(Fault::DiskStall(G2));
+    }
+    let began = story.world.now();
+    story.kill(&[holder]);
+    story.heal(unheard);
+    while story.epoch_at(G2) <= Some(before) {
+        assert!(story.world.now() - began < ms(2_000), "the takeover is late");
+        story.world.run_for(Duration::from_micros(100));
+    }
+    assert!(story.epoch_at(G2) >= Some(before.next_era()), "it opens no era");
+    story.world.now() - began
+}
+
 #[test]
-fn a_takeover_that_opens_an_era_waits_for_no_disk() {
-    let taken_over_after = |seed, hangs: bool| {
+fn a_takeover_that_opens_an_era_is_obeyed_once_that_is_on_the_disk() {
+    over_seeds(8, |seed| {
         let mut story = Story::steady(Setup::default(), seed);
-        let (before, holder) = (story.epoch(), story.holder().unwrap());
-        let unheard = story.part(&[holder], &[G1]);
-        story.respawn(G1);
-        story.wait(1_490);
-        if hangs {
-            story.inject(Fault::DiskStall(G2));
-        }
-        let began = story.world.now();
-        story.kill(&[holder]);
-        story.heal(unheard);
-        story.within(3_000, |story| story.epoch_at(G2) > Some(before));
-        assert!(story.epoch_at(G2) >= Some(before.next_era()), "it opens no era");
-        story.world.now() - began
-    };
-    over_seeds(8, |seed| assert_eq!(taken_over_after(seed, true), taken_over_after(seed, false)));
+        let before = story.epoch();
+        story.world.set_sync_time(ms(40));
+        take_over_into_a_new_era(&mut story, false);
+        assert!(story.world.epoch_on_disk(G2) >= Some(before.next_era()), "{seed}");
+    });
+}
+
+#[test]
+fn it_waits_for_a_hung_disk_for_half_a_cycle_at_most() {
+    over_seeds(8, |seed| {
+        let [hung, sound] = [true, false].map(|hangs| {
+            take_over_into_a_new_era(&mut Story::steady(Setup::default(), seed), hangs)
+        });
+        assert!(hung <= sound + ms(50), "{seed}: {hung:?} against {sound:?}");
+    });
 }
