@@ -1,20 +1,31 @@
 # A paused writer obeys an old command
 
-**Open. Found by** the simulator: seed 700214 with `--hazards Pairs Logic Mixed DeadCopies`.
+**A limit,** as an independent reader agreed, provided that Baton says when it is in doubt. **Found by** the simulator: seed 700214 with `--hazards Pairs Logic Mixed DeadCopies`.
 
 **How it shows.** A pair's writer is paused with its clock, as a virtual machine is, while a command is on its way to it. Its partner takes over. On waking 3.8 s later it obeys that command, and its outputs stand until the partner's next. In that seed a motor stopped for 33 ms, and then ran again. The partner's state is exact throughout.
 
-**Cause.** A permit is a deadline on the writer's clock, and on that no time has passed. The judge excuses two writers and G2 under such a clock, but not G9, which is promised under any clocks.
+**Cause.** A permit is a deadline on the writer's clock, and on that no time has passed. The judge excused two writers and G2 under such a clock, but not G9, which was promised under any clocks.
 
-**What was considered.** Nothing was built.
+**What was considered.**
 
 - To read all that has arrived before obeying would pass that seed, where news of the switch was waiting too. But that news can be lost, as it is in the test. The gateway then sees just what it would have seen with no pause.
 - To ask the holder before each write only moves the pause to after the answer.
-- To excuse it in the judge would leave G9 saying more than is checked.
+- To excuse it in the judge alone would leave G9 saying more than is checked. So G9 now names the clocks that a pair needs, and the judge excuses a forgotten or old step only within a lease of seeing both gateways able to write, under such a clock.
 
 So no gateway can prevent it, and only the device could refuse that write.
 
-**Tests.** `pairs/paused_writers.rs`. With a clock that runs, the command is refused. With one that stands, the test is expected to fail.
+**Tests.** `pairs/paused_writers.rs`. With a clock that runs, the command is refused. With one that stands, or a successor's that races, it is obeyed and the alarm is raised. Their faults are placed by hand.
+
+## Saying so
+
+Each heartbeat tells the spare for how long its partner has been writing. A gateway that obeyed its last command more recently than that, by its own clock and with the margin for drift, reports it for ten minutes, and the copies raise `SYS-OVERLAP-name` (`line/src/gateway/pair/overlap.rs`).
+The alarm also stands if the pause came just after the write. The gateway cannot tell those apart.
+
+| Where to compare | Verdict |
+|---|---|
+| At the copies, by the ages in the two gateways' reports | Nothing new is sent, but a report that the network has held up looks like a pause |
+| At the gateway, by the holder's stamps before and after | Nothing new is sent, but it misses a switch that another holder has made |
+| **At the gateway, by a span in the heartbeat** | A delay only hides an overlap, and never invents one |
 
 ## The two histories
 

@@ -63,6 +63,8 @@ pub struct PairReport {
     pub is_drained: bool,
     /// Whether no life of it has ever been driven.
     pub is_new: bool,
+    /// Whether it has lately learned that it may have written after its partner had taken over. That takes a faulty clock.
+    pub may_have_overlapped: bool,
 }
 
 /// A paired gateway's account of its devices, as it tells it to the copies and to its partner.

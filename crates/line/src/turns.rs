@@ -55,6 +55,9 @@ pub struct Heartbeat {
     pub wants_receipt: bool,
     /// Whether it lacks the scan for which it has called.
     pub wants_scan: bool,
+    /// For how long its partner has been writing in that turn, at least.
+    #[serde(deserialize_with = "baton_model::bounded::span")]
+    pub partner_writes_for: Duration,
     /// The number of the newest revision under which the holder could command it.
     pub revision: u64,
     /// The holder's lease, until the gateway shows that it has checked one.

@@ -45,6 +45,7 @@ pub enum SystemAlarmKind {
     LateCycle,
     Override,
     Move,
+    Overlap,
 }
 
 impl SystemAlarmKind {

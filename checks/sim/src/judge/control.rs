@@ -504,7 +504,7 @@ mod tests {
             judge.watch_outputs(now.into(), gateway, &record, &devices);
         }
         // The reference would share a fault in control's own code, so what it says does not count.
-        judge.violations.iter().any(|violation| violation.contains("bump:"))
+        judge.violations.iter().any(|(_, violation)| violation.contains("bump:"))
     }
 
     #[test]
@@ -545,7 +545,7 @@ mod tests {
             };
             judge.logged(at(millis), writer, record, &devices);
         }
-        judge.violations.iter().any(|violation| violation.contains("and forgets Some"))
+        judge.violations.iter().any(|(_, violation)| violation.contains("and forgets Some"))
     }
 
     #[test]

@@ -106,7 +106,9 @@ impl Judge {
 
     /// A gateway writes while its partner could, or has a write on its way.
     pub fn both_may_write(&mut self, t: Time, gateway: GatewayId) {
-        if !self.may_have_unsafe_clock(t) && t < self.misled_since {
+        if self.may_have_unsafe_clock(t) {
+            self.two_writers.note(t);
+        } else if t < self.misled_since {
             self.accuse(t, format!("two writers: {} and its partner", self.name(gateway)));
         }
     }

@@ -12,6 +12,7 @@ mod pairs;
 mod prefix;
 mod reference;
 mod scrutiny;
+mod two_writers;
 mod units;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -61,7 +62,8 @@ impl fmt::Display for Verdict {
 pub(crate) struct Judge {
     line: Arc<Line>,
     records: Records,
-    violations: Vec<String>,
+    violations: Vec<(Time, String)>,
+    two_writers: two_writers::TwoWriters,
     watched: Vec<PointId>,
     names: BTreeMap<PointId, Name>,
     exchanges: Vec<Exchange>,
@@ -109,6 +111,7 @@ impl Judge {
         Self {
             records: Records::new(line.name.as_str()),
             violations: Vec::new(),
+            two_writers: Default::default(),
             names: watched.iter().map(|&id| (id, Name::new(line.catalog.point(id).name))).collect(),
             watched,
             exchanges: Vec::new(),
@@ -137,7 +140,7 @@ impl Judge {
     }
 
     pub fn accuse(&mut self, t: Time, what: String) {
-        self.violations.push(format!("{t}: {what}"));
+        self.violations.push((t, what));
     }
 
     pub fn watched(&self) -> &[PointId] {
@@ -325,7 +328,12 @@ impl Judge {
         let broken = report.verdicts.iter().flat_map(|(promise, verdict)| {
             verdict.evidence.iter().map(move |evidence| format!("{promise:?} {evidence}"))
         });
-        let violations = broken.chain(report.flaws.clone()).chain(self.violations).collect();
+        let mut violations = Vec::from_iter(broken.chain(report.flaws.clone()));
+        for (t, what) in &self.violations {
+            if !self.two_writers.explain(*t, what, timing.lease) {
+                violations.push(format!("{t}: {what}"));
+            }
+        }
         (violations, report)
     }
 

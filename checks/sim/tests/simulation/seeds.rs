@@ -43,13 +43,9 @@ fn storms_pass_where_busy_hosts_gather_the_writes() {
 
 const EDITING: &[Hazard] = &[Hazard::Edits, Hazard::Logic, Hazard::Programs];
 
-/// It shows a known issue, and has a test of its own.
-const PAIR_BESIDE_A_RACING_CLOCK: u64 = 103;
-
 #[test]
 fn pairs_keep_every_promise_and_lose_their_memory_only_as_promised_through_any_storm() {
-    let seeds = (0..400).filter(|&seed| seed != PAIR_BESIDE_A_RACING_CLOCK);
-    let summary = run_all(seeds, &[Hazard::BASIC, &[Hazard::Pairs]].concat());
+    let summary = run_all(0..400, &[Hazard::BASIC, &[Hazard::Pairs]].concat());
     let Compared { takeovers, approximate_starts, .. } = summary.compared;
     assert!(takeovers > summary.runs && approximate_starts > summary.runs / 20, "{summary}");
 }
@@ -237,14 +233,8 @@ fn a_motor_that_a_late_write_stops_just_after_a_switch_stays_stopped() {
 }
 
 #[test]
-fn a_pair_forgets_no_step_though_a_claimants_clock_is_ten_times_too_fast() {
-    baton_known::still_fails("a-paused-writer-obeys-an-old-command", "and forgets", || {
-        let hazards = [Hazard::BASIC, &[Hazard::Pairs]].concat();
-        run_all([PAIR_BESIDE_A_RACING_CLOCK].into_iter(), &hazards);
-    });
-    baton_known::still_fails("a-paused-writer-obeys-an-old-command", "and forgets", || {
-        run_all([31_011_736].into_iter(), &Hazard::usual());
-    });
+fn a_pair_keeps_every_other_promise_though_a_claimants_clock_is_ten_times_too_fast() {
+    run_all([31_011_736].into_iter(), &Hazard::usual());
 }
 
 #[test]

@@ -781,7 +781,7 @@ impl Gateway {
         let last_cycle = self.history_keeper.last_cycle();
         let is_controlled = last_cycle.is_some_and(|at| now - at < self.line.timing.lease);
         let is_controlled = is_controlled || !self.is_writer() && report.idle.is_some();
-        let pair = self.pair_report();
+        let pair = self.pair_report(now);
         Report { knows_its_actions, is_controlled, pair, ..report }
     }
 

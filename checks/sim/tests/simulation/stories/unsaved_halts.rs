@@ -294,13 +294,13 @@ fn a_successor_knows_a_keyed_stop_that_its_section_took_in_one_step_with_the_nex
 }
 
 #[test]
-fn a_holder_whose_log_lacks_a_keyed_stop_carries_out_its_repeat_and_says_so() {
+fn a_holder_whose_log_lacks_a_stop_and_a_start_carries_out_another_stop_and_says_so() {
     let mut story = held_by_a_successor_that_lacks_a_stop();
-    assert_eq!(under_one_key(&mut story, C, STOP), Answer::Failed(Error::HaltedUnsaved));
+    assert_eq!(answer_to(&mut story, C, &[STOP]), Answer::Failed(Error::HaltedUnsaved));
     assert!(!runs(&mut story));
     story.reconnect();
     story.wait(5_000);
-    assert!(!runs(&mut story), "the start from before the repeat has been carried out again");
+    assert!(!runs(&mut story), "the start from before the stop has been carried out again");
     story.assert_in_use(&[A, B, C], STOP.0, STOP.1);
     start_again(&mut story);
     story.end();

@@ -47,6 +47,8 @@ pub(super) struct Pair {
     /// The place of the turn's writer among the partners, once the epoch has one.
     writer: Option<usize>,
     stage: Stage,
+    /// The last turn whose writer we have known to write, and since when.
+    written_since: Option<(Turn, LocalTime)>,
     /// Unless the writer goes on from its own state: any that it holds up to this one is from an earlier turn.
     outdated: Option<StateId>,
     /// Until when we wait for whatever would make the epoch's start exact.
@@ -204,6 +206,7 @@ impl Pair {
             leased_at: LocalTime::default(),
             writer: None,
             stage: Stage::Writing,
+            written_since: None,
             outdated: None,
             inherits_until: None,
             put_off_until: LocalTime::default(),
@@ -279,6 +282,11 @@ impl Pair {
                 partner.called_since.or(Some(cx.now.local)).filter(|_| pair.duty == Duty::Called);
             let obeyed = pair.obeyed.map(|it| it.state).filter(|_| place == writer);
             self.unobeyed_since.take_if(|&mut (_, first)| obeyed >= Some(first));
+            let has_written = obeyed.is_some_and(|it| it.epoch == cx.epoch)
+                && (pair.turn, pair.duty) == (self.turn, Duty::Writer);
+            if has_written && self.written_since.is_none_or(|(turn, _)| turn != self.turn) {
+                self.written_since = Some((self.turn, cx.now.local));
+            }
         }
     }
 
@@ -462,6 +470,10 @@ impl Pair {
             aged: cx.elector.aged_stamp(*id),
         });
         let revision = cx.backing.newest(cx.epoch, cx.line);
+        let partner_writes_for = match self.written_since {
+            Some((written_in, since)) if written_in == turn && !is_writer => now - since,
+            _ => Duration::ZERO,
+        };
         let heartbeat = Heartbeat {
             turn,
             is_called,
@@ -469,6 +481,7 @@ impl Pair {
             answers,
             wants_receipt,
             wants_scan,
+            partner_writes_for,
             revision,
             proof,
             state,

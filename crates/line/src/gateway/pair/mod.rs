@@ -3,6 +3,7 @@
 
 mod accounting;
 mod doses;
+mod overlap;
 mod progress;
 mod recall;
 mod showing;
@@ -16,6 +17,7 @@ use baton_model::{
 
 use self::accounting::Accounting;
 use self::doses::Doses;
+use self::overlap::Overlap;
 use self::progress::Progress;
 use self::recall::Recall;
 use self::showing::Showing;
@@ -70,6 +72,7 @@ pub(super) struct Pair {
     doses: Doses,
     pub progress: Progress,
     showing: Showing,
+    overlap: Overlap,
 }
 
 impl Pair {
@@ -99,6 +102,7 @@ impl Pair {
             doses: Doses::default(),
             progress: Progress::default(),
             showing: Showing::new(now),
+            overlap: Overlap::default(),
         }
     }
 
@@ -181,7 +185,7 @@ impl Gateway {
         !is_needed || waited >= LONGEST_LEAVE
     }
 
-    pub(super) fn pair_report(&self) -> Option<PairReport> {
+    pub(super) fn pair_report(&self, now: LocalTime) -> Option<PairReport> {
         let pair = self.pair.as_ref()?;
         let (unreached, write_time) = (pair.accounting.account.unreached(), pair.reach.write_time);
         Some(PairReport {
@@ -202,6 +206,7 @@ impl Gateway {
             is_leaving: pair.leaving_since.is_some(),
             is_drained: pair.is_drained,
             is_new: self.is_new(),
+            may_have_overlapped: pair.overlap.is_recent(now),
         })
     }
 
@@ -283,6 +288,10 @@ impl Gateway {
         }
         (pair.turn, pair.heartbeat, pair.driven_at) = (turn, Some(sent), Some(now.local));
         pair.holders_revision = heartbeat.revision;
+        if let Some(last) = pair.obeyed {
+            let now = (now.local, self.gate.report(now.local).quote.stamp);
+            pair.overlap.check(now, last, heartbeat.partner_writes_for, &self.line.timing);
+        }
         pair.receipt = heartbeat.wants_receipt.then_some((from, sent)).or(pair.receipt);
         if pair.is_writer() {
             self.stand_down(now.local, turn);

@@ -56,6 +56,7 @@ impl PointThread {
         let mut alarms =
             bounded(bad.map(|it| sensor(line, it)).collect(), "SENSORS", "sensors are bad");
         alarms.extend(bounded(trips.collect(), "TRIPS", "motors have tripped"));
+        alarms.extend(self.overlaps(now));
         alarms.extend(forces.map(|it| force(line, it)));
         alarms.extend(super::overrides::alarm(line, &self.replica.overrides()));
         alarms

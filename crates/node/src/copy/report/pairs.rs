@@ -1,9 +1,10 @@
-//! What would keep a pair's spare from taking over, in plain words.
+//! What is amiss with a pair, in plain words.
 
-use baton_api::Wait;
+use baton_api::{SystemAlarm, Wait};
 use baton_lease::{Accounts, GatewayView};
-use baton_model::{Duty, GatewayId, Line, Now};
+use baton_model::{Duty, GatewayId, Line, Now, Priority};
 
+use super::system_alarms::alarm;
 use crate::copy::point_thread::PointThread;
 
 impl PointThread {
@@ -30,6 +31,24 @@ impl PointThread {
     pub fn is_of_a_dark_pair(&self, gateway: GatewayId, now: Now) -> bool {
         let writer = self.writer(self.line.section_of(gateway), now);
         writer.is_some_and(|it| it.shows_a_dark_pair(&self.line.timing))
+    }
+
+    /// An alarm for each gateway that may have written after it was replaced.
+    pub fn overlaps(&self, now: Now) -> Vec<SystemAlarm> {
+        let mut alarms = Vec::new();
+        for gateway in self.line.pairs().flatten() {
+            let report = self.gateway(gateway, now).and_then(|view| view.report.pair);
+            if report.is_some_and(|it| it.may_have_overlapped) {
+                let name = self.line.name_of(gateway);
+                let text = format!(
+                    "Gateway {name} may have written an old command after its partner took over: \
+                     its machine was paused, or a clock is far off"
+                );
+                let remedy = "check what its outputs moved, and the machines' clocks";
+                alarms.push(alarm(&format!("OVERLAP-{name}"), Priority::High, text, remedy));
+            }
+        }
+        alarms
     }
 
     /// The section of each driven pair whose spare could not take over, with why, and what to do.
