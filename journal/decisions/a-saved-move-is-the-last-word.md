@@ -47,6 +47,6 @@ To let the later move only *withdraw* the earlier was the other option. It leave
 
 ## What is left
 
-A move is dropped, even toward safe, if a single gateway restarts before control has taken it. [That is still open](../bugs/a-restart-drops-a-saved-move.md).
+A move was dropped, even toward safe, if a single gateway restarted before control had taken it. [That has been fixed since](../bugs/a-restart-drops-a-saved-move.md), and any move that is dropped raises an alarm.
 After an outage of over `action_deadline_ms`, a valve that a late write has moved toward safe stays there, though a later move for more was saved. That is the deadline's purpose.
 A late write that *shuts* an output after its correction looks like a watchdog's trip, and counts as one.

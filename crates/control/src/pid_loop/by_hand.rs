@@ -1,13 +1,19 @@
 //! A client's move of a loop in manual is carried out, or else it is taken back with an alarm.
 //! `journal/bugs/a-restart-drops-a-saved-move.md` has the reasons.
 
+use std::time::Duration;
+
 use baton_model::{Mode, ROUNDING, Writer, as_shown};
 
 use super::{Downstream, LoopBlock};
 use crate::Offer;
 use crate::layout::Layout;
-use crate::scan::{Scan, Upset};
+use crate::scan::{Millis, Scan, Upset};
+use crate::split::Legs;
 use crate::state::Cell;
+
+/// No watchdog behind a pair may be quicker, and one behind a single gateway is set to about `hold_ms`.
+const QUICKEST_WATCHDOG: Duration = Duration::from_secs(2);
 
 /// What has become of a client's last move.
 #[derive(Debug)]
@@ -16,12 +22,23 @@ pub struct HandMove {
     owed: Cell<Option<f32>>,
     /// Whether it has not, and nothing has been asked of the loop since.
     is_dropped: Cell<bool>,
+    /// Whether it leads out of the safe state.
+    opens: Cell<bool>,
+    /// For so long after an order, neither a watchdog nor the gateway's safe state can have undone it.
+    unshut_for: Millis,
 }
 
 impl HandMove {
     pub fn new(layout: &mut Layout<'_>) -> Self {
-        let owed = layout.cell();
-        Self { owed, is_dropped: layout.cell() }
+        let devices = &layout.line.behind(layout.gateway).devices;
+        let watchdogs = devices.iter().filter_map(|device| device.watchdog);
+        let unshut_for = watchdogs.fold(QUICKEST_WATCHDOG.min(layout.line.timing.hold), Ord::min);
+        Self {
+            owed: layout.cell(),
+            is_dropped: layout.cell(),
+            opens: layout.cell(),
+            unshut_for: unshut_for.as_millis() as Millis,
+        }
     }
 }
 
@@ -38,9 +55,23 @@ impl LoopBlock {
         (legs.distance_from_safe(ordered) < legs.distance_from_safe(found)).then_some(ordered)
     }
 
+    /// Call this as a move is made, before the actuators are driven.
+    pub(super) fn note_opening(&self, scan: &mut Scan<'_>, legs: &Legs) {
+        scan.set(self.hand_move.opens, legs.stand_safe(scan));
+    }
+
+    /// Whether the last move leads out of the safe state, and is too young to have been carried out and undone.
+    /// Actuators that are found in that state have then yet to get it.
+    pub(super) fn is_young_opening(&self, scan: &Scan<'_>) -> bool {
+        let ordered_at = scan.get(self.ordered_at);
+        scan.get(self.hand_move.opens)
+            && scan.now.saturating_sub(ordered_at) < self.hand_move.unshut_for
+            && !self.manual_since.is_after(scan, ordered_at)
+    }
+
     /// Call this once it has computed.
     pub(super) fn judge_hand_move(&self, scan: &mut Scan<'_>, mode: Mode, upset: Upset) {
-        let HandMove { owed, is_dropped } = self.hand_move;
+        let HandMove { owed, is_dropped, .. } = self.hand_move;
         if self.target(scan) != Mode::Manual {
             scan.set(owed, None);
             scan.set(is_dropped, false);

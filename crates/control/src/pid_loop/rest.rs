@@ -36,13 +36,14 @@ impl LoopBlock {
             && mode != Mode::Tracking
             && upset.forced_to.is_none();
         let has_restarted = scan.is_new_life && !self.is_paired;
-        if upset.was_safe || has_restarted {
+        if upset.was_safe && !self.is_young_opening(scan) || has_restarted {
             scan.set(self.ordered_at, 0);
         }
         // To make it again does not prolong the wait, or a device that limits its output would be given it for ever.
         let awaits_delivery = scan.get(self.undelivered).is_some() && moved.is_none();
         let mut moved = moved;
         if is_by_hand && moved.is_some() {
+            self.note_opening(scan, legs);
             // The gateway gives up a late one, should that turn out to lead away from the safe state.
             let late = self.late_move_toward_safe(scan).map(|_| scan.now - scan.deadline());
             scan.set(self.ordered_at, scan.issued(self.manual).or(late).unwrap_or_default());
@@ -70,7 +71,8 @@ impl LoopBlock {
         }
         let ordered_at = scan.get(self.ordered_at);
         let is_in_time = ordered_at != 0 && scan.now.saturating_sub(ordered_at) < scan.deadline();
-        (is_in_time && !legs.stand_safe(scan)).then_some(ordered)
+        let may_be_stopped = legs.stand_safe(scan) && !self.is_young_opening(scan);
+        (is_in_time && !may_be_stopped).then_some(ordered)
     }
 
     /// A move of a loop that holds while those below are interrupted. No order for more may lie in wait for a device.

@@ -190,3 +190,16 @@ fn whatever_befalls_a_move_it_ends_at_its_valve_or_in_an_alarm() {
         );
     }
 }
+
+#[test]
+fn an_opening_that_finds_its_valve_still_shut_is_made_again_unless_a_watchdog_has_had_time() {
+    for (outage_s, expected) in [(1.0, (65.0, 65.0, false)), (2.0, (0.0, 0.0, true))] {
+        let mut rig = by_hand("0");
+        rig.set("T-C.MAN", 0.0);
+        rig.run(3.0);
+        order_while_it_is_lost(&mut rig, 65.0);
+        rig.run(outage_s);
+        after_its_return_at(&mut rig, 0.0);
+        assert_eq!(outcome(&mut rig), expected);
+    }
+}

@@ -105,7 +105,9 @@ impl Loop {
     /// The points that control computes or replies to.
     pub fn kept_points(&self) -> impl Iterator<Item = PointId> {
         let it = self.points;
-        [it.mode, it.output, it.working_setpoint, it.actual_mode].into_iter().chain(it.held)
+        [it.mode, it.manual, it.output, it.working_setpoint, it.actual_mode]
+            .into_iter()
+            .chain(it.held)
     }
 }
 

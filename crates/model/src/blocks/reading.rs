@@ -201,7 +201,7 @@ impl Line {
     fn cascade(&self, at: usize) -> Described {
         let (mut points, mut readings, mut next) = (Vec::new(), Vec::new(), &self.loops[at]);
         let id = loop {
-            points.extend(next.kept_points().chain(next.settings()).chain([next.points.manual]));
+            points.extend(next.kept_points().chain(next.settings()));
             readings.extend(values(next.inputs()));
             let tracking = next.tracking.iter().flat_map(|it| &it.when);
             readings.extend(tests(tracking, Purpose::Interlock));
