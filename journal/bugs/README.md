@@ -917,6 +917,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A bridge delivers a corrected order](a-bridge-delivers-a-corrected-order.md)
 - [A program that faulted was rolled out to every line](a-faulting-program-passes-the-first-line.md)
 - [A missed start passes an unsaved interlock](a-missed-start-passes-an-unsaved-interlock.md) (open)
+- [What an override leaves behind](what-an-override-leaves-behind.md)
 - [A holder that is cut off repeats a stop](a-cut-off-holder-repeats-a-stop.md)
 - [A force that a token had ended returned](a-force-that-a-token-ended-returns.md)
 - [A plan takes an unheard batch for none](a-plan-takes-an-unheard-batch-for-none.md)

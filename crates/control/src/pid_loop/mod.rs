@@ -13,7 +13,7 @@ mod rest;
 mod setpoint;
 mod stance;
 
-use baton_model::{LoopPoints, Mode, Remote, Target};
+use baton_model::{LogPosition, LoopPoints, Mode, OverrideId, Remote, Target};
 
 use self::blind::Above;
 use self::by_hand::HandMove;
@@ -191,6 +191,7 @@ impl LoopBlock {
 
     /// A mode is a setting like any other, until the loop has latched. To leave manual is then an order.
     pub fn take_orders(&self, scan: &mut Scan<'_>) {
+        self.refuse_a_survivors_old_release(scan);
         self.take_manual_mode(scan);
         if self.may_have_lost_its_latch(scan) && scan.order(self.target_mode, 0) != Order::Timely {
             scan.reply(self.target_mode, Mode::Manual.value());
@@ -229,6 +230,18 @@ impl LoopBlock {
             deadband,
         }));
         self.inner().into_iter().for_each(|inner| inner.show(state, shown));
+    }
+
+    /// A survivor's write that control never took may be saved days later, when that copy returns. It must not set a
+    /// loop going then, with nobody at hand.
+    fn refuse_a_survivors_old_release(&self, scan: &mut Scan<'_>) {
+        let Some(write) = scan.write(self.target_mode) else { return };
+        let (position, origin) = write.turn;
+        let is_from_a_table = origin != OverrideId::default() && position != LogPosition::UNSAVED;
+        let was_manual = Mode::of(self.target_mode.value(scan.before)) == Mode::Manual;
+        if is_from_a_table && was_manual && write.issued.is_none() {
+            scan.put_back(self.target_mode);
+        }
     }
 
     /// A loop that was not in manual obeys `.MAN` only from the write that puts it there, even if that has gone ahead.

@@ -105,3 +105,18 @@ fn a_reseed_moves_nothing() {
     rig.set(FOLLOWED, 0.0);
     assert_eq!(soon(&mut rig, "T-V"), 0.0);
 }
+
+#[test]
+fn a_mode_that_only_a_dead_survivor_had_puts_a_loop_in_manual_but_takes_none_out() {
+    for (from, to) in [(0.0, 1.0), (1.0, 0.0)] {
+        let mut rig = Rig::new();
+        rig.set("R01-FIC101.MODE", from);
+        rig.run(10.0);
+        rig.merge("R01-FIC101.MODE", to);
+        rig.run(0.1);
+        assert_eq!(["MODE", "ACTUAL"].map(|it| rig.get(&format!("R01-FIC101.{it}"))), [0.0; 2]);
+        rig.set("R01-FIC101.MODE", 1.0);
+        rig.run(0.1);
+        assert_eq!(rig.get("R01-FIC101.ACTUAL"), 1.0);
+    }
+}

@@ -56,7 +56,7 @@ pub struct Note {
 pub struct Replacement {
     /// The version that it gave.
     pub version: Version,
-    /// Each register, with its value before, if it had been written, and after. Those that changed come first.
+    /// Each register, with its listed or saved value before, if it had one, and after. Those that changed come first.
     pub values: Vec<(Register, Option<f64>, f64)>,
     /// How many more it wrote.
     pub more: usize,
@@ -228,8 +228,8 @@ impl State {
         ledger: Ledger,
     ) -> Replacement {
         let each = all.iter().map(|&(register, value)| {
-            let was = self.cell(register).filter(|it| it.version != Version::INITIAL);
-            (register, was.map(|it| it.value), value)
+            let saved = self.cell(register).filter(|it| it.version != Version::INITIAL);
+            (register, self.listed_value(register).or(saved.map(|it| it.value)), value)
         });
         let values = ledger.select(each);
         Replacement { version, more: all.len() - values.len(), values }

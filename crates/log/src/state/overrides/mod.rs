@@ -159,6 +159,14 @@ impl State {
             .filter_map(|register| Some((register, self.override_marks(register).listed?)))
     }
 
+    /// What control uses in place of a register's saved value, if that is listed.
+    pub(super) fn listed_value(&self, register: Register) -> Option<f64> {
+        if !self.was_overridden(register) {
+            return None;
+        }
+        Some(self.override_marks(register).listed?.value)
+    }
+
     pub(super) fn take_report(&mut self, report: &Report, change: &mut Change) {
         change.is_merge = true;
         let mut beaten = BTreeMap::new();

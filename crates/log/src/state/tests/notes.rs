@@ -2,13 +2,18 @@ use baton_model::{Append, BookLine};
 
 use super::*;
 
-fn noted(request: impl Into<Request>) -> Request {
+pub(super) fn noted(request: impl Into<Request>) -> Request {
     let note = Note { ledger: Ledger::Changes, unix_ms: 5, body: vec![], signatures: vec![] };
     Request { note: Some(note.into()), ..request.into() }
 }
 
 fn lines(log: &Log) -> Vec<&BookLine> {
     log.state().book(Ledger::Changes.name()).iter().flat_map(|it| it.lines()).collect()
+}
+
+pub(super) fn replacements(log: &Log) -> Vec<(Register, Option<f64>, f64)> {
+    let values = |line: &BookLine| postcard::from_bytes::<Replacement>(&line.body).unwrap().values;
+    lines(log).into_iter().flat_map(values).collect()
 }
 
 #[test]
@@ -18,11 +23,7 @@ fn a_write_is_recorded_with_the_values_that_it_replaced_and_not_if_it_is_refused
     for request in [keyed("k", 1.0), keyed("l", 2.0), keyed("k", 1.0), refused] {
         log.apply(noted(request));
     }
-    let values = |line: &BookLine| postcard::from_bytes::<Replacement>(&line.body).unwrap().values;
-    assert_eq!(
-        Vec::from_iter(lines(&log).into_iter().flat_map(values)),
-        [(X, None, 1.0), (X, Some(1.0), 2.0)]
-    );
+    assert_eq!(replacements(&log), [(X, None, 1.0), (X, Some(1.0), 2.0)]);
 }
 
 #[test]

@@ -268,3 +268,17 @@ fn control_lifts_a_stop_only_for_a_later_write_and_ends_on_what_every_copy_shows
     }
     assert!(lifts > 20, "only {lifts} stops were lifted");
 }
+
+#[test]
+fn the_record_of_a_write_that_lifts_a_listed_stop_has_the_stop_as_its_old_value() {
+    let mut log = running();
+    let stop = log.made(1, 1, STOPPED, OverrideKind::Stop);
+    log.apply(write(&[(X, 2.0)], &[]));
+    log.report(of_x(stop));
+    assert_eq!(log.shown(), (2.0, Some(STOPPED)));
+
+    for value in [2.0, 3.0] {
+        log.apply(notes::noted(write(&[(X, value)], &[])));
+    }
+    assert_eq!(notes::replacements(&log), [(X, Some(STOPPED), 2.0), (X, Some(2.0), 3.0)]);
+}
