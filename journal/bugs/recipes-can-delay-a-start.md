@@ -13,3 +13,5 @@ That test rests on its draws, so a change of traffic may move it. It needs a sto
 **Tried.** Two ways to [send fewer recipes twice](a-recipe-can-travel-twice.md), in case those crowd out the recovery. With a writer that turns to no further copy, seed 349 still takes 2.013 s. With a holder that fetches later, it takes 2.103.
 
 The draws have moved twice since. After the second time, one run in about 17,000 was late, by 0.19 s, and the test now has that one. So it is rarer than it was, for no traced reason.
+
+One more byte in each command then moved that run too, so the bug has no failing test. Nothing was done that would fix it. Its losses could not be placed by hand, since what the start waits for has not been traced.
