@@ -123,6 +123,7 @@ impl LoopBlock {
         let is_fed =
             matches!(config.remote, Some(Remote::Master { .. })) || !config.rivals.is_empty();
         let has_legs = matches!(config.target, Target::Legs(_));
+        let ends_a_cascade = has_legs && config.remote.is_some();
         Self {
             number,
             points: config.points,
@@ -163,11 +164,7 @@ impl LoopBlock {
             in_reach: Timer::new(layout),
             hand_move: HandMove::new(layout),
             may_rest: if has_legs { Cell::ABSENT } else { layout.cell() },
-            is_astir: if has_legs && config.remote.is_some() {
-                layout.cell()
-            } else {
-                Cell::ABSENT
-            },
+            is_astir: if ends_a_cascade { layout.cell() } else { Cell::ABSENT },
             downstream: match &config.target {
                 Target::Legs(legs) => Downstream::Legs(Legs::new(layout, legs)),
                 Target::Inner(at) => Downstream::Inner(Box::new(Self::new(layout, *at))),
