@@ -469,11 +469,6 @@ impl Pair {
             sending: None,
             aged: cx.elector.aged_stamp(*id),
         });
-        let revision = cx.backing.newest(cx.epoch, cx.line);
-        let partner_writes_for = match self.written_since {
-            Some((written_in, since)) if written_in == turn && !is_writer => now - since,
-            _ => Duration::ZERO,
-        };
         let heartbeat = Heartbeat {
             turn,
             is_called,
@@ -481,12 +476,20 @@ impl Pair {
             answers,
             wants_receipt,
             wants_scan,
-            partner_writes_for,
-            revision,
+            partner_writes_for: self.partner_writes_for(now, place),
+            revision: cx.backing.newest(cx.epoch, cx.line),
             proof,
             state,
         };
         Some(Message::Heartbeat(heartbeat.into()))
+    }
+
+    /// For how long the other gateway is known to have been writing in this turn.
+    fn partner_writes_for(&self, now: LocalTime, place: usize) -> Duration {
+        match self.written_since {
+            Some((turn, since)) if turn == self.turn && self.writer != Some(place) => now - since,
+            _ => Duration::ZERO,
+        }
     }
 
     fn schedule(&mut self, cx: &Context<'_>) {
