@@ -133,6 +133,11 @@ function motorState(live, motor) {
   return h("span.motor", value(live, stateOf(motor), { showsUnit: false, before: lamp }));
 }
 
+function interlock({ condition, text, delay_s, state }, quality) {
+  const when = delay_s > 0 ? `${condition} for ${delay_s} s` : condition;
+  return h(".interlock", h(state === "clear" ? "span.muted" : "b", state), " ", flag(quality), " ", text ? `${text} (${when})` : when);
+}
+
 function motorPlate(line, live, motor, alarms) {
   const allowed = onlyFor("operator");
   const give = (label, { point }, value) => (sight) => {
@@ -148,7 +153,7 @@ function motorPlate(line, live, motor, alarms) {
       : guarded(line, `${motor.name} ${label}`, label, act, attributes, () => see(line, motor.command.point, live));
   };
   const onclick = () => give("Reset", motor.trip, 0)(see(line, motor.trip.point, live));
-  const { first_out, blocked_by, blocked_by_is_stale, bypassed = [], quality } = motor.causes();
+  const { first_out, blocked_by, blocked_by_is_stale, bypassed = [], interlocks = [], quality } = motor.causes();
   const doubt = flag(blocked_by_is_stale ? "stale" : quality);
   const reset = first_out && h("button", { ...allowed, onclick }, "Reset");
   return panel(
@@ -162,6 +167,7 @@ function motorPlate(line, live, motor, alarms) {
       h(".row.modes", h("label", "Blocked by"), h("span", blocked_by.join(", ") || "–", " ", doubt)),
       bypassed.length > 0 && h(".row.modes", h("label", "Bypassed"), h("span", bypassed.join(", "))),
       ownerRow(motor),
+      interlocks.length > 0 && h(".row.modes", h("label", "Interlocks"), h("div", interlocks.map((it) => interlock(it, quality)))),
       h("p.muted", "After a trip it needs a reset, and then a new command."),
     ),
     alarms,

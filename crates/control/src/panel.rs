@@ -117,6 +117,21 @@ pub struct MotorPlate<'a> {
     pub blocked_by_is_stale: bool,
     /// Those that are bypassed, and so block nothing.
     pub bypassed: Vec<&'a str>,
+    /// Every one of its interlocks, whether or not it holds.
+    pub interlocks: Vec<InterlockRow<'a>>,
+}
+
+/// One interlock on a faceplate.
+#[derive(Clone, Debug, PartialEq, Serialize, ToSchema)]
+pub struct InterlockRow<'a> {
+    /// Its condition, as in the line's file.
+    pub condition: &'a str,
+    /// What that means, if the file says.
+    pub text: Option<&'a str>,
+    /// For how many seconds it must hold before it trips the motor.
+    pub delay_s: f64,
+    /// `clear`, `holds`, `bypassed`, or `unknown` while a point that it reads is bad or stale.
+    pub state: &'static str,
 }
 
 /// A row of the alarm list.
@@ -197,8 +212,23 @@ impl<'a, R: Source> Panel<'a, R> {
         let obstacles = heeded.into_iter().filter(|(condition, adverse)| {
             condition.value(current).is_none_or(|it| condition.holds(it) == *adverse)
         });
+        let row = |condition: &'a Condition| InterlockRow {
+            condition: &condition.text,
+            text: condition.meaning.as_deref(),
+            delay_s: condition.delay.as_secs_f64(),
+            state: if self.read.is_bypassed(&motor.name, condition) {
+                "bypassed"
+            } else {
+                match condition.value(current) {
+                    Some(value) if condition.holds(value) => "holds",
+                    Some(_) => "clear",
+                    None => "unknown",
+                }
+            },
+        };
         MotorPlate {
             name: &motor.name,
+            interlocks: motor.interlocks.iter().map(row).collect(),
             command: self.field(motor.command),
             commanded: Command::of(self.setting(motor.command)),
             state: self.value(motor.state).and_then(MotorState::of),
@@ -292,9 +322,9 @@ pub(crate) fn in_words(motor: &Motor, trip: Trip) -> Cow<'_, str> {
     let interlock = trip.interlock().and_then(|at| motor.interlocks.get(at));
     let words = match (trip, interlock) {
         (Trip::BadReading(_), Some(interlock)) => {
-            return format!("a bad reading in the interlock {}", interlock.text).into();
+            return format!("a bad reading in the interlock {}", interlock.in_words()).into();
         }
-        (_, Some(interlock)) => &interlock.text,
+        (_, Some(interlock)) => return interlock.in_words(),
         (Trip::SafeState, _) => "stopped by the safe state",
         (Trip::FoundStopped, _) => "found stopped when its device came back",
         (Trip::NotRunning, _) => "not confirmed running",

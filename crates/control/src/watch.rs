@@ -168,41 +168,74 @@ impl Watch {
 /// Conditions, any one of which is an obstacle.
 #[derive(Debug)]
 pub struct Guards {
-    watches: Vec<(Watch, ForceKey)>,
+    guards: Vec<Guard>,
     /// Whether a condition is an obstacle when it holds, or when it does not.
     adverse: bool,
+}
+
+#[derive(Debug)]
+struct Guard {
+    watch: Watch,
+    key: ForceKey,
+    /// For how long it must hold, if that is not at once, and for how long it has.
+    delay: Option<(f64, Timer)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Clear,
+    /// Nothing may start, and nothing need stop yet.
     Unknown,
     /// The position of the first condition that is an obstacle.
     Obstacle(usize),
 }
 
+impl Guard {
+    fn new(layout: &mut Layout<'_>, block: &str, condition: &Condition) -> Self {
+        let (watch, key) =
+            (Watch::new(layout, condition), ForceKey::of_interlock(block, condition));
+        layout.interlocks.push(key);
+        let _named = layout.name(Scope::Condition(condition));
+        let delay_s = condition.delay.as_secs_f64();
+        Self { watch, key, delay: (delay_s > 0.0).then(|| (delay_s, Timer::new(layout))) }
+    }
+
+    /// Whether it is an obstacle, if that is known. It is not known of one that holds until its delay is over.
+    fn check(&self, scan: &mut Scan<'_>, adverse: bool, since: Option<Turn>) -> Option<bool> {
+        let is_obstacle = self.watch.check(scan, 0.0, adverse).map(|holds| holds == adverse);
+        let Some((delay_s, timer)) = self.delay else {
+            let has_held = since.is_some_and(|since| self.watch.test.has_held(scan, since));
+            return if has_held { Some(true) } else { is_obstacle };
+        };
+        // A reading in doubt neither starts the time nor starts it again.
+        let holds = self.watch.test.holds(scan);
+        let is_timing = holds.unwrap_or(timer.since(&scan.next.state).is_some());
+        let is_over = timer.has_lasted(scan, is_timing, delay_s);
+        if holds == Some(true) && !is_over { None } else { is_obstacle }
+    }
+}
+
 impl Guards {
     pub fn is_empty(&self) -> bool {
-        self.watches.is_empty()
+        self.guards.is_empty()
     }
 
     pub fn interlocks(layout: &mut Layout<'_>, block: &str, conditions: &[Condition]) -> Self {
-        let guards = Self { adverse: true, ..Self::permissives(layout, block, conditions) };
-        guards.watches.iter().for_each(|it| it.0.test.watch_each_write(layout));
-        guards
+        let all = Self { adverse: true, ..Self::permissives(layout, block, conditions) };
+        for guard in &all.guards {
+            guard.watch.test.watch_each_write(layout);
+        }
+        all
     }
 
     pub fn permissives(layout: &mut Layout<'_>, block: &str, conditions: &[Condition]) -> Self {
-        let keys = conditions.iter().map(|condition| ForceKey::of_interlock(block, condition));
-        layout.interlocks.extend(keys.clone());
-        let watches = conditions.iter().map(|condition| Watch::new(layout, condition));
-        Self { watches: watches.zip(keys).collect(), adverse: false }
+        let guards = conditions.iter().map(|condition| Guard::new(layout, block, condition));
+        Self { guards: guards.collect(), adverse: false }
     }
 
     /// Whether the condition at this position cannot be judged.
     pub fn lacks_a_value(&self, scan: &Scan<'_>, position: usize) -> bool {
-        let (watch, _) = &self.watches[position];
-        watch.test.value(scan).is_none()
+        self.guards[position].watch.test.value(scan).is_none()
     }
 
     /// An interlock that a write has set counts for this step, even if the next has cleared it. A blank state cannot
@@ -213,15 +246,12 @@ impl Guards {
 
     /// The same, but only for the writes from this turn on.
     pub fn check_since(&self, scan: &mut Scan<'_>, since: Option<Turn>) -> Verdict {
-        let since = since.filter(|_| self.adverse);
+        let since = if self.adverse { since } else { None };
         let mut verdict = Verdict::Clear;
-        for (position, (watch, key)) in self.watches.iter().enumerate().rev() {
-            match watch.check(scan, 0.0, self.adverse) {
-                _ if scan.bypassed.contains(key) => {}
-                Some(holds) if holds == self.adverse => verdict = Verdict::Obstacle(position),
-                _ if since.is_some_and(|it| watch.test.has_held(scan, it)) => {
-                    verdict = Verdict::Obstacle(position)
-                }
+        for (position, guard) in self.guards.iter().enumerate().rev() {
+            match guard.check(scan, self.adverse, since) {
+                _ if scan.bypassed.contains(&guard.key) => {}
+                Some(true) => verdict = Verdict::Obstacle(position),
                 None if verdict == Verdict::Clear => verdict = Verdict::Unknown,
                 _ => {}
             }

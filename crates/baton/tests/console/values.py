@@ -52,6 +52,16 @@ def unread_permissive(plant, page):
     expect(row).to_have_text("Blocked by–")
 
 
+def listed_interlocks(plant, page):
+    go(page, "line-01/loops/T-PUMP")
+    rows, seal = page.locator(".interlock"), "No <b>seal</b> water (SEAL < 5 for 3600 s)"
+    expect(rows).to_have_text(["clear U-LT > 99", f"clear {seal}"])
+    plant.call("/v1/write", {"points": {"T-SEAL": 1}})
+    expect(rows).to_have_text(["clear U-LT > 99", f"holds {seal}"])
+    plant.kill("g2")
+    expect(rows.first).to_contain_text("unknown")
+
+
 def unknown_journal(plant, page):
     go(page, "line-01/loops/T-TIC")
     expect(page.locator(".detail .mode")).to_be_visible()

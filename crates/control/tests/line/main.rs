@@ -13,6 +13,7 @@ mod expressions;
 mod floods;
 mod forces;
 mod generated;
+mod interlocks;
 mod interruptions;
 mod loops;
 mod memory;

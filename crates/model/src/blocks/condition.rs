@@ -1,5 +1,9 @@
 //! The tests that permissives, interlocks and alarms are made of.
 
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Duration;
+
 use serde::Serialize;
 
 use crate::{Formula, PointId};
@@ -18,6 +22,12 @@ pub struct Condition {
     /// As the file has it, to show to an operator.
     #[serde(skip)]
     pub text: Box<str>,
+    /// For how long an interlock must hold before it stops anything.
+    #[serde(skip_serializing_if = "Duration::is_zero")]
+    pub delay: Duration,
+    /// What an interlock means, in the file's words.
+    #[serde(skip)]
+    pub meaning: Option<Arc<str>>,
 }
 
 /// How a [`Condition`] compares.
@@ -38,6 +48,24 @@ pub enum Comparison {
 }
 
 impl Condition {
+    /// One that compares a point with a number, at once.
+    pub fn new(point: PointId, comparison: Comparison, limit: f64, text: &str) -> Self {
+        let (formula, delay, meaning) = Default::default();
+        Self { point, formula, comparison, limit, text: text.into(), delay, meaning }
+    }
+
+    /// All that the file says of it, such as `No seal water (FLOW < 5 for 3 s)`.
+    pub fn in_words(&self) -> Cow<'_, str> {
+        let mut words = Cow::from(&*self.text);
+        if !self.delay.is_zero() {
+            words = format!("{words} for {} s", self.delay.as_secs_f64()).into();
+        }
+        match &self.meaning {
+            Some(meaning) => format!("{meaning} ({words})").into(),
+            None => words,
+        }
+    }
+
     /// Every point that it reads.
     pub fn points(&self) -> &[PointId] {
         self.formula.as_ref().map_or(std::slice::from_ref(&self.point), |it| &it.inputs)

@@ -102,7 +102,7 @@ impl Resolver<'_> {
             fails_open: table.fails_open,
             auto: table.auto.as_ref().map(|auto| self.on_off(auto)).transpose()?,
             permissives: self.conditions(&table.permissives)?,
-            interlocks: self.conditions(&table.interlocks)?,
+            interlocks: self.interlocks(&table.interlocks)?,
             confirmation: table
                 .confirm
                 .as_ref()
@@ -177,7 +177,7 @@ impl Resolver<'_> {
             "only an actuator that takes actions has interlocks of its own",
             "put them on its motor, or give its loop `track`"
         );
-        let interlocks = self.conditions(&table.interlocks)?;
+        let interlocks = self.interlocks(&table.interlocks)?;
         for name in Pattern::parse(&table.name)?.names() {
             let id = self.line.actuator_named(&self.unit.tag(name)).expect("it was declared");
             self.line.actuators[id.index()].interlocks = interlocks.clone();

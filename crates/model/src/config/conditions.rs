@@ -1,5 +1,7 @@
 //! Conditions: a point or an expression that is compared with a number, or any expression that is true or false.
 
+use std::time::Duration;
+
 use baton_logic::{Expression, Scalar};
 use toml::Spanned;
 
@@ -55,13 +57,33 @@ impl Resolver<'_> {
         texts.iter().map(|text| self.condition(text)).collect()
     }
 
+    pub fn interlocks(&mut self, tables: &[Spanned<file::Interlock>]) -> Checked<Vec<Condition>> {
+        let mut all: Vec<Condition> = Vec::new();
+        for table in tables {
+            let file::Interlock(file::InterlockTable { when, delay_s, text }) = table.get_ref();
+            let delay = Duration::from_secs_f64(delay_s.map_or(0.0, |seconds| seconds.0));
+            // A bypass, a first-out and a revision know an interlock by its condition.
+            require!(
+                all.iter().all(|other| *other.text != **when || other.delay == delay),
+                table,
+                "`{when}` is an interlock twice, with two delays",
+                "keep the shorter"
+            );
+            let meaning =
+                text.as_ref().map(|text| text.0.clone()).filter(|it| !it.trim().is_empty());
+            let condition = self.condition(&Spanned::new(table.span(), when.clone()))?;
+            all.push(Condition { delay, meaning, ..condition });
+        }
+        Ok(all)
+    }
+
     pub fn condition(&mut self, text: &file::Condition) -> Checked<Condition> {
-        let shown = text.get_ref().as_str().into();
+        let shown = text.get_ref();
         let (formula, comparison, limit) = match Threshold::of(self.unit, &self.line.catalog, text)?
         {
             Some(Threshold { watched: Watched::Point(point), comparison, limit }) => {
                 self.need(point);
-                return Ok(Condition { point, formula: None, comparison, limit, text: shown });
+                return Ok(Condition::new(point, comparison, limit, shown));
             }
             Some(Threshold { watched: Watched::Expression(part), comparison, limit }) => {
                 let part = Spanned::new(text.span(), part.to_owned());
@@ -75,8 +97,8 @@ impl Resolver<'_> {
             "`{text}` names no point",
             "name one, as in \"TT201 > 95\""
         );
-        let point = formula.inputs[0];
-        Ok(Condition { point, formula: Some(formula.into()), comparison, limit, text: shown })
+        let plain = Condition::new(formula.inputs[0], comparison, limit, shown);
+        Ok(Condition { formula: Some(formula.into()), ..plain })
     }
 
     /// Compiles an expression, and finds its points as the unit would name them.

@@ -111,6 +111,15 @@ impl Candidate<'_> {
                     ),
                 ));
             }
+            if !condition.delay.is_zero() {
+                return Err(Mistake::at(
+                    self.name,
+                    format!(
+                        "the interlock `{text}` of {block} has a delay, so a write of {tag} would not stop it at once"
+                    ),
+                    format!("remove `delay_s`. {otherwise}"),
+                ));
+            }
             if (condition.comparison, condition.limit) != (first.comparison, first.limit) {
                 return Err(Mistake::at(
                     self.name,

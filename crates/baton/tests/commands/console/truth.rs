@@ -39,6 +39,13 @@ fn a_faceplate_names_a_permissive_whose_sensor_is_behind_a_dead_gateway() {
 }
 
 #[test]
+fn a_faceplate_lists_each_interlock_with_its_delay_and_text_before_it_acts() {
+    let unit = "points = [{ name = 'SEAL', span = [0, 9], initial = 9, stops = false }]
+motors = [{ actuator = 'PUMP', interlocks = ['U-LT > 99', { when = 'SEAL < 5', delay_s = 3600, text = 'No <b>seal</b> water' }] }]";
+    beside_another_gateway("listed_interlocks", unit, "LT");
+}
+
+#[test]
 fn a_trip_by_a_lost_sensor_an_expressions_alarm_and_a_write_are_told_in_words_and_units() {
     let unit = "points = [{ name = 'DOSE', unit = 'kg', span = [0, 99], initial = 0 }]
 sensors = [{ name = 'PT', span = [0, 10], simulate = { start = 1 } }]

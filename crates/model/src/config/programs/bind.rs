@@ -187,12 +187,12 @@ pub fn alarm(
         ["ACTIVE", "ACKED", "SHELVE", "SHELVED", "TAKEN"]
             .map(|it| own(line, &format!("{name}.{it}")));
     let sign = if comparison == Comparison::Above { ">" } else { "!=" };
-    let when = format!("{} {sign} {limit}", line.catalog.point(point).name).into();
+    let when = format!("{} {sign} {limit}", line.catalog.point(point).name);
     Alarm {
         text,
         priority: Priority::High,
         gateway,
-        when: Condition { point, formula: None, comparison, limit, text: when },
+        when: Condition::new(point, comparison, limit, &when),
         limit: None,
         deadband: Default::default(),
         on_delay_s: Default::default(),

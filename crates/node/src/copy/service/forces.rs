@@ -34,7 +34,7 @@ impl Service {
 
     /// What can be bypassed.
     pub fn interlocks(&self) -> Interlocks {
-        let each = self.line().interlocks().map(|(name, it)| (name, it.text.to_string()));
+        let each = self.line().interlocks().map(|(name, it)| (name, it.in_words().into_owned()));
         Interlocks { interlocks: each.collect() }
     }
 
