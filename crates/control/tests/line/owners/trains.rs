@@ -218,3 +218,20 @@ fn whatever_is_wider_or_could_mix_two_batches_is_refused_with_its_edit() {
         assert!(refusal.contains(words), "{to}: {refusal}");
     }
 }
+
+#[test]
+fn two_units_that_only_have_recipes_overlap_their_batches_in_one_train() {
+    let trains = "[[unit]]
+        name = 'TRAIN{1..2}'
+        gateways = ['g1']
+        uses = ['F', 'T']
+        recipes = [{ name = 'R', steps = [
+            { name = 'CHARGE', phase = 'F.FILL', with = { Span = 'T#2s' } }, { name = 'THIN', phase = 'T.FILL', with = { Span = 'T#6s' } },
+        ] }]";
+    let mut rig = Rig::of(try_parse(&[PLANT, trains].concat(), &[("k.st", PHASES)]).unwrap());
+    rig.set_together(&[("TRAIN1-R.START", 1.0), ("TRAIN2-R.START", 1.0)], 0.0);
+    rig.run(3.5);
+    assert_eq!((rig.output("F-FEED"), rig.output("T-FEED")), (100.0, 100.0));
+    rig.run(15.0);
+    assert_eq!(["TRAIN1-BATCH", "TRAIN2-BATCH"].map(|it| state_of(&rig, it)), [Complete; 2]);
+}

@@ -3,6 +3,7 @@
 
 use std::fmt::Write;
 
+use baton_control::batch::Correction;
 use baton_model::BatchState::*;
 use fastrand::Rng;
 
@@ -61,6 +62,8 @@ struct Maker {
     /// In its present batch: for how many cycles each valve has had its mark, and whether a blackout has touched that.
     fed: BTreeMap<String, u32>,
     is_disturbed: bool,
+    /// Whether an operator has asked to correct it.
+    is_corrected: bool,
     state: BatchState,
     completed: u32,
 }
@@ -153,12 +156,60 @@ impl Story {
 
     /// Whether some of its product is in a vessel: a step there has begun, and one is not complete.
     fn occupies(&self, maker: &Maker, vessel: &str) -> bool {
+        if maker.is_corrected {
+            return maker.state.is_active() && self.has_on_record(maker, vessel);
+        }
         let steps = maker.steps.iter().zip(self.states_of_steps(maker));
         let there = steps.filter(|(step, _)| step.vessel == vessel || maker.name == vessel);
         let states = Vec::from_iter(there.map(|(_, state)| state));
         maker.state.is_active()
             && states.iter().any(|&state| !matches!(state, Idle | Starting))
             && states.iter().any(|&state| state != Complete)
+    }
+
+    /// Whether its record has a step in a vessel, and no release of that since.
+    fn has_on_record(&self, maker: &Maker, vessel: &str) -> bool {
+        let book = &self.rig.books[&format!("batch/{}", maker.name)];
+        for entry in book.iter().rev().filter_map(Entry::of) {
+            match entry {
+                Entry::Step { phase, .. } if maker.name == vessel || phase.starts_with(vessel) => {
+                    return true;
+                }
+                Entry::Released { unit } if unit == vessel => return false,
+                Entry::Begun { .. } => return false,
+                _ => {}
+            }
+        }
+        false
+    }
+
+    /// Holds a batch, and asks to skip or repeat any step, or to run a phase by hand in any vessel.
+    fn correct(&mut self, number: usize) {
+        let unit = MAKERS[number];
+        self.rig.set(&format!("{unit}-BATCH.HOLD"), self.rig.get(&format!("{unit}-BATCH.NUMBER")));
+        self.run(3);
+        let maker = &mut self.makers[number];
+        if maker.state != Held {
+            return;
+        }
+        (maker.is_corrected, maker.is_disturbed) = (true, true);
+        let step = format!("S{}", self.dice.usize(..maker.steps.len()));
+        let phase = format!("{}.FILL", self.dice.choice(["U", "V"]).unwrap());
+        let correction = match self.dice.u8(..4) {
+            0 => Correction::Skip(step),
+            1 => Correction::Run { phase, inputs: vec![("Mark".into(), maker.mark.into())] },
+            _ => Correction::Repeat(step),
+        };
+        writeln!(self.log, "{unit} is to {}", correction.words()).unwrap();
+        self.rig.ask_for(unit, correction);
+        self.run(3);
+        let mut last = record_of(&self.rig, unit).into_iter().rev().take(2);
+        if last
+            .any(|it| matches!(it.1, Entry::Corrected { correction: Correction::Run { .. }, .. }))
+        {
+            self.rig.order_the_run(unit);
+            self.run(3);
+        }
     }
 
     fn run(&mut self, cycles: u32) {
@@ -232,7 +283,7 @@ impl Story {
             }
             resume_in(rig, unit);
         } else if !maker.state.is_active() {
-            (maker.fed, maker.is_disturbed) = Default::default();
+            (maker.fed, maker.is_disturbed, maker.is_corrected) = Default::default();
             rig.set(&format!("{unit}-R.START"), rig.get(&format!("{unit}-BATCH.NUMBER")) + 1.0);
         }
     }
@@ -264,11 +315,15 @@ impl Story {
     }
 }
 
-/// Gives how many batches were complete, and how often a step has waited.
-fn tell(seed: u64) -> [usize; 2] {
+/// Gives how many batches were complete, how often a step has waited, and how many corrections were made.
+fn tell(seed: u64, has_corrections: bool) -> [usize; 3] {
     let mut story = Story::new(seed);
     for _ in 0..60 {
         story.act();
+        if has_corrections && story.dice.bool() {
+            let number = story.dice.usize(..MAKERS.len());
+            story.correct(number);
+        }
     }
     // No batch waits for ever, so all end once no other is started.
     for _ in 0..80 {
@@ -281,19 +336,31 @@ fn tell(seed: u64) -> [usize; 2] {
         story.run(2);
     }
     story.check(story.makers.iter().all(|it| !it.state.is_active()), || "some never end".into());
-    let lines = MAKERS.into_iter().flat_map(|unit| record_of(&story.rig, unit));
-    let waits = lines.filter(|(_, entry)| matches!(entry, Entry::Waiting { .. })).count();
-    [story.makers.iter().map(|it| it.completed as usize).sum(), waits]
+    let lines = Vec::from_iter(MAKERS.into_iter().flat_map(|unit| record_of(&story.rig, unit)));
+    let waits = lines.iter().filter(|it| matches!(it.1, Entry::Waiting { .. })).count();
+    let corrections = lines.iter().filter(|it| matches!(it.1, Entry::Corrected { .. })).count();
+    [story.makers.iter().map(|it| it.completed as usize).sum(), waits, corrections]
+}
+
+/// Each of those counts must be so much for a story, on average.
+fn tell_all(seeds: u64, has_corrections: bool, least: [usize; 3]) {
+    let (seeds, mut totals) = (crate::rig::seeds(seeds), [0; 3]);
+    for seed in seeds.clone() {
+        let counts = tell(seed, has_corrections);
+        totals = std::array::from_fn(|at| totals[at] + counts[at]);
+    }
+    println!("complete batches, waits and corrections: {totals:?}");
+    let count = seeds.count();
+    let is_enough = totals.iter().zip(least).all(|(&total, least)| total >= least * count);
+    assert!(count < 30 || is_enough, "hardly any was judged");
 }
 
 #[test]
 fn a_vessel_has_one_batch_at_a_time_and_every_batch_gets_its_own_amounts_and_ends() {
-    let (seeds, mut batches, mut waits) = (crate::rig::seeds(60), 0, 0);
-    for seed in seeds.clone() {
-        let [complete, waited] = tell(seed);
-        (batches, waits) = (batches + complete, waits + waited);
-    }
-    println!("{batches} complete batches, {waits} waits");
-    let count = seeds.count();
-    assert!(count < 50 || batches >= 3 * count && waits >= count, "hardly any was judged");
+    tell_all(60, false, [3, 1, 0]);
+}
+
+#[test]
+fn no_correction_brings_two_batches_into_a_vessel_or_keeps_one_from_ending() {
+    tell_all(40, true, [1, 1, 1]);
 }
