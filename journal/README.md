@@ -151,6 +151,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Structured Text runs as it does elsewhere, or is refused](decisions/as-it-runs-elsewhere.md): where other systems disagree, Baton does not guess. *Current.*
 - [Retained variables](decisions/retained-variables.md): they are saved as a phase's checkpoint is. *Current.*
 - [Only work moves equipment](decisions/only-work-moves-equipment.md): `check` refuses logic for `Held` and `Restarting`, and a hold's phase only borrows. *Current.*
+- [An interlock can wait](decisions/an-interlock-can-wait.md): its delay always runs, and it blocks a start from its first moment. *Current.*
+- [A library of phases](decisions/a-library-of-phases.md): a file that a plant copies, and `bind` in place of a program for each feed. *Current.*
 - [A recipe spans units](decisions/a-recipe-spans-units.md): each batch has its own copy of the phases that it can run, and takes units by the banker's rule. *Current.*
 - [A dose is counted again as it was fed](decisions/a-dose-is-counted-again-as-it-was-fed.md): each feed has its own share of an answer, and a count that a shut feed stops goes by the readings of its last feeding. *Current.*
 - [Plain rules for foreign code](decisions/plain-rules-for-foreign-code.md): when a whole number is cut, when it faults, and a file that names its system. *Current.*

@@ -122,6 +122,9 @@ fn point_for(line: &Line, backup: &Backup, name: &str, value: f64) -> Result<Poi
 /// The new line has no batch, so nothing there would end what one had set going.
 fn end_batches(line: &Line, backup: &Backup, values: &mut BTreeMap<PointId, f64>) {
     for unit in line.batch_units.iter().filter(|it| !backup.idle_units.contains(&it.name)) {
+        if unit.recipes.is_empty() && !backup.last_batches.contains_key(&unit.name) {
+            continue;
+        }
         let assigned = unit.assigned_points();
         let halts = assigned.iter().filter_map(|&it| baton_control::halt_of(line, it));
         for (point, rest) in halts.chain(line.orders_to_ignore(&assigned)) {

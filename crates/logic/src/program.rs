@@ -127,6 +127,13 @@ impl Program {
         &self.externals
     }
 
+    /// Has the external of this name stand for a tag, as `AT` does. Returns whether there is one.
+    pub fn bind(&mut self, name: &str, tag: &str) -> bool {
+        let mut externals = self.externals.iter_mut();
+        let external = externals.find(|it| it.name.to_uppercase() == name.to_uppercase());
+        external.map(|it| it.tag = Some(tag.into())).is_some()
+    }
+
     /// Its plain variables, and its globals.
     pub fn own_variables(&self) -> &[OwnVariable] {
         &self.own_variables

@@ -25,6 +25,7 @@ mod deployment;
 mod devices;
 mod doses;
 mod drain;
+mod emulsion;
 mod every_route;
 mod first_line;
 mod floods;

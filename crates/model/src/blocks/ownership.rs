@@ -231,7 +231,7 @@ impl Line {
                 phases.push(Owner { tag, unit, phase });
             }
         }
-        let [in_a_hold, in_an_abort, at_a_steps_end] = match actuator.safe {
+        let [in_a_hold, in_an_abort, mut at_a_steps_end] = match actuator.safe {
             Some(safe) if !owners.is_empty() => [
                 after(BatchState::Holding, &phases, safe),
                 after(BatchState::Aborting, &phases, safe),
@@ -246,6 +246,12 @@ impl Line {
             }
             _ => ["goes on"; 3].map(String::from),
         };
+        let is_lent = |unit: &BatchUnit| {
+            unit.equipment().contains(&id) && self.shared_units(unit.gateway).contains(&*unit.name)
+        };
+        if at_a_steps_end == GOES_ON_WITH_THE_BATCH && self.batch_units.iter().any(is_lent) {
+            at_a_steps_end = "goes on while the batch has its unit".into();
+        }
         Conduct { actuator: actuator.name.clone(), owners, in_a_hold, in_an_abort, at_a_steps_end }
     }
 

@@ -1,4 +1,4 @@
-//! The simulated process. A gateway simulates alone, so nothing here reaches out of its unit.
+//! The simulated process. A gateway simulates alone, so nothing here reaches behind another.
 
 use super::error::{Checked, Mistake, require};
 use super::file::{self, Name};
@@ -75,10 +75,8 @@ fn response(
 }
 
 fn influence(unit: &Unit<'_>, line: &Line, name: &Name) -> Checked<Influence> {
-    match line.actuator_named(&unit.tag(name)) {
-        Some(id) if line.actuators[id.index()].gateway == unit.gateway => {
-            Ok(Influence::Actuator(id))
-        }
+    match unit.actuator(line, name) {
+        Ok(id) if line.actuators[id.index()].gateway == unit.gateway => Ok(Influence::Actuator(id)),
         _ => simulated(unit, line, name).map(Influence::Sensor),
     }
 }
@@ -88,5 +86,9 @@ fn simulated(unit: &Unit<'_>, line: &Line, name: &Name) -> Checked<PointId> {
         return unit.sensor(line, name);
     }
     let problem = format!("unit {} simulates nothing called `{name}`", unit.name);
-    Err(Mistake::at(name, problem, "name one of its actuators, or a sensor that has `simulate`"))
+    Err(Mistake::at(
+        name,
+        problem,
+        "name an actuator behind its gateway, or a sensor of its own that has `simulate`",
+    ))
 }

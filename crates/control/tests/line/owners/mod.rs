@@ -8,6 +8,7 @@ mod feeds;
 mod gaps;
 mod generated;
 mod holds;
+mod library;
 mod motors;
 mod orders;
 mod passing;

@@ -54,7 +54,10 @@ impl Service {
                 quality,
             })
         };
-        line.batch_units.iter().map(unit).collect()
+        let mut units: Vec<_> = line.batch_units.iter().map(unit).collect::<Result<_, _>>()?;
+        // One that only lends its phases to others has nothing to show.
+        units.retain(|unit| !unit.recipes.is_empty() || unit.next > 1);
+        Ok(units)
     }
 
     /// The same for those that have records, and that a revision has renamed or left without recipes.
