@@ -144,3 +144,16 @@ fn a_switch_at_a_slow_rack_neither_drops_a_move_nor_undoes_it() {
     rig.wait_for_commands(10);
     assert_eq!(rig.rack.moves(Table::Holding, VALVE), wanted);
 }
+
+#[test]
+fn a_move_that_is_given_up_raises_an_alarm_and_is_taken_back() {
+    let rig = Rig::idle();
+    rig.lose_the_bridge_with_a_move(60, 5);
+    rig.correct_it_to(65, LONG_OUTAGE);
+    let site = &rig.plant.site;
+    site.wait_for_row("records", &["SYS-MOVE-T-FIC", "raised"]);
+    let is_taken_back = || site.value("T-FIC.MAN") == 5.0;
+    eventually(|| is_taken_back().then_some(()).ok_or("the move to be taken back".into()));
+    site.ok("set T-FIC.MAN=0");
+    site.wait_for_row("records", &["SYS-MOVE-T-FIC", "cleared"]);
+}
