@@ -31,7 +31,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Weighing failure detection](decisions/weighing-failure-detection.md): of forty rules that were removed in turn, all but three were kept. *Partly replaced by [the table of links](decisions/one-table-of-links.md): the detector that it weighed.*
 - [One table of links](decisions/one-table-of-links.md): one table holds what is known of each peer, the holder's lateness is summed over its gateways, and a claimant's time follows its round trip to its voters. *Partly replaced by [a takeover before the scan](decisions/a-takeover-before-the-scan.md): how a gateway learns its timeout.*
 - [The gaps that were left](decisions/the-gaps-that-were-left.md): four changes that take 25 to 35 ms off the median gap on lossy networks and in pairs are kept in the history, and not shipped. *Current.*
-- [A takeover before the scan](decisions/a-takeover-before-the-scan.md): one gateway asks after the holder between scans, and loss is repaired within milliseconds without making the line more patient. *Current.*
+- [A takeover before the scan](decisions/a-takeover-before-the-scan.md): one gateway asks after the holder between scans, and loss is repaired within milliseconds without making the line more patient. *Partly replaced by [one watch](decisions/one-watch.md): the timeouts.*
+- [One watch, and a line at rest](decisions/one-watch.md): one rule notices a dead holder on any network and any host, and a line on which all is well sends half as many periodic messages. *Current.*
 - [Every gateway takes a floor](decisions/floors.md): a gateway starts on any disk once it reaches a majority, and tokens stay in an era that a majority has won. *Partly replaced by [a gateway obeys a token only with an epoch of its own](decisions/a-token-needs-an-own-epoch.md).*
 - [Floors, reviewed](decisions/floors-reviewed.md): floors stay; of five faults, three are mended, one in part, and one is a stated cost. *Current.*
 - [Evidence for an exact state](decisions/evidence-for-an-exact-state.md): only a node that ran throughout can rule out a token, and no disk can. It replaces rule 10 of floors. *Current.*

@@ -8,8 +8,10 @@
 
 To charge more for a division was not tried: it would stop programs that 0.2.0 runs.
 
-**Test.** `a_holder_that_computes_for_long_is_not_waited_for_as_if_the_network_lost_its_answers`.
-
 **Cost.** On a line with under four gateways, a holder whose host is starved is replaced sooner.
 
-**What remains.** Such a line still loses a cycle or two. A holder is silent while it computes, so its death shows only after that time, and its successor computes for as long again. `a_takeover_loses_no_cycle_however_long_the_programs_run` is expected to fail: in the simulator, 40 ms of programs leave a gap of 304 ms.
+**What remained.** Such a line still lost a cycle or two: in the simulator, 40 ms of programs left a gap of 304 ms.
+
+**Second fix.** [One watch](../decisions/one-watch.md) replaced those timeouts. Its patience is two mean answers, and counts only what lies beyond the mean as a stall. The worst gap, over every phase of the cycle, is now 188 ms.
+
+**Test.** `a_takeover_loses_no_cycle_though_the_programs_fill_their_budgets`.

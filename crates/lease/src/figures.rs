@@ -3,6 +3,7 @@
 //! None bears on safety: each decides how soon the line moves, or whether it moves needlessly. A name
 //! ends in its unit, and times in the reasons are for the usual cycle of 100 ms.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use baton_model::Timing;
@@ -18,38 +19,16 @@ const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-// The response timeout: how long a gateway waits for its command before it complains.
+// The response timeout: how long an answer usually takes at most.
 
 /// A healthy holder answers in a millisecond, but its scheduler may not. This allows for a bad one.
 pub fn cautious_timeout(cycle: Duration) -> Duration {
     detection_cycle(cycle) * 4 / 25
 }
 
-/// Nothing is asked again sooner than this. On sixty lines with cores to spare, no holder was late by two of these.
-pub const QUICKEST: Duration = ms(3);
-
-/// The least timeout for a holder that has been so `late` in so many `answers`. Its patience must outlast the worst
-/// of an hour, and the fewer the answers, the further that lies beyond them: seven times after 10 s, and three in the end.
-pub fn least_timeout(late: Duration, answers: u32, cycle: Duration) -> Duration {
-    let patience = late.max(ms(1)) * (3 + 400 / answers.max(1));
-    (patience / QUIET_TIMEOUTS).max(QUICKEST).min(cautious_timeout(cycle))
-}
-
-/// Where datagrams are lost it is at least this. A nudge repairs a loss, and a complaint goes to every copy.
-pub fn lossy_timeout(cycle: Duration) -> Duration {
-    cautious_timeout(cycle) / 2
-}
-
-/// The lookout asks after the holder this long before each scan. That is time to be sure, and to replace it.
-pub const LOOK_AHEAD: Duration = ms(35);
-
 /// Whether a network with this timeout loses and delays next to nothing.
 pub fn is_quiet(timeout: Duration, cycle: Duration) -> bool {
-    timeout <= longest_quiet_timeout(cycle)
-}
-
-fn longest_quiet_timeout(cycle: Duration) -> Duration {
-    cautious_timeout(cycle) * 3 / 2
+    timeout <= cautious_timeout(cycle) * 3 / 2
 }
 
 /// Whether a network with this timeout spends much of a cycle, or of a lease, in delivering it.
@@ -57,17 +36,80 @@ pub fn is_slow(timeout: Duration, cycle: Duration) -> bool {
     timeout > detection_cycle(cycle) / 2
 }
 
-// A gateway's complaints.
+// A gateway's patience: what the network calls for, or the holder's stalls if that is more.
 
-/// After this many repeats the outage is no accident, and the scans alone carry the complaint.
-pub const MOST_REPEATS: u32 = 10;
-/// Once so many tries have failed on a slow network, the holder is nudged between complaints...
-pub const NUDGE_AFTER_TRIES: u32 = 2;
-/// ...this often, because losses there come in bursts that are shorter than the timeout.
-pub const NUDGES_PER_CYCLE: u32 = 3;
-/// On a quick network that loses, it is nudged as soon as its answer is missed, so many times for a scan.
-/// More would come too late for its cycle to be on time, and sixty lines that fail together all send them.
-pub const QUICK_NUDGES: u32 = 4;
+/// With two, the congested network moved a line two or three times an hour.
+pub fn round_trips_of_patience(is_lossy: bool) -> f64 {
+    if is_lossy { 2.5 } else { 2.0 }
+}
+
+/// It is never less than this, which leaves a takeover the rest of its cycle.
+pub fn least_patience(cycle: Duration) -> Duration {
+    cautious_patience(cycle).min(ms(30))
+}
+
+/// Or than this, until the gateway has had answers for its [`YOUTH`].
+pub fn cautious_patience(cycle: Duration) -> Duration {
+    cautious_timeout(cycle) * 4
+}
+
+pub const YOUTH: Duration = Duration::from_secs(6);
+/// Any more, and a takeover that must then wait out a lease would miss its 2 s.
+pub const LONGEST_PATIENCE: Duration = ms(500);
+/// The worst stall of an hour lies up to so many times as far beyond the mean as the third worst of a minute.
+pub const STALL_FACTOR: u32 = 3;
+/// The mean is over about so many answers...
+pub const MEAN_ANSWERS: u32 = 32;
+/// ...or so many, when the network has suddenly slowed.
+pub const SUDDEN_ANSWERS: u32 = 4;
+/// Where datagrams are lost, it takes the patience of so many gateways to condemn a holder.
+pub const WITNESSES_TO_LOSS: u32 = 4;
+/// A holder that answers looks may owe its command for so many patiences before the count begins.
+pub const EXCUSED_PATIENCES: u32 = 2;
+
+// Its questions.
+
+/// Where datagrams are lost it asks so often. Elsewhere it asks once an answer is unusually late, and after each half.
+pub const TRIES_IN_A_PATIENCE: u32 = 6;
+/// On a quick network the first so many come as soon as an answer is missed. More would be too late for the cycle.
+pub const QUICK_TRIES: u32 = 4;
+/// But none comes sooner than this.
+pub const QUICKEST: Duration = ms(3);
+/// After so many patiences the outage is no accident, and the scans alone carry the complaint...
+pub const PATIENCES_OF_TRIES: u32 = 3;
+/// ...or after so many, where it may be a burst of loss.
+pub const LOSSY_PATIENCES_OF_TRIES: u32 = 8;
+/// With so many tries it has its siblings ask too, since the holder may have died just after it answered them.
+pub const TRIES_TOLD_TO_SIBLINGS: u32 = 3;
+/// Where scans are often lost, it does so only with these.
+pub const TRIES_THAT_SURPRISE: RangeInclusive<u32> = 4..=5;
+
+/// How long after each scan the first gateway looks, if a takeover could then save any time. The siblings join in a
+/// sixth of a patience later, and as much again is for the election.
+pub fn look_after(patience: Duration, cycle: Duration) -> Option<Duration> {
+    let lead = patience * 4 / 3;
+    (lead < cycle && cycle >= ms(70)).then(|| (cycle - lead).max(cycle * 3 / 5))
+}
+
+// Its rest.
+
+/// A gateway rests once it has had no news for so long.
+pub const AWAKE_FOR: Duration = Duration::from_secs(1);
+/// It then reports to a standby unasked only if that has sent no ping for so long, which is more than the time between two.
+pub const REST: Duration = ms(750);
+
+/// Whether a stamp of that age still serves a standby, to date orders and to show that the line is driven.
+pub fn allows_rest(timing: &Timing) -> bool {
+    timing.lease >= REST * 2 && timing.action_deadline >= REST * 4 && timing.cycle <= REST / 2
+}
+
+/// A resting spare speaks once in so many cycles. That gives each renewal a new stamp, and is too soon to pass for silence.
+pub fn spares_cycles(timing: &Timing) -> u32 {
+    let longest = timing.renew.min(timing.max_input_age * 3 / 5);
+    (longest.div_duration_f64(timing.cycle) as u32).clamp(1, 3)
+}
+
+// When the holder is down.
 
 /// A gateway complains, though its commands come, when less of its lease is left than this: half the
 /// least that it has in health, after a renewal's interval, a retry, and two cycles for the stamp.
@@ -75,38 +117,10 @@ pub fn failing_lease(timing: &Timing) -> Duration {
     timing.usable_lease().saturating_sub(timing.renew + timing.retry + timing.cycle * 2) / 2
 }
 
-// When the holder is down. It is suspect in two thirds of the time.
-
-/// On a quiet network, what must be outwaited is the holder's scheduler, which makes every gateway wait alike.
-pub const QUIET_TIMEOUTS: u32 = 4;
-/// Otherwise it is loss, which seldom strikes many links together. So the gateways share this many timeouts...
-const SHARED_TIMEOUTS: u32 = 9;
-/// ...though each waits for at least and at most so many.
-const OWN_TIMEOUTS: (u32, u32) = (2, 6);
-
-/// How late the holder may be at each of so many gateways, on average, if the slowest has this timeout. It is
-/// a little under a whole number of those, since they differ a little. A timeout stops growing at a cycle, and
-/// the `round_trip` makes up for that. That is zero if it is not known.
-pub fn holders_patience(
-    timeout: Duration,
-    (round_trip, is_lossy): (Duration, bool),
-    gateways: u32,
-    cycle: Duration,
-) -> Duration {
-    let for_the_scheduler = timeout * QUIET_TIMEOUTS;
-    let for_loss = (timeout * SHARED_TIMEOUTS / gateways)
-        .clamp(timeout * OWN_TIMEOUTS.0, timeout * OWN_TIMEOUTS.1)
-        + round_trip.min(detection_cycle(cycle)).saturating_sub(timeout * 3 / 5);
-    let patience = if is_quiet(timeout, cycle) {
-        for_the_scheduler
-    } else if is_lossy || round_trip.is_zero() || round_trip >= QUICKEST {
-        for_loss
-    } else {
-        // The time goes to the holder's programs, which run once however often it is asked.
-        for_loss.min(timeout + longest_quiet_timeout(cycle) * QUIET_TIMEOUTS)
-    };
-    patience - timeout / 5
-}
+/// The gateways must have waited so much of their patience, on average: all of it, but for rounding.
+pub const SHARE_OF_PROOF: f64 = 0.99;
+/// From so much on, a candidate asks for pre-votes.
+pub const SHARE_OF_SUSPICION: f64 = 0.6;
 
 /// One link alone fails far more often than most together, so it must for this long. Two need half.
 /// Any longer, and a takeover that then waits out a lease would miss its 2 s.
@@ -120,7 +134,7 @@ pub fn patience_when_waiting(timing: &Timing) -> Duration {
     timing.lease / 5
 }
 
-// A copy's own link to a gateway. In health a report comes every cycle.
+// A copy's own link to a gateway. A report comes every cycle, and each span is counted from the end of any rest.
 
 /// With no report or no command for this long, one has been missed. The link is suspect.
 pub const MISSED_CYCLES: u32 = 2;

@@ -4,7 +4,7 @@
 use baton_model::{Epoch, GatewayId, Gateways, Roster};
 
 use crate::floor::Recollection;
-use crate::message::Case;
+use crate::message::{Case, PreVote};
 use crate::{Lease, Message, Quote, Report, Start, Terms};
 
 impl Message {
@@ -21,8 +21,8 @@ impl Message {
             | Self::Witness { .. }
             | Self::LongProbe(..)
             | Self::AtHome
-            | Self::Look
-            | Self::Present
+            | Self::Look(_)
+            | Self::Present(_)
             | Self::Statement(_)
             | Self::Yield
             | Self::Drain(_)
@@ -35,17 +35,16 @@ impl Message {
                     && is_seat(copy)
                     && [promised, token, lapsed].into_iter().all(|it| roster.could_draw(it))
             }
-            Self::PreVote(pre_vote) => {
-                roster.could_draw(pre_vote.suspect)
-                    && has_all(&pre_vote.reach)
-                    && has_all(&pre_vote.unserved)
+            Self::PreVote(PreVote { suspect, reach, unserved, .. }) => {
+                roster.could_draw(*suspect) && has_all(reach) && has_all(unserved)
             }
             Self::PreVoteReply { promised, bound, .. } => {
                 roster.could_draw(*promised) && has_all(bound)
             }
-            Self::Echo(_, report) | Self::Word(_, report, _) => {
+            Self::Echo(_, report) | Self::Resting(_, report) | Self::Word(_, report, _) => {
                 report.fits(roster, report.quote.gateway)
             }
+            Self::Stamps(stamps) => stamps.iter().all(|&(gateway, _)| has(roster, gateway)),
             Self::HiddenFence(quote) => quote.fits(roster),
             Self::Fence(certificate, _) => roster.could_draw(certificate.body),
             Self::Renew { lease, case: Case { reach, serving, present, .. }, .. } => {
@@ -93,18 +92,20 @@ impl Message {
             | Self::Witness { .. }
             | Self::LongProbe(..)
             | Self::AtHome
-            | Self::Look
-            | Self::Present
+            | Self::Look(_)
+            | Self::Present(_)
             | Self::Statement(_)
             | Self::Yield
             | Self::Drain(_)
             | Self::LongEcho(..) => Epoch::NONE,
-            Self::AskFloor(_) => Epoch::NONE,
+            Self::AskFloor(_) | Self::Stamps(_) => Epoch::NONE,
             Self::Memory { memory, .. } => memory.epoch().unwrap_or_default(),
             Self::Floor(answer) => answer.body.promised.max(answer.body.token),
             Self::Offer(token) => token.terms.epoch,
             Self::PreVote(pre_vote) => pre_vote.suspect,
-            Self::Echo(_, report) | Self::Word(_, report, _) => report.highest_epoch(),
+            Self::Echo(_, report) | Self::Resting(_, report) | Self::Word(_, report, _) => {
+                report.highest_epoch()
+            }
             Self::HiddenFence(quote) => quote.fence,
             Self::Fence(certificate, _) => certificate.body,
             Self::Renew { lease, .. } | Self::Cosign { lease, .. } => {

@@ -81,7 +81,7 @@ pub enum Message {
     Invite { epoch: Epoch, occasion: Occasion, expiry: Option<Expiry> },
     /// The invited copy's time, by which the order to replace this epoch is to be dated.
     Invited { epoch: Epoch, stamp: Stamp },
-    /// A gateway's command is surprisingly late. Its siblings are to ask for theirs again.
+    /// A gateway's holder is surprisingly silent. Its siblings are to look too.
     Doubt(Epoch),
 
     /// A survivor asks a gateway whether it would co-sign for a token. The answer commits nobody.
@@ -130,13 +130,17 @@ pub enum Message {
     /// A gateway has raised this fence, and shows it only once a write in flight has ended.
     HiddenFence(Quote),
 
-    /// A gateway asks the holder, between two scans, whether it is still there.
-    Look,
+    /// A gateway asks the holder, at this time on its own clock, whether it is still there.
+    Look(Stamp),
     /// It is, and has a lease.
-    Present,
+    Present(Stamp),
 
     /// A paired gateway tells what it can do with its devices.
     Statement(Statement),
+    /// The `Pong` of a gateway that will report again only when it is asked, or has news.
+    Resting(Heartbeat, Report),
+    /// The holder passes on the newest stamps of such gateways.
+    Stamps(Vec<(GatewayId, Stamp)>),
 }
 
 /// When an order lapses, on the clock of the copy that is to obey it.
@@ -194,6 +198,7 @@ impl Message {
             Self::AskFloor(relayed) => ([relayed.gateway.0, 0], None),
             Self::Floor(answer) => ([answer.body.gateway.0, answer.body.copy.0], None),
             Self::Echo(..)
+            | Self::Resting(..)
             | Self::LongEcho(..)
             | Self::Word(..)
             | Self::PreVoteReply { .. }
@@ -290,7 +295,7 @@ pub struct Case {
     pub round_trip: Duration,
 }
 
-/// How a gateway is being served. It goes to every copy with every scan.
+/// How a gateway is being served. It goes to every copy with every scan, unless the gateway rests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     /// Its stamp and fence.
@@ -308,15 +313,20 @@ pub struct Report {
     pub knows_its_actions: bool,
     /// Whether it has accepted computed outputs within the last lease. A command that only holds does not count.
     pub is_controlled: bool,
-    /// The time since the last command, if the window of the fence's epoch is open, or since a spare's last heartbeat.
+    /// The time since the last command, if the window of the fence's epoch is open, or since a spare's last heartbeat, less its rest.
     #[serde(deserialize_with = "baton_model::bounded::optional_span")]
     pub idle: Option<Duration>,
     /// The time since that command last came again, if it has. A holder that hears no scans repeats it.
     #[serde(deserialize_with = "baton_model::bounded::optional_span")]
     pub reminded: Option<Duration>,
-    /// Present while a command is overdue or the lease is nearly out.
+    /// Present while the holder's word is overdue, or the lease is nearly out.
     pub complaint: Option<Complaint>,
-    /// How long it waits for a command before it asks again.
+    /// Whether all has been well for a while, so that the standbys may be getting no reports.
+    pub is_at_rest: bool,
+    /// For how much longer than a cycle this may be its last report, unless it is asked.
+    #[serde(with = "baton_model::bounded::nanos")]
+    pub rest: Duration,
+    /// How long a command usually takes at most.
     #[serde(with = "baton_model::bounded::nanos")]
     pub response_timeout: Duration,
     /// Present if it has a partner.
@@ -373,11 +383,15 @@ impl Report {
     }
 }
 
-/// One of a gateway's complaints. They come one response timeout apart, however often each is sent.
+/// One of a gateway's complaints.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Complaint {
     /// Names the outage.
     pub outage: u16,
-    /// How many came before it in this outage.
-    pub number: u32,
+    /// For how long it has asked in vain.
+    #[serde(with = "baton_model::bounded::nanos")]
+    pub waited: Duration,
+    /// How long a living holder may take over that.
+    #[serde(with = "baton_model::bounded::nanos")]
+    pub patience: Duration,
 }

@@ -111,7 +111,7 @@ impl Outbox {
         if from == self.me {
             return;
         }
-        if let &Message::Pong(heartbeat) = message {
+        if let &(Message::Pong(heartbeat) | Message::Resting(heartbeat, _)) = message {
             self.links.note_heartbeat(now, self.boot, from, heartbeat);
         }
         let link = self.links.link_mut(from);

@@ -15,7 +15,7 @@ use super::Cause;
 use super::accounts::Accounts;
 use super::departures::Departures;
 use crate::figures;
-use crate::{Quote, Report};
+use crate::{Complaint, Quote, Report};
 
 #[derive(Debug)]
 pub(super) struct Detector {
@@ -47,6 +47,8 @@ pub(super) struct Detector {
 pub(super) struct Heard {
     pub report: Report,
     pub at: LocalTime,
+    /// The end of any rest that it has announced, or when we then asked it something.
+    silent_from: LocalTime,
     patiently_at: PatientTime,
     /// When it last showed that it hears us, by an echo, our fence, or taking our command.
     pub heard_us_at: Option<LocalTime>,
@@ -61,25 +63,22 @@ pub(super) struct Heard {
 #[derive(Clone, Copy, Debug)]
 struct Outage {
     first: Stamp,
-    last: Stamp,
-    /// Each complaint that has come adds the time since the one before, up to a timeout. So this runs only
-    /// while we hear the gateway, and a blackout adds nothing.
+    last: Complaint,
+    /// How much of its wait we have heard. No complaint adds more than half a patience, so a blackout proves nothing.
     lateness: Duration,
 }
 
 impl Outage {
     /// The outage after this report, which follows the `last` of its life.
-    fn after(last: Option<Heard>, report: &Report, timeout: Duration) -> Option<Self> {
-        let (complaint, stamp) = (report.complaint?, report.quote.stamp);
-        let earlier = last.and_then(|last| last.report.complaint.zip(last.outage));
-        Some(match earlier {
-            Some((same, outage)) if same == complaint => outage,
-            Some((earlier, outage)) if earlier.outage == complaint.outage => {
-                let waited = stamp.since(outage.last).unwrap_or_default().min(timeout);
-                Self { last: stamp, lateness: outage.lateness + waited, ..outage }
-            }
-            _ => Self { first: stamp, last: stamp, lateness: report.response_timeout },
-        })
+    fn after(last: Option<Heard>, report: &Report) -> Option<Self> {
+        let complaint = report.complaint?;
+        let same = last.and_then(|it| it.outage).filter(|it| it.last.outage == complaint.outage);
+        let (first, waited, lateness) = match same {
+            Some(outage) => (outage.first, outage.last.waited, outage.lateness),
+            None => (report.quote.stamp, Duration::ZERO, Duration::ZERO),
+        };
+        let more = complaint.waited.saturating_sub(waited).min(complaint.patience / 2);
+        Some(Self { first, last: complaint, lateness: lateness + more })
     }
 }
 
@@ -89,6 +88,11 @@ impl Heard {
     fn lateness_after(&self, span: Duration) -> Duration {
         let has_lasted = |it: &Outage| self.report.quote.stamp.since(it.first) >= Some(span);
         self.outage.filter(has_lasted).map(|outage| outage.lateness).unwrap_or_default()
+    }
+
+    /// For how long it has said nothing, leaving out its rest.
+    pub fn silence(&self, now: LocalTime) -> Duration {
+        now - self.silent_from
     }
 }
 
@@ -144,7 +148,6 @@ impl Detector {
 
     /// Returns whether the report is news, rather than a repeat or a straggler.
     pub fn hear(&mut self, Now { local: now, patient }: Now, report: Report) -> bool {
-        let timeout = self.slowest_timeout(now).max(report.response_timeout);
         let slot = &mut self.gateways[report.quote.gateway.index()];
         let stamp = report.quote.stamp;
         let last = slot.filter(|last| last.report.quote.stamp.boot() == stamp.boot());
@@ -165,7 +168,9 @@ impl Detector {
         if last.is_none() {
             self.earlier_lives[report.quote.gateway.index()] = *slot;
         }
-        let since_last = last.and_then(|last| stamp.since(last.report.quote.stamp));
+        let since_last = last.and_then(|last| {
+            Some(stamp.since(last.report.quote.stamp)?.saturating_sub(last.report.rest))
+        });
         // A link that was down says nothing of what the network loses.
         let cycle = self.timing.cycle;
         if since_last.is_some_and(|it| it > cycle * 3 / 2 && it < cycle * figures::DOWN_CYCLES) {
@@ -188,10 +193,11 @@ impl Detector {
         *slot = Some(Heard {
             report,
             at: now,
+            silent_from: now + report.rest.min(figures::REST),
             patiently_at: patient,
             heard_us_at,
             is_just_restarted,
-            outage: Outage::after(last, &report, timeout),
+            outage: Outage::after(last, &report),
             uncommanded_for,
         });
         self.newest_fence = self.newest_fence.max(report.quote.fence);
@@ -208,6 +214,32 @@ impl Detector {
         {
             heard.heard_us_at = Some(now);
         }
+    }
+
+    /// We have asked the gateway something, so its rest no longer explains its silence.
+    pub fn expect_an_answer(&mut self, now: LocalTime, from: GatewayId) {
+        if let Some(Some(heard)) = self.gateways.get_mut(from.index()) {
+            heard.silent_from = heard.silent_from.min(now);
+        }
+    }
+
+    /// The gateways whose last word was that they rest.
+    pub fn resting(&self, now: LocalTime) -> Gateways {
+        self.those(now, |heard| !heard.report.rest.is_zero())
+    }
+
+    /// Whether any gateway has waited all of its patience.
+    pub fn has_a_grievance(&self, now: LocalTime) -> bool {
+        self.ready(now).any(|it| self.share(it, Duration::ZERO) >= figures::SHARE_OF_PROOF)
+    }
+
+    /// How much of its patience a gateway has waited, once its complaints have lasted so long.
+    fn share(&self, heard: &Heard, span: Duration) -> f64 {
+        let Some(Outage { last, .. }) = heard.outage else { return 0.0 };
+        // We may have met a queue before the gateway has had an answer through it.
+        let round_trip = self.round_trip.min(figures::detection_cycle(self.timing.cycle));
+        let patience = last.patience.max(round_trip * 2).max(Duration::from_micros(1));
+        heard.lateness_after(span).div_duration_f64(patience)
     }
 
     pub fn newest_fence(&self) -> Epoch {
@@ -257,7 +289,7 @@ impl Detector {
         let partner = self.partners[heard.report.quote.gateway.index()];
         let Some(partner) = partner.and_then(|it| self.last_heard(it)) else { return false };
         let Some(theirs) = partner.report.pair else { return false };
-        let hears_the_holder = now - partner.at < self.timing.cycle * figures::MISSED_CYCLES
+        let hears_the_holder = partner.silence(now) < self.timing.cycle * figures::MISSED_CYCLES
             && self.shows_service(&partner.report)
             && partner.lateness_after(Duration::ZERO) < heard.lateness_after(Duration::ZERO) / 4;
         let writes_or_soon_will =
@@ -278,7 +310,7 @@ impl Detector {
     /// The gateways heard lately, those that are still starting included.
     pub fn audible(&self, now: LocalTime) -> impl Iterator<Item = &Heard> + Clone {
         let lately = self.timing.cycle * figures::DOWN_CYCLES;
-        self.gateways.iter().flatten().filter(move |heard| now - heard.at < lately)
+        self.gateways.iter().flatten().filter(move |heard| heard.silence(now) < lately)
     }
 
     /// The gateways heard lately that are ready for commands.
@@ -294,7 +326,7 @@ impl Detector {
     /// A successor may have to outwait that partner, which leaves no time for anyone to give it up.
     pub fn missed_of_dark_pairs(&self, now: LocalTime, unserved: Gateways) -> Gateways {
         let cycles = if self.is_quiet(now) { figures::MISSED_CYCLES } else { figures::DOWN_CYCLES };
-        let heard = self.those(now, |it| now - it.at < self.timing.cycle * cycles);
+        let heard = self.those(now, |it| it.silence(now) < self.timing.cycle * cycles);
         let pairs = unserved.iter().filter_map(|it| Some([it, (*self.partners.get(it.index())?)?]));
         Gateways::from_iter(pairs.filter(|it| !heard.contains(it[1])).flatten()).without(heard)
     }
@@ -356,6 +388,13 @@ impl Detector {
         listening.map(|heard| heard.report.quote.gateway).collect()
     }
 
+    /// The same, with those that have only rested since.
+    pub fn listening_or_resting(&self, since: LocalTime) -> Gateways {
+        let rested = |it: &Heard| it.heard_us_at.map(|at| at + (it.silent_from - it.at));
+        let listening = self.gateways.iter().flatten().filter(|it| rested(it) >= Some(since));
+        listening.map(|heard| heard.report.quote.gateway).collect()
+    }
+
     /// Whether the quoted gateway is past obeying a lease on that stamp: we hear another life of it now, or
     /// a stamp that is a whole lease later.
     pub fn has_outlived(&self, now: LocalTime, quote: &Quote) -> bool {
@@ -384,12 +423,9 @@ impl Detector {
 
     /// How long an answer takes on this network, at the slowest gateway.
     pub fn response_timeout(&self, now: LocalTime) -> Duration {
-        self.slowest_timeout(now).max(figures::cautious_timeout(self.timing.cycle))
-    }
-
-    fn slowest_timeout(&self, now: LocalTime) -> Duration {
         let slowest = self.ready(now).map(|heard| heard.report.response_timeout).max();
-        slowest.unwrap_or_default().min(figures::detection_cycle(self.timing.cycle))
+        let cycle = figures::detection_cycle(self.timing.cycle);
+        slowest.unwrap_or_default().clamp(figures::cautious_timeout(cycle), cycle)
     }
 
     pub fn is_quiet(&self, now: LocalTime) -> bool {
@@ -409,7 +445,10 @@ impl Detector {
     /// left to outlast a burst of loss. Renewing sooner gives that time back.
     pub fn renewal_interval(&self, now: LocalTime) -> Duration {
         let Timing { cycle, renew, .. } = self.timing;
-        if figures::is_slow(self.response_timeout(now), cycle) { renew / 2 } else { renew }
+        // A crowded host is slow too, and has no time for more signatures.
+        let is_at_risk = self.has_lost_a_report(now) || self.round_trip >= cycle;
+        let is_slow = figures::is_slow(self.response_timeout(now), cycle);
+        if is_slow && is_at_risk { renew / 2 } else { renew }
     }
 
     /// How long before a grant ends a takeover goes ahead as if it had.
@@ -451,16 +490,14 @@ impl Detector {
         if suspect.is_token() {
             return Some(Suspicion::proven(suspect, reach, Cause::MajorityReturned));
         }
-        let (gateways, cycle) = (reach.len() as u32, self.timing.cycle);
-        let network = (self.round_trip, self.is_lossy(now));
-        let patience =
-            figures::holders_patience(self.slowest_timeout(now), network, gateways, cycle);
-        let patience = if is_early { patience * 2 / 3 } else { patience };
+        let (gateways, cycle) = (reach.len(), self.timing.cycle);
+        let needed = if is_early { figures::SHARE_OF_SUSPICION } else { figures::SHARE_OF_PROOF };
+        // It is one at a gateway that has waited as long as is needed.
         let lateness = |heard: &Heard, span: Duration| match self.is_covered(now, heard) {
-            true => Duration::ZERO,
-            false => heard.lateness_after(span.max(self.queued)),
+            true => 0.0,
+            false => self.share(heard, span.max(self.queued)) / needed,
         };
-        let unserved_for = |span, patience| self.those(now, |it| lateness(it, span) >= patience);
+        let unserved_for = |span, least| self.those(now, |it| lateness(it, span) >= least);
         // Gateways that have obeyed nobody since they started have no holder to be patient with.
         let has_holder = self.ready(now).any(|heard| heard.report.has_obeyed());
         let least = match self.takeover {
@@ -468,10 +505,10 @@ impl Detector {
             Takeover::Wait | Takeover::Fence => Duration::ZERO,
         };
         // The holder's lateness is the sum over its gateways, to which it takes most of them to add enough.
-        let most_from_one = patience * gateways / (gateways / 2 + 1) + Duration::from_nanos(1);
+        let most_from_one = gateways as f64 / (gateways / 2 + 1) as f64 + 1e-9;
         let each = self.ready(now).map(|it| lateness(it, least).min(most_from_one));
-        let most_are_unserved = each.sum::<Duration>() >= patience * gateways;
-        let unserved = unserved_for(least, patience / 2);
+        let most_are_unserved = each.sum::<f64>() >= gateways as f64;
+        let unserved = unserved_for(least, 0.5);
         let cycles = match self.must_outwait_a_partner(now) && self.is_quiet(now) {
             true => figures::OUTWAITING_CYCLES,
             false => figures::LONE_LINK_CYCLES.into(),
@@ -479,10 +516,10 @@ impl Detector {
         let span = figures::detection_cycle(cycle).mul_f64(cycles) / if is_early { 2 } else { 1 };
         // One gateway also complains while its commands come, if loss has cost it a renewal.
         let commanded = self.those(now, |it| it.uncommanded_for.is_some_and(|idle| idle < span));
-        let lost = unserved_for(span, patience).without(commanded);
+        let lost = unserved_for(span, 1.0).without(commanded);
         let is_one_lost = (1..reach.len()).contains(&lost.len());
         // Complaints of a dead holder begin unevenly, so haste needs a sign that it lives.
-        let lately = unserved_for(span / 2, patience);
+        let lately = unserved_for(span / 2, 1.0);
         let are_two_lost =
             lately.len() > 1 && !self.served(now, |_| true).without(lately).is_empty();
         let cause = if most_are_unserved && self.ready(now).all(|h| h.report.idle.is_none()) {

@@ -1,10 +1,10 @@
 //! Keeps the table of links true for those that nothing uses: a standby's, which a takeover would need.
 //!
-//! The gateways' reports wake a copy every cycle, so a heartbeat needs a timer only while its link is in doubt.
+//! A gateway that rests sends its report with its answer, and otherwise none.
 
 use std::time::Duration;
 
-use baton_model::{Epoch, NodeId, Now};
+use baton_model::{Epoch, LocalTime, NodeId, Now};
 
 use super::Elector;
 use crate::Message;
@@ -34,7 +34,31 @@ impl Elector {
             }
         }
         for (node, heartbeat) in self.out.links.poll_heartbeats(now, self.out.boot) {
+            if let NodeId::Gateway(gateway) = node
+                && holder != Some(self.me)
+            {
+                self.detector.expect_an_answer(now, gateway);
+            }
             self.out.send(node, Message::Ping(heartbeat));
+        }
+    }
+
+    /// A gateway that rests may have died since, and that must be known before anything is decided.
+    pub(super) fn wake_the_gateways(&mut self, now: LocalTime) {
+        let resting = self.detector.resting(now);
+        if resting.is_empty() {
+            return;
+        }
+        let is_troubled = self.role.starting().is_some()
+            || self.role.campaign().is_some()
+            || self.detector.has_a_grievance(now)
+            || self.misses_the_relay(now);
+        let retry = self.out.timing.retry;
+        if is_troubled && self.out.fires(now, &mut self.next_waking, retry) {
+            for gateway in resting.iter() {
+                self.detector.expect_an_answer(now, gateway);
+                self.out.ask(now, gateway, Message::Probe);
+            }
         }
     }
 }

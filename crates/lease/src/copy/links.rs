@@ -108,6 +108,8 @@ mod tests {
             idle: Some(Duration::from_millis(900)),
             reminded: None,
             complaint: None,
+            is_at_rest: false,
+            rest: Duration::ZERO,
             response_timeout: Duration::ZERO,
             pair: None,
             voters: 0,

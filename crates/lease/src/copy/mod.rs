@@ -18,6 +18,7 @@ mod office;
 mod pacing;
 mod quoted;
 mod quoting;
+mod relay;
 mod request;
 mod rivals;
 mod role;
@@ -49,6 +50,7 @@ pub use self::handover::HandoverError;
 use self::home::Home;
 pub use self::quoted::QuotedSince;
 use self::quoted::{Quoted, Told};
+use self::relay::Relay;
 use self::rivals::Rivals;
 use self::role::{Member, Role};
 use self::stand_in::StandIn;
@@ -96,6 +98,8 @@ pub struct Elector {
     queue_watch: QueueWatch,
     elections: Elections,
     home: Home,
+    next_waking: LocalTime,
+    relay: Relay,
     /// What the promises that we have been given say of the gateways' leases.
     quoted: Told,
     is_leaving: bool,
@@ -136,6 +140,8 @@ impl Elector {
             queue_watch: QueueWatch::default(),
             elections: Elections::default(),
             home: Home::new(line.homes()),
+            next_waking: now.local,
+            relay: Relay::default(),
             quoted: Told::default(),
             is_leaving: false,
             is_drained: false,
@@ -159,8 +165,11 @@ impl Elector {
         }
         self.out.advance(now.local);
         // It comes in every cycle and changes nothing, so it is worth no step.
-        if matches!(message, Message::Look) && self.leased_epoch(now.local).is_some() {
-            return self.out.send(from, Message::Present);
+        if let Message::Look(asked) = message {
+            if self.leased_epoch(now.local).is_some() {
+                self.out.send(from, Message::Present(asked));
+            }
+            return;
         }
         self.out.wake_at(now.local);
         let message = self.quoted.take_from(from, message);
@@ -186,39 +195,8 @@ impl Elector {
                     term.handle_vote(now, from, asked, signature, &remainders, &self.detector);
                 }
             }
-            (NodeId::Gateway(gateway), Message::Echo(asked, report)) => {
-                self.handle_report(now, gateway, report);
-                if self.is_prompt(now.local, asked) {
-                    self.detector.hear_echo(now.local, gateway, report.quote.stamp.boot());
-                }
-                if let Some(campaign) = self.role.campaign_mut().filter(|it| it.epoch().is_none()) {
-                    campaign.links.hear_short_echo(now.local, gateway, asked, &mut self.out);
-                }
-            }
-            (NodeId::Gateway(gateway), Message::Word(asked, report, all))
-                if report.quote.gateway == gateway =>
-            {
-                self.handle_report(now, gateway, report);
-                self.hear_word(now, asked, &report, all);
-            }
-            (NodeId::Gateway(gateway), Message::LongEcho(asked, life, _))
-                if self.is_prompt(now.local, asked) =>
-            {
-                self.detector.hear_echo(now.local, gateway, life);
-                self.role.campaign_mut().into_iter().for_each(|it| it.links.proven.insert(gateway));
-            }
-            (NodeId::Gateway(gateway), Message::HiddenFence(quote)) if quote.gateway == gateway => {
-                self.detector.departures.hear_hidden_fence(quote);
-            }
-            (NodeId::Gateway(of), Message::Statement(it)) => self.detector.accounts.hear(of, it),
-            (NodeId::Gateway(gateway), Message::WouldCosign(epoch)) => {
-                self.handle_would_cosign(gateway, epoch);
-            }
-            (NodeId::Gateway(_), Message::TokenRefused { epoch, why }) => {
-                self.handle_token_refused(epoch, why);
-            }
+            (NodeId::Gateway(gateway), message) => self.handle_gateway(now, gateway, message),
             (NodeId::Copy(copy), message) => self.handle_peer(now, copy, message),
-            _ => {}
         }
     }
 
@@ -301,6 +279,7 @@ impl Elector {
         self.step_heartbeats(now);
         loop {
             self.out.deadline = now.local + self.out.timing.renew;
+            self.wake_the_gateways(now.local);
             self.step_start(now);
             self.step_ceiling(now);
             self.step_floors(now);
@@ -309,6 +288,7 @@ impl Elector {
             self.step_term(now);
             self.step_campaign(now);
             self.step_handover(now.local);
+            self.step_relay(now.local);
             while let Some(message) = self.out.pop_to_self() {
                 self.handle_message(now, self.me.into(), message);
             }
@@ -477,6 +457,40 @@ impl Elector {
                 && self.may_drive_on(now, pre_vote.suspect)
     }
 
+    fn handle_gateway(&mut self, now: Now, gateway: GatewayId, message: Message) {
+        match message {
+            Message::Echo(asked, report) => {
+                self.handle_report(now, gateway, report);
+                if self.is_prompt(now.local, asked) {
+                    self.detector.hear_echo(now.local, gateway, report.quote.stamp.boot());
+                }
+                if let Some(campaign) = self.role.campaign_mut().filter(|it| it.epoch().is_none()) {
+                    campaign.links.hear_short_echo(now.local, gateway, asked, &mut self.out);
+                }
+            }
+            Message::Resting(_, report) => self.handle_report(now, gateway, report),
+            Message::Word(asked, report, all) if report.quote.gateway == gateway => {
+                self.handle_report(now, gateway, report);
+                self.hear_word(now, asked, &report, all);
+            }
+            Message::LongEcho(asked, life, _) if self.is_prompt(now.local, asked) => {
+                self.detector.hear_echo(now.local, gateway, life);
+                self.role.campaign_mut().into_iter().for_each(|it| it.links.proven.insert(gateway));
+            }
+            Message::HiddenFence(quote) if quote.gateway == gateway => {
+                self.detector.departures.hear_hidden_fence(quote);
+            }
+            Message::Statement(it) => self.detector.accounts.hear(gateway, it),
+            Message::WouldCosign(epoch) => {
+                self.handle_would_cosign(gateway, epoch);
+            }
+            Message::TokenRefused { epoch, why } => {
+                self.handle_token_refused(epoch, why);
+            }
+            _ => {}
+        }
+    }
+
     fn handle_peer(&mut self, now: Now, from: CopyId, message: Message) {
         let (may_vote, is_about_to_vote) = (self.may_vote(now.local), self.is_about_to_vote(now));
         if let Some(starting) = self.role.starting_mut() {
@@ -511,6 +525,7 @@ impl Elector {
             Message::Ceiling { branch, epoch } => {
                 self.ceiling.hear(from, branch, epoch, &mut self.out)
             }
+            Message::Stamps(stamps) => self.relay.note(now.local, &stamps),
             Message::AtHome => self.hear_from_home(now.local, from),
             Message::Invite { .. } if self.is_drained => {}
             Message::Invite { epoch, occasion, expiry }

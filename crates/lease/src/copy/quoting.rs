@@ -37,8 +37,10 @@ impl Quoting {
     ) -> Option<Vec<Quote>> {
         let (reach, cycle) = (detector.reach(now), out.timing.cycle);
         let span = cycle.mul_f64(figures::DOUBTED_CYCLES);
-        let listening =
-            detector.listening(if now - self.elected < span { self.pre_voted } else { now - span });
+        let listening = match now - self.elected < span {
+            true => detector.listening(self.pre_voted),
+            false => detector.listening_or_resting(now - span),
+        };
         let doubted = reach.without(listening);
         self.probe(
             now,
@@ -52,7 +54,8 @@ impl Quoting {
             let heard = detector.last_heard(fresh.gateway).filter(|heard| heard.report.ready)?;
             // With the stamp that we last quoted we can still try it, and prolong no grant.
             let standing = asked.and_then(|lease| lease.quote_of_life(&fresh)).copied();
-            let may_live = standing.is_some() || now - heard.at < cycle * figures::MISSED_CYCLES;
+            let may_live =
+                standing.is_some() || heard.silence(now) < cycle * figures::MISSED_CYCLES;
             if may_live && listening.contains(fresh.gateway) {
                 return Some(fresh);
             }

@@ -32,7 +32,7 @@ pub struct Status {
     pub blocked: Vec<NodeId>,
     /// Those whose links carry only short datagrams.
     pub narrow: Vec<NodeId>,
-    /// The last word from each gateway, by id.
+    /// The last word from each gateway, by id. While one rests, its stamp comes by way of the holder.
     pub gateways: Vec<Option<GatewayView>>,
     /// What those with partners have said of their devices.
     pub accounts: Accounts,
@@ -106,6 +106,8 @@ impl Elector {
             .within(self.out.roster.copies)
             .iter()
             .filter(|&it| !blocked.contains(&it.into()));
+        let view =
+            |gateway| Some(self.relay.view_of(now.local, self.detector.last_heard(gateway)?));
         Status {
             readiness: self.readiness(now),
             epoch: held.unwrap_or(self.detector.newest_fence()),
@@ -117,7 +119,7 @@ impl Elector {
             changed_voters: self.has_changed_voters(now).then_some(self.out.roster.voters.number),
             blocked,
             narrow: self.out.links.narrow().collect(),
-            gateways: self.gateway_views(now).collect(),
+            gateways: self.out.roster.gateway_seats().map(view).collect(),
             accounts: self.accounts().clone(),
         }
     }

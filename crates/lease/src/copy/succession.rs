@@ -62,6 +62,7 @@ impl Elections {
 pub(super) struct Turn {
     pub suspecting_since: Option<LocalTime>,
     proven_since: Option<LocalTime>,
+    only_holder_remembered: bool,
 }
 
 impl Turn {
@@ -120,6 +121,11 @@ impl Elector {
         let is_out_of_touch = !self.is_in_touch(now);
 
         let Member { office, turn, .. } = self.role.member_mut().expect("it has a voter");
+        // Its head start counts from when the last gateway that had a state is given up.
+        let only_holder_remembers = self.detector.have_all_restarted(now);
+        if !std::mem::replace(&mut turn.only_holder_remembered, only_holder_remembers) {
+            turn.proven_since.take_if(|_| only_holder_remembers);
+        }
         turn.suspecting_since = suspicion.and(turn.suspecting_since.or(Some(now)));
         let rest = self.out.timing.cycle * figures::REST_CYCLES * u32::from(is_resting);
         let since = turn.suspecting_since.unwrap_or(now) + rest;

@@ -325,7 +325,9 @@ impl Term {
         let meets_newcomer = meets(&|quote| lease.quote_of_life(quote).is_none());
         let stale = age + out.timing.cycle.mul_f64(figures::STALE_QUOTE_CYCLES);
         let is_back = |fresh: &Quote| {
-            lease.quote_of_life(fresh).is_some_and(|old| fresh.stamp.since(old.stamp) > Some(stale))
+            let rest = detector.last_heard(fresh.gateway).map(|it| it.report.rest);
+            let stale = Some(stale + rest.unwrap_or_default());
+            lease.quote_of_life(fresh).is_some_and(|old| fresh.stamp.since(old.stamp) > stale)
         };
         if is_starting {
             // A survivor's voters are gateways, which say nothing until they may sign.

@@ -82,7 +82,7 @@ impl Gate {
         let until = self.admit_lease(now, from, proof)?;
         if let Some(until) = self.era_is_awaited_until(now.local) {
             // The wait is ours, as for a token.
-            self.owes_news |= self.pulse.relieve(false);
+            self.owes_news |= self.watch.relieve(now.local, false);
             self.schedule(now);
             return Ok(Admission::Wait(until));
         }
@@ -90,10 +90,10 @@ impl Gate {
         self.window.iter_mut().for_each(|window| window.until = window.until.max(until));
         let admission = self.check_cycle(now.local, proof)?;
         // The first command of a window has waited for an election, and says nothing of the network.
-        if let Some(took) = proof.sending.and_then(|it| it.age(self.out.boot, now.local))
-            && self.window.is_some()
-        {
-            self.pulse.measure(now.local, now.local - took);
+        if self.window.is_none() {
+            self.watch.patience.forget_scans();
+        } else if let Some(took) = proof.sending.and_then(|it| it.age(self.out.boot, now.local)) {
+            self.watch.patience.note_answer(now.local, now.local - took);
         }
         if let Admission::Obey(_) = admission {
             self.window.get_or_insert(Window { until });
@@ -103,7 +103,7 @@ impl Gate {
         }
         let is_answer = admission != Admission::Repeat || self.unanswered.is_none();
         if is_answer && !self.lease_is_failing(now.local) {
-            self.owes_news |= self.pulse.relieve(self.unanswered.is_some());
+            self.owes_news |= self.watch.relieve(now.local, self.unanswered.is_some());
         }
         self.schedule(now);
         Ok(admission)
@@ -126,7 +126,7 @@ impl Gate {
         }
         if self.token_stands(now, proof) {
             // The wait is ours, and complaints would only bring a new holder, who must wait too.
-            self.owes_news |= self.pulse.relieve(false);
+            self.owes_news |= self.watch.relieve(now.local, false);
             self.schedule(now);
             return Err(Rejection::TokenStands);
         }

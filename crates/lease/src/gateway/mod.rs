@@ -5,11 +5,13 @@ mod alibi;
 mod bars;
 mod cosign;
 mod handback;
-mod lookout;
+mod looking;
 mod new_era;
-mod pulse;
+mod patience;
+mod rest;
 mod spare;
 mod start;
+mod watch;
 
 use baton_model::{
     BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Now, SanityLimit, Stamp, Takeover,
@@ -19,11 +21,12 @@ pub use self::admit::{Admission, Proof, Rejection};
 use self::bars::Bars;
 use self::cosign::HeldToken;
 use self::handback::Handback;
-use self::lookout::Look;
 use self::new_era::UnsavedEra;
-use self::pulse::Pulse;
+use self::patience::Patience;
+use self::rest::Rest;
 use self::spare::Tended;
 use self::start::Inquiry;
+use self::watch::{Question, Watch};
 use crate::certificate::Signers;
 use crate::figures;
 use crate::grants::Grants;
@@ -64,8 +67,9 @@ pub struct Gate {
     /// Present while a survivor may be driving elsewhere on our signature.
     handback: Option<Handback>,
     bars: Bars,
-    pulse: Pulse,
-    look: Look,
+    watch: Watch,
+    look_at: Option<LocalTime>,
+    rest: Rest,
     /// The latest scan, until its command comes.
     unanswered: Option<Stamp>,
     /// Whether the copies should have a report before the next scan.
@@ -77,6 +81,8 @@ pub struct Gate {
 pub enum Audience {
     /// The owner of its fence.
     Holder,
+    /// The others.
+    Standbys,
     /// All of them.
     Everyone,
 }
@@ -106,7 +112,8 @@ impl Gate {
         now: Now,
     ) -> Self {
         let siblings = line.roster().gateway_ids().filter(|&gateway| gateway != me).collect();
-        Self {
+        let gateways = line.roster().gateways.len() as u32;
+        let mut gate = Self {
             me,
             sanity_limit: SanityLimit::new(saved_fence.unwrap_or_default(), now.local),
             out: Outbox::new(line, me.into(), boot, notary),
@@ -129,16 +136,20 @@ impl Gate {
             cosigned: Grants::default(),
             handback: Some(Handback::new(siblings, Stamp::new(boot, now.local))),
             bars: Bars::default(),
-            pulse: Pulse::new(line.timing.cycle),
-            look: Look::None,
+            watch: Watch::new(Patience::new(line.timing.cycle, gateways)),
+            look_at: None,
+            rest: Rest::default(),
             unanswered: None,
             owes_news: false,
-        }
+        };
+        gate.stir(now.local);
+        gate
     }
 
     /// Takes the nodes of a later revision, which the rest of the gateway need not run yet.
     pub fn handle_roster(&mut self, roster: baton_model::Roster) {
         self.out.roster = roster;
+        self.watch.patience.gateways = roster.gateways.len() as u32;
         self.inquiry.iter_mut().for_each(|it| it.revise(roster));
     }
 
@@ -156,9 +167,13 @@ impl Gate {
         }
         self.out.advance(now.local);
         if let Message::Ping(heartbeat) = message {
-            return self.out.answer_heartbeat(from, heartbeat);
+            return self.answer_ping(now.local, from, heartbeat);
         }
         self.expire(now.local);
+        // Whoever says anything else to a gateway has a reason to want its reports.
+        if !matches!(message, Message::Present(_) | Message::Doubt(_) | Message::Pong(_)) {
+            self.stir(now.local);
+        }
         match (from, message) {
             (NodeId::Copy(_), Message::Floor(answer)) => self.handle_answer(now.local, &answer),
             (NodeId::Gateway(sibling), Message::AskFloor(question)) => {
@@ -170,12 +185,12 @@ impl Gate {
                 self.handle_reminder(sibling, alibi, token)
             }
             _ if self.is_silent(now) => {}
-            (NodeId::Gateway(_), Message::Doubt(epoch))
-                if epoch == self.fence && self.report(now.local).idle.is_some() =>
-            {
-                self.pulse.doubt(now.local)
+            (NodeId::Gateway(_), Message::Doubt(epoch)) if epoch == self.fence => {
+                self.look(now.local, Question::Doubt)
             }
-            (_, Message::Present) => self.handle_present(from),
+            (NodeId::Copy(copy), Message::Present(asked)) => {
+                self.handle_present(now.local, copy, asked)
+            }
             (NodeId::Copy(_), Message::Probe(asked)) => {
                 self.out.send(from, Message::Echo(asked, self.report(now.local)));
             }
@@ -230,7 +245,7 @@ impl Gate {
         let was_hiding = self.hides_fence();
         self.unsettled = (!is_settled).then_some(self.shown_fence());
         if was_hiding && is_settled {
-            self.pulse.fenced();
+            self.watch.fenced(now.local);
             self.owes_news = true;
             self.schedule(now);
         }
@@ -239,7 +254,7 @@ impl Gate {
     /// A command has come in good time, and was rejected only because it rests on an earlier one that
     /// was lost. So the holder's link is back, and all that it needs is a new scan.
     pub fn handle_link_back(&mut self, now: Now) {
-        self.owes_news |= self.pulse.give_second_chance();
+        self.owes_news |= self.watch.give_second_chance(now.local);
         self.schedule(now);
     }
 
@@ -248,37 +263,41 @@ impl Gate {
         self.window.map(|window| window.until)
     }
 
-    /// The gateway has scanned its inputs. Returns the scan's stamp.
-    pub fn handle_scan(&mut self, now: Now) -> Stamp {
+    /// The gateway has scanned its inputs, in the `cycle` that all the line's gateways count alike. Returns whether the
+    /// copies are to hear of that.
+    pub fn handle_scan(&mut self, now: Now, cycle: u64) -> bool {
         self.expire(now.local);
-        let stamp = self.out.stamp(now.local);
-        self.plan_look(now.local);
-        if self.is_ready() {
-            self.unanswered = Some(stamp);
-            let is_spare = self.since_heartbeat(now.local).is_some()
-                && self.tended.map(|it| it.at) > self.last_command.map(|it| it.at);
-            self.pulse.scanned(now.local, self.lease_is_failing(now.local) && !is_spare);
+        self.watch.patience.is_narrow = self.network_is_narrow();
+        self.plan_a_look(now.local);
+        let speaks = !self.sleeps_through(now.local, cycle);
+        if speaks && self.is_ready() {
+            self.unanswered = Some(self.out.stamp(now.local));
+            self.watch.scanned(now.local);
+            if !self.is_served(now.local) {
+                self.watch.complain(now.local);
+            }
         }
         self.schedule(now);
-        stamp
+        speaks
     }
 
     /// Does what is due. Returns who should be sent a report now.
     pub fn handle_timeout(&mut self, now: Now) -> Option<Audience> {
         self.expire(now.local);
-        self.look_if_due(now.local);
-        let repeats = self.pulse.repeats(now.local);
-        let is_ours =
-            self.unanswered.is_some() && self.window.is_some() || self.look == Look::Unanswered;
-        if repeats && is_ours && self.pulse.is_surprised() {
-            for sibling in self.out.roster.gateway_ids().filter(|&gateway| gateway != self.me) {
-                self.out.send(sibling, Message::Doubt(self.fence));
-            }
-        }
+        let audience = self.step_watch(now.local);
         let news = std::mem::take(&mut self.owes_news);
-        let nudges = self.pulse.nudges(now.local);
+        if news || self.watch.complaint().is_some() {
+            self.stir(now.local);
+        }
         self.schedule(now);
-        if repeats || news { Some(Audience::Everyone) } else { nudges.then_some(Audience::Holder) }
+        if news { Some(Audience::Everyone) } else { audience }
+    }
+
+    /// The scan, or a spare's report, has been sent to the holder again.
+    pub fn handle_repeat(&mut self, now: LocalTime) {
+        if self.unanswered.is_some() {
+            self.watch.patience.note_scan(now);
+        }
     }
 
     /// The next thing to do.
@@ -303,7 +322,7 @@ impl Gate {
 
     /// Whether the link to the holder answers at once, unless it loses the question or the answer, as it lately has.
     pub fn link_is_quick_and_lossy(&self) -> bool {
-        self.pulse.is_quick_and_lossy()
+        self.watch.patience.is_quick_and_lossy()
     }
 
     /// Whether the latest scan still waits for its command.
@@ -316,6 +335,8 @@ impl Gate {
         let is_open = self.window.is_some_and(|window| now < window.until);
         let since_command = self.last_command.filter(|_| is_open).map(|last| now - last.at);
         let is_latest = |last: &LastCommand| self.tended.is_none_or(|it| it.at <= last.at);
+        let unanswered_for =
+            self.since_heartbeat(now).map(|since| since.saturating_sub(self.rest.unasked_for));
         Report {
             quote: Quote {
                 gateway: self.me,
@@ -331,14 +352,16 @@ impl Gate {
             is_controlled: false,
             pair: None,
             voters: self.out.roster.voters.number,
-            idle: since_command.into_iter().chain(self.since_heartbeat(now)).min(),
+            idle: since_command.into_iter().chain(unanswered_for).min(),
             reminded: self
                 .last_command
                 .filter(|last| is_open && is_latest(last))
                 .and_then(|last| Some(now - last.repeated_at?)),
             // The wait is ours, and complaints would only bring a new holder, who must stop the others for it.
-            complaint: self.pulse.complaint().filter(|_| !self.keeps_its_holder_waiting()),
-            response_timeout: self.pulse.response_timeout(),
+            complaint: self.watch.complaint().filter(|_| !self.keeps_its_holder_waiting()),
+            is_at_rest: self.is_at_rest(),
+            rest: self.spares_rest(now),
+            response_timeout: self.watch.patience.timeout(),
         }
     }
 
@@ -383,11 +406,12 @@ impl Gate {
         }
         if epoch > self.fence {
             self.close_window(Closure::Fenced);
-            (self.fence, self.look) = (epoch, Look::None);
-            self.pulse.fenced();
+            (self.fence, self.look_at) = (epoch, None);
+            self.stir(now);
+            self.watch.fenced(now);
             if self.unanswered.is_none() {
                 // Its owner has nothing to answer until the next scan.
-                self.pulse.relieve(false);
+                self.watch.relieve(now, false);
             }
             // Our next life would take any that is saved for its own.
             if self.has_own_epoch {
@@ -417,18 +441,24 @@ impl Gate {
         self.window.is_none_or(|window| warns && window.until - now < least)
     }
 
+    /// Whether the holder has last sent us a heartbeat, and no command.
+    fn is_spare(&self, now: LocalTime) -> bool {
+        self.since_heartbeat(now).is_some()
+            && self.tended.map(|it| it.at) > self.last_command.map(|it| it.at)
+    }
+
+    /// Whether a word from the holder is all that we need.
+    fn is_served(&self, now: LocalTime) -> bool {
+        self.is_spare(now) || !self.lease_is_failing(now)
+    }
+
     fn schedule(&mut self, now: Now) {
         self.out.advance(now.local);
         self.out.deadline = now.local + self.out.timing.lease;
         self.continue_start(now);
         let news = self.owes_news.then_some(now.local);
-        if let Look::Due(at) = self.look {
-            self.out.wake_at(at);
-        }
         let expiry = self.window.map(|window| window.until);
-        for time in
-            [news, expiry, self.pulse.next_repeat(), self.pulse.next_nudge()].into_iter().flatten()
-        {
+        for time in [news, expiry, self.look_at, self.watch.next_try()].into_iter().flatten() {
             self.out.wake_at(time);
         }
     }

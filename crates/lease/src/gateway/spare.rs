@@ -45,15 +45,18 @@ impl Gate {
             return true;
         }
         if is_known {
-            self.pulse.measure(now.local, now.local - took);
+            self.watch.patience.note_answer(now.local, now.local - took);
+        } else {
+            self.watch.patience.forget_scans();
         }
         self.tended = Some(Tended { epoch, at: now.local, sent, answers });
+        self.rest.unasked_for = Duration::ZERO;
         if !epoch.is_token() {
             self.note_renewal(now.local, epoch);
             (self.obeyed_majority_at, self.inquiry) = (Some(now.local), None);
         }
         self.unanswered.take_if(|&mut scan| !answers.precedes(scan));
-        self.owes_news |= self.pulse.relieve(self.unanswered.is_some());
+        self.owes_news |= self.watch.relieve(now.local, self.unanswered.is_some());
         self.schedule(now);
         true
     }

@@ -194,7 +194,7 @@ impl Gate {
         inquiry.is_ready = true;
         // Nobody stands for our sake until they hear that we are ready, and the next scan may be a cycle away.
         self.owes_news = true;
-        self.pulse.doubt(now.local);
+        self.watch.complain(now.local);
         self.out.tell(Event::Recalled(self.floor().expect("a majority has answered")));
     }
 

@@ -272,57 +272,42 @@ fn a_token_beyond_the_sanity_limit_never_reaches_the_ceiling() {
     assert_eq!(copy.elector.handle_token(copy.now, token), Err(TokenError::Malformed));
 }
 
-#[test]
-fn complaints_count_only_if_they_are_as_far_apart_as_the_slowest_gateway_expects_answers() {
-    let stands_after_complaints_every = |interval: u64| {
-        let mut copy = Copy::voting(Epoch::NONE);
-        for number in 1..=6 {
-            let millis = 1_500 + interval * u64::from(number);
-            copy.now = at(millis);
-            for (gateway, timeout) in [(G1, 16), (G2, 40)] {
-                let report = Report {
-                    quote: Quote { gateway, ..quote(THEIRS, millis, epoch(5, C)) },
-                    ready: true,
-                    complaint: Some(Complaint { outage: 1, number }),
-                    response_timeout: ms(timeout),
-                    pair: None,
-                    ..Gate::new(&line(), gateway, THEIRS, None, seal_of(gateway), at(0))
-                        .report(at(0).local)
-                };
-                copy.elector.handle_report(copy.now, gateway, report);
-            }
+/// Whether a copy stands once it has heard both gateways, of which each has this patience, complain of these waits.
+fn stands_after(patiences: [u64; 2], waits: &[u64]) -> bool {
+    let mut copy = Copy::voting(Epoch::NONE);
+    for &waited in waits {
+        copy.now = at(1_500 + waited);
+        for (gateway, patience) in [G1, G2].into_iter().zip(patiences) {
+            let (waited, patience) = (ms(waited), ms(patience));
+            let report = Report {
+                quote: Quote {
+                    gateway,
+                    stamp: Stamp::new(THEIRS, copy.now.local),
+                    fence: epoch(5, C),
+                },
+                ready: true,
+                complaint: Some(Complaint { outage: 1, waited, patience }),
+                ..Gate::new(&line(), gateway, THEIRS, None, seal_of(gateway), at(0))
+                    .report(at(0).local)
+            };
+            copy.elector.handle_report(copy.now, gateway, report);
         }
-        copy.elector.handle_timeout(copy.now);
-        std::iter::from_fn(|| copy.elector.poll_effect())
-            .any(|effect| matches!(effect, Effect::Send(_, Message::PreVote(_))))
-    };
-    assert!(stands_after_complaints_every(40));
-    assert!(!stands_after_complaints_every(16));
+    }
+    copy.elector.handle_timeout(copy.now);
+    std::iter::from_fn(|| copy.elector.poll_effect())
+        .any(|effect| matches!(effect, Effect::Send(_, Message::PreVote(_))))
 }
 
 #[test]
-fn a_holder_that_computes_for_long_is_not_waited_for_as_if_the_network_lost_its_answers() {
-    let complaints_needed = |round_trip: u64| {
-        let mut copy = Copy::voting(Epoch::NONE);
-        (1..=9).find(|&number| {
-            let millis = 1_500 + 80 * u64::from(number);
-            copy.now = at(millis);
-            let report = Report {
-                quote: Quote { gateway: G1, ..quote(THEIRS, millis, epoch(5, C)) },
-                ready: true,
-                complaint: Some(Complaint { outage: 1, number }),
-                response_timeout: ms(80),
-                ..Gate::new(&line(), G1, THEIRS, None, seal_of(G1), at(0)).report(at(0).local)
-            };
-            let echo = Message::Echo(Stamp::new(OURS, at(millis - round_trip).local), report);
-            copy.elector.handle_report(copy.now, G1, report);
-            copy.elector.handle_message(copy.now, G1.into(), echo);
-            copy.elector.handle_timeout(copy.now);
-            std::iter::from_fn(|| copy.elector.poll_effect())
-                .any(|effect| matches!(effect, Effect::Send(_, Message::PreVote(_))))
-        })
-    };
-    assert_eq!([1, 40].map(complaints_needed), [Some(2), Some(4)]);
+fn the_holder_has_the_patience_of_its_slowest_gateway_of_two() {
+    assert!(stands_after([60, 160], &[40, 80, 120, 160]));
+    assert!(!stands_after([60, 160], &[16, 32, 48, 64, 80]));
+}
+
+#[test]
+fn a_wait_counts_only_as_far_as_its_complaints_were_heard() {
+    assert!(stands_after([60, 60], &[30, 60]));
+    assert!(!stands_after([60, 60], &[600]));
 }
 
 #[test]

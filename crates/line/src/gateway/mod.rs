@@ -11,6 +11,7 @@ mod pair;
 mod recent;
 mod record;
 mod refill;
+mod reporting;
 mod rescans;
 mod revision;
 mod round_trip;
@@ -49,6 +50,7 @@ pub use self::recent::{LoggedAction, LoggedActions, RecentActions};
 pub use self::record::Record;
 use self::record::Rejections;
 use self::refill::Refilling;
+use self::reporting::Gist;
 pub use self::rescans::Rescans;
 pub use self::revision::GatewayRevision;
 use self::revision::Upcoming;
@@ -117,6 +119,8 @@ pub struct Gateway {
     input_lag: Duration,
     round_trip: RoundTrip,
     leeway: Leeway,
+    /// What the copies know of us, as of the last scan.
+    gist: Option<Gist>,
     /// Whether its disk and its log show no life in which it was driven.
     is_blank: bool,
     /// Whether it was blank, and a majority knew that it had never been driven, when it began to take commands.
@@ -174,6 +178,7 @@ impl Gateway {
             input_lag: Duration::ZERO,
             round_trip: RoundTrip::new(line.timing.cycle),
             leeway: Leeway::default(),
+            gist: None,
             is_blank: fence == Some(Epoch::NONE),
             began_with_the_line: false,
             is_settled: true,
@@ -275,10 +280,14 @@ impl Gateway {
         self.repeat_the_account(now.local);
         self.round_trip.is_measured_narrow = self.gate.network_is_narrow();
         self.round_trip.is_quick_and_lossy = self.gate.link_is_quick_and_lossy();
-        self.round_trip.note_scan(*self.scanned.insert(self.gate.handle_scan(now)));
+        self.stir_if_there_is_news(now.local);
+        let speaks = self.gate.handle_scan(now, self.scan_timer.shared_number);
+        self.round_trip.note_scan(*self.scanned.insert(self.gate.report(now.local).quote.stamp));
         self.leeway.look(now.local, &self.round_trip, &self.line.timing);
         self.catch_up(now.local);
-        self.tell_copies(now, Audience::Everyone);
+        if speaks {
+            self.tell_copies(now, Audience::Everyone);
+        }
         self.ask_for_ids(now.local);
         if let Some(history) = self.history_keeper.due(now.local, self.line.revision) {
             for copy in self.gate.roster().copy_ids() {
@@ -426,8 +435,11 @@ impl Gateway {
         // Behind a queue the next scan's complaint is soon enough, and any between would only lengthen it.
         let is_queued = self.round_trip.in_flight_for() > self.line.timing.cycle;
         if let Some(audience) = audience {
-            let audience = if is_queued { Audience::Holder } else { audience };
-            self.tell_copies(now, audience);
+            match audience {
+                Audience::Standbys if is_queued => {}
+                _ if is_queued => self.tell_copies(now, Audience::Holder),
+                _ => self.tell_copies(now, audience),
+            }
         }
     }
 
@@ -719,38 +731,6 @@ impl Gateway {
         self.effects.extend(self.rejections.sums(now).map(GatewayEffect::Log));
     }
 
-    /// Sends the scan to the one copy that could answer it, and a beacon to the rest.
-    fn tell_copies(&mut self, now: Now, audience: Audience) {
-        if self.gate.is_silent(now) {
-            return;
-        }
-        let report = self.report(now.local);
-        let wants_answer = self.gate.awaits_command() || report.complaint.is_some();
-        let copies = self.gate.roster().copy_ids();
-        let holder =
-            copies.clone().find(|&copy| wants_answer && copy == report.quote.fence.owner());
-        let answerer = holder.filter(|&holder| self.send_scan(now.local, holder.into()));
-        for copy in copies.filter(|&copy| audience == Audience::Everyone && Some(copy) != answerer)
-        {
-            self.send_beacon(now.local, copy.into());
-        }
-    }
-
-    fn send_beacon(&mut self, now: LocalTime, to: NodeId) {
-        self.send(to, Message::Beacon(self.report(now), self.round_trip.in_flight_for()));
-    }
-
-    /// Sends the scan, unless it is still on its way or that copy does not own the fence. Says whether it did.
-    fn send_scan(&mut self, now: LocalTime, to: NodeId) -> bool {
-        let Some(scan) = self.scan(now) else { return false };
-        let (taken, fence) = (scan.sample.taken, scan.report.quote.fence);
-        let is_of_use = to == fence.owner().into() && self.round_trip.lets_go(now, taken, fence);
-        if is_of_use {
-            self.send(to, Message::Scan(scan));
-        }
-        is_of_use
-    }
-
     /// Once it is driven its scans say the same, and on a congested link this would only delay them.
     fn send_inputs(&mut self, now: LocalTime, to: NodeId, asked: Stamp) {
         if let Some(scan) = self.scan(now).filter(|scan| scan.state.is_none())
@@ -823,8 +803,9 @@ impl Gateway {
         while let Some(effect) = self.gate.poll_effect() {
             let effect = match effect {
                 lease::Effect::Send(to, mut message) => {
-                    if let lease::Message::Echo(_, report) | lease::Message::Word(_, report, _) =
-                        &mut message
+                    if let lease::Message::Echo(_, report)
+                    | lease::Message::Resting(_, report)
+                    | lease::Message::Word(_, report, _) = &mut message
                     {
                         *report = self.with_actions(*report, now);
                     }
@@ -840,6 +821,7 @@ impl Gateway {
                 lease::Effect::Event(lease::Event::Recalled(floor)) => {
                     self.began_with_the_line = self.is_blank && self.gate.is_first_life();
                     self.doubt_a_blank_log(now);
+                    self.tell_of_unread_devices(now);
                     GatewayEffect::Ready(floor)
                 }
                 lease::Effect::Event(event) => unreachable!("{event:?} happens only to a copy"),

@@ -38,6 +38,12 @@ pub(super) struct Upcoming {
     ready_since: Option<LocalTime>,
 }
 
+impl Upcoming {
+    pub fn is_waiting(&self) -> bool {
+        !self.prepared.is_empty()
+    }
+}
+
 impl GatewayRevision {
     /// This takes milliseconds: keep it off the drive thread.
     pub fn prepare(mut transition: Transition, me: GatewayId) -> Self {
@@ -137,8 +143,9 @@ impl Gateway {
 
     fn is_the_moment(&mut self, now: LocalTime) -> bool {
         let (cycle, last) = (self.line.timing.cycle, self.history_keeper.last_cycle());
-        let lately = now - cycle * UNDRIVEN_AFTER_CYCLES;
-        if let Some(ready) = self.pair.as_ref().and_then(|it| it.holders_revision(lately)) {
+        let is_tended =
+            self.gate.report(now).idle.is_some_and(|idle| idle < cycle * UNDRIVEN_AFTER_CYCLES);
+        if is_tended && let Some(ready) = self.pair.as_ref().and_then(|it| it.holders_revision()) {
             return self.upcoming.prepared[0].transition.new.revision.number <= ready;
         }
         let Some(idle) = last.map(|it| now - it).filter(|&it| it < cycle * UNDRIVEN_AFTER_CYCLES)

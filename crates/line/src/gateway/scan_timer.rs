@@ -16,6 +16,8 @@ pub(super) struct ScanTimer {
     pub due: LocalTime,
     /// How many cycles have begun, scanned or missed.
     pub number: u64,
+    /// The last one's number by the wall clock, on which the line's gateways agree.
+    pub shared_number: u64,
 }
 
 impl ScanTimer {
@@ -26,7 +28,13 @@ impl ScanTimer {
         // Multiples of the golden ratio spread numbers that differ by one evenly round the cycle.
         let turn = u128::from(number.wrapping_mul(0x9E37_79B9));
         let cycle = line.timing.cycle;
-        Self { cycle, phase: (cycle.as_micros() * turn) >> 32, due: now, number: 0 }
+        Self {
+            cycle,
+            phase: (cycle.as_micros() * turn) >> 32,
+            due: now,
+            number: 0,
+            shared_number: 0,
+        }
     }
 
     /// Sets the next scan. While actuators are being driven, it moves toward the phase only gently.
@@ -37,6 +45,7 @@ impl ScanTimer {
         self.number += missed + 1;
 
         let wall_at_beginning = wall.saturating_sub(now - began).as_micros();
+        self.shared_number = ((wall_at_beginning + cycle * 3 / 2 - self.phase) / cycle) as u64;
         let behind =
             Duration::from_micros(((wall_at_beginning + cycle - self.phase) % cycle) as u64);
         let most = if gently { self.cycle / 50 } else { self.cycle };

@@ -1,7 +1,7 @@
 //! Finds out that a link is blocked, or loses long datagrams as one with a wrong MTU does, before it is needed.
 //!
 //! These verdicts are for people, who must not be alarmed in vain, so they take longer than a link's patience.
-//! A blocked link shows within 2 s and a narrow one within 5, if heartbeats are polled every 100 ms and the
+//! A blocked link shows within 2 s and a narrow one within 5, if the
 //! round trip is under 15 ms.
 
 use std::time::Duration;
@@ -13,7 +13,9 @@ use super::{HEARTBEAT, LinkTable, PeerLink};
 use crate::pacer::Width;
 
 /// A link that is only kept ready is tried this often. Each try wakes both ends, for 60 lines.
-const TRY_EVERY: Duration = HEARTBEAT.saturating_mul(2);
+const TRY_EVERY: Duration = Duration::from_millis(550);
+/// So it waits up to so long for a moment at which its owner is awake anyway, as for every second renewal.
+const LEEWAY: Duration = Duration::from_millis(100);
 /// An answer is missed after a timeout, but nothing hurries this one, so not before this.
 const LEAST_MISSED: Duration = Duration::from_millis(150);
 /// The link is then tried this often...
@@ -182,10 +184,16 @@ impl<Peer: Copy + Ord> LinkTable<Peer> {
         Some([first, full, last].map(|heartbeat| (peer, heartbeat)))
     }
 
-    /// When next to poll, if some link is in doubt. Otherwise the caller's own pace will do.
+    /// When next to poll, at the latest.
     pub fn heartbeat_deadline(&self, now: LocalTime) -> Option<LocalTime> {
-        let in_doubt = self.links.values().filter(|link| link.is_in_doubt(now));
-        in_doubt.map(|link| link.next_try(now, self.newest_answered())).min()
+        let passed = self.newest_answered();
+        let tried = self.links.values().filter(|link| link.full_size.is_some());
+        let latest = |link: &PeerLink| match link.late_since() {
+            _ if link.is_in_doubt(now) => link.next_try(now, passed),
+            Some(since) if !link.is_blocked(now) => since + link.timeout().max(LEAST_MISSED),
+            _ => link.next_try(now, passed) + LEEWAY,
+        };
+        tried.map(latest).min()
     }
 
     /// A queue keeps the order, so nothing that was sent before this is still in one that all links share.

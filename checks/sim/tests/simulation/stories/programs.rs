@@ -153,7 +153,7 @@ fn the_largest_program_that_is_allowed_is_taken_over_in_time_on_a_lossy_network(
 }
 
 /// The gap at a holder's death, if each command takes so long to compute.
-fn gap_if_programs_take(millis: u64) -> Duration {
+fn gap_if_programs_take(millis: u64, phase: u64) -> Duration {
     let mut story = Story::steady(Setup { gateways: 1, ..Setup::default() }, 0);
     let compute = |story: &mut Story| {
         let holder = story.until(Path::CommandReady);
@@ -166,6 +166,7 @@ fn gap_if_programs_take(millis: u64) -> Duration {
     story.forget();
     (0..5).for_each(|_| compute(&mut story));
     assert!(story.gap() < ms(120), "it is late with no fault");
+    story.wait(phase);
     story.kill(&[story.holder().unwrap()]);
     (0..5).for_each(|_| compute(&mut story));
     let gap = story.gap();
@@ -174,10 +175,11 @@ fn gap_if_programs_take(millis: u64) -> Duration {
 }
 
 #[test]
-fn a_takeover_loses_no_cycle_however_long_the_programs_run() {
-    let [light, heavy] = [1, 40].map(gap_if_programs_take);
-    assert!(light < ms(200), "{light:?}");
-    baton_known::still_fails("heavy-programs-slow-a-takeover", "the gap is", || {
-        assert!(heavy < ms(200), "the gap is {heavy:?}");
-    });
+fn a_takeover_loses_no_cycle_though_the_programs_fill_their_budgets() {
+    let worst = |millis| {
+        let phases = (0..100 - millis).step_by(9);
+        phases.map(|phase| gap_if_programs_take(millis, phase)).max().unwrap()
+    };
+    let [light, heavy] = [1, 40].map(worst);
+    assert!(light < ms(200) && heavy < ms(200), "{light:?}, {heavy:?}");
 }

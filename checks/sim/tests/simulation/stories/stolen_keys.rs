@@ -12,9 +12,8 @@ fn a_report_of_an_idleness_that_leaves_no_room_to_add_to_is_not_decoded() {
     let mut story = Story::driven(Setup::default());
     let (seen, reports) = std::sync::mpsc::channel();
     story.world.forge(move |plane, bytes| {
-        if let (Plane::Lease, Ok(Message::Beacon(report, _))) = (plane, postcard::from_bytes(bytes))
-        {
-            seen.send(report).unwrap();
+        if let (Plane::Lease, Ok(Message::Scan(scan))) = (plane, postcard::from_bytes(bytes)) {
+            seen.send(scan.report).unwrap();
         }
     });
     story.wait(500);

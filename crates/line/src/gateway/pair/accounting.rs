@@ -24,6 +24,8 @@ const LATELY: Duration = Duration::from_secs(15);
 /// An account is told when it changes, again with so many scans, and then with every so manyth.
 const REPEATS: u32 = 3;
 const TOLD_EVERY_SCANS: u32 = 10;
+/// A node that has restarted ends our rest, so meanwhile this only makes up for three losses in a row.
+const TOLD_AT_REST_EVERY: u32 = 50;
 
 #[derive(Debug, Default)]
 pub(in crate::gateway) struct Accounting {
@@ -245,7 +247,7 @@ impl Gateway {
     fn share_connections(&mut self, now: LocalTime) {
         let Some(pair) = &mut self.pair else { return };
         let address = |at: usize| self.line.behind(self.me).devices.get(at).map(|it| &it.address);
-        let lately = now - self.line.timing.cycle * TOLD_EVERY_SCANS * REPEATS;
+        let lately = now - self.line.timing.cycle * (TOLD_AT_REST_EVERY + TOLD_EVERY_SCANS);
         let sharing = Sharing {
             is_irreplaceable: pair.is_writer()
                 && pair.spare == Spare::Unable
@@ -286,7 +288,8 @@ impl Gateway {
         let Some(pair) = self.pair.as_mut().filter(|_| self.gate.report(now).ready) else { return };
         let scans = &mut pair.accounting.scans;
         *scans = scans.wrapping_add(1);
-        if *scans <= REPEATS || scans.is_multiple_of(TOLD_EVERY_SCANS) {
+        let every = if self.gate.is_at_rest() { TOLD_AT_REST_EVERY } else { TOLD_EVERY_SCANS };
+        if *scans <= REPEATS || scans.is_multiple_of(every) {
             self.tell_the_account(now);
         }
     }

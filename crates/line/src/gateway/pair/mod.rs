@@ -110,9 +110,9 @@ impl Pair {
         self.duty == Duty::Writer
     }
 
-    /// If we are a spare that has had a heartbeat since that time, the newest revision for which the holder is ready.
-    pub fn holders_revision(&self, since: LocalTime) -> Option<u64> {
-        let is_tended = !self.is_writer() && self.driven_at.is_some_and(|at| at > since);
+    /// If we are a spare that has had a heartbeat, the newest revision for which the holder is ready.
+    pub fn holders_revision(&self) -> Option<u64> {
+        let is_tended = !self.is_writer() && self.driven_at.is_some();
         is_tended.then_some(self.holders_revision)
     }
 

@@ -663,6 +663,8 @@ mod tests {
             idle: None,
             reminded: None,
             complaint: None,
+            is_at_rest: false,
+            rest: Duration::ZERO,
             response_timeout: Duration::ZERO,
             pair: None,
             voters: 0,

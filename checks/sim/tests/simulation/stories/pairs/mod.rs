@@ -1,5 +1,6 @@
 //! Gateways in pairs, judged at their devices.
 
+mod at_rest;
 mod devices;
 mod doses;
 mod doubtful_starts;
