@@ -54,3 +54,36 @@ What a turn posts to one node shares a datagram. The lease plane is not bundled:
 
 Every turn read all of its plane's sockets: two, or four. A drive thread now reads those that its wait has named. A point thread asks once which are ready.
 The second network's twin still costs a wake-up when it comes after the first has been read. To spare that, one network would have to wait for the other.
+
+A spare publishes nothing, so its scans now wake its point thread three times a second, not ten.
+
+## Positions
+
+Each copy told each gateway its position at every tick, and each gateway synced it four times a second: 27 syncs a line. On a shared disk that takes 5 ms for each, they starved the logs.
+[Positions show that a copy's disk is an old image](old-images-after-a-blackout.md), if some gateway that comes back from a blackout has synced a later one.
+
+| Option | |
+|---|---|
+| Tell only five of eight gateways, which meet every half | Saves three eighths, and one lost disk undoes it |
+| Every gateway saves once a second | They start together, so they would save together, and the window would always be a second |
+| **They take turns, 125 ms apart** | Chosen. Nine syncs a second, fewer than the old tries of their disks alone |
+
+Reports go with every other receipt. The first write after a pause is still reported and saved at once, but a pause is now a second, and was 200 ms.
+A gateway whose syncs take over 25 ms rests for 40 times as long, and 8 s at most. That follows the queue of a shared disk without knowing who shares it. A reseed's or a token's number, and a new witness, wait for no rest.
+
+**This does weaken one thing.** An image that was taken in the last moments before a blackout has always passed for its disk. By the constants, on a busy line of eight gateways:
+
+| The image must be from the last | Before | Now |
+|---|---|---|
+| If all gateways come back | 0.45 s | about 0.8 s: a report, a spare's wake-up and a turn |
+| If only the unluckiest half do | 0.45 s | 1.3 s |
+| If writes come just under a second apart | 0 | 1.1 s, or 1.6 with that half |
+| On a disk whose syncs take 200 ms | 0.85 s | up to 9 s |
+
+A window of 0.45 s for any half needs each gateway to sync four times a second, so there is no way to keep it. It lies within a limit that no promise covers: most copies' disks must be bad at once, or the survivor's, and the image must leave no sign at its own machine.
+A gateway's disk that hangs is named in about 2.1 s, where it took 1.7, and later if it was resting.
+
+## Not done
+
+- **Pages every other cycle** would save 60 datagrams. An earlier trial found no gain in CPU, and a watcher's or a historian's sensors would come half as often.
+- **Each change sent once, until something is lost,** would save about 45. But a healthy line takes its whole budget on purpose, so that a network which carries it then also carries it in a flood. The repeat is also what hides the loss of a network.

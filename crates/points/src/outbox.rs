@@ -42,7 +42,7 @@ struct Mailbox {
     boot: Option<BootId>,
     parts: VecDeque<Part>,
     is_urgent: bool,
-    /// Roughly how many datagrams have gone since the last that woke it.
+    /// Roughly how many datagrams have gone since it was last woken, or heard.
     unread: usize,
 }
 
@@ -72,6 +72,8 @@ impl Outbox {
     pub fn meet(&mut self, node: NodeId, boot: BootId) -> bool {
         let at = self.index(node);
         let mailbox = &mut self.mailboxes[at];
+        // It reads its sockets whenever it is awake.
+        mailbox.unread = 0;
         let is_new = mailbox.boot.replace(boot) != Some(boot);
         if is_new {
             mailbox.parts.clear();

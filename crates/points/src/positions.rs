@@ -7,13 +7,18 @@ use baton_model::{Copies, CopyId, Epoch, LocalTime, SanityLimit};
 
 use crate::{Landmarks, Position, View};
 
-/// A busy line's positions move at every scan, so each is saved only this often. An image that was
-/// taken this soon before a blackout can pass for the disk itself.
-const SAVE_EVERY: Duration = Duration::from_millis(250);
+/// A busy line's positions move all the time, so its gateways take turns to save them, this far apart. An image that was
+/// taken just before a blackout, since the last turn of any gateway that comes back, can pass for the disk itself.
+const TURNS_APART: Duration = Duration::from_millis(125);
+/// However many they are, each has a turn as often as it must try its disk anyway.
+const LONGEST_ROUND: Duration = Duration::from_millis(900);
+
+/// A position that moves after it has stood so long is reported and saved at once.
+pub(crate) const PAUSE: Duration = Duration::from_secs(1);
 
 /// A copy's word must have stood for longer than any message is delayed in practice.
 const SETTLES_AFTER: Duration = Duration::from_secs(2);
-/// It repeats its word every second.
+/// It repeats its word more than once a second.
 const WORD_LASTS: Duration = Duration::from_millis(1_500);
 
 /// The view that each running copy says it has joined. Otherwise positions only rise, and a false one would make its
@@ -64,21 +69,29 @@ pub struct KnownPositions {
 #[derive(Clone, Debug)]
 pub(crate) struct Positions {
     known: KnownPositions,
-    /// What we last gave out to be saved, and when a change of each is next worth a save.
-    saved: Vec<(Position, LocalTime)>,
-    /// Whether something other than a position has changed, which is rare and is saved at once.
+    /// Each as of the last poll, and until when a move of it is no news, since it has lately moved.
+    polled: Vec<(Position, LocalTime)>,
+    is_unsaved: bool,
+    /// Whether something rare has happened, which is saved at once.
     has_news: bool,
+    next_turn: LocalTime,
+    round: Duration,
     pub own_words: OwnWords,
     landmark_limit: SanityLimit,
 }
 
 impl Positions {
-    pub fn new(copies: usize) -> Self {
+    /// For the gateway of this `rank` among so many.
+    pub fn new(copies: usize, (rank, gateways): (u32, u32)) -> Self {
+        let round = (TURNS_APART * gateways.max(2)).min(LONGEST_ROUND);
         let known =
             KnownPositions { each: vec![Position::default(); copies], ..KnownPositions::default() };
         Self {
             known,
-            saved: vec![Default::default(); copies],
+            polled: vec![Default::default(); copies],
+            is_unsaved: false,
+            next_turn: LocalTime::default() + round * rank / gateways.max(1),
+            round,
             has_news: false,
             own_words: OwnWords::default(),
             landmark_limit: SanityLimit::new(Epoch::NONE, LocalTime::default()),
@@ -87,7 +100,7 @@ impl Positions {
 
     pub fn grow_to(&mut self, copies: usize) {
         self.known.each.resize(copies, Position::default());
-        self.saved.resize(copies, Default::default());
+        self.polled.resize(copies, Default::default());
     }
 
     pub fn known(&self) -> &KnownPositions {
@@ -118,13 +131,21 @@ impl Positions {
 
     /// All of them, if a save is due. One write moves several, and the first must not hold up the next.
     pub fn poll_save(&mut self, now: LocalTime) -> Option<&KnownPositions> {
-        let pairs = self.known.each.iter().zip(&mut self.saved);
-        let moved: Vec<_> = pairs.filter(|(known, (saved, _))| *known != saved).collect();
-        let is_due = moved.iter().any(|(_, (_, due))| now >= *due);
-        if !std::mem::take(&mut self.has_news) && !is_due {
+        for (&known, (polled, is_busy_until)) in self.known.each.iter().zip(&mut self.polled) {
+            if known != *polled {
+                self.has_news |= now >= *is_busy_until;
+                (*polled, *is_busy_until, self.is_unsaved) = (known, now + PAUSE, true);
+            }
+        }
+        let has_turn = now >= self.next_turn;
+        if has_turn {
+            let rounds = (now - self.next_turn).div_duration_f64(self.round) as u32 + 1;
+            self.next_turn = self.next_turn + self.round * rounds;
+        }
+        if !(self.has_news || has_turn && self.is_unsaved) {
             return None;
         }
-        moved.into_iter().for_each(|(&known, saved)| *saved = (known, now + SAVE_EVERY));
+        (self.has_news, self.is_unsaved) = (false, false);
         Some(&self.known)
     }
 }
@@ -135,7 +156,7 @@ mod tests {
 
     #[test]
     fn a_false_position_is_forgotten_once_its_copy_has_long_said_otherwise() {
-        let mut positions = Positions::new(1);
+        let mut positions = Positions::new(1, (0, 1));
         let at = |s| LocalTime::default() + Duration::from_secs(s);
         let [truth, later, lie] =
             [8, 16, 1 << 61].map(|it| [Position { view: View(it), index: 1 }]);
@@ -151,7 +172,7 @@ mod tests {
 
     #[test]
     fn each_copys_first_move_is_saved_at_once_and_its_next_waits() {
-        let (mut positions, start) = (Positions::new(2), LocalTime::default());
+        let (mut positions, start) = (Positions::new(2, (0, 2)), LocalTime::default());
         assert_eq!(positions.poll_save(start), None);
         let at = |each: [u64; 2]| each.map(|index| Position { index, ..Position::default() });
         for moved in [[1, 0], [1, 1]].map(at) {
@@ -159,7 +180,27 @@ mod tests {
             assert_eq!(positions.poll_save(start).unwrap().each, moved);
         }
         positions.hear(start, &at([2, 0]));
-        assert_eq!(positions.poll_save(start + SAVE_EVERY / 2), None);
-        assert_eq!(positions.poll_save(start + SAVE_EVERY).unwrap().each, at([2, 1]));
+        assert_eq!(positions.poll_save(start + TURNS_APART), None);
+        assert_eq!(positions.poll_save(start + TURNS_APART * 2).unwrap().each, at([2, 1]));
+    }
+
+    #[test]
+    fn a_busy_line_is_saved_by_one_gateway_after_another_however_many_it_has() {
+        let ms = |ms| LocalTime::default() + Duration::from_millis(ms);
+        for gateways in [2, 4, 8] {
+            let mut saves = Vec::new();
+            for rank in 0..gateways {
+                let mut positions = Positions::new(1, (rank, gateways));
+                for index in 0..10_000 {
+                    positions.hear(ms(index), &[Position { index, ..Position::default() }]);
+                    if positions.poll_save(ms(index)).is_some() && index >= 1_000 {
+                        saves.push(ms(index));
+                    }
+                }
+            }
+            saves.sort();
+            assert!(saves.windows(2).all(|pair| pair[1] - pair[0] <= TURNS_APART));
+            assert!(saves.len() <= 9 * 9, "{gateways} gateways saved {} times", saves.len());
+        }
     }
 }

@@ -77,6 +77,8 @@ impl Publisher {
     pub fn new(line: Arc<Line>, gateway: GatewayId, boot: BootId) -> Self {
         let roster = line.roster();
         let place = line.partner(gateway).map(|_| (line.section_of(gateway) != gateway).into());
+        let rank = roster.gateway_ids().filter(|&it| it < gateway).count() as u32;
+        let turn = (rank, roster.gateway_ids().count() as u32);
         let gateway = line.section_of(gateway);
         let carousel = Carousel::new(gateway.index(), line.display_shares().0, line.timing.cycle);
         Self {
@@ -93,7 +95,7 @@ impl Publisher {
             newest: Mark::default(),
             carousels: vec![carousel; Roster::MOST_COPIES],
             heard: vec![LocalTime::default(); Roster::MOST_COPIES],
-            positions: Positions::new(roster.copy_seats()),
+            positions: Positions::new(roster.copy_seats(), turn),
             outbox: Outbox::new(&line, boot),
             now: LocalTime::default(),
         }

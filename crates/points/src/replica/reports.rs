@@ -10,13 +10,16 @@ use super::context::Context;
 use super::disk::OwnDisk;
 use super::eras::Eras;
 use crate::message::Part;
+use crate::positions::PAUSE;
 use crate::{Landmarks, Position, Standing};
 
 /// What a report tells of.
 type Sources<'a> = (&'a Eras, &'a OwnDisk);
 
-/// How often gateways are told a position that has not changed, in case they missed it.
-const REPORT_AGAIN: Duration = Duration::from_secs(1);
+/// A busy line's position moves at every tick. Gateways are told of it with every other receipt...
+const REPORT_EVERY: Duration = Duration::from_millis(350);
+/// ...and of one that stands with every third, in case they missed it. One loss then makes no gateway call us unheard.
+const REPORT_AGAIN: Duration = Duration::from_millis(550);
 
 /// A gateway says with every scan that it does not hear us, and scans at least twice in this time.
 const UNHEARD_LASTS: Duration = Duration::from_millis(500);
@@ -71,7 +74,7 @@ impl Reports {
     pub fn advance(&mut self, cx: &mut Context, sources: Sources<'_>, reseed: u32) {
         let position = sources.1.remembered()[cx.me.index()];
         let ends_a_pause = position != self.position
-            && cx.now.local - std::mem::replace(&mut self.moved_at, cx.now.local) >= TICK * 2;
+            && cx.now.local - std::mem::replace(&mut self.moved_at, cx.now.local) >= PAUSE;
         if ends_a_pause || reseed > self.landmarks.reseed {
             (self.position, self.landmarks.reseed) = (position, reseed.max(self.landmarks.reseed));
             cx.roster().gateway_ids().for_each(|gateway| self.report_to(cx, sources, gateway));
@@ -88,12 +91,17 @@ impl Reports {
         self.landmarks.token
     }
 
-    pub fn tick(&mut self, cx: &mut Context, sources: Sources<'_>) {
+    /// Reports share a datagram `with_receipts`, unless those have become too rare.
+    pub fn tick(&mut self, cx: &mut Context, sources: Sources<'_>, with_receipts: bool) {
         let position = sources.1.remembered()[cx.me.index()];
-        let has_news = cx.standing < Standing::Serving || position != self.position;
-        if has_news && (!cx.log.is_sparing() || cx.now.local - self.at >= TICK * 3)
-            || cx.now.local - self.at >= REPORT_AGAIN
-        {
+        let pause = match (cx.standing < Standing::Serving, with_receipts) {
+            (true, _) if cx.log.is_sparing() => TICK * 3,
+            (true, _) => Duration::ZERO,
+            (false, true) if position != self.position => REPORT_EVERY,
+            (false, true) => REPORT_AGAIN,
+            (false, false) => REPORT_AGAIN + TICK,
+        };
+        if cx.now.local - self.at >= pause {
             (self.at, self.position) = (cx.now.local, position);
             for gateway in cx.roster().gateway_ids() {
                 if self.answers[&gateway].is_some() {

@@ -182,7 +182,8 @@ impl Replica {
 
         self.reseed.tick(cx, reports);
         self.refills.tick(cx);
-        reports.tick(cx, (&self.eras, &self.disk));
+        let are_receipts_due = self.streams.tick(cx);
+        reports.tick(cx, (&self.eras, &self.disk), are_receipts_due);
         if self.freshness.is_in_touch(cx, cx.now.local) {
             cx.effects.push(Effect::Notice(Notice::InTouch));
         }
@@ -196,7 +197,7 @@ impl Replica {
             cx.others().for_each(|peer| self.send_heartbeat(peer, !self.cx.link.has_met(peer)));
         }
         self.refresh_survivor();
-        self.tick_streams();
+        self.tick_streams(are_receipts_due);
     }
 
     fn send_heartbeat(&mut self, to: CopyId, wakes: bool) {
@@ -514,8 +515,7 @@ impl Replica {
         self.streams.send_receipt(&mut self.cx, &self.eras, stream, share, is_due);
     }
 
-    fn tick_streams(&mut self) {
-        let are_receipts_due = self.streams.tick(&self.cx);
+    fn tick_streams(&mut self, are_receipts_due: bool) {
         for stream in 0..self.streams.len() {
             if let Some(newest) = self.streams.computed_up_to(stream) {
                 self.hear_origin(stream, newest);

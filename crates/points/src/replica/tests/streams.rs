@@ -43,11 +43,11 @@ fn a_message_for_a_stream_that_does_not_exist_is_dropped() {
 }
 
 #[test]
-fn a_serving_copy_reports_when_its_position_moves_and_otherwise_once_a_second() {
+fn a_serving_copy_reports_when_its_position_moves_and_otherwise_with_every_third_receipt() {
     let mut trio = Trio::serving();
     trio.vouch(A, Position::default());
     trio.run(30);
-    assert_eq!(trio.told(A, G1, 3_060).len(), 3);
+    assert_eq!(trio.told(A, G1, 3_060).len(), 5);
     trio.begin(A, vec![(POINT, 7.0)]).unwrap();
     let told = trio.told(A, G1, 30);
     let Some(Part::Report { remembered, .. }) = told.last() else { panic!("it told {told:?}") };
