@@ -56,6 +56,7 @@ Every turn read all of its plane's sockets: two, or four. A drive thread now rea
 The second network's twin still costs a wake-up when it comes after the first has been read. To spare that, one network would have to wait for the other.
 
 A spare publishes nothing, so its scans now wake its point thread three times a second, not ten.
+A copy whose clients read actuators asked both gateways of each pair five times a second, and woke them. Only the first question does now. The rest are posted, and answered with the next page.
 
 ## Positions
 

@@ -29,6 +29,12 @@ struct Page {
     answer: Option<Answer>,
 }
 
+impl Page {
+    fn is_awaited(&self, now: LocalTime) -> bool {
+        self.heard_at < self.wanted_since && now < self.wanted_since + PATIENCE
+    }
+}
+
 impl Outputs {
     /// Has the actuators among these asked for.
     pub fn want(&mut self, line: &Line, now: LocalTime, ids: &[PointId]) {
@@ -47,23 +53,28 @@ impl Outputs {
     pub fn are_awaited(&self, line: &Line, now: LocalTime, ids: &[PointId]) -> bool {
         let mut pages =
             ids.iter().filter_map(|&id| self.0.get(&place_of(line, line.actuator_read_by(id)?).0));
-        pages.any(|it| it.heard_at < it.wanted_since && now < it.wanted_since + PATIENCE)
+        pages.any(|page| page.is_awaited(now))
     }
 
-    /// Both gateways of a pair are asked. The one that shows the sensors answers.
+    /// Both gateways of a pair are asked. The one that shows the sensors answers. Only a question that a reader
+    /// waits for is worth waking them, so each comes with whether it is urgent.
     pub fn poll(
         &mut self,
         line: &Line,
         boot: BootId,
         now: LocalTime,
-    ) -> Vec<(GatewayId, Question)> {
+    ) -> Vec<(GatewayId, Question, bool)> {
         let due = self.0.iter_mut().filter(|((section, _), it)| {
             (it.ask_at..it.wanted_until).contains(&now) && line.roster().has(*section)
         });
         let questions = due.flat_map(|(&(section, page), it)| {
             it.ask_at = now + ASK_EVERY;
+            let is_urgent = it.is_awaited(now);
             let question = Question { asked: Stamp::new(boot, now), revision: line.revision, page };
-            line.partner(section).into_iter().chain([section]).map(move |to| (to, question))
+            line.partner(section)
+                .into_iter()
+                .chain([section])
+                .map(move |to| (to, question, is_urgent))
         });
         questions.collect()
     }

@@ -150,8 +150,12 @@ impl PointThread {
     }
 
     fn ask_for_outputs(&mut self, now: LocalTime) {
-        for (gateway, question) in self.outputs.poll(&self.line, self.boot, now) {
-            self.transport.send(now, gateway.into(), &Payload::AskOutputs(question));
+        for (gateway, question, is_urgent) in self.outputs.poll(&self.line, self.boot, now) {
+            if is_urgent {
+                self.transport.send(now, gateway.into(), &Payload::AskOutputs(question));
+            } else {
+                self.transport.post(now, gateway.into(), Payload::AskOutputs(question));
+            }
         }
     }
 

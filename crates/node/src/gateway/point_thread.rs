@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use baton_files::disk::{KeptFile, PositionsFile};
-use baton_model::{LocalTime, NodeId, Roster};
+use baton_model::{LocalTime, NodeId, Now, Roster};
 use baton_os::clock::SystemClock;
 use baton_os::threads::{AsyncWaiter, Waker};
 use baton_points::Publisher;
@@ -14,6 +14,7 @@ use baton_points::Publisher;
 use super::newsline::News;
 use super::outputs::ShownOutputs;
 use crate::queue;
+use crate::transport::outputs::Question;
 use crate::transport::{Payload, Telemetry, Transport};
 
 pub struct PointThread {
@@ -36,58 +37,78 @@ impl PointThread {
         let mut waiter = AsyncWaiter::new(self.waker.clone(), self.transport.as_fd())?;
         let mut clock = SystemClock::start();
         loop {
-            for (from, payload) in self.transport.drain_points(clock.now().local) {
-                match payload {
-                    Payload::Points(it) => self.publisher.handle_message(clock.now(), from, it),
-                    Payload::AskOutputs(question) => {
-                        let now = clock.now().local;
-                        if let Some(answer) = self.outputs.answer(now, question) {
-                            self.transport.post(now, from, Payload::Outputs(answer));
-                        }
-                    }
-                    Payload::LastLeftovers(number, word) => {
-                        if let NodeId::Copy(from) = from {
-                            _ = self.answers.try_send((from, number, word));
-                        }
-                    }
-                    Payload::Outputs(_)
-                    | Payload::AskLeftovers(_)
-                    | Payload::Leftovers(_)
-                    | Payload::Ailments(_)
-                    | Payload::Telemetry(_)
-                    | Payload::Presence(..)
-                    | Payload::Tokens(_)
-                    | Payload::Records(_) => {}
-                }
-            }
-            let (mut leftovers, mut question) = (None, None);
-            for news in self.scans.drain() {
-                match news {
-                    News::Scan(scan, outputs) => {
-                        self.publisher.handle_scan(clock.now(), &scan);
-                        self.outputs.take(&scan, outputs);
-                    }
-                    News::Leftovers(it) => leftovers = Some(Payload::Leftovers(it)),
-                    News::AskLeftovers(it) => question = Some(Payload::AskLeftovers(it)),
-                    News::Revised(transition) => {
-                        self.publisher.handle_revision(&transition);
-                        self.transport.handle_revised(transition.new.clone());
-                        self.roster = transition.new.roster();
-                    }
-                }
-            }
-            let now = clock.now().local;
+            let payloads = self.transport.drain_points(clock.now().local);
+            let questions = self.hear_copies(clock.now(), payloads);
+            let now = self.hear_drive_thread(&mut clock);
             while let Some((to, message)) = self.publisher.poll_effect() {
-                self.transport.send_points(now, to, message);
+                self.transport.send_points(now.local, to, message);
             }
-            if let Some(positions) = self.publisher.poll_positions(clock.now()) {
+            for (from, question) in questions {
+                if let Some(answer) = self.outputs.answer(now.local, question) {
+                    self.transport.post(now.local, from, Payload::Outputs(answer));
+                }
+            }
+            if let Some(positions) = self.publisher.poll_positions(now) {
                 self.positions.save(positions);
             }
-            leftovers.iter().chain(&question).for_each(|it| self.tell_copies(now, it));
-            self.send_telemetry(now);
-            self.transport.send_posted(now);
-            waiter.wait(self.transport.patience(now, now + Duration::MAX)).await;
+            self.send_telemetry(now.local);
+            self.transport.send_posted(now.local);
+            waiter.wait(self.transport.patience(now.local, now.local + Duration::MAX)).await;
         }
+    }
+
+    /// Returns the questions about outputs, which are answered from the scan that has woken us.
+    fn hear_copies(
+        &mut self,
+        now: Now,
+        payloads: Vec<(NodeId, Payload)>,
+    ) -> Vec<(NodeId, Question)> {
+        let mut questions = Vec::new();
+        for (from, payload) in payloads {
+            match payload {
+                Payload::Points(message) => self.publisher.handle_message(now, from, message),
+                Payload::AskOutputs(question) => questions.push((from, question)),
+                Payload::LastLeftovers(number, word) => {
+                    if let NodeId::Copy(from) = from {
+                        _ = self.answers.try_send((from, number, word));
+                    }
+                }
+                Payload::Outputs(_)
+                | Payload::AskLeftovers(_)
+                | Payload::Leftovers(_)
+                | Payload::Ailments(_)
+                | Payload::Telemetry(_)
+                | Payload::Presence(..)
+                | Payload::Tokens(_)
+                | Payload::Records(_) => {}
+            }
+        }
+        questions
+    }
+
+    /// Returns the time, which is later than all that news.
+    fn hear_drive_thread(&mut self, clock: &mut SystemClock) -> Now {
+        let (all_news, mut leftovers, mut question) = (self.scans.drain(), None, None);
+        let now = clock.now();
+        for news in all_news {
+            match news {
+                News::Scan(scan, outputs) => {
+                    self.publisher.handle_scan(now, &scan);
+                    self.outputs.take(&scan, outputs);
+                }
+                News::Leftovers(it) => leftovers = Some(Payload::Leftovers(it)),
+                News::AskLeftovers(it) => question = Some(Payload::AskLeftovers(it)),
+                News::Revised(transition) => {
+                    self.publisher.handle_revision(&transition);
+                    self.transport.handle_revised(transition.new.clone());
+                    self.roster = transition.new.roster();
+                }
+            }
+        }
+        for payload in leftovers.iter().chain(&question) {
+            self.tell_copies(now.local, payload);
+        }
+        now
     }
 
     /// News of the disk does not wait for the drive thread's next telemetry.
