@@ -84,7 +84,25 @@ A gateway whose syncs take over 25 ms rests for 40 times as long, and 8 s at mos
 A window of 0.45 s for any half needs each gateway to sync four times a second, so there is no way to keep it. It lies within a limit that no promise covers: most copies' disks must be bad at once, or the survivor's, and the image must leave no sign at its own machine.
 A gateway's disk that hangs is named in about 2.1 s, where it took 1.7, and later if it was resting.
 
+## What each gave
+
+For a paired line and a second, with nothing else changed. Counts repeat within about 4%.
+
+| | Before | After |
+|---|--:|--:|
+| Datagrams that try idle ports, but for the copies' lease ports | about 750 | 90 |
+| Datagrams posted by gateways: pages and telemetry | 400 | 140 |
+| Datagrams posted by copies: reports, receipts, and all between copies | 770 | 260 |
+| All datagrams, before the mistake about twins was mended | 3,430 | 2,210 |
+| System calls of the gateways' point threads | 1,330 | 400 |
+| Reads and polls of the copies' point threads | 2,140 | 1,060 |
+| Reads of the drive threads | 1,280 | 690 |
+| Gateways' syncs | 27 | 9 |
+
+Rarer reports alone *raised* the syncs to 34, since each copy's now came at its own moment and got its own save. So the turns had to come with them.
+On six lines whose disks take 50 ms a sync, one at a time, 26% of the writes failed and the median took 3.4 s. None fails now, and it takes 0.8 s. Those were single runs, and the second also had the log's first savings.
+
 ## Not done
 
 - **Pages every other cycle** would save 60 datagrams. An earlier trial found no gain in CPU, and a watcher's or a historian's sensors would come half as often.
-- **Each change sent once, until something is lost,** would save about 45. But a healthy line takes its whole budget on purpose, so that a network which carries it then also carries it in a flood. The repeat is also what hides the loss of a network.
+- **Each change sent once, until something is lost,** would halve their bytes, but save few datagrams. (We reckoned 45, from a count that had the mistake about twins in it.) And a healthy line takes its whole budget on purpose, so that a network which carries it then also carries it in a flood. The repeat is also what hides the loss of a network.
