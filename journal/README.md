@@ -147,6 +147,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [The file defines a stop](decisions/the-file-defines-a-stop.md): a written point that an interlock reads is one. *Current.*
 - [A batch keeps its recipe](decisions/a-batch-keeps-its-recipe.md): the record has a copy of the recipe, and steps' states go by position in that. *Current.*
 - [Correcting a held batch](decisions/correcting-a-held-batch.md): a correction is a bookmark that names its hold, and only an order that lapses starts anything. *Current.*
+- [Ended batches are kept](decisions/ended-batches-are-kept.md): each copy writes a file for each, and fetches those that it lacks. *Current.*
 - [Lots and formulas](decisions/lots-and-formulas.md): a lot rides in its start's entry, and a recipe's formulas are one bookmark. Control reads neither. *Current.*
 - [A start uses up its amounts](decisions/a-start-uses-up-its-amounts.md): a batch gets its amounts once, by any route. *Current.*
 - [Structured Text runs as it does elsewhere, or is refused](decisions/as-it-runs-elsewhere.md): where other systems disagree, Baton does not guess. *Current.*

@@ -176,4 +176,4 @@ export function asCsv(points, unitOf = () => "") {
  * A spreadsheet would run a cell that begins like a formula, so that gets an apostrophe.
  * @param {string} words
  */
-const text = (words) => `"${/^\s*[=+\-@]/.test(words) ? "'" : ""}${words.replaceAll('"', '""')}"`;
+export const text = (words) => `"${/^\s*[=+\-@]/.test(words) ? "'" : ""}${words.replaceAll('"', '""')}"`;

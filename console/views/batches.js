@@ -9,6 +9,7 @@ import { onlyFor } from "../model/roles.js";
 import { meantIn } from "../model/sight.js";
 import { announce } from "../model/tasks.js";
 import { box, typedIn } from "./amounts.js";
+import { comparisonPanel } from "./comparison.js";
 import { amountsForm, handForm, stepButtons } from "./corrections.js";
 import { formulasPanel } from "./formulas.js";
 import { noSuchTag, notice, waiting } from "./frame.js";
@@ -28,7 +29,7 @@ import { choice, disarm, flag, guarded, link, panel, symbol, table, value } from
  *   is_stranded: boolean, steps: Step[], questions: Question[], adjustable?: Quantity[] }} Batch
  * @typedef {{ unit: string, recipes: { name: string, parameters: Quantity[] }[], batches: Batch[], next: number,
  *   phases: { name: string, inputs: Quantity[] }[], live_state: string | null, quality: string }} Unit
- * @typedef {{ first?: string, unit?: string, number?: number, phase?: string, edited?: { recipe: string, name?: string } }} Chosen
+ * @typedef {{ first?: string, unit?: string, number?: number, lot?: string, count?: number, phase?: string, edited?: { recipe: string, name?: string } }} Chosen
  * @typedef {{ recipe: string, formula?: string, lot?: string, typed: Texts, meant: Record<string, object | undefined>, lost: Texts }} Draft
  */
 
@@ -61,6 +62,10 @@ export function batchesPage(line, signal, chosen) {
     const number = chosen.number ?? shown?.batches[0]?.number;
     return shown && number ? line.get(`/v1/batches/${encodeURIComponent(shown.unit)}/${number}`) : undefined;
   });
+  const comparison = comparisonPanel(line, signal, chosen, () => {
+    const latest = poll.answer?.find(({ unit }) => unit === chosen.unit)?.batches[0];
+    return latest && latest.number - (ENDED.includes(latest.state) ? 0 : 1);
+  });
 
   /** @param {string | undefined} tag */
   return (tag) => {
@@ -82,6 +87,8 @@ export function batchesPage(line, signal, chosen) {
       h("nav.units", h("h2", "Unit"), tabs),
       isIdle && starter(line, unit, formulas, chosen),
       batch && h(".batches", progress(line, live, unit, chosen), recordPanel(its, batch.number, chosen)),
+      !batch && chosen.number && h(".batches", recordPanel(its, unit.next, chosen)),
+      comparison(),
       formulasPanel(line, unit.unit, unit.recipes, formulas, chosen),
     ];
   };

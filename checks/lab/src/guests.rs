@@ -59,6 +59,7 @@ impl Rig {
                 text,
                 saved: Vec::new(),
                 books: Vec::new(),
+                batches: Vec::new(),
             };
             runtime
                 .block_on(self.change_to(&file, &mut hosts, |step| at_each_step.borrow_mut()(step)))

@@ -19,7 +19,13 @@ fn file(text: &str, edits: &[(&str, &str)]) -> LineFile {
     let edit = |text: &str| edits.iter().fold(text.to_owned(), |text, it| text.replace(it.0, it.1));
     let line =
         Line::parse_with("", &edit(text), &Sources::from([("batch.st".into(), edit(BATCH))]));
-    LineFile { text: edit(text), line: line.unwrap(), saved: Vec::new(), books: Vec::new() }
+    LineFile {
+        text: edit(text),
+        line: line.unwrap(),
+        saved: Vec::new(),
+        books: Vec::new(),
+        batches: Vec::new(),
+    }
 }
 
 /// Three seconds after these writes, with its sensors then held still.
@@ -204,7 +210,7 @@ fn it_names_a_changed_phase_and_a_batch_that_would_be_held() {
         let graphic = include_str!("../../../examples/resin-kettle/kettle.svg").replace(from, to);
         let sources = [("phases.st".into(), phases), ("kettle.svg".into(), graphic)];
         let line = Line::parse_with("", &text, &sources.into()).unwrap();
-        LineFile { text, line, saved: Vec::new(), books: Vec::new() }
+        LineFile { text, line, saved: Vec::new(), books: Vec::new(), batches: Vec::new() }
     };
     let old = kettle("", "");
     let present = present(&old.line, &running(&old.line, &[("K1-UF.START", 1.0)]));
@@ -240,7 +246,7 @@ fn a_choice_that_left_unrecorded_is_checked_by_the_replaced_file_or_else_does_no
         );
         let text = LINE.replace("MIX", name);
         let line = Line::parse_with("", &text, &[("mix.st".into(), program)].into()).unwrap();
-        LineFile { text, line, saved: Vec::new(), books: Vec::new() }
+        LineFile { text, line, saved: Vec::new(), books: Vec::new(), batches: Vec::new() }
     };
     let (away, back) = (file("AWAY", "Acid"), file("MIX", "Water, Acid, Base"));
     let plan = |replaced: Option<Line>| {

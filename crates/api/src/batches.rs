@@ -190,7 +190,7 @@ pub struct BatchRecord {
     pub line_name: String,
     /// The unit's.
     pub unit: String,
-    /// Whether it has every line since the batch began. Later batches push out the oldest lines.
+    /// Whether it has every line since the batch began. A reseed can give some up.
     pub is_whole: bool,
     /// What the lines add up to.
     pub batch: Batch,

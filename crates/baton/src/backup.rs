@@ -45,6 +45,9 @@ pub struct Backup {
     /// Those of every recipe.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub formulas: Vec<baton_api::Formula>,
+    /// The record of every batch that has ended.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub batches: Vec<baton_api::KeptBatch>,
 }
 
 impl Backup {
@@ -84,6 +87,7 @@ impl Backup {
             last_batches: BTreeMap::new(),
             retained: BTreeMap::new(),
             formulas: Vec::new(),
+            batches: Vec::new(),
         })
     }
 

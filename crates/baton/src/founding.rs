@@ -7,9 +7,10 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use baton_admin::files;
 use baton_admin::init::LineFile;
-use baton_api::RetainedByProgram;
+use baton_api::{KeptBatch, RetainedByProgram};
 use baton_control::RetainedValues;
 use baton_control::batch::{Formula, Formulas};
+use baton_files::batch_archive::{BatchId, unpack};
 use baton_model::{Append, Command, Line, PointId, PointKind, Stop, Usage};
 
 use crate::backup::{Backup, warn_of_amount};
@@ -32,7 +33,7 @@ pub fn take_backups(paths: &[PathBuf], lines: &mut [LineFile]) -> Result<()> {
         let earlier = backups.insert(name.clone(), backup);
         ensure!(earlier.is_none(), "{shown} is a second backup of {name}: give only the newest");
     }
-    for LineFile { line, saved, books, .. } in lines {
+    for LineFile { line, saved, books, batches, .. } in lines {
         let name = &line.name;
         let backup = backups.get(name).with_context(|| {
             format!("{name} has no backup: add it, or if the line has never run, one whose `points` is empty")
@@ -57,6 +58,13 @@ pub fn take_backups(paths: &[PathBuf], lines: &mut [LineFile]) -> Result<()> {
         *saved = with_latches(line, values);
         *books = retained_by(line, backup)?;
         books.extend(formulas_in(backup)?);
+        for KeptBatch { name: file, packed, .. } in &backup.batches {
+            ensure!(
+                BatchId::parse(file).is_some_and(|(id, _)| unpack(&id, packed).is_some()),
+                "the record {file:.80} is damaged; remove it from `batches` in the backup of {name}"
+            );
+        }
+        batches.clone_from(&backup.batches);
     }
     Ok(())
 }

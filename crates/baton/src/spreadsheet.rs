@@ -8,9 +8,9 @@ pub fn text(words: &str) -> String {
 }
 
 /// The rows, with no line break after the last. Words are quoted, since some spreadsheets split at a semicolon.
-pub fn csv<const N: usize>(
-    heading: [&str; N],
-    rows: impl IntoIterator<Item = [String; N]>,
+pub fn csv(
+    heading: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    rows: impl IntoIterator<Item = impl IntoIterator<Item = String>>,
 ) -> anyhow::Result<String> {
     let mut table =
         csv::WriterBuilder::new().quote_style(csv::QuoteStyle::NonNumeric).from_writer(Vec::new());

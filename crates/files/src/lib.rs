@@ -2,6 +2,7 @@
 //!
 //! It is all that a running node and an operator's machine must agree on.
 
+pub mod batch_archive;
 pub mod disk;
 pub mod layout;
 pub mod load;

@@ -10,6 +10,7 @@ use baton_os::random;
 use baton_points::{FileDisk, Store};
 use baton_wire::{ArbiterKey, NodeKey, PublicKey, PublicKeys};
 
+use crate::batch_archive::BatchArchive;
 use crate::disk::{DataDir, PUBLIC, SECRET, create, read_text};
 use crate::layout::{LineDir, PlantDir};
 use crate::tls::Authority;
@@ -91,6 +92,14 @@ pub fn saved_values(dir: &LineDir, values: &[(PointId, f64)], books: &[Append]) 
             values,
             books,
         )?;
+    }
+    Ok(())
+}
+
+/// Gives those copies the ended batches of the line that they succeed.
+pub fn kept_batches(dir: &LineDir, line: &Line, batches: &[baton_api::KeptBatch]) -> Result<()> {
+    for copy in line.roster().copy_ids() {
+        BatchArchive::seed(&dir.node(line.name_of(copy)).data(), batches)?;
     }
     Ok(())
 }

@@ -273,6 +273,7 @@ impl Running {
             line: self.revision.line()?,
             saved: Vec::new(),
             books: Vec::new(),
+            batches: Vec::new(),
         };
         self.write_files(dir, &Manifest::load(dir)?, &file).map(|()| file)
     }

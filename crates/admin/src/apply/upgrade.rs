@@ -40,6 +40,7 @@ pub async fn finish_upgrade(
         line: read,
         saved: Vec::new(),
         books: Vec::new(),
+        batches: Vec::new(),
     };
     let newest = running.newest.clone().zip(running.signed.clone());
     let (deed, signed) = match newest.filter(|it| it.0.protocol >= Release::THIS.newest) {

@@ -40,6 +40,8 @@ pub struct LineFile {
     pub saved: Vec<(PointId, f64)>,
     /// The same for what its programs retain.
     pub books: Vec<baton_model::Append>,
+    /// And the ended batches that they keep.
+    pub batches: Vec<baton_api::KeptBatch>,
 }
 
 /// Generates a plant on this machine, whose processes run the program `binary`.
@@ -146,7 +148,13 @@ impl LineFile {
     /// Reads and checks the file at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let text = baton_model::read_text(path)?;
-        Ok(Self { line: Line::parse_at(path, &text)?, text, saved: Vec::new(), books: Vec::new() })
+        Ok(Self {
+            line: Line::parse_at(path, &text)?,
+            text,
+            saved: Vec::new(),
+            books: Vec::new(),
+            batches: Vec::new(),
+        })
     }
 
     /// The lines of these files, each of which is a line's or a list that names a template.
@@ -156,7 +164,13 @@ impl LineFile {
         Ok(all
             .into_iter()
             .flatten()
-            .map(|(text, line)| Self { text, line, saved: Vec::new(), books: Vec::new() })
+            .map(|(text, line)| Self {
+                text,
+                line,
+                saved: Vec::new(),
+                books: Vec::new(),
+                batches: Vec::new(),
+            })
             .collect())
     }
 
@@ -167,12 +181,15 @@ impl LineFile {
         signers: provision::Signers,
         token: &str,
     ) -> Result<()> {
-        let Self { text, line, saved, books } = self;
+        let Self { text, line, saved, books, batches } = self;
         let line_dir = plant.line(&line.name);
         files::write_public(&line_dir.config(), text.as_bytes())?;
         files::write_sources(&line_dir, line)?;
         provision::line(&line_dir, line, signers, token)?;
-        if saved.is_empty() {
+        if !batches.is_empty() {
+            provision::kept_batches(&line_dir, line, batches)?;
+        }
+        if saved.is_empty() && books.is_empty() {
             return Ok(());
         }
         crate::arbiter::succeed_a_line(plant, &line.name)?;
@@ -213,7 +230,9 @@ fn generate(options: &PlantOptions, hosts: &Hosts, place: placement::Place) -> R
         programs: options.programs,
     });
     match Line::parse_with("", &text, &baton_plant::sources()) {
-        Ok(line) => Ok(LineFile { text, line, saved: Vec::new(), books: Vec::new() }),
+        Ok(line) => {
+            Ok(LineFile { text, line, saved: Vec::new(), books: Vec::new(), batches: Vec::new() })
+        }
         // Its user gave flags and has seen no file, so a place in the file would only confuse.
         Err(ConfigError::Invalid { mistakes, .. }) => Err(anyhow!(mistakes[0].message())),
         Err(error) => Err(error.into()),

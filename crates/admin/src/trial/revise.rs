@@ -145,7 +145,7 @@ mod tests {
     fn file((from, to): (&str, &str)) -> LineFile {
         let (text, sources) = (LINE.replace(from, to), [("mix.st".into(), MIX.replace(from, to))]);
         let line = Line::parse_with("line.toml", &text, &sources.into()).unwrap();
-        LineFile { text, line, saved: Vec::new(), books: Vec::new() }
+        LineFile { text, line, saved: Vec::new(), books: Vec::new(), batches: Vec::new() }
     }
 
     /// Control runs on a write that only an absent survivor has.

@@ -302,6 +302,21 @@ impl CopyClient {
         self.get("/v1/owners").await
     }
 
+    /// Ended batches, side by side.
+    pub async fn compare_batches(
+        &self,
+        query: &crate::ComparisonQuery,
+    ) -> Result<crate::Comparison, Error> {
+        let query = serde_urlencoded::to_string(query).expect("a query is plain data");
+        self.get(&format!("/v1/ended-batches?{query}")).await
+    }
+
+    /// The files of the ended batches `before` the one of this name, or of the newest.
+    pub async fn kept_batches(&self, before: Option<&str>) -> Result<crate::KeptBatches, Error> {
+        let query = before.map(|name| format!("?before={name}")).unwrap_or_default();
+        self.get(&format!("/v1/ended-batches/files{query}")).await
+    }
+
     /// The formulas of every recipe.
     pub async fn formulas(&self) -> Result<crate::Formulas, Error> {
         self.get("/v1/formulas?confirm=true").await

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, bail, ensure};
-use baton_admin::client::{CopyClient, Error, State};
-use baton_api::Batch;
+use baton_admin::client::{CopyClient, Error, LineClient, State};
+use baton_api::{Batch, KeptBatch};
 
 use super::batch::text::unsaved_state;
 use rayon::prelude::*;
@@ -126,8 +126,33 @@ fn take(target: &Target) -> Result<Backup> {
             copy.id()
         );
         backup.formulas = formulas.formulas;
+        if !copy.batch_units_ever(1).await?.is_empty() {
+            backup.batches = ended_batches(&line).await?;
+        }
         Ok(backup)
     })
+}
+
+/// All from one copy, which has all that the others do.
+async fn ended_batches(line: &LineClient) -> Result<Vec<KeptBatch>> {
+    let fetch = async |copy: &CopyClient| {
+        let (mut batches, mut before) = (Vec::new(), None);
+        loop {
+            let page = copy.kept_batches(before.as_deref()).await?;
+            if page.incomplete {
+                let detail =
+                    "it may lack ended batches, since it is still fetching them or its disk fails"
+                        .into();
+                return Err(Error::Refused { status: 503, detail });
+            }
+            batches.extend(page.batches);
+            before = page.next;
+            if before.is_none() {
+                return Ok(batches);
+            }
+        }
+    };
+    line.any(fetch).await
 }
 
 /// The units that have no batch, each with the number of its last.

@@ -50,7 +50,7 @@ pub fn run(Args { dir, machine, addresses, manner }: Args) -> Result<ExitCode> {
         |name, running| {
             let text = with_addresses(running.revision.text(), &moves);
             let line = Line::parse_with(name, &text, &running.revision.line()?.sources)?;
-            Ok(LineFile { text, line, saved: Vec::new(), books: Vec::new() })
+            Ok(LineFile { text, line, saved: Vec::new(), books: Vec::new(), batches: Vec::new() })
         },
     ))
 }

@@ -42,6 +42,7 @@ pub fn run(Args { target, manner }: Args) -> Result<ExitCode> {
             line: to.line_as_written()?,
             saved: Vec::new(),
             books: Vec::new(),
+            batches: Vec::new(),
         })
     }))
 }

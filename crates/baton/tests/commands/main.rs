@@ -26,6 +26,7 @@ mod devices;
 mod doses;
 mod drain;
 mod emulsion;
+mod ended_batches;
 mod every_route;
 mod first_line;
 mod floods;

@@ -89,6 +89,22 @@ def corrections(plant, page):
     expect(page.locator(".owner")).to_contain_text("K1 batch 1")
 
 
+def comparison(plant, page):
+    go(page, "line-01/batches")
+    table = page.get_by_label("Ended batches")
+    for lot in ['=HYPERLINK("x")', "<b>L2"]:
+        plant.baton("batch", "start", "UF", "--lot", lot)
+        plant.baton("batch", "abort")
+        expect(table).to_contain_text(lot)
+    picture(page, "batch-comparison")
+    table.get_by_role("searchbox").fill("hyper")
+    expect(table.locator("tbody tr")).to_have_count(1)
+    with page.expect_download() as download:
+        button(page, "Save as CSV").click()
+    heading, row = Path(download.value.path()).read_text(encoding="utf-8-sig").splitlines()
+    assert '"Urea (kg)"' in heading and row.startswith('''"K1",1,"'=HYPERLINK(""x"")","UF","","aborted"'''), (heading, row)
+
+
 def rivals(plant, page):
     other = page.context.browser.new_page()
     other.goto(plant.nodes["b"]["http"])

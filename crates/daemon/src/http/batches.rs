@@ -5,7 +5,8 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use baton_api::{
-    BatchOrder, BatchReceipt, BatchRecord, BatchUnit, FormulaRequest, Formulas, Ownership, Problem,
+    BatchOrder, BatchReceipt, BatchRecord, BatchUnit, Comparison, ComparisonQuery, FormulaRequest,
+    Formulas, KeptBatches, Ownership, Problem,
 };
 use baton_node::access::Caller;
 use baton_node::copy::Service;
@@ -24,6 +25,8 @@ pub fn documented() -> OpenApiRouter<Served> {
         .routes(routes!(batch_record, order_batch))
         .routes(routes!(formulas, change_formula))
         .routes(routes!(owners))
+        .routes(routes!(compare_batches))
+        .routes(routes!(kept_batches))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -68,6 +71,7 @@ async fn batch_units(
     if latest.former == Some(true) {
         units.extend(service.former_batch_units(last)?);
     }
+    service.add_kept_batches(&mut units, last, latest.former == Some(true)).await?;
     Ok(Json(units))
 }
 
@@ -89,9 +93,7 @@ async fn batch_record(
         );
         Problem::new(StatusCode::NOT_FOUND, words)
     };
-    let mut record = service.latest().batch_record(&unit, number)?.ok_or_else(unknown)?;
-    service.latest().add_interventions(&caller, &mut record).await?;
-    Ok(Json(record))
+    Ok(Json(service.latest().best_record(&caller, &unit, number).await?.ok_or_else(unknown)?))
 }
 
 /// Starts, holds, corrects, restarts, stops or aborts a batch, or answers its question. Safe to repeat, at any copy.
@@ -144,4 +146,37 @@ async fn change_formula(
 )]
 async fn owners(State(service): State<Service>) -> Result<Json<Vec<Ownership>>, Problem> {
     Ok(Json(service.latest().owners()?))
+}
+
+/// Ended batches side by side: their times, amounts and results.
+#[utoipa::path(
+    get, path = "/v1/ended-batches", params(ComparisonQuery),
+    responses((status = OK, body = Comparison, description = "The newest that meet the query.")),
+)]
+async fn compare_batches(
+    State(service): State<Service>,
+    query: Result<Query<ComparisonQuery>, QueryRejection>,
+) -> Result<Json<Comparison>, Problem> {
+    let Query(query) = query.map_err(|error| Problem::new(error.status(), error.body_text()))?;
+    Ok(Json(service.latest().compare_batches(query).await?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Before {
+    /// The `next` of the page before.
+    before: Option<String>,
+}
+
+/// The files in which ended batches are kept, for a backup.
+#[utoipa::path(
+    get, path = "/v1/ended-batches/files", params(Before),
+    responses((status = OK, body = KeptBatches, description = "A page of them.")),
+)]
+async fn kept_batches(
+    State(service): State<Service>,
+    query: Result<Query<Before>, QueryRejection>,
+) -> Result<Json<KeptBatches>, Problem> {
+    let Query(query) = query.map_err(|error| Problem::new(error.status(), error.body_text()))?;
+    Ok(Json(service.latest().kept_batches(query.before).await?))
 }

@@ -25,7 +25,7 @@ const FILES: &[(&str, &str)] = &embedded! {
     "model/orders.js" "model/outcomes.js" "model/plant.js" "model/roles.js" "model/tasks.js"
     "model/history.js" "views/trend-tools.js"
     "model/polls.js" "model/shown.js" "model/typing.js"
-    "style/batches.css" "views/batch-record.js" "views/batches.js" "views/formulas.js" "views/amounts.js" "views/corrections.js"
+    "style/batches.css" "views/batch-record.js" "views/batches.js" "views/formulas.js" "views/amounts.js" "views/corrections.js" "views/comparison.js"
     "style/graphics.css" "views/drawing.js" "views/graphics.js"
     "model/horn.js" "views/forces.js" "views/plant-alarms.js" "views/records.js"
     "views/alarms.js" "views/faceplates.js" "views/frame.js" "views/holders.js"

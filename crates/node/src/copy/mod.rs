@@ -107,7 +107,7 @@ fn start_planes(
         me,
         replica: Replica::new(node.line.clone(), me, boot, recovered, now),
         boot,
-        records: Feed::to(Archivist::start(changes_dir.into(), waker.clone())?),
+        records: Feed::to(Archivist::start(changes_dir.into(), path.clone(), waker.clone())?),
         reviser: revising::start(node, me, &path, &waker)?,
         applied: node.applied.clone(),
         file: node.file.clone(),

@@ -1,5 +1,6 @@
 //! What copies send each other of their records.
 
+use baton_files::batch_archive::{BatchId, Edition};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -11,6 +12,35 @@ pub enum RecordParcel {
     /// Records that the sender has just made, in the same form. Questions make up for any that is lost.
     News(Vec<u8>),
     Key(KeyParcel),
+    Batches(BatchParcel),
+}
+
+/// Of the files of ended batches. An answer has the number of its question.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum BatchParcel {
+    /// Which do you have before this one? None are wanted from a copy whose files have this digest.
+    List {
+        question: u64,
+        before: Option<BatchId>,
+        digest: u64,
+    },
+    /// There are no earlier ones if this is empty.
+    Listed {
+        question: u64,
+        files: Vec<(BatchId, Edition)>,
+    },
+    Fetch {
+        question: u64,
+        id: BatchId,
+        edition: Edition,
+        offset: u32,
+    },
+    /// It is the last, and empty, if there is no such file.
+    Piece {
+        question: u64,
+        bytes: Vec<u8>,
+        is_last: bool,
+    },
 }
 
 /// Each has what its sender has on record under an order's key, packed as news is.

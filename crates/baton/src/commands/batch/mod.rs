@@ -1,5 +1,6 @@
 //! `baton batch`.
 
+mod compare;
 pub mod formulas;
 pub mod text;
 
@@ -106,8 +107,10 @@ enum Command {
         #[arg(long)]
         to_the_end: bool,
     },
-    /// Show the batches whose records the unit still has
+    /// Show each unit's latest batches
     List,
+    /// Compare ended batches by their times, amounts and results
+    Compare(compare::Args),
     /// Print a batch's record
     Record {
         /// The batch's number [default: the latest]
@@ -129,7 +132,9 @@ pub fn run(Args { unit, target, format, command }: Args) -> Result<ExitCode> {
         line.prefer_current_copy().await;
         let last = if let Command::List = command { u16::MAX } else { 1 };
         let ask = async |copy: &CopyClient| match command {
-            Command::List | Command::Record { .. } => copy.batch_units_ever(last).await,
+            Command::List | Command::Compare(_) | Command::Record { .. } => {
+                copy.batch_units_ever(last).await
+            }
             _ => copy.batch_units(last).await,
         };
         let mut units = line.any(ask).await?;
@@ -169,6 +174,7 @@ pub fn run(Args { unit, target, format, command }: Args) -> Result<ExitCode> {
                 let all: Vec<_> = units.iter().map(text::status).collect();
                 format.report(&units, all.join("\n\n"))?;
             }
+            (Command::Compare(args), [_, ..]) => compare::run(&line, unit, args, format).await?,
             (Command::Owners, _) => {
                 let owners = line.any(async |copy| copy.owners().await).await?;
                 format.report(&owners, text::owners(&owners))?;
@@ -235,7 +241,11 @@ impl Session<'_> {
                 let text = if csv { text::csv(&record)? } else { text::record(&record) };
                 return Ok(self.format.report(&record, text)?);
             }
-            Command::Status | Command::List | Command::Owners | Command::Formula(_) => {
+            Command::Status
+            | Command::List
+            | Command::Compare(_)
+            | Command::Owners
+            | Command::Formula(_) => {
                 unreachable!("they take any number of units")
             }
         };

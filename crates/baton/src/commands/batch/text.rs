@@ -108,7 +108,7 @@ pub fn record(BatchRecord { unit, is_whole, batch, lines, .. }: &BatchRecord) ->
     let lost = if *is_whole {
         ""
     } else {
-        "\nSome of its lines are missing: later batches have pushed them out, or a reseed has given them up."
+        "\nSome of its lines are missing: a reseed has given them up, or this copy has yet to fetch them."
     };
     format!("{}{lost}\n\n{}\n\n{lines}", heading(unit, batch), steps(batch))
 }
@@ -148,7 +148,7 @@ fn steps(batch: &Batch) -> String {
 }
 
 /// To a thousandth.
-fn number(value: f64) -> String {
+pub fn number(value: f64) -> String {
     format!("{value:.3}").trim_end_matches('0').trim_end_matches('.').into()
 }
 

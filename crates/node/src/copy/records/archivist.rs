@@ -8,17 +8,19 @@ use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use baton_api::Record;
+use baton_files::batch_archive::BatchArchive;
 use baton_model::{Copies, CopyId};
 use baton_os::threads::{self, Waker};
 
 use super::archive::Archive;
+use super::batches::BatchExchange;
 use super::coverage::Company;
 use super::exchange::Progress;
 use super::order::present_ms;
 use super::recent::Recent;
 use super::unix_ms;
 use super::worker::{Search, Tray, Worker};
-use crate::transport::records::{Coverage, RecordParcel as Parcel};
+use crate::transport::records::{BatchParcel, Coverage, RecordParcel as Parcel};
 
 const FILE_BYTES: u64 = 16 << 20;
 const HUNG_AFTER: Duration = Duration::from_secs(5);
@@ -33,6 +35,8 @@ pub struct Archivist {
     desk: Arc<Mutex<Desk>>,
     recent: Arc<Mutex<Recent>>,
     thread: Thread,
+    /// The ended batches, which the thread exchanges with the other copies too.
+    pub batches: Arc<BatchArchive>,
 }
 
 /// What the two threads leave for each other. Neither holds it while it waits.
@@ -40,6 +44,10 @@ pub struct Archivist {
 struct Desk {
     tray: Tray,
     searches: VecDeque<Search>,
+    of_batches: Vec<(CopyId, BatchParcel)>,
+    may_lack_a_batch: bool,
+    /// Until when the disk counts as failing, since it has refused a batch.
+    fails_until: Option<Instant>,
     heard: Copies,
     company: Company,
     is_closing: bool,
@@ -55,19 +63,21 @@ struct Desk {
 
 impl Archivist {
     /// The thread wakes `waker` when it has something to send.
-    pub fn start(dir: PathBuf, waker: Waker) -> io::Result<Self> {
+    pub fn start(dir: PathBuf, data: PathBuf, waker: Waker) -> io::Result<Self> {
         let (desk, recent) = <(Arc<Mutex<Desk>>, Arc<Mutex<Recent>>)>::default();
+        let batches = Arc::new(BatchArchive::within(&dir));
+        let mut exchange = BatchExchange::new(batches.clone(), data, Instant::now());
         let archive = Archive::within(dir, FILE_BYTES, recent.clone());
         lock(&desk).fails_from = Some(Instant::now() + HUNG_AFTER);
         let theirs = desk.clone();
         let thread = threads::spawn("records", move || {
             let mut worker = Worker::start(archive, Instant::now());
             loop {
-                let next = take_turn(&mut worker, &theirs, &waker);
+                let next = take_turn(&mut worker, &mut exchange, &theirs, &waker);
                 thread::park_timeout(next - Instant::now());
             }
         })?;
-        Ok(Self { desk, recent, thread: thread.thread().clone() })
+        Ok(Self { desk, recent, batches, thread: thread.thread().clone() })
     }
 
     /// For records that the log holds meanwhile. Returns false if there is no room for them.
@@ -113,7 +123,23 @@ impl Archivist {
         self.leave(|desk| desk.searches.push_back(search));
     }
 
+    /// Says that a batch's file has been found missing or damaged.
+    pub fn doubt_batches(&self) {
+        self.leave(|desk| desk.may_lack_a_batch = true);
+    }
+
+    /// Says that the disk has just refused one.
+    pub fn note_refused_batch(&self) {
+        lock(&self.desk).fails_until = Some(Instant::now() + HUNG_AFTER);
+    }
+
     pub fn hear(&self, from: CopyId, parcel: Parcel) {
+        if let Parcel::Batches(parcel) = parcel {
+            return self.leave(|desk| {
+                desk.of_batches.push((from, parcel));
+                desk.of_batches.truncate(MOST_PARCELS);
+            });
+        }
         self.leave(|Desk { tray, .. }| {
             tray.parcels.push((from, parcel));
             tray.parcels.truncate(MOST_PARCELS);
@@ -161,7 +187,9 @@ impl Archivist {
 
     /// Whether its disk hangs, is full, or cannot be read.
     pub fn is_failing(&self) -> bool {
-        lock(&self.desk).fails_from.is_some_and(|from| from <= Instant::now())
+        let (desk, now) = (lock(&self.desk), Instant::now());
+        desk.fails_from.is_some_and(|from| from <= now)
+            || desk.fails_until.is_some_and(|until| now < until)
     }
 
     /// Gives the last records a moment to reach the disk, before the process exits.
@@ -181,25 +209,40 @@ impl Archivist {
 }
 
 /// Says when the next is due. It takes one search at most, so that none holds records back for long.
-fn take_turn(worker: &mut Worker, desk: &Mutex<Desk>, waker: &Waker) -> Instant {
-    let (tray, search) = {
+fn take_turn(
+    worker: &mut Worker,
+    batches: &mut BatchExchange,
+    desk: &Mutex<Desk>,
+    waker: &Waker,
+) -> Instant {
+    let (tray, search, of_batches) = {
         let mut desk = lock(desk);
         desk.fails_from.get_or_insert(Instant::now() + HUNG_AFTER);
         let Desk { heard, company, is_closing, .. } = *desk;
         let tray = mem::take(&mut desk.tray);
-        (Tray { heard, company, is_closing, ..tray }, desk.searches.pop_front())
+        if mem::take(&mut desk.may_lack_a_batch) {
+            batches.doubt(Instant::now());
+        }
+        (
+            Tray { heard, company, is_closing, ..tray },
+            desk.searches.pop_front(),
+            mem::take(&mut desk.of_batches),
+        )
     };
-    let is_closing = tray.is_closing;
-    let outgoing = worker.take_turn(Instant::now(), unix_ms(), tray, search);
+    let (is_closing, heard) = (tray.is_closing, tray.heard);
+    let mut outgoing = worker.take_turn(Instant::now(), unix_ms(), tray, search);
+    let of_batches = batches.take_turn(Instant::now(), of_batches, heard).into_iter();
+    outgoing.extend(of_batches.map(|(to, parcel)| (to, Parcel::Batches(parcel))));
 
     let (now, mut desk) = (Instant::now(), lock(desk));
-    desk.fails_from = worker.is_failing.then_some(now);
+    desk.fails_from = (worker.is_failing || batches.is_failing()).then_some(now);
     desk.is_closing &= !is_closing;
     desk.has_records_to_sync = worker.has_sync_due();
     desk.has_dropped_any = worker.archive.has_dropped_any();
     desk.coverage = worker.archive.coverage();
     if !desk.tray.has_doubt {
         desk.progress = worker.exchange.progress(now);
+        desk.progress.known = desk.progress.known.within(batches.known(now));
     }
     if !outgoing.is_empty() {
         desk.outgoing.extend(outgoing);
@@ -207,7 +250,11 @@ fn take_turn(worker: &mut Worker, desk: &Mutex<Desk>, waker: &Waker) -> Instant 
         waker.wake();
     }
     let has_unseen = !desk.tray.records.is_empty() && !desk.has_records_to_sync;
-    if desk.searches.is_empty() && !has_unseen { worker.deadline(now, desk.heard) } else { now }
+    if desk.searches.is_empty() && !has_unseen {
+        worker.deadline(now, desk.heard).min(batches.deadline(desk.heard))
+    } else {
+        now
+    }
 }
 
 fn lock(desk: &Mutex<Desk>) -> MutexGuard<'_, Desk> {

@@ -107,7 +107,7 @@ impl Exchange {
                 reading.take_page(now, bookmark, &ids, archive);
             }
             // The point thread takes these.
-            Parcel::News(_) | Parcel::Key(_) => {}
+            Parcel::News(_) | Parcel::Key(_) | Parcel::Batches(_) => {}
         }
         None
     }

@@ -8,6 +8,7 @@ mod ages;
 pub mod alarms;
 mod archive;
 mod archivist;
+mod batches;
 mod belated;
 pub mod clock;
 mod coverage;

@@ -11,14 +11,14 @@ use crate::copy::report::forces::FIRST_NAME;
 const ORDERS: [&str; 6] = ["HOLD", "STOP", "ABORT", "RESTART", "PROMPT", "ANSWER"];
 
 impl Service {
-    /// Adds them to the record of a batch that has ended.
-    pub async fn add_interventions(
+    /// Adds them to the record of a batch that has ended. Returns whether this copy had all the records of that time.
+    pub(super) async fn add_interventions(
         &self,
-        caller: &Caller,
+        caller: Option<&Caller>,
         record: &mut BatchRecord,
-    ) -> Result<(), Refusal> {
+    ) -> Result<bool, Refusal> {
         let Some((began, ended)) = record.batch.began_ms.zip(record.batch.ended_ms) else {
-            return Ok(());
+            return Ok(true);
         };
         let prefix = format!("{}-", record.unit);
         let query = |kinds: &[_], from: u64, to: u64| RecordQuery {
@@ -30,9 +30,10 @@ impl Service {
             ..RecordQuery::default()
         };
         let earliest = began.saturating_sub(Force::LONGEST.as_millis() as u64);
-        let before = self.records(caller, query(&[RecordKind::Force], earliest, began - 1)).await?;
+        let before =
+            self.records_for(caller, query(&[RecordKind::Force], earliest, began - 1)).await?;
         let kinds = [RecordKind::Force, RecordKind::Write, RecordKind::Action];
-        let during = self.records(caller, query(&kinds, began, ended)).await?;
+        let during = self.records_for(caller, query(&kinds, began, ended)).await?;
         let standing = still_standing(before.records.iter().rev()).into_iter();
         let mut rows = Vec::from_iter(standing.chain(during.records.iter().rev()).flat_map(rows));
         // The batch's own lines tell of its orders and parameters. Their tags say which they are, under any revision.
@@ -60,6 +61,7 @@ impl Service {
                 });
             }
         }
+        let is_complete = !before.incomplete && !during.incomplete;
         if [before, during].iter().any(|it| it.incomplete || it.truncated) {
             let text = Some("some forces, writes or actions may be missing".into());
             rows.push(RecordLine {
@@ -74,7 +76,7 @@ impl Service {
             record.lines.iter().rposition(|it| it.kind == "state").unwrap_or(record.lines.len());
         let line = record.lines[..end].last().map(|it| it.line).unwrap_or_default();
         record.lines.splice(end..end, rows.into_iter().map(|row| RecordLine { line, ..row }));
-        Ok(())
+        Ok(is_complete)
     }
 }
 

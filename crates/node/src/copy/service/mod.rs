@@ -110,6 +110,7 @@ struct Shared {
     directory: DirectoryFile,
     watchers: Watchers,
     streams: streams::Streams,
+    keeper: batches::Keeper,
     /// Only one thread ever takes this lock, and never across an `await`.
     thread: Mutex<PointThread>,
     has_input: Notify,
@@ -138,6 +139,7 @@ impl Service {
                 directory,
                 watchers: Watchers::new(),
                 streams: Default::default(),
+                keeper: Default::default(),
                 thread: Mutex::new(thread),
                 has_input: Notify::new(),
                 next_turn: Mutex::default(),

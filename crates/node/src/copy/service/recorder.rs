@@ -101,6 +101,7 @@ impl Service {
     pub async fn keep_records(self) {
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
+            self.latest().keep_batches_if_due();
             self.latest().look_over().await;
         }
     }

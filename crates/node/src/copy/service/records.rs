@@ -22,6 +22,15 @@ const REPEAT_EVERY: Duration = Duration::from_millis(50);
 impl Service {
     /// The newest records that meet a query.
     pub async fn records(&self, caller: &Caller, query: RecordQuery) -> Result<Records, Refusal> {
+        self.records_for(Some(caller), query).await
+    }
+
+    /// The same, for a caller or for the copy itself.
+    pub(super) async fn records_for(
+        &self,
+        caller: Option<&Caller>,
+        query: RecordQuery,
+    ) -> Result<Records, Refusal> {
         if !(1..=RecordQuery::MOST).contains(&query.count()) {
             return Err(Refusal::Invalid(format!("ask for 1 to {} records", RecordQuery::MOST)));
         }
@@ -66,19 +75,24 @@ impl Service {
     /// Tokens take turns, and each pays for its own search alone.
     async fn archived(
         &self,
-        caller: &Caller,
+        caller: Option<&Caller>,
         query: &RecordQuery,
     ) -> Result<Option<Vec<Record>>, Refusal> {
         let busy = "this token has too many searches under way; send fewer at once";
-        let turn = timeout(WAIT_FOR_TURN, caller.turn_to_search()).await;
-        let turn = turn.or(Err(Refusal::Busy(busy.into())))?;
+        let mut turn = None;
+        if let Some(caller) = caller {
+            let ours = timeout(WAIT_FOR_TURN, caller.turn_to_search()).await;
+            turn = Some(ours.or(Err(Refusal::Busy(busy.into())))?);
+        }
         // One more shows whether the answer is cut short.
         let query = RecordQuery { limit: Some(query.count() + 1), ..query.clone() };
-        let ((waiter, answer), caller) = (oneshot::channel(), caller.clone());
+        let ((waiter, answer), caller) = (oneshot::channel(), caller.cloned());
         self.look(|thread, _| {
             thread.records.archivist.search(Box::new(move |archive| {
                 let (began, found) = (Instant::now(), archive.find(&query));
-                caller.settle(0, began.elapsed());
+                if let Some(caller) = caller {
+                    caller.settle(0, began.elapsed());
+                }
                 drop((waiter.send(found.ok()), turn));
             }));
         });

@@ -2,8 +2,10 @@
 
 mod amounts;
 mod bookmarks;
+mod comparison;
 mod corrections;
 mod formulas;
+mod kept;
 mod owners;
 mod record;
 mod rivals;
@@ -16,6 +18,7 @@ use baton_control::batch::Label;
 use baton_model::{BatchState, BatchUnit, Line, PointId};
 use baton_points::Book;
 
+pub(super) use self::kept::Keeper;
 use super::points::open_state;
 use super::{Refusal, Service, Terms, refusals};
 use crate::access::{Caller, Role};

@@ -77,6 +77,18 @@ impl Saved<'_> {
         taken
     }
 
+    pub fn last_line(&self) -> u64 {
+        self.lines.last().map_or(0, |(line, _)| line.number)
+    }
+
+    /// Whether later batches have pushed out its first lines. After a reseed it begins with a gap instead.
+    pub fn is_cut_off(&self) -> bool {
+        !self
+            .lines
+            .iter()
+            .any(|(_, entry)| matches!(entry, Entry::Begun { .. } | Entry::Gap { .. }))
+    }
+
     pub fn bytes(&self) -> u64 {
         self.lines.iter().map(|(line, _)| line.body.len() as u64).sum()
     }

@@ -1,0 +1,95 @@
+//! An ended batch outlives every copy, is in a backup, and can be compared with others.
+
+use std::fs;
+
+use crate::amounts::{completed, plant, put_line};
+use crate::batches::{KETTLE, put_kettle};
+use crate::console::in_a_browser_at;
+use crate::harness::{Plant, Site, block_on, eventually, files_under};
+
+fn changes(plant: &Plant, copy: &str) -> std::path::PathBuf {
+    plant.site.path(&format!("plant/lines/line-01/{copy}/changes"))
+}
+
+/// The files of a copy's archive, once there are so many final ones.
+fn kept(plant: &Plant, copy: &str, count: usize) -> Vec<std::path::PathBuf> {
+    eventually(|| {
+        let dir = fs::read_dir(changes(plant, copy).join("batches")).into_iter().flatten();
+        let mut files = Vec::from_iter(dir.flatten().map(|entry| entry.path()));
+        files.retain(|file| file.to_string_lossy().ends_with(".final.json.gz"));
+        files.sort();
+        if files.len() == count { Ok(files) } else { Err(format!("{copy} has {files:?}")) }
+    })
+}
+
+#[test]
+fn an_ended_batch_is_in_a_backup_and_outlives_damage_and_the_loss_of_every_disk_in_turn() {
+    let plant = plant();
+    for command in
+        ["batch formula set R A Kg=310", "set T-WAIT=1", "batch start R --formula A --lot =L1"]
+    {
+        plant.site.ok(command);
+    }
+    plant.site.ok("set T-SP=42");
+    plant.site.ok("set T-WAIT=0");
+    completed(&plant, 1);
+    for copy in ["a", "b", "c"] {
+        kept(&plant, copy, 1);
+    }
+    let first = completed(&plant, 1);
+    assert!(first.lines.iter().any(|it| it.name.as_deref() == Some("T-SP")), "{first:?}");
+    plant.site.ok("batch start R --lot L2 Kg=7");
+    completed(&plant, 2);
+    plant.site.ok("backup last.json");
+
+    // The new line's log has neither batch, so only its files can.
+    let site = Site::new();
+    put_line(&site);
+    fs::copy(plant.site.path("last.json"), site.path("last.json")).unwrap();
+    drop(plant);
+    site.ok("init plant --from line.toml --backup last.json");
+    let plant = Plant::run(site);
+    plant.site.ok("batch start R --lot L3");
+    completed(&plant, 3);
+    for copy in ["a", "b", "c"] {
+        plant.kill(&[copy]);
+        fs::remove_dir_all(&plant.process(copy).data).unwrap();
+        fs::remove_dir_all(changes(&plant, copy)).unwrap();
+        plant.restart(&[copy]);
+        plant.site.wait_for_health("healthy");
+        eventually(|| {
+            let files = files_under(&changes(&plant, copy));
+            let has_first = files.iter().any(|file| file.to_string_lossy().contains("/T.1."));
+            has_first.then_some(()).ok_or(format!("{copy} has {files:?}"))
+        });
+    }
+    let files = files_under(&changes(&plant, "a"));
+    let file = files.iter().find(|file| file.to_string_lossy().contains("/T.1.")).unwrap();
+    let mut bytes = fs::read(file).unwrap();
+    bytes[40] ^= 1;
+    fs::write(file, bytes).unwrap();
+    for copy in ["a", "b", "c"] {
+        let record = eventually(|| {
+            block_on(plant.client(copy).batch_record("T", 1)).map_err(|it| it.to_string())
+        });
+        assert_eq!(record, first);
+    }
+
+    plant.site.wait_for_row("batch list", &["T", "1", "complete", "=L1"]);
+    plant.site.wait_for_row("batch compare", &["Kg (kg)", "310", "7", "100"]);
+    let csv = plant.site.ok("batch compare --lot l1 --csv");
+    let rows = Vec::from_iter(csv.lines());
+    assert!(
+        rows.len() == 2 && rows[1].starts_with("\"T\",1,\"'=L1\",\"R\",\"A\",\"complete\""),
+        "{csv}"
+    );
+    assert_eq!(plant.site.json("batch compare --last 2")[0]["number"], 2);
+}
+
+#[test]
+fn the_console_compares_ended_batches_and_its_csv_keeps_a_lot_as_text() {
+    in_a_browser_at("batches.py", "comparison", |site| {
+        put_kettle(site);
+        format!("--from {KETTLE}")
+    });
+}
