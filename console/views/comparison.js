@@ -61,7 +61,7 @@ async function fetchRows(line, query, count) {
   do {
     const more = { last: String(Math.min(count - all.batches.length, 500)), ...(all.next && { before: all.next }) };
     /** @type {Page | undefined} */
-    const page = await line.get(`/v1/ended-batches?${new URLSearchParams({ ...query, ...more })}`, { patience: 5000 });
+    const page = await line.get(`/v1/ended-batches?${new URLSearchParams({ ...query, ...more })}`, /** @type {object} */ ({ patience: 5000 }));
     if (!page) return undefined;
     all.batches.push(...page.batches);
     Object.assign(all, { next: page.next, incomplete: all.incomplete || page.incomplete });
