@@ -455,17 +455,20 @@ fn add_to_step<'a>(
 fn add_steps_to_come(batch: &mut Batch, plan: &Plan, unit: &str) {
     for step in &plan.steps {
         let phase = baton_model::BatchUnit::tag_of_phase(unit, &step.phase);
-        if let Some(listed) = batch.steps.iter_mut().find(|it| it.name == step.name) {
-            if listed.waits_for.is_some() || listed.phase.is_empty() {
-                listed.phase = phase;
+        let idle = BatchState::Idle.to_string();
+        let to_come = match batch.steps.iter().position(|listed| listed.name == step.name) {
+            // One that was skipped before it began keeps its place among those to come.
+            Some(at)
+                if batch.steps[at].state == "skipped" && batch.steps[at].began_ms.is_none() =>
+            {
+                batch.steps.remove(at)
             }
-        } else {
-            batch.steps.push(BatchStep {
-                name: step.name.clone(),
-                phase,
-                state: BatchState::Idle.to_string(),
-                ..BatchStep::default()
-            });
-        }
+            Some(at) => {
+                batch.steps[at].phase = phase;
+                continue;
+            }
+            None => BatchStep { name: step.name.clone(), state: idle, ..BatchStep::default() },
+        };
+        batch.steps.push(BatchStep { phase, ..to_come });
     }
 }
