@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::LocalTime;
-use baton_wire::LEAST_TIMEOUT;
+use baton_wire::{HEARTBEAT, LEAST_TIMEOUT};
 
 use crate::entry::size_of;
 use crate::history::History;
@@ -47,7 +47,8 @@ pub(crate) struct Saver {
     failed_at: Option<LocalTime>,
     successes: u64,
     usual_sync: Duration,
-    last_sync: Duration,
+    /// The newest first.
+    last_syncs: [Duration; 3],
     pub wants_probe: bool,
     /// Whether the next save is not to be put off.
     pub is_hurried: bool,
@@ -71,7 +72,9 @@ impl Saver {
 
     /// Whether the disk has completed all that it was given, but so slowly that a write may have no time for two saves.
     pub fn is_idle_and_slow(&self) -> bool {
-        self.in_flight.is_none() && self.failed_at.is_none() && self.last_sync > LONGEST_WAIT / 3
+        self.in_flight.is_none()
+            && self.failed_at.is_none()
+            && self.last_syncs[0] > LONGEST_WAIT / 3
     }
 
     pub fn has_promised(&self, view: View) -> bool {
@@ -98,6 +101,13 @@ impl Saver {
     /// How much longer than a round trip an answer may take that waits for a disk like ours.
     pub fn allowance(&self) -> Duration {
         self.usual_sync * 2
+    }
+
+    /// The same before anything is repeated. Where every sync is slow, a repeat only finds the others still syncing.
+    pub fn patience(&self) -> Duration {
+        let quickest = self.last_syncs.into_iter().min().unwrap_or_default();
+        // The result of a sync that nothing waits for may lie unread for a cycle.
+        self.allowance().max(quickest.saturating_sub(CYCLE).min(HEARTBEAT))
     }
 
     /// The file holds a history that the line has given up.
@@ -174,7 +184,8 @@ impl Saver {
             Ok(()) => {
                 self.synced = Some(contents);
                 self.successes += 1;
-                self.last_sync = now - begun;
+                self.last_syncs.rotate_right(1);
+                self.last_syncs[0] = now - begun;
                 let most = if self.is_unawaited { self.usual_sync } else { LONGEST_USUAL_SYNC };
                 // One sync that has hung says nothing of the next.
                 let most = (self.usual_sync * 2 + LEAST_TIMEOUT).min(most);

@@ -199,7 +199,7 @@ impl Progress {
             true => (node.peers.election_timeout(), Repeat::poll),
             false => (node.peers.timeout(self.copy), Repeat::poll_patiently),
         };
-        let timeout = timeout + node.saver.allowance();
+        let timeout = timeout + node.saver.patience();
         let is_late =
             self.repeat.as_mut().is_some_and(|it| poll(it, &node.timer, timeout).is_some());
         let is_late = self.repeats_the_opening(node, view) || is_late;

@@ -365,7 +365,13 @@ impl Requests {
         let mut blocked_streams = Vec::new();
         self.has_queue = false;
         let first_kept = self.kept.as_ref().map_or(u64::MAX, |kept| *kept.start());
+        let mut asks_for_commits = false;
         for (_, open) in self.open.range_mut(..first_kept) {
+            // The repeat of a request that is in our log only asks what is committed, and one answer serves them all.
+            if open.awaits_commit(view) && std::mem::replace(&mut asks_for_commits, true) {
+                open.is_held = false;
+                continue;
+            }
             if let Some(stream) = open.stream
                 && !open.is_in_log(view)
             {
@@ -433,10 +439,11 @@ impl Open {
     }
 
     fn is_in_log(&self, view: View) -> bool {
-        match &self.stage {
-            Stage::Proposing(attempt) => attempt.view == view && attempt.is_in_our_log,
-            Stage::Committed(_) => true,
-        }
+        self.awaits_commit(view) || matches!(self.stage, Stage::Committed(_))
+    }
+
+    fn awaits_commit(&self, view: View) -> bool {
+        matches!(&self.stage, Stage::Proposing(it) if it.view == view && it.is_in_our_log)
     }
 
     fn has_set_out(&self, view: View) -> bool {
@@ -505,7 +512,7 @@ impl Open {
             && large::is_overdue(node, attempt.begun);
         let is_large = self.goes_ahead;
         let sending = match attempt.is_in_our_log {
-            true => self.repeat.poll_patiently(&node.timer, timeout + node.saver.allowance())?,
+            true => self.repeat.poll_patiently(&node.timer, timeout + node.saver.patience())?,
             false if is_large && attempt.flight == Flight::Waiting => {
                 self.repeat.poll_patiently(&node.timer, timeout)?
             }

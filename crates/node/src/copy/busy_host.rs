@@ -15,6 +15,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A write passes through a dozen turns and two syncs. If the usual one takes so long, it misses its 10 ms anyway.
 const LONG_QUEUE: Duration = Duration::from_micros(500);
 const LONG_SYNC: Duration = Duration::from_millis(4);
+/// Many short waits count too, once they add up to so much between two looks.
+const LONG_QUEUES: Duration = Duration::from_millis(100);
 
 /// A disk is crowded if it takes 48 pages for each of our own syncs. Gathering lowers both, and so does not end itself.
 const CROWDED_DISK: u64 = 48 * 4096;
@@ -51,8 +53,10 @@ impl BusyHost {
         let Some((last_load, last_syncs)) = self.last.replace((load, syncs)) else { return false };
         let turns = load.turns.saturating_sub(last_load.turns).max(1) as f64;
         let count = (syncs.count - last_syncs.count).max(1) as f64;
+        let queued = load.queued.saturating_sub(last_load.queued);
         let shares = [
-            load.queued.saturating_sub(last_load.queued).div_duration_f64(LONG_QUEUE) / turns,
+            queued.div_duration_f64(LONG_QUEUE) / turns,
+            queued.div_duration_f64(LONG_QUEUES),
             (syncs.took - last_syncs.took).div_duration_f64(LONG_SYNC) / count,
             load.written.saturating_sub(last_load.written) as f64 / CROWDED_DISK as f64 / count,
         ];

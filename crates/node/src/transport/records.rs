@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Serialize, Deserialize)]
 pub enum RecordParcel {
     /// For the ids from a bookmark on, and for the records at these positions.
-    Question(u64, Bookmark, Vec<u32>),
+    Question(u64, Bookmark, Vec<u32>, Haste),
     /// To the question of this number. The records are lines of JSON, deflated.
-    Answer(u64, Coverage, Bookmark, Vec<RecordId>, Vec<u8>),
+    Answer(u64, Coverage, Bookmark, Vec<RecordId>, Vec<u8>, Haste),
     /// Records that the sender has just made, in the same form. Questions make up for any that is lost.
     News(Vec<u8>),
     Key(KeyParcel),
@@ -41,6 +41,20 @@ pub enum BatchParcel {
         bytes: Vec<u8>,
         is_last: bool,
     },
+}
+
+impl RecordParcel {
+    /// Whether it wakes no point thread, at either end, and so waits for their ticks.
+    pub fn is_routine(&self) -> bool {
+        matches!(self, Self::Question(.., Haste::Routine) | Self::Answer(.., Haste::Routine))
+    }
+}
+
+/// A copy that is level asks only to stay so. An answer has the haste of its question.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Haste {
+    Routine,
+    AtOnce,
 }
 
 /// Each has what its sender has on record under an order's key, packed as news is.

@@ -95,6 +95,11 @@ pub(super) fn renumber(write: &mut DirectWrite, transition: &Transition) {
 }
 
 impl super::Replica {
+    /// Whether no write of this point is a stop or an order.
+    pub fn is_plain(&self, point: PointId) -> bool {
+        self.cx.halts.is_plain(point)
+    }
+
     /// The part of a write that goes straight to the holder, should the log fail it.
     pub fn halts_among(&self, values: &[(PointId, f64)]) -> Vec<(PointId, f64)> {
         stops_among(&self.cx, values)

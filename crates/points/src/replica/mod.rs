@@ -374,6 +374,11 @@ impl Replica {
         self.disk.has_synced(save)
     }
 
+    /// Whether it runs on a token, without a majority.
+    pub fn is_surviving(&self) -> bool {
+        self.cx.is_surviving()
+    }
+
     /// How far the points can be trusted, and what this copy waits for.
     pub fn status(&self, now: Now) -> Status {
         let Self { cx, opening, .. } = self;

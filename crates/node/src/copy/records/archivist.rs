@@ -244,11 +244,11 @@ fn take_turn(
         desk.progress = worker.exchange.progress(now);
         desk.progress.known = desk.progress.known.within(batches.known(now));
     }
-    if !outgoing.is_empty() {
-        desk.outgoing.extend(outgoing);
-        desk.outgoing.truncate(MOST_PARCELS);
+    if outgoing.iter().any(|(_, parcel)| !parcel.is_routine()) {
         waker.wake();
     }
+    desk.outgoing.extend(outgoing);
+    desk.outgoing.truncate(MOST_PARCELS);
     let has_unseen = !desk.tray.records.is_empty() && !desk.has_records_to_sync;
     if desk.searches.is_empty() && !has_unseen {
         worker.deadline(now, desk.heard).min(batches.deadline(desk.heard))

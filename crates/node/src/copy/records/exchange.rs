@@ -13,7 +13,7 @@ use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
 
 use super::archive::Archive;
-use crate::transport::records::{Bookmark, Coverage, RecordId, RecordParcel as Parcel};
+use crate::transport::records::{Bookmark, Coverage, Haste, RecordId, RecordParcel as Parcel};
 
 const IDS_IN_A_PAGE: usize = 200;
 /// An answer takes no more records once it has so much text, which compresses to a few datagrams.
@@ -36,6 +36,7 @@ struct Reading {
     question: u64,
     ask_at: Instant,
     patience: Duration,
+    haste: Haste,
     is_level: bool,
     /// What its last answer said.
     coverage: Coverage,
@@ -76,7 +77,8 @@ impl Exchange {
             (reading.ask_at <= now).then(|| {
                 reading.ask_at = now + reading.patience;
                 reading.patience = ASK_EVERY.min(reading.patience * 2);
-                (copy, Parcel::Question(reading.question, reading.bookmark, reading.wanted.clone()))
+                let Reading { question, bookmark, ref wanted, haste, .. } = *reading;
+                (copy, Parcel::Question(question, bookmark, wanted.clone(), haste))
             })
         };
         heard.iter().filter_map(ask).collect()
@@ -95,10 +97,10 @@ impl Exchange {
         archive: &mut Archive,
     ) -> Option<Parcel> {
         match parcel {
-            Parcel::Question(number, bookmark, wanted) => {
-                return answer(number, bookmark, wanted, archive);
+            Parcel::Question(number, bookmark, wanted, haste) => {
+                return answer(number, bookmark, wanted, haste, archive);
             }
-            Parcel::Answer(number, coverage, bookmark, ids, packed) => {
+            Parcel::Answer(number, coverage, bookmark, ids, packed, _) => {
                 let reading = self.0.get_mut(&from).filter(|it| it.question == number)?;
                 for record in unpack(&packed) {
                     archive.add(&record);
@@ -146,6 +148,7 @@ impl Reading {
             question,
             ask_at,
             patience,
+            haste: Haste::AtOnce,
             is_level,
             coverage,
             was_ever_level,
@@ -154,8 +157,8 @@ impl Reading {
     }
 
     fn ask_anew(&mut self, at: Instant) {
-        (self.question, self.ask_at, self.patience) =
-            (self.question.wrapping_add(1), at, REPEAT_AFTER);
+        (self.question, self.ask_at, self.patience, self.haste) =
+            (self.question.wrapping_add(1), at, REPEAT_AFTER, Haste::AtOnce);
     }
 
     fn take_page(&mut self, now: Instant, start: Bookmark, ids: &[RecordId], archive: &Archive) {
@@ -170,7 +173,9 @@ impl Reading {
             self.lacks_since.get_or_insert(now);
         } else if ids.len() < IDS_IN_A_PAGE {
             (self.is_level, self.was_ever_level, self.lacks_since) = (true, true, None);
-            return self.ask_anew(now + ASK_EVERY);
+            self.ask_anew(if self.haste == Haste::Routine { self.ask_at } else { now + ASK_EVERY });
+            (self.patience, self.haste) = (ASK_EVERY, Haste::Routine);
+            return;
         }
         self.ask_anew(now);
     }
@@ -180,6 +185,7 @@ fn answer(
     number: u64,
     mut bookmark: Bookmark,
     mut wanted: Vec<u32>,
+    haste: Haste,
     archive: &mut Archive,
 ) -> Option<Parcel> {
     if bookmark.edition != archive.edition() {
@@ -193,7 +199,9 @@ fn answer(
         }
     }
     let ids = archive.ids_to_lend(bookmark.position).take(IDS_IN_A_PAGE).collect();
-    Some(Parcel::Answer(number, archive.coverage(), bookmark, ids, compress_to_vec(&text, 3)))
+    // Even to deflate nothing, a compressor first fills its tables.
+    let packed = if text.is_empty() { text } else { compress_to_vec(&text, 3) };
+    Some(Parcel::Answer(number, archive.coverage(), bookmark, ids, packed, haste))
 }
 
 /// As the contents of [`Parcel::News`], each of a few datagrams at most.
@@ -210,6 +218,9 @@ pub fn pack(records: &[Record]) -> Vec<Vec<u8>> {
 }
 
 pub fn unpack(packed: &[u8]) -> Vec<Record> {
+    if packed.is_empty() {
+        return Vec::new();
+    }
     let text = decompress_to_vec_with_limit(packed, MOST_TEXT).unwrap_or_default();
     serde_json::Deserializer::from_slice(&text).into_iter().map_while(Result::ok).collect()
 }

@@ -110,7 +110,11 @@ impl PointThread {
 
     pub fn send_parcels_of_records(&mut self, now: LocalTime) {
         for (to, parcel) in self.records.archivist.take_outgoing() {
-            self.transport.send(now, to.into(), &Payload::Records(parcel));
+            if parcel.is_routine() {
+                self.transport.post(now, to.into(), Payload::Records(parcel));
+            } else {
+                self.transport.send(now, to.into(), &Payload::Records(parcel));
+            }
         }
     }
 

@@ -47,6 +47,9 @@ impl Gloss {
         values.sort_by_key(|&(point, was, value)| (was == Some(value), point));
         let mut gloss = Self::of_values(line, replica, &values, most);
         for &(point, ..) in values.iter().take(most) {
+            if replica.is_plain(point) {
+                continue;
+            }
             let block = line.loops.iter().find(|it| it.points.manual == point);
             let output =
                 block.and_then(|it| replica.read(now, &[it.points.output]).ok()?.pop()?.latest());

@@ -13,6 +13,9 @@ use baton_model::LocalTime;
 /// A request that has waited for this long is late.
 const LATE: Duration = Duration::from_millis(50);
 
+/// One that is read sooner shows that the queue has emptied. The late ones have then only waited for our turn on a core.
+const PROMPT: Duration = Duration::from_millis(10);
+
 /// Late requests are refused once they have kept coming for this long.
 const SPELL: Duration = Duration::from_millis(200);
 
@@ -50,6 +53,9 @@ impl Backlog {
 
     /// Says whether to refuse a request that has `waited`.
     pub fn sheds(&mut self, now: LocalTime, waited: Duration) -> bool {
+        if waited < PROMPT {
+            self.spell = None;
+        }
         if waited < LATE {
             return false;
         }
@@ -73,6 +79,15 @@ mod tests {
         let queue: Vec<_> = (9_000..9_400).step_by(100).map(|at| sheds(at, 60)).collect();
         assert_eq!(queue, [false, false, true, true]);
         assert!(!sheds(9_400, 10));
+    }
+
+    #[test]
+    fn nothing_is_refused_where_each_turn_on_a_crowded_core_empties_the_queue() {
+        let (ms, mut backlog) = (Duration::from_millis, Backlog::default());
+        for turn in 1..100 {
+            let now = LocalTime::default() + ms(turn * 80);
+            assert!(![80, 60, 30, 4].into_iter().any(|waited| backlog.sheds(now, ms(waited))));
+        }
     }
 
     #[test]

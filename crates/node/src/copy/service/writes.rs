@@ -206,16 +206,19 @@ impl Service {
         values: &[(PointId, f64)],
         ledger: Ledger,
     ) -> points::Note {
-        let remark = match self.peek(|thread, now| thread.state(now)) {
-            State::Survivor => survivors_remark(caller, request),
-            _ => Remark::new(RecordKind::Write, "", "").by(caller),
+        let (is_survivor, gloss) = self.peek(|thread, now| {
+            let gloss = self.is_latest().then(|| {
+                Gloss::of_write(self.line(), &thread.replica, now, values, ledger.most_values())
+            });
+            (thread.replica.is_surviving(), gloss)
+        });
+        let remark = match is_survivor {
+            true => survivors_remark(caller, request),
+            false => Remark::new(RecordKind::Write, "", "").by(caller),
         };
         let mut note = remark.note(ledger);
         note.signatures = self.signatures(caller, values);
-        if self.is_latest() {
-            let gloss = self.peek(|thread, now| {
-                Gloss::of_write(self.line(), &thread.replica, now, values, ledger.most_values())
-            });
+        if let Some(gloss) = gloss {
             records::add_gloss(&mut note, &gloss);
         }
         note
@@ -300,7 +303,9 @@ impl Service {
                     self.0.streams.end_turn(place);
                 }
                 let ticket = self.hand_in(thread, now, write.clone());
-                if !ticket.is_ok_and(|it| thread.replica.is_gathered(it)) {
+                if ticket.is_ok_and(|it| thread.replica.is_gathered(it)) {
+                    thread.metrics.gathered_writes.inc();
+                } else {
                     self.0.has_input.notify_one();
                 }
                 ticket.map(|it| enlist(it, &mut thread.writes))
@@ -321,6 +326,9 @@ impl Service {
     ) -> Result<points::Ticket, Error> {
         if thread.state(now) == State::CatchingUp {
             return thread.replica.handle_early_write(now, write);
+        }
+        if write.values.iter().all(|it| thread.replica.is_plain(it.0)) {
+            return thread.replica.handle_write(now, write, &[]);
         }
         let line = self.line();
         let deadline = line.timing.on_another_clock(line.timing.action_deadline);

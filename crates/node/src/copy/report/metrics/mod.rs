@@ -66,6 +66,7 @@ pub struct Metrics {
     pub conflicts: Counter,
     pub misfits: Counter,
     pub changes_lost: Counter,
+    pub gathered_writes: Counter,
     cycles: Counter,
     cycle_margin: Histogram,
     refusals: Vec<Counter>,
@@ -108,11 +109,7 @@ impl Metrics {
         let r = &mut registry;
         traffic.register(r);
         watch_certificate(r, node);
-        let write_seconds = Histogram::new(exponential_buckets(0.00025, 2.0, 14));
-        r.register("write_seconds", "From a write's arrival to its answer", write_seconds.clone());
-        let cycle_margin = Histogram::new([0.1, 0.2, 0.4, 0.6, 0.8, 1.0, 1.2]);
-        let help = "What was left of this copy's lease at each cycle";
-        r.register("cycle_lease_margin_seconds", help, cycle_margin.clone());
+        let (write_seconds, cycle_margin) = histograms(r);
         let elections: By<Counter> = add(r, "elections", "Epochs that this copy has won");
         for cause in TAKEOVERS {
             elections.get_or_create_owned(&[("cause", <&str>::from(cause).into())]);
@@ -123,6 +120,7 @@ impl Metrics {
             conflicts: add(r, "conflicts", "Points written both to a survivor and to a majority"),
             misfits: add(r, "misfit_messages", "Authentic messages that did not fit this line"),
             changes_lost: add(r, "change_records_lost", "Changes that could not be recorded"),
+            gathered_writes: add(r, "gathered_writes", "Writes that have waited for others"),
             cycles: add(r, "cycles", "Scans for which this copy has run the control blocks"),
             cycle_margin,
             refusals: counters::<TurnedAway>(r, "refused_clients", "Clients turned away", "why"),
@@ -278,6 +276,15 @@ impl Metrics {
             }
         }
     }
+}
+
+fn histograms(r: &mut Registry) -> (Histogram, Histogram) {
+    let write_seconds = Histogram::new(exponential_buckets(0.00025, 2.0, 14));
+    r.register("write_seconds", "From a write's arrival to its answer", write_seconds.clone());
+    let cycle_margin = Histogram::new([0.1, 0.2, 0.4, 0.6, 0.8, 1.0, 1.2]);
+    let help = "What was left of this copy's lease at each cycle";
+    r.register("cycle_lease_margin_seconds", help, cycle_margin.clone());
+    (write_seconds, cycle_margin)
 }
 
 fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
