@@ -14,5 +14,5 @@ mod sandbox;
 pub use fault::{Direction, Far, Fault, NodeFault};
 pub use injector::{Crash, Injected, Injector};
 pub use network::{Conditions, NamedNetwork, Traffic};
-pub use preload::with_wrong_clock;
+pub use preload::{Dial, Panel, install as install_preload, with_wrong_clock};
 pub use sandbox::Sandbox;

@@ -33,6 +33,7 @@ mod floods;
 mod forces;
 mod found_hosts;
 mod founding;
+mod gathering;
 mod graphics;
 mod guide;
 mod harness;

@@ -1,5 +1,6 @@
 //! Three replicas on a perfect network, for what the simulator cannot place or see: single messages, saves and notices.
 
+mod gathering;
 mod overriding;
 mod reading;
 mod recording;
