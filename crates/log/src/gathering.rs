@@ -25,8 +25,8 @@ const RATES: RangeInclusive<u64> = 20..=2_000;
 
 /// Clients that write only just after a beat, for so many, are waiting for their last answers. To keep them
 /// for the next would save nothing, and hold each to one write a cycle.
-const PROMPT_BEATS: u32 = 4;
-const JUST_AFTER: Duration = Duration::from_millis(30);
+const PROMPT_BEATS: u32 = 5;
+const JUST_AFTER: Duration = Duration::from_millis(40);
 /// Such clients are then served at once for this long.
 const RESPITE: Duration = Duration::from_secs(5);
 

@@ -99,4 +99,5 @@ pub(crate) struct Condition {
     pub has_lost_data: bool,
     /// Whether it has a survivor's table that the log has yet to judge.
     pub has_table: bool,
+    pub is_host_busy: bool,
 }

@@ -22,8 +22,11 @@ const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/preload.so"));
 /// A fault that the library makes for as long as its dial is turned.
 #[derive(Clone, Copy, Debug)]
 pub enum Dial {
+    /// Syncs hang.
     DiskStall,
+    /// Writes fail.
     DiskFull,
+    /// Syncs fail.
     DiskFailing,
     /// Holds the drive thread's next command for this address, or else its next datagram.
     HoldDatagram(Option<Ipv4Addr>),
@@ -67,6 +70,7 @@ impl Panel {
         Ok((Self { memory, bending: Mutex::default() }, Launch { env, ..Launch::default() }))
     }
 
+    /// Begins or ends a fault.
     pub fn turn(&self, dial: Dial, on: bool) {
         let dials = self.dials();
         match dial {
@@ -84,6 +88,7 @@ impl Panel {
         }
     }
 
+    /// Sets these clocks so far ahead.
     pub fn step(&self, clocks: &[i32], ms: i64) {
         self.bend(clocks, ms.saturating_mul(1_000_000), 0);
     }

@@ -1,4 +1,4 @@
-//! A copy finds for itself that its host is busy, and what it then saves together is saved as surely.
+//! Copies find for themselves that their hosts are busy, and what they then save together is saved as surely.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -27,13 +27,16 @@ fn has_gathered(plant: &Plant) -> bool {
 }
 
 #[test]
-fn a_copy_with_a_slow_disk_gathers_its_writes_and_they_outlast_it() {
+fn copies_with_slow_disks_gather_their_writes_and_those_outlast_any_one() {
     let mut plant = Plant::start("");
     let library = install_preload(&plant.site.path("")).unwrap();
-    let (panel, launch) =
-        Panel::create(&plant.site.path("dials"), &library, &plant.process("c").data).unwrap();
-    plant.supervisor.set_launch(&id("c"), launch);
-    plant.restart(&["c"]);
+    let panels = ["b", "c"].map(|copy| {
+        let (dials, data) = (plant.site.path(&format!("dials-{copy}")), &plant.process(copy).data);
+        let (panel, launch) = Panel::create(&dials, &library, data).unwrap();
+        plant.supervisor.set_launch(&id(copy), launch);
+        panel
+    });
+    plant.restart(&["b", "c"]);
 
     let (is_over, began) = (AtomicBool::new(false), Instant::now());
     let mut versions = Vec::new();
@@ -41,7 +44,9 @@ fn a_copy_with_a_slow_disk_gathers_its_writes_and_they_outlast_it() {
         scope.spawn(|| {
             while !is_over.load(Ordering::SeqCst) && began.elapsed() < PATIENCE * 2 {
                 for (is_stalled, ms) in [(true, 40), (false, 10)] {
-                    panel.turn(Dial::DiskStall, is_stalled);
+                    for panel in &panels {
+                        panel.turn(Dial::DiskStall, is_stalled);
+                    }
                     thread::sleep(Duration::from_millis(ms));
                 }
             }

@@ -160,7 +160,7 @@ impl Replica {
         is_kept
     }
 
-    /// Says whether this copy's host is short of cores, or its disk has much to do.
+    /// Says whether the copies' hosts are short of cores, or their disks have much to do.
     pub fn set_host_busy(&mut self, is_busy: bool) {
         self.gathering.is_host_busy = is_busy;
     }

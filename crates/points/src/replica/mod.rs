@@ -193,9 +193,9 @@ impl Replica {
         self.writes.gathered == Some(ticket)
     }
 
-    /// While the host is busy, a write that can neither stop nor start anything may wait a cycle, to be saved with others.
+    /// While half the copies' hosts are busy, a write that can neither stop nor start anything may wait a cycle, to be saved with others.
     pub fn set_host_busy(&mut self, is_busy: bool) {
-        self.cx.log.set_host_busy(is_busy);
+        self.condition.is_host_busy = is_busy;
     }
 
     /// Refuses a write because the rest of the copy is still catching up, but passes its stops on.

@@ -75,6 +75,12 @@ impl Peers {
         self.in_reach(now).filter(|it| test(it.1)).map(|it| it.0).collect()
     }
 
+    /// Whether every quorum has a copy on a busy host. All then gather their writes, since one that did not would undo the gain.
+    pub fn is_half_busy(&self, now: LocalTime, ours: Condition) -> bool {
+        let all = self.in_reach(now).map(|it| it.1).chain([ours]);
+        all.clone().filter(|it| it.is_host_busy).count() * 2 >= all.count()
+    }
+
     pub fn is_cut_off(&self, now: LocalTime, roster: Roster, me: CopyId) -> bool {
         !roster.voters.is_majority(self.in_reach(now).map(|it| it.0).chain([me]).collect())
             && now - self.started >= OUT_OF_REACH

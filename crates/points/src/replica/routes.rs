@@ -175,6 +175,7 @@ impl Replica {
         self.ticks += 1;
         let Self { cx, reports, .. } = self;
         cx.link.tick(cx.now.local, cx.log.links());
+        cx.log.set_host_busy(cx.peers.is_half_busy(cx.now.local, self.condition));
         self.disk.tick(cx);
         self.freshness.tick(cx);
         self.actions.tick(cx);
@@ -459,6 +460,7 @@ impl Replica {
             public_standing: opening.public_standing(cx),
             has_joined,
             has_lost_data: log.loss.is_some(),
+            is_host_busy: self.condition.is_host_busy,
             // One that is heard and hears too few can save nothing, and control must not wait for it.
             has_table: !cx.log.table().is_empty()
                 && (cx.log.status().leader.is_some()

@@ -51,6 +51,11 @@ impl Backlog {
         self.crowded.0 > FLOOD
     }
 
+    /// Whether changes are being refused for a standing queue.
+    pub fn is_shedding(&self, now: LocalTime) -> bool {
+        self.spell.is_some_and(|(first, last)| last - first >= SPELL && now - last < SPELL)
+    }
+
     /// Says whether to refuse a request that has `waited`.
     pub fn sheds(&mut self, now: LocalTime, waited: Duration) -> bool {
         if waited < PROMPT {
@@ -61,7 +66,7 @@ impl Backlog {
         }
         let first = self.spell.filter(|&(_, last)| now - last < SPELL).map_or(now, |spell| spell.0);
         self.spell = Some((first, now));
-        now - first >= SPELL
+        self.is_shedding(now)
     }
 }
 

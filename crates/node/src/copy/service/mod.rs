@@ -198,6 +198,16 @@ impl Service {
         backlog.sheds(now, waited) || backlog.is_flooded(now, length, thread.writes.len())
     }
 
+    /// A read costs several writes, so none is served while those are refused.
+    fn check_room_to_read(&self) -> Result<(), Refusal> {
+        let now = self.lock().clock.now().local;
+        if !self.0.backlog.lock().expect("a panic ends the process").is_shedding(now) {
+            return Ok(());
+        }
+        self.count_refusal(TurnedAway::Overload);
+        Err(Refusal::Busy("more requests are coming than this copy can take".into()))
+    }
+
     /// Counts a client that was turned away, for the metrics.
     pub fn count_refusal(&self, why: TurnedAway) {
         self.lock().metrics.count_refusal(why);

@@ -21,6 +21,7 @@ const LONGEST_WAIT_FOR_DISK: Duration = Duration::from_secs(1);
 impl Service {
     /// Reads points by name.
     pub async fn read(&self, request: ReadRequest) -> Result<Readings, Refusal> {
+        self.check_room_to_read()?;
         let mut service = self.latest();
         let (mut names, mut ids) = service.find_each(request.points)?;
         while request.confirm && !service.confirm(&ids).await? {
