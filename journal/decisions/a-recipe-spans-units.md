@@ -31,6 +31,16 @@ To count it would keep a reactor off the header until the tank's last batch had 
 
 A unit passes on only when the line that gives it back is saved, so no blackout recalls two owners.
 
+## After an abort
+
+As it first landed, an abort gave a tank at once to the batch that waited for it, which then dosed into the spoilt product. With one unit a person decides that, by the next start.
+
+| Option | |
+|---|---|
+| Leave it to a phase that checks the scale | The library's transfer does, but no dose can know what it should find |
+| Keep the tank until a person releases it | A new order, for every route, and an ended batch that still has something |
+| **The batch that would take it holds once** | Chosen. One that is started after the abort is not held, since a person has chosen that |
+
 ## What it showed
 
 The words of a phase were known across a revision by its `.STATE`. Copies share that point, so two batches would have swapped their doses when a revision put the units in another order. They are now known by their batch and their name.

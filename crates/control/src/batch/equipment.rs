@@ -27,6 +27,8 @@ pub struct Item {
     pub is_shared: bool,
     /// Whether a complete step has left it to the batch.
     is_left_to_batch: Cell<bool>,
+    /// Whether it was the batch's after the last step.
+    was_the_batchs: Cell<bool>,
     /// Whether a step that could move it has been cut short. It stays safe until another that can is at work.
     is_withheld: Cell<bool>,
     /// Until when it goes on between a complete step and the next.
@@ -65,6 +67,7 @@ impl Item {
                     is_the_units: unit.owns.contains(&id),
                     is_shared,
                     is_left_to_batch: layout.cell(),
+                    was_the_batchs: layout.cell(),
                     is_withheld: layout.cell(),
                     handed_on_until: layout.cell(),
                     name,
@@ -149,6 +152,24 @@ impl BatchBlock {
 
     fn is_a_batchs(&self, scan: &Scan<'_>, item: &Item) -> bool {
         item.is_the_units && self.has_vessel(scan, item.vessel) || scan.get(item.is_left_to_batch)
+    }
+
+    /// Call this after its steps have run.
+    pub(super) fn count_equipment(&self, scan: &mut Scan<'_>) {
+        let (has_begun, mut count) = (scan.get(self.steps_begun) != 0, 0);
+        for item in &self.equipment {
+            let is_the_batchs = has_begun && self.is_a_batchs(scan, item);
+            scan.set(item.was_the_batchs, is_the_batchs);
+            count += u64::from(is_the_batchs);
+        }
+        scan.set(self.equipment_count, count);
+    }
+
+    /// Why the batch cannot run on, if a revision has put to rest what it had going, such as its jacket's loop.
+    pub(super) fn missing_equipment(&self, scan: &Scan<'_>) -> Option<String> {
+        let left = self.equipment.iter().filter(|item| scan.get(item.was_the_batchs)).count();
+        ((left as u64) < scan.get(self.equipment_count) && scan.get(self.ending) == Idle)
+            .then(|| "a revision has taken equipment from it, and put that to rest".into())
     }
 
     /// Whether the batch has the vessel of each of these that it can own.
@@ -327,7 +348,7 @@ impl BatchBlock {
     /// A batch has ceased to run, and is in this state since this line.
     pub(super) fn release(&self, scan: &mut Scan<'_>, line: u64, state: BatchState) {
         if !state.is_active() {
-            self.note_release(scan, line, None);
+            self.release_all(scan, line, state);
         }
         for phase in &self.phases {
             scan.set(phase.awaited_unit, 0);

@@ -3,13 +3,13 @@
 
 use std::collections::BTreeSet;
 
-use baton_model::{BatchState, BatchUnit, Line, Phase};
+use baton_model::{BatchState, BatchUnit, HoldCause, Line, Phase};
 
 use super::phase::PhaseBlock;
 use super::{BatchBlock, Entry};
 use crate::carry::Scope;
 use crate::layout::Layout;
-use crate::scan::Scan;
+use crate::scan::{Millis, Scan};
 use crate::state::Cell;
 
 /// The position of a batch's own unit among its vessels.
@@ -24,6 +24,9 @@ pub struct Vessel {
     is_taken: Cell<bool>,
     /// The line of the record at which it was given back.
     released_at: Cell<u64>,
+    /// When a batch of this unit last ended early in it, and when a person last chose to have the present one go there.
+    abandoned_at: Cell<Millis>,
+    chosen_at: Cell<Millis>,
 }
 
 /// Some of them, by name.
@@ -59,8 +62,14 @@ impl Vessel {
         let shared = line.shared_units(unit.gateway);
         for name in names(line, unit) {
             let (is_shared, _named) = (shared.contains(name), layout.name(Scope::Item(name)));
-            let (is_taken, released_at) = (layout.cell(), layout.cell());
-            all.push(Self { name: name.into(), is_shared, is_taken, released_at });
+            all.push(Self {
+                name: name.into(),
+                is_shared,
+                is_taken: layout.cell(),
+                released_at: layout.cell(),
+                abandoned_at: layout.cell(),
+                chosen_at: layout.cell(),
+            });
         }
         all.into()
     }
@@ -116,6 +125,44 @@ impl BatchBlock {
                 self.enter(scan, &Entry::Released { unit: vessel.name.clone() });
             }
         }
+    }
+
+    /// At this line the batch has ended in this state, or has made way for the next.
+    pub(super) fn release_all(&self, scan: &mut Scan<'_>, line: u64, state: BatchState) {
+        for vessel in &self.vessels {
+            match state {
+                BatchState::Idle => scan.set(vessel.chosen_at, scan.now),
+                BatchState::Stopped | BatchState::Aborted if scan.get(vessel.is_taken) => {
+                    scan.set(vessel.abandoned_at, scan.now);
+                }
+                _ => {}
+            }
+        }
+        self.note_release(scan, line, None);
+    }
+
+    /// Holds the batch once, if a phase would take a vessel in which another has ended early since this one was started.
+    /// Returns whether it has.
+    pub(super) fn hold_for_leftovers(&self, scan: &mut Scan<'_>, phase: &PhaseBlock) -> bool {
+        for vessel in phase.vessels.iter().map(|&position| &self.vessels[position]) {
+            let is_left = |theirs: &Vessel| {
+                theirs.name == vessel.name
+                    && scan.get(theirs.abandoned_at) >= scan.get(vessel.chosen_at).max(1)
+            };
+            let mut others = scan.section.batches().filter(|other| other.unit != self.unit);
+            if !scan.get(vessel.is_taken)
+                && let Some(other) = others.find(|other| other.vessels.iter().any(is_left))
+            {
+                let (name, unit) = (&vessel.name, &other.unit);
+                let why = format!(
+                    "a batch of {unit} has ended early in {name}: check what it has left there, and resume"
+                );
+                scan.set(vessel.chosen_at, scan.now.saturating_add(1));
+                self.hold(scan, HoldCause::Failed, &why);
+                return true;
+            }
+        }
+        false
     }
 
     /// At this line of the record it has given back the unit of this name, or all.

@@ -239,10 +239,15 @@ impl<'a> Compiler<'a> {
         let named = programs.iter().find(|it| it.name.text.eq_ignore_ascii_case(name));
         match named.or(programs.first().filter(|_| programs.len() == 1)) {
             Some(program) => Ok(program),
-            None => self.mistakes.note(
-                At { file: 0, line: 1, column: 1 },
-                format!("there is no program `{name}` here; write PROGRAM {name} ... END_PROGRAM"),
-            ),
+            None => {
+                let mut remedy = format!("write PROGRAM {name} ... END_PROGRAM");
+                if !programs.is_empty() {
+                    let names = Vec::from_iter(programs.iter().map(|it| it.name.text)).join(", ");
+                    remedy += &format!(", or give `program` one of: {names}");
+                }
+                let start = At { file: 0, line: 1, column: 1 };
+                self.mistakes.note(start, format!("there is no program `{name}` here; {remedy}"))
+            }
         }
     }
 

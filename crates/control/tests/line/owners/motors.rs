@@ -73,11 +73,28 @@ fn a_batch_does_not_run_without_its_motor_after_a_rollback() {
         let mut rig = stirring();
         rig.revise(stirred_by(""));
         rig.run(3.0);
-        assert!(state(&rig) == Held && has_held_for(&rig, "D-PUMP has stopped"));
+        assert!(state(&rig) == Held && has_held_for(&rig, "taken equipment from it"));
         if is_rolled_back {
             rig.revise(stirred_by(STIR));
             rig.run(3.0);
         }
         assert_eq!(after_a_resume(&mut rig), (is_rolled_back, Running));
+    }
+}
+
+#[test]
+fn a_batch_is_held_when_a_revision_takes_the_loop_that_a_complete_step_left_it() {
+    for is_held_first in [false, true] {
+        let mut rig = start(stirred_by("Mode := 1;"));
+        rig.revise(stirred_by("Mode := 1; Pump := TRUE;"));
+        rig.run(1.0);
+        assert!(rig.output("K-FV") > 0.0 && state(&rig) == Running);
+        if is_held_first {
+            give(&mut rig, "K-BATCH.HOLD", 1.0, 1.0);
+        }
+        rig.revise(stirred_by(""));
+        rig.run(1.0);
+        assert!(state(&rig) == Held && has_held_for(&rig, "taken equipment from it"));
+        assert_eq!(after_a_resume(&mut rig).1, Running);
     }
 }

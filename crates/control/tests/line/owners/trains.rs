@@ -155,6 +155,9 @@ fn a_units_own_batch_waits_through_a_hold_and_a_blackout_of_the_one_that_has_it(
     resume_in(&mut rig, "T");
     assert_eq!((seconds_on(&mut rig, "T-FEED", 5), state_of(&rig, "T-BATCH")), (0.0, Running));
     rig.set("A-BATCH.ABORT", 1.0);
+    // Its product is still there.
+    assert_eq!((seconds_on(&mut rig, "T-FEED", 5), state_of(&rig, "T-BATCH")), (0.0, Held));
+    resume_in(&mut rig, "T");
     assert_eq!((seconds_on(&mut rig, "T-FEED", 5), state_of(&rig, "T-BATCH")), (2.0, Complete));
 }
 
@@ -234,4 +237,45 @@ fn two_units_that_only_have_recipes_overlap_their_batches_in_one_train() {
     assert_eq!((rig.output("F-FEED"), rig.output("T-FEED")), (100.0, 100.0));
     rig.run(15.0);
     assert_eq!(["TRAIN1-BATCH", "TRAIN2-BATCH"].map(|it| state_of(&rig, it)), [Complete; 2]);
+}
+
+#[test]
+fn only_a_batch_that_was_started_before_another_ended_early_is_held_for_what_that_has_left() {
+    for (is_started_before, has_a_blackout) in [(true, false), (true, true), (false, false)] {
+        let mut rig = starting(&["A"]);
+        run_until(&mut rig, "A-R-THIN", Running);
+        if is_started_before {
+            give(&mut rig, "B-R.START", 1.0, 0.2);
+        }
+        give(&mut rig, "A-BATCH.STOP", 1.0, 0.3);
+        if has_a_blackout {
+            rig.restart();
+        }
+        give(&mut rig, "B-R.START", 1.0, 0.0);
+        let mut warned = Vec::new();
+        for _ in 0..6 {
+            rig.run(8.0);
+            for (line, entry) in record_of(&rig, "B") {
+                if let Entry::Asked { span: (least, _), .. } = entry {
+                    rig.set_together(
+                        &[("B-BATCH.PROMPT", line as f64), ("B-BATCH.ANSWER", least)],
+                        0.0,
+                    );
+                    rig.run(0.3);
+                }
+            }
+            resume_in(&mut rig, "B");
+        }
+        for (_, entry) in record_of(&rig, "B") {
+            if let Entry::Cause { why, .. } = entry {
+                warned.extend(
+                    ["T", "F"]
+                        .into_iter()
+                        .filter(|it| why.contains(&format!("A has ended early in {it}"))),
+                );
+            }
+        }
+        assert_eq!(warned, if is_started_before { &["T", "F"][..] } else { &[] });
+        assert_eq!(state_of(&rig, "B-BATCH"), Complete);
+    }
 }
