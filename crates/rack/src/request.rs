@@ -89,7 +89,8 @@ impl Request {
 
     /// The answer of a device that has carried it out, and has these words at its addresses.
     pub(crate) fn answer(&self, words: &[u16]) -> Vec<u8> {
-        let mut answer = vec![self.function];
+        let mut answer = Vec::with_capacity(2 + MOST_DATA);
+        answer.push(self.function);
         let echo = match self.function {
             ..=4 => None,
             5 => Some(self.written[0] * 0xff00),

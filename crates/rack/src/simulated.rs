@@ -14,6 +14,9 @@ use crate::request::{ILLEGAL_VALUE, refusal};
 use crate::server::{Answer, Device};
 use crate::{Registers, Request, Watchdog};
 
+/// It bounds the steps that a request may have to wait for.
+const LONGEST_NAP: Duration = Duration::from_secs(1);
+
 pub struct Simulated {
     registers: Registers,
     process: Simulator,
@@ -60,7 +63,7 @@ impl Simulated {
         rack
     }
 
-    /// Does all that is due, and says when more will be.
+    /// Does all that is due, and says when to call it again if no request comes. Only a request can see the process move.
     pub fn catch_up(&mut self, now: Instant) -> io::Result<Instant> {
         while self.next_step <= now {
             self.step();
@@ -71,7 +74,7 @@ impl Simulated {
             self.process.retreat(&self.safe_state);
             self.show_outputs();
         }
-        Ok(self.next_step)
+        Ok(self.watchdog.holds_until(now).min(now + LONGEST_NAP))
     }
 
     fn step(&mut self) {

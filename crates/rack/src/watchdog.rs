@@ -18,6 +18,11 @@ impl Watchdog {
         self.fed_at = Some(Instant::now());
     }
 
+    /// It cannot trip before then, however it is fed meanwhile.
+    pub(crate) fn holds_until(&self, now: Instant) -> Instant {
+        self.fed_at.unwrap_or(now) + self.time
+    }
+
     pub(crate) fn trips(&mut self, now: Instant) -> bool {
         self.fed_at.take_if(|at| now - *at > self.time).is_some()
     }
