@@ -277,6 +277,9 @@ impl Pair {
         for (place, partner) in self.partners.iter_mut().enumerate() {
             let Some(Heard { report, pair, .. }) = cx.fenced(partner.id) else { continue };
             partner.watch.hear_report(&report, cx.timing);
+            let devices = &cx.line.behind(partner.id).devices;
+            let is_dear = pair.is_dosing || devices.iter().any(|it| it.has_one_connection);
+            partner.watch.note_role(place == writer, is_dear);
             self.permits.hear(report.quote.stamp.boot(), pair.turn);
             partner.called_since =
                 partner.called_since.or(Some(cx.now.local)).filter(|_| pair.duty == Duty::Called);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_lease::Report;
 use baton_model::{LocalTime, Stamp, Timing};
-use baton_wire::{HEARTBEAT, Health, LEAST_TIMEOUT, MOST_PATIENCE, PeerLink};
+use baton_wire::{HEARTBEAT, Health, LEAST_PATIENCE, LEAST_TIMEOUT, MOST_PATIENCE, PeerLink};
 
 use crate::clock_bound::ClockBound;
 
@@ -24,6 +24,9 @@ const GIVEN_UP_AFTER: Duration = MOST_PATIENCE.saturating_mul(3);
 /// A new holder has yet to time its links, but the gateways have timed the network. Where that is not quiet,
 /// the link's timeout and its patience are at least so many of theirs.
 const TIMEOUTS: (u32, u32) = (2, 8);
+/// A writer that has given so many answers in a row within that time is given up after half of the least patience.
+/// So a host that ever keeps it waiting has the whole, and one that never does gets a shorter gap.
+const PUNCTUAL: (u32, Duration) = (100, ms(15));
 
 #[derive(Debug, Default)]
 pub(super) struct Watch {
@@ -39,6 +42,10 @@ pub(super) struct Watch {
     pub last_round_trip: Duration,
     /// When it last answered after it had been down on a quiet network.
     back_at: LocalTime,
+    /// How many of a writer's last answers have been [`PUNCTUAL`].
+    punctual_answers: u32,
+    /// Whether a needless switch would cut a dose, or have to pass on a device's only connection.
+    is_dear_to_replace: bool,
 }
 
 impl Watch {
@@ -61,7 +68,18 @@ impl Watch {
         self.slowness = if is_quiet { Duration::ZERO } else { report.response_timeout };
     }
 
+    /// Says whether it is the writer, and whether it would be dear to replace.
+    pub fn note_role(&mut self, is_writer: bool, is_dear_to_replace: bool) {
+        self.is_dear_to_replace = is_dear_to_replace;
+        if !is_writer {
+            self.punctual_answers = 0;
+        }
+    }
+
     pub fn hear_receipt(&mut self, now: LocalTime, sent: LocalTime, stamp: Stamp) {
+        let is_punctual = self.lateness(now).max(now - sent) <= PUNCTUAL.1;
+        self.punctual_answers =
+            if is_punctual { self.punctual_answers.saturating_add(1) } else { 0 };
         if self.last_receipt.is_none_or(|(_, last)| last < sent) {
             (self.last_receipt, self.last_round_trip) = (Some((stamp, sent)), now - sent);
         }
@@ -98,12 +116,18 @@ impl Watch {
     }
 
     pub fn patience(&self, now: LocalTime) -> Duration {
+        let whole = self.whole_patience(now);
+        let may_hurry = self.punctual_answers >= PUNCTUAL.0 && !self.is_dear_to_replace;
+        if may_hurry && whole == LEAST_PATIENCE { whole / 2 } else { whole }
+    }
+
+    fn whole_patience(&self, now: LocalTime) -> Duration {
         self.link.patience(now).max(self.slowness * TIMEOUTS.1).min(MOST_PATIENCE)
     }
 
     /// For how long a gateway may answer short questions, though its scans or its commands are lost.
     pub fn longest_in_vain(&self, now: LocalTime, timing: &Timing) -> Duration {
-        (timing.max_input_age + self.patience(now) * 2).min(timing.lease)
+        (timing.max_input_age + self.whole_patience(now) * 2).min(timing.lease)
     }
 
     pub fn health(&self, now: LocalTime) -> Health {

@@ -322,3 +322,47 @@ fn a_paired_line_of_full_size_outlives_each_blow_within_two_seconds_on_a_congest
         }
     }
 }
+
+#[test]
+fn a_writer_that_has_long_been_punctual_is_replaced_sooner() {
+    for blow in [Blow::WriterKilled, Blow::WriterFrozen, Blow::WritersMachineDies] {
+        over_seeds(8, |seed| {
+            let mut story = Story::of_pairs(paired(), Conditions::HEALTHY, seed);
+            story.wait(11_000);
+            // It dies with no command in hand, whose permit would have to be waited out.
+            story.until(Path::CommandReady);
+            story.wait(10 + seed * 10);
+            story.deal(blow);
+            story.wait(1_000);
+            let gap = story.gap_at_devices();
+            assert!(gap < ms(145), "{blow:?} {seed}: {gap:?}");
+            story.end_undisturbed((blow, seed));
+        });
+    }
+}
+
+#[test]
+fn a_short_stall_replaces_no_writer_that_has_a_dose_or_has_lately_been_kept_waiting() {
+    for has_dose in [false, true] {
+        let mut story = super::doses::one_pair(0);
+        let stall_at_the_next_scan = |story: &mut Story, millis: u64| {
+            story.until(Path::CommandReady);
+            story.wait(95);
+            let stall = story.inject(Fault::Stall(story.writer(G1), None));
+            story.wait(5 + millis);
+            story.heal(stall);
+            story.wait(1_000);
+        };
+        story.wait(11_000);
+        if has_dose {
+            story.begin_paired_dose(1, 3_000);
+            story.wait(200);
+        } else {
+            stall_at_the_next_scan(&mut story, 25);
+        }
+        stall_at_the_next_scan(&mut story, 55);
+        assert_eq!(story.switches(), 0, "{has_dose}");
+        story.wait(3_000);
+        story.end_undisturbed(has_dose);
+    }
+}
