@@ -21,8 +21,8 @@ const MOST_MISSED_CYCLES: u32 = 2;
 /// To miss commands at more read-backs than this, for longer than that, with none carried out, is a fault.
 const MOST_VOIDING_READ_BACKS: usize = 3;
 const LONGEST_VOIDING: Duration = Duration::from_secs(1);
-/// A write that changes nothing only shows that its addresses still take writes. Among others, one goes with every so many commands.
-const REPEAT_EVERY_COMMANDS: usize = 5;
+/// To repeat an output that no loop moves only shows that it still takes writes. Beside other writes, it uses one turn in so many.
+const REPEAT_EVERY_TURNS: usize = 5;
 /// About once a second, at the usual cycle.
 const SURVEY_EVERY_COMMANDS: usize = 10;
 /// On a device with no time to spare, that adds under one request in a hundred.
@@ -146,7 +146,7 @@ impl Link {
 
     /// One that stays on is left out, unless only a write can put it right or show that it is in reach.
     /// That splits its neighbours' request. So a loop's output is written with those on both its sides,
-    /// and requests that only repeat what has just been `seen` take turns: one to a command, or to every few that write anyway.
+    /// and requests that only repeat what has just been `seen` take turns, one to a command at most.
     ///
     /// With no heartbeat the watchdog may be one that only writes feed, so one output is written all the same.
     /// It must have been seen running: one that has yet to show its start may have been stopped again.
@@ -179,10 +179,13 @@ impl Link {
             });
         let (repeats, mut requests): (Vec<_>, Vec<_>) =
             trimmed.partition(|request| request.iter().all(is_repeat));
-        let every = if requests.is_empty() { 1 } else { REPEAT_EVERY_COMMANDS };
         let earlier = self.commands.wrapping_sub(1);
-        if earlier.is_multiple_of(every) && !repeats.is_empty() {
-            requests.push(repeats[earlier / every % repeats.len()]);
+        if let Some(turn) = earlier.checked_rem(repeats.len()) {
+            let has_a_loop = repeats[turn].iter().any(|&(at, _)| self.knowledge.modulates(at));
+            let is_its_turn = (earlier / repeats.len()).is_multiple_of(REPEAT_EVERY_TURNS);
+            if has_a_loop || is_its_turn || requests.is_empty() {
+                requests.push(repeats[turn]);
+            }
         }
         let mut due = requests.concat();
         due.sort_by_key(|(_, channel)| (channel.table, channel.address));
