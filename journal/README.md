@@ -182,6 +182,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Numbers that only rise](decisions/numbers-that-only-rise.md): a node limits how fast epochs and versions may rise, since no fixed limit can save it. *Current.*
 - [A whole line over Modbus](decisions/a-whole-line-over-modbus.md): the benchmark puts every sensor on a device, whose process steps when it is polled. *Replaced by [racks as processes](decisions/racks-as-processes.md).*
 - [Racks as processes](decisions/racks-as-processes.md): simulated racks log each write, gaps go by those logs, and a poll's reads leave together. *Current.*
+- [What a gateway's cycle costs](decisions/what-a-gateways-cycle-costs.md): answers go on as bytes, a link wakes only for a request or its answer, and a punctual writer is given up sooner. *Current.*
 - [One connection for each address](decisions/one-connection-for-each-address.md): units take turns on it, and a write is checked at the last moment before each sending. *Current.*
 - [What a read-back may be believed](decisions/what-a-read-back-may-be-believed.md): a fault code is no position, and an output that did not show its last write is not believed. *Current.*
 - [Doors of their own](decisions/doors-of-their-own.md): OPC UA and Sparkplug are programs of their own, and we speak OPC UA's secure channel ourselves. *Current.*
