@@ -20,9 +20,6 @@ use std::sync::LazyLock;
 use baton_model::Release;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
-#[global_allocator]
-static ALLOCATOR: baton_os::memory::Allocator = baton_os::memory::Allocator;
-
 static VERSION: LazyLock<String> =
     LazyLock::new(|| format!("{} (protocol {})", Release::THIS, Release::THIS.newest));
 

@@ -1,6 +1,8 @@
 //! What a running gateway keeps of its line. It runs no block and names no point.
 
-use crate::{GatewayId, Line, PointKind, Target};
+use std::mem::take;
+
+use crate::{GatewayId, Line, Loop, PointKind, Target};
 
 impl Line {
     /// Keeps the nodes, the actuators, the alarms, and what this gateway's devices or simulated process are made from:
@@ -10,15 +12,19 @@ impl Line {
     pub fn keep_only_the_part_of(&mut self, gateway: GatewayId) {
         let ours = self.behind(gateway);
         let (sensors, actuators) = (ours.sensors.clone(), ours.actuators.clone());
-        self.catalog = self.catalog.with_only(PointKind::Measured(self.section_of(gateway)));
-        self.loops.retain(|it| {
-            matches!(&it.target, Target::Legs(legs) if legs.iter().any(|leg| actuators.contains(&leg.actuator.0)))
-        });
-        self.simulation.responses.retain(|it| sensors.contains(&it.sensor.0));
-        (self.motors, self.calculations, self.programs, self.batch_units) = Default::default();
-        (self.sources, self.graphics, self.renewals) = Default::default();
-        // What is left lies among holes, and a clone of it does not.
-        *self = self.clone();
+        let catalog = self.catalog.with_only(PointKind::Measured(self.section_of(gateway)));
+        let is_anothers = |it: &mut Loop| !matches!(&it.target, Target::Legs(legs) if legs.iter().any(|leg| actuators.contains(&leg.actuator.0)));
+        let responses = &mut self.simulation.responses;
+        // All this is freed only after the rest has been copied, which thus lies together and not among holes.
+        let _unwanted = (
+            take(&mut self.catalog),
+            Vec::from_iter(self.loops.extract_if(.., is_anothers)),
+            Vec::from_iter(responses.extract_if(.., |it| !sensors.contains(&it.sensor.0))),
+            (take(&mut self.motors), take(&mut self.calculations), take(&mut self.programs)),
+            (take(&mut self.batch_units), take(&mut self.sources), take(&mut self.graphics)),
+            take(&mut self.renewals),
+        );
+        *self = Self { catalog, ..self.clone() };
     }
 }
 

@@ -11,7 +11,7 @@ use baton_line::{Courier, CourierEffect, Message};
 use baton_model::{
     Declined, Deed, Fate, Line, LocalTime, NodeId, Remembering, Signed, Succession, Transition,
 };
-use baton_os::memory::on_own_pages;
+use baton_os::memory::{apart, tidy_up};
 use baton_os::threads::{self, Waker};
 use baton_wire::Keyring;
 use tokio::sync::{oneshot, watch};
@@ -129,10 +129,8 @@ struct Ready<T> {
 
 impl<T: Send> Worker<T> {
     fn run(mut self, jobs: &Receiver<Job>, mut outbox: queue::Sender<Checked<T>>) {
-        // Many nodes of a machine may be at this, and clients must not queue behind them.
-        threads::give_way();
         while let Ok(first) = jobs.recv() {
-            let (_remembering, mut next) = (Remembering::up_to(2), Some(first));
+            let (remembering, mut next) = (Remembering::up_to(2), Some(first));
             while let Some(job) = next {
                 match job {
                     Job::Foresee(signed, _done) => {
@@ -144,9 +142,11 @@ impl<T: Send> Worker<T> {
                         outbox.flush();
                     }
                 }
+                tidy_up();
                 next = jobs.recv_timeout(KEPT_FOR).ok();
             }
-            self.foreseen = None;
+            drop((remembering, self.foreseen.take()));
+            tidy_up();
         }
     }
 
@@ -174,13 +174,14 @@ impl<T: Send> Worker<T> {
         }
         match self.foreseen.take_if(|it| it.0 == *signed) {
             Some((_, ready)) => Some(ready),
-            None => on_own_pages(|| self.make_ready(signed)),
+            None => self.make_ready(signed),
         }
     }
 
     fn make_ready(&mut self, signed: &Signed) -> Option<Ready<T>> {
-        let deed = signed.deed()?;
-        let transition = match self.succession.transition_to(&deed, &self.line) {
+        let (deed, succession, line) = (signed.deed()?, &self.succession, &*self.line);
+        // This thread's heap is for what the node keeps.
+        let transition = match in_the_background(|| succession.transition_to(&deed, line)) {
             Ok(transition) => transition,
             Err(Declined::Outdated) => return None,
             Err(why) => {
@@ -193,6 +194,14 @@ impl<T: Send> Worker<T> {
             *self.fate.borrow() == Fate::Stays && matches!(fate, Fate::Stays | Fate::Dismissed);
         Some(Ready { deed, fate, prepared: is_run.then(|| (self.prepare)(transition, signed)) })
     }
+}
+
+/// Does work [`apart`]. Many nodes of a machine may be at it, and clients must not queue behind them.
+pub fn in_the_background<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    apart(|| {
+        threads::give_way();
+        work()
+    })
 }
 
 /// Does all that a courier has due.

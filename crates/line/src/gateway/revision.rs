@@ -62,7 +62,7 @@ impl GatewayRevision {
     /// See [`Line::keep_only_the_part_of`](baton_model::Line::keep_only_the_part_of). Call it before the transition is shared.
     pub fn keep_only_the_part_of(&mut self, me: GatewayId) {
         let Transition { old, new, .. } = Arc::get_mut(&mut self.transition).expect("it is new");
-        [old, new].into_iter().for_each(|line| Arc::make_mut(line).keep_only_the_part_of(me));
+        [new, old].into_iter().for_each(|line| Arc::make_mut(line).keep_only_the_part_of(me));
     }
 
     /// From what, and to what.

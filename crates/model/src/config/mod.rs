@@ -134,10 +134,8 @@ fn parse(
         // A review leaves this out, since a drawing would echo each mistake of the file.
         line.graphics = graphics::resolve(&scope::units(&file, &line)?, &line)?;
         if remembered::has_room() {
-            // The caller may keep it for long, and a clone does not lie among what the parser has freed.
-            let clone = line.clone();
-            remembered::keep(remembered::Parsed { text: text.into(), written, bare, line });
-            return Ok(clone);
+            let (text, line) = (text.into(), line.clone());
+            remembered::keep(remembered::Parsed { text, written, bare, line });
         }
         Ok(line)
     });

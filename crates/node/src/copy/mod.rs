@@ -24,7 +24,6 @@ use baton_files::disk::{DataDir, host_boot};
 use baton_line::Driver;
 use baton_model::{BootId, CopyId, fingerprint_of_bytes};
 use baton_os::clock::SystemClock;
-use baton_os::memory::on_own_pages;
 use baton_os::random;
 use baton_os::threads::{self, Waker};
 use baton_points::{Replica, Store};
@@ -78,7 +77,7 @@ fn start_planes(
     let (outbox, from_drive) = queue::to(&waker);
     let (boot, mut clock) = (BootId(random::number()), SystemClock::start());
     let now = clock.now();
-    let driver = on_own_pages(|| Driver::new(node.line.clone(), me, boot, node.notary(), now));
+    let driver = Driver::new(node.line.clone(), me, boot, node.notary(), now);
     let view = View::of(&driver, now);
     let drive_thread = DriveThread {
         driver,

@@ -2,9 +2,10 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use baton_line::DriverRevision;
-use baton_model::CopyId;
+use baton_model::{CopyId, Line, Transition};
 use baton_os::threads::Waker;
 
 use super::drive_thread::ToDrive;
@@ -16,7 +17,10 @@ use crate::transport::Running;
 pub type Prepared = ([Running; 2], DriverRevision);
 
 pub fn start(node: &Node, me: CopyId, data: &Path, waker: &Waker) -> io::Result<Reviser<Prepared>> {
-    Reviser::start(node, data, waker, move |it, _| {
+    Reviser::start(node, data, waker, move |mut it: Transition, _| {
+        // The copy keeps this, so it must not lie in the heap that parsed it.
+        let parsed = it.new.clone();
+        it.new = Arc::new(Line::clone(&parsed));
         let (running, revision) = (Running::of(&it.new), DriverRevision::prepare(it, me));
         let line = revision.transition.new.clone();
         ((running, revision), line)

@@ -17,7 +17,7 @@ use baton_files::load;
 use baton_lease::Notary;
 use baton_line::Courier;
 use baton_model::{Digests, Fate, Line, NodeId, Remembering, Revision, Signed};
-use baton_os::memory::on_own_pages;
+use baton_os::memory::{apart, tidy_up};
 use baton_os::systemd::Heartbeat;
 use baton_wire::Keyring;
 use tokio::sync::watch;
@@ -73,11 +73,13 @@ impl Node {
             let dir = options.dir.display();
             format!("{dir} is not a node's directory; `baton init` makes PLANT/lines/LINE/NODE")
         })?;
-        on_own_pages(|| {
-            // The file and the applied revision mostly have one text.
-            let _remembering = Remembering::up_to(1);
-            Self::load_from(line_dir, &name, options)
-        })
+        // The parser's leavings stay in another heap, and this one gets only a tidy copy of the line.
+        let remembering = Remembering::up_to(3);
+        apart(|| revision::read_ahead(&line_dir, &data_path(&line_dir.node(&name), options)));
+        let node = Self::load_from(line_dir, &name, options);
+        drop(remembering);
+        tidy_up();
+        node
     }
 
     fn load_from(line_dir: LineDir, name: &str, options: &NodeOptions) -> Result<Self> {

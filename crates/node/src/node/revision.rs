@@ -10,6 +10,15 @@ use baton_files::load;
 use baton_model::{Declined, Line, Revision, RevisionId, Signed};
 use baton_wire::Keyring;
 
+/// Parses each text that a node may start on, for a process that is [remembering](baton_model::Remembering) them.
+pub fn read_ahead(line_dir: &LineDir, data: &Path) {
+    _ = load::file(line_dir);
+    let deeds = [line_dir.path(), data].map(|folder| load::deed_in(line_dir, folder));
+    if let Some(newest) = deeds.into_iter().flatten().max_by_key(|it| it.revision.number()) {
+        _ = newest.revision.line();
+    }
+}
+
 /// The line that a node begins with, given that of its file, and the applied revision that this is if it is one.
 pub fn at_start(
     (file, line): (&Revision, Line),

@@ -11,7 +11,6 @@ use baton_api::{
 use baton_model::{
     Applied, Deed, Keeping, Line, Now, PointId, PointKind, Release, Settlement, Signed,
 };
-use baton_os::memory::on_own_pages;
 use baton_points::{Error, LONGEST_WAIT, Ledger, Version};
 
 use super::orders::new_timer;
@@ -239,9 +238,7 @@ impl Service {
             }
             Ok(line)
         };
-        let line = tokio::task::spawn_blocking(|| on_own_pages(judge))
-            .await
-            .expect("a panic ends the process")?;
+        let line = tokio::task::spawn_blocking(judge).await.expect("a panic ends the process")?;
         self.look(|thread, now| check_voters(thread, &line, now))?;
         let service = self.latest();
         let began = Instant::now();

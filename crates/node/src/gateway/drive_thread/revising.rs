@@ -13,7 +13,7 @@ use baton_os::threads::Waker;
 use super::{DriveThread, Life, News};
 use crate::gateway::devices::{Mapper, Remap};
 use crate::node::Node;
-use crate::revisions::{Checked, Reviser, run_courier};
+use crate::revisions::{Checked, Reviser, in_the_background, run_courier};
 use crate::transport::Running;
 
 /// The devices do not say when a command has settled, so a gateway that waits for that looks this often.
@@ -46,11 +46,13 @@ impl Revising {
         waker: &Waker,
     ) -> io::Result<Self> {
         let reviser = Reviser::start(node, data, waker, move |transition, signed| {
-            let extras = Extras {
-                remap: mapper.revise(&transition, signed),
-                running: Running::of(&transition.new)[1],
-            };
-            let mut revision = GatewayRevision::prepare(transition, me);
+            let (extras, mut revision) = in_the_background(|| {
+                let extras = Extras {
+                    remap: mapper.revise(&transition, signed),
+                    running: Running::of(&transition.new)[1],
+                };
+                (extras, GatewayRevision::prepare(transition, me))
+            });
             revision.keep_only_the_part_of(me);
             let line = revision.transition().new.clone();
             ((revision, extras), line)
