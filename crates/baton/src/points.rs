@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow};
 use baton_admin::client::{
-    Catalog, CatalogPoint, CopyClient, Error, Quality, Reading, Readings, State,
+    Catalog, CatalogPoint, CopyClient, Error, LineClient, Quality, Reading, Readings, State,
 };
 use wildmatch::WildMatch;
 
@@ -12,6 +12,23 @@ use crate::print::{self, DOUBTFUL, styled};
 
 /// This many of the longest names fit in a request, and one request is answered at one moment.
 pub const POINTS_PER_READ: usize = 75_000;
+
+/// So many of the longest names fit in an address.
+const POINTS_PER_QUERY: usize = 100;
+
+/// The part of the catalog that has these points. It is quicker by far than the whole, which patterns and mistakes need.
+pub async fn catalog_of(line: &LineClient, patterns: &[String]) -> Result<Catalog> {
+    let is_plain =
+        |it: &String| it.chars().all(|it| it.is_ascii_alphanumeric() || "-_.".contains(it));
+    if (1..=POINTS_PER_QUERY).contains(&patterns.len()) && patterns.iter().all(is_plain) {
+        let path = format!("/v1/catalog?only={}", patterns.join(","));
+        let part: Catalog = line.any(async |copy| copy.get(&path).await).await?;
+        if patterns.iter().all(|name| part.points.iter().any(|it| it.name == *name)) {
+            return Ok(part);
+        }
+    }
+    line.catalog().await
+}
 
 /// The points that match any of `patterns`, each once. Every pattern must match something.
 pub fn select<'a>(catalog: &'a Catalog, patterns: &[String]) -> Result<Vec<&'a CatalogPoint>> {

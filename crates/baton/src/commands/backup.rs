@@ -73,7 +73,7 @@ fn take(target: &Target) -> Result<Backup> {
     block_on(async {
         let line = target.connect().await?;
         let copy = line.current_copy().await?;
-        let catalog = copy.catalog().await?;
+        let catalog = copy.get("/v1/catalog?written=true").await?;
         let names = backup::names_in(&catalog);
         let idle_before = idle_units(copy).await?;
         let (state, points) = backup::read(copy, &names).await?;

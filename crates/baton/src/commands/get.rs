@@ -28,7 +28,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     block_on(async {
         let line = args.target.connect().await?;
-        let catalog = line.catalog().await?;
+        let catalog = points::catalog_of(&line, &args.points).await?;
         if args.last_known {
             let points = last_known::select(&catalog, &args.points)?;
             let known = LastKnown::read(&line, &points).await?;

@@ -48,7 +48,7 @@ pub fn run(
     ensure!(since <= to_ms, "--since is later than --until: give the earlier time to --since");
     let (catalog, history) = block_on(async {
         let line = target.connect().await?.with_timeout(PATIENCE);
-        let catalog = line.catalog().await?;
+        let catalog = points::catalog_of(&line, &points).await?;
         let points = names(&catalog, points)?;
         let request = HistoryRequest { points, from_ms: since, to_ms, max_samples };
         anyhow::Ok((catalog, ask(&line, &request).await?))

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::iter::once;
+use std::ops::Range;
 
 use axum::body::Body;
 use baton_api::{CatalogActuator, CatalogLoop, CatalogPoint, Kind};
@@ -22,6 +23,19 @@ pub struct Selection {
     /// Tags, with commas between them. The answer then lists those that are points, and nothing else.
     #[param(nullable = false)]
     pub only: Option<String>,
+    /// Leaves out the points that are measured or computed.
+    #[param(nullable = false)]
+    pub written: Option<bool>,
+}
+
+impl Selection {
+    /// How many points, from the first on, a whole catalog is to list.
+    pub fn count(&self, line: &Line) -> usize {
+        match self.written {
+            Some(true) => line.catalog.range_of(baton_model::PointKind::Written).len(),
+            _ => line.catalog.len(),
+        }
+    }
 }
 
 pub fn part(service: &Service, tags: &str) -> Body {
@@ -36,20 +50,20 @@ fn uses(line: &Line) -> Uses {
 }
 
 /// In requests. It is made after its request has been served, and so must be paid for beforehand.
-pub fn cost(line: &Line) -> usize {
-    line.catalog.ids().len() / POINTS_PER_REQUEST
+pub fn cost(count: usize) -> usize {
+    count / POINTS_PER_REQUEST
 }
 
 /// An [`api::Catalog`](baton_api::Catalog).
-pub fn body(service: Service) -> Body {
+pub fn body(service: Service, listed: usize) -> Body {
     let line = service.line();
     let (loops, actuators) = (json(&loops(line)), json(&actuators(line)));
     let counts = json(&Vec::from_iter(AlarmTally::all().map(count)));
     let head =
         format!(r#"{{"loops":{loops},"actuators":{actuators},"alarm_counts":{counts},"points":["#);
-    let starts = (0..line.catalog.ids().len()).step_by(POINTS_PER_PIECE);
+    let starts = (0..listed).step_by(POINTS_PER_PIECE);
     let uses = uses(line);
-    let points = starts.map(move |start| piece(&service, start, &uses));
+    let points = starts.map(move |start| piece(&service, start..listed, &uses));
     let pieces = once(head).chain(points).chain(once("]}".to_owned()));
     Body::from_stream(futures_util::stream::iter(pieces.map(Ok::<_, Infallible>)))
 }
@@ -60,8 +74,8 @@ struct Uses {
     steering: BTreeSet<PointId>,
 }
 
-fn piece(service: &Service, start: usize, uses: &Uses) -> String {
-    let ids = service.line().catalog.ids().skip(start).take(POINTS_PER_PIECE);
+fn piece(service: &Service, Range { start, end }: Range<usize>, uses: &Uses) -> String {
+    let ids = service.line().catalog.ids().take(end).skip(start).take(POINTS_PER_PIECE);
     let points: Vec<_> = ids.map(|id| json(&point(service, id, uses))).collect();
     format!("{}{}", if start == 0 { "" } else { "," }, points.join(","))
 }

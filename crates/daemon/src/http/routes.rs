@@ -122,8 +122,9 @@ async fn catalog(
     let body = match &selection.only {
         Some(tags) => catalog::part(&service, tags),
         None => {
-            caller.charge(catalog::cost(service.line()));
-            catalog::body(service)
+            let count = selection.count(service.line());
+            caller.charge(catalog::cost(count));
+            catalog::body(service, count)
         }
     };
     Ok(([(CONTENT_TYPE, "application/json")], body))
