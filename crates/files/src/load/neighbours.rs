@@ -22,6 +22,7 @@ pub fn check_devices(dir: &LineDir, line: &Line, gateway: GatewayId) -> Result<(
     let shared = deed_in(dir, dir.path()).map_or(RevisionId::OF_A_FILE, |it| it.id());
     let is_share_current = shared.number >= line.revision.number;
     let others = paths_in(&dir.plant().lines()).map(LineDir::new);
+    let others = others.filter(|it| it.path() != dir.path());
     let others = others.filter_map(|it| line_near(&it, &places, is_share_current));
     let mut others = others.filter(|other| other.name != line.name);
     Ok(others.try_for_each(|other| line.check_devices_apart(gateway, &other))?)

@@ -82,10 +82,8 @@ pub fn has_device_at(text: &str, wanted: &[Place]) -> bool {
         Place::Tcp(it) => it.is_ipv6() || text.contains(&it.ip().to_string()),
         Place::Serial(path) => text.contains(&**path),
     };
-    if !wanted.iter().any(is_spelt)
-        && !text.contains('\\')
-        && !text.to_ascii_lowercase().contains(":ffff:")
-    {
+    let has_mapped = text.split(':').any(|group| group.eq_ignore_ascii_case("ffff"));
+    if !wanted.iter().any(is_spelt) && !text.contains('\\') && !has_mapped {
         return false;
     }
     let Devices { modbus } = toml::from_str(text).unwrap_or_default();

@@ -75,15 +75,20 @@ impl Node {
         })?;
         // The parser's leavings stay in another heap, and this one gets only a tidy copy of the line.
         let remembering = Remembering::up_to(3);
-        apart(|| revision::read_ahead(&line_dir, &data_path(&line_dir.node(&name), options)));
-        let node = Self::load_from(line_dir, &name, options);
-        drop(remembering);
+        let data = data_path(&line_dir.node(&name), options);
+        let parsed = apart(|| revision::read_ahead(&line_dir, &data))?;
+        let node = Self::load_from(line_dir, &name, parsed.clone(), options);
+        drop((parsed, remembering));
         tidy_up();
         node
     }
 
-    fn load_from(line_dir: LineDir, name: &str, options: &NodeOptions) -> Result<Self> {
-        let (text, line) = load::file(&line_dir)?;
+    fn load_from(
+        line_dir: LineDir,
+        name: &str,
+        (text, line): (String, Line),
+        options: &NodeOptions,
+    ) -> Result<Self> {
         let file = Arc::new(Revision::first(&text, &line));
         let line = load::with_identity(&line_dir, line)?;
         let Some(id) = line.member_named(name) else {

@@ -10,13 +10,14 @@ use baton_files::load;
 use baton_model::{Declined, Line, Revision, RevisionId, Signed};
 use baton_wire::Keyring;
 
-/// Parses each text that a node may start on, for a process that is [remembering](baton_model::Remembering) them.
-pub fn read_ahead(line_dir: &LineDir, data: &Path) {
-    _ = load::file(line_dir);
+/// Gives the line's file. It parses the newest revision too, for a process that is [remembering](baton_model::Remembering).
+pub fn read_ahead(line_dir: &LineDir, data: &Path) -> Result<(String, Line)> {
+    let file = load::file(line_dir)?;
     let deeds = [line_dir.path(), data].map(|folder| load::deed_in(line_dir, folder));
     if let Some(newest) = deeds.into_iter().flatten().max_by_key(|it| it.revision.number()) {
         _ = newest.revision.line();
     }
+    Ok(file)
 }
 
 /// The line that a node begins with, given that of its file, and the applied revision that this is if it is one.
