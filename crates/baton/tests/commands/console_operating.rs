@@ -18,6 +18,11 @@ fn a_start_whose_answer_is_lost_is_repeated_at_another_copy_and_undoes_no_stop()
 }
 
 #[test]
+fn a_stop_at_a_copy_that_falls_silent_is_saved_at_another_under_its_key() {
+    in_a_browser("operating.py", "silent_copy", "");
+}
+
+#[test]
 fn a_second_click_acknowledges_no_second_alarm() {
     in_a_browser("operating.py", "double_clicks", "");
 }

@@ -115,6 +115,26 @@ def lost_answer(plant, page):
     expect(receipt(page)).to_contain_text("Outcome unknown Stop R01-P404")
 
 
+def silent_copy(plant, page):
+    """The copy that is sent the write answers nothing from then on, and not even with a reset."""
+    sent = []
+
+    def hang_at_the_first(route):
+        request = route.request
+        if request.url.endswith("/v1/write"):
+            sent.append(request)
+        if not sent or not request.url.startswith(sent[0].url.removesuffix("v1/write")):
+            route.continue_()
+
+    go(page, "line-01/loops/R01-P404")
+    page.route("**/v1/write", hang_at_the_first)
+    page.route("**/icon.svg", hang_at_the_first)
+    button(page, "Stop").click()
+    expect(receipt(page)).to_contain_text(re.compile("(Saved|Stopped) Stop R01-P404"))
+    assert sent[0].url != sent[1].url and len({it.headers["idempotency-key"] for it in sent}) == 1
+    assert plant.value("R01-P404.CMD") == 0
+
+
 def double_clicks(plant, page):
     sent = writes_of(page)
     plant.baton("set", *(f"R0{unit}-M206.TRIP=1" for unit in (1, 2, 3)))
