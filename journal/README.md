@@ -281,3 +281,4 @@ On 60 lines and a healthy network its gap has a median of 200 ms and a p99 of 20
 Gaps in entries from before it are [too short](decisions/commands-that-computed-nothing.md).
 - [Where the time goes](decisions/where-the-time-goes.md): sixty paired lines take 14.7 cores, six times the limit, and cores give way first, so each node must do less. *Current.*
 - [Leaving a silent copy](decisions/leaving-a-silent-copy.md): a client probes a late copy, and repeats its write elsewhere only if that one is silent and another is not. *Current.*
+- [What a revision costs](decisions/what-a-revision-costs.md): copies prepare a revision before it is logged, and a text is parsed once. Memory misses its aim. *Current.*
