@@ -228,7 +228,7 @@ impl Errand<'_> {
         let mut unasked = Vec::from_iter((first..copies.len()).chain(0..first));
         unasked.sort_by_key(|&at| copies[at].way().is_silent());
         let (mut pending, mut failures) = (FuturesUnordered::new(), String::new());
-        let mut latest = None;
+        let (mut latest, mut verdict) = (None, None::<Error>);
         loop {
             if latest.is_none() && !unasked.is_empty() && self.may_ask_again() {
                 let (at, is_repeat) = (unasked.remove(0), self.is_open || !pending.is_empty());
@@ -253,7 +253,10 @@ impl Errand<'_> {
                     continue;
                 }
             };
-            let Some((at, answer)) = ended else { return Err(line.none_could_answer(&failures)) };
+            // Until a request has ended, its deadline may not have passed, so no failure is reported before that.
+            let Some((at, answer)) = ended else {
+                return Err(verdict.map_or_else(|| line.none_could_answer(&failures), Into::into));
+            };
             self.attempts.push((at, answer.as_ref().err().cloned()));
             let error = match answer {
                 Ok(written) => {
@@ -263,12 +266,12 @@ impl Errand<'_> {
                 Err(error) => error,
             };
             self.hear(&error);
-            if error.is_final() {
-                self.is_open |= !pending.is_empty();
-                return Err(error.into());
-            }
             failures += &format!("\n  {}: {error}", copies[at].id());
             latest.take_if(|it| it.0 == at);
+            if error.is_final() {
+                unasked.clear();
+                verdict.get_or_insert(error);
+            }
         }
     }
 

@@ -104,9 +104,15 @@ fn a_request_that_a_proxy_delivers_after_its_command_gave_up_changes_nothing() {
     let commands =
         [START, "act R01-DP401 80 --duration-ms 100 --plant relayed", "handover --plant relayed"];
     let running = commands.map(|command| plant.site.spawn(command));
-    let first: Vec<_> = held.iter().take(commands.len()).collect();
-    // Each has given its first request up once it has made a second.
-    let _second: Vec<_> = held.iter().take(commands.len()).collect();
+    let (mut calls, mut first) =
+        (vec!["POST /v1/write", "PUT /v1/actions", "POST /v1/handover"], Vec::new());
+    while !calls.is_empty() {
+        let request = held.recv().unwrap();
+        if calls.extract_if(.., |call| request.is(call)).count() > 0 {
+            first.push(request);
+        }
+    }
+    first.iter().for_each(Relayed::await_hang_up);
     drop(running);
 
     first.iter().for_each(Relayed::lose_answer);

@@ -15,6 +15,7 @@ enum Conduct {
     Saves,
     Survives,
     Refuses,
+    Rejects,
     /// It takes a write, and from then on answers nothing.
     Dies,
     /// It answers all else, and saves a write only when it has been probed three times.
@@ -71,6 +72,7 @@ impl StandIn {
         }
         Some(match self.conduct {
             Conduct::Refuses => (429, "{}".into()),
+            Conduct::Rejects => (412, "{}".into()),
             _ => (200, json!({"saved": !is_survivor, "versions": {}}).to_string()),
         })
     }
@@ -138,6 +140,23 @@ async fn a_survivor_never_relieves_a_silent_copy() {
     tokio::select! {
         delivery = line.deliver(0, &write) => panic!("{delivery:?}"),
         () = has_been_weighed => assert!(survivor.keys().is_empty()),
+    }
+}
+
+#[tokio::test]
+async fn no_failure_is_reported_while_the_first_request_may_still_be_saved() {
+    let (line, [_, other]) = line([Conduct::Dies, Conduct::Rejects]);
+    let write = Write::new(&VALUES);
+    let has_been_rejected = async {
+        while other.keys().is_empty() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        tokio::time::sleep(PAUSE * 2).await;
+    };
+    line.copies()[0].get::<serde_json::Value>("/v1/me").await.unwrap();
+    tokio::select! {
+        delivery = line.deliver(0, &write) => panic!("{delivery:?}"),
+        () = has_been_rejected => {}
     }
 }
 

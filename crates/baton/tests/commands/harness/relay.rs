@@ -40,6 +40,11 @@ impl Relayed {
         self.head.contains(baton_api::KEY_HEADER)
     }
 
+    /// Waits until its client has given it up.
+    pub fn await_hang_up(&self) {
+        drop(io::copy(&mut &self.client, &mut io::sink()));
+    }
+
     /// Gives it to its copy, and the answer to its client.
     pub fn pass(mut self) {
         drop(self.deliver().and_then(|mut copy| io::copy(&mut copy, &mut self.client)));
