@@ -22,7 +22,8 @@ A command lost 1.5 s more beforehand, waiting for the dead copy's status, since 
 The budget is gRPC's and Finagle's: a hundred repeats to begin with, and one more for every ten writes. It also covers repeats after a refusal, which used to triple the requests to a line that refused all.
 A copy that cannot be reached or is catching up costs nothing, since it did no work.
 
-The first request is not cancelled. Its deadline has not passed, so a failure is reported only when both have ended.
+The first request is not cancelled. Its deadline has not passed, so a failure is reported only when both have ended. Our first form forgot that for a refusal from the second copy, after which the first could still have saved the write.
+A test that took a second request for a sign that the first was given up led us to it. That test now waits for the client to hang up.
 
 The console waits 0.5 s in all. A browser has pauses of its own, and a person does not notice the difference.
 The adapters need nothing. An OPC UA server writes only through the copy on its own machine, and dies with it. The others do not write.
