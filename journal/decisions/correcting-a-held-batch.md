@@ -33,9 +33,13 @@ This write lapses, is refused under a token, and loses to a later hold, as every
 - **So does a skipped step's.** I first put its requests back at the skip. But the hold's loans restore them at the resume, and a blackout can lose a reply whose line it keeps. Now the line itself withholds that equipment, so a recall does too.
 - **Steps waited only for their direct predecessors.** Skipping the middle one of three would have begun the third beside the first. The plan now has every step that one waits for, however indirectly.
 - **Any line about a phase set its step's state.** A late report of a dose that had been cut short would have turned a repeat into a skip.
+- **I compared only what two phases move.** An outside test held the example's kettle halfway through its urea, and ran the formalin by hand. The paused dose goes by the kettle's scale, so it counted the formalin: 239 kg of urea went in, and the record said 540.
+  The two phases share no actuator and no sensor, and no file says which valve moves which sensor. To follow a reading into a phase's variables would be exact, but needs an analysis of data flow that the compiler lacks. So any waiting step that uses a reading's value refuses it.
+- **The banker's rule leaves shared equipment out,** because a step that has it ends by itself. A paused step does not. The same test deadlocked two reactors by a repeat, with the header in one's paused transfer and the feed tank in the other's hands. Such a repeat is now refused.
 
 ## What remains
 
+- A soak or an adjustment of pH could safely wait, though it reads a sensor. It must be repeated from its beginning.
 - A repeat is refused if a later step that is half done uses the same equipment, though a loan could make that safe.
 - A phase that copies an input when it starts does not see a new amount. The record shows the input and the result.
 - A plain valve has no block by which a person could take it. It is run by hand with a force, or by its phase.

@@ -114,6 +114,10 @@ fn a_finished_batch_a_force_records_and_history_outlast_the_migration() {
     site.ok(migrate);
     site.ok("check plant");
     start_new(&plant);
+    // The released columns keep their places, and the lot comes after them.
+    let lots = std::iter::once("\"lot\"").chain(std::iter::repeat("\"\""));
+    let batch =
+        String::from_iter(batch.lines().zip(lots).map(|(row, lot)| format!("{row},{lot}\n")));
     assert_has_every_line_of(&batch, &site.ok("batch record --csv"));
     assert_has_every_line_of(&records, &site.ok("records"));
     assert_eq!(eventually(|| first_good_sample(text(site.output(history).stdout))), sample);

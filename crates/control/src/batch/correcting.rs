@@ -8,6 +8,7 @@ use baton_model::{ActuatorId, BatchUnit, HoldCause};
 
 use super::correction::{Correction, HandInput, Wanted};
 use super::course::{digest_of_name, is_done};
+use super::phase::PhaseBlock;
 use super::plan::Plan;
 use super::{BatchBlock, Entry, Order, Values};
 use crate::last_stage::Work;
@@ -255,7 +256,27 @@ impl BatchBlock {
         for later in plan.steps.iter().filter(|later| later.follows(position)) {
             waiting.extend(self.phase_running(scan, &later.name));
         }
+        // The rule against circles of waits counts on a step that has shared equipment to end by itself.
+        if self.may_have_to_wait(scan, &self.phases[phase])
+            && let Some(kept) = waiting.iter().find_map(|&it| self.shared_item_of(&self.phases[it]))
+        {
+            return Err(format!(
+                "a later step would keep {kept} from other units while {step} waited for them: \
+                 let that step finish, or skip or repeat it first"
+            ));
+        }
         self.judge_company(scan, phase, &waiting)
+    }
+
+    fn may_have_to_wait(&self, scan: &Scan<'_>, phase: &PhaseBlock) -> bool {
+        self.shared_item_of(phase).is_some()
+            || phase.vessels.iter().any(|&vessel| !self.has_vessel(scan, vessel))
+    }
+
+    /// The name of some equipment that it owns, and that another unit's phases own too.
+    fn shared_item_of(&self, phase: &PhaseBlock) -> Option<&str> {
+        let mut shared = self.equipment.iter().filter(|item| item.is_shared);
+        shared.find(|item| phase.equipment.owns.contains(&item.id)).map(|item| &*item.name)
     }
 
     /// Gives the position of the phase, and all its inputs.
@@ -294,6 +315,16 @@ impl BatchBlock {
                 return Err(format!(
                     "phase {name} is in the middle of a step, and uses the same equipment: \
                      skip or repeat that step first, or let it finish"
+                ));
+            }
+            // Nothing says which valve moves which sensor, and a dose would count what the other had added.
+            if let Some(reading) = &self.interfaces[other].reading
+                && !self.phases[other].through_hold
+            {
+                let name = &self.phases[other].name;
+                return Err(format!(
+                    "phase {name} is in the middle of a step, and goes by {reading}, which this could \
+                     change: let that step finish, or first skip it, or repeat it from its beginning"
                 ));
             }
         }

@@ -3,7 +3,7 @@
 
 use baton_logic::{Kind, Role, Variable};
 use baton_model::{
-    Actuators, BatchUnit, Binding, Given, Line, Phase, PointId, Recipe, RecipeStep,
+    Actuators, BatchUnit, Binding, Given, Line, Phase, PointId, PointKind, Recipe, RecipeStep,
     fingerprint_of_bytes,
 };
 use serde::{Deserialize, Serialize};
@@ -77,6 +77,8 @@ pub struct Interface {
     #[serde(skip)]
     pub moves: Actuators,
     pub by_hand: Vec<HandInput>,
+    /// The tag of a measured or computed point whose value it uses, if there is any.
+    pub reading: Option<String>,
 }
 
 #[derive(Debug, Serialize)]
@@ -227,7 +229,11 @@ impl Interface {
             Binding::Actuator(id) => line.actuators[id.index()].name.clone(),
             Binding::Point(id) => line.catalog.name(id),
         };
+        let read = phase.code.externals().iter().zip(&phase.bindings).filter(|(it, _)| it.is_read);
+        let mut read = read.filter_map(|(_, binding)| binding.point());
+        let reading = read.find(|&point| line.catalog.kind(point) != PointKind::Written);
         Self {
+            reading: reading.map(|point| line.catalog.name(point)),
             name: fingerprint_of_bytes(phase.name.as_bytes()),
             inputs: phase.variables(Role::Input).map(input).collect(),
             targets: phase.targets().map(|it| fingerprint_of_bytes(tag(it).as_bytes())).collect(),

@@ -98,7 +98,11 @@ impl Rig {
 impl Kettle {
     /// It is held once this step has run for a second.
     fn held_in(step: &str) -> Self {
-        let line = Line::parse_with("k.toml", LINE, &[("k.st".into(), PHASES.into())].into());
+        Self::of(LINE, PHASES, step)
+    }
+
+    fn of(text: &str, phases: &str, step: &str) -> Self {
+        let line = Line::parse_with("k.toml", text, &[("k.st".into(), phases.into())].into());
         let mut kettle = Self { rig: Rig::of(line.unwrap()), acid: 0, pump: 0 };
         kettle.rig.set("K-R.START", 1.0);
         while kettle.step(step) != Running {
@@ -304,7 +308,9 @@ fn what_cannot_be_done_is_refused_with_its_reason_and_changes_nothing() {
         (skip("STIR"), "STIR is complete"),
         (skip("CHARGE.hand1"), "no step"),
         (repeat("DOSE"), "has yet to run"),
-        (run("CHARGE", "Amount", 5.0), "in the middle of a step"),
+        (run("CHARGE", "Amount", 5.0), "uses the same equipment"),
+        (run("DOSE", "Span", 2.0), "goes by K-KG"),
+        (repeat("STIR"), "goes by K-KG"),
         (run("DOSE", "Span", 9.5), "0 to 9"),
         (run("DOSE", "Time", 1.0), "no input Time"),
         (run("NONE", "Span", 1.0), "no phase NONE"),
@@ -315,4 +321,26 @@ fn what_cannot_be_done_is_refused_with_its_reason_and_changes_nothing() {
     }
     assert!((50.0..=51.0).contains(&kettle.finish()));
     assert_eq!(kettle.acid, 30);
+}
+
+#[test]
+fn a_step_is_not_repeated_if_it_could_wait_for_another_unit_while_a_later_one_keeps_the_header() {
+    let shared = r#"
+[[unit]]
+name = "L"
+gateways = ["g1"]
+points = [{ name = "EMPTY", span = [0, 1] }]
+phases = [{ name = "TAKE", file = "k.st", owns = ["K-PUMP", "K-STIRRER"] }]
+recipes = [{ name = "R", steps = [{ name = "TAKE" }] }]"#;
+    let text = LINE.replace("owns = [\"PUMP\"]\n", "").replace("owns = []", "owns = ['PUMP']");
+    let text = text.replace("\"STIR\", file", "'STIR', owns = ['STIRRER'], file") + shared;
+    let take = "PROGRAM Take VAR_EXTERNAL EMPTY : BOOL; END_VAR Done := EMPTY; END_PROGRAM";
+    let mut kettle = Kettle::of(&text, &[PHASES, take].join("\n"), "DRAIN");
+    let why = kettle.correct(repeat("STIR"));
+    assert!(why.contains("would keep K-PUMP"), "{why}");
+    kettle.take(repeat("DOSE"));
+    kettle.take(repeat("DRAIN"));
+    kettle.take(repeat("STIR"));
+    kettle.finish();
+    assert_eq!(kettle.acid, 60);
 }

@@ -175,6 +175,11 @@ impl Plant {
         self.in_a_hold = wishes;
     }
 
+    /// A step that reads a sensor cannot be kept waiting for a correction.
+    pub fn blind_the_doses(&mut self) {
+        self.source = self.source.replace("(KG + Far)", "100.0");
+    }
+
     /// One that a revision can take away.
     pub fn any_phase(&self, dice: &mut Rng) -> String {
         loop {

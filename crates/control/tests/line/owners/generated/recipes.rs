@@ -168,6 +168,10 @@ fn a_batch_that_is_corrected_runs_what_its_record_says_and_nothing_beside_it() {
     for seed in seeds.clone() {
         let told = std::panic::catch_unwind(|| {
             let mut story = Story::new(seed);
+            if seed % 4 != 0 {
+                story.plant.blind_the_doses();
+                story.rig.revise(story.plant.line_without(""));
+            }
             story.recipes.operator = Some(Rng::with_seed(!seed));
             tell_story(&mut story);
             story.recipes.corrections
