@@ -468,14 +468,14 @@ async def flood():
     sent = collections.Counter()
     attacks += [lambda token=token: mangle(copy, token, rng, until, sent) for token in (TOKEN, None)] * 2
     writes, writer = 0, Writer(session, copy)
-    # On a busy host, this program needs more than one round to open that many connections.
+    # On a busy host, this program needs more than one round to send all that.
     for _ in range(6):
         until = time.monotonic() + 10
         flooding = asyncio.gather(*map(repeat, attacks))
         while not flooding.done():
             writes += 1
             await writer.write(writes % 100)
-        if len(held) > 128:
+        if len(held) > 128 and sent[TOKEN] and sent[None]:
             break
     assert len(held) > 128, "there was no flood"
     assert sent[TOKEN] and sent[None], "a user or a stranger sent no mangled request"
