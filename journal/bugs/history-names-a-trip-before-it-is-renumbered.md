@@ -6,7 +6,8 @@
 
 **Cause.** `.TRIP` names an interlock by its place in the list. Control renumbers a standing trip in its first step under a revision, which takes a scan and a write. History takes the new names at once, and samples each second, so it seldom fell between the two. With the gateway down, it always did.
 
-**Fix.** A copy remembers which interlock each standing trip named when it first fed it. While the same write names another, history gets a bad sample with no value.
+**Fix.** As it changes revision, a copy notes which interlock each standing trip names. While the same write names another, history gets a bad sample with no value.
+A first fix took that note as it fed the history, and so missed a trip in the last second before the revision.
 
 **What remains.** A copy that restarts in that time has forgotten, and a live read of `.TRIP` gives the old number until control has stepped.
 

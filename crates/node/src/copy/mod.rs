@@ -16,6 +16,7 @@ mod revising;
 mod service;
 mod start;
 mod token_courier;
+mod trips;
 
 use std::path::Path;
 
@@ -135,6 +136,7 @@ fn start_planes(
         ailments: Default::default(),
         record_health: Default::default(),
         adapters: Adapters::new(&node.line),
+        trips: trips::Trips::default(),
         writes: Default::default(),
         actions: Default::default(),
         metrics: Metrics::new(node, &traffic),

@@ -71,6 +71,7 @@ pub struct PointThread {
     pub record_health: RecordHealth,
     pub records: super::records::Feed,
     pub adapters: Adapters,
+    pub trips: super::trips::Trips,
     pub writes: Waiters<Written>,
     pub actions: Waiters<Acted>,
     pub metrics: Metrics,

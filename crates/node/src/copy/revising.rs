@@ -33,6 +33,7 @@ impl PointThread {
         for Checked(offer, prepared) in self.reviser.checked.drain() {
             let (now, logged) = (self.clock.now(), offer.logged);
             if let Some((running, revision)) = prepared.map(|it| *it) {
+                self.trips.note(&self.line, &self.replica, now);
                 let transition = revision.transition.clone();
                 (self.line, self.applied) = (transition.new.clone(), Some(offer.signed.clone()));
                 self.to_drive.send(ToDrive::Revision((offer, revision).into()));

@@ -1,13 +1,10 @@
 //! What a copy does for its history: it tells it what has changed, and knows where to pass requests on.
 
-use std::collections::BTreeMap;
-use std::mem;
-
 use baton_api::{AdapterKind, AdapterListener, Feed, FeedPoint, FeedRequest, Kind, Quality};
 use baton_control::codes;
-use baton_model::{ForceKey, Line, PointId, RevisionId};
+use baton_model::{Line, PointId, RevisionId};
 use baton_os::random;
-use baton_points::{Bookmark, Reading, Version};
+use baton_points::{Bookmark, Reading};
 
 use super::points::open_state;
 use super::{Refusal, Service};
@@ -21,44 +18,6 @@ pub(super) struct Fed {
     bookmark: Bookmark,
     /// The points that then showed a force, or a misnumbered trip.
     marked: Vec<PointId>,
-    trips: Trips,
-}
-
-/// The standing trips, by their motors' names.
-#[derive(Default)]
-struct Trips(BTreeMap<String, StandingTrip>);
-
-/// A write of `.TRIP`, and the interlock that it named when it was first fed.
-#[derive(Clone, Copy)]
-struct StandingTrip {
-    version: Option<Version>,
-    code: f64,
-    interlock: Option<ForceKey>,
-}
-
-impl Trips {
-    /// Takes each motor's `.TRIP`. Returns those whose numbers a revision has given to other interlocks,
-    /// and which control has yet to renumber.
-    fn take(&mut self, line: &Line, readings: Vec<Reading>) -> Vec<PointId> {
-        let earlier = mem::take(&mut self.0);
-        let mut misnumbered = Vec::new();
-        for (motor, reading) in line.motors.iter().zip(readings) {
-            let code = reading.latest().unwrap_or(0.0);
-            if code == 0.0 {
-                continue;
-            }
-            let (version, interlock) = (reading.version, codes::interlock(motor, code));
-            let trip = match earlier.get(motor.name.as_str()) {
-                Some(&trip) if trip.version == version && trip.code == code => trip,
-                _ => StandingTrip { version, code, interlock },
-            };
-            if trip.interlock != interlock {
-                misnumbered.push(motor.trip);
-            }
-            self.0.insert(motor.name.to_string(), trip);
-        }
-        misnumbered
-    }
 }
 
 impl Service {
@@ -70,19 +29,16 @@ impl Service {
         self.await_last_look().await;
         let mut last = self.0.fed.lock().expect("a panic ends the process");
         let feed = self.look(|thread, now| {
+            let misnumbered = thread.trips.misnumbered(&thread.line, &thread.replica, now);
             let (catalog, revision) = (&thread.line.catalog, thread.line.revision);
             open_state(thread, now)?;
-            let mut fed = last.take();
-            let mut trips = fed.as_mut().map(|it| mem::take(&mut it.trips)).unwrap_or_default();
-            let fed = fed.filter(|it| Some(it.number) == request.after);
+            let fed = last.take().filter(|it| Some(it.number) == request.after);
             let fed = fed.filter(|it| it.revision == revision).map(|it| (it.bookmark, it.marked));
             let points = fed.is_none().then(|| described(&thread.line));
             let (mut bookmark, were_marked) = fed.unwrap_or_default();
             let marked = thread.marks().into_iter().map(|(id, _)| id);
             // A forced actuator is marked too, and is no point.
             let mut marked = Vec::from_iter(marked.filter(|id| id.index() < catalog.len()));
-            let of_trips = Vec::from_iter(thread.line.motors.iter().map(|motor| motor.trip));
-            let misnumbered = trips.take(&thread.line, thread.read(now, &of_trips)?);
             marked.extend(&misnumbered);
             let mut ids = thread.replica.changed_since(now, &mut bookmark)?;
             ids.extend(were_marked.iter().chain(&marked));
@@ -94,7 +50,7 @@ impl Service {
             };
             let changes = ids.iter().zip(thread.read(now, &ids)?).map(change).collect();
             let (number, epoch) = (random::number(), thread.status(now).epoch);
-            *last = Some(Fed { number, revision, bookmark, marked, trips });
+            *last = Some(Fed { number, revision, bookmark, marked });
             let clocks_ms = thread.records.clocks.lately_heard(now.local);
             Ok(Feed { number, epoch, revision: revision.number, points, changes, clocks_ms })
         });
