@@ -5,7 +5,7 @@ An apply no longer holds writes up, and takes a third of the command's CPU. The 
 
 **The problem.** An apply to sixty paired lines took 46 s, and failed a tenth of the writes on small machines. A change of copies on all of them had never ended. Four applies took a line from 42 MiB to 90.
 
-All figures are of `dev` builds on 32 cores with a load of 100 to 300, where old and new ran at the same moment. They are single runs. No plant had over three lines. The new build also has other changes of this release, among them writes that are gathered on a busy host.
+All figures are of `dev` builds on 32 cores with a load of 100 to 300, where old and new ran at the same moment. They are single runs. No plant had over four lines. The new build also has other changes of this release, among them writes that are gathered on a busy host.
 
 | Three paired lines under the standard load | Before | After |
 |---|--:|--:|
@@ -16,6 +16,8 @@ All figures are of `dev` builds on 32 cores with a load of 100 to 300, where old
 | ...a write's p99 / longest, ms | 1,824 / 3,563 | 615 / 2,025 |
 | One line's apply: s; the command's CPU; the nodes' | 4.4; 1.0; 2.6 | 1.5; 0.3; 1.5 |
 | The same with 500,000 points | 5.7; 2.3; 4.0 | 4.1; 0.9; 3.5 |
+
+With four paired lines on three machines of one core each, run in turn, a change of copies and back took 50 s before and 22 after. A write's p99 was 3,563 ms and 219, and 18 cycles were lost and none.
 
 The nodes' CPU includes their ordinary work meanwhile, and three histories'.
 
@@ -42,8 +44,8 @@ The final step of a change of voters is not foreseen if the copies take it by th
 
 | | Cause | Change |
 |---|---|---|
-| `history` and `get` of named points: 0.5 s of CPU on each side with 500,000 points | They fetched the whole catalog | They ask for those points |
-| `backup`: the same, line after line | It too | It asks for the written ones, of four lines at once |
+| `history` and `get` of named points: 0.5 s of CPU on each side with 500,000 points | They fetched the whole catalog | They ask for those points: 0.03 s in all |
+| `backup`: the same, line after line | It too | It asks for the written ones, of four lines at once: 0.1 s for one |
 | `check` of sixty lines: 2.4 s | One line after another, and a text again for each share | Side by side, and each text once |
 | A start | Each gateway parsed its own line a second time, as a neighbour's, and made a lower-case copy of every other line's file | Neither. It still reads every neighbour's file, so this part grows with the square of the lines |
 
