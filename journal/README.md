@@ -96,6 +96,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Who wakes for a write](decisions/who-wakes-for-a-write.md): a bare quorum, on a busy host too; the other copies sync once a cycle. *Current.*
 - [What the log costs](decisions/what-the-log-costs.md): entries are freed once every copy has them, a sync skips the inode, and a flood of batches is refused by how many are under way. *Current.*
 - [One line's peak](decisions/one-lines-peak.md): a batch of up to 150 points goes in its entry, one answer may stand for several questions, and small writes go round the router. *Current.*
+- [Writes keep a beat](decisions/writes-keep-a-beat.md): on busy hosts, plain writes share one round in each cycle. *Current.*
 - [The slowest writes](decisions/the-slowest-writes.md): a gateway overwrites its fence in place, since replacing the file held up every write's sync. *Current.*
 - [Failures in a burst, and the peak that fell](decisions/failures-in-a-burst.md): drive threads go first for a core, and a busy copy asks all its peers to store a write. *Partly replaced by [the ordered log](decisions/the-ordered-log.md): whom a busy copy asks.*
 - [A survivor's writes are entries in waiting](decisions/a-survivors-writes-are-entries.md): they keep their order, keys and records, and all are saved. *Current.*

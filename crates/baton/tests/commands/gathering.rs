@@ -28,7 +28,7 @@ fn has_gathered(plant: &Plant) -> bool {
 
 #[test]
 fn copies_with_slow_disks_gather_their_writes_and_those_outlast_any_one() {
-    let mut plant = Plant::start("");
+    let plant = Plant::start("");
     let library = install_preload(&plant.site.path("")).unwrap();
     let panels = ["b", "c"].map(|copy| {
         let (dials, data) = (plant.site.path(&format!("dials-{copy}")), &plant.process(copy).data);

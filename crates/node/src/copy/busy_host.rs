@@ -20,6 +20,8 @@ const LONG_QUEUES: Duration = Duration::from_millis(100);
 
 /// A disk is crowded if it takes 48 pages for each of our own syncs. Gathering lowers both, and so does not end itself.
 const CROWDED_DISK: u64 = 48 * 4096;
+/// Fewer syncs count as so many, or any disk would seem crowded to an idle copy.
+const FEWEST_SYNCS: f64 = 20.0;
 
 /// One slow second is a hiccup. A host that has been busy is calm only after this many, at half the limits.
 const LOOKS_TO_BUSY: u32 = 2;
@@ -54,11 +56,12 @@ impl BusyHost {
         let turns = load.turns.saturating_sub(last_load.turns).max(1) as f64;
         let count = (syncs.count - last_syncs.count).max(1) as f64;
         let queued = load.queued.saturating_sub(last_load.queued);
+        let written = load.written.saturating_sub(last_load.written) as f64;
         let shares = [
             queued.div_duration_f64(LONG_QUEUE) / turns,
             queued.div_duration_f64(LONG_QUEUES),
             (syncs.took - last_syncs.took).div_duration_f64(LONG_SYNC) / count,
-            load.written.saturating_sub(last_load.written) as f64 / CROWDED_DISK as f64 / count,
+            written / CROWDED_DISK as f64 / count.max(FEWEST_SYNCS),
         ];
         let (limit, enough) =
             if self.is_busy { (0.5, LOOKS_TO_CALM) } else { (1.0, LOOKS_TO_BUSY) };
@@ -102,6 +105,16 @@ mod tests {
             let eased = busy.map(|it| it * 2 / 3);
             let spell = [[busy; 2].as_slice(), &[eased; 6], &[QUIET; 5]].concat();
             assert_eq!(verdicts(&spell), [[false].as_slice(), &[true; 11], &[false]].concat());
+        }
+    }
+
+    #[test]
+    fn a_little_writing_by_others_does_not_crowd_the_disk_of_an_idle_copy() {
+        let (mut host, mut load, mut syncs) = <(BusyHost, Load, Syncs)>::default();
+        for _ in 0..10 {
+            load.written += 1 << 20;
+            syncs.count += 1;
+            assert!(!host.look(load, syncs));
         }
     }
 }
