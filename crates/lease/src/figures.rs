@@ -109,6 +109,27 @@ pub fn spares_cycles(timing: &Timing) -> u32 {
     (longest.div_duration_f64(timing.cycle) as u32).clamp(1, 3)
 }
 
+// A short lease, for a gateway on its holder's machine.
+
+/// It is renewed this often...
+pub fn short_renewal(timing: &Timing) -> Duration {
+    timing.cycle.max(Timing::default().cycle)
+}
+
+/// ...and comes with the command after that. So it lasts for two such spans, and for as long again as a holder may be late.
+/// It is of use only if that is far less than a whole one.
+pub fn short_lease(timing: &Timing) -> Option<Duration> {
+    let short = short_renewal(timing) * 2 + ms(70);
+    (short * 2 <= timing.usable_lease()).then_some(short)
+}
+
+/// A majority elsewhere must seldom take this long to vote.
+pub const PROMPT_VOTE: Duration = ms(25);
+/// Such a gateway is down once it has missed a report.
+pub fn missed_beside_the_holder(cycle: Duration) -> Duration {
+    cycle + cycle.max(Timing::default().cycle) / 2
+}
+
 // When the holder is down.
 
 /// A gateway complains, though its commands come, when less of its lease is left than this: half the

@@ -310,7 +310,10 @@ impl Detector {
     /// The gateways heard lately, those that are still starting included.
     pub fn audible(&self, now: LocalTime) -> impl Iterator<Item = &Heard> + Clone {
         let lately = self.timing.cycle * figures::DOWN_CYCLES;
-        self.gateways.iter().flatten().filter(move |heard| heard.silence(now) < lately)
+        let missed = figures::missed_beside_the_holder(self.timing.cycle);
+        self.gateways.iter().flatten().filter(move |heard| {
+            heard.silence(now) < if heard.report.wants_a_short_lease { missed } else { lately }
+        })
     }
 
     /// The gateways heard lately that are ready for commands.
@@ -329,6 +332,12 @@ impl Detector {
         let heard = self.those(now, |it| it.silence(now) < self.timing.cycle * cycles);
         let pairs = unserved.iter().filter_map(|it| Some([it, (*self.partners.get(it.index())?)?]));
         Gateways::from_iter(pairs.filter(|it| !heard.contains(it[1])).flatten()).without(heard)
+    }
+
+    /// The gateways on the holder's machine that have fallen silent.
+    pub fn missed_beside_the_holder(&self, now: LocalTime) -> Gateways {
+        let beside = self.gateways.iter().flatten().filter(|it| it.report.wants_a_short_lease);
+        Gateways::from_iter(beside.map(|it| it.report.quote.gateway)).without(self.reach(now))
     }
 
     /// Whether we hear gateways, and none of them is ready.
@@ -541,7 +550,7 @@ impl Detector {
         heard.iter().filter_map(|it| self.partners[it.index()]).any(|it| !heard.contains(it))
     }
 
-    fn those(&self, now: LocalTime, test: impl Fn(&Heard) -> bool) -> Gateways {
+    pub fn those(&self, now: LocalTime, test: impl Fn(&Heard) -> bool) -> Gateways {
         self.ready(now).filter(|heard| test(heard)).map(|h| h.report.quote.gateway).collect()
     }
 }

@@ -109,6 +109,7 @@ mod tests {
             reminded: None,
             complaint: None,
             is_at_rest: false,
+            wants_a_short_lease: false,
             rest: Duration::ZERO,
             response_timeout: Duration::ZERO,
             pair: None,

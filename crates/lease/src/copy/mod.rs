@@ -2,6 +2,7 @@
 
 mod accounts;
 mod aging;
+mod brevity;
 mod campaign;
 mod ceiling;
 mod claimant;
@@ -166,7 +167,9 @@ impl Elector {
         self.out.advance(now.local);
         // It comes in every cycle and changes nothing, so it is worth no step.
         if let Message::Look(asked) = message {
-            if self.leased_epoch(now.local).is_some() {
+            let is_failing =
+                self.role.term().is_some_and(|it| it.short_lease_is_failing(now.local, &self.out));
+            if self.leased_epoch(now.local).is_some() && !is_failing {
                 self.out.send(from, Message::Present(asked));
             }
             return;

@@ -28,14 +28,17 @@ impl Gate {
         let next = self.watch.try_again(now)?;
         // With no holder there is nobody to ask, and each sibling finds that out by itself.
         if self.has_a_holder(now) {
-            self.out.send(self.fence.owner(), Message::Look(self.out.stamp(now)));
+            if next.also_looks || self.unanswered.is_none() {
+                self.out.send(self.fence.owner(), Message::Look(self.out.stamp(now)));
+            }
             for sibling in self.out.roster.gateway_ids() {
                 if next.tells_the_siblings && sibling != self.me {
                     self.out.send(sibling, Message::Doubt(self.fence));
                 }
             }
         }
-        match (next.complains, next.repeats_the_scan) {
+        let needs_a_command = self.unanswered.is_some() || !self.is_served(now);
+        match (next.complains, next.repeats_the_scan && needs_a_command) {
             (true, true) => Some(Audience::Everyone),
             (true, false) => Some(Audience::Standbys),
             (false, true) => Some(Audience::Holder),

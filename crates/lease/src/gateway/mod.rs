@@ -147,7 +147,10 @@ impl Gate {
     }
 
     /// Takes the nodes of a later revision, which the rest of the gateway need not run yet.
-    pub fn handle_roster(&mut self, roster: baton_model::Roster) {
+    pub fn handle_nodes(&mut self, line: &Line) {
+        let roster = line.roster();
+        self.out.copies_beside_us = crate::outbox::copies_beside(line, self.me.into());
+        self.out.has_pairs = line.pairs().next().is_some();
         self.out.roster = roster;
         self.watch.patience.gateways = roster.gateways.len() as u32;
         self.inquiry.iter_mut().for_each(|it| it.revise(roster));
@@ -360,6 +363,7 @@ impl Gate {
             // The wait is ours, and complaints would only bring a new holder, who must stop the others for it.
             complaint: self.watch.complaint().filter(|_| !self.keeps_its_holder_waiting()),
             is_at_rest: self.is_at_rest(),
+            wants_a_short_lease: self.wants_a_short_lease(),
             rest: self.spares_rest(now),
             response_timeout: self.watch.patience.timeout(),
         }
@@ -437,7 +441,9 @@ impl Gate {
     /// cut off from its voters still answers every scan, so this is the only warning there is.
     fn lease_is_failing(&self, now: LocalTime) -> bool {
         let least = figures::failing_lease(&self.out.timing);
-        let warns = self.out.takeover == Takeover::Fence && !self.fence.is_token();
+        let warns = self.out.takeover == Takeover::Fence
+            && !self.fence.is_token()
+            && !self.may_have_a_short_lease(now);
         self.window.is_none_or(|window| warns && window.until - now < least)
     }
 

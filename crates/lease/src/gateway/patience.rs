@@ -69,6 +69,11 @@ impl Patience {
         self.is_lossy
     }
 
+    /// Whether the network loses, and has room for the remedy.
+    pub fn asks_often(&self) -> bool {
+        self.is_lossy && !self.is_narrow
+    }
+
     /// Whether an answer that is not there at once has probably been lost.
     pub fn is_quick_and_lossy(&self) -> bool {
         self.is_lossy && figures::is_quiet(self.timeout, self.cycle)
@@ -79,7 +84,7 @@ impl Patience {
         let shortest = Duration::from_nanos(
             (self.span.as_nanos() as u64).div_ceil(figures::TRIES_IN_A_PATIENCE.into()),
         );
-        if !self.is_lossy || self.is_narrow {
+        if !self.asks_often() {
             let half = shortest * figures::TRIES_IN_A_PATIENCE / 2;
             let first = self.link.usual_answer().unwrap_or(self.timeout).clamp(shortest, half);
             let next_half = half * (waited.div_duration_f64(half) + 0.01) as u32 + half - waited;

@@ -27,9 +27,11 @@ pub(super) enum Question {
     Doubt,
 }
 
-/// What is to be sent now, besides a look.
+/// What is to be sent now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Try {
+    /// Whether to look though a scan is asking already.
+    pub also_looks: bool,
     pub repeats_the_scan: bool,
     pub tells_the_siblings: bool,
     pub complains: bool,
@@ -119,12 +121,19 @@ impl Watch {
         }
         let tells_the_siblings = match silence.question {
             Question::Doubt => false,
-            Question::Scan if self.patience.is_lossy() => {
+            Question::Scan if self.patience.asks_often() => {
                 figures::TRIES_THAT_SURPRISE.contains(&silence.tries)
             }
             Question::Scan | Question::Look => silence.tries <= figures::TRIES_TOLD_TO_SIBLINGS,
         };
-        Some(Try { repeats_the_scan, tells_the_siblings, complains: silence.is_complaining })
+        // One is enough to time a holder that has stalled, and is replaced before it can answer the scan.
+        let also_looks = silence.tries == 1 || self.patience.asks_often();
+        Some(Try {
+            also_looks,
+            repeats_the_scan,
+            tells_the_siblings,
+            complains: silence.is_complaining,
+        })
     }
 
     fn count_the_wait(&mut self, now: LocalTime) {

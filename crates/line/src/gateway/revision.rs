@@ -76,7 +76,7 @@ impl Gateway {
     pub fn handle_revision(&mut self, revision: GatewayRevision) {
         let roster = revision.transition.new.roster();
         self.refilling.take_if(|_| roster.voters != self.gate.roster().voters);
-        self.gate.handle_roster(roster);
+        self.gate.handle_nodes(&revision.transition.new);
         self.upcoming.prepared.push_back(revision);
     }
 
