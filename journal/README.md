@@ -33,6 +33,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [The gaps that were left](decisions/the-gaps-that-were-left.md): four changes that take 25 to 35 ms off the median gap on lossy networks and in pairs are kept in the history, and not shipped. *Current.*
 - [A takeover before the scan](decisions/a-takeover-before-the-scan.md): one gateway asks after the holder between scans, and loss is repaired within milliseconds without making the line more patient. *Partly replaced by [one watch](decisions/one-watch.md): the timeouts.*
 - [One watch, and a line at rest](decisions/one-watch.md): one rule notices a dead holder on any network and any host, and a line on which all is well sends half as many periodic messages. *Current.*
+- [A short lease beside the holder](decisions/a-short-lease-beside-the-holder.md): the holder quotes earlier stamps for the gateways on its own machine, so that machine's loss costs the others under 400 ms. *Current.*
 - [Every gateway takes a floor](decisions/floors.md): a gateway starts on any disk once it reaches a majority, and tokens stay in an era that a majority has won. *Partly replaced by [a gateway obeys a token only with an epoch of its own](decisions/a-token-needs-an-own-epoch.md).*
 - [Floors, reviewed](decisions/floors-reviewed.md): floors stay; of five faults, three are mended, one in part, and one is a stated cost. *Current.*
 - [Evidence for an exact state](decisions/evidence-for-an-exact-state.md): only a node that ran throughout can rule out a token, and no disk can. It replaces rule 10 of floors. *Current.*
