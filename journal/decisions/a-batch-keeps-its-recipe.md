@@ -27,6 +27,7 @@ A phase is equipment logic. A fix of one must reach the running batch, as it doe
 - `baton check` proves that parallel steps share nothing, but only of the new recipe. An old plan may run two phases at once that now move one valve. So control checks that again, when a step begins and at a revision.
 - An input that a step leaves out is in the plan with its initial value. Otherwise an edit of the phase's source would have changed an amount in silence.
 - An input's type is in the plan as a digest. An enumeration may gain members at its end.
+- I forgot that a fixed amount has a unit, which is its sensor's. An outside test moved a scale from kg to lb together with its step's amount, and the running batch weighed its old 540 in pounds. Such a revision is now refused while the unit may have a batch.
 - A complete step's phase must stay too, since it may have left a motor to the batch.
 
 ## What remains

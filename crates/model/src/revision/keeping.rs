@@ -25,6 +25,17 @@ impl Keeping<'_> {
     ) -> Result<(), Refusal> {
         self.check_choices(|point, choice| value(point) == Some(choice.into()))?;
         forces.iter().filter(|it| it.phase.is_open()).try_for_each(|it| self.check_force(it))?;
+        for unit in &self.0.batch_units {
+            let state = value(unit.points.state).map(BatchState::of);
+            let next = value(unit.points.number).map(|last| last + 1.0);
+            let is_started =
+                next.is_some() && unit.recipes.iter().any(|it| value(it.start) == next);
+            if let Some(tag) = self.rescaled_tag(unit)
+                && (is_started || state.is_none_or(BatchState::is_active))
+            {
+                return Err(Refusal::Rescaled { unit: unit.name.clone(), tag });
+            }
+        }
         let is_used = |&(unit, recipe): &(&BatchUnit, &Recipe)| {
             let next = value(unit.points.number).map(|last| last + 1.0);
             unit.recipe_in_use(&value).is_some_and(|it| it.name == recipe.name)
@@ -37,7 +48,9 @@ impl Keeping<'_> {
     pub fn at_stake(self) -> Vec<PointId> {
         let choices =
             self.enumerations().filter(|it| renumbered(it.1[0], it.1[1]).next().is_some());
-        let recipes = self.recipes().filter(|it| self.check_parameters(it.0, it.1).is_err());
+        let recipes = self.recipes().filter(|&(unit, recipe)| {
+            self.check_parameters(unit, recipe).is_err() || self.rescaled_tag(unit).is_some()
+        });
         choices.map(|it| it.0).chain(recipes.map(|it| it.1.start)).collect()
     }
 
@@ -93,6 +106,7 @@ impl Keeping<'_> {
         self.check_choices(|_, _| true)?;
         for unit in &self.0.batch_units {
             let lost = unit.recipes.iter().find_map(|it| self.lost_parameter(unit, it));
+            let lost = lost.or_else(|| self.rescaled_tag(unit));
             lost.map_or(Ok(()), |it| Err(Refusal::ParameterWhileStopped(it)))?;
         }
         Ok(())
@@ -115,6 +129,31 @@ impl Keeping<'_> {
         }
         // Its own values are not those that are saved for the next batch.
         self.check_choices(|point, _| was.parameters.iter().any(|it| it.1 == point))
+    }
+
+    /// A tag by which one of a unit's phases would go in another unit. Its batch keeps its amounts, and its tares, in the old.
+    fn rescaled_tag(self, unit: &BatchUnit) -> Option<String> {
+        let (old, new) = (&self.0.catalog, &self.1.catalog);
+        let now = self.1.batch_units.iter().find(|it| it.name == unit.name)?;
+        for phase in &unit.phases {
+            let successor = now.phases.iter().find(|it| it.name == phase.name);
+            for (external, binding) in phase.code.externals().iter().zip(&phase.bindings) {
+                let Some(was) = binding.point().filter(|&it| !old.unit(it).is_empty()) else {
+                    continue;
+                };
+                // The tag may stay, or its variable may be bound to another.
+                let rebound = successor.and_then(|it| {
+                    let position =
+                        it.code.externals().iter().position(|it| it.name == external.name)?;
+                    it.bindings[position].point()
+                });
+                let mut points = [new.find(&old.name(was)), rebound].into_iter().flatten();
+                if points.any(|point| new.unit(point) != old.unit(was)) {
+                    return Some(old.name(was));
+                }
+            }
+        }
+        None
     }
 
     /// A recipe that goes altogether takes its points with it, and its batch has a copy.

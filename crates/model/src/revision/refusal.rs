@@ -54,6 +54,11 @@ pub enum Refusal {
     )]
     Parameter { unit: String, parameter: String },
     #[error(
+        "{unit} may be making a batch, whose phases go by {tag}, which would be given another unit; nothing was \
+         changed: let the batch finish, or stop it, and apply again while its gateway runs"
+    )]
+    Rescaled { unit: String, tag: String },
+    #[error(
         "an unfinished batch may have been started with {0}, which would be removed, renamed or given another \
          unit; nothing was changed: start the line, and make that change then"
     )]
