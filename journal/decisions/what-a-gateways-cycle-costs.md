@@ -38,13 +38,31 @@ The drive thread's figure varies by a tenth between runs of one build, so none o
 
 Six wake-ups are left: the poll's timer and its answer, the command, and the answers to the heartbeat, the look and the write. The simulated rack, which does next to nothing with the same requests, takes 42 µs for each of its own.
 
+The rack now steps its process when it is asked, which spares its other thread nine wake-ups in ten. Its serving thread went from 9.6 ms to 8.8, and has taken over those steps.
+
+## Where that leaves it
+
+With [the line at rest](one-watch.md) and fewer probes as well, 40 s after the start:
+
+| Run | Modbus, before | After | Drive, before | After |
+|---|--:|--:|--:|--:|
+| 1 | 41.0 (464) | 15.1 (331) | 42.9 (485) | 28.4 (388) |
+| 2 | 41.9 (464) | 16.9 (321) | 44.7 (463) | 33.9 (406) |
+| 3 | 41.2 (462) | 16.3 (319) | 40.6 (459) | 28.4 (362) |
+
+**That is 0.55 of the time, and the aim of 0.31 is missed.** A third of the drive threads' switches are preemptions on this machine. A writer's cycle has 31 system calls on the Modbus thread, for 50, and 26 on the drive thread, for 47.
+
+A writer's drive thread sleeps about 37 times a second: for the scan, the command, the receipt, and the standbys' pings. A spare's sleeps 25 times. Each wake-up takes 80 to 120 µs, in which no function has 3%.
+A writer's ten wake-ups in a cycle would take 17 ms a line even at the rack's price, and the spares' 4. The aim is 26. So it needs fewer wake-ups, and not quicker code.
+
 ## What was not built
 
 | Option | Gain | Why not |
 |---|---|---|
-| Run the links on the drive thread | Two wake-ups of a writer's nine: about 3 ms, estimated | That thread writes the log. A disk that hung would then hold a write in hand, which the tripwire answers by killing a paired gateway, and which nothing would reset at a single one |
+| Run the links on the drive thread | Two wake-ups of a writer's ten: about 3 ms, estimated | That thread writes the log. A disk that hung would then hold a write in hand, which the tripwire answers by killing a paired gateway, and which nothing would reset at a single one |
 | Take the look from the poll, 10 ms earlier | A round trip: about 2 ms, and as much at the rack | A reset between the look and the write goes unnoticed if only loops' outputs run. That window would be ten times as long |
 | Send the heartbeat and the look together, or as function 23 | The same | A device would have to say that it can, and a write that is called back must be alone in its segment. It is a second path through the code that keeps two writers apart |
+| Let a spare at rest sleep through the scans at which it is silent | 27 wake-ups: about 2 ms, estimated | There was no time. It is the next thing to try |
 | Poll displayed sensors every third cycle | 1 to 10 ms, in an earlier trial | Displays would pay for it |
 | Ask the devices only once in a turn of the drive thread | Under 1 ms, by the profile | The second time costs little, since its code is in the cache by then |
 
@@ -61,8 +79,16 @@ A writer that dies between two commands is asked 4 ms after its scan was due, an
 | A patience of 30 ms for all | A needless switch cuts a dose, and a crowded host would make many |
 | **30 ms for a writer whose last 100 answers each came within 15** | Chosen. A dose or a `one_connection` device keeps the whole 60, as does a single late answer |
 
-The simulated gap is under 145 ms. On three real lines the median of nine frozen writers went from 170 to 142, and that of nine killed ones from 170 to 164. The host was up to 65 ms late then, so many of those writers were not punctual.
-A writer that dies with a command in hand still costs its permit, which makes about 180.
+The simulated gap is under 145 ms. These are of three real lines, with nine failures in each case, as median / worst at the racks:
+
+| Failure | Before | After | Before, on a busier host | After |
+|---|---|---|---|---|
+| Writer killed | 168 / 174 | 137 / 143 | 170 / 178 | 164 / 185 |
+| Writer frozen | 169 / 171 | 135 / 143 | 170 / 184 | 142 / 181 |
+| Machine loses power | 170 / 205 | 172 / 353 | 172 / 387 | 168 / 423 |
+
+**A machine's loss gained nothing here.** A line's gap is that of its worst pair. One late answer takes a writer's haste away for 10 s, and so does a new holder or an earlier switch, which each round brings.
+Thirty more losses gave 171 / 200, of which seven were under 145. The three gaps of over 350 ms were not traced. A writer that dies with a command in hand still costs its permit, which makes about 180.
 
 ## The slow switch was none
 
