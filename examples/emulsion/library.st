@@ -22,15 +22,15 @@ END_FUNCTION_BLOCK
 
 // Charges `Amount` into a vessel that stands on a scale. It shuts the valve `Preact` early, for what is still in flight,
 // lets the scale settle, and tops up a charge that is short. It asks about one that is over.
-// It holds the batch if the weight does not rise, or falls.
+// It holds the batch if the vessel has over `Expected` in it beforehand, or if the weight does not rise, or falls.
 PROGRAM DoseByWeight
 VAR_EXTERNAL Scale, Valve : REAL; END_VAR
 VAR_INPUT
-    Amount, Preact, Dribble, Tolerance : REAL;
+    Amount, Expected, Preact, Dribble, Tolerance : REAL;
     Settle : TIME := T#2s;
     Patience : TIME := T#30s;
 END_VAR
-VAR_OUTPUT Tare, Charged : REAL; Stalled, Fell : BOOL; END_VAR
+VAR_OUTPUT Tare, Charged : REAL; Occupied, Stalled, Fell : BOOL; END_VAR
 VAR
     InFlight, Left : REAL;
     IsShut : BOOL;
@@ -38,8 +38,11 @@ VAR
     Progress : Headway;
     Excess : PROMPT := (Text := 'Too much has gone in. Answer 1 to go on with it, or 0 to hold the batch.', Low := 0, High := 1);
 END_VAR
-    IF State = Starting THEN
+    // What an aborted batch has left would pass for a tare.
+    IF State = Starting OR State = Restarting AND Occupied THEN
         Tare := Scale;
+        Occupied := Tare > Expected;
+        Report := State = Restarting;
         InFlight := Preact;
         IsShut := Amount <= Tolerance;
     END_IF;
@@ -55,7 +58,7 @@ END_VAR
         END_IF;
         // A scale that has been zeroed would have the whole charge given again.
         Fell := Charged < Progress.Most - 0.1 * Amount - Tolerance;
-        Failed := Stalled OR Fell;
+        Failed := Occupied OR Stalled OR Fell;
         IF Failed THEN
             RETURN;
         ELSIF NOT IsShut THEN

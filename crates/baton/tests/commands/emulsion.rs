@@ -108,7 +108,7 @@ fn it_makes_two_grades_through_a_correction_and_killed_holders_with_one_true_rec
     follow(site, 2, asks_for_a_sample);
     site.ok("batch answer 42");
     follow(site, 2, |batch| batch.state == "held");
-    site.ok("batch run T1.THIN Amount=60 Preact=2 Dribble=100 Tolerance=5");
+    site.ok("batch run T1.THIN Amount=60 Expected=1400 Preact=2 Dribble=100 Tolerance=5");
     kill_the_holder(&plant);
     follow(site, 2, |batch| {
         batch.why.as_ref().is_some_and(|why| why.contains("by hand is complete"))

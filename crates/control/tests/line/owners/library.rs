@@ -12,7 +12,7 @@ const EXAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/emuls
 const LIBRARY: &str = include_str!("../../../../../examples/emulsion/library.st");
 
 const DOSE: &str = "program = 'DoseByWeight', bind = { Scale = 'KG', Valve = 'FEED' }";
-const AMOUNT: &str = "Amount = 100, Dribble = 20, Tolerance = 1, Preact = ";
+const AMOUNT: &str = "Amount = 100, Expected = 350, Dribble = 20, Tolerance = 1, Preact = ";
 const RAMP: &str = "program = 'RampAndSoak', bind = { Temperature = 'KG', Setpoint = 'TIC.SP' }";
 const TRANSFER: &str = "program = 'Transfer', owns = ['FEED', 'INLET', 'PUMP'], \
     bind = { Source = 'SOURCE', Destination = 'KG', Outlet = 'FEED', Inlet = 'INLET', Pump = 'PUMP.CMD' }";
@@ -109,7 +109,7 @@ fn a_dose_is_within_its_tolerance_and_on_record_through_holds_takeovers_and_blac
 
 #[test]
 fn a_preact_allows_for_what_is_in_flight_and_without_one_the_excess_is_asked_about() {
-    let on_or_off = "Amount = 100, Dribble = 0, Tolerance = 1, Preact = ";
+    let on_or_off = "Amount = 100, Expected = 350, Dribble = 0, Tolerance = 1, Preact = ";
     let mut vessel = Vessel::starting(DOSE, &format!("{on_or_off}10"), 0.0, 10);
     vessel.run(200);
     assert_eq!((vessel.kg, state(&vessel.rig)), (100.0, Complete));
@@ -120,6 +120,26 @@ fn a_preact_allows_for_what_is_in_flight_and_without_one_the_excess_is_asked_abo
         vessel.answer("Too much", answer);
         assert_eq!((last_outputs(&vessel.rig)["Charged"], state(&vessel.rig)), (110.0, outcome));
     }
+}
+
+#[test]
+fn a_dose_goes_onto_no_leftovers_and_takes_its_tare_once_they_are_gone() {
+    let mut vessel = Vessel::starting(DOSE, &format!("{AMOUNT}0.5"), 400.0, 0);
+    for _ in 0..2 {
+        vessel.run(50);
+        assert!(vessel.is_held_as("Occupied") && vessel.kg == 400.0);
+        resume(&mut vessel.rig);
+    }
+    vessel.run(50);
+    vessel.kg = 10.0;
+    resume(&mut vessel.rig);
+    vessel.run(8);
+    vessel.rig.restart();
+    vessel.run(20);
+    resume(&mut vessel.rig);
+    vessel.run(300);
+    assert_eq!(state(&vessel.rig), Complete);
+    assert_near(vessel.kg, 110.0, 1.0);
 }
 
 #[test]
