@@ -29,6 +29,9 @@ A transfer needs two vessels. That could be inferred from what its phase owns, b
 It assumes that a batch keeps what it has until its end, so a step may wait that need not. Shared equipment is not counted: a step takes all of that at once, and waits for nothing while it has it.
 To count it would keep a reactor off the header until the tank's last batch had left. What remains is a step that has the header and whose own logic waits for a later step.
 
+That guess was wrong in one case, which an outside test found: a step that is half done waits, with the header, while an earlier one is repeated. That one waited for the feed tank, whose batch waited for the header.
+Such a repeat is now refused if it could have to wait at all, since the other batch may take the tank only afterwards.
+
 A unit passes on only when the line that gives it back is saved, so no blackout recalls two owners.
 
 ## After an abort
@@ -41,9 +44,21 @@ As it first landed, an abort gave a tank at once to the batch that waited for it
 | Keep the tank until a person releases it | A new order, for every route, and an ended batch that still has something |
 | **The batch that would take it holds once** | Chosen. One that is started after the abort is not held, since a person has chosen that |
 
+## Through a revision
+
+A batch knows its vessels by the phases of its recorded steps. An outside test renamed a tank under a held batch, and took its `uses` away before a blackout. Each time the batch forgot the tank, and another dosed into its product.
+
+| Option | |
+|---|---|
+| Record each taking by the unit's name | It survives the blackout, but not a new name for the tank, or for the batch's own unit |
+| A batch that has lost a vessel blocks all | It stops unrelated units, and a renamed batch is not there to block |
+| **Refuse the revision while the batch is unfinished** | Chosen. It also refuses some that would do no harm, such as the removal of a tank's phase that no step runs |
+
+Should two batches still be found in one vessel, both hold, and say so.
+
 ## What it showed
 
 The words of a phase were known across a revision by its `.STATE`. Copies share that point, so two batches would have swapped their doses when a revision put the units in another order. They are now known by their batch and their name.
 
 The generated test gives three batches random recipes over three vessels and a header. Each opens valves to a percentage of its own, so the rack can tell whose a dose is.
-700 fresh seeds passed, with 9,814 complete batches and 4,222 waits. A second form of it also skips, repeats and runs phases by hand.
+700 fresh seeds passed, with 9,814 complete batches and 4,222 waits. A second form of it also skips, repeats and runs phases by hand. Its 40 seeds had missed the circle above, and seed 236 finds it.

@@ -400,9 +400,6 @@ impl BatchBlock {
 
     /// Another unit may have taken a step's equipment while a revision had taken that step away.
     pub(super) fn is_in_use_elsewhere(&self, scan: &Scan<'_>, phase: &PhaseBlock) -> bool {
-        if self.is_in_anothers_vessel(scan, phase) {
-            return true;
-        }
         let others = scan.section.batches().filter(|other| other.unit != self.unit);
         others.flat_map(BatchBlock::steps).any(|theirs| {
             let is_using = matches!(scan.get(theirs.state), Starting | Running)

@@ -238,12 +238,19 @@ impl BatchBlock {
         deadlock(ours, self.stakes_of_others(scan))
     }
 
-    /// The same, for a batch that has the vessels of a phase. A revision or a late line may have let another take them.
-    pub(super) fn is_in_anothers_vessel(&self, scan: &Scan<'_>, phase: &PhaseBlock) -> bool {
-        let wanted = self.shared_vessels_of(phase);
-        let is_running = |other: &&Self| scan.get(other.state) == BatchState::Running;
-        let mut others = scan.section.batches().filter(is_running);
-        others.any(|other| other.unit != self.unit && !other.stake(scan).has.is_disjoint(&wanted))
+    /// Why the batch cannot run, if another has one of its vessels too. Only a lost or a late line can bring that about.
+    pub(super) fn vessel_in_dispute(&self, scan: &Scan<'_>) -> Option<String> {
+        for vessel in self.vessels.iter().filter(|it| it.is_shared && scan.get(it.is_taken)) {
+            let is_theirs = |it: &Vessel| it.name == vessel.name && scan.get(it.is_taken);
+            let mut others = scan.section.batches().filter(|other| other.unit != self.unit);
+            if let Some(other) = others.find(|other| other.vessels.iter().any(is_theirs)) {
+                let (name, unit) = (&vessel.name, &other.unit);
+                return Some(format!(
+                    "the batch of {unit} is in {name} too: check it, and stop or abort one of them"
+                ));
+            }
+        }
+        None
     }
 }
 

@@ -30,10 +30,14 @@ impl Keeping<'_> {
             let next = value(unit.points.number).map(|last| last + 1.0);
             let is_started =
                 next.is_some() && unit.recipes.iter().any(|it| value(it.start) == next);
-            if let Some(tag) = self.rescaled_tag(unit)
-                && (is_started || state.is_none_or(BatchState::is_active))
-            {
+            if !is_started && !state.is_none_or(BatchState::is_active) {
+                continue;
+            }
+            if let Some(tag) = self.rescaled_tag(unit) {
                 return Err(Refusal::Rescaled { unit: unit.name.clone(), tag });
+            }
+            if let Some(vessel) = self.lost_vessel(unit) {
+                return Err(Refusal::Vessel { unit: unit.name.clone(), vessel });
             }
         }
         let is_used = |&(unit, recipe): &(&BatchUnit, &Recipe)| {
@@ -49,7 +53,9 @@ impl Keeping<'_> {
         let choices =
             self.enumerations().filter(|it| renumbered(it.1[0], it.1[1]).next().is_some());
         let recipes = self.recipes().filter(|&(unit, recipe)| {
-            self.check_parameters(unit, recipe).is_err() || self.rescaled_tag(unit).is_some()
+            self.check_parameters(unit, recipe).is_err()
+                || self.rescaled_tag(unit).is_some()
+                || self.lost_vessel(unit).is_some()
         });
         choices.map(|it| it.0).chain(recipes.map(|it| it.1.start)).collect()
     }
@@ -108,6 +114,11 @@ impl Keeping<'_> {
             let lost = unit.recipes.iter().find_map(|it| self.lost_parameter(unit, it));
             let lost = lost.or_else(|| self.rescaled_tag(unit));
             lost.map_or(Ok(()), |it| Err(Refusal::ParameterWhileStopped(it)))?;
+            if !unit.recipes.is_empty()
+                && let Some(vessel) = self.lost_vessel(unit)
+            {
+                return Err(Refusal::Vessel { unit: unit.name.clone(), vessel });
+            }
         }
         Ok(())
     }
@@ -150,6 +161,27 @@ impl Keeping<'_> {
                 let mut points = [new.find(&old.name(was)), rebound].into_iter().flatten();
                 if points.any(|point| new.unit(point) != old.unit(was)) {
                     return Some(old.name(was));
+                }
+            }
+        }
+        None
+    }
+
+    /// A shared unit that a batch could forget it has. It knows its vessels by the phases of its steps.
+    fn lost_vessel(self, unit: &BatchUnit) -> Option<String> {
+        let shared = self.0.shared_units(unit.gateway);
+        let is_in_place = |it: &&BatchUnit| {
+            it.name == unit.name && self.1.name_of(it.gateway) == self.0.name_of(unit.gateway)
+        };
+        let now = self.1.batch_units.iter().find(is_in_place);
+        for phase in unit.phases.iter().filter(|phase| phase.on.is_empty()) {
+            let successor = now.and_then(|now| now.phases.iter().find(|it| it.name == phase.name));
+            for vessel in [&phase.unit, &unit.name].into_iter().chain(&phase.needs) {
+                let is_kept = successor.is_some_and(|successor| {
+                    !phase.needs.contains(vessel) || successor.needs.contains(vessel)
+                });
+                if shared.contains(&**vessel) && !is_kept {
+                    return Some(vessel.clone());
                 }
             }
         }

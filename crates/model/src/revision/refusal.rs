@@ -59,6 +59,11 @@ pub enum Refusal {
     )]
     Rescaled { unit: String, tag: String },
     #[error(
+        "{unit} may be making a batch in {vessel}, and would lose or rename a phase by which it keeps that; nothing \
+         was changed: let the batch finish, or stop it, and apply again while its gateway runs"
+    )]
+    Vessel { unit: String, vessel: String },
+    #[error(
         "an unfinished batch may have been started with {0}, which would be removed, renamed or given another \
          unit; nothing was changed: start the line, and make that change then"
     )]

@@ -1,6 +1,7 @@
 //! One recipe spans several units, each of which has one batch at a time.
 
 use baton_model::BatchState::*;
+use baton_model::Keeping;
 
 use super::*;
 
@@ -91,6 +92,17 @@ pub fn state_of(rig: &Rig, tag: &str) -> BatchState {
 fn run_until(rig: &mut Rig, tag: &str, state: BatchState) {
     let is_reached = (0..600).any(|_| (rig.run(0.1), state_of(rig, tag) == state).1);
     assert!(is_reached, "{tag} is {:?}, and not {state:?}", state_of(rig, tag));
+}
+
+/// To any question of how long a dose has fed.
+fn answer_the_least(rig: &mut Rig, unit: &str) {
+    let [prompt, answer] = ["PROMPT", "ANSWER"].map(|it| format!("{unit}-BATCH.{it}"));
+    for (line, entry) in record_of(rig, unit) {
+        if let Entry::Asked { span: (least, _), .. } = entry {
+            rig.set_together(&[(&prompt, line as f64), (&answer, least)], 0.0);
+            rig.run(0.3);
+        }
+    }
 }
 
 /// What its steps have waited for, and who had that.
@@ -255,15 +267,7 @@ fn only_a_batch_that_was_started_before_another_ended_early_is_held_for_what_tha
         let mut warned = Vec::new();
         for _ in 0..6 {
             rig.run(8.0);
-            for (line, entry) in record_of(&rig, "B") {
-                if let Entry::Asked { span: (least, _), .. } = entry {
-                    rig.set_together(
-                        &[("B-BATCH.PROMPT", line as f64), ("B-BATCH.ANSWER", least)],
-                        0.0,
-                    );
-                    rig.run(0.3);
-                }
-            }
+            answer_the_least(&mut rig, "B");
             resume_in(&mut rig, "B");
         }
         for (_, entry) in record_of(&rig, "B") {
@@ -278,4 +282,65 @@ fn only_a_batch_that_was_started_before_another_ended_early_is_held_for_what_tha
         assert_eq!(warned, if is_started_before { &["T", "F"][..] } else { &[] });
         assert_eq!(state_of(&rig, "B-BATCH"), Complete);
     }
+}
+
+const WITHOUT_T: [(&str, &str); 4] = [
+    ("{ name = \"SEND\", file", "{ name = 'OTHER', program = 'Send', file"),
+    ("[\"F\", \"T\"]", "['F']"),
+    (
+        "{ name = \"MIX\", phase = \"T.MIX\" }, { name = \"THIN\", phase = \"T.FILL\", with = { Span = \"T#4s\" } },",
+        "",
+    ),
+    ("{ name = \"SEND\" },", ""),
+];
+
+#[test]
+fn a_revision_is_refused_that_could_make_an_unfinished_batch_forget_a_vessel() {
+    let renamed =
+        [("name = \"T\"", "name = 'U'"), ("\"T\"", "'U'"), ("\"T.", "\"U."), ("\"T-", "\"U-")];
+    let old = try_plant(&[]).unwrap();
+    let unshared = [("{ name = \"LAST\", phase = \"FILL\", with = { Span = \"T#5s\" } },", "")];
+    for (new, takes_a_vessel) in [
+        (try_plant(&WITHOUT_T), true),
+        (
+            try_parse(&edited(PLANT, &renamed), &[("k.st", &PHASES.replace("T-INLET", "U-INLET"))]),
+            true,
+        ),
+        (try_plant(&[("name = \"A\"", "name = 'C'")]), true),
+        (try_plant(&unshared), false),
+    ] {
+        let (new, mut rig) = (new.unwrap(), starting(&["A"]));
+        let is_refused = |rig: &Rig| {
+            let verdict = Keeping(&old, &new).check(|id| Some(rig.value(id)), &[]);
+            verdict.is_err_and(|refusal| refusal.to_string().contains("A may be making a batch"))
+        };
+        run_until(&mut rig, "A-R-THIN", Running);
+        assert_eq!(is_refused(&rig), takes_a_vessel);
+        run_until(&mut rig, "A-BATCH", Complete);
+        assert!(!is_refused(&rig));
+    }
+}
+
+/// `baton apply` refuses this revision, so the story stands for any loss of the lines that say who has a vessel.
+#[test]
+fn neither_of_two_batches_that_are_found_in_one_vessel_runs_until_the_other_has_ended() {
+    let mut rig = starting(&["A"]);
+    run_until(&mut rig, "A-R-THIN", Running);
+    give(&mut rig, "A-BATCH.HOLD", 1.0, 3.0);
+    rig.revise(try_plant(&WITHOUT_T).unwrap());
+    rig.restart();
+    rig.run(2.0);
+    give(&mut rig, "T-R.START", 1.0, 1.0);
+    rig.revise(try_plant(&[]).unwrap());
+    rig.run(1.0);
+    for (unit, other) in [("A", "T"), ("T", "A")] {
+        answer_the_least(&mut rig, unit);
+        resume_in(&mut rig, unit);
+        assert_eq!(seconds_on(&mut rig, "T-FEED", 3), 0.0);
+        let says = |entry: &Entry| matches!(entry, Entry::Cause { why, .. } if why.contains(&format!("{other} is in T too")));
+        assert!(record_of(&rig, unit).iter().any(|(_, entry)| says(entry)), "{unit}");
+    }
+    give(&mut rig, "T-BATCH.ABORT", 1.0, 1.0);
+    resume_in(&mut rig, "A");
+    run_until(&mut rig, "A-BATCH", Complete);
 }

@@ -364,3 +364,8 @@ fn a_vessel_has_one_batch_at_a_time_and_every_batch_gets_its_own_amounts_and_end
 fn no_correction_brings_two_batches_into_a_vessel_or_keeps_one_from_ending() {
     tell_all(40, true, [1, 1, 1]);
 }
+
+#[test]
+fn the_seed_passes_in_which_a_repeat_once_closed_a_circle() {
+    tell(236, true);
+}
