@@ -123,8 +123,10 @@ pub fn short_lease(timing: &Timing) -> Option<Duration> {
     (short * 2 <= timing.usable_lease()).then_some(short)
 }
 
-/// A majority elsewhere must seldom take this long to vote.
-pub const PROMPT_VOTE: Duration = ms(25);
+/// A majority elsewhere must not lately have taken this long to vote...
+pub const PROMPT_VOTE: Duration = ms(50);
+/// ...and the gateway's patience must be within this, which is three times half of what the holder may be late.
+pub const PATIENCE_FOR_A_SHORT_LEASE: Duration = ms(105);
 /// Such a gateway is down once it has missed a report.
 pub fn missed_beside_the_holder(cycle: Duration) -> Duration {
     cycle + cycle.max(Timing::default().cycle) / 2

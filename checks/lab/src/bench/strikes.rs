@@ -196,7 +196,11 @@ impl Stage<'_> {
 
     fn victims<'a>(&'a self, case: Case, round: usize, holder: &'a Process) -> Vec<&'a Process> {
         let nodes = self.rig.manifest().nodes().filter(|node| node.line == holder.line);
+        let plant = &self.options.plant;
         match case.group().unwrap_or(case) {
+            Case::HolderAndGateway if !plant.paired && plant.three_machines => {
+                nodes.filter(|node| node.machine() == holder.machine()).collect()
+            }
             Case::Writers | Case::HolderAndGateway => {
                 let writers = self.log_tails.writers(&holder.line);
                 let writer = nodes.filter(|node| node.id == writers[round % writers.len()]);

@@ -99,6 +99,7 @@ impl Report {
             (options.recipe_in_flight, "a recipe in flight"),
             (plant.has_racks(), "over Modbus"),
             (plant.paired, "paired"),
+            (plant.three_machines, "on three machines"),
             (options.scrape, "scraped"),
         ];
         flags.iter().filter(|(is_on, _)| *is_on).try_for_each(|(_, flag)| write!(f, ", {flag}"))?;

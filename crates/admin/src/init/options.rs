@@ -26,6 +26,10 @@ pub struct PlantOptions {
     #[arg(long)]
     #[serde(default)]
     pub paired: bool,
+    /// Lay the nodes out as if on three machines, so that copies and gateways share them
+    #[arg(long)]
+    #[serde(default)]
+    pub three_machines: bool,
     /// Run each gateway's simulated rack as a process of its own, which it reaches over Modbus TCP
     #[arg(long)]
     #[serde(default)]

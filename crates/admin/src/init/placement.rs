@@ -120,7 +120,7 @@ fn count_up(options: &PlantOptions) -> Result<Vec<Place>> {
     assign(options, |line, role| {
         last =
             last.checked_add(1).context("the addresses run out: choose a lower --base-address")?;
-        let has_host = options.paired && !matches!(role, Role::Rack(_));
+        let has_host = (options.paired || options.three_machines) && !matches!(role, Role::Rack(_));
         let host = has_host.then(|| format!("m{}", machine(options, line, role, MACHINES) + 1));
         let port = FIRST_PORT + (line / LINES_PER_BLOCK % BLOCKS * PORTS_PER_BLOCK) as u16;
         Ok((SocketAddr::new(Ipv4Addr::from_bits(last).into(), port), host))
@@ -171,6 +171,7 @@ fn machine(options: &PlantOptions, line: usize, role: Role, count: usize) -> usi
         // One machine has a gateway of every pair, so that it can drive the whole line under a token.
         Role::Gateway(_) | Role::Rack(_) if options.paired => away(count - 3),
         Role::Partner(_) => away(count - 2),
+        Role::Gateway(nth) | Role::Rack(nth) if options.three_machines => (line + nth) % count,
         Role::Gateway(nth) | Role::Rack(nth) => away(options.copies.on_line(line) - 1 + nth),
     }
 }

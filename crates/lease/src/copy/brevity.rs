@@ -4,9 +4,10 @@
 //! holder therefore quotes *earlier* stamps for them, and renews in every cycle. To a gateway and a voter that is only a report
 //! that was long on its way, so no rule of safety knows of it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{Copies, Gateways, LocalTime};
+use baton_model::{CopyId, Gateways, LocalTime};
 
 use super::detector::Detector;
 use crate::outbox::Outbox;
@@ -16,6 +17,8 @@ use crate::{Certificate, Lease, Quote, figures};
 pub(super) struct Brevity {
     /// A lease that the other gateways keep for as long as they would any, since each new one costs them its signatures.
     lasting: Option<Lasting>,
+    /// When each copy was last found to have voted late, or not at all.
+    slow_at: BTreeMap<CopyId, LocalTime>,
 }
 
 #[derive(Debug)]
@@ -23,25 +26,6 @@ struct Lasting {
     certificate: Certificate<Lease>,
     asked_at: LocalTime,
     shortened: Gateways,
-}
-
-/// The gateways whose leases are to be short. None is if the line could not go on without our machine, or a voter is slow.
-pub(super) fn gateways_to_shorten(
-    now: LocalTime,
-    present: Copies,
-    detector: &Detector,
-    out: &Outbox,
-) -> Gateways {
-    let elsewhere = present.without(out.copies_beside_us);
-    let is_prompt = |copy| {
-        let link = out.links.link(copy);
-        link.latenesses().usual_worst(now) < figures::PROMPT_VOTE && !link.is_lossy(now)
-    };
-    if out.roster.voters.is_majority(elsewhere.iter().filter(|&it| is_prompt(it)).collect()) {
-        detector.those(now, |heard| heard.report.wants_a_short_lease)
-    } else {
-        Gateways::default()
-    }
 }
 
 /// Moves each of their stamps back, to where a short lease from now would have begun.
@@ -66,6 +50,34 @@ pub(super) fn shorten(
 }
 
 impl Brevity {
+    /// Call this before each request, with when the last was made and when each copy has last voted.
+    pub fn note_votes(
+        &mut self,
+        now: LocalTime,
+        asked_at: LocalTime,
+        votes_at: &[Option<LocalTime>],
+        out: &Outbox,
+    ) {
+        for copy in out.roster.copy_ids() {
+            let voted_at = votes_at[copy.index()].filter(|&at| at >= asked_at);
+            if voted_at.unwrap_or(now) - asked_at >= figures::PROMPT_VOTE {
+                self.slow_at.insert(copy, now);
+            }
+        }
+    }
+
+    /// The gateways whose leases are to be short. None is, unless a prompt majority would outlive our machine.
+    pub fn gateways(&self, now: LocalTime, detector: &Detector, out: &Outbox) -> Gateways {
+        let elsewhere = out.roster.copies.without(out.copies_beside_us).iter();
+        let is_prompt =
+            |copy: &CopyId| self.slow_at.get(copy).is_none_or(|&at| now - at >= figures::AWAKE_FOR);
+        if out.roster.voters.is_majority(elsewhere.filter(is_prompt).collect()) {
+            detector.those(now, |heard| heard.report.wants_a_short_lease)
+        } else {
+            Gateways::default()
+        }
+    }
+
     /// This lease has been granted.
     pub fn note(
         &mut self,

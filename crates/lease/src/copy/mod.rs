@@ -168,7 +168,7 @@ impl Elector {
         // It comes in every cycle and changes nothing, so it is worth no step.
         if let Message::Look(asked) = message {
             let is_failing =
-                self.role.term().is_some_and(|it| it.short_lease_is_failing(now.local, &self.out));
+                self.role.term().is_some_and(|it| it.short_lease_is_failing(now.local));
             if self.leased_epoch(now.local).is_some() && !is_failing {
                 self.out.send(from, Message::Present(asked));
             }

@@ -117,9 +117,9 @@ impl Term {
     }
 
     /// Whether a short lease will soon lapse. Its gateways alone could not have us replaced in time, so we then answer no look.
-    pub fn short_lease_is_failing(&self, now: LocalTime, out: &Outbox) -> bool {
+    pub fn short_lease_is_failing(&self, now: LocalTime) -> bool {
         self.granted.as_ref().is_some_and(|it| !it.shortened.is_empty())
-            && self.unanswered_for(now) >= Some(figures::short_renewal(&out.timing) / 2)
+            && self.unanswered_for(now) >= Some(figures::PROMPT_VOTE)
     }
 
     /// The copies that have voted lately.
@@ -279,7 +279,7 @@ impl Term {
         let Some(mut quotes) = self.quotes(now, is_starting, detector, out) else { return };
         let mut shortened = Gateways::default();
         if !is_starting && self.token.is_none() && detector.newest_fence() == self.epoch {
-            shortened = brevity::gateways_to_shorten(now, self.present(now, out), detector, out);
+            shortened = self.brevity.gateways(now, detector, out);
             brevity::shorten(now, &mut quotes, shortened, detector, out);
         }
         let is_due = !self.is_unanswered(now, figures::UNANSWERED_TIMEOUTS, detector, out)
@@ -371,6 +371,9 @@ impl Term {
     }
 
     fn begin_request(&mut self, now: LocalTime, quotes: Vec<Quote>, out: &Outbox) {
+        if let Some(asked_at) = self.newest_request().map(|it| it.at) {
+            self.brevity.note_votes(now, asked_at, &self.votes_at, out);
+        }
         let lease = Lease { epoch: self.epoch, asked: self.unused_stamp(now, out), quotes };
         let request = Request::new(now, lease, out.lives.heard.clone());
         if self.requests.len() == MOST_REQUESTS {

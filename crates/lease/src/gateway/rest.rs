@@ -55,7 +55,7 @@ impl Gate {
             && out.takeover == Takeover::Fence
             && !(out.has_pairs || self.network_is_narrow())
             && figures::short_lease(&out.timing).is_some()
-            && self.watch.patience.alone() <= figures::cautious_patience(out.timing.cycle)
+            && self.watch.patience.alone() <= figures::PATIENCE_FOR_A_SHORT_LEASE
     }
 
     /// Whether our lease may be short because we have asked for that.

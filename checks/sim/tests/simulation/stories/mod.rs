@@ -37,6 +37,7 @@ mod late_takeovers;
 mod on_time;
 mod restarting_standby;
 mod round_trips;
+mod shared_machines;
 mod standing_in;
 mod takeovers;
 mod timings;

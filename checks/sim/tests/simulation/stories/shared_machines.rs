@@ -40,8 +40,25 @@ fn the_other_gateways_are_driven_within_400_ms_of_the_machines_loss() {
         match seed / 6 % 3 {
             0 => story.inject_at(&machine, Fault::PowerCut),
             1 => story.inject_at(&machine, |node| Fault::Stall(node, None)),
-            _ => story.part(&machine, &Vec::from_iter(story.nodes().into_iter().filter(|it| !machine.contains(it)))),
+            _ => story.part(
+                &machine,
+                &Vec::from_iter(story.nodes().into_iter().filter(|it| !machine.contains(it))),
+            ),
         };
+        story.wait(2_000);
+        assert!(story.gap_at(G4) < ms(400), "{seed}: {:?}", story.gap_at(G4));
+        story.end();
+    });
+}
+
+#[test]
+fn the_lease_is_short_again_a_few_seconds_after_a_standby_has_restarted() {
+    over_seeds(12, |seed| {
+        let (mut story, machine) = line(seed);
+        story.restart(&[B]);
+        story.wait(5_000);
+        story.forget();
+        story.inject_at(&machine, Fault::PowerCut);
         story.wait(2_000);
         assert!(story.gap_at(G4) < ms(400), "{seed}: {:?}", story.gap_at(G4));
         story.end();
