@@ -146,7 +146,7 @@ impl Batch {
 /// One step of a batch.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct BatchStep {
-    /// Its name in the recipe. An earlier run of one that was repeated has `.1` added, and a phase that was run by hand is `PHASE.hand1`.
+    /// Its name in the recipe. An earlier run of one that was repeated, or of a hold's phase, has `.1` added, and a phase that was run by hand is `PHASE.hand1`.
     pub name: String,
     /// Its phase's tag. The points `TAG.Variable` show the phase's inputs and outputs live.
     pub phase: String,

@@ -58,7 +58,7 @@ pub struct ComparedBatch {
 /// One cell of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Figure {
-    /// `time (s)`, `held (s)`, `corrections`, `Parameter (unit)`, `STEP (s)`, or `STEP.Name` for an output or an answer.
+    /// `batch time (s)`, `time held (s)`, `corrections taken`, `Parameter (unit)`, `STEP time (s)`, or `STEP.Name` for an output or an answer.
     pub name: String,
     /// Its value.
     pub value: f64,

@@ -49,6 +49,8 @@ fn an_ended_batch_is_in_a_backup_and_outlives_damage_and_the_loss_of_every_disk_
     drop(plant);
     site.ok("init plant --from line.toml --backup last.json");
     let plant = Plant::run(site);
+    plant.site.wait_for_row("batch status", &["no batch since batch 2"]);
+    plant.site.wait_for_row("batch record", &["batch 2 of R (lot L2)"]);
     plant.site.ok("batch start R --lot L3");
     completed(&plant, 3);
     for copy in ["a", "b", "c"] {

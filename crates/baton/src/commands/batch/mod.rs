@@ -236,7 +236,10 @@ impl Session<'_> {
             }
             Command::Follow { to_the_end } => return self.follow(to_the_end).await,
             Command::Record { number, csv } => {
-                let number = number.map_or_else(|| self.batch().map(|it| it.number), Ok)?;
+                // A line that was made from a backup may have only earlier ones.
+                let latest = self.unit.next.checked_sub(1).filter(|&latest| latest > 0);
+                let number =
+                    number.or(latest).map_or_else(|| self.batch().map(|it| it.number), Ok)?;
                 let record = self.record(number).await?;
                 let text = if csv { text::csv(&record)? } else { text::record(&record) };
                 return Ok(self.format.report(&record, text)?);

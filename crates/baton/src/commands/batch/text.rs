@@ -58,8 +58,15 @@ pub fn unsaved_state(unit: &BatchUnit) -> Option<&str> {
 pub fn status(it @ BatchUnit { unit, recipes, batches, quality, .. }: &BatchUnit) -> String {
     let Some(batch) = batches.first() else {
         let recipes: Vec<_> = recipes.iter().map(|it| &*it.name).collect();
+        let since = match it.next {
+            0 | 1 => String::new(),
+            next => format!(
+                " since batch {}, which was before its line was made from a backup",
+                next - 1
+            ),
+        };
         return format!(
-            "{} has made no batch. Its recipes: {}",
+            "{} has made no batch{since}. Its recipes: {}",
             styled(BOLD, unit),
             recipes.join(", ")
         );

@@ -223,8 +223,8 @@ impl Story {
         if (was, state) == (Running, Complete) {
             self.doses += 1;
             let lines = record(&self.rig);
-            let mut lines =
-                lines.iter().rev().take_while(|(_, it)| !matches!(it, Entry::Step { .. }));
+            let is_its_start = |it: &Entry| matches!(it, Entry::Step { phase, .. } if *phase == format!("P{number}"));
+            let mut lines = lines.iter().rev().take_while(|(_, it)| !is_its_start(it));
             let is_told = lines
                 .any(|(_, it)| matches!(it, Entry::Cause { why, .. } if why.contains("overrun")));
             let Doser { fed, said, forced, .. } = self.dosers[number];
@@ -333,7 +333,13 @@ impl Story {
         let Some((line, least, most)) = doubt(&self.rig) else { return };
         let asked = record(&self.rig).into_iter().find(|&(number, _)| number == line).unwrap().1;
         let number: usize = asked.phase().unwrap()[1..].parse().unwrap();
-        if self.dosers[number].state != Held {
+        // A step that is skipped or repeated takes its question with it.
+        let ends_it = |(later, it): &(u64, Entry)| {
+            *later > line
+                && it.phase() == asked.phase()
+                && matches!(it, Entry::Phase { state: Stopped, .. })
+        };
+        if self.dosers[number].state != Held || record(&self.rig).iter().any(ends_it) {
             return;
         }
         if self.rig.loses_saves || self.is_silent {

@@ -65,16 +65,17 @@ fn figures(record @ BatchRecord { batch, lines, .. }: &BatchRecord) -> Vec<Figur
         all.retain(|figure| figure.name != name);
         all.extend(value.map(|value| Figure { name, value }));
     };
-    add("time (s)".into(), seconds_between(batch.began_ms, batch.ended_ms));
-    add("held (s)".into(), seconds_held(record));
-    add("corrections".into(), Some(batch.corrections.into()));
+    // No name of a parameter has a space.
+    add("batch time (s)".into(), seconds_between(batch.began_ms, batch.ended_ms));
+    add("time held (s)".into(), seconds_held(record));
+    add("corrections taken".into(), Some(batch.corrections.into()));
     for line in lines.iter().filter(|line| line.kind == "parameter") {
         let Some(name) = &line.name else { continue };
         let amount = batch.corrected.get(name).or(batch.parameters.get(name)).copied();
         add(line.text.as_ref().map_or(name.clone(), |unit| format!("{name} ({unit})")), amount);
     }
     for step in &batch.steps {
-        add(format!("{} (s)", step.name), seconds_between(step.began_ms, step.ended_ms));
+        add(format!("{} time (s)", step.name), seconds_between(step.began_ms, step.ended_ms));
         for (name, &value) in &step.outputs {
             add(format!("{}.{name}", step.name), Some(value));
         }

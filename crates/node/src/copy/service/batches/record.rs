@@ -332,13 +332,18 @@ fn add_correction(batch: &mut Batch, correction: &Correction) {
             batch.steps.retain(|step| {
                 step.name != *name || step.began_ms.is_some() || step.state != "skipped"
             });
-            let mut earlier = (1..).map(|run| format!("{name}.{run}"));
-            let earlier = earlier.find(|it| batch.steps.iter().all(|step| step.name != *it));
-            if let Some(step) = batch.steps.iter_mut().find(|step| step.name == *name) {
-                step.name = earlier.expect("some number is free");
-            }
+            set_earlier_run_aside(batch, name);
         }
         Correction::Run { .. } => {}
+    }
+}
+
+/// Its row gets a number, and so leaves its name to the next run.
+fn set_earlier_run_aside(batch: &mut Batch, name: &str) {
+    let mut names = (1..).map(|run| format!("{name}.{run}"));
+    let free = names.find(|it| batch.steps.iter().all(|step| step.name != *it));
+    if let Some(step) = batch.steps.iter_mut().find(|step| step.name == name) {
+        step.name = free.expect("some number is free");
     }
 }
 
@@ -406,7 +411,7 @@ fn add_to_step<'a>(
     // A phase that a hold, a stop or an abort calls is shown as a step of its own name.
     if let Entry::Phase { phase, state: BatchState::Starting, .. } = entry {
         steps.insert(phase, phase);
-        batch.steps.retain(|it| it.name != *phase);
+        set_earlier_run_aside(batch, phase);
         batch.steps.push(BatchStep { began_ms: row.unix_ms, ..named(phase, phase) });
     }
     if let Entry::Step { step, phase, inputs, .. } = entry {
@@ -470,5 +475,27 @@ fn add_steps_to_come(batch: &mut Batch, plan: &Plan, unit: &str) {
             None => BatchStep { name: step.name.clone(), state: idle, ..BatchStep::default() },
         };
         batch.steps.push(BatchStep { phase, ..to_come });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_run_of_a_holds_phase_keeps_its_own_row() {
+        let phase = |state, outputs| Entry::Phase { phase: "FLUSH".into(), state, outputs };
+        let entries = Vec::from_iter([1.0, 2.0].into_iter().flat_map(|kg| {
+            [
+                phase(BatchState::Starting, vec![]),
+                phase(BatchState::Complete, vec![("Kg".into(), kg)]),
+            ]
+        }));
+        let (mut batch, mut steps) = (Batch::default(), BTreeMap::new());
+        for entry in &entries {
+            add_to_step(&mut batch, ("K", &mut steps), &RecordLine::default(), entry);
+        }
+        let rows = Vec::from_iter(batch.steps.iter().map(|step| (&*step.name, step.outputs["Kg"])));
+        assert_eq!(rows, [("FLUSH.1", 1.0), ("FLUSH", 2.0)]);
     }
 }
