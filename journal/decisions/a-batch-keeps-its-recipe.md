@@ -19,6 +19,14 @@ The state has two words for each of 64 steps, and one for each of 32 amounts, by
 
 While some recipe of the running revision has the plan's digest, control uses that, and reads no record. Otherwise it decodes the record, but only in a cycle that follows a new line, or while a step waits for equipment.
 A cycle with no news now does less than before: it no longer lists the steps that can begin, nor works out the recipe's digest.
+It copies about 150 more words for each unit. Six virtual hours of `baton try` on the example's kettle, alternately, on a busy machine, gave these microseconds for each cycle. They include other changes of control:
+
+| | Before | After |
+|---|---|---|
+| Waiting for a sample | 14.5, 14.0, 13.3 | 13.7, 17.0, 13.9 |
+| With no batch | 7.2, 8.0, 8.2 | 8.7, 9.0, 10.7 |
+
+The second row looks worse. A profile of that case did not repeat it: the batch's six largest functions had 3,666 samples before and 3,608 after, and the copying of the state 1,202 and 1,263.
 
 ## Phases are not copied
 

@@ -27,13 +27,14 @@ fn each_correction_is_taken_once_and_is_on_the_record_through_a_revision_and_a_b
     site.fails("batch skip X", "no step X");
     site.fails("batch repeat Q", "has yet to run");
     site.fails("batch run P Amount=5", "in the middle of a step");
-    assert!(site.ok("batch set Kg=120").contains("was 100"));
+    let line = site.json("batch set Kg=120")["line"].clone();
+    site.wait_for_row("batch record", &["set Kg 120 was 100"]);
 
-    let line = site.json("batch status")[0]["batches"][0]["line"].clone();
     let repeat = json!({"order": "repeat", "line": line, "step": "P"});
     for copy in ["a", "b", "c"] {
         assert_eq!(send(&plant, copy, "batches/T/1", &repeat, copy), 200);
     }
+    site.wait_for_row("batch status", &["P.1", "stopped"]);
     let stale = json!({"order": "skip", "line": line, "step": "Q"});
     assert_eq!(send(&plant, "a", "batches/T/1", &stale, "stale"), 409);
 

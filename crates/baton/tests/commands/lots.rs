@@ -23,6 +23,7 @@ fn a_batch_keeps_its_lot_and_its_formulas_amounts_through_a_change_a_takeover_an
     let start = |lot| json!({"order": "start", "recipe": "R", "lot": lot, "formula": "A"});
     assert_eq!(send(&plant, "a", "batches/T/1", &start("a\tb"), "tab"), 422);
     assert_eq!(send(&plant, "a", "batches/T/1", &start("=1+1"), "first"), 200);
+    site.wait_for_row("batch status", &["P", "running", "Amount=310"]);
     site.ok("batch formula set R A Kg=320");
     assert_eq!(send(&plant, "b", "batches/T/1", &start("=1+1"), "first"), 200);
     assert_eq!(send(&plant, "b", "batches/T/1", &start("other"), "rival"), 409);
