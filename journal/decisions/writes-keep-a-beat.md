@@ -1,6 +1,6 @@
 # Writes keep a beat
 
-**The choice: while half of a line's copies are on busy hosts, plain writes are saved together, once a cycle.** The log's syncs fall to a third, and its threads' time by about half. **The aims of a third of the time, and of three times etcd's peak, are missed.**
+**The choice: while half of a line's copies are on busy hosts, plain writes are saved together, once a cycle.** The log's syncs fall to a third, and its threads' time by two fifths or more. **The aims of a third of the time, and of three times etcd's peak, are missed.**
 
 **The problem.** Of [sixty paired lines' 14.7 cores](where-the-time-goes.md), the copies' point threads took 4.6 and their log threads 1.5, for 50 writes and 10 reads a second on each line.
 The profile was flat: the kernel had 35%, and no function of ours 2%. A write cost [five to seven wake-ups and two syncs](who-wakes-for-a-write.md), and a thread that has slept pays for cold caches. So only fewer rounds could gain much.
@@ -51,6 +51,7 @@ Two paired lines on two networks, `dev` builds, for each line and second. Each r
 | Before | 83 (605) | 23 (473) | 116 | 743 | 9 / 50 |
 | Also the whole line decides, and the transport's probes and bundles | 57 (308) | 9 (154) | 41 | 298 | 74 / 147 |
 
+With idle cores and a crowded disk, and the other changes of that day, the point threads went from 90 ms (363) to 56 (217), and the log threads from 24 to 9. About 20 of those 56 are spent with no clients at all.
 So the beat is all of the gain that these runs can show. In the log's simulator:
 
 | Copies, writes a second | Datagrams | Syncs |
@@ -76,6 +77,18 @@ A write then took 0.7 s at the median and 1.6 s at p99, so such a disk leaves li
 
 A request that has waited 50 ms is refused once such requests have kept coming for 200 ms. On a crowded core that also held for a copy which emptied its queue at every turn: it refused 15% of a burst that it could have saved.
 Now one prompt request ends the spell, as in CoDel. While writes are refused, reads are too, since one costs several writes.
+
+A pause of 200 ms also ended the spell, to pass for a stall. But a starved thread pauses that long all the time, so it refused little, and worked on writes that then ran out of time. After 32 late requests, only a pause of a second does.
+
+These are single runs of a tenfold burst, with all three machines' nodes on one core, which other work shared.
+
+| Lines | Saved a second | Failed | A refusal, median ms | Afterwards |
+|---|--:|--:|--:|---|
+| 4 | 1,991 | 31 in all | 85 | |
+| 5 | 186 | 93% | 2,541 | the benchmark gave up |
+| 5, with that rule | 788 | 69% | 1,644 | no write failed |
+
+**So far beyond capacity, a refusal misses its 100 ms.** The point threads then spent 96% of their time waiting for the core, and only they can refuse. A client's time also includes its tries at other copies. Control lost 76 cycles in the last run.
 
 ## Wrong guesses
 

@@ -19,6 +19,10 @@ const PROMPT: Duration = Duration::from_millis(10);
 /// Late requests are refused once they have kept coming for this long.
 const SPELL: Duration = Duration::from_millis(200);
 
+/// After so many late ones in a row, only a longer pause ends the spell. A starved thread reads nothing for that long.
+const MANY_LATE: usize = 32;
+const LONGEST_STARVING: Duration = Duration::from_secs(1);
+
 /// A longer body is taken for a batch. This is about forty points.
 const LONGEST_SINGLE: usize = 1 << 10;
 
@@ -34,10 +38,23 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Backlog {
-    /// When the first and the last late request of the present spell came.
-    spell: Option<(LocalTime, LocalTime)>,
+    spell: Option<Spell>,
     /// How many batches in a row have met a crowd, and when the last did.
     crowded: (usize, LocalTime),
+}
+
+/// Late requests, with no prompt one between.
+#[derive(Clone, Copy)]
+struct Spell {
+    first: LocalTime,
+    last: LocalTime,
+    count: usize,
+}
+
+impl Spell {
+    fn lasts(self, now: LocalTime) -> bool {
+        now - self.last < if self.count < MANY_LATE { SPELL } else { LONGEST_STARVING }
+    }
 }
 
 impl Backlog {
@@ -53,7 +70,7 @@ impl Backlog {
 
     /// Whether changes are being refused for a standing queue.
     pub fn is_shedding(&self, now: LocalTime) -> bool {
-        self.spell.is_some_and(|(first, last)| last - first >= SPELL && now - last < SPELL)
+        self.spell.is_some_and(|it| it.last - it.first >= SPELL && it.lasts(now))
     }
 
     /// Says whether to refuse a request that has `waited`.
@@ -64,8 +81,10 @@ impl Backlog {
         if waited < LATE {
             return false;
         }
-        let first = self.spell.filter(|&(_, last)| now - last < SPELL).map_or(now, |spell| spell.0);
-        self.spell = Some((first, now));
+        self.spell = Some(match self.spell {
+            Some(it) if it.lasts(now) => Spell { last: now, count: it.count + 1, ..it },
+            _ => Spell { first: now, last: now, count: 1 },
+        });
         self.is_shedding(now)
     }
 }
@@ -93,6 +112,15 @@ mod tests {
             let now = LocalTime::default() + ms(turn * 80);
             assert!(![80, 60, 30, 4].into_iter().any(|waited| backlog.sheds(now, ms(waited))));
         }
+    }
+
+    #[test]
+    fn a_queue_that_outlasts_a_starved_threads_rare_turns_is_refused_until_it_has_emptied() {
+        let (ms, mut backlog) = (Duration::from_millis, Backlog::default());
+        let at = |time| LocalTime::default() + ms(time);
+        assert!(!(0..MANY_LATE).any(|_| backlog.sheds(at(1_000), ms(400))));
+        assert!(backlog.sheds(at(1_400), ms(600)) && backlog.is_shedding(at(1_800)));
+        assert!(!backlog.sheds(at(1_800), ms(1)) && !backlog.is_shedding(at(1_800)));
     }
 
     #[test]
