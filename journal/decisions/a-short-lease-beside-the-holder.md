@@ -25,10 +25,12 @@ The model `drift` already lets a stamp be signed at any age. It now has that cas
 - Such a gateway reports to the standbys in every cycle. With a report of 600 ms ago, the margin for drift would add 130 ms to their grants.
 - A holder that is cut from its voters used to be replaced when all its gateways saw their leases run low. Now one lapses long before the others notice, which cost it 430 to 660 ms. So a holder whose short lease is not being renewed answers no look.
   That failed at first, because a gateway whose look went unanswered sent its scan again, and got its command again.
+- The voters were first judged by their links' records, which kept the lease long for a minute after any restart. Their votes of the last second now decide.
 
 ## What it gives, and costs
 
 In 90 simulated losses of such a machine, by power cut, freeze and cut, with three to five copies and one or three of four gateways on it, every gap was under 400 ms.
+On real processes, one run of four lines had gaps of 329 ms (`baton bench --three-machines --case holder-and-gateway`). A holder and a gateway that the file puts on different machines still take 1.4 s.
 
 The cost comes when a quiet network turns bad at once, before the first long lease has arrived. Thirty runs of each:
 

@@ -19,15 +19,16 @@ An earlier prototype had kept the old timeouts beside the new rule. Here the one
 | Network | Gap before | After | Cycles lost with no fault |
 |---|---|---|---|
 | Healthy | 100 / 113 | 100 / 131 | 0, 0 |
-| Lossy | 143 / 165 | 117 / 158 | 0, 0 |
-| Busy | 271 / 338 | 237 / 374 | 0, 0 |
-| Congested | 676 / 1,030 | 573 / 888 | 463, 294 |
+| Lossy | 143 / 165 | 112 / 160 | 0, 0 |
+| Busy | 271 / 338 | 238 / 371 | 0, 0 |
+| Congested | 676 / 1,030 | 578 / 990 | 463, 321 |
 
-The healthy p99 is the price of a least patience of 30 ms for 12. Real hosts had learned more than that anyway.
+The healthy p99 is the price of a least patience of 30 ms for 12. The busy one, which is of 360 failures, was not traced. Its takeovers end sooner at p99 too, so it may be that network's blackout.
+On the congested network the lease plane sends 931 datagrams a second for 455. Where every line fails at once and has only its own share of the queue, the gap is unchanged: 793 / 1,229 against 798 / 1,172.
 
 **Loss and crowding get opposite remedies.** Both make answers late, and the gateway tells them apart by whether a later sending was answered before an earlier one.
 With loss it asks six times in a patience, and the slowest answers do not count, since each question is delayed by itself. With none it asks three times, and the slowest answers set its patience, up to 500 ms.
-With every thread of a paired line up to 80 ms late, twelve runs of 38 s had no election and no switch. At 40 ms the line sent 1% more than at ease.
+With every thread of a paired line up to 80 ms late, twelve runs of 38 s had no election and no switch. At 40 ms the line sent about as much as at ease. No crowded real machine was measured: six paired lines on one core of a busy computer did not start, before or after.
 
 **A line at rest** (`gateway/rest.rs`, `copy/relay.rs`). Each report says for how long it may be the last, so a copy needs no guess at what a silence means.
 
@@ -49,3 +50,11 @@ With every thread of a paired line up to 80 ms late, twelve runs of 38 s had no 
 - **A wrong guess: that an answer to a look should always excuse a late command.** A holder that falls silent on purpose was then replaced two patiences later. It now excuses one only where datagrams are lost.
 - **The first try came after a sixth of the patience.** On a host with 10 ms of lag that was before the usual answer, and drew 100 more messages a second. It now waits for that.
 - **A last holder lost its head start** if the gateway that had the state left the copies' reach only after their turns had begun. A story had passed by the phase of a renewal, with four draws of six. The head start now counts from that moment.
+- **Two mean round trips of patience** moved a congested line 10 to 18 times in five hours, against the five that are allowed. Where there is loss it is now two and a half.
+- **Letting a complaint lapse unless it is repeated** did not help with that, and made takeovers late: on a congested network the suspicion flickered, and each time the campaign began again.
+- **Ending the rest on a narrow link, and a look with every try,** made 9 storms of 420 late where a link narrows to a quarter above the line's need. Without both, 3 were.
+
+## Not built
+
+A second path for a late scan, by way of a standby, and a standby that claims with no pre-vote. Together they took a prototype's congested gap to 462 / 698, and its lost cycles to 4%.
+The second is safe from needless takeovers only with the first, and the first needs a standby to pass on what it cannot forge: a signature by the sender's `Notary` would do. It also made the gap longer where all lines share a full queue, unless displays gave way.
