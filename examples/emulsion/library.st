@@ -104,7 +104,7 @@ VAR Aim, Stride, Given : LREAL; END_VAR
 END_PROGRAM
 
 // Pumps all but a `Heel` from one vessel into another, and asks if more than `Tolerance` is unaccounted for.
-// It holds the batch if the other has over `Expected` in it beforehand, if that reaches its `Capacity`, if nothing flows,
+// It holds the batch if the other has over `Expected` in it beforehand, if that reaches its `Capacity`, if the pump stops or nothing flows,
 // or if a tenth of the whole has gone missing.
 PROGRAM Transfer
 VAR_EXTERNAL Source, Destination, Outlet : REAL; Inlet, Pump : BOOL; END_VAR
@@ -116,7 +116,7 @@ VAR_OUTPUT Sent, Received : REAL; Occupied, Full, Stalled, Leaking : BOOL; END_V
 VAR CONSTANT Patience : TIME := T#30s; END_VAR
 VAR
     SourceTare, DestinationTare, Accepted : REAL;
-    HasBegun, IsEmpty : BOOL;
+    HasBegun, IsPumping, IsEmpty : BOOL;
     Settled : TON;
     Progress : Headway;
     Loss : PROMPT := (Text := 'The two scales disagree. Look for a leak, and answer 1 to go on, or 0 to hold the batch.', Low := 0, High := 1);
@@ -137,15 +137,17 @@ END_VAR
         Stalled := FALSE;
         IF NOT IsEmpty THEN
             Progress(Sent, Tolerance, Patience);
-            Stalled := Progress.HasStalled;
+            // A trip takes the pump's command back.
+            Stalled := Progress.HasStalled OR IsPumping AND NOT Pump;
         END_IF;
         // Whoever resumes it has accepted what is missing so far.
         Leaking := NOT IsEmpty AND Sent - Received - Accepted > 0.1 * SourceTare + Tolerance;
         IF Leaking THEN Accepted := Sent - Received; END_IF;
         Failed := Occupied OR Full OR Stalled OR Leaking;
-        Pump := NOT (Failed OR IsEmpty);
-        Inlet := NOT (Failed OR IsEmpty);
-        IF NOT (Failed OR IsEmpty) THEN Outlet := Opening(Source - Heel, Dribble); END_IF;
+        IsPumping := NOT (Failed OR IsEmpty);
+        Pump := IsPumping;
+        Inlet := IsPumping;
+        IF IsPumping THEN Outlet := Opening(Source - Heel, Dribble); END_IF;
         IF Settled.Q THEN
             Done := ABS(Sent - Received) <= Tolerance OR Loss.Answered AND Loss.Value = 1.0;
             Loss.Ask := NOT (Done OR Loss.Answered);

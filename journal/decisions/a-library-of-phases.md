@@ -17,4 +17,5 @@ Every plant doses by weight, ramps and transfers. A phase found its valve by nam
 - A `TON` for that patience would still have been run out at the resume, and held the batch again at once. The count starts again when it has spoken.
 - The kettle's dose holds on a charge below zero. That misses a scale which is zeroed half way into an empty vessel, so this one holds when the weight falls.
 - The dose took whatever it found for its tare. An outside test aborted a batch with its monomer in the feed tank, and the next one's reactor got 768 kg for 400. A dose must now be told the most that it may find.
+- A transfer whose pump had tripped kept its valves open for the rest of its patience. It now reads the pump's command back.
 - A simulated sensor could respond only to its own unit, so no transfer could be simulated. It can now name any actuator behind its gateway.

@@ -44,6 +44,8 @@ As it first landed, an abort gave a tank at once to the batch that waited for it
 | Keep the tank until a person releases it | A new order, for every route, and an ended batch that still has something |
 | **The batch that would take it holds once** | Chosen. One that is started after the abort is not held, since a person has chosen that |
 
+An outside test then skipped the transfer out of a tank, which was given back full. So a batch that has skipped or repeated a step, or run a phase by hand, leaves every vessel in that same doubt.
+
 ## Through a revision
 
 A batch knows its vessels by the phases of its recorded steps. An outside test renamed a tank under a held batch, and took its `uses` away before a blackout. Each time the batch forgot the tank, and another dosed into its product.

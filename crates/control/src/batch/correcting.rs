@@ -100,6 +100,9 @@ impl BatchBlock {
         correction: &Correction,
         replaced: &[(u8, f64)],
     ) {
+        if !matches!(correction, Correction::Set(_)) {
+            self.note_change_of_course(scan);
+        }
         match correction {
             Correction::Set(amounts) => {
                 for (&(position, _), &(_, amount)) in replaced.iter().zip(amounts) {

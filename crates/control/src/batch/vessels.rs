@@ -24,7 +24,9 @@ pub struct Vessel {
     is_taken: Cell<bool>,
     /// The line of the record at which it was given back.
     released_at: Cell<u64>,
-    /// When a batch of this unit last ended early in it, and when a person last chose to have the present one go there.
+    /// Whether a correction may have the batch leave something in it.
+    is_upset: Cell<bool>,
+    /// When a batch of this unit last left it so, or ended early in it, and when a person last chose to have the present one go there.
     abandoned_at: Cell<Millis>,
     chosen_at: Cell<Millis>,
 }
@@ -67,6 +69,7 @@ impl Vessel {
                 is_shared,
                 is_taken: layout.cell(),
                 released_at: layout.cell(),
+                is_upset: layout.cell(),
                 abandoned_at: layout.cell(),
                 chosen_at: layout.cell(),
             });
@@ -127,11 +130,21 @@ impl BatchBlock {
         }
     }
 
+    /// A step has been skipped or repeated, or a phase run by hand. Nothing says which vessels its product then ends in.
+    pub(super) fn note_change_of_course(&self, scan: &mut Scan<'_>) {
+        for vessel in &self.vessels {
+            scan.set(vessel.is_upset, true);
+        }
+    }
+
     /// At this line the batch has ended in this state, or has made way for the next.
     pub(super) fn release_all(&self, scan: &mut Scan<'_>, line: u64, state: BatchState) {
         for vessel in &self.vessels {
             match state {
-                BatchState::Idle => scan.set(vessel.chosen_at, scan.now),
+                BatchState::Idle => {
+                    scan.set(vessel.chosen_at, scan.now);
+                    scan.set(vessel.is_upset, false);
+                }
                 BatchState::Stopped | BatchState::Aborted if scan.get(vessel.is_taken) => {
                     scan.set(vessel.abandoned_at, scan.now);
                 }
@@ -141,7 +154,7 @@ impl BatchBlock {
         self.note_release(scan, line, None);
     }
 
-    /// Holds the batch once, if a phase would take a vessel in which another has ended early since this one was started.
+    /// Holds the batch once, if a phase would take a vessel that another has abandoned since this one was started.
     /// Returns whether it has.
     pub(super) fn hold_for_leftovers(&self, scan: &mut Scan<'_>, phase: &PhaseBlock) -> bool {
         for vessel in phase.vessels.iter().map(|&position| &self.vessels[position]) {
@@ -155,7 +168,7 @@ impl BatchBlock {
             {
                 let (name, unit) = (&vessel.name, &other.unit);
                 let why = format!(
-                    "a batch of {unit} has ended early in {name}: check what it has left there, and resume"
+                    "a batch of {unit} has ended early in {name}, or was corrected: check what it has left there, and resume"
                 );
                 scan.set(vessel.chosen_at, scan.now.saturating_add(1));
                 self.hold(scan, HoldCause::Failed, &why);
@@ -171,6 +184,9 @@ impl BatchBlock {
             if scan.get(vessel.is_taken) && unit.is_none_or(|name| name == vessel.name) {
                 scan.set(vessel.is_taken, false);
                 scan.set(vessel.released_at, line);
+                if scan.get(vessel.is_upset) {
+                    scan.set(vessel.abandoned_at, scan.now);
+                }
                 self.release_equipment_of(scan, position);
             }
         }

@@ -203,6 +203,29 @@ fn a_transfer_fills_no_vessel_that_is_occupied_or_full() {
 }
 
 #[test]
+fn a_transfer_holds_when_its_pump_trips_and_goes_on_once_that_is_reset() {
+    let mut vessel = Vessel::starting(TRANSFER, ALL_OF_IT, 0.0, 0);
+    vessel.run(30);
+    vessel.rig.set("K-BATCH.HOLD", 1.0);
+    vessel.run(10);
+    resume(&mut vessel.rig);
+    vessel.run(10);
+    assert_eq!(state(&vessel.rig), Running);
+    vessel.rig.set("K-PUMP.TRIP", 1.0);
+    for _ in 0..2 {
+        vessel.run(8);
+        assert!(vessel.is_held_as("Stalled") && vessel.rig.output("K-INLET") == 0.0);
+        resume(&mut vessel.rig);
+    }
+    vessel.run(8);
+    vessel.rig.set("K-PUMP.TRIP", 0.0);
+    vessel.run(2);
+    resume(&mut vessel.rig);
+    vessel.run(400);
+    assert_eq!(state(&vessel.rig), Complete);
+}
+
+#[test]
 fn a_transfer_holds_as_soon_as_its_scales_disagree_by_much_and_asks_about_a_little() {
     let mut vessel = Vessel::starting(TRANSFER, ALL_OF_IT, 0.0, 0);
     vessel.arrives = 0.0;

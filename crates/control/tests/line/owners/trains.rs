@@ -1,5 +1,6 @@
 //! One recipe spans several units, each of which has one batch at a time.
 
+use baton_control::batch::Correction;
 use baton_model::BatchState::*;
 use baton_model::Keeping;
 
@@ -343,4 +344,18 @@ fn neither_of_two_batches_that_are_found_in_one_vessel_runs_until_the_other_has_
     give(&mut rig, "T-BATCH.ABORT", 1.0, 1.0);
     resume_in(&mut rig, "A");
     run_until(&mut rig, "A-BATCH", Complete);
+}
+
+#[test]
+fn a_batch_is_held_before_a_vessel_that_another_has_left_after_a_skip() {
+    let mut rig = starting(&["A"]);
+    run_until(&mut rig, "A-R-THIN", Running);
+    give(&mut rig, "T-R.START", 1.0, 0.5);
+    give(&mut rig, "A-BATCH.HOLD", 1.0, 3.0);
+    rig.ask_for("A", Correction::Skip("THIN".into()));
+    rig.run(0.5);
+    resume_in(&mut rig, "A");
+    assert_eq!((seconds_on(&mut rig, "T-FEED", 5), state_of(&rig, "T-BATCH")), (0.0, Held));
+    resume_in(&mut rig, "T");
+    assert_eq!((seconds_on(&mut rig, "T-FEED", 5), state_of(&rig, "T-BATCH")), (2.0, Complete));
 }
