@@ -9,4 +9,6 @@ The questions about feeds on different devices are deleted. To shut one feed alo
 
 A gap of over 32 cycles was tried at only 32 moments, and could skip a short feed. Now each of its first 32 cycles is tried, and the rest is counted as an answer is.
 
+A search of fresh seeds then found a feed that was 1.3 s long with no overrun on record. Its doubt and its overrun were each within the tolerance, and the record now has their sum.
+
 **Tests.** `two_feeds_on_different_devices_cannot_share_a_clock`, which replaces the test of the two amounts, and `a_long_gap_skips_no_short_feed`.

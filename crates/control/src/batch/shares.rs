@@ -428,8 +428,9 @@ impl Clock {
     pub fn overruns(&self, scan: &Scan<'_>) -> Values {
         let mut overruns = Values::new();
         for Feed { share, name, .. } in &self.feeds {
-            let parts = [scan.get(share.overrun), scan.get(share.forgone), share.claim(scan)];
-            let overrun = parts.into_iter().fold(0, Millis::saturating_add);
+            // Each may be within the tolerance, and their sum beyond it.
+            let parts = [share.overrun, share.forgone, share.doubt].map(|cell| scan.get(cell));
+            let overrun = parts.into_iter().fold(share.claim(scan), Millis::saturating_add);
             if overrun > self.tolerance {
                 overruns
                     .push((format!("(seconds that {name} ran over, at most)"), seconds(overrun)));

@@ -389,3 +389,8 @@ fn each_feed_of_a_phase_gets_its_amount_once_however_it_is_timed_and_whatever_it
 fn the_last_of_three_feeds_is_whole_after_several_answers() {
     tell(1_105_577);
 }
+
+#[test]
+fn a_doubt_and_an_overrun_that_are_too_much_only_together_are_on_record() {
+    tell(2_001_283);
+}
