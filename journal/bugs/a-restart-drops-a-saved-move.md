@@ -25,6 +25,10 @@ What they share is that nothing ever asked what had become of a move. There are 
 
 `.MAN` is now among the points that control keeps, as `.MODE` is. We had missed that, and the simulator's judge said so at once.
 
-**What remains.** After an approximate start, control cannot tell a move that was dropped from last week's. `SYS-APPROXIMATE` now names the loops in manual.
+**When the holder dies too.** A second outside test killed the holder with the gateway, and shut a valve half a second later. The write was saved, and the valve stayed at 40% with `.MAN` at 0 and no `SYS-MOVE`, in every round.
+After an approximate start, control cannot tell a move that was dropped from last week's. So it raises the alarm if the valve is found over 1% from a client's last move, and not in its safe state, where a watchdog may have put it.
+To make such a move if it is toward safe was the other option. But tracking or a program may have opened the valve since, and an old 0 would then shut it.
+
+**What remains.** A loop whose device is out of reach at that start is not judged. `SYS-APPROXIMATE` names the loops in manual.
 
 **Tests.** `control/tests/line/undelivered_moves.rs`, which also tries 144 combinations of a lost device, a restart and a late write.

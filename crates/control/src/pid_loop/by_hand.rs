@@ -14,6 +14,8 @@ use crate::state::Cell;
 
 /// No watchdog behind a pair may be quicker, and one behind a single gateway is set to about `hold_ms`.
 const QUICKEST_WATCHDOG: Duration = Duration::from_secs(2);
+/// In percent. A device that has carried out a move may show it only to the nearest step of its register.
+const COARSEST_STEP: f64 = 1.0;
 
 /// What has become of a client's last move.
 #[derive(Debug)]
@@ -85,6 +87,8 @@ impl LoopBlock {
         {
             // Something later has the output now.
             scan.set(owed, None);
+        } else if let Some(ordered) = self.forgotten_move(scan, upset) {
+            scan.set(owed, Some(ordered as f32));
         }
 
         let is_on_its_way = scan.get(self.undelivered).is_some()
@@ -98,6 +102,19 @@ impl LoopBlock {
         if scan.get(is_dropped) {
             scan.next.dropped_moves.insert(self.number);
         }
+    }
+
+    /// After a loss of memory: a client's last move, if the actuators are found neither there nor in their safe state.
+    /// It may be last week's, so it moves nothing.
+    fn forgotten_move(&self, scan: &Scan<'_>, upset: Upset) -> Option<f64> {
+        let Downstream::Legs(legs) = &self.downstream else { return None };
+        if !scan.is_start || !scan.is_written(self.manual) || upset.is_lost || legs.stand_safe(scan)
+        {
+            return None;
+        }
+        let setting = &scan.step.offers.iter().find(|it| it.index == self.manual.index)?.setting;
+        let is_elsewhere = (scan.read(self.output)? - setting.value).abs() > COARSEST_STEP;
+        (setting.issued().is_some() && is_elsewhere).then_some(setting.value)
     }
 
     fn take_back_if_elsewhere(&self, scan: &mut Scan<'_>, ordered: f32) {

@@ -135,6 +135,35 @@ fn a_move_that_cannot_be_dated_is_taken_back_even_toward_safe() {
 }
 
 #[test]
+fn a_move_that_is_saved_as_control_loses_its_memory_is_taken_back_with_an_alarm() {
+    for (ordered, found, expected) in [
+        (0.0, 60.0, (60.0, 60.0, true)),
+        (90.0, 60.0, (60.0, 60.0, true)),
+        (20.0, 20.0, (20.0, 20.0, false)),
+        (20.4, 20.0, (20.0, 20.4, false)),
+        (20.0, 0.0, (0.0, 20.0, false)),
+    ] {
+        let mut rig = by_hand("0");
+        rig.set("T-C.MAN", ordered);
+        rig.find("T-V", found);
+        rig.restart();
+        assert_eq!(outcome(&mut rig), expected, "{ordered} is ordered, and {found} is found");
+    }
+}
+
+#[test]
+fn a_move_from_before_the_loop_was_last_put_in_manual_raises_no_alarm_then() {
+    let mut rig = by_hand("0");
+    for mode in [1.0, 0.0] {
+        rig.set("T-C.MODE", mode);
+        rig.run(1.0);
+    }
+    rig.find("T-V", 30.0);
+    rig.restart();
+    assert_eq!(outcome(&mut rig), (30.0, 60.0, false));
+}
+
+#[test]
 fn a_late_move_does_not_undo_a_later_latch_across_a_restart() {
     let mut rig = Rig::unit(
         "actuators = [{ name = 'V', safe = 0 }]
