@@ -94,13 +94,32 @@ For a paired line and a second, with nothing else changed. Counts repeat within 
 | Datagrams posted by gateways: pages and telemetry | 400 | 140 |
 | Datagrams posted by copies: reports, receipts, and all between copies | 770 | 260 |
 | All datagrams, before the mistake about twins was mended | 3,430 | 2,210 |
-| System calls of the gateways' point threads | 1,330 | 400 |
+| System calls of the gateways' point threads | 1,330 | 450 |
 | Reads and polls of the copies' point threads | 2,140 | 1,060 |
 | Reads of the drive threads | 1,280 | 690 |
 | Gateways' syncs | 27 | 9 |
 
 Rarer reports alone *raised* the syncs to 34, since each copy's now came at its own moment and got its own save. So the turns had to come with them.
 On six lines whose disks take 50 ms a sync, one at a time, 26% of the writes failed and the median took 3.4 s. None fails now, and it takes 0.8 s. Those were single runs, and the second also had the log's first savings.
+
+On sixty paired lines, the gateways' point threads fell from 1.1 cores to 0.6, in three alternating runs on a quiet machine.
+
+## Under faults
+
+One paired line of real processes, whose three copies were each read about 25 times a second while a firewall dropped datagrams. Each cell is one run. No sensor read other than `good`, and every alarm ended within 2 s of the repair, but for an old one at 2.1.
+
+| Dropped | Oldest sensor, ms: before, after | Alarm after, s: before, after |
+|---|---|---|
+| Nothing (p99) | 91, 95 | |
+| Network 1; network 2 | 187, 356; 174, 468 | 1.1, 1.1; 1.1, 1.0 |
+| All to the copies on network 1 | 177, 383 | 1.0, 1.0 |
+| All to the gateways on network 2 | 196, 196 | 1.3, 1.3 |
+| The quiet ports on network 1 | 101, 355 | **none**, 1.0 |
+| The gateways' points ports on network 2 | 182, 198 | **none**, 3.7 |
+| Long datagrams to one gateway on network 2 | 134, 180 | 10.1, 5.3 |
+| From one gateway to another, on network 1; on both | 201, 192; 256, 193 | 2.7, 5.0; 1.5, 4.8 |
+
+So the loss of a network now ages a display by up to 0.3 s, once.
 
 ## Not done
 
