@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::fmt::Write;
 
 use baton_control::batch::FED;
+use baton_known::still_fails;
 use baton_model::BatchState::*;
 use fastrand::Rng;
 
@@ -393,4 +394,11 @@ fn the_last_of_three_feeds_is_whole_after_several_answers() {
 #[test]
 fn a_doubt_and_an_overrun_that_are_too_much_only_together_are_on_record() {
     tell(2_001_283);
+}
+
+#[test]
+fn a_second_feed_is_within_its_tolerance_after_two_answers() {
+    still_fails("two-answers-lengthen-a-later-feed", "V1 is on, and has had its amount", || {
+        tell(2_003_935);
+    });
 }
