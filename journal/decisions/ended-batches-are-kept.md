@@ -29,9 +29,17 @@ A higher edition replaces a lower one, at any copy and by any route. So a backup
 - Each batch costs each copy two syncs, and about 100 bytes of memory for good.
 - Each copy reads one old file a minute, so damage is found before the last sound file goes.
 
+One run on a busy machine, with the example's kettle: its batch took 2,045 bytes. I then put 5,000 such files into one copy's directory.
+
+| | |
+|---|---|
+| Both other copies had them all, from the first that they fetched | 29 s |
+| `baton backup`, of 18 MB | 1.1 s |
+| A search for the oldest lot | 0.7 s |
+
 ## What remains
 
 - A search by lot reads the files, 500 for each request. An index would be needed beyond some 50,000 batches.
 - If every copy's disk is full for as long as 100 batches take, the log drops the oldest. `SYS-COPY` stands all that time.
-- A backup has every batch each time, at about 3 kB each.
+- A backup has every batch each time, at 3 to 4 kB each.
 - `baton restore` does not put files back into a running line. Copy them into any copy's directory, and the others fetch them.
