@@ -9,6 +9,8 @@ use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
 const LINE_FILE: &str = "line.toml";
+/// Each slip has all of its example compiled several times.
+const THREADS: usize = 12;
 const FAULTY: &str = r#"name = "test"
 takover = "wait"
 copy = [{ name = "a", address = "127.0.0.1" }, { name = "b", address = "127.0.0.1" }, { name = "c", address = "127.0.0.3" }]
@@ -128,10 +130,18 @@ fn one_slip_anywhere_in_an_example_is_one_mistake() {
         let (text, mut all) = (&files[LINE_FILE], Vec::new());
         let table = DeTable::parse(text).unwrap().into_inner();
         slips(&Spanned::new(0..0, DeValue::Table(table)), &mut all);
-        for (span, slip) in all {
+        let check = |(span, slip): &(Range<usize>, String)| {
             let mut edited = text.clone();
-            edited.replace_range(span, &slip);
-            let found = mistakes(&edited, &files);
+            edited.replace_range(span.clone(), slip);
+            mistakes(&edited, &files)
+        };
+        let share = |first| Vec::from_iter(all.iter().skip(first).step_by(THREADS).map(check));
+        let verdicts = std::thread::scope(|scope| {
+            let threads =
+                Vec::from_iter((0..THREADS).map(|first| scope.spawn(move || share(first))));
+            Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()))
+        });
+        for found in verdicts {
             refused += found.len();
             if found.len() > 1 {
                 noisy.push(found.iter().map(|it| format!("{it}\n")).collect::<String>());

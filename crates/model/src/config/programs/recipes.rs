@@ -197,6 +197,7 @@ impl Resolver<'_> {
             }
         };
         Mistake::at(wanted, format!("unit {ours} has no phase `{wanted}`"), remedy)
+            .for_want_of(&["uses"])
     }
 
     fn give(&self, phase: &Phase, name: &Name, given: &file::Given) -> Checked<(PointId, Given)> {

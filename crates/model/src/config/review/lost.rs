@@ -41,6 +41,8 @@ impl Lost {
     /// Whether a text, written about this unit, mentions any.
     pub fn is_in(&self, unit: Option<&str>, text: &str) -> bool {
         let (text, unit) = (first_of(text), unit.map(first_of));
+        // A step names another unit's phase with a dot, where its tag has a dash.
+        let text = format!("{text} {}", text.replace('.', "-"));
         let mut words = text.split(|c: char| !c.is_ascii_alphanumeric() && !"-_".contains(c));
         let is_lost = |word: &str| self.0.iter().any(|lost| begins_with(word, lost));
         words.any(|word| {

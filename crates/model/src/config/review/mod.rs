@@ -144,8 +144,11 @@ impl<'a> Review<'a> {
         let offsets = files.iter().flat_map(|file| self.text.match_indices(file));
         let paths = offsets.filter_map(|(offset, _)| tree::path_to(&self.root, offset));
         let mut paths: Vec<_> = paths.filter_map(|path| self.user_of_file(path)).collect();
+        // One that has lost some of its `bind` lacks those tags.
+        let is_damaged = paths.iter().any(|path| self.damaged.contains(&self.start_of(path)));
         for mistake in mistakes {
-            if !paths.iter().any(|path| self.lost.is_in(self.unit_of(path), &mistake.message)) {
+            let is_lost = |path: &Vec<Step>| self.lost.is_in(self.unit_of(path), &mistake.message);
+            if !is_damaged && !paths.iter().any(is_lost) {
                 self.mistakes.push(in_program(self.file, mistake));
             }
         }
