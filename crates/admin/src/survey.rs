@@ -6,7 +6,7 @@ use std::fs;
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 
-use crate::client::{LINES_AT_ONCE, LineClient, Link, State, Status, Wait, token_remedy};
+use crate::client::{Error, LINES_AT_ONCE, LineClient, Link, State, Status, Wait, token_remedy};
 use crate::manifest::{Manifest, Process};
 
 /// One line.
@@ -82,23 +82,27 @@ pub struct GatewaySurvey {
 
 /// Asks every copy of these lines.
 pub async fn survey(manifest: &Manifest, lines: &[&str]) -> Vec<LineSurvey> {
+    let ask = async |&line| LineClient::new(manifest, line).statuses().await;
+    let answers: Vec<_> = stream::iter(lines).map(ask).buffered(LINES_AT_ONCE).collect().await;
+    // Only now, or a copy that started meanwhile would serve and have no process.
     let pids = local_processes();
     let pid = |process: &Process| pids.get(&(process.argv.join("\0") + "\0")).copied();
-    let of_line = async |&line| survey_line(manifest, line, pid).await;
-    stream::iter(lines).map(of_line).buffered(LINES_AT_ONCE).collect().await
+    let of_line = |(line, answers)| survey_line(manifest, line, answers, pid);
+    lines.iter().copied().zip(answers).map(of_line).collect()
 }
 
 /// Asks every copy of one line, and does not look for its processes.
 pub async fn health_of(manifest: &Manifest, line: &str) -> Health {
-    survey_line(manifest, line, |_| None).await.health
+    let answers = LineClient::new(manifest, line).statuses().await;
+    survey_line(manifest, line, answers, |_| None).health
 }
 
-async fn survey_line(
+fn survey_line(
     manifest: &Manifest,
     line: &str,
+    answers: Vec<Result<Status, Error>>,
     pid: impl Fn(&Process) -> Option<u32>,
 ) -> LineSurvey {
-    let answers = LineClient::new(manifest, line).statuses().await;
     let copies = manifest.copies(line).zip(answers).map(|(copy, answer)| CopySurvey {
         id: copy.id.clone(),
         pid: pid(copy),
