@@ -95,7 +95,7 @@ def marks(plant, page):
 
     go(page, "line-01/loops/T-STIRRER")
     expect(shown(page, "T-STIRRER.STATE")).to_have_text("Runningbypassed")
-    expect(page.locator(".row", has_text="TEMP > 110")).to_have_text(["BypassedTEMP > 110"])
+    expect(page.locator(".row", has_text="TEMP > 110")).to_have_text(["BypassedTEMP > 110", "Interlocksbypassed TEMP > 110"])
     eventually(lambda: export(page)[-1]["T-STIRRER.STATE quality"] == "bypassed", "the mark in the export")
     last = export(page)[-1]
     assert last["T-STIRRER.STATE unit"] == "Running", last
