@@ -17,6 +17,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A takeover fills the queue that it must pass](a-takeover-fills-its-own-queue.md)
 - [A state is handed over one piece at a time](a-state-is-handed-over-one-piece-at-a-time.md)
 - [Stories of bad networks pass by luck](two-stories-pass-by-luck.md)
+- [A browser test's route misses a page that has a service worker](a-route-misses-a-page-with-a-worker.md)
 - [More stories pass by luck](more-stories-pass-by-luck.md)
 - [What other draws found in takeovers](the-tails-of-a-takeover.md)
 - [Five storms of thirty thousand, still open](five-storms-of-thirty-thousand.md)

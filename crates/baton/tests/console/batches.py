@@ -106,7 +106,7 @@ def comparison(plant, page):
 
 
 def rivals(plant, page):
-    other = page.context.browser.new_page()
+    other = page.context.browser.new_page(service_workers="block")
     other.goto(plant.nodes["b"]["http"])
     other.get_by_label("Token").fill(new_token(plant, page, "bob", "operator"))
     button(other, "Sign in").click()
@@ -146,6 +146,8 @@ def rivals(plant, page):
     expect(page.locator("tr", has_text="BATCH.RESTART")).to_contain_text(["restart the batch"])
 
 
-with Plant(sys.argv[2]) as plant, browser(plant.manifest["console"]) as page:
+story = globals()[sys.argv[1]]
+is_routed = story is rivals
+with Plant(sys.argv[2]) as plant, browser(plant.manifest["console"], is_routed=is_routed) as page:
     expect(page.locator(".bar")).to_be_visible()
-    globals()[sys.argv[1]](plant, page)
+    story(plant, page)

@@ -325,6 +325,8 @@ def tokens(plant, page):
     expect(page.get_by_label("Token")).to_be_visible()
 
 
-with Plant(sys.argv[2]) as plant, browser(plant.manifest["console"], 1280, 800) as page:
+story = globals()[sys.argv[1]]
+is_routed = story in (rivals, lost_answer, silent_copy, two_networks)
+with Plant(sys.argv[2]) as plant, browser(plant.manifest["console"], 1280, 800, is_routed) as page:
     expect(page.locator(".bar")).to_be_visible()
-    globals()[sys.argv[1]](plant, page)
+    story(plant, page)

@@ -175,6 +175,8 @@ def replaced_copy(plant, page):
     expect(page.locator(".lanes").get_by_text("d", exact=True)).to_be_visible()
 
 
-with Plant(sys.argv[2]) as plant, browser(plant.manifest["console"]) as page:
+story = globals()[sys.argv[1]]
+is_routed = story in (new_unit_on_the_way, worse_alarm)
+with Plant(sys.argv[2]) as plant, browser(plant.manifest["console"], is_routed=is_routed) as page:
     expect(page.locator(".bar")).to_be_visible()
-    globals()[sys.argv[1]](plant, page)
+    story(plant, page)

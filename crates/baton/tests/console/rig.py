@@ -110,11 +110,16 @@ class Plant:
 
 
 @contextmanager
-def browser(address, width=1600, height=940):
-    """A page at this address. A script's error, or a breach of the page's policy, fails the test."""
+def browser(address, width=1600, height=940, is_routed=False):
+    """A page at this address. A script's error, or a breach of the page's policy, fails the test.
+
+    Now and then no route sees the requests of a page that has a service worker. So a page has one or the other.
+    """
     with sync_playwright() as playwright:
         chromium = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=["--no-proxy-server"])
-        page = chromium.new_page(viewport={"width": width, "height": height})
+        page = chromium.new_page(viewport={"width": width, "height": height}, service_workers="block" if is_routed else "allow")
+        if not is_routed:
+            page.route = None
         page.set_default_timeout(PATIENCE_S * 1000)
         errors = []
         page.on("pageerror", lambda error: errors.append(error.stack))
