@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::LocalTime;
+use baton_model::{GatewayId, LocalTime, NodeId};
 use baton_wire::Room;
 
 use super::Elector;
@@ -12,6 +12,11 @@ impl Elector {
     /// How long our questions have lately taken to be answered, at the least.
     pub fn round_trip(&self, now: LocalTime) -> Duration {
         self.out.round_trip(now)
+    }
+
+    /// When we asked the newest question that this gateway has answered.
+    pub fn last_answered(&self, gateway: GatewayId) -> Option<LocalTime> {
+        self.out.links.link(NodeId::from(gateway)).answered()
     }
 
     /// What the network can spare. Where it loses, the point plane's repeats are worth their bytes even in a queue.

@@ -37,7 +37,7 @@ impl Pair {
         if self.writer == Some(writer) && !is_exact {
             return;
         }
-        let deadline = last_moment(cx, self.partners[writer].served_at);
+        let deadline = last_moment(cx, self.partners[writer].served_at, other);
         let has_time = now < *self.inherits_until.get_or_insert(deadline);
         // One whose floor is above our epoch may take no fence of it. The writer's heartbeats bring
         // our next election at once, so a writer is chosen all the same.
@@ -46,7 +46,7 @@ impl Pair {
         });
         let is_coming = cx.fenced(other).is_none()
             && !needs_an_election
-            && cx.heard(other).is_some_and(|it| it.age < cx.timing.max_input_age);
+            && cx.heard(other).is_some_and(|it| it.age < cx.timing.max_input_age + it.report.rest);
         let may_be_dated = least_age.is_some_and(|it| Some(it + heard.age) < clear_for)
             && !self.partners[writer].watch.has_answered_since(self.leased_at - cx.timing.retry);
         if !is_exact && has_time && (is_coming || may_be_dated) {
@@ -148,13 +148,16 @@ impl Pair {
 ///
 /// Control must resume within 2 s of when that was last `served`, which leaves a lease and a cycle even on a slow clock.
 /// After an outage the time counts from the majority's return, which was shortly before our claim.
-/// The partner gets one try however late it is. On a quiet network our fence goes several times in that.
-fn last_moment(cx: &Context<'_>, served: Option<LocalTime>) -> LocalTime {
+/// If the `partner` was ready and has heard us since, only a second failure can keep our fence from it, and the 2 s begin again.
+/// It gets one try however late it is. On a quiet network our fence goes several times in that.
+fn last_moment(cx: &Context<'_>, served: Option<LocalTime>, partner: GatewayId) -> LocalTime {
     let (now, timing) = (cx.now.local, cx.timing);
     let began = match served {
         Some(at) if now - at < timing.lease * TAKEOVER_LEASES => Some(at),
         _ => cx.claimed_at.map(|at| at - timing.lease / 2),
     };
+    let is_ready = cx.heard(partner).is_some_and(|it| it.report.ready);
+    let began = if is_ready { began.max(cx.elector.last_answered(partner)) } else { began };
     let left = began.map_or(Duration::ZERO, |at| (at + timing.lease + timing.cycle) - now);
     let least = if cx.elector.network_is_quiet(now) { timing.retry } else { timing.max_input_age };
     now + left.min(timing.max_input_age).max(least)

@@ -10,6 +10,7 @@ mod memory;
 mod paused_writers;
 mod revisions;
 mod several_faults;
+mod short_outages;
 mod successors;
 mod switches;
 
