@@ -26,6 +26,8 @@ The haste is for a spare that cannot hear the new holder. So the 2 s now count f
 We first meant to take a holder that had itself restarted for a sign of an outage. That covers only the first row. To wait half a second always would bring back [the late takeover](a-deaf-spare-makes-a-takeover-late.md).
 A partner whose every answer has been lost since the outage began still gets one try, since it looks deaf.
 
+The new draws made seed 2638 fail G10, which was the judge's mistake. A pair switched away and back, its holder was elected again, and it went on from the last command of the earlier turn, as G10 allows. The judge had looked for that switch only in the newest epoch.
+
 **What remains.** A token is presented and never drives, and the spare restarts. A token may drive one gateway alone, and only the spare could say that this one did not. It is silent for longer than control may wait.
 
 **Tests.** `stories/pairs/short_outages.rs`, `a_pair_starts_approximately_only_where_the_promises_allow_it` and `a_new_holder_waits_for_the_writer_that_takes_its_fence_just_after_the_spare`.

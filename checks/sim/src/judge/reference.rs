@@ -173,13 +173,22 @@ impl Reference {
         let Some(&own) = scans.first() else { return Duration::ZERO };
         // A pair goes on from the last step that an earlier turn was sent, as a restarted gateway does.
         scans.retain(|scan| !self.stood_down.iter().any(|&end| scan.precedes(end)));
-        let earlier = self.turns.range(StateId { cycle: 0, ..id }..id).rev();
-        let mut earlier = earlier.filter(|it| Some(it.1) < self.turns.get(&id));
-        if let Some(last) = earlier.next().map(|it| self.steps[it.0].0.step.sample.taken) {
+        if let Some(last) = self.last_before_a_switch(id) {
+            let last = self.steps[&last].0.step.sample.taken;
             scans.retain(|&scan| scan.boot() != last.boot() || last.precedes(scan));
         }
         let in_this_turn = scans.iter().take_while(|scan| scan.boot() == own.boot());
         in_this_turn.filter_map(|&scan| own.since(scan)).max().unwrap_or_default()
+    }
+
+    /// The last step that was sent before the newest switch up to this one. Its holder may have been elected again since.
+    fn last_before_a_switch(&self, id: StateId) -> Option<StateId> {
+        let newest_first = self.turns.range(..=id).rev();
+        let mut neighbours = newest_first.clone().zip(newest_first.skip(1));
+        let switch = neighbours.find(|((later, its_turn), (earlier, turn))| {
+            later.epoch == earlier.epoch && turn < its_turn
+        });
+        switch.map(|(_, (&earlier, _))| earlier)
     }
 
     /// Whether any of those found this actuator's device in reach.
