@@ -268,6 +268,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [An outside check of the redesigns](decisions/an-outside-check-of-the-redesigns.md): no regression in the promises or the earlier stories, and one old fault.
 - [A second reading of overrides](decisions/a-second-reading-of-overrides.md): which tests and promises were weakened, and which known issues may become limits.
 - [An outside check of overrides](decisions/an-outside-check-of-overrides.md): 48 finds in four parts, and the record of promises without witnesses. *Current.*
+- [An outside check of the speed work](decisions/an-outside-check-of-the-speed-work.md): no new wrong answer, the tests that were replaced, and three known issues that are no limits. *Current.*
 
 ## Baselines
 

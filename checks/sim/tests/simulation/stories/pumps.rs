@@ -576,6 +576,25 @@ fn a_dose_is_unknown_if_every_copy_restarts_while_its_gateway_is_frozen() {
     assert_eq!(story.doses_and_outcome(1), (1, Some(Outcome::Unknown)));
 }
 
+/// The standbys are out of the gateway's reach for only the dose's first 10 ms.
+#[test]
+fn a_dose_is_done_though_its_holder_dies_and_its_first_question_is_lost() {
+    let mut story = Story::of(3, Fence);
+    story.dose_at(B, 1);
+    story.part(&[G1], &[B, C]);
+    assert_eq!(story.until(Path::ActionRun), G1);
+    story.kill(&[A]);
+    story.wait(10);
+    story.reconnect();
+    story.wait(5_000);
+    let (runs, outcome) = story.doses_and_outcome(1);
+    assert_eq!(runs, 1);
+    story.end();
+    baton_known::still_fails("a-sound-dose-ends-unknown", "it is Some(Unknown)", || {
+        assert!(outcome == Some(Outcome::Done), "it is {outcome:?}");
+    });
+}
+
 #[test]
 fn a_dose_is_done_if_different_copies_vouch_for_its_beginning_and_its_end() {
     let mut story = Story::of(3, Fence);
