@@ -133,6 +133,10 @@ impl BatchBlock {
         };
         match self.judge_run(scan, &phase, &inputs) {
             Ok((position, inputs)) => {
+                if let Some(warning) = self.warn_of_leftovers(scan, &self.phases[position]) {
+                    let why = format!("{warning}, and run {phase} again");
+                    return self.hold(scan, HoldCause::Failed, &why);
+                }
                 self.restart(scan, Order::Run, Some(turn));
                 let step = self.course.next_step_by_hand(scan, &phase);
                 self.begin_step(scan, step, &self.phases[position], inputs);

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_model::{BatchState, BatchUnit, HoldCause, Line, Phase};
+use baton_model::{BatchState, BatchUnit, Line, Phase};
 
 use super::phase::PhaseBlock;
 use super::{BatchBlock, Entry};
@@ -154,9 +154,13 @@ impl BatchBlock {
         self.note_release(scan, line, None);
     }
 
-    /// Holds the batch once, if a phase would take a vessel that another has abandoned since this one was started.
-    /// Returns whether it has.
-    pub(super) fn hold_for_leftovers(&self, scan: &mut Scan<'_>, phase: &PhaseBlock) -> bool {
+    /// The warning, if a phase would take a vessel that another batch has abandoned since this one was started.
+    /// Each is given once, so hold the batch with it.
+    pub(super) fn warn_of_leftovers(
+        &self,
+        scan: &mut Scan<'_>,
+        phase: &PhaseBlock,
+    ) -> Option<String> {
         for vessel in phase.vessels.iter().map(|&position| &self.vessels[position]) {
             let is_left = |theirs: &Vessel| {
                 theirs.name == vessel.name
@@ -167,15 +171,22 @@ impl BatchBlock {
                 && let Some(other) = others.find(|other| other.vessels.iter().any(is_left))
             {
                 let (name, unit) = (&vessel.name, &other.unit);
-                let why = format!(
-                    "a batch of {unit} has ended early in {name}, or was corrected: check what it has left there, and resume"
-                );
                 scan.set(vessel.chosen_at, scan.now.saturating_add(1));
-                self.hold(scan, HoldCause::Failed, &why);
-                return true;
+                return Some(format!(
+                    "a batch of {unit} has ended early in {name}, or was corrected: check what it has left there"
+                ));
             }
         }
-        false
+        None
+    }
+
+    /// A recall begins the batch anew, which would pass for a person's choice to have it go to each vessel.
+    pub(super) fn keeping_choices(&self, scan: &mut Scan<'_>, recall: impl FnOnce(&mut Scan<'_>)) {
+        let times = Vec::from_iter(self.vessels.iter().map(|vessel| scan.get(vessel.chosen_at)));
+        recall(scan);
+        for (vessel, time) in self.vessels.iter().zip(times) {
+            scan.set(vessel.chosen_at, time);
+        }
     }
 
     /// At this line of the record it has given back the unit of this name, or all.

@@ -1,6 +1,7 @@
 //! One recipe spans several units, each of which has one batch at a time.
 
 use baton_control::batch::Correction;
+use baton_known::still_fails;
 use baton_model::BatchState::*;
 use baton_model::Keeping;
 
@@ -358,4 +359,68 @@ fn a_batch_is_held_before_a_vessel_that_another_has_left_after_a_skip() {
     assert_eq!((seconds_on(&mut rig, "T-FEED", 5), state_of(&rig, "T-BATCH")), (0.0, Held));
     resume_in(&mut rig, "T");
     assert_eq!((seconds_on(&mut rig, "T-FEED", 5), state_of(&rig, "T-BATCH")), (2.0, Complete));
+}
+
+/// B is held short of T, in which A has been stopped since B was started.
+fn held_before_leftovers() -> Rig {
+    let mut rig = starting(&["A"]);
+    run_until(&mut rig, "A-R-THIN", Running);
+    give(&mut rig, "B-R.START", 1.0, 3.0);
+    give(&mut rig, "B-BATCH.HOLD", 1.0, 1.0);
+    give(&mut rig, "A-BATCH.STOP", 1.0, 1.0);
+    rig
+}
+
+fn was_warned_of_t(rig: &Rig) -> bool {
+    let warns = |entry: &Entry| matches!(entry, Entry::Cause { why, .. } if why.contains("A has ended early in T"));
+    record_of(rig, "B").iter().any(|(_, entry)| warns(entry))
+}
+
+#[test]
+fn a_phase_is_run_by_hand_onto_another_batchs_leftovers_only_after_a_warning() {
+    let mut rig = held_before_leftovers();
+    for seconds in [0.0, 2.0] {
+        let inputs = vec![("Span".into(), 2.0)];
+        rig.ask_for("B", Correction::Run { phase: "T.FILL".into(), inputs });
+        rig.run(0.5);
+        rig.order_the_run("B");
+        assert_eq!((seconds_on(&mut rig, "T-FEED", 5), state_of(&rig, "B-BATCH")), (seconds, Held));
+        assert!(was_warned_of_t(&rig));
+    }
+}
+
+#[test]
+fn the_hold_for_leftovers_outlasts_a_revision_that_is_rolled_back() {
+    let mut rig = held_before_leftovers();
+    let renamed = [
+        (
+            "phases = [{ name = \"FILL\", file = \"k.st\" }]\nrecipes",
+            "phases = [{ name = 'POUR', program = 'Fill', file = 'k.st' }]\nrecipes",
+        ),
+        ("{ name = \"FILL\", with = { Span = \"T#1s\" } }, ", ""),
+        ("\"LAST\", phase = \"FILL\"", "'LAST', phase = 'POUR'"),
+    ];
+    for edits in [&renamed[..], &[]] {
+        rig.revise(try_plant(edits).unwrap());
+        rig.run(1.0);
+    }
+    resume_in(&mut rig, "B");
+    assert_eq!((seconds_on(&mut rig, "T-FEED", 5), was_warned_of_t(&rig)), (0.0, true));
+    resume_in(&mut rig, "B");
+    assert_eq!(seconds_on(&mut rig, "T-FEED", 5), 3.0);
+}
+
+#[test]
+fn the_hold_for_leftovers_outlasts_a_blackout_in_the_other_units_next_batch() {
+    let mut rig = held_before_leftovers();
+    // It is given up before it has taken anything.
+    rig.set_together(&[("A-R.START", 2.0), ("A-BATCH.ABORT", 2.0)], 0.0);
+    rig.run(2.0);
+    assert_eq!((rig.get("A-BATCH.NUMBER"), state_of(&rig, "A-BATCH")), (2.0, Aborted));
+    rig.restart();
+    rig.run(2.0);
+    resume_in(&mut rig, "B");
+    still_fails("a-blackout-forgets-leftovers", "B doses onto what A has left", || {
+        assert!(seconds_on(&mut rig, "T-FEED", 5) == 0.0, "B doses onto what A has left");
+    });
 }
