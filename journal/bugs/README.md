@@ -466,6 +466,7 @@ Those that are still open are under [Known issues](../../docs/known-issues.md).
 - [A takeover stops a pump just started](a-takeover-stops-a-pump-just-started.md)
 - [A hold resets a phase's own count](a-hold-resets-a-phases-own-count.md)
 - [A blackout forgets leftovers](a-blackout-forgets-leftovers.md)
+- [A backup lacks a damaged batch](a-backup-lacks-a-damaged-batch.md)
 - [Two answers lengthen a later feed](two-answers-lengthen-a-later-feed.md)
 - [Feeds on one timer end together](feeds-on-one-timer-end-together.md)
 - [A batch runs on without its motor](a-batch-runs-on-without-its-motor.md)

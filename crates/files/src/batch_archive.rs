@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard};
 
 use baton_api::{BatchRecord, KeptBatch};
@@ -51,6 +52,9 @@ pub struct BatchArchive {
     index: Mutex<Option<BTreeMap<BatchId, Edition>>>,
     /// Held by whoever changes the directory, or reads all of it.
     writing: Mutex<()>,
+    /// How often it has found a file gone or damaged, and how often it had when it was last level with the others.
+    losses: AtomicU64,
+    losses_made_good: AtomicU64,
 }
 
 impl BatchId {
@@ -103,7 +107,8 @@ pub fn unpack(id: &BatchId, packed: &[u8]) -> Option<BatchRecord> {
 impl BatchArchive {
     /// The one beside a copy's other records. This touches no disk.
     pub fn within(changes: &Path) -> Self {
-        Self { dir: changes.join("batches"), index: Mutex::default(), writing: Mutex::default() }
+        let (index, writing, losses, losses_made_good) = Default::default();
+        Self { dir: changes.join("batches"), index, writing, losses, losses_made_good }
     }
 
     /// Leaves the batches of a backup in a new copy's data directory, which is all that goes with it to any host.
@@ -146,13 +151,32 @@ impl BatchArchive {
                 }
             }
         }
-        *lock(&self.index) = Some(index);
+        let mut present = lock(&self.index);
+        if present.iter().flatten().any(|(id, edition)| index.get(id) < Some(edition)) {
+            self.losses.fetch_add(1, SeqCst);
+        }
+        *present = Some(index);
         Ok(())
     }
 
     /// Whether that has been done.
     pub fn is_open(&self) -> bool {
         lock(&self.index).is_some()
+    }
+
+    /// How often it has found a file gone or damaged.
+    pub fn losses(&self) -> u64 {
+        self.losses.load(SeqCst)
+    }
+
+    /// It has had all that the other copies have, since so many losses.
+    pub fn note_level(&self, losses: u64) {
+        self.losses_made_good.store(losses, SeqCst);
+    }
+
+    /// Whether it has lost a file since then.
+    pub fn is_in_doubt(&self) -> bool {
+        self.losses_made_good.load(SeqCst) != self.losses()
     }
 
     /// Whether it has no file of this batch, or only a poorer one.
@@ -235,6 +259,7 @@ impl BatchArchive {
             // A better one may just have replaced it.
             let mut index = lock(&self.index);
             if let Some(index) = index.as_mut().filter(|index| index.get(id) == Some(&edition)) {
+                self.losses.fetch_add(1, SeqCst);
                 index.remove(id);
             }
         }

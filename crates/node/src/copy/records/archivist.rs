@@ -45,7 +45,6 @@ struct Desk {
     tray: Tray,
     searches: VecDeque<Search>,
     of_batches: Vec<(CopyId, BatchParcel)>,
-    may_lack_a_batch: bool,
     /// Until when the disk counts as failing, since it has refused a batch.
     fails_until: Option<Instant>,
     heard: Copies,
@@ -125,7 +124,7 @@ impl Archivist {
 
     /// Says that a batch's file has been found missing or damaged.
     pub fn doubt_batches(&self) {
-        self.leave(|desk| desk.may_lack_a_batch = true);
+        self.thread.unpark();
     }
 
     /// Says that the disk has just refused one.
@@ -220,9 +219,6 @@ fn take_turn(
         desk.fails_from.get_or_insert(Instant::now() + HUNG_AFTER);
         let Desk { heard, company, is_closing, .. } = *desk;
         let tray = mem::take(&mut desk.tray);
-        if mem::take(&mut desk.may_lack_a_batch) {
-            batches.doubt(Instant::now());
-        }
         (
             Tray { heard, company, is_closing, ..tray },
             desk.searches.pop_front(),

@@ -31,6 +31,8 @@ pub struct BatchExchange {
     /// The copy's data directory, until it is known to have no batches from a backup.
     data: Option<PathBuf>,
     peers: BTreeMap<CopyId, Peer>,
+    /// The archive's losses when those began to be asked.
+    losses: u64,
     look_at: Instant,
     /// The file that was last read to see that it is sound.
     looked_at: Option<BatchId>,
@@ -58,6 +60,7 @@ impl BatchExchange {
             archive,
             data: Some(data),
             peers: BTreeMap::new(),
+            losses: 0,
             look_at: now,
             looked_at: None,
             retry_at: None,
@@ -86,6 +89,10 @@ impl BatchExchange {
                 Err(error) => self.note(now, Err(error)),
             }
         }
+        let losses = self.archive.losses();
+        if std::mem::replace(&mut self.losses, losses) != losses {
+            self.peers.clear();
+        }
         // One that comes back may have batches that the log no longer has.
         for (_, peer) in self.peers.iter_mut().filter(|(copy, _)| !heard.contains(**copy)) {
             peer.ask_next(now);
@@ -94,14 +101,10 @@ impl BatchExchange {
             let peer = self.peers.entry(copy).or_insert_with(|| Peer::new(now));
             outgoing.extend(peer.poll(now, &self.archive).map(|question| (copy, question)));
         }
-        outgoing
-    }
-
-    /// We may have lost a file.
-    pub fn doubt(&mut self, now: Instant) {
-        for peer in self.peers.values_mut() {
-            peer.ask_at = peer.ask_at.min(now);
+        if heard.within(self.known(now)) == heard {
+            self.archive.note_level(losses);
         }
+        outgoing
     }
 
     pub fn deadline(&self, heard: Copies) -> Instant {
@@ -311,6 +314,44 @@ mod tests {
             }
             let files = fs::read_dir(dirs[2].path().join("batches")).unwrap();
             assert_eq!(files.count(), records.len());
+        }
+    }
+
+    #[test]
+    fn a_copy_that_loses_a_file_is_in_doubt_until_it_has_fetched_that_at_once() {
+        for (is_removed, is_read_by_a_client) in [(false, false), (true, false), (false, true)] {
+            let (mut now, record) = (Instant::now(), record(1, &mut Rng::with_seed(0)));
+            let (id, edition) = (BatchId::of(&record), Edition { last_line: 9, is_final: true });
+            let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let archives = dirs.each_ref().map(|dir| Arc::new(BatchArchive::within(dir.path())));
+            for archive in &archives {
+                archive.add(&id, edition, &pack(&record)).unwrap();
+            }
+            let [mut ours, mut theirs] =
+                archives.clone().map(|it| BatchExchange::new(it, dirs[0].path().into(), now));
+            let mut answers = Vec::new();
+            let mut converse = |now| {
+                for _ in 0..10 {
+                    let heard = [CopyId(1)].into_iter().collect();
+                    let questions = ours.take_turn(now, std::mem::take(&mut answers), heard);
+                    assert!(archives[0].is_in_doubt() || !archives[0].lacks(&id, edition));
+                    // The other copy has no questions, so each parcel keeps the id of the one that answers.
+                    answers = theirs.take_turn(now, questions, Copies::default());
+                }
+            };
+            converse(now);
+            now += COMPARE_EVERY;
+            converse(now);
+            let path = dirs[0].path().join("batches").join(id.name(edition) + ".json.gz");
+            if is_removed { fs::remove_file(&path) } else { fs::write(&path, "damaged") }.unwrap();
+            if is_read_by_a_client {
+                assert!(archives[0].read(&id).is_err() && archives[0].is_in_doubt());
+            } else {
+                now += COMPARE_EVERY;
+            }
+            converse(now);
+            assert_eq!(fs::read(&path).unwrap(), pack(&record));
+            assert!(!archives[0].is_in_doubt());
         }
     }
 }

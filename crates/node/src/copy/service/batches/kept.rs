@@ -216,7 +216,10 @@ impl Service {
 
     pub(super) fn may_lack_batches(&self) -> bool {
         let archivist = &self.lock().records.archivist;
-        !archivist.batches.is_open() || archivist.is_fetching() || archivist.is_failing()
+        !archivist.batches.is_open()
+            || archivist.batches.is_in_doubt()
+            || archivist.is_fetching()
+            || archivist.is_failing()
     }
 
     /// Whether a unit's numbers have come so far.
