@@ -75,6 +75,8 @@ pub struct Setup {
     /// Whether each has a partner. Those come after them all. Copy `a` is then the home, `b` shares a machine with
     /// the gateways, and `c` with their partners.
     pub is_paired: bool,
+    /// Whether gateways that have no partners are spread over the first three copies' machines.
+    pub shares_machines: bool,
     /// Whether the copies' hosts say that they are busy, so that writes may be gathered.
     pub is_busy: bool,
     /// Whether every node is on a second network too.
@@ -131,6 +133,7 @@ impl Default for Setup {
             copies: 3,
             gateways: 2,
             is_paired: false,
+            shares_machines: false,
             is_busy: false,
             has_two_networks: false,
             takeover: Takeover::Fence,
@@ -285,6 +288,10 @@ impl Setup {
     pub(crate) fn finish(&self, mut line: Line) -> Line {
         if self.is_paired {
             pair_up(&mut line);
+        } else if self.shares_machines {
+            for (gateway, host) in line.gateways.iter_mut().zip([1, 2, 3].iter().cycle()) {
+                gateway.host = format!("127.0.0.{host}");
+            }
         }
         if let Some(deadline) = self.saved_action_deadline {
             line.timing.action_deadline = deadline;

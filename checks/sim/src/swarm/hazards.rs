@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use baton_audit::Time;
-use baton_model::{CopyId, GatewayId};
+use baton_model::{CopyId, GatewayId, Takeover};
 
 use super::dice::Dice;
 use super::healthy_rate;
@@ -20,6 +20,9 @@ pub(crate) const NOISE_PERCENT: f32 = 0.25;
 
 /// The storm of a line with dead copies begins so much later.
 const LONG_ABSENCE: Duration = ms(34_000);
+
+/// A line has come to rest by then.
+const CALM: Duration = ms(6_000);
 
 /// What operators write to a tank that has logic.
 const ORDERS: &[&[(&str, f64)]] = &[
@@ -97,6 +100,8 @@ pub enum Hazard {
     Edits,
     /// The hosts are busy, and clients write so often that their writes are gathered.
     BusyHosts,
+    /// Gateways share the copies' machines, and whole machines fail. The storm finds a calm line, with a short lease.
+    SharedMachines,
     /// The seed draws any of [`Self::MIXED`], most of them in one seed of three.
     Mixed,
 }
@@ -139,6 +144,7 @@ impl Hazard {
         Self::Mixed,
         Self::Edits,
         Self::BusyHosts,
+        Self::SharedMachines,
     ];
 
     /// What a search has unless it is told otherwise.
@@ -199,7 +205,8 @@ impl Hazards {
         drawn.extend(Hazard::FURTHER.iter().filter(|&&it| it != Hazard::Mixed));
         drawn.retain(|hazard| enabled.contains(hazard) || mixed.contains(hazard));
         let mut agenda = Agenda::new();
-        let begins = Time(0) + LONG_ABSENCE * u32::from(drawn.contains(&Hazard::DeadCopies));
+        let absence = LONG_ABSENCE * u32::from(drawn.contains(&Hazard::DeadCopies));
+        let begins = Time(0) + absence + CALM * u32::from(drawn.contains(&Hazard::SharedMachines));
         for &hazard in drawn.iter().filter(|&&hazard| {
             !matches!(
                 hazard,
@@ -230,6 +237,10 @@ impl Hazards {
         if self.drawn.contains(&Hazard::Members) {
             (setup.first_copies, setup.copies, setup.is_revised) =
                 (Some(setup.copies), baton_model::Roster::MOST_COPIES as u8, true);
+        }
+        if self.drawn.contains(&Hazard::SharedMachines) {
+            (setup.shares_machines, setup.takeover) = (true, Takeover::Fence);
+            setup.gateways = setup.gateways.max(2);
         }
         setup.is_paired = self.drawn.contains(&Hazard::Pairs);
         if setup.is_paired {
@@ -275,6 +286,13 @@ impl Hazards {
         if stay_dead { lost } else { Vec::new() }
     }
 
+    /// Comes next.
+    pub fn let_it_rest(&self, world: &mut World) {
+        if self.drawn.contains(&Hazard::SharedMachines) {
+            world.run_for(CALM);
+        }
+    }
+
     pub fn next_time(&self) -> Time {
         self.agenda.next_time()
     }
@@ -294,6 +312,7 @@ impl Hazards {
                         Hazard::Logic => self.give_order(world, ORDERS),
                         Hazard::Programs => self.give_order(world, PROGRAM_ORDERS),
                         Hazard::Pairs => self.strike_a_pair(world),
+                        Hazard::SharedMachines => self.strike_a_machine(world),
                         Hazard::Forces => self.force(world),
                         Hazard::Revisions | Hazard::Edits => self.apply(world),
                         Hazard::Members => self.change_members(world),
@@ -372,6 +391,28 @@ impl Hazards {
                 .ask_to_yield(self.dice.pick(&Vec::from_iter(line.roster().copy_ids())), gateway),
         }
         self.dice.up_to(ms(3_000))
+    }
+
+    fn strike_a_machine(&mut self, world: &mut World) -> Duration {
+        let line = world.line.clone();
+        let gateway = self.dice.pick(&Vec::from_iter(line.roster().gateway_ids()));
+        let (machine, others): (Vec<_>, Vec<_>) =
+            line.roster().node_ids().partition(|&it| line.host_of(it) == line.host_of(gateway));
+        let cut = |from: &[_], to: &[_]| {
+            Fault::Cut(Links { from: from.into(), to: to.into(), only: None })
+        };
+        let faults = match self.dice.between(0, 4) {
+            0 => Vec::from_iter(machine.iter().map(|&node| Fault::PowerCut(node))),
+            1 => Vec::from_iter(machine.iter().map(|&node| Fault::Stall(node, None))),
+            2 => vec![cut(&machine, &others)],
+            3 => vec![cut(&others, &machine)],
+            _ => vec![cut(&machine, &others), cut(&others, &machine)],
+        };
+        let span = self.dice.any_scale(ms(5_000));
+        for fault in faults {
+            self.inject(world, fault, span);
+        }
+        span + self.dice.up_to(CALM)
     }
 
     fn delay_write(&mut self, world: &mut World) -> Duration {

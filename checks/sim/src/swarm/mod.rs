@@ -37,6 +37,7 @@ pub fn run(seed: u64, hazards: &[Hazard], detail: Detail) -> Verdict {
     let mut world = World::new(Setup { scrutinises, ..setup }, dice.seed(), detail);
     let ending = catch_unwind(AssertUnwindSafe(|| {
         let dead = hazards.lose_copies(&mut world);
+        hazards.let_it_rest(&mut world);
         let mut nemesis = Nemesis::new(&mut world, dice.fork());
         storm(&mut world, &mut nemesis, &mut hazards, &mut dice);
         recovery::require_without(&mut world, &dead)?;

@@ -41,6 +41,11 @@ fn storms_pass_where_busy_hosts_gather_the_writes() {
     run_all(0..60, &[Hazard::BusyHosts, Hazard::Logic, Hazard::NamedNetworks, Hazard::Mixed]);
 }
 
+#[test]
+fn short_leases_keep_every_promise_through_any_storm() {
+    run_all(0..100, &[Hazard::SharedMachines, Hazard::Logic, Hazard::NamedNetworks]);
+}
+
 const EDITING: &[Hazard] = &[Hazard::Edits, Hazard::Logic, Hazard::Programs];
 
 #[test]
