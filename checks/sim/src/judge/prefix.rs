@@ -24,6 +24,8 @@ pub(super) struct Prefix {
     clients_entries: BTreeSet<(PointId, LogPosition)>,
     /// The overrides that the log has saved, and where.
     saved_overrides: BTreeMap<(PointId, OverrideId), LogPosition>,
+    /// The same, with those that a survivor runs on before they are committed.
+    logged_overrides: BTreeMap<(PointId, OverrideId), LogPosition>,
     /// The values that clients have asked for.
     asked: BTreeSet<(PointId, u64)>,
     /// The values that may be in use out of their turn: a survivor's entries in doubt, and saved halts that go ahead.
@@ -39,6 +41,7 @@ impl Prefix {
             log: BTreeMap::new(),
             clients_entries: BTreeSet::new(),
             saved_overrides: BTreeMap::new(),
+            logged_overrides: BTreeMap::new(),
             asked: BTreeSet::new(),
             excused: BTreeSet::new(),
             initial: BTreeMap::new(),
@@ -59,6 +62,13 @@ impl Prefix {
     }
 
     pub fn told(&mut self, notice: &Notice) {
+        if let Notice::Settings(writes) | Notice::Alone(writes) = notice {
+            for &(point, it) in &writes.settings {
+                if it.origin != OverrideId::default() {
+                    self.logged_overrides.insert((point, it.origin), it.position);
+                }
+            }
+        }
         match notice {
             Notice::Settings(writes) => {
                 for &(point, it) in &writes.settings {
@@ -90,7 +100,10 @@ impl Prefix {
             .clients_entries
             .range((point, LogPosition::default())..=(point, through))
             .next_back();
-        let is_opposed = last_entry.is_some_and(|&(_, position)| position > it.base);
+        // An entry that an earlier override has replaced in the log is over. Of two overrides the later counts.
+        let earlier = self.logged_overrides.range((point, OverrideId::default())..(point, it.id));
+        let replaced_at = earlier.map(|(_, &at)| at).filter(|&at| at <= through).max();
+        let is_opposed = last_entry.is_some_and(|&(_, at)| at > it.base && Some(at) > replaced_at);
         let is_saved = self.saved_overrides.get(&(point, it.id)).is_some_and(|&at| at <= through);
         self.asked.contains(&(point, it.value.to_bits()))
             && !is_saved

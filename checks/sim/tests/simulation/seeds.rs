@@ -204,6 +204,12 @@ fn the_storms_that_a_search_with_edits_found_pass() {
     run_all(found.into_iter().map(|it| 31_000_000 + it).chain([1_662]), &Hazard::usual());
 }
 
+/// The judge once held it to a client's entry that the first survivor's table had replaced.
+#[test]
+fn a_second_survivors_write_replaces_the_firsts() {
+    run_all([77_002_032].into_iter(), &Hazard::usual());
+}
+
 #[test]
 fn a_holder_whose_threads_are_slow_to_pass_on_a_revision_is_replaced_in_time() {
     run_all([31_004_980].into_iter(), &Hazard::usual());
