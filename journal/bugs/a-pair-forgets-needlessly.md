@@ -27,6 +27,7 @@ We first meant to take a holder that had itself restarted for a sign of an outag
 A partner whose every answer has been lost since the outage began still gets one try, since it looks deaf.
 
 The new draws made seed 2638 fail G10, which was the judge's mistake. A pair switched away and back, its holder was elected again, and it went on from the last command of the earlier turn, as G10 allows. The judge had looked for that switch only in the newest epoch.
+That run also showed a real fault. A switch forgets the newest scan, so the returning writer's straggler was stepped after a later one. Had that step been obeyed, the readings would have gone back, and control's clock would have counted a cycle twice. Such a scan is now passed over, and the judge looks for it in every step. No step is then sent in the last turn, so the judge learns of switches from heartbeats too.
 
 **What remains.** A token is presented and never drives, and the spare restarts. A token may drive one gateway alone, and only the spare could say that this one did not. It is silent for longer than control may wait.
 

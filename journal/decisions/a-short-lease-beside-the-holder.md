@@ -19,6 +19,8 @@ The model `drift` already lets a stamp be signed at any age. It now has that cas
 
 270 ms is two cycles and 70 ms: a lease is asked for just after one scan, comes with the next command, and must last until the one after that has come.
 
+No storm had a short lease at first, since only paired lines shared a machine. The hazard `SharedMachines` now gives them one, and 1,800 seeds with it broke no promise.
+
 ## What else had to be quick
 
 - The copies kept a silent gateway in reach for 500 ms, and believed the dead holder's word that it served it for 750. One that has asked for a short lease is now given up at its first missed report.

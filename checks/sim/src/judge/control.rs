@@ -136,6 +136,10 @@ impl Judge {
         self.control.accepted[self.line.section_of(gateway).index()]
     }
 
+    pub fn turn_announced(&mut self, gateway: GatewayId, turn: baton_lease::Turn) {
+        self.control.references[self.line.section_of(gateway).index()].announced(turn);
+    }
+
     /// The gateway has the last word, but a holder must also stop by itself, on its own clock.
     pub fn command_issued(&mut self, t: Time, (boot, now): (BootId, Now), command: &Command) {
         let lease = &command.proof.certificate.body;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use baton_audit::Time;
 use baton_control::{Carry, Sample, Section, State};
+use baton_lease::Turn;
 use baton_line::{StateId, Trace};
 use baton_model::{GatewayId, Line, NodeId, PointId, PointKind, Renumbering, Stamp};
 
@@ -35,6 +36,8 @@ pub(super) struct Reference {
     stood_down: Vec<Stamp>,
     /// The last turn in which each of a pair's steps was sent. A gateway may never hear of a turn of its own.
     turns: BTreeMap<StateId, u32>,
+    /// The last of those before each switch. Its holder may be elected again before it sends another.
+    switched_after: BTreeSet<StateId>,
     /// Every step that a holder took, and the state that follows from it.
     steps: BTreeMap<StateId, (Trace, State)>,
     /// What the gateway has read lately, and when.
@@ -54,6 +57,7 @@ impl Reference {
             has_forgotten: false,
             stood_down: Vec::new(),
             turns: BTreeMap::new(),
+            switched_after: BTreeSet::new(),
             steps: BTreeMap::new(),
             scans: VecDeque::new(),
         }
@@ -124,7 +128,18 @@ impl Reference {
     /// The step from that scan may be another section's.
     pub fn sent_in(&mut self, turn: u32, id: StateId, scan: Stamp) {
         if self.steps.get(&id).is_some_and(|it| it.0.step.sample.taken == scan) {
+            self.announced(Turn { epoch: id.epoch, number: turn });
             self.turns.insert(id, turn);
+        }
+    }
+
+    /// A holder has named this turn to a gateway of the pair.
+    pub fn announced(&mut self, Turn { epoch, number }: Turn) {
+        let sent = StateId { epoch, cycle: 0 }..=StateId { epoch, cycle: u64::MAX };
+        if let Some((&last, &turn)) = self.turns.range(sent).next_back()
+            && turn < number
+        {
+            self.switched_after.insert(last);
         }
     }
 
@@ -142,7 +157,10 @@ impl Reference {
         let unknown = || format!("G9: {id:?} comes from a state that nobody made");
         let parent = trace.parent.map(|id| self.steps.get(&id).ok_or_else(unknown)).transpose()?;
         let state = self.step(parent.map(|(trace, state)| (trace.revision.number, state)), &trace);
+        let goes_back =
+            parent.is_some_and(|(it, _)| trace.step.sample.taken.precedes(it.step.sample.taken));
         match self.steps.insert(id, (trace, state)) {
+            None if goes_back => Err(format!("G9: {id:?} has an older scan than its parent")),
             Some(_) => Err(format!("G9: two states are named {id:?}")),
             None => Ok(&self.steps[&id].1),
         }
@@ -173,22 +191,12 @@ impl Reference {
         let Some(&own) = scans.first() else { return Duration::ZERO };
         // A pair goes on from the last step that an earlier turn was sent, as a restarted gateway does.
         scans.retain(|scan| !self.stood_down.iter().any(|&end| scan.precedes(end)));
-        if let Some(last) = self.last_before_a_switch(id) {
-            let last = self.steps[&last].0.step.sample.taken;
+        if let Some(last) = self.switched_after.range(..id).next_back() {
+            let last = self.steps[last].0.step.sample.taken;
             scans.retain(|&scan| scan.boot() != last.boot() || last.precedes(scan));
         }
         let in_this_turn = scans.iter().take_while(|scan| scan.boot() == own.boot());
         in_this_turn.filter_map(|&scan| own.since(scan)).max().unwrap_or_default()
-    }
-
-    /// The last step that was sent before the newest switch up to this one. Its holder may have been elected again since.
-    fn last_before_a_switch(&self, id: StateId) -> Option<StateId> {
-        let newest_first = self.turns.range(..=id).rev();
-        let mut neighbours = newest_first.clone().zip(newest_first.skip(1));
-        let switch = neighbours.find(|((later, its_turn), (earlier, turn))| {
-            later.epoch == earlier.epoch && turn < its_turn
-        });
-        switch.map(|(_, (&earlier, _))| earlier)
     }
 
     /// Whether any of those found this actuator's device in reach.

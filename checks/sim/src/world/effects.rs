@@ -30,6 +30,11 @@ impl World {
             if let Output::Driver(DriverEffect::Trace(trace)) = output {
                 self.judge.stepped(self.now, (**trace).clone());
             }
+            if let Output::Driver(DriverEffect::Send(NodeId::Gateway(to), message)) = output
+                && let Message::Heartbeat(heartbeat) = message
+            {
+                self.judge.turn_announced(*to, heartbeat.turn);
+            }
             if let Output::Driver(DriverEffect::Send(_, message)) = output
                 && let Message::Command(command) = message
             {

@@ -415,7 +415,11 @@ impl Task {
     pub fn is_due(&self, now: LocalTime, epoch: Epoch, timing: &Timing) -> bool {
         let Some((scan, came)) = &self.scan else { return false };
         let last = self.last_in(epoch).filter(|last| last.scan == scan.sample.taken);
+        // A writer that has been relieved and called again may have a straggler from its last turn.
+        let is_overtaken =
+            self.parent().is_some_and(|it| scan.sample.taken.precedes(self.section.scanned(it)));
         scan.report.quote.fence == epoch
+            && !is_overtaken
             && now - *came <= timing.max_input_age
             && last.map_or(scan.awaits_command, |last| last.computed.is_none())
     }
