@@ -282,6 +282,7 @@ The baseline, against which later figures are compared, is commit `c32ab63`. Thr
 A second baseline is commit `2895020`, the first whose gaps count only computed commands and whose load has a recipe.
 On 60 lines and a healthy network its gap has a median of 200 ms and a p99 of 201 to 208, at 5.6 to 7.8 cores and 1,109 to 1,118 MiB.
 Gaps in entries from before it are [too short](decisions/commands-that-computed-nothing.md).
-- [Where the time goes](decisions/where-the-time-goes.md): sixty paired lines take 14.7 cores, six times the limit, and cores give way first, so each node must do less. *Current.*
+- [Where the time goes](decisions/where-the-time-goes.md): sixty paired lines take 14.7 cores, six times the limit, and cores give way first, so each node must do less. *Partly replaced by [the second table](decisions/where-the-time-goes-now.md).*
+- [Where the time goes now](decisions/where-the-time-goes-now.md): sixty paired lines take 8.0 cores for 14.3, and a write 60 ms for 3.7. Two 4-core machines still have no room for the third's loss. *Current.*
 - [Leaving a silent copy](decisions/leaving-a-silent-copy.md): a client probes a late copy, and repeats its write elsewhere only if that one is silent and another is not. *Current.*
 - [What a revision costs](decisions/what-a-revision-costs.md): copies prepare a revision before it is logged, and a text is parsed once. Memory misses its aim. *Current.*
