@@ -1,7 +1,7 @@
 # Journal
 
 `decisions/` has one entry for each key decision: the problem, the options with their numbers, the choice and the wrong guesses.
-`bugs/` has a short one for each bug, and an index of its own: [Bugs, by symptom](bugs/README.md).
+`bugs/` has a short one for each bug, and an index of its own: [Bugs, by part and symptom](bugs/README.md).
 
 ## Read these ten first
 
@@ -33,6 +33,8 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [The gaps that were left](decisions/the-gaps-that-were-left.md): four changes that take 25 to 35 ms off the median gap on lossy networks and in pairs are kept in the history, and not shipped. *Current.*
 - [A takeover before the scan](decisions/a-takeover-before-the-scan.md): one gateway asks after the holder between scans, and loss is repaired within milliseconds without making the line more patient. *Partly replaced by [one watch](decisions/one-watch.md): the timeouts.*
 - [One watch, and a line at rest](decisions/one-watch.md): one rule notices a dead holder on any network and any host, and a line on which all is well sends half as many periodic messages. *Current.*
+- [A second path for a late scan](decisions/a-second-path.md): real lines fill the congested network's queue themselves. A detour by a standby took lost cycles from 9% to 5%, but three stories fail. A standby that skips its probes broke G4. *Built and not kept.*
+- [A wait for a core is neither a death nor a loss](decisions/a-wait-for-a-core.md): pairs took a late holder for a lossy network, a dead gateway cost more than a live one, and each gap has its floor. *Current.*
 - [A short lease beside the holder](decisions/a-short-lease-beside-the-holder.md): the holder quotes earlier stamps for the gateways on its own machine, so that machine's loss costs the others under 400 ms. *Current.*
 - [Every gateway takes a floor](decisions/floors.md): a gateway starts on any disk once it reaches a majority, and tokens stay in an era that a majority has won. *Partly replaced by [a gateway obeys a token only with an epoch of its own](decisions/a-token-needs-an-own-epoch.md).*
 - [Floors, reviewed](decisions/floors-reviewed.md): floors stay; of five faults, three are mended, one in part, and one is a stated cost. *Current.*
@@ -98,6 +100,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [What the log costs](decisions/what-the-log-costs.md): entries are freed once every copy has them, a sync skips the inode, and a flood of batches is refused by how many are under way. *Current.*
 - [One line's peak](decisions/one-lines-peak.md): a batch of up to 150 points goes in its entry, one answer may stand for several questions, and small writes go round the router. *Current.*
 - [Writes keep a beat](decisions/writes-keep-a-beat.md): on busy hosts, plain writes share one round in each cycle. *Current.*
+- [Only streams of writes wait](decisions/only-streams-wait.md): who is spared the beat, what a burst costs, and the floors of the write path. *Current.*
 - [The slowest writes](decisions/the-slowest-writes.md): a gateway overwrites its fence in place, since replacing the file held up every write's sync. *Current.*
 - [Failures in a burst, and the peak that fell](decisions/failures-in-a-burst.md): drive threads go first for a core, and a busy copy asks all its peers to store a write. *Partly replaced by [the ordered log](decisions/the-ordered-log.md): whom a busy copy asks.*
 - [A survivor's writes are entries in waiting](decisions/a-survivors-writes-are-entries.md): they keep their order, keys and records, and all are saved. *Current.*
@@ -133,6 +136,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Changing a line's members](decisions/changing-the-members.md): newcomers join without a vote, then both sets of voters count, and no node answers for a set that it knows to be old. *Current.*
 - [Tokens travel signed](decisions/tokens-travel-signed.md): the plant has a key apart from the arbiter's, and copies pass its latest list of tokens on outside the log. *Current.*
 - [Rolling upgrades](decisions/rolling-upgrades.md): one number covers every format, greetings say who speaks which, and a revision raises it. *Current.*
+- [What changed can be read](decisions/what-changed-can-be-read.md): a deed carries its earlier files as differences, and they show what a rollout would overwrite.
 - [A second reading of revisions](decisions/a-second-reading-of-revisions.md): a revision replaces every file that was on disk before it, and an unapplied edit is kept aside. *Partly replaced by [which revision a node trusts](decisions/which-revision-a-node-trusts.md): no edit wins.*
 - [Which revision a node trusts](decisions/which-revision-a-node-trusts.md): the newest that the plant's key has signed, and a gateway writes by it only after asking the copies. *Current.*
 - [Blocks that connect](decisions/blocks-that-connect.md): a loop without an output reads its users' points, so no wire back is ever drawn or forgotten. *Current.*
@@ -185,6 +189,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A whole line over Modbus](decisions/a-whole-line-over-modbus.md): the benchmark puts every sensor on a device, whose process steps when it is polled. *Replaced by [racks as processes](decisions/racks-as-processes.md).*
 - [Racks as processes](decisions/racks-as-processes.md): simulated racks log each write, gaps go by those logs, and a poll's reads leave together. *Current.*
 - [What a gateway's cycle costs](decisions/what-a-gateways-cycle-costs.md): answers go on as bytes, a link wakes only for a request or its answer, and a punctual writer is given up sooner. *Current.*
+- [A full machine](decisions/a-full-machine.md): urgent threads finish their work, what gateways say meanwhile, and why a holder that is lost with a paired gateway costs a lease. *Current.*
 - [One connection for each address](decisions/one-connection-for-each-address.md): units take turns on it, and a write is checked at the last moment before each sending. *Current.*
 - [What a read-back may be believed](decisions/what-a-read-back-may-be-believed.md): a fault code is no position, and an output that did not show its last write is not believed. *Current.*
 - [Doors of their own](decisions/doors-of-their-own.md): OPC UA and Sparkplug are programs of their own, and we speak OPC UA's secure channel ourselves. *Current.*
@@ -213,7 +218,9 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 
 ## What operators see
 
+- [The guides are a manual](decisions/the-guides-are-a-manual.md): each fact is said once, the usual case first, and mechanisms stay in the code and the journal. *Current.*
 - [A console with no server of its own](decisions/a-console-with-no-server.md): the browser calls the copies itself, and a watch sends the present and queues nothing. *Current.*
+- [One desk for many lines](decisions/one-desk-for-many-lines.md): a line's overview has its batches, and neither a page nor a command waits for a silent line. *Current.*
 - [What the console may claim](decisions/what-the-console-may-claim.md): it parses text itself, follows each write until its fate is known, and moves no control into the place of another. *Current.*
 - [Alarms that nobody configures](decisions/alarms-that-nobody-configures.md): each copy works them out, and the log remembers when each was raised and who acknowledged it. *Current.*
 - [Shelving system alarms](decisions/shelving-system-alarms.md): a shelf is a line of the ledger, for listed kinds only, and adapters get counts. *Current.*
@@ -267,8 +274,12 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A second reading of the redesigns' tests](decisions/a-second-reading-of-the-redesigns.md): which were weakened, and which known issues may become limits.
 - [An outside check of the redesigns](decisions/an-outside-check-of-the-redesigns.md): no regression in the promises or the earlier stories, and one old fault.
 - [A second reading of overrides](decisions/a-second-reading-of-overrides.md): which tests and promises were weakened, and which known issues may become limits.
+- [An independent reading of the guides](decisions/an-independent-reading-of-the-guides.md): the tour explained back, ten questions before running a line, and what the cut had lost. *Current.*
+- [Promises that were weakened](decisions/promises-that-were-weakened.md): which of them are restored and by what test, which stay weaker and why, and which wait for a bug's fix. *Current.*
 - [An outside check of overrides](decisions/an-outside-check-of-overrides.md): 48 finds in four parts, and the record of promises without witnesses. *Current.*
 - [An outside check of the speed work](decisions/an-outside-check-of-the-speed-work.md): no new wrong answer, the tests that were replaced, and three known issues that are no limits. *Current.*
+- [An outside check of the last changes before 0.4.0](decisions/an-outside-check-of-the-last-changes.md): six finds, most beside a fix, and a second reading of the tests that were replaced. *Current.*
+- [The last outside check of 0.4.0](decisions/the-last-outside-check-of-0.4.0.md): six clean records, a start that a revision takes back, a pair that still loses a cycle, and two changed tests that were refused. *Current.*
 
 ## Baselines
 
@@ -283,6 +294,7 @@ A second baseline is commit `2895020`, the first whose gaps count only computed 
 On 60 lines and a healthy network its gap has a median of 200 ms and a p99 of 201 to 208, at 5.6 to 7.8 cores and 1,109 to 1,118 MiB.
 Gaps in entries from before it are [too short](decisions/commands-that-computed-nothing.md).
 - [Where the time goes](decisions/where-the-time-goes.md): sixty paired lines take 14.7 cores, six times the limit, and cores give way first, so each node must do less. *Partly replaced by [the second table](decisions/where-the-time-goes-now.md).*
-- [Where the time goes now](decisions/where-the-time-goes-now.md): sixty paired lines take 8.0 cores for 14.3, and a write 60 ms for 3.7. Two 4-core machines still have no room for the third's loss. *Current.*
+- [Where the time goes now](decisions/where-the-time-goes-now.md): sixty paired lines take 8.0 cores for 14.3, and a write 60 ms for 3.7. Two 4-core machines still have no room for the third's loss. *Its figures are replaced by [those of the release](decisions/measuring-0-4.md).*
+- [Measuring 0.4](decisions/measuring-0-4.md): five benchmarks beside 0.3.0, which commit each figure is of, and the runs that failed. *Current.*
 - [Leaving a silent copy](decisions/leaving-a-silent-copy.md): a client probes a late copy, and repeats its write elsewhere only if that one is silent and another is not. *Current.*
 - [What a revision costs](decisions/what-a-revision-costs.md): copies prepare a revision before it is logged, and a text is parsed once. Memory misses its aim. *Current.*

@@ -2,7 +2,9 @@
 
 import csv
 import io
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 RUNS = ROOT / "results" / "runs.csv"
@@ -28,7 +30,7 @@ def other_flags(arguments):
             yield word
 
 
-def verdict(report):
+def verdict(report: Any) -> str:
     audit = report["audit"]
     if audit["clean"] and not report["problems"]:
         return "clean"
@@ -90,3 +92,28 @@ def parse(text):
             raise ValueError(f"{len(cells)} columns instead of {len(COLUMNS)} in {','.join(cells)}")
         run = dict(zip(COLUMNS, cells))
         yield run | {name: float(run[name]) if run[name] else None for name in FIGURES}
+
+
+# The columns of a case, and where its part of the JSON report has them.
+CASE_FIGURES = {
+    "seconds": "seconds", "gap_p50_ms": "gap_ms.p50", "longest_ms": "longest_interval_ms", "lost_cycles": "lost_cycles",
+    "needless_takeovers": "needless_takeovers", "age_p50_ms": "input_age_ms.p50", "age_p99_ms": "input_age_ms.p99",
+    "write_p50_ms": "writes.saved_ms.p50", "write_p99_ms": "writes.saved_ms.p99", "failed_writes": "writes.failed",
+    "refusal_p99_ms": "writes.refused_ms.p99", "machine_late_ms": "machine_lateness_ms.max", "cores": "cost.cores",
+    "mib": "cost.pss_mib", "datagrams": "cost.counts.datagrams", "written_kb": "cost.counts.written_kb",
+    "system_calls": "cost.counts.system_calls", "syncs": "cost.counts.syncs", "peak_per_s": "pressure.saved_per_second",
+    "peak_refusal_p99_ms": "pressure.writes.refused_ms.p99",
+}
+
+
+def cell(case, path):
+    value = case
+    for name in path.split("."):
+        value = (value or {}).get(name)
+    return "" if value is None else f"{value:.1f}".removesuffix(".0") if value < 20 else f"{value:.0f}"
+
+
+def case_lines(report: Any) -> Iterator[str]:
+    """A line for each case. Empty cells at a line's end are left out."""
+    for case in report["cases"]:
+        yield ",".join([case["case"], *(cell(case, path) for path in CASE_FIGURES.values())]).rstrip(",")

@@ -27,7 +27,7 @@ def is_clean(run):
 
 def load(run):
     """The network, and whatever differs from the standard plant and load."""
-    words = {"lines": "{} lines", "copies": "{} copies", "recipe": "recipe {}", "flags": "`{}`"}
+    words = {"lines": "{} lines", "copies": "{} copies", "recipe": "large write {}", "flags": "`{}`"}
     return ", ".join([run["network"], *(words[name].format(run[name]) for name in STANDARD if run[name] != STANDARD[name])])
 
 

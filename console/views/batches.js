@@ -24,12 +24,12 @@ import { choice, disarm, flag, guarded, link, panel, symbol, table, value } from
  * @typedef {import("./formulas.js").Formula} Formula
  * @typedef {{ name: string, phase: string, state: string, began_ms: number | null, inputs: Values, outputs: Values,
  *   waits_for?: string }} Step
- * @typedef {{ line: number, step: string, text: string, min: number, max: number, settles_a_dose: boolean }} Question
+ * @typedef {{ line: number, step: string, text: string, min: number, max: number, settles_a_dose: boolean, asked_ms: number | null }} Question
  * @typedef {{ number: number, recipe: string | null, lot: string | null, formula: string | null, state: string, line: number, why: string | null,
  *   is_stranded: boolean, steps: Step[], questions: Question[], adjustable?: Quantity[] }} Batch
  * @typedef {{ unit: string, recipes: { name: string, parameters: Quantity[] }[], batches: Batch[], next: number,
  *   phases: { name: string, inputs: Quantity[] }[], live_state: string | null, quality: string }} Unit
- * @typedef {{ first?: string, unit?: string, number?: number, lot?: string, count?: number, phase?: string, edited?: { recipe: string, name?: string } }} Chosen
+ * @typedef {{ first?: string, unit?: string, number?: number, lot?: string, count?: number, phase?: string, edited?: { recipe: string, formula?: Formula } }} Chosen
  * @typedef {{ recipe: string, formula?: string, lot?: string, typed: Texts, meant: Record<string, object | undefined>, lost: Texts }} Draft
  */
 
@@ -86,7 +86,7 @@ export function batchesPage(line, signal, chosen) {
     return [
       h("nav.units", h("h2", "Unit"), tabs),
       isIdle && starter(line, unit, formulas, chosen),
-      batch && h(".batches", progress(line, live, unit, chosen), recordPanel(its, batch.number, chosen)),
+      batch && h(".batches", progress(line, live, unit, timesOf(units), chosen), recordPanel(its, batch.number, chosen)),
       !batch && chosen.number && h(".batches", recordPanel(its, unit.next, chosen)),
       comparison(),
       formulasPanel(line, unit.unit, unit.recipes, formulas, chosen),
@@ -183,8 +183,17 @@ function loss(what, typed, remedy) {
   return h(".waiting", { role: "alert" }, symbol("medium", undefined), h("span", `A revision renamed or removed ${what}.`, amounts), remedy);
 }
 
-/** @param {Line} line @param {Live} live @param {Unit} unit @param {Chosen} chosen */
-function progress(line, live, { unit, phases, batches: [batch], live_state, quality }, chosen) {
+/**
+ * The tags of the phases' inputs that are times. A step may run another unit's phase.
+ * @param {Unit[]} units
+ */
+function timesOf(units) {
+  const phases = units.flatMap(({ unit, phases }) => phases.map(({ name, inputs }) => ({ tag: `${unit}-${name}`, inputs })));
+  return new Set(phases.flatMap(({ tag, inputs }) => inputs.filter(({ unit }) => unit === "s").map(({ name }) => `${tag}.${name}`)));
+}
+
+/** @param {Line} line @param {Live} live @param {Unit} unit @param {Set<string>} times @param {Chosen} chosen */
+function progress(line, live, { unit, phases, batches: [batch], live_state, quality }, times, chosen) {
   const { number, recipe, state, why, steps, questions } = batch;
   live.want(steps.filter(isActive).flatMap(({ phase, outputs }) => Object.keys(outputs).filter(isVariable).map((name) => `${phase}.${name}`)));
   const canGoOn = !batch.is_stranded && !questions.some((it) => it.settles_a_dose);
@@ -200,12 +209,12 @@ function progress(line, live, { unit, phases, batches: [batch], live_state, qual
   // The record says what was last saved. Only control's own word shows that the batch still goes on.
   const isLost = quality === "stale" && state !== "held" && !ENDED.includes(state);
   const isHeld = state === "held";
-  const rows = steps.map((step) => stepRow(step, batch.is_stranded ? undefined : live, isHeld && stepButtons(line, unit, batch, step)));
+  const rows = steps.map((step) => stepRow(step, times, batch.is_stranded ? undefined : live, isHeld && stepButtons(line, unit, batch, step)));
   return panel(
     [`Batch ${number} of ${recipe ?? "a lost recipe"}`, batch.lot && `lot ${batch.lot}`, batch.formula && `formula ${batch.formula}`].filter(Boolean).join(", "),
     [doubt, flag(quality), h("b.batch-state", isLost ? `Not known to be ${state}` : sentence(state)), h(".actions", buttons)],
     why && h(".waiting", { role: "alert" }, symbol("medium", undefined), `Held because ${why}.`, batch.is_stranded && STRANDED),
-    h(".questions", questions.map((it) => question(line, unit, number, it))),
+    h(".questions", questions.map((it) => questionForm(line, unit, number, it))),
     h(".scroll", table(["Step", "State", "Began", "Asked", "Reported", ""], rows, "No step has begun.")),
     isHeld && h(".corrections", amountsForm(line, unit, batch), handForm(line, unit, batch, phases, chosen)),
   );
@@ -219,23 +228,25 @@ function isVariable(name) {
   return !name.startsWith("(");
 }
 
-/** @param {Step} step @param {Live | undefined} live @param {object | false} buttons */
-function stepRow(step, live, buttons) {
-  /** @type {(values: Values, isLive: boolean) => object[]} */
-  const figures = (values, isLive) =>
-    Object.entries(values).map(([name, saved]) => {
-      // How long it has fed is in the record alone, under a name in brackets.
-      const figure = isLive && live && isVariable(name) ? value(live, { point: `${step.phase}.${name}` }, {}) : digits(saved);
-      return h("span.figure-of-step", h("small", `${name} `), figure);
-    });
+/** @param {Step} step @param {Set<string>} times @param {Live | undefined} live @param {object | false} buttons */
+function stepRow(step, times, live, buttons) {
+  /** @type {(values: Values, show: (name: string, saved: number) => unknown) => object[]} */
+  const figures = (values, show) =>
+    Object.entries(values).map(([name, saved]) => h("span.figure-of-step", h("small", `${name} `), show(name, saved)));
+  // The record has a time in milliseconds, and an operator gives it in seconds.
+  const asked = figures(step.inputs, (name, saved) => (times.has(`${step.phase}.${name}`) ? `${digits(saved / 1000)} s` : digits(saved)));
+  // How long it has fed is in the record alone, under a name in brackets.
+  const reported = figures(step.outputs, (name, saved) =>
+    isActive(step) && live && isVariable(name) ? value(live, { point: `${step.phase}.${name}` }, {}) : digits(saved),
+  );
   return h(
     "tr",
     { "aria-current": isActive(step) && "true", class: step.state === "idle" && "muted", "data-step": step.name },
     h("td", step.name),
     h("td", step.waits_for ? `waits for ${step.waits_for}` : step.state),
     h("td", step.began_ms && timeOfDay(step.began_ms)),
-    h("td", figures(step.inputs, false)),
-    h("td.text", figures(step.outputs, isActive(step))),
+    h("td", asked),
+    h("td.text", reported),
     h("td", buttons),
   );
 }
@@ -244,7 +255,7 @@ function stepRow(step, live, buttons) {
  * A question that is asked anew gets a new box, so what was typed for one never answers another.
  * @param {Line} line @param {string} unit @param {number} number @param {Question} question
  */
-function question(line, unit, number, { line: asked, step, text, min, max, settles_a_dose }) {
+export function questionForm(line, unit, number, { line: asked, step, text, min, max, settles_a_dose }) {
   const quantity = { name: step, unit: settles_a_dose ? "s" : "", min, max };
   const onsubmit = (/** @type {Event & { target: HTMLFormElement }} */ event) => {
     event.preventDefault();

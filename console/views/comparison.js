@@ -10,7 +10,7 @@ import { panel, searchBox, table } from "./widgets.js";
  * @typedef {import("../model/line.js").Line} Line
  * @typedef {{ unit: string, number: number, lot: string | null, recipe: string | null, formula: string | null, state: string,
  *   began_ms: number | null, figures: { name: string, value: number }[] }} Row
- * @typedef {{ batches: Row[], next: string | null, incomplete: boolean }} Page
+ * @typedef {{ batches: Row[], next: string | null, incomplete: boolean, missing: { first: number, last: number }[] }} Page
  * @typedef {{ unit?: string, number?: number, lot?: string, count?: number }} Chosen
  */
 
@@ -39,7 +39,9 @@ export function comparisonPanel(line, signal, chosen, ended) {
     const batches = ours?.batches ?? [];
     const names = [...new Set(batches.flatMap(({ figures }) => figures.map(({ name }) => name)))];
     const save = () => saveFile(`${line.name}-${chosen.unit}-batches.csv`, `\uFEFF${asCsv(batches, names)}`, "text/csv");
+    const missing = (ours?.missing ?? []).map(({ first, last }) => (first < last ? `${first} to ${last}` : first));
     const tools = [
+      missing.length > 0 && h("span.flag", `no sound file of batch ${missing.join(", ")}`),
       ours?.incomplete && h("span.flag", "some may be missing"),
       searchBox("Find a lot", chosen.lot ?? "", (/** @type {string} */ lot) => (chosen.lot = lot)),
       h("button", { disabled: !ours?.next, onclick: () => (chosen.count = (chosen.count ?? STEP) * 5) }, "More"),
@@ -57,14 +59,14 @@ export function comparisonPanel(line, signal, chosen, ended) {
 /** @param {Line} line @param {Record<string, string>} query @param {number} count @returns {Promise<Page | undefined>} */
 async function fetchRows(line, query, count) {
   /** @type {Page} */
-  const all = { batches: [], next: null, incomplete: false };
+  const all = { batches: [], next: null, incomplete: false, missing: [] };
   do {
     const more = { last: String(Math.min(count - all.batches.length, 500)), ...(all.next && { before: all.next }) };
     /** @type {Page | undefined} */
     const page = await line.get(`/v1/ended-batches?${new URLSearchParams({ ...query, ...more })}`, /** @type {object} */ ({ patience: 5000 }));
     if (!page) return undefined;
     all.batches.push(...page.batches);
-    Object.assign(all, { next: page.next, incomplete: all.incomplete || page.incomplete });
+    Object.assign(all, { next: page.next, missing: page.missing, incomplete: all.incomplete || page.incomplete });
   } while (all.next && all.batches.length < count);
   return all;
 }

@@ -1,7 +1,7 @@
 // What an operator can change in a held batch. Each order names the hold, so none strikes a batch that has moved on.
 
 import { h } from "../dom.js";
-import { unit as unitOf } from "../format.js";
+import { number as digits, unit as unitOf } from "../format.js";
 import { orderBatch, refuse } from "../model/orders.js";
 import { onlyFor } from "../model/roles.js";
 import { box, typedIn } from "./amounts.js";
@@ -34,7 +34,7 @@ export function amountsForm(line, unit, batch) {
     const parameters = Object.fromEntries(changed.map(({ name }) => [name, typed[name]]));
     return orderBatch(line, unit, batch.number, "Set amounts", { order: "set", line: batch.line, parameters });
   };
-  return quantities.length > 0 && form(line, unit, `${unit} ${batch.line} amounts`, quantities, "Set amounts", set);
+  return quantities.length > 0 && form(line, unit, batch, "amounts", quantities, "Set amounts", set);
 }
 
 /**
@@ -48,25 +48,32 @@ export function handForm(line, unit, batch, phases, chosen) {
     orderBatch(line, unit, batch.number, `Run ${phase?.name}`, { order: "run", line: batch.line, phase: phase?.name, inputs });
   return [
     h(".correction", "Run by hand ", choice(phases.map(({ name }) => [name, name]), chosen.phase, choose)),
-    phase && form(line, unit, `${unit} ${batch.line} ${JSON.stringify(phase)}`, phase.inputs, `Run ${phase.name}`, run),
+    phase && form(line, unit, batch, JSON.stringify(phase), phase.inputs, `Run ${phase.name}`, run),
   ];
 }
 
 /**
- * @param {Line} line @param {string} unit @param {string} key @param {Quantity[]} quantities @param {string} label
+ * What is typed outlasts other corrections, until it has been given. A box that differs from the batch says so.
+ * @param {Line} line @param {string} unit @param {Held} batch @param {string} what @param {Quantity[]} quantities @param {string} label
  * @param {(values: Record<string, number>) => unknown} give
  */
-function form(line, unit, key, quantities, label, give) {
-  const act = () => {
-    const ours = [...document.querySelectorAll("form.correction")].find((it) => it.getAttribute("aria-label") === label);
-    const values = typedIn(line, unit, ours ?? null, quantities);
-    if (values) give(values);
+function form(line, unit, batch, what, quantities, label, give) {
+  const key = `${unit} ${batch.number} ${what}`;
+  const ours = () => [...document.forms].find((it) => it.getAttribute("aria-label") === label);
+  const act = async () => {
+    const values = typedIn(line, unit, ours() ?? null, quantities);
+    if (values && (await give(values))) ours()?.reset();
   };
   const onsubmit = (/** @type {Event} */ event) => event.preventDefault();
+  /** @param {Quantity} quantity */
+  const difference = ({ name, initial }) => {
+    const input = [...(ours()?.querySelectorAll("input") ?? [])].find((it) => it.name === name);
+    return input && initial != null && input.value !== String(initial) && h("small.muted", ` in place of ${digits(initial)}`);
+  };
   return h(
     "form.correction",
     { key, "aria-label": label, onsubmit, oninput: disarm },
-    quantities.map((it) => h("label", { key: it.name }, `${it.name} `, box(it), " ", unitOf(it))),
-    guarded(line, key, label, act, { type: "button", ...onlyFor("operator") }, undefined),
+    quantities.map((it) => h("label", { key: it.name }, `${it.name} `, box(it), " ", unitOf(it), difference(it))),
+    guarded(line, `${key} ${batch.line}`, label, act, { type: "button", ...onlyFor("operator") }, undefined),
   );
 }

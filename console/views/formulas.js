@@ -14,35 +14,40 @@ import { disarm, guarded, panel, table } from "./widgets.js";
  * @typedef {{ name: string, parameters: import("./amounts.js").Quantity[] }} Recipe
  * @typedef {{ unit: string, recipe: string, name: string, version: number, who: string, amounts: Record<string, number>,
  *   as: Record<string, string>, unfit?: string }} Formula
- * @typedef {{ edited?: { recipe: string, name?: string } }} Chosen
+ * @typedef {{ edited?: { recipe: string, formula?: Formula } }} Chosen
  */
 
 /** @param {Line} line @param {string} unit @param {Recipe[]} recipes @param {Formula[]} formulas @param {Chosen} chosen */
 export function formulasPanel(line, unit, recipes, formulas, chosen) {
-  /** @type {(label: string, recipe: string, name?: string) => object} */
-  const opener = (label, recipe, name) => {
+  /** @type {(label: string, recipe: string, formula?: Formula) => object} */
+  const opener = (label, recipe, formula) => {
     const onclick = () => {
-      chosen.edited = { recipe, name };
+      chosen.edited = { recipe, formula };
       announce();
     };
     return h("button", { onclick, ...onlyFor("engineer") }, label);
   };
-  const rows = formulas.map(({ recipe, name, version, who, amounts, as, unfit }) => {
+  const rows = formulas.map((formula) => {
+    const { recipe, name, version, who, amounts, as, unfit } = formula;
     const figures = Object.entries(amounts).map(([parameter, amount]) =>
       h("span.figure-of-step", h("small", `${parameter} `), `${digits(amount)} ${as[parameter]}`),
     );
-    const body = { unit, recipe, name, change: "remove" };
+    const body = { unit, recipe, name, change: "remove", if_version: version };
     const remove = () => ask(line, `formula ${unit}`, `Remove formula ${name}`, "/v1/formulas", body);
-    const remover = guarded(line, `${unit} ${recipe} ${name} ${version}`, "Remove", remove, onlyFor("engineer"), undefined);
-    const actions = h(".actions", opener("Change", recipe, name), remover);
+    const remover = guarded(line, `remove ${unit} ${recipe} ${name} ${version}`, "Remove", remove, onlyFor("engineer"), undefined);
+    const actions = h(".actions", opener("Change", recipe, formula), remover);
     const cells = [h("td", recipe), h("td", name), h("td", version), h("td", who), h("td.text", figures, unfit && h("b", `Unfit: ${unfit}`))];
     return h("tr", { key: `${recipe} ${name}`, "data-formula": name }, cells, h("td", actions));
   });
   const recipe = recipes.find(({ name }) => name === chosen.edited?.recipe);
-  const formula = formulas.find((it) => it.recipe === recipe?.name && it.name === chosen.edited?.name);
+  // The form keeps the formula as it was opened, and what has been typed over that.
+  const formula = chosen.edited?.formula;
+  const saved = formulas.find((it) => it.recipe === recipe?.name && it.name === formula?.name);
+  const news = saved ? `${saved.who} has changed ${saved.name} meanwhile. Click Change to begin from that.` : "It has been removed meanwhile.";
   return panel(
     "Formulas",
     h(".actions", recipes.map(({ name }) => opener(`New formula of ${name}`, name))),
+    saved?.version !== formula?.version && h(".waiting", { role: "alert" }, news),
     recipe && editor(line, unit, recipe, formula, chosen),
     h(".scroll", table(["Recipe", "Formula", "Version", "By", "Amounts", ""], rows, "There is no formula.")),
   );
@@ -59,7 +64,7 @@ function editor(line, unit, recipe, formula, chosen) {
     const amounts = typedIn(line, unit, form, given);
     if (!amounts) return;
     const as = meantIn(line, Object.fromEntries(given.map((it) => [it.name, it.unit])));
-    const body = { unit, recipe: recipe.name, name, change: "replace", amounts, as };
+    const body = { unit, recipe: recipe.name, name, change: "replace", if_version: name === formula?.name ? formula.version : 0, amounts, as };
     if (await ask(line, `formula ${unit}`, `Formula ${name}`, "/v1/formulas", body)) chosen.edited = undefined;
   };
   const boxes = recipe.parameters.map((it) => {

@@ -10,3 +10,5 @@ It came with [overrides](../decisions/whatever-goes-round-the-log-is-an-override
 - A point counts as repeated only if every section that uses it has passed the entry. One that has not still needs the stop.
 
 **Tests.** `a_keyed_stop_is_not_carried_out_again_by_a_successor_that_lacks_its_entry`, and the story after it.
+
+**What remains** is the choice `a-cut-off-holder-forgets-old-stops`. After 64 later stops the holder takes a repeat for a new stop. To keep every key would let a flood of stops grow the state that a takeover must fetch, and to refuse in doubt would refuse a real stop. Two readers who wrote none of this have judged so.

@@ -20,6 +20,6 @@ To keep the old time misdates the first, and to take the new misdates the second
 - Until it is confirmed, and after a step that nobody can check, it says that it is not sure of the time. That raises its alarm, so the records keep when it was so.
 
 **What remains.** A history that starts with no other machine in reach has one clock, and follows it: a step is then most likely the first setting after a boot. And a virtual machine that is paused while alone has a steady clock that stood still, so its true step is passed over.
-Both are announced, and end when a copy is heard. A gateway's clock was not used. It would be a second witness only if it is on another machine, and no gateway sends its time of day.
+Both are announced, and end when a copy is heard. A gateway's clock was not used. It would be a second witness only if it is on another machine, and no gateway sends its time of day. Since one could, that part is the known issue `a-lone-history-asks-no-gateway`.
 
 **Tests.** `a_step_of_one_clock_misdates_nothing_though_no_other_history_answers`, and the two that follow it.

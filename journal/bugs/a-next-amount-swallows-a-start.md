@@ -10,5 +10,6 @@
 
 **The wrong guess** was that this is all. A copy that takes a snapshot, or whose drive thread has stalled, hears only each point's last write. A start with 250 kg, followed by 300, would then have got the recipe's 100.
 So `Writes::has_gaps` says when that can be. Only then is such a start still taken back, as it is behind a burst of 32 writes of one amount. An answer to a question is read in the same way.
+[The log now keeps a start's amounts](a-later-amount-hides-a-start.md).
 
 **Found beside it.** A start got the amount that had come with a failed start earlier in the same cycle. It now gets the recipe's, as it does a cycle later.

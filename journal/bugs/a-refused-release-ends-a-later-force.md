@@ -12,4 +12,4 @@
 
 **Cost.** A keyed refusal takes a round of the log, and one of the line's keys. A keyed write is hashed twice.
 
-**What remains.** Without a majority a refusal is given unsaved, after 0.8 s. And a copy that has yet to hear of a write's or an order's refusal can take its repeat.
+**What remains.** Without a majority a refusal [is now a 503](a-refusal-is-final-without-a-majority.md). And a copy that has yet to hear of a write's or an order's refusal can take its repeat.

@@ -29,6 +29,6 @@ What they share is that nothing ever asked what had become of a move. There are 
 After an approximate start, control cannot tell a move that was dropped from last week's. So it raises the alarm if the valve is found over 1% from a client's last move, and not in its safe state, where a watchdog may have put it.
 To make such a move if it is toward safe was the other option. But tracking or a program may have opened the valve since, and an old 0 would then shut it.
 
-**What remains.** A loop whose device is out of reach at that start is not judged. `SYS-APPROXIMATE` names the loops in manual.
+Such a move [is now made](a-loss-of-memory-drops-a-move-toward-safe.md), even if its device is out of reach at that start.
 
 **Tests.** `control/tests/line/undelivered_moves.rs`, which also tries 144 combinations of a lost device, a restart and a late write.

@@ -15,4 +15,6 @@
 | Stop where any feed changes | A stage that adds up `CYCLE_TIME()` took that whole scan for its own, and gave 1.3 s of 3 |
 | **Stop a cycle before that** | Nine ways to write a dose, each with gaps of three lengths at every cycle, all give the later feed its time within 0.15 s |
 
+An outside test later found that this had cost the hold: time that is put off was no longer time that no scan had seen, so a feed ran over by 1.3 s and the batch went on. The batch now holds as such a feed ends.
+
 **What remains.** A feed that is to run on across the change is shut for at least that one cycle. A gap is tried at 32 moments, so in one of over 3.2 s a stage shorter than a 32nd of it can be passed, if the same feeds are on before and after.

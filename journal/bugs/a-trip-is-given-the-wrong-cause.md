@@ -12,4 +12,4 @@ To have `baton apply` rewrite the value would have missed a trip that came betwe
 **Test.** `a_first_out_tells_a_bad_reading_from_a_met_condition_and_follows_its_interlock_through_revisions`.
 
 **Cost.** Two words of state for each motor. Logic that compares `.TRIP` with 10 no longer matches a trip by a bad reading.
-If control loses its state between a revision and its first step under it, the trip keeps its old number. Its record has the true cause.
+If control loses its state between a revision and its first step under it, the trip [names no interlock](history-names-a-trip-before-it-is-renumbered.md). Its record has the true cause.

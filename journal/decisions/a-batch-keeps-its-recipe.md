@@ -40,6 +40,6 @@ A phase is equipment logic. A fix of one must reach the running batch, as it doe
 
 ## What remains
 
-- A revision in the cycle or two before the plan is saved leaves the batch with no copy. It is held until a rollback.
+- A plan of over 10 KiB [takes some cycles to enter](../bugs/a-revision-meets-a-batch.md), and a revision in those leaves the batch with no copy. It is held until a rollback.
 - A holder whose log lacks the plan's lines begins no step until it has them. It could not have saved that step's line anyway.
 - `baton apply` still refuses to remove a parameter of the running recipe, or to change its unit. The batch would now survive that, but a start that is saved and not yet taken would not.

@@ -51,5 +51,5 @@ The partners change over at different moments, so a copy keeps each one's last s
 ## What it costs
 
 - During a dose elsewhere, a rack that only the writer has lost waits 0.5 s longer. A dose on that rack then runs on for as long.
-- One lost request of the spare's makes a switch for that device 0.5 s later, for 15 s.
+- One lost request of the spare's makes a switch for that device 0.5 s later, for 15 s. At first any failure did. An outside test then lost a rack to each gateway in turn, some seconds apart, and had gaps of 650 ms. A failure of over a second now counts for only 2 s, since no proof would have outlasted it.
 - A new rack that only the spare reaches is not commanded until the running doses have ended.

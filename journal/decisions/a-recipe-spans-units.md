@@ -27,7 +27,7 @@ A transfer needs two vessels. That could be inferred from what its phase owns, b
 | **The banker's rule** | Chosen. A step takes a unit only if its batch could then still end, after others have. It is 15 lines, and reads only the steps that are left |
 
 It assumes that a batch keeps what it has until its end, so a step may wait that need not. Shared equipment is not counted: a step takes all of that at once, and waits for nothing while it has it.
-To count it would keep a reactor off the header until the tank's last batch had left. What remains is a step that has the header and whose own logic waits for a later step.
+To count it would keep a reactor off the header until the tank's last batch had left. A step that has the header and whose own logic may wait for a later step [is refused](../bugs/two-batches-wait-over-a-header.md).
 
 That guess was wrong in one case, which an outside test found: a step that is half done waits, with the header, while an earlier one is repeated. That one waited for the feed tank, whose batch waited for the header.
 Such a repeat is now refused if it could have to wait at all, since the other batch may take the tank only afterwards.

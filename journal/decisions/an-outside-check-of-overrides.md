@@ -59,5 +59,8 @@ Three of 3,000 storms then showed that two of the fixes behind pairs let a valve
 
 ## Storms that were not traced
 
-Some 19,000 simulated storms ran on the way. Seed 10681 was [a bug, and is fixed](../bugs/a-spare-keeps-a-frozen-holder.md). Seeds 1502 and 17147 were late, by 0.35 and 4.7 s, amid revisions and a change of copies. Seed 20080 reads like `a-paused-writer-obeys-an-old-command`.
+Some 19,000 simulated storms ran on the way. Seed 10681 was [a bug, and is fixed](../bugs/a-spare-keeps-a-frozen-holder.md). Seeds 1502 and 17147 were late, by 0.35 and 4.7 s, amid revisions and a change of copies. Seed 20080 [was the limit](../bugs/two-storms-with-two-writers.md) `a-paused-writer-obeys-an-old-command`.
 They belong to builds between ff3a5110 and 24744641, and any change of the wire moves them. **The sweep of 100,000 seeds has not been run.**
+
+A third, seed 80 of the usual hazards, was 0.1 s late on one later build, and passed once a report had grown by a byte. It has a restarting copy on a congested network, so it may be `a-starting-copy-backs-a-claimant-late`.
+None of the three was replayed on its own build, or reproduced since. They are counted under `rare-storms-are-late` by their symptom alone.

@@ -26,10 +26,10 @@ Fixes that landed after 000e0cad, such as a new holder's wait for a pair's partn
 All 36 stories of writers, amounts and untrue programs were sound on 308761d2. They were not run without their triggers, or on a later build.
 
 - **P57** was a line that said `degraded` while a survivor's stop was listed as an override. That is true and meant, as [last time](an-outside-check-of-overrides.md#after-the-fixes).
-- **P40** was a sound dose that ended as `unknown`. Its holder was killed 0.13 s into it, under 10% loss, as a standby restarted. That is `a-sound-dose-ends-unknown`.
+- **P40** was a sound dose that ended as `unknown`. Its holder was killed 0.13 s into it, under 10% loss, as a standby restarted. That [has since been fixed](../bugs/a-sound-dose-ends-unknown.md).
 - **P53** was the recorder's. It plays the device, and took 0.94 s between the two registers of one write.
 - **P20** was a rising output that stood still at a takeover, and then went on with no jump. It was a mistake to run three checks at once on 16 cores, since that starved the devices which they play.
-  Twice the gateway had logged its device as out of reach, and the output had paused under the old holder. The other two times it stood for only the new holder's first step, and **the cause is not proved.**
+  Twice the gateway had logged its device as out of reach, and the output had paused under the old holder. The other two times it stood for only the new holder's first step, and the cause [was proved later](../bugs/a-ramp-stood-still-at-a-takeover.md).
   The recorder had just stood still, so a reading was probably too old, which pauses an integral. The table bears that out: such steps came with no takeover too, and never in the runs with a prompt recorder.
 
 | Single steps at which the output stood | With no takeover | At a takeover |

@@ -41,3 +41,23 @@ No step was repeated, skipped or overcharged by a scan, and none of 19,728 lines
 
 A step that left out its amount was complete at once, so the batch lacked that ingredient. A phase that never set `Done`, or that assigned to `State`, hung. `check` now refuses all three.
 An input may still be left out if its initial value is not 0. The first thing that this rule refused was the example's own cooling step, which had left out its time on purpose, and now says `Seconds = 0`.
+
+## Trains, formulas and `healthy`, for 0.4.0
+
+Lots, formulas and shared vessels rested on their authors' tests alone. So did the word `healthy`, which only a recorder outside this repository judged, and which that one demanded even beside a listed override.
+
+| Option | Verdict |
+|---|---|
+| Give the kettles themselves a shared tank | Their rules would need exceptions for waiting and leftovers, and be the weaker for it |
+| Run the emulsion example | Its valves do not say whose batch opened them |
+| **Two trains beside each kettle, which come to two tanks in opposite orders** | A careless sequencer would deadlock at once. One output names the batch, and another its amount |
+
+Two minutes on three lines gave 325 batches, 582 turns at a tank, 41 holds for leftovers and 2,406 changes and reads of formulas. No rule found a fault of the product.
+
+`healthy` is judged in rests of 3.5 s, after half the recoveries, since episodes follow each other too closely for its 2 s to pass. The other half still strike a line that has only just healed. In 188 answers no override was listed, as the operator soon writes every point again. So that branch was tried by hand, with an unsaved stop.
+
+Four rules were wrong at first, two of them new:
+
+- B13 overlooked that the rack's log rounds, and B14 that a read of formulas gives 200 with `confirmed: false` when no majority answers.
+- B8 took a copy's note that "some forces, writes or actions may be missing" for a line that was later lost. It also refused the end of a force in a blackout, which is learned seconds later and dated back. Only those two texts are let through.
+- O7 did not know that a gateway with a spoiled disk obeys no token. It now counts that as an exception, if `grant` has named the gateway and no majority has driven it since the spoiling.

@@ -13,7 +13,7 @@ An engineer made two grades of an emulsion with six recipes, because a grade's a
 | Enclose it in the start's own entry, as the name of whoever gave the order already is | About 50 bytes for each start, and nothing in control | Chosen |
 
 The record's `order start` line has the index of the entry that control took. The label is looked up by that index, so of two rival starts the batch shows the lot of the one that won, with no further rule. It is in the log's state, so it outlasts a takeover and a blackout.
-A reseed that gives up the start gives up its lot too. Control cannot restate what it never saw.
+A reseed that gave up the start at first gave up its lot too, so control [now keeps the label's bytes](../bugs/a-reseed-gave-up-a-lot-number.md).
 
 ## Where a formula lives
 

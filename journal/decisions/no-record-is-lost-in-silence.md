@@ -45,6 +45,7 @@ These were weighed by reasoning. Only those chosen were built.
 
 A copy that has run all along vouches for one that comes back, though it may have been cut off from it. So a survivor whose disk hangs from before it loses the others, and which then dies, loses what it alone saw with no `gap`.
 The others have then recorded its `SYS-COPY` alarm, unless the disk hung within 10 s of the cut, and the next holder records each alarm as `found so`.
+[That has since been mended](../bugs/a-survivors-records-are-lost-in-silence.md).
 
 ## Tests
 

@@ -92,7 +92,7 @@ The machine was 85% busy in those two. So long gaps under this load are not new,
 ## All three networks
 
 The guides still gave the figures of 0.2.0. So it took three turns with `d7a7775b`, at the three commands of [Performance](../../docs/performance.md#reproducing-it), on a fresh machine of 32 cores.
-Later fixes were not measured. [Every run](../../results/runs.csv) is kept; the checkouts had no history, so labels and commits were filled in afterwards. The rows that the file lacks are from the JSON reports, which were not kept.
+Later fixes were not measured. [Every run](../../results/release-0-3.csv) is kept; the checkouts had no history, so labels and commits were filled in afterwards. The rows that the file lacks are from the JSON reports, which were not kept.
 
 All 18 runs ended, with clean audits. A cell has the three turns in order. Times are in ms.
 

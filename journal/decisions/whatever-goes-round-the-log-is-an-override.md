@@ -92,7 +92,7 @@ More came from the parts meeting.
 
 The model got *absences* for the first of these and for inherited values. It holds in 1.5 million states with two writes, two tokens and a lost state, and in 0.6 million with three writes and one token. It needs one more excuse: a stop that control never had acts when its table lands, as one does that was lost with a state.
 
-**Absences do not hold together with a reseed,** in 14 steps. A stop is only in a table. An earlier start is saved after it, and a second token's reseed gives that up and keeps it as an override. The state is lost and the table feeds the stop, and then the report of the kept value lands and outranks it. That starts no motor, since an override is no order, but a valve would open. It is the late report of a reseed again, with two more faults, and is not fixed. I tried to let no kept value outrank a stop. A plain reseed then brings back a stop that the given-up write had rightly lifted, in 12 steps, and the first case fails all the same, in 15.
+**Absences do not hold together with a reseed,** in 14 steps. A stop is only in a table. An earlier start is saved after it, and a second token's reseed gives that up and keeps it as an override. The state is lost and the table feeds the stop, and then the report of the kept value lands and outranks it. That starts no motor, since an override is no order, but a valve would open. It is the late report of a reseed again, with two more faults, and [was fixed later](../bugs/a-reseed-outranks-an-unheard-stop.md). I tried to let no kept value outrank a stop. A plain reseed then brings back a stop that the given-up write had rightly lifted, in 12 steps, and the first case fails all the same, in 15.
 
 **It is no smaller.** The design expected to lose over 1,000 lines here. Without tests, `points`, `log` and `control` went from 33,093 lines to 33,337 as it landed. Merges must still be replayed, and keys and inherited values came back. The gain is in the kinds of order, of which one is left, and in the bugs.
 

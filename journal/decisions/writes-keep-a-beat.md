@@ -1,6 +1,7 @@
 # Writes keep a beat
 
 **The choice: while half of a line's copies are on busy hosts, plain writes are saved together, once a cycle.** The log's syncs fall to a third, and its threads' time by two fifths or more. **The aims of a third of the time, and of three times etcd's peak, are missed.**
+[Later, only streams waited](only-streams-wait.md).
 
 **The problem.** Of [sixty paired lines' 14.7 cores](where-the-time-goes.md), the copies' point threads took 4.6 and their log threads 1.5, for 50 writes and 10 reads a second on each line.
 The profile was flat: the kernel had 35%, and no function of ours 2%. A write cost [five to seven wake-ups and two syncs](who-wakes-for-a-write.md), and a thread that has slept pays for cold caches. So only fewer rounds could gain much.

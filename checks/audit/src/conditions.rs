@@ -38,7 +38,9 @@ impl<'a> Conditions<'a> {
         for (call, state) in statuses.chain(records.reads.iter().map(|r| (&r.call, r.state))) {
             sightings.entry(call.copy.as_str()).or_default().push((call, state));
         }
-        sightings.values_mut().for_each(|seen| seen.sort_by_key(|(call, _)| call.begun));
+        for seen in sightings.values_mut() {
+            seen.sort_by_key(|(call, _)| call.begun);
+        }
         let mut conditions = Self {
             run: records.run.as_ref(),
             faults: &records.faults,

@@ -6,7 +6,9 @@ use baton_model::{Io, Line};
 pub fn run(bytes: &[u8]) {
     match Line::parse("line.toml", &String::from_utf8_lossy(bytes)) {
         Ok(line) => {
-            line.roster().gateway_ids().for_each(|id| drop(baton_control::Section::new(&line, id)));
+            for id in line.roster().gateway_ids() {
+                baton_control::Section::new(&line, id);
+            }
             for gateway in line.roster().gateway_ids() {
                 baton_plant::Simulator::new(&line, gateway, 0).scan(&mut Vec::new());
             }

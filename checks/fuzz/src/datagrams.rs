@@ -79,7 +79,9 @@ pub fn run(bytes: &[u8]) {
                 let Some(mut datagram) = wiretap.iter().nth_back(back.into()).cloned() else {
                     continue;
                 };
-                edits.iter().for_each(|edit| edit.apply(&mut datagram.bytes));
+                for edit in edits.iter() {
+                    edit.apply(&mut datagram.bytes);
+                }
                 let end = usize::from((datagram.to == NODES[1].0) != reflected);
                 if let Ok(Some(received)) =
                     ends[end].receive(now, baton_model::Network::First, &mut datagram.bytes)
@@ -96,7 +98,9 @@ pub fn run(bytes: &[u8]) {
             }
             Step::Wait => {
                 now = now + Duration::from_millis(500);
-                ends.iter_mut().for_each(|end| end.handle_timeout(now));
+                for end in ends.iter_mut() {
+                    end.handle_timeout(now);
+                }
             }
         }
         wiretap.extend(ends.iter_mut().flat_map(|end| std::iter::from_fn(|| end.poll_datagram())));

@@ -53,7 +53,9 @@ pub fn run(bytes: &[u8]) {
                 edit.apply(&mut payloads[usize::from(frame) % GENUINE.len()]);
             }
             let mut file = framed(payloads.iter().chain(&more_frames));
-            damage.iter().for_each(|edit| edit.apply(&mut file));
+            for edit in damage.iter() {
+                edit.apply(&mut file);
+            }
             let mut disk = MemoryDisk::default();
             disk.replace(&file, file.len() + ZEROS).unwrap();
             start_from(&mut disk, BootId(0x9e37_79b9_7f4a_7c15));
@@ -137,6 +139,8 @@ fn load_positions(dir: &TempDir, edits: &[Edit]) {
 
 fn with_and_without_checksum(genuine: &str, edits: &[Edit]) -> [Vec<u8>; 2] {
     let mut text = Vec::from(genuine);
-    edits.iter().for_each(|edit| edit.apply(&mut text));
+    for edit in edits.iter() {
+        edit.apply(&mut text);
+    }
     [[&text, format!(" {:08x}\n", crc32fast::hash(&text)).as_bytes()].concat(), text]
 }

@@ -26,6 +26,8 @@ pub fn run(bytes: &[u8]) {
     });
     let mut records = Records::new("example");
     let log = bytes.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice::<LogRecord>);
-    log.for_each(|record| records.push_log("g1", record));
+    for record in log {
+        records.push_log("g1", record);
+    }
     assert!(!records.judge().to_string().is_empty());
 }

@@ -76,7 +76,9 @@ fn framed(head: &[u8], body: &[u8]) -> Vec<u8> {
     let mut lines = head.split(|&byte| byte == b'\n');
     let mut request = [lines.next().unwrap_or_default(), b" HTTP/1.1\r\n"].concat();
     request.extend(AUTHORIZATION.bytes());
-    lines.for_each(|header| request.extend([header, b"\r\n"].concat()));
+    for header in lines {
+        request.extend([header, b"\r\n"].concat());
+    }
     [&request, format!("content-length: {}\r\n\r\n", body.len()).as_bytes(), body].concat()
 }
 

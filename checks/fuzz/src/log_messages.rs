@@ -46,7 +46,9 @@ pub fn run(bytes: &[u8]) {
         }
         exchange(&mut copies, now, &mut forgeries);
         now.local = now.local + STEP;
-        copies.iter_mut().for_each(|copy| copy.handle_timeout(now));
+        for copy in copies.iter_mut() {
+            copy.handle_timeout(now);
+        }
     }
 }
 
@@ -77,7 +79,11 @@ fn exchange(copies: &mut [Replica; 3], now: Now, forgeries: &mut VecDeque<Forger
                 let mut bytes = postcard::to_stdvec(&message).unwrap();
                 match forgeries.pop_front_if(|it| it.skipped == 0) {
                     Some(forgery) => forgery.edit.apply(&mut bytes),
-                    None => forgeries.iter_mut().take(1).for_each(|it| it.skipped -= 1),
+                    None => {
+                        for it in forgeries.iter_mut().take(1) {
+                            it.skipped -= 1;
+                        }
+                    }
                 }
                 if let Ok(message) = postcard::from_bytes(&bytes) {
                     copies[to.index()].handle_message(now, from, message);

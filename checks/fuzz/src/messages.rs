@@ -159,7 +159,9 @@ fn forge(world: &mut World, plane: Plane, forgeries: &[Forgery]) {
     let mut edits = edits.into_iter();
     world.forge(move |sent_on, bytes| {
         let edits = (sent_on == plane).then(|| edits.next()).flatten();
-        edits.into_iter().flatten().flatten().for_each(|edit| edit.apply(bytes));
+        for edit in edits.into_iter().flatten().flatten() {
+            edit.apply(bytes);
+        }
     });
 }
 
@@ -179,7 +181,9 @@ fn work(world: &mut World, Work { writes, doses, hands_over }: Work, dose: u32) 
 
 /// The thief has gone and every node is restarted in turn. The line must then be as good as new.
 fn recover(world: &mut World) {
-    world.faults().into_iter().for_each(|(fault, _)| world.heal(fault));
+    for (fault, _) in world.faults() {
+        world.heal(fault);
+    }
     let copies = (0..3).map(|copy| NodeId::from(CopyId(copy)));
     for node in [GATEWAY.into()].into_iter().chain(copies) {
         restart(world, node, false);

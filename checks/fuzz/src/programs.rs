@@ -29,16 +29,17 @@ pub fn run(bytes: &[u8]) {
         if round > 0 {
             kept.fill_with(|| random.u64(..) >> random.u32(..64) ^ random.u64(..2).wrapping_neg());
         }
-        program
-            .variables()
-            .iter()
-            .for_each(|it| assert!(it.number(&kept).is_some() != it.text(&kept).is_some()));
+        for it in program.variables().iter() {
+            assert!(it.number(&kept).is_some() != it.text(&kept).is_some());
+        }
     }
 }
 
 fn scan(program: &Program, kept: &[u64], input: f64) -> Option<Vec<u64>> {
     let (mut run, mut next) = (program.begin(kept), kept.to_vec());
-    program.externals().iter().for_each(|it| run.set(it, input, !input.is_nan()));
+    for it in program.externals().iter() {
+        run.set(it, input, !input.is_nan());
+    }
     run.scan(Moment { clock_ms: u64::MAX, elapsed_ms: 100, has_lost_memory: false }, BUDGET)
         .ok()?;
     run.keep(&mut next);

@@ -20,7 +20,9 @@ pub fn run(bytes: &[u8]) {
 
 fn present(world: &mut World, (is_signed_afterwards, edits): &(bool, Vec<Edit>)) {
     let edited = |mut bytes| {
-        edits.iter().for_each(|edit| edit.apply(&mut bytes));
+        for edit in edits.iter() {
+            edit.apply(&mut bytes);
+        }
         bytes
     };
     let terms = world.petition(SURVIVOR, ms(60_000), false).expect("it is running");

@@ -75,7 +75,12 @@ pub(crate) fn trace_calls(pids: &[u32], span: Duration) -> Option<[u64; 2]> {
     let mut perf = Command::new("unshare");
     perf.args(["--mount", "perf", "stat", "-x,", "-e", &events, "-p", &pids, "sleep"]);
     let ended = perf.arg(span.as_secs_f64().to_string()).stdin(Stdio::null()).output().ok()?;
-    calls_in(&String::from_utf8_lossy(&ended.stderr))
+    let said = String::from_utf8_lossy(&ended.stderr);
+    let calls = calls_in(&said);
+    if calls.is_none() {
+        eprintln!("perf counted no system calls: {}", said.trim());
+    }
+    calls
 }
 
 fn calls_in(report: &str) -> Option<[u64; 2]> {

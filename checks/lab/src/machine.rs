@@ -147,8 +147,13 @@ pub(crate) fn is_loading(pid: u32) -> bool {
 }
 
 /// Those of a plant's processes that run, but for the racks.
-pub(crate) fn pids_of(supervisor: &Supervisor) -> Vec<u32> {
-    let ours = supervisor.manifest().processes.iter().filter(|it| it.kind != Kind::Device);
+fn pids_of(supervisor: &Supervisor) -> Vec<u32> {
+    pids_on(supervisor, &supervisor.manifest().lines())
+}
+
+pub(crate) fn pids_on(supervisor: &Supervisor, lines: &[&str]) -> Vec<u32> {
+    let processes = supervisor.manifest().processes.iter();
+    let ours = processes.filter(|it| it.kind != Kind::Device && lines.contains(&it.line.as_str()));
     ours.filter_map(|it| supervisor.pid(&it.process_id())).collect()
 }
 

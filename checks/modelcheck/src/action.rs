@@ -182,7 +182,9 @@ impl Actions {
         let mut entry = Entry::default();
         if self.keeps(Rule::RecoverOpenEntries) {
             let others = (0..COPIES).filter(|&other| other != copy);
-            others.for_each(|other| entry.join(state.entries[other]));
+            for other in others {
+                entry.join(state.entries[other]);
+            }
         }
         state.entries[copy] = entry;
         Some(())

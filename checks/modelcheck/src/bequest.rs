@@ -163,7 +163,9 @@ impl State {
 
     fn take_step(&mut self, is_survivors: bool) {
         let all = self.copies.iter_mut().flat_map(|copy| &mut copy.own).chain(&mut self.sent);
-        all.for_each(|kept| kept.is_stale = true);
+        for kept in all {
+            kept.is_stale = true;
+        }
         (self.has_state, self.has_obeyed, self.was_survivors) = (true, true, is_survivors);
     }
 }

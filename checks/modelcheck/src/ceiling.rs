@@ -76,7 +76,9 @@ impl Ceilings {
         require(voters.iter().all(|it| state.next[it].is_some_and(|next| next <= epoch)))?;
         seen.check(Guarantee::EpochsNeverFall, epoch >= state.unused);
         seen.reach(BY_CEILING, voters.iter().any(|it| state.next[it] > Some(state.unused)));
-        voters.iter().for_each(|it| state.next[it] = Some(epoch + 1));
+        for it in voters.iter() {
+            state.next[it] = Some(epoch + 1);
+        }
         state.unused = epoch + 1;
         Some(())
     }

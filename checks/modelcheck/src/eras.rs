@@ -344,7 +344,9 @@ impl Eras {
         self.check_token(state, covered, epoch, seen);
         state.tokens[slot] = Some(Token { epoch, number });
         state.recorded = state.tokens[slot];
-        covered.iter().for_each(|gateway| state.gateways[gateway].honours.insert(slot));
+        for gateway in covered.iter() {
+            state.gateways[gateway].honours.insert(slot);
+        }
         Some(())
     }
 
@@ -405,7 +407,9 @@ impl Eras {
 
     fn outage(&self, state: &mut State, voters: Set, is_lost: bool) -> Option<()> {
         state.outages.spend()?;
-        voters.iter().for_each(|voter| state.promised[voter] = None);
+        for voter in voters.iter() {
+            state.promised[voter] = None;
+        }
         if is_lost {
             require(self.reseeds && voters.len() >= MAJORITY)?;
             state.ceiling = None;
@@ -433,7 +437,9 @@ impl Eras {
                 let slot = state.tokens.iter().flatten().count() - 1;
                 require(gateways.iter().all(|it| it.honours.contains(slot)))?;
                 if self.keeps(Rule::FenceExpires) {
-                    gateways.iter_mut().for_each(|it| it.backed = None);
+                    for it in gateways.iter_mut() {
+                        it.backed = None;
+                    }
                 }
                 let opens = self.keeps(Rule::ReseedOpensGeneration);
                 Some(if opens { token.number * GENERATION } else { token.epoch.for_majority() })

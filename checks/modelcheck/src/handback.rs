@@ -109,7 +109,9 @@ impl Handback {
     fn restart(&self, state: &mut State) {
         state.waits = self.keeps(Rule::WaitAfterStart);
         (state.is_near_fenced, state.lease) = (true, None);
-        state.heard.iter_mut().for_each(|heard| heard.follows_signature = false);
+        for heard in state.heard.iter_mut() {
+            heard.follows_signature = false;
+        }
     }
 }
 
@@ -130,13 +132,17 @@ impl Specification for Handback {
         match step {
             Step::Tick => {
                 state.survivors_lease = state.survivors_lease.saturating_sub(TICK - MARGIN);
-                state.heard.iter_mut().for_each(|it| it.age = (it.age + TICK + MARGIN).min(LEASE));
+                for it in state.heard.iter_mut() {
+                    it.age = (it.age + TICK + MARGIN).min(LEASE);
+                }
             }
             Step::Cosign => {
                 require(!state.is_near_fenced)?;
                 state.survivors_lease = LEASE * (TICK - MARGIN) / (TICK + MARGIN);
                 state.waits = true;
-                state.heard.iter_mut().for_each(|heard| heard.follows_signature = false);
+                for heard in state.heard.iter_mut() {
+                    heard.follows_signature = false;
+                }
             }
             Step::ObeySurvivor => {
                 require(state.survivors_lease > 0 && !state.is_far_fenced)?;

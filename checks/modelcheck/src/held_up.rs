@@ -211,7 +211,9 @@ impl Specification for HeldUp {
             Step::Elect => {
                 state.leader = Leader::default();
                 if self.has(Rule::NamesItsView) {
-                    state.writes.iter_mut().for_each(|it| it.on_its_way = None);
+                    for it in state.writes.iter_mut() {
+                        it.on_its_way = None;
+                    }
                 }
             }
         }

@@ -152,7 +152,9 @@ impl Inheritance {
         let (epoch, turn) = (state.holder.epoch + 1, state.holder.turn + 1);
         if epoch < self.epochs && turn < TURNS {
             state.holder = Holder { epoch, turn, writer, ..Holder::default() };
-            state.gateways.iter_mut().for_each(|it| it.on_its_way = None);
+            for it in state.gateways.iter_mut() {
+                it.on_its_way = None;
+            }
         }
     }
 }

@@ -240,7 +240,9 @@ impl Pair {
 
     fn set_stamps(state: &mut State, at: usize, are_good: bool) {
         let stamps = state.doses.iter_mut().flat_map(|dose| &mut dose.stamp);
-        stamps.filter(|(of, _)| *of == at).for_each(|(_, is_good)| *is_good = are_good);
+        for (_, is_good) in stamps.filter(|(of, _)| *of == at) {
+            *is_good = are_good;
+        }
     }
 
     fn obey(&self, gateway: &mut Gateway) -> Option<()> {

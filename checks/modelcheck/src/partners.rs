@@ -131,7 +131,9 @@ impl Specification for Partners {
             Step::Tick => {
                 for Gateway { age, leased, quoted, obeyed, .. } in &mut state.gateways {
                     let ages = [age, leased, quoted].into_iter().chain(obeyed);
-                    ages.for_each(|age| *age = (*age + 1).min(LONG_AGO));
+                    for age in ages {
+                        *age = (*age + 1).min(LONG_AGO);
+                    }
                 }
             }
             Step::Quote(at) => {

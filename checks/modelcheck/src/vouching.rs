@@ -140,7 +140,9 @@ impl Vouching {
             (&mut state.voters_word, self.voter_rate),
             (&mut state.gateways_word, self.gateway_rate),
         ];
-        timers.into_iter().for_each(|(left, rate)| *left = left.saturating_sub(rate));
+        for (left, rate) in timers {
+            *left = left.saturating_sub(rate);
+        }
     }
 
     fn obey(&self, state: &mut State) -> Option<()> {

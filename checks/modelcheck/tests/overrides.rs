@@ -11,6 +11,7 @@ const LOSS: Overrides = Overrides { losses: 1, ..LOGIC };
 const RESEED: Overrides = Overrides { reseeds: true, ..LOGIC };
 const ABSENCES: Overrides =
     Overrides { has_absences: true, writes: 2, tokens: 2, losses: 1, ..CLIENTS };
+const ABSENT_AT_A_RESEED: Overrides = Overrides { reseeds: true, ..ABSENCES };
 
 #[test]
 fn clients_writes_keep_their_order_through_two_tokens() {
@@ -33,6 +34,11 @@ fn a_gateway_that_was_away_takes_a_table_and_a_lost_state_what_a_survivor_inheri
     common::holds(Overrides { writes: 3, tokens: 1, losses: 0, ..ABSENCES });
 }
 
+#[test]
+fn a_stop_that_is_only_in_a_table_outranks_what_a_reseed_keeps() {
+    common::holds(ABSENT_AT_A_RESEED);
+}
+
 common::each_rule_is_needed! {
     without_a_stop_that_outlasts_entries: StopOutlastsEntries keeps HaltStands in CLIENTS;
     without_entries_that_end_the_rest: EntryEndsTheRest keeps HaltStands in CLIENTS;
@@ -43,6 +49,7 @@ common::each_rule_is_needed! {
     without_refusing_an_earlier_write: EarlierWriteIsRefused keeps HaltStands in CLIENTS;
     without_keeping_a_table_from_a_living_state: TableFeedsNoLivingState keeps LaterWriteWins in TWO_TOKENS;
     without_keeping_what_a_reseed_gives_up: ReseedKeepsWhatIsUsed keeps LaterWriteWins in RESEED;
+    without_a_kept_value_that_yields: KeptValueYieldsToAnUnheardStop keeps HaltStands in ABSENT_AT_A_RESEED;
     without_control_leaving_a_clients_stop: ControlLeavesAClientsStop keeps HaltStands in LOGIC;
     without_a_stop_that_outlasts_controls_writes: ControlEndsNoClientsStop keeps HaltStands in LOSS;
     without_control_following_the_client: ControlFollowsTheClient keeps LaterWriteWins in LOGIC;

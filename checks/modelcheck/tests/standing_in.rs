@@ -9,7 +9,9 @@ const LINE: StandingIn = StandingIn::BASE;
 
 #[test]
 fn control_goes_on_after_a_token_with_every_write_that_was_saved() {
-    (3..=5).for_each(|copies| common::holds(StandingIn { copies, ..LINE }));
+    for copies in 3..=5 {
+        common::holds(StandingIn { copies, ..LINE });
+    }
 }
 
 common::each_rule_is_needed! {
@@ -21,7 +23,9 @@ common::each_rule_is_needed! {
 #[test]
 fn limit_a_receipt_could_speak_for_a_stand_in_only_if_none_were_ever_stale() {
     let receipts = Receipts::OfAWholeLife;
-    (3..=5).for_each(|copies| common::holds(StandingIn { copies, receipts, ..LINE }));
+    for copies in 3..=5 {
+        common::holds(StandingIn { copies, receipts, ..LINE });
+    }
     for receipts in [Receipts::OfAnyLife, Receipts::MayBeStale] {
         common::breaks(Guarantee::SavedIsNeverLost, StandingIn { receipts, ..LINE });
     }

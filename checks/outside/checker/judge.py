@@ -5,7 +5,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 
 # Importing these registers their checks.
-from . import actions, control, orders, output, points, progress, reads, states, swaps, tokens, watches  # noqa: F401
+from . import actions, control, health, orders, output, points, progress, reads, states, swaps, tokens, watches  # noqa: F401
 from .record import MS, load
 from .rig import cycles
 from .tally import CHECKS, Tally

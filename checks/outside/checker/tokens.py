@@ -1,6 +1,7 @@
 """The arbiter's tokens: when one may be had, and when it ends."""
 
 import math
+import re
 
 from .tally import promise
 
@@ -31,7 +32,16 @@ def grants_are_truthful(record, tally):
         for gateway in covered if grant.epoch is not None else ():
             commands = record.commands[gateway]
             obeys = any(c.epoch == grant.epoch and c.holder == grant.survivor and c.t <= grant.ended for c in commands)
-            tally.require(obeys, grant.ended, lambda: f"{gateway} had not obeyed {grant}")
+            tally.require(obeys, grant.ended, lambda: f"{gateway} had not obeyed {grant}",
+                          unless=lambda: is_said_to_rest(record, grant, gateway))
+
+
+def is_said_to_rest(record, grant, gateway):
+    """Whether its disk has been spoiled since a majority last drove it, and `grant` has said that it obeys no token."""
+    spoiling, tokens = record.last_spoiling(gateway, grant.begun), {it.epoch for it in record.all("grant")}
+    if not spoiling or any(spoiling.t < c.t < grant.begun and c.epoch not in tokens for c in record.commands[gateway]):
+        return False
+    return any(gateway in re.findall(r"\w+", names) for names in re.findall("(.*) will stay in the safe state", grant.said))
 
 
 @promise("O10 A token that comes too late is refused", "such tokens")

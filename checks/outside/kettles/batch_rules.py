@@ -16,6 +16,8 @@ AFTER = {"FEED1": [], "FEED2": ["FEED1"], "MIX": ["FEED1"], "TASTE": ["FEED2", "
 # One that is held while it is starting has moved nothing, and waits for its turn again.
 LIFE_OF_A_STEP = "(starting idle )*starting running ((holding|held|restarting|running) )*complete"
 MIXING_SCANS = 20
+EXPIRED = "ended: its time ran out"
+UNSURE = "some forces, writes or actions may be missing"
 # A meter advances by a cycle's flow at a time, which is 1 kg. A reading may be five cycles old.
 METER_ERROR_KG, READING_AGE_SCANS = 3, 5
 
@@ -126,15 +128,28 @@ def orders_are_safe_to_repeat(_: Record, kettle: Kettle, tally: Any) -> None:
 
 
 def contents(record: Any) -> list[dict[str, Any]]:
-    """Who gave an order may be added later."""
-    return [line | {"by": None} for line in record.get("lines", ())]
+    """Who gave an order may be added later. A copy's note that it is unsure goes once it is sure."""
+    return [line | {"by": None} for line in record.get("lines", ()) if line["text"] != UNSURE]
 
 
-def without_latecomers(kept: list[dict[str, Any]], shown: list[dict[str, Any]], asked_ms: float) -> list[dict[str, Any]]:
-    """An ended batch also shows the line's records. One that was under a second old may have been on its way to the copy."""
+def without_latecomers(kept: list[dict[str, Any]], shown: list[dict[str, Any]], asked_ms: float,
+                       expiries: list[tuple[float, float]]) -> list[dict[str, Any]]:
+    """An ended batch also shows the line's records. One that was under a second old may have been on its way to the copy.
+
+    The end of a force in a blackout is learned later, and dated back. One whose time ran out in an outage is dated back too,
+    but is learned by the step that ends the batch, so its second counts from then.
+    `expiries` has the earliest and latest end of each force that the client asked for."""
+    has_just_ended = bool(shown) and shown[-1]["unix_ms"] > asked_ms - 1000
+
+    def is_an_only_expiry(line: dict[str, Any]) -> bool:
+        ends = [it for it in kept if it["text"] == EXPIRED]
+        return any([it for it in ends if first <= it["unix_ms"] <= last] == [line] for first, last in expiries)
 
     def is_late(line: dict[str, Any]) -> bool:
-        return line["kind"] in ("force", "write", "action") and line["unix_ms"] > asked_ms - 1000 and line not in shown
+        text = str(line["text"])
+        is_dated_back = text.startswith("ended: its gateway restarted") or has_just_ended and is_an_only_expiry(line)
+        is_recent = line["unix_ms"] > asked_ms - 1000 or is_dated_back
+        return line["kind"] in ("force", "write", "action") and is_recent and line not in shown
 
     return [line for line in kept if not is_late(line)]
 
@@ -143,6 +158,8 @@ def without_latecomers(kept: list[dict[str, Any]], shown: list[dict[str, Any]], 
 def records_keep_their_lines(record: Record, kettle: Kettle, tally: Any) -> None:
     to_ours = record.all["end"][0].t - record.all["end"][0].unix_ns
     sights = [(shown, shown.record["batch"]["number"], contents(shown.record)) for shown in kettle.all("shown")]
+    expiries = [((it.begun - to_ours) / MS + it.duration_ms - 100, (it.ended - to_ours) / MS + it.duration_ms + 100)
+                for it in kettle.all("force")]
     for audit in kettle.all("audit"):
         kept = {it["batch"]["number"]: contents(it) for it in audit.records if "batch" in it}
         for shown, number, lines in sights:
@@ -151,7 +168,7 @@ def records_keep_their_lines(record: Record, kettle: Kettle, tally: Any) -> None
                 tally.exercised += 1
                 later = kept.get(number, [])
                 if shown.record["batch"]["state"] in ENDED:
-                    later = without_latecomers(later, lines, (shown.begun - to_ours) / MS)
+                    later = without_latecomers(later, lines, (shown.begun - to_ours) / MS, expiries)
                 if later[:len(lines)] != lines:
                     lost = [line for line in lines if line not in kept.get(number, ())]
                     require(tally, False, shown.ended, kettle.unit, record.episode_at(audit.begun), audit.copy, "lacks", lost)
@@ -167,8 +184,9 @@ def records_are_whole(_: Record, kettle: Kettle, tally: Any) -> None:
         require(tally, it["is_whole"], 0, kettle.unit, "batch", number, "is not whole")
 
 
-@promise("B10 Once the faults end, each kettle completes a batch", "kettles")
+@promise("B10 Once the faults end, each kettle and train completes a batch", "kettles")
 def batches_end(record: Record, kettle: Kettle, tally: Any) -> None:
+    """So no two batches wait for each other's tank."""
     for calm in record.all["calm"]:
         tally.exercised += 1
-        require(tally, kettle.unit not in calm.stuck, calm.t, calm)
+        require(tally, all(it.unit not in calm.stuck for it in (kettle, *kettle.trains)), calm.t, calm)

@@ -7,10 +7,12 @@ from random import Random
 from threading import Event
 from typing import Any
 
-from paired.tools import COPIES, Connection
+from paired.tools import COPIES, PAIRS, Connection
 
 from .line import KettleLine
-from .record import ENDED, mark_of
+from .record import ENDED, TRAINS, mark_of
+
+FORMULA = "GRADE"
 
 
 def operate(line: KettleLine, unit: str, chance: Random, stopping: Event) -> None:
@@ -32,21 +34,52 @@ def operate(line: KettleLine, unit: str, chance: Random, stopping: Event) -> Non
         batch = record.get("batch")
         if batch and batch["state"] in ENDED:
             number, amount = number + 1, chance.randint(12, 24)
-        elif order := next_order(batch, number, amount, chance):
+        elif order := next_order(unit, batch, number, amount, chance):
             send(number, order)
             past += [(number, order)] * (order["order"] != "hold")
         elif past and chance.random() < 0.1:
             send(*chance.choice(past[-8:]))
 
 
-def next_order(batch: Any, number: int, amount: int, chance: Random) -> dict[str, Any] | None:
-    if not batch:
+def start_of(unit: str, number: int, amount: int) -> dict[str, Any]:
+    """A train's batch has an amount of its own, or its formula's, or departs from that."""
+    if unit in PAIRS:
         return {"order": "start", "recipe": "GLUE", "parameters": {"Mark": mark_of(number), "Amount": amount}}
+    parameters = {"Mark": mark_of(number) + TRAINS[unit[-1]]} | ({"Amount": amount} if amount % 4 < 2 else {})
+    return {"order": "start", "recipe": "BLEND", "lot": f'"{unit}", №{number}', "formula": FORMULA if amount % 4 else None,
+            "parameters": parameters}
+
+
+def next_order(unit: str, batch: Any, number: int, amount: int, chance: Random) -> dict[str, Any] | None:
+    if not batch:
+        return start_of(unit, number, amount)
     if batch["state"] == "held" and chance.random() < 0.3:
         return {"order": "restart", "line": batch["line"]}
     if batch["questions"] and chance.random() < 0.5:
         return {"order": "answer", "line": batch["questions"][0]["line"], "value": mark_of(number)}
-    return chance.choices([{"order": "hold"}, {"order": "abort"}, {"order": "stop"}, None], [8, 1, 1, 990])[0]
+    weights = [8, 1, 1, 990] if unit in PAIRS else [8, 8, 4, 980]
+    return chance.choices([{"order": "hold"}, {"order": "abort"}, {"order": "stop"}, None], weights)[0]
+
+
+def change_formula(line: KettleLine, unit: str, chance: Random, stopping: Event) -> None:
+    """Each change has an amount of its own, above any that a start gives. It waits for a confirmed read, as a count does."""
+    connections = [line.connect(name) for name in COPIES]
+
+    def ask(method: str, path: str, body: Any = None, **sent: float) -> bool:
+        call, answer = chance.choice(connections).call(method, path, body)
+        found: Any = next((it for it in answer.get("formulas", ()) if it["unit"] == unit), {"version": 0, "amounts": {}})
+        is_sure = call["code"] == 200 and bool(sent or answer["confirmed"])
+        line.journal.write("formula_change" if sent else "formula_read", **call, unit=unit, **sent, is_sure=is_sure,
+                           version=found["version"], amount=found["amounts"].get("Amount"))
+        return is_sure
+
+    for serial in itertools.count(1):
+        if ask("GET", "/v1/formulas?confirm=true"):
+            amount = 25 + serial / 256
+            body = {"unit": unit, "recipe": "BLEND", "name": FORMULA, "change": "set", "amounts": {"Amount": amount}}
+            ask("POST", "/v1/formulas", body, sent=amount)
+        if stopping.wait(chance.uniform(0.2, 2)):
+            return
 
 
 def keep_ledger(line: KettleLine, unit: str, chance: Random, stopping: Event) -> None:

@@ -9,7 +9,7 @@ from paired import rules as paired
 from paired.tools import Tally, read, report
 
 # Importing these registers their rules.
-from . import batch_rules, line_rules  # noqa: F401
+from . import batch_rules, line_rules, train_rules  # noqa: F401
 from .promise import RULES
 from .record import Record
 

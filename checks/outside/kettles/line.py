@@ -82,6 +82,10 @@ class KettleLine(Line):
             for unit in units if call["code"] == 200 else ():
                 records = [connection.call("GET", f"/v1/batches/{unit['unit']}/{it['number']}")[1] for it in unit["batches"]]
                 self.journal.write("audit", **call, unit=unit["unit"], records=records)
+                asked, page = connection.call("GET", f"/v1/ended-batches?unit={unit['unit']}&last=500")
+                if asked["code"] == 200 and not page["incomplete"] and not page["next"]:
+                    kept = [[it["number"], it["state"], it["lot"], it["formula"]] for it in page["batches"]]
+                    self.journal.write("ended_batches", **asked, unit=unit["unit"], kept=kept)
         begun, query = time.monotonic_ns(), {"kinds": ["write", "force"], "limit": 2000}
         answers = [self.call("POST", "/v1/records", query | {"who": who}, copy) for copy in COPIES for who in ("clerk", *PAIRS)]
         found = {(it["unix_ms"], it["series"], it["number"]): it for answer in answers for it in answer.get("records", ())}

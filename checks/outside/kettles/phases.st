@@ -55,3 +55,14 @@ VAR Sample : PROMPT := (Text := 'How thick?', Low := 0, High := 100); END_VAR
         Sample.Ask := NOT Done;
     END_IF;
 END_PROGRAM
+
+// The rack's log shows which batch has a tank, and which amount that was given.
+PROGRAM Pour
+VAR_EXTERNAL INLET, DOSE : REAL; END_VAR
+VAR_INPUT Mark, Amount : REAL; END_VAR
+VAR Scans : DINT; END_VAR
+    IF State = Running THEN
+        Done := Scans >= 5;
+        IF NOT Done THEN INLET := Mark; DOSE := Amount; Scans := Scans + 1; END_IF;
+    END_IF;
+END_PROGRAM

@@ -13,6 +13,10 @@ SAFE = {name: 0.0 for name in ACTUATORS if name not in ("COUNT", "EDITION")}
 FEEDS = {"FEED1": "FIRST", "FEED2": "SECOND", "FEED3": "LAST"}
 ENDED = ("complete", "stopped", "aborted")
 KG_PER_PERCENT_NS = 0.2e-9
+# Each tank's inlet and dose follow the kettle's actuators, in this order.
+TANKS = "TU"
+# What each train adds to its batches' marks.
+TRAINS = {"X": 0, "Y": 25}
 
 
 def mark_of(number: int) -> float:
@@ -22,6 +26,10 @@ def mark_of(number: int) -> float:
 
 def number_of(mark: float) -> int:
     return round((mark - 50) * 1024) if mark else 0
+
+
+def trains_of(pair: str) -> list[str]:
+    return [pair + train for train in TRAINS]
 
 
 class Record:
@@ -39,14 +47,11 @@ class Record:
         return next((str(it.name) for it in reversed(self.all["episode"]) if it.begun < t), "the beginning")
 
 
-class Kettle:
+class Unit:
+    """One that makes batches, as its clients have seen it."""
+
     def __init__(self, record: Record, unit: str) -> None:
         self.unit, self._record = unit, record
-        # How much went through each valve for each batch.
-        self.charged: dict[tuple[int, str], float] = defaultdict(float)
-        self.moves = self._follow_rack()
-        # Other writes only keep the outputs where they are, while nobody computes.
-        self.scans = [after for before, after in pairwise(self.moves) if before.count != after.count]
         self.records = {it["batch"]["number"]: it for it in self._records_as_read()}
 
     def all(self, kind: str) -> list[Entry]:
@@ -59,6 +64,29 @@ class Kettle:
         read = [(it.begun, it.record) for it in self.all("shown")]
         read += [(audit.begun, it) for audit in self.all("audit") for it in audit.records if "batch" in it]
         return [it for _, it in sorted(read, key=lambda pair: pair[0])]
+
+class Kettle(Unit):
+    def __init__(self, record: Record, unit: str) -> None:
+        super().__init__(record, unit)
+        # How much went through each valve for each batch.
+        self.charged: dict[tuple[int, str], float] = defaultdict(float)
+        self.moves = self._follow_rack()
+        # Other writes only keep the outputs where they are, while nobody computes.
+        self.scans = [after for before, after in pairwise(self.moves) if before.count != after.count]
+        self.trains = [Unit(record, name) for name in trains_of(unit)]
+        self.pours = {unit + tank: self._follow_tank(len(ACTUATORS) + 2 * place) for place, tank in enumerate(TANKS)}
+
+    def _follow_tank(self, inlet: int) -> list[Entry]:
+        """Each write that has the tank's inlet open. Amounts go in steps of 1/256, which the log has rounded."""
+        pours, outputs = [], defaultdict[int, float](float)
+        for write in self._record.all["rack_write"]:
+            if write.node == f"{self.unit}-rack":
+                outputs.update(enumerate(write.values, write.first))
+                if outputs[inlet]:
+                    train = "Y" if outputs[inlet] > 50 + TRAINS["Y"] else "X"
+                    batch = self.unit + train, number_of(outputs[inlet] - TRAINS[train])
+                    pours.append(Entry(t=write.t, batch=batch, amount=round(outputs[inlet + 1] * 256) / 256))
+        return pours
 
     def _follow_rack(self) -> list[Entry]:
         logged = (it for kind in ("rack_write", "rack_watchdog") for it in self._record.all[kind]

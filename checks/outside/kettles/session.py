@@ -1,10 +1,11 @@
-"""One run: a new plant of paired lines with two kettles each, and for each line a process that harms it."""
+"""One run: a new plant of paired lines with two kettles and four trains each, and for each line a process that harms it."""
 
 import json
 import subprocess
 import time
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from itertools import product
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
@@ -17,10 +18,12 @@ from . import clients
 from .episodes import DECK
 from .files import Files
 from .line import KettleLine
+from .record import trains_of
 from .volumes import build_library
 
-# In so long without a fault, every kettle ends a batch.
+# In so long without a fault, every kettle and train ends a batch.
 CALM_LIMIT_S = 60
+TRAINS = [unit for pair in PAIRS for unit in trains_of(pair)]
 
 
 def record_run(baton: Path, directory: Path, lines: int, duration_s: float, seed: int, episodes: list[str]) -> None:
@@ -45,8 +48,9 @@ def run_line(plant: Any, machine: Any, record: Path, duration_s: float, seed: in
              name: str, files: Files) -> None:
     with Journal(record, name, "kettles") as journal:
         line = KettleLine(plant, name, machine, journal, files)
-        work = [partial(client, line, unit, Random(f"{seed}/{name}/{unit}/{client.__name__}"))
-                for client in (clients.operate, clients.keep_ledger, clients.force) for unit in PAIRS]
+        jobs = [*product([clients.operate, clients.keep_ledger, clients.force], PAIRS),
+                *product([clients.operate, clients.change_formula], TRAINS)]
+        work = [partial(client, line, unit, Random(f"{seed}/{name}/{unit}/{client.__name__}")) for client, unit in jobs]
         deck = [card for card in dict.fromkeys(DECK) if card[0].__name__ in episodes] or DECK
         if line.recover():
             with at_work([*work, partial(clients.take_notes, line, Random(f"{seed}/{name}/notes"))]):
@@ -63,7 +67,7 @@ def let_batches_end(line: KettleLine) -> None:
         return {unit["unit"]: max((it["number"] for it in unit["batches"] if it["state"] == "complete"), default=0)
                 for unit in (units if call["code"] == 200 else ())}
 
-    before, until, waiting = completed(), time.monotonic() + CALM_LIMIT_S, set(PAIRS)
+    before, until, waiting = completed(), time.monotonic() + CALM_LIMIT_S, {*PAIRS, *TRAINS}
     while waiting and time.monotonic() < until:
         time.sleep(0.3)
         waiting -= {unit for unit, number in completed().items() if number > before.get(unit, 0)}

@@ -12,6 +12,7 @@ from . import clients, deck
 from .clocks import Clocks
 from .collect import collect
 from .disks import Disks
+from .health import rest
 from .journal import Journal, now
 from .links import Links
 from .plant import Plant
@@ -59,3 +60,6 @@ def play(line, seed, duration_s, episodes):
         line.journal.write("episode", t=now(), name=episode.__name__)
         episode(line, chance)
         line.recover()
+        # The other episodes meet a line that has only just become whole.
+        if duration_s >= deck.SHORT_RUN_S and chance.random() < 0.5:
+            rest(line)

@@ -11,6 +11,7 @@ from checker.tally import CHECKS
 
 from .doctored import DOCTORED, add, drop, edit
 from .doctored_rig import DOCTORED_RIG, move
+from .health import DOCTORED_HEALTH, SOUND_HEALTH
 from .sound import EVERY_LINK, TOKEN, change, cycle, emptied, read, rejected, sound_files, status
 from .sound_rig import rig_files
 from .swaps import DOCTORED_SWAPS, SOUND_SWAPS
@@ -19,7 +20,7 @@ from .swaps import DOCTORED_SWAPS, SOUND_SWAPS
 def tallies(*doctors, of_rig=False):
     """The promises about control, whose labels begin with C, have a sound record of their own."""
     files = rig_files() if of_rig else sound_files()
-    for doctor in (SOUND_SWAPS, *doctors):
+    for doctor in (SOUND_SWAPS, SOUND_HEALTH, *doctors):
         doctor(files)
     files["faults"].sort(key=lambda entry: entry.get("begun", entry.get("t", 0)))
     for log in ("gateway-g1", "gateway-g2"):
@@ -40,12 +41,18 @@ class Checker(unittest.TestCase):
                 self.assertGreater(tally.exercised, 0)
 
     def test_each_doctored_record_breaks_its_promise(self):
-        for promise, story, doctor in DOCTORED + DOCTORED_RIG + DOCTORED_SWAPS:
+        for promise, story, doctor in DOCTORED + DOCTORED_RIG + DOCTORED_SWAPS + DOCTORED_HEALTH:
             with self.subTest(story):
                 self.assertTrue(tallies(doctor, of_rig=promise.startswith("C"))[promise].breaches)
 
     def test_every_check_has_a_doctored_record(self):
-        self.assertEqual({check.promise.split()[0] for check in CHECKS}, {promise for promise, _, _ in DOCTORED + DOCTORED_RIG + DOCTORED_SWAPS})
+        self.assertEqual({check.promise.split()[0] for check in CHECKS}, {promise for promise, _, _ in DOCTORED + DOCTORED_RIG + DOCTORED_SWAPS + DOCTORED_HEALTH})
+
+    def test_a_grant_may_leave_out_only_a_gateway_that_it_names_and_whose_disk_was_lost_in_this_outage(self):
+        for named, spoiled_ms, expected in (("g2", 14_000, "exception"), ("g1", 14_000, "breach"), ("g2", 9000, "breach")):
+            said = edit("faults", "grant", 14_900, said=f"warning: {named} will stay in the safe state until a majority drives again.")
+            found = tallies(drop("gateway-g2", 15_000, 17_000), said, add("faults", emptied(spoiled_ms, "g2")))
+            self.assertEqual(outcome(found["O7"]), expected, (named, spoiled_ms))
 
     def test_an_old_disk_excuses_no_stale_read_even_after_a_provisional_start(self):
         old_disk = add("faults", {"kind": "disk", "t": 7000 * MS, "node": "a", "how": "old"})

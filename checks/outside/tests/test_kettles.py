@@ -10,6 +10,7 @@ import unittest
 from pathlib import Path
 from random import Random
 
+from kettles.batch_rules import EXPIRED, UNSURE, without_latecomers
 from kettles.judge import RULES, check_all, judge
 from kettles.record import ACTUATORS, Record, mark_of
 from kettles.volumes import SECTOR, Volume, build_library
@@ -22,7 +23,7 @@ def output(actuator, value, cycles):
     def doctor(entries):
         for entry in entries:
             if entry.get("node") == "g1-rack" and entry["t"] in map(at, cycles):
-                entry["values"][ACTUATORS.index(actuator)] = value
+                entry["values"][[*ACTUATORS, "T-INLET", "T-DOSE"].index(actuator)] = value
 
     return doctor
 
@@ -36,6 +37,14 @@ def last(entries, kind, path):
 
 def change(kind, /, *path, **fields):
     return lambda entries: last(entries, kind, path).update(fields)
+
+
+def change_train(kind, nth, /, *path, **fields):
+    def doctor(entries):
+        found = [entry for entry in entries if entry["kind"] == kind and entry.get("unit") in ("g1X", "g1Y")]
+        last([found[nth]], kind, path).update(fields)
+
+    return doctor
 
 
 def remove(kind, *path):
@@ -66,6 +75,22 @@ DOCTORED = [
     ("B9", change("audit", "records", 1, "lines", 3, line=24)),
     ("B9", change("audit", "records", 0, is_whole=False)),
     ("B10", change("calm", stuck=["g2"])),
+    ("B10", change("calm", stuck=["g1Y"])),
+    ("B11", output("T-INLET", mark_of(1) + 25, [20])),
+    ("B12", change_train("shown", 2, "record", lines=[])),
+    ("B12", change_train("shown", 2, "record", "lines", 0, text="an operator held it")),
+    ("B13", output("T-DOSE", 25, [30])),
+    ("B13", change_train("shown", 1, "record", "batch", "parameters", Amount=26)),
+    ("B13", change_train("shown", 1, "record", "batch", lot="g1X-1")),
+    ("B13", change_train("shown", 1, "record", "lines", 0, text="version 1")),
+    ("B13", change_train("shown", 1, "record", "lines", 1, name="Mark")),
+    ("B13", change_train("order", 2, parameters={"Amount": 14})),
+    ("B13", change_train("shown", 0, "record", "lines", 0, text="version 3")),
+    ("B14", change("formula_read", version=1, amount=25)),
+    ("B14", change("formula_read", amount=25)),
+    ("B14", change("formula_change", amount=25)),
+    ("B15", remove("ended_batches", "kept", 0)),
+    ("B15", change("ended_batches", kept=[[2, "aborted", None, "GRADE"], [1, "complete", "g1X-1", "GRADE"]])),
     ("D1", change("ledger_read", value=1, copy="b")),
     ("D2", change("ledger_read", value=1, confirm=False)),
     ("M1", output("COUNT", 80 / 8192, range(80, 101))),
@@ -112,6 +137,32 @@ class KettleRules(unittest.TestCase):
             lines = last(entries, "audit", ("records", nth, "lines"))
             lines.insert(1, lines[0] | {"kind": kind, "unix_ms": unix_ms, "text": "late"})
             self.assertEqual("B8" not in broken(entries), may_join, (nth, kind, unix_ms))
+
+    def test_of_older_records_only_a_forces_end_in_a_blackout_may_join_them(self):
+        for text, may_join in (("ended: its gateway restarted, or a survivor drove", True), ("released", False)):
+            entries = sound()
+            lines = last(entries, "audit", ("records", 0, "lines"))
+            lines.insert(1, lines[0] | {"kind": "force", "unix_ms": 2000, "text": text})
+            self.assertEqual("B8" not in broken(entries), may_join, text)
+
+    def test_a_force_that_ran_out_earlier_may_join_only_a_batch_that_has_just_ended(self):
+        ended = [{"kind": "state", "unix_ms": 20_000, "text": "complete"}]
+        for text, asked_ms, may_join in ((EXPIRED, 20_900, True), (EXPIRED, 21_100, False), ("released", 20_900, False)):
+            kept = [{"kind": "force", "unix_ms": 9000, "text": text}, *ended]
+            self.assertEqual(without_latecomers(kept, ended, asked_ms, [(8900, 9100)]) == ended, may_join, (text, asked_ms))
+
+    def test_only_a_force_that_was_asked_for_may_run_out_and_only_once(self):
+        ended = [{"kind": "state", "unix_ms": 20_000, "text": "complete"}]
+        for dates in ([7000], [9000, 9050]):
+            kept = [*({"kind": "force", "unix_ms": date, "text": EXPIRED} for date in dates), *ended]
+            self.assertEqual(without_latecomers(kept, ended, 20_900, [(8900, 9100)]), kept)
+
+    def test_a_copy_may_take_back_only_its_note_that_it_is_unsure(self):
+        for text, may_go in ((UNSURE, True), ("a write had 50 more points, which its record does not list", False)):
+            entries = sound()
+            lines = next(it for it in entries if it["kind"] == "shown" and it["unit"] == "g1")["record"]["lines"]
+            lines.append(lines[-1] | {"kind": "doubt", "text": text})
+            self.assertEqual("B8" not in broken(entries), may_go, text)
 
     def test_a_sound_record_exercises_every_rule_and_breaks_none(self):
         tallies = check_all(Record(sound()))

@@ -61,7 +61,9 @@ struct Figures {
 fn main() {
     let Arguments { table, copies, seeds, sized_for, on } = Arguments::parse();
     let mut congested = Conditions::congested(HEALTHY_RATE + sized_for);
-    congested.queue.iter_mut().for_each(|queue| queue.others = HEALTHY_RATE * 59.0);
+    for queue in congested.queue.iter_mut() {
+        queue.others = HEALTHY_RATE * 59.0;
+    }
     println!(
         "| Network | Samples | Failed | Median | p99 | Worst | Datagrams | Bytes | Syncs | Elections |"
     );
@@ -201,7 +203,9 @@ fn points(copies: u8, network: Conditions, seed: u64) -> Figures {
             ..figures
         }
     });
-    loaded.costs.iter_mut().zip(idle.costs).for_each(|(cost, idle)| *cost -= idle);
+    for (cost, idle) in loaded.costs.iter_mut().zip(idle.costs) {
+        *cost -= idle;
+    }
     loaded
 }
 

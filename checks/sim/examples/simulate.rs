@@ -22,7 +22,7 @@ struct Args {
     #[arg(long, default_value_t = 20)]
     most_failures: usize,
     /// Have only these hazards: Noise, NamedNetworks, Flapping, LargeBatches, Logic, RealState, DeadCopies, Mixed. It may name none.
-    /// Every seed has any of these that is named: Watchdogs, LateWrites, Programs, Pairs, Revisions, Edits, Members, Forces, BusyHosts, SharedMachines, OwnLink, SlowLink.
+    /// Every seed has any of these that is named: Watchdogs, LateWrites, Programs, Pairs, Revisions, Edits, Members, Forces, BusyHosts, FewCores, SharedMachines, OwnLink, SlowLink.
     #[arg(long, num_args = 0.., value_parser = hazard)]
     hazards: Option<Vec<Hazard>>,
     /// Leave out Mixed, as the recorded seeds do.

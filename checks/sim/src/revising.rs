@@ -94,8 +94,12 @@ impl Revising {
             (Input::Points(from, _), Machine::Replica { .. }) if !self.peers.roster().has(from) => {
             }
             (Input::Write(call, mut batch, heard), _) => {
-                batch.values.iter_mut().for_each(|it| it.0 = self.id_of(it.0));
-                batch.conditions.iter_mut().for_each(|it| it.0 = self.id_of(it.0));
+                for it in batch.values.iter_mut() {
+                    it.0 = self.id_of(it.0);
+                }
+                for it in batch.conditions.iter_mut() {
+                    it.0 = self.id_of(it.0);
+                }
                 return Some(Input::Write(call, batch, heard));
             }
             (Input::Revision(News::Apply(line)), Machine::Replica { replica, tickets }) => {
@@ -136,7 +140,9 @@ impl Revising {
             && let Some(transition) = gateway.change_over(now)
         {
             (self.line, *inputs) = (transition.new.clone(), inputs.revised(&transition, me));
-            field.into_iter().for_each(|it| it.sensors.tell_again());
+            if let Some(it) = field {
+                it.sensors.tell_again();
+            }
             outbox.push_back(Output::Revision(News::ForPublisher(transition)));
         }
         let Some(courier) = &mut self.courier else { return };
@@ -149,9 +155,11 @@ impl Revising {
     }
 
     fn stock(&mut self, line @ Line { revision, .. }: &Line) {
-        self.courier.iter_mut().for_each(|it| it.handle_roster(line.roster()));
-        self.courier
-            .iter_mut()
-            .for_each(|it| it.handle_taken(revision.number, signed(revision.number)));
+        for it in self.courier.iter_mut() {
+            it.handle_roster(line.roster());
+        }
+        for it in self.courier.iter_mut() {
+            it.handle_taken(revision.number, signed(revision.number));
+        }
     }
 }

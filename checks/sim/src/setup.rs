@@ -79,6 +79,8 @@ pub struct Setup {
     pub shares_machines: bool,
     /// Whether the copies' hosts say that they are busy, so that writes may be gathered.
     pub is_busy: bool,
+    /// Whether they are short of cores too.
+    pub is_short_of_cores: bool,
     /// Whether every node is on a second network too.
     pub has_two_networks: bool,
     /// How a successor ends the old lease.
@@ -135,6 +137,7 @@ impl Default for Setup {
             is_paired: false,
             shares_machines: false,
             is_busy: false,
+            is_short_of_cores: false,
             has_two_networks: false,
             takeover: Takeover::Fence,
             catch_up_rate: None,

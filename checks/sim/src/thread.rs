@@ -38,7 +38,7 @@ pub(crate) enum Input {
     Raisings(std::collections::BTreeMap<String, u64>),
     HandOver(Option<CopyId>),
     Leave,
-    AskToYield(GatewayId),
+    AskToYield(GatewayId, Duration),
     /// Drains this plane of a copy.
     Drain,
     AskToDrain(GatewayId),
@@ -110,7 +110,9 @@ impl Thread {
         let now = self.clock.advance(readings);
         self.stepped = (t, now);
         if let (Machine::Gateway { gateway, .. }, Some(field)) = (&mut self.machine, &field) {
-            field.devices.reach(now.local).into_iter().for_each(|it| gateway.handle_reach(now, it));
+            if let Some(it) = field.devices.reach(now.local) {
+                gateway.handle_reach(now, it);
+            }
             let is_settled = field.devices.is_settled() && !field.devices.is_busy(now.local);
             gateway.handle_settled(now, is_settled);
             gateway.handle_moves(now, |position| Some(field.devices.last_moves[position]));
@@ -217,11 +219,15 @@ impl Machine {
                 let changed = field.map(|field| {
                     let (mut changed, findings) = field.scan(now.local);
                     if let Some(revising) = revising {
-                        changed.iter_mut().for_each(|it| it.0 = revising.id_of(it.0));
+                        for it in changed.iter_mut() {
+                            it.0 = revising.id_of(it.0);
+                        }
                     }
                     inputs.update(&changed);
                     inputs.oldest = Some(now.local - field.sensors.lag);
-                    findings.into_iter().for_each(|finding| gateway.handle_finding(now, finding));
+                    for finding in findings {
+                        gateway.handle_finding(now, finding);
+                    }
                     gateway.handle_scan(now, t - Time(0), inputs);
                     Scanned {
                         changed,
@@ -258,7 +264,9 @@ fn feed_driver(driver: &mut Driver, now: Now, input: Input) -> Option<Output> {
         Input::Notice(notice) => driver.handle_notice(now, notice),
         // The order may come at a time when there is nothing to hand over.
         Input::HandOver(to) => driver.elector_mut().hand_over(now, to).unwrap_or_default(),
-        Input::AskToYield(writer) => driver.elector_mut().ask_to_yield(writer),
+        Input::AskToYield(writer, within) => {
+            driver.elector_mut().ask_to_yield(writer, now.local + within)
+        }
         Input::Drain => driver.elector_mut().set_drained(now, true),
         Input::AskToDrain(gateway) => driver.elector_mut().ask_to_drain(gateway, true),
         // The gateway may have restarted meanwhile.

@@ -158,7 +158,9 @@ impl Adapter {
     /// The same for one that may be open and yet not ready. The line is not healthy until it is.
     pub fn report_readiness(&self, is_ready: bool, trouble: Option<String>) {
         let mut report = lock(&self.link.report);
-        if let Some(trouble) = trouble.as_ref().filter(|_| trouble != report.trouble) {
+        if trouble != report.trouble
+            && let Some(trouble) = &trouble
+        {
             tracing::warn!("{trouble}");
         }
         (report.ready, report.trouble) = (is_ready, trouble);

@@ -113,7 +113,9 @@ impl Drain<'_> {
             }));
         };
         let rival = machines.iter().find(|it| it.name != self.machine && !it.drained.is_empty());
-        if let Some(MachineStatus { name, .. }) = rival.filter(|_| !self.undo) {
+        if let Some(MachineStatus { name, .. }) = rival
+            && !self.undo
+        {
             return Ok(lasting(format!(
                 "{name} is drained: reboot it, or run `baton drain {name} --undo`"
             )));

@@ -58,7 +58,8 @@ pub(crate) fn agreed(statuses: &[&Status]) -> Vec<MachineStatus> {
     for machine in &mut machines {
         let elsewhere = informed.clone().filter(|it| !machine.nodes.contains(&it.copy));
         let is_holders = best.is_some_and(|it| holds(it) && machine.nodes.contains(&it.copy));
-        let unshared = best.filter(|_| is_holders && machine.loss < MachineLoss::StopsActuators);
+        let unshared =
+            if is_holders && machine.loss < MachineLoss::StopsActuators { best } else { None };
         if let Some(gateway) = unshared.and_then(|it| heard_by_none(it, elsewhere.clone().copied()))
         {
             let why = format!("no copy elsewhere reaches {gateway}");

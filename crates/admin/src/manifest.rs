@@ -145,7 +145,9 @@ impl Manifest {
     pub fn located(mut self, dir: &Path, binary: &Path) -> Result<Self> {
         let plant = PlantDir::new(dir.canonicalize()?);
         let plain = self.processes.iter_mut().filter(|process| process.is_plain());
-        plain.for_each(|process| process.locate(&plant, binary));
+        for process in plain {
+            process.locate(&plant, binary);
+        }
         Ok(self)
     }
 

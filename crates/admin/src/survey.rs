@@ -126,8 +126,11 @@ impl LineSurvey {
         let holder = informed.and_then(|status| status.holder.clone());
         let holders_own = statuses().find(|status| Some(&status.copy) == holder.as_ref());
         // A copy knows best whether it drives.
-        let holder =
-            holder.filter(|_| holders_own.is_none_or(|s| s.holder.as_ref() == Some(&s.copy)));
+        let holder = if holders_own.is_none_or(|s| s.holder.as_ref() == Some(&s.copy)) {
+            holder
+        } else {
+            None
+        };
 
         let witnesses = || statuses().filter(|s| holders_own.is_none_or(|own| own.copy == s.copy));
         let gateways = gateways.map(|(id, pid)| {

@@ -153,10 +153,9 @@ impl<'a> Trial<'a> {
             process.write(&state.outputs(section.actuators()));
             let shown = section.shown(state).into_iter();
             self.values.extend(shown.map(|it| (it.point, it.value.map_or(f64::NAN, as_shown))));
-            section
-                .unsaved_lines(state, None)
-                .into_iter()
-                .for_each(|it| it.add_to(&mut self.books));
+            for it in section.unsaved_lines(state, None) {
+                it.add_to(&mut self.books);
+            }
             let replies = settings.unsaved(section, state).into_iter();
             self.save(Writer::Control, replies.map(|(id, value, _)| (id, value)).collect());
         }

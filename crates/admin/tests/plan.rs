@@ -32,8 +32,12 @@ fn file(text: &str, edits: &[(&str, &str)]) -> LineFile {
 fn running<'a>(line: &'a Line, writes: &[(&str, f64)]) -> Trial<'a> {
     let mut trial = Trial::new(line);
     trial.cycle();
-    writes.iter().for_each(|&(tag, value)| trial.write(line.catalog.find(tag).unwrap(), value));
-    (0..30).for_each(|_| trial.cycle());
+    for &(tag, value) in writes.iter() {
+        trial.write(line.catalog.find(tag).unwrap(), value);
+    }
+    for _ in 0..30 {
+        trial.cycle();
+    }
     for &id in line.gateways.iter().flat_map(|it| &it.inputs) {
         trial.force(id, trial.read(Binding::Point(id)));
     }
@@ -87,7 +91,9 @@ fn apply<'a>(mut trial: Trial, old: &LineFile, new: &'a LineFile) -> (String, Tr
 fn assert_plan(text: &str, writes: &[(&str, f64)], edits: &[(&str, &str)], rows: &[&str]) {
     let (old, new) = (file(text, &[]), file(text, edits));
     let (plan, _) = apply(running(&old.line, writes), &old, &new);
-    rows.iter().for_each(|row| assert!(plan.contains(row), "no `{row}` in:\n{plan}"));
+    for row in rows.iter() {
+        assert!(plan.contains(row), "no `{row}` in:\n{plan}");
+    }
 }
 
 #[test]

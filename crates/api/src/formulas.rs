@@ -52,6 +52,9 @@ pub struct FormulaRequest {
     /// What to do.
     #[serde(default)]
     pub change: FormulaChange,
+    /// Nothing changes unless the formula has this version, or with 0, unless there is none of that name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub if_version: Option<u64>,
     /// By parameter.
     #[serde(default)]
     pub amounts: BTreeMap<String, f64>,

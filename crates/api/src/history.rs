@@ -128,7 +128,9 @@ impl Feed {
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (mut feed, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
         let units = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? };
-        feed.points.iter_mut().flatten().zip(units).for_each(|(point, unit)| point.unit = unit);
+        for (point, unit) in feed.points.iter_mut().flatten().zip(units) {
+            point.unit = unit;
+        }
         Some(feed)
     }
 }

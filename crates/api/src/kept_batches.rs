@@ -32,6 +32,38 @@ pub struct Comparison {
     pub next: Option<String>,
     /// Whether this copy may lack some that another has.
     pub incomplete: bool,
+    /// Those of the unit, or of all, that it knows of and has no sound file of. Any of them may meet the query.
+    pub missing: Vec<MissingBatches>,
+}
+
+/// A run of ended batches whose files are damaged or gone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct MissingBatches {
+    /// Their unit's name.
+    pub unit: String,
+    /// The number of the first.
+    pub first: u32,
+    /// That of the last.
+    pub last: u32,
+}
+
+impl MissingBatches {
+    /// A warning that names the first few.
+    pub fn warning(all: &[Self]) -> Option<String> {
+        const MOST_NAMED: usize = 10;
+        let mut names = Vec::new();
+        for Self { unit, first, last } in all.iter().take(MOST_NAMED) {
+            let more = if first < last { format!(" to {last}") } else { String::new() };
+            names.push(format!("{unit} batch {first}{more}"));
+        }
+        let (names, more) =
+            (names.join(", "), if all.len() > MOST_NAMED { " and more" } else { "" });
+        (!all.is_empty()).then(|| {
+            format!(
+                "this lacks {names}{more}, of which there is no sound file: keep any older backup"
+            )
+        })
+    }
 }
 
 /// One row of that table.
@@ -73,6 +105,8 @@ pub struct KeptBatches {
     pub next: Option<String>,
     /// Whether this copy may lack some that another has.
     pub incomplete: bool,
+    /// All that it knows of and has no sound file of.
+    pub missing: Vec<MissingBatches>,
 }
 
 /// One such file.

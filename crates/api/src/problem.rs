@@ -10,6 +10,10 @@ use crate::Problem;
 /// The content type of a [`Problem`].
 pub const PROBLEM_JSON: &str = "application/problem+json";
 
+/// It follows the reason in a 503, if a keyed request was refused and no majority has heard of that.
+pub const UNSAVED_REFUSAL: &str =
+    "nothing has changed, but no majority could save this refusal, so a repeat may be taken";
+
 impl Problem {
     /// An error with this status, and these words for the client.
     pub fn new(status: StatusCode, detail: impl Into<String>) -> Self {

@@ -18,7 +18,9 @@ impl PlantFlags {
     /// `base`, except where a flag was given.
     pub fn over(&self, base: &PlantOptions) -> Result<PlantOptions> {
         let (wanted, mut merged) = (json!(self.options), json!(base));
-        self.given.iter().for_each(|field| merged[field] = wanted[field].clone());
+        for field in self.given.iter() {
+            merged[field] = wanted[field].clone();
+        }
         Ok(serde_json::from_value(merged)?)
     }
 

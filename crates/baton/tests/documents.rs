@@ -5,7 +5,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-const FRONT_PAGES: &[&str] = &["README.md", "ARCHITECTURE.md", "CHANGELOG.md", "CONTRIBUTING.md"];
+const FRONT_PAGES: &[&str] =
+    &["README.md", "ARCHITECTURE.md", "CHANGELOG.md", "CONTRIBUTING.md", "TOUR.md"];
 const FOLDERS: &[&str] = &[
     ".ci",
     "checks",
@@ -105,6 +106,31 @@ fn every_path_that_a_guide_names_exists() {
     assert!(count > 0 && missing.is_empty(), "of {count}: {missing:#?}");
 }
 
+/// Whether `source` defines a function or a type called `name`.
+fn defines(source: &str, name: &str) -> bool {
+    let words = Vec::from_iter(source.split(|c: char| !c.is_alphanumeric() && c != '_'));
+    let keywords = ["fn", "struct", "enum", "trait", "impl"];
+    words.windows(2).any(|pair| keywords.contains(&pair[0]) && pair[1] == name)
+}
+
+#[test]
+fn each_name_in_the_tour_is_defined_in_the_file_that_it_links_to() {
+    let (mut count, mut missing) = (0, Vec::new());
+    for link in prose_of(&root().join("TOUR.md")).split("[`").skip(1) {
+        let (name, rest) = link.split_once("`](").unwrap();
+        let (file, _) = rest.split_once(')').unwrap();
+        if !file.ends_with(".rs") {
+            continue;
+        }
+        count += 1;
+        let source = fs::read_to_string(root().join(file)).unwrap_or_default();
+        if !name.split("::").all(|part| defines(&source, part)) {
+            missing.push(format!("{name} in {file}"));
+        }
+    }
+    assert!(count > 0 && missing.is_empty(), "mend TOUR.md: {missing:#?}");
+}
+
 #[test]
 fn guides_name_no_commits() {
     let is_a_commit = |word: &&str| {
@@ -167,6 +193,14 @@ fn every_entry_of_the_journal_is_in_an_index() {
         missing.retain(|page| *page != index && !page.strip_prefix(&folder).is_ok_and(is_listed));
     }
     assert!(missing.is_empty(), "{missing:#?}");
+}
+
+#[test]
+fn every_entry_of_the_journal_that_the_code_names_exists() {
+    let named = names_after("`journal/", |rest| rest.split(['`', '#']).next());
+    let missing =
+        Vec::from_iter(named.iter().filter(|it| !root().join("journal").join(it).exists()));
+    assert!(!named.is_empty() && missing.is_empty(), "{missing:#?}");
 }
 
 #[test]

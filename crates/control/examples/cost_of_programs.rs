@@ -58,7 +58,9 @@ impl Gateway {
         let (wanted, mut readings) = (&line.gateways[self.id.index()].inputs, Vec::new());
         self.process.scan(&mut readings);
         for (id, reading) in readings {
-            wanted.binary_search(&id).into_iter().for_each(|at| self.inputs[at] = reading);
+            if let Ok(at) = wanted.binary_search(&id) {
+                self.inputs[at] = reading;
+            }
         }
         let taken = Stamp::new(BootId(1), LocalTime::default() + line.timing.cycle * number);
         let (number, inputs) = (number.into(), self.inputs.clone());

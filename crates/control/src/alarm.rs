@@ -151,7 +151,9 @@ impl AlarmBlock {
         // The copy that takes an unshelving marks the whole shelf as spent.
         let was_unshelved =
             scan.is_written(self.shelved) && scan.setting(self.shelved) == Alarm::LONGEST_SHELF_H;
-        [self.active, self.shelved, self.taken].into_iter().for_each(|slot| scan.put_back(slot));
+        for slot in [self.active, self.shelved, self.taken] {
+            scan.put_back(slot);
+        }
         if scan.is_start {
             return self.take_back_unseen_orders(scan);
         }
@@ -292,7 +294,11 @@ impl AlarmBlock {
         }
         let spent_h = self.shelf.run(scan, length_h > 0.0).map(|seconds| seconds / HOUR_S);
         match spent_h.filter(|&spent_h| spent_h < length_h) {
-            None => [self.shelve, self.shelved].into_iter().for_each(|slot| scan.reply(slot, 0.0)),
+            None => {
+                for slot in [self.shelve, self.shelved] {
+                    scan.reply(slot, 0.0);
+                }
+            }
             Some(spent_h) if spent_h >= paid_h => {
                 scan.reply(self.shelved, (spent_h + SHELF_INSTALMENT_H).min(length_h));
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use baton_logic::Kind;
-use baton_model::{ForceKey, Line, Motor, PointId, Program, Stop};
+use baton_model::{Line, Motor, PointId, Program, Stop};
 
 use crate::Trip;
 
@@ -25,12 +25,6 @@ pub fn names(line: &Line, point: PointId) -> BTreeMap<i32, String> {
 pub fn name(line: &Line, point: PointId, value: f64) -> Option<String> {
     let choice = line.catalog.domain(point).choices.get(value as usize).map(|&it| it.into());
     choice.or_else(|| names(line, point).remove(&(value as i32)))
-}
-
-/// The interlock that a value of a motor's `.TRIP` names. A revision can give its number to another.
-pub fn interlock(motor: &Motor, trip: f64) -> Option<ForceKey> {
-    let interlock = motor.interlocks.get(Trip::of(trip)?.interlock()?)?;
-    Some(ForceKey::of_interlock(&motor.name, interlock))
 }
 
 fn trips(motor: &Motor) -> BTreeMap<i32, String> {

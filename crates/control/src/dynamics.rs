@@ -126,7 +126,7 @@ impl DeadTime {
 impl LeadLag {
     fn run(&self, scan: &mut Scan<'_>, input: f64, elapsed_s: Option<f64>) -> f64 {
         let (lag_s, last) = (scan.setting(self.lag_s), scan.get(self.lagged));
-        let elapsed_s = elapsed_s.filter(|_| scan.get(self.has_begun) && last.is_finite());
+        let elapsed_s = if scan.get(self.has_begun) && last.is_finite() { elapsed_s } else { None };
         let lagged = elapsed_s.map_or(input, |it| last + (input - last) * it / (lag_s + it));
         scan.set(self.lagged, lagged);
         scan.set(self.has_begun, true);

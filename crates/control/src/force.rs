@@ -60,7 +60,9 @@ impl Seat {
             let values = u64::from(it.value.to_bits()) << 32 | u64::from(it.unforced.to_bits());
             [u64::from(it.id) << 8 | it.phase as u64, it.key.0, it.ends_at, values]
         });
-        self.0.into_iter().zip(words).for_each(|(cell, word)| scan.set(cell, word));
+        for (cell, word) in self.0.into_iter().zip(words) {
+            scan.set(cell, word);
+        }
     }
 
     fn standing(self, state: &State) -> Option<Taken> {
@@ -99,7 +101,9 @@ impl Forces {
         has_lost_time: bool,
         date: impl Fn(&Scan<'_>, Issued) -> Option<Millis>,
     ) {
-        self.seats.iter().for_each(|&seat| self.uncover(scan, seat));
+        for &seat in self.seats.iter() {
+            self.uncover(scan, seat);
+        }
         // The table is as old as the entries that this step takes, unless it leaves some for later.
         // One that is older than the state would end a later force, or bring back one that was released.
         let Step { through, epoch, .. } = *scan.step;
@@ -178,9 +182,10 @@ impl Forces {
         for force @ &Force { id, key, value, .. } in open {
             let state = &scan.next.state;
             let free = self.seats.iter().find(|seat| seat.get(state).is_none());
-            let Some(seat) = free.filter(|_| self.phase_of(state, force).is_none()) else {
+            let Some(seat) = free else { continue };
+            if self.phase_of(state, force).is_some() {
                 continue;
-            };
+            }
             let given = date(scan, force.issued);
             let is_lost = self.actuator(key).is_some_and(|it| scan.upset(it).is_lost);
             let phase = match given {
@@ -203,7 +208,9 @@ impl Forces {
 
     fn apply(&self, scan: &mut Scan<'_>, Taken { key, value, .. }: Taken) -> ForcePhase {
         if let Some(position) = self.inputs.iter().position(|&it| it == key) {
-            scan.inputs.to_mut().get_mut(position).into_iter().for_each(|input| *input = value);
+            if let Some(input) = scan.inputs.to_mut().get_mut(position) {
+                *input = value;
+            }
         } else if let Some(actuator) = self.actuator(key) {
             let upset = &mut scan.upsets[actuator.0 as usize];
             // What has stopped must not start again by itself.

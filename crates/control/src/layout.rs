@@ -70,6 +70,8 @@ pub struct Held {
     pub id: OverrideId,
     /// And that one's base.
     pub base: LogPosition,
+    /// If that is a [kept value](OverrideKind::Kept), the one before it.
+    pub follows: OverrideId,
     /// Whether it is from an entry that [wrote nothing else](Setting::is_single).
     pub is_single: bool,
 }
@@ -84,6 +86,8 @@ pub enum Author {
     Stop,
     /// or any other.
     Setting,
+    /// An entry that a reseed has given up.
+    Kept,
 }
 
 /// A point of another section, as last learned, and when that was read on the clock of this section's gateway.
@@ -116,7 +120,7 @@ impl Signal {
     /// The same but for its rounding, which is quicker and does for arithmetic.
     pub fn raw(self, state: &State, inputs: &[f32]) -> Option<f64> {
         let is_sound = self.is_sound.is_none_or(|cell| state.get(cell));
-        scan::read(self.source, state, inputs).filter(|_| is_sound)
+        if is_sound { scan::read(self.source, state, inputs) } else { None }
     }
 }
 
@@ -126,6 +130,7 @@ impl Held {
         let kind = match self.author {
             Author::Stop => OverrideKind::Stop,
             Author::Setting => OverrideKind::Setting,
+            Author::Kept => OverrideKind::Kept { follows: self.follows },
             Author::Log | Author::Control => return None,
         };
         Some(Override { id: self.id, value: self.value, base: self.base, kind })
@@ -139,10 +144,10 @@ impl Held {
 
 impl Slot {
     /// The bits of its second word that lie above the author.
-    const OUTDATED: u64 = 4;
-    const SINGLE: u64 = 8;
-    /// An id and a base. Few points ever have an override, so these lie at the end of a state, where zeros take no room.
-    pub const OVERRIDE_WORDS: usize = 4;
+    const OUTDATED: u64 = 8;
+    const SINGLE: u64 = 16;
+    /// Two ids and a base. Few points ever have an override, so these lie at the end of a state, where zeros take no room.
+    pub const OVERRIDE_WORDS: usize = 6;
 
     #[must_use]
     pub fn cleared_by_control(self) -> Self {
@@ -159,20 +164,23 @@ impl Slot {
 
     pub fn get(self, state: &State) -> Held {
         let provenance = state.get(self.provenance());
-        let [epoch, count, view, index] = self.override_cells(state).map(|cell| state.get(cell));
+        let [epoch, count, view, index, earlier_epoch, earlier_count] =
+            self.override_cells(state).map(|cell| state.get(cell));
         Held {
             value: self.value(state),
             author: Author::from_repr((provenance % Self::OUTDATED) as usize).unwrap_or_default(),
             id: OverrideId { epoch: Epoch(epoch), count },
             base: LogPosition { view, index },
+            follows: OverrideId { epoch: Epoch(earlier_epoch), count: earlier_count },
             is_single: provenance & Self::SINGLE != 0,
         }
     }
 
-    pub fn set(self, state: &mut State, Held { value, author, id, base, is_single }: Held) {
+    pub fn set(self, state: &mut State, held: Held) {
+        let Held { value, author, id, base, follows, is_single } = held;
         state.set(self.moved, value.to_bits() ^ u64::from_ne_bytes(self.initial));
         state.set(self.provenance(), author as u64 | if is_single { Self::SINGLE } else { 0 });
-        let words = [id.epoch.0, id.count, base.view, base.index];
+        let words = [id.epoch.0, id.count, base.view, base.index, follows.epoch.0, follows.count];
         for (cell, word) in self.override_cells(state).into_iter().zip(words) {
             state.set(cell, word);
         }
@@ -262,7 +270,9 @@ impl<'a> Layout<'a> {
         layout.soundness =
             doings.map(|point| (point, layout.cell_of(Scope::Point(point)))).collect();
         let programs = (0..line.programs.len()).filter(|&at| line.programs[at].gateway == gateway);
-        programs.for_each(|at| layout.place_program(at));
+        for at in programs {
+            layout.place_program(at);
+        }
         layout
     }
 
@@ -391,7 +401,9 @@ impl<'a> Layout<'a> {
     /// That of the loop which has this `.ACTUAL`. If that is another section's, ask for its signal first.
     pub fn stance_of_loop(&mut self, point: PointId) -> Cell<Stance> {
         let cell = self.stance(point);
-        self.mirrors.iter_mut().filter(|it| it.0 == point).for_each(|it| it.2.stance = cell);
+        for it in self.mirrors.iter_mut().filter(|it| it.0 == point) {
+            it.2.stance = cell;
+        }
         cell
     }
 

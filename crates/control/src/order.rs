@@ -60,7 +60,8 @@ impl Halt {
 
     /// The turn of the halt that this step has taken, if it has.
     pub fn turn(&self, scan: &Scan<'_>) -> Option<Turn> {
-        scan.write(self.mark).filter(|_| self.is_news(scan)).map(|it| it.turn)
+        let write = scan.write(self.mark)?;
+        self.is_news(scan).then_some(write.turn)
     }
 
     /// Returns whether the point's value is a new order that counts, which it does only from the turn `halt` on.

@@ -207,7 +207,11 @@ impl<'a, R: Source> Panel<'a, R> {
         let current = |id| {
             let is_old = self.read.quality(id) == "stale";
             is_stale.set(is_stale.get() || is_old);
-            self.value(id).filter(|_| !is_old || self.line.catalog.kind(id) == PointKind::Written)
+            if !is_old || self.line.catalog.kind(id) == PointKind::Written {
+                self.value(id)
+            } else {
+                None
+            }
         };
         let obstacles = heeded.into_iter().filter(|(condition, adverse)| {
             condition.value(current).is_none_or(|it| condition.holds(it) == *adverse)

@@ -2,13 +2,16 @@
 //!
 //! A section runs on the settings in its state: the log's up to the state's position, the overrides that the log has
 //! not ended, and its own replies. This is where a holder finds what the state lacks, and what the log lacks of it.
+//!
+//! See `journal/decisions/control-follows-the-log.md`.
 
 mod overrides;
 
 use std::collections::BTreeMap;
 
 use baton_model::{
-    Catalog, LogPosition, Override, OverrideId, OverrideMarks, PointId, Setting, Writer, Writes,
+    Catalog, LogPosition, Override, OverrideId, OverrideMarks, PointId, Setting, ValueAtOrder,
+    Writer, Writes,
 };
 use fixedbitset::FixedBitSet;
 
@@ -21,7 +24,7 @@ use crate::{Section, State};
 /// How many writes of one value in a row are remembered, before the last.
 const MOST_REPEATS: usize = 8;
 /// And how many of any value, for a point whose every write counts.
-pub(crate) const MOST_HIDDEN: usize = 32;
+pub(crate) const MOST_HIDDEN: usize = baton_model::MOST_AT_ORDERS;
 
 /// A setting for a section to take.
 #[derive(Clone, Debug, PartialEq)]
@@ -38,8 +41,8 @@ pub struct Offer {
     pub(crate) repeats: Option<Turn>,
     /// The clients' writes that it has replaced before the section could take them, if the point's block is shown those.
     pub(crate) hidden: Vec<Setting>,
-    /// Whether it may have replaced others too, of which this copy was never told.
-    pub(crate) follows_a_gap: bool,
+    /// The entries of the orders at which its point's value is sure, though this copy may not have been told of every write.
+    pub(crate) sure_at: Vec<LogPosition>,
 }
 
 /// How a write reaches a section.
@@ -57,8 +60,6 @@ pub enum Route {
 #[derive(Clone, Debug)]
 pub struct Settings {
     through: LogPosition,
-    /// It has been told of every write after this entry.
-    whole_after: LogPosition,
     /// By id. Every section is shown every write, and most are of points that it does not use.
     is_used: FixedBitSet,
     /// The last write of each of [`Section::written_points`]. Most have had none.
@@ -69,6 +70,8 @@ pub struct Settings {
     each: BTreeMap<u32, Vec<Setting>>,
     /// The last halts of such points, which the log keeps however many writes have followed.
     fleeting: BTreeMap<u32, Vec<Setting>>,
+    /// What such points held at the last orders that go by them, which it keeps too.
+    at_orders: BTreeMap<u32, Vec<ValueAtOrder>>,
     /// For the points that have ever had an override.
     marks: BTreeMap<u32, OverrideMarks>,
     /// Those of this copy's table, and of the writes that have just come straight to it, oldest first.
@@ -96,7 +99,7 @@ impl Offer {
             is_echo: false,
             repeats: None,
             hidden: Vec::new(),
-            follows_a_gap: false,
+            sure_at: Vec::new(),
         }
     }
 }
@@ -106,12 +109,12 @@ impl Settings {
     pub fn new(section: &Section) -> Self {
         Self {
             through: LogPosition::default(),
-            whole_after: LogPosition::default(),
             is_used: section.settings.iter().map(|it| it.0.index()).collect(),
             saved: vec![None; section.settings.len()],
             repeated: BTreeMap::new(),
             each: BTreeMap::new(),
             fleeting: BTreeMap::new(),
+            at_orders: BTreeMap::new(),
             marks: BTreeMap::new(),
             overrides: BTreeMap::new(),
             alone: None,
@@ -122,15 +125,16 @@ impl Settings {
     /// Takes the next committed entries.
     pub fn update(&mut self, section: &Section, catalog: &Catalog, writes: &Writes) {
         self.through = writes.through;
-        if writes.has_gaps {
-            self.whole_after = writes.through;
-        }
         for (index, setting) in self.used(section, catalog, writes) {
             let point = section.settings[index as usize].0;
             self.note_repeat(index, setting);
             self.note_each(section, index, setting);
             self.saved[index as usize] = Some(setting.into());
             self.fleeting.extend(writes.halts.get(&point).map(|it| (index, it.clone())));
+            match writes.at_orders.get(&point) {
+                Some(values) => self.at_orders.insert(index, values.clone()),
+                None => self.at_orders.remove(&index),
+            };
         }
         self.marks.extend(marks_in(section, catalog, writes));
         if let Some(alone) = &mut self.alone {
@@ -334,15 +338,18 @@ impl<'a> Reader<'a> {
         let (settings, held) = (self.settings, slot.get(self.state));
         let taken = self.position.unwrap_or_default();
         let mut repeated = settings.repeated.get(&slot.index).into_iter().flatten();
-        let each = settings.each.get(&slot.index).into_iter().flatten();
-        let is_untold = |halt: &&Setting| each.clone().all(|it| it.turn() != halt.turn());
-        let untold = settings.fleeting.get(&slot.index).into_iter().flatten().filter(is_untold);
+        let [each, fleeting] = [&settings.each, &settings.fleeting]
+            .map(|all| all.get(&slot.index).into_iter().flatten());
+        let at_orders = settings.at_orders.get(&slot.index).into_iter().flatten();
+        let kept = at_orders.clone().filter_map(|it| it.last_write);
         let is_hidden =
-            |it: &&Setting| it.position > taken && it.turn() < entry.turn() && !held.has_had(it);
-        let mut hidden = Vec::from_iter(untold.chain(each.clone()).filter(is_hidden).copied());
+            |it: &Setting| it.position > taken && it.turn() < entry.turn() && !held.has_had(it);
+        let mut hidden =
+            Vec::from_iter(each.chain(fleeting).copied().chain(kept).filter(is_hidden));
         hidden.sort_by_key(Setting::turn);
+        hidden.dedup_by_key(|it| it.turn());
         let repeats = repeated.find(|turn| turn.0 > taken).copied();
-        let follows_a_gap = taken < settings.whole_after || settings.alone(slot).is_some();
-        Offer { repeats, hidden, follows_a_gap, ..Offer::new(slot, entry, Route::Log) }
+        let sure_at = at_orders.map(|it| it.order).collect();
+        Offer { repeats, hidden, sure_at, ..Offer::new(slot, entry, Route::Log) }
     }
 }

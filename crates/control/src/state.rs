@@ -198,7 +198,9 @@ impl State {
             }
             let moves = (start..end).map(|at| fold_sign(self.word(at).wrapping_sub(base.word(at))));
             let header = [start - done, end - start].map(|count| count as u64);
-            header.into_iter().chain(moves).for_each(|number| write_number(&mut bytes, number));
+            for number in header.into_iter().chain(moves) {
+                write_number(&mut bytes, number);
+            }
             done = end;
         }
         Patch::of_runs(bytes)

@@ -3,7 +3,7 @@
 //! A file never changes, and its name says all that another copy needs to know to tell whether it lacks it.
 //! See `journal/decisions/ended-batches-are-kept.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::ops::Bound;
@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard};
 
-use baton_api::{BatchRecord, KeptBatch};
+use baton_api::{BatchRecord, KeptBatch, MissingBatches};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
@@ -21,6 +21,7 @@ use crate::disk::sync_entry;
 
 const SEED: &str = "batches.json";
 const ENDING: &str = ".json.gz";
+const ENDING_IF_DAMAGED: &str = ".json.damaged";
 /// No record is nearly so large.
 const MOST_TEXT: u64 = 64 << 20;
 
@@ -50,6 +51,8 @@ pub struct BatchArchive {
     dir: PathBuf,
     /// It is `None` until the directory has been read.
     index: Mutex<Option<BTreeMap<BatchId, Edition>>>,
+    /// Those whose files have been set aside, and of which it has no sound one.
+    damaged: Mutex<BTreeSet<BatchId>>,
     /// Held by whoever changes the directory, or reads all of it.
     writing: Mutex<()>,
     /// How often it has found a file gone or damaged, and how often it had when it was last level with the others.
@@ -107,8 +110,8 @@ pub fn unpack(id: &BatchId, packed: &[u8]) -> Option<BatchRecord> {
 impl BatchArchive {
     /// The one beside a copy's other records. This touches no disk.
     pub fn within(changes: &Path) -> Self {
-        let (index, writing, losses, losses_made_good) = Default::default();
-        Self { dir: changes.join("batches"), index, writing, losses, losses_made_good }
+        let (index, damaged, writing, losses, losses_made_good) = Default::default();
+        Self { dir: changes.join("batches"), index, damaged, writing, losses, losses_made_good }
     }
 
     /// Leaves the batches of a backup in a new copy's data directory, which is all that goes with it to any host.
@@ -138,19 +141,24 @@ impl BatchArchive {
     /// Finds out which files there are. Someone may have added or removed some.
     pub fn read_directory(&self) -> io::Result<()> {
         let (_turn, mut index) = (lock(&self.writing), BTreeMap::new());
+        let mut damaged = BTreeSet::new();
         match fs::read_dir(&self.dir) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             entries => {
                 for entry in entries? {
                     let name = entry?.file_name();
-                    let name = name.to_str().and_then(|name| name.strip_suffix(ENDING));
-                    if let Some((id, edition)) = name.and_then(BatchId::parse) {
+                    let with = |ending| BatchId::parse(name.to_str()?.strip_suffix(ending)?);
+                    if let Some((id, edition)) = with(ENDING) {
                         let best = index.entry(id).or_insert(edition);
                         *best = edition.max(*best);
+                    } else if let Some((id, _)) = with(ENDING_IF_DAMAGED) {
+                        damaged.insert(id);
                     }
                 }
             }
         }
+        damaged.retain(|id| !index.contains_key(id));
+        *lock(&self.damaged) = damaged;
         let mut present = lock(&self.index);
         if present.iter().flatten().any(|(id, edition)| index.get(id) < Some(edition)) {
             self.losses.fetch_add(1, SeqCst);
@@ -177,6 +185,42 @@ impl BatchArchive {
     /// Whether it has lost a file since then.
     pub fn is_in_doubt(&self) -> bool {
         self.losses_made_good.load(SeqCst) != self.losses()
+    }
+
+    /// How many batches it has only damaged files of, and the oldest of them.
+    pub fn damaged(&self) -> Option<(usize, BatchId)> {
+        let damaged = lock(&self.damaged);
+        Some((damaged.len(), damaged.first()?.clone()))
+    }
+
+    /// Those, and any others that a unit's numbers leave out, such as one whose file was removed.
+    pub fn missing(&self) -> Vec<MissingBatches> {
+        // By unit and number: whether it has a sound file.
+        let mut units = BTreeMap::<String, BTreeMap<u32, bool>>::new();
+        for id in lock(&self.damaged).iter() {
+            units.entry(id.unit.clone()).or_default().insert(id.number, false);
+        }
+        for (id, _) in lock(&self.index).iter().flatten() {
+            units.entry(id.unit.clone()).or_default().insert(id.number, true);
+        }
+        let mut all = Vec::new();
+        for (unit, numbers) in units {
+            let (mut first, mut last) = (numbers.keys().next().copied().unwrap_or(0), 0);
+            for (number, is_sound) in numbers {
+                last = number;
+                if !is_sound {
+                    continue;
+                }
+                if first < number {
+                    all.push(MissingBatches { unit: unit.clone(), first, last: number - 1 });
+                }
+                first = number.saturating_add(1);
+            }
+            if first <= last {
+                all.push(MissingBatches { unit, first, last });
+            }
+        }
+        all
     }
 
     /// Whether it has no file of this batch, or only a poorer one.
@@ -231,6 +275,7 @@ impl BatchArchive {
         file.sync_all()?;
         fs::rename(draft, &path)?;
         sync_entry(&path)?;
+        lock(&self.damaged).remove(id);
         let replaced = lock(&self.index).get_or_insert_default().insert(id.clone(), edition);
         if let Some(replaced) = replaced {
             // One that stays does no harm.
@@ -254,7 +299,8 @@ impl BatchArchive {
                     return Ok((edition, packed, record));
                 }
                 tracing::error!("{} is damaged, and is set aside", path.display());
-                fs::rename(&path, path.with_extension("damaged"))?;
+                fs::rename(&path, self.dir.join(id.name(edition) + ENDING_IF_DAMAGED))?;
+                lock(&self.damaged).insert(id.clone());
             }
             // A better one may just have replaced it.
             let mut index = lock(&self.index);
@@ -272,4 +318,57 @@ impl BatchArchive {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("nothing panics under this lock")
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_api::Batch;
+
+    use super::*;
+
+    #[test]
+    fn each_batch_that_is_damaged_or_lies_between_others_is_missing_until_it_is_put_back() {
+        let edition = Edition { last_line: 9, is_final: true };
+        let records = Vec::from_iter((3..8).map(|number| BatchRecord {
+            line_name: "l".into(),
+            unit: "K".into(),
+            is_whole: true,
+            batch: Batch { number, began_ms: Some(number.into()), ..Batch::default() },
+            lines: Vec::new(),
+        }));
+        let numbers = |archive: &BatchArchive| {
+            Vec::from_iter(archive.missing().into_iter().flat_map(|it| it.first..=it.last))
+        };
+        // A bit for each batch that is damaged. The middle one is removed instead.
+        for spoilt in 0..32 {
+            let dir = tempfile::tempdir().unwrap();
+            let (archive, mut expected) = (BatchArchive::within(dir.path()), Vec::new());
+            fs::create_dir(&archive.dir).unwrap();
+            for (nth, record) in records.iter().enumerate() {
+                let path = archive.path(&BatchId::of(record), edition);
+                if spoilt >> nth & 1 == 0 {
+                    fs::write(path, pack(record)).unwrap();
+                    continue;
+                }
+                expected.push(record.batch.number);
+                if nth != 2 {
+                    fs::write(path, "damaged").unwrap();
+                }
+            }
+            archive.read_directory().unwrap();
+            for record in &records {
+                _ = archive.read(&BatchId::of(record));
+            }
+            assert_eq!(numbers(&archive), expected);
+            let restarted = BatchArchive::within(dir.path());
+            restarted.read_directory().unwrap();
+            assert_eq!(numbers(&restarted), expected);
+            assert_eq!(restarted.damaged().is_some(), spoilt & !4 != 0);
+            for record in &records {
+                fs::write(restarted.path(&BatchId::of(record), edition), pack(record)).unwrap();
+            }
+            restarted.read_directory().unwrap();
+            assert_eq!((numbers(&restarted), restarted.damaged()), (vec![], None));
+        }
+    }
 }

@@ -274,7 +274,9 @@ mod tests {
     #[test]
     fn an_empty_file_leaves_no_gap_in_the_numbers() {
         let dir = tempfile::tempdir().unwrap();
-        ["a", "", "", "b"].into_iter().for_each(|text| add(dir.path(), text, 0));
+        for text in ["a", "", "", "b"] {
+            add(dir.path(), text, 0);
+        }
         assert_eq!(Vec::from_iter(list(dir.path()).unwrap().iter().map(|file| file.0)), [1, 2]);
     }
 
@@ -308,7 +310,9 @@ mod tests {
     #[test]
     fn only_files_older_than_ten_minutes_are_compressed() {
         let dir = tempfile::tempdir().unwrap();
-        [("a", 11), ("b", 9), ("c", 0)].into_iter().for_each(|(t, age)| add(dir.path(), t, age));
+        for (t, age) in [("a", 11), ("b", 9), ("c", 0)] {
+            add(dir.path(), t, age);
+        }
         tidy(dir.path(), KEEP_BYTES).unwrap();
         assert_eq!(contents(dir.path()), ["compressed a", "b", "c"]);
         assert_eq!(read_backward(dir.path()).collect::<Vec<_>>(), [b"c", b"b", b"a"]);
@@ -317,7 +321,9 @@ mod tests {
     #[test]
     fn a_file_that_is_compressed_while_newer_ones_are_read_is_not_missed() {
         let dir = tempfile::tempdir().unwrap();
-        [("a", 11), ("b", 0)].into_iter().for_each(|(text, age)| add(dir.path(), text, age));
+        for (text, age) in [("a", 11), ("b", 0)] {
+            add(dir.path(), text, age);
+        }
         let files = read_backward(dir.path());
         tidy(dir.path(), KEEP_BYTES).unwrap();
         assert_eq!(files.collect::<Vec<_>>(), [b"b", b"a"]);
@@ -327,7 +333,9 @@ mod tests {
     fn the_oldest_files_go_first_and_strangers_stay() {
         let dir = tempfile::tempdir().unwrap();
         fs::write(dir.path().join("1-notes.txt"), "mine").unwrap();
-        ["aa", "bb", "", "cc", "dd"].into_iter().for_each(|text| add(dir.path(), text, 0));
+        for text in ["aa", "bb", "", "cc", "dd"] {
+            add(dir.path(), text, 0);
+        }
         tidy(dir.path(), 4).unwrap();
         assert_eq!(contents(dir.path()), ["bb", "cc", "dd"]);
         assert!(dir.path().join("1-notes.txt").exists());

@@ -143,13 +143,17 @@ impl Present {
         layout.shrink_to_fit();
         let (is_same, mut cells) = (layout == *self.layout, vec![Cell::default(); points.len()]);
         match is_same {
-            true => self.points.iter().for_each(|point| cells[point.rank as usize] = point.cell),
+            true => {
+                for point in self.points.iter() {
+                    cells[point.rank as usize] = point.cell;
+                }
+            }
             false => (self.layout, self.stale) = (Arc::new(layout), 0),
         }
         let point = |(&FeedPoint { kind, span, .. }, rank): (&FeedPoint, u32)| {
             // A wider span says little of which digits matter.
             let is_rounded = kind == Kind::Measured && span <= LEAST_STEPS;
-            let rounding = Scale::parting(span, LEAST_STEPS).filter(|_| is_rounded);
+            let rounding = if is_rounded { Scale::parting(span, LEAST_STEPS) } else { None };
             Point { cell: cells[rank as usize], rank, rounding }
         };
         self.points = points.iter().zip(ranks).map(point).collect();

@@ -66,7 +66,9 @@ impl Journal {
     /// The series of some points, which are all of one group.
     fn series_of(&self, ranks: &[usize]) -> Vec<Series> {
         let mut found: [Option<(Cell, Vec<Sample>)>; GROUP] = [const { None }; GROUP];
-        ranks.iter().for_each(|rank| found[rank % GROUP] = Some(Default::default()));
+        for rank in ranks.iter() {
+            found[rank % GROUP] = Some(Default::default());
+        }
         for frame in &self.frames {
             for (place, difference) in frame.changes_in(ranks[0] / GROUP) {
                 if let Some((cell, samples)) = &mut found[place] {

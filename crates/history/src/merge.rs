@@ -35,7 +35,9 @@ impl Merge {
         let sources: Vec<_> = sources.iter().filter(overlaps).cloned().collect();
         let pieces = best_of(&sources, known, window);
         let mut runs = Vec::new();
-        pieces.iter().for_each(|&(piece, _)| extend(&mut runs, piece));
+        for &(piece, _) in pieces.iter() {
+            extend(&mut runs, piece);
+        }
         Self { sources, pieces, runs }
     }
 
@@ -98,7 +100,9 @@ fn best_of(
     let mut offers = vec![Vec::new(); cuts.len()];
     for (place, source) in sources.iter().enumerate() {
         for run in source.runs() {
-            offers[parts_of(run)].iter_mut().for_each(|part| part.push((run.grade, place)));
+            for part in offers[parts_of(run)].iter_mut() {
+                part.push((run.grade, place));
+            }
         }
     }
     for (part, &at) in offers.iter_mut().zip(&cuts) {

@@ -109,7 +109,9 @@ impl Query {
         let end = extent(runs).end;
         let goes_on_later = sources.iter().any(|it| extent(it.runs()).end > self.window.end);
         if end < self.window.end && (goes_on_later || end < self.open_since) {
-            trends.iter_mut().for_each(|trend| trend.lose_sight(end));
+            for trend in trends.iter_mut() {
+                trend.lose_sight(end);
+            }
         }
         let finish = |trend: Trend| {
             let units = trend.units();
@@ -188,8 +190,10 @@ impl Trend {
 
     fn units(&self) -> Vec<HistoryUnit> {
         let has_any = self.units.iter().any(|(_, unit)| unit.as_deref() != Some(""));
-        let units = self.units.iter().filter(|_| has_any);
-        units.map(|(at, unit)| (in_ms(*at), unit.as_deref().map(Into::into))).collect()
+        if !has_any {
+            return Vec::new();
+        }
+        self.units.iter().map(|(at, unit)| (in_ms(*at), unit.as_deref().map(Into::into))).collect()
     }
 
     fn lose_sight(&mut self, at: Second) {

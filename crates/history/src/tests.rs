@@ -365,7 +365,9 @@ fn a_journal_that_is_torn_or_damaged_anywhere_gives_the_seconds_before_that_and_
     let (sound, mut kept) = (fs::read(&path).unwrap(), Vec::new());
     for place in 0..=sound.len() {
         let mut flipped = sound.clone();
-        flipped.get_mut(place).into_iter().for_each(|byte| *byte ^= 0x40);
+        if let Some(byte) = flipped.get_mut(place) {
+            *byte ^= 0x40;
+        }
         let zeroed = [&sound[..place], &[0; 40]].concat();
         for bytes in [flipped, zeroed, sound[..place].into()] {
             fs::write(&path, bytes).unwrap();

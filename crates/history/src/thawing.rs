@@ -50,7 +50,9 @@ pub fn frozen_in(store: &Store, window: Range<Second>) -> io::Result<Vec<Wanted>
 /// Saves the answer to a request, unless it changes none of those points.
 pub fn keep(store: &Store, request: &MendRequest, piece: Segment) -> io::Result<()> {
     let (mut sources, mut runs) = (store.sources(), Vec::new());
-    piece.runs().iter().for_each(|&run| extend(&mut runs, Run { grade: 0, ..run }));
+    for &run in piece.runs().iter() {
+        extend(&mut runs, Run { grade: 0, ..run });
+    }
     let patch = Arc::new(Patch { piece, runs });
     let read = |sources: &[_]| {
         let merged = Merge::new(sources, extent(patch.runs()));

@@ -183,10 +183,12 @@ impl Signers {
 
     pub fn are_enough(self, nodes: impl Iterator<Item = NodeId>) -> bool {
         let (mut copies, mut gateways) = (Copies::default(), Gateways::default());
-        nodes.for_each(|node| match node {
-            NodeId::Copy(copy) => copies.insert(copy),
-            NodeId::Gateway(gateway) => gateways.insert(gateway),
-        });
+        for node in nodes {
+            match node {
+                NodeId::Copy(copy) => copies.insert(copy),
+                NodeId::Gateway(gateway) => gateways.insert(gateway),
+            }
+        }
         match self {
             Self::MostOf(voters) => voters.is_majority(copies),
             Self::MostOfEither(Voters { old, new, .. }) => {

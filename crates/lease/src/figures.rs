@@ -230,6 +230,9 @@ pub const UNANSWERED_TIMEOUTS: u32 = 1;
 /// ...or for so long, if a gateway that was in doubt needs a new one.
 pub const DEAF_TIMEOUTS: u32 = 2;
 
+/// A holder that is called late backs its own replacement only after so long, in which it can answer what has waited.
+pub const REPRIEVE_CYCLES: u32 = 2;
+
 // A queue.
 
 /// From a round trip of so many cycles up, a queue stands. Below it, repeats that overlap save time.

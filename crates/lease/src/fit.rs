@@ -24,7 +24,7 @@ impl Message {
             | Self::Look(_)
             | Self::Present(_)
             | Self::Statement(_)
-            | Self::Yield
+            | Self::Yield(_)
             | Self::Drain(_)
             | Self::LongEcho(..) => true,
             Self::Memory { memory, .. } => memory.epoch().is_none_or(|it| roster.could_draw(it)),
@@ -95,7 +95,7 @@ impl Message {
             | Self::Look(_)
             | Self::Present(_)
             | Self::Statement(_)
-            | Self::Yield
+            | Self::Yield(_)
             | Self::Drain(_)
             | Self::LongEcho(..) => Epoch::NONE,
             Self::AskFloor(_) | Self::Stamps(_) => Epoch::NONE,

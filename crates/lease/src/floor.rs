@@ -3,6 +3,8 @@
 //! Its disk may have forgotten a token of which no majority has heard. But a token sits at the top of an era that a
 //! majority has won, and any two majorities share a voter. So the era after all that a majority has promised is above
 //! everything that an earlier life obeyed. Its start is the gateway's *floor*.
+//!
+//! See `journal/decisions/floors.md`.
 
 use baton_model::{BootId, Copies, CopyId, Epoch, GatewayId, Gateways, Stamp};
 use serde::{Deserialize, Serialize};

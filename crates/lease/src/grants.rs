@@ -1,4 +1,6 @@
 //! What a signature on a lease commits its signer to. This is the rule that keeps windows apart.
+//!
+//! See `journal/decisions/votes-ahead-of-the-fence.md`.
 
 use std::time::Duration;
 

@@ -18,6 +18,8 @@
 //!    a certificate only when a majority's votes count. No gateway can check that for it.
 //!
 //! Without a majority, the arbiter's [`Token`] makes all the gateways the voters instead.
+//!
+//! See `journal/decisions/lease-timing.md` and `journal/decisions/takeover-by-fence.md`.
 
 mod certificate;
 mod copy;
@@ -43,6 +45,6 @@ pub use copy::{
 pub use effect::{Closure, Effect, Event};
 pub use gateway::{Admission, Audience, Gate, Proof, Rejection};
 pub use lives::Tenure;
-pub use message::{Complaint, Message, Report, Start};
+pub use message::{Complaint, Expiry, Message, Report, Start};
 pub use pair::{Obeyed, PairReport, StateId, Statement, Turn};
 pub use token::{NoToken, Petition, Tally, Terms, Token, TokenError};

@@ -112,7 +112,7 @@ pub enum Message {
     /// A paired line's home tells the holder that it could do as well.
     AtHome,
     /// A copy asks a pair's writer to have itself replaced, between doses.
-    Yield,
+    Yield(Expiry),
     /// A paired line's `Promise`, which also says what its voter last signed for each gateway.
     PairedPromise {
         epoch: Epoch,
@@ -143,14 +143,21 @@ pub enum Message {
     Stamps(Vec<(GatewayId, Stamp)>),
 }
 
-/// When an order lapses, on the clock of the copy that is to obey it.
+/// When an order lapses, on the clock of the node that is to obey it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Expiry {
-    /// A stamp of that copy's.
+    /// A stamp of that node's.
     pub since: Stamp,
     /// How long after that.
     #[serde(with = "baton_model::bounded::nanos")]
     pub after: Duration,
+}
+
+impl Expiry {
+    /// Whether it has come at the node whose clock reads `now`. An order to an earlier life has lapsed.
+    pub fn has_come(self, now: Stamp) -> bool {
+        now.precedes(self.since) || now.since(self.since).is_none_or(|age| age >= self.after)
+    }
 }
 
 /// Why a copy is invited to take the line.
@@ -267,6 +274,8 @@ pub struct PreVote {
     pub reach: Gateways,
     /// The gateways that the suspect has failed, or offers.
     pub unserved: Gateways,
+    /// Whether its only reason is that the suspect's word is late.
+    pub is_for_lateness: bool,
     /// Whether it has tried for so long that a better candidate would have come.
     pub overdue: bool,
     /// Whether its points are out of touch, so that it could not soon get the setpoints.
@@ -321,6 +330,8 @@ pub struct Report {
     pub reminded: Option<Duration>,
     /// Present while the holder's word is overdue, or the lease is nearly out.
     pub complaint: Option<Complaint>,
+    /// Counts the scans for which it has spoken. A copy that misses a number has lost a report, and was not just kept waiting.
+    pub round: u8,
     /// Whether all has been well for a while, so that the standbys may be getting no reports.
     pub is_at_rest: bool,
     /// Whether it would fail with its holder's machine, and all is so calm that a short lease will do.

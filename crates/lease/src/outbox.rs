@@ -152,8 +152,11 @@ impl Outbox {
     pub fn majority_round_trip(&self, now: LocalTime) -> Duration {
         let answer = |copy: baton_model::CopyId| {
             let link = self.links.link(copy);
-            let took =
-                link.round_trip().filter(|_| link.heard_at() > Some(now - self.timing.lease));
+            let took = if link.heard_at() > Some(now - self.timing.lease) {
+                link.round_trip()
+            } else {
+                None
+            };
             Some((copy, if self.me == copy.into() { Duration::ZERO } else { took? }))
         };
         let answers = self.roster.voters.all().iter().filter_map(answer);

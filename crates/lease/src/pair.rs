@@ -106,8 +106,18 @@ pub struct Obeyed {
     pub state: StateId,
     /// When.
     pub at: Stamp,
+    /// For at least so many milliseconds it had then been the writer without a break, under whichever holders.
+    pub writing_for_ms: u16,
     /// No earlier lease than this one can have brought the partner a later command.
     pub shared_from: LeaseId,
     /// Whether that was under a token which left the partner out.
     pub is_alone: bool,
+}
+
+impl Obeyed {
+    /// The same span at a later stamp, if it is still the writer then.
+    pub fn writing_for_ms_at(&self, stamp: Stamp) -> u16 {
+        let since_ms = stamp.since(self.at).unwrap_or_default().as_millis();
+        self.writing_for_ms.saturating_add(since_ms.try_into().unwrap_or(u16::MAX))
+    }
 }

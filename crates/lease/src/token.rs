@@ -1,4 +1,6 @@
 //! The arbiter's token, which lets one survivor drive when there is no majority.
+//!
+//! See `journal/decisions/tokens-as-leases.md`.
 
 use std::time::Duration;
 

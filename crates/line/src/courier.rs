@@ -201,7 +201,7 @@ impl Courier {
     }
 
     fn hand_out(&mut self, to: NodeId, number: u64, from: usize) {
-        let signed = self.signed.as_ref().filter(|_| number == self.stock);
+        let signed = if number == self.stock { self.signed.as_ref() } else { None };
         let piece = signed.and_then(|it| it.0.get(from..)).map(|rest| {
             let bytes = rest[..rest.len().min(PIECE_BYTES)].into();
             Content::Piece { number, from, is_last: rest.len() <= PIECE_BYTES, bytes }

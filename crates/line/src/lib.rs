@@ -7,6 +7,8 @@
 //!
 //! So the gateways clock the cycle, not the holder. The rhythm at an actuator does not depend on
 //! who drives, and a gateway knows to the millisecond when its command is late.
+//!
+//! See `journal/decisions/gateways-clock-the-cycle.md`.
 
 mod clock_bound;
 mod courier;

@@ -60,6 +60,8 @@ pub enum Message {
         asked: Stamp,
         /// That of the copy's machine.
         at: Stamp,
+        /// The same moment in the copy's present life, by which its pings are dated.
+        in_life: Stamp,
     },
     /// Between a gateway and a copy, when one may have lost the ids of some actions.
     Refill(Refill),

@@ -51,6 +51,9 @@ pub struct Heartbeat {
     pub sent: Stamp,
     /// The gateway's newest.
     pub answers: Stamp,
+    /// How much older the first is of all that it answers. The holder was late, and none of those was lost.
+    #[serde(with = "baton_model::bounded::nanos")]
+    pub waited: Duration,
     /// Whether the holder waits for a [receipt](crate::Message::Receipt).
     pub wants_receipt: bool,
     /// Whether it lacks the scan for which it has called.

@@ -106,7 +106,7 @@ pub enum Operation {
     ConfirmAll,
     /// Gives a new version to each of these registers that has not had that renewal, and writes nothing.
     Renew(Vec<(Register, baton_model::Renewal)>),
-    /// An [`Self::Order`] that halts something, or could lift a halt.
+    /// An [`Self::Order`] that halts something, could lift a halt, or goes by other registers.
     Halting {
         /// As there.
         values: Vec<(Register, f64)>,
@@ -247,7 +247,12 @@ impl Operation {
                 Box::new(values.iter().map(|it| it.0).chain(conditions.iter().map(|it| it.0)))
             }
             Self::Halting { values, conditions, halting, .. } => {
-                let named = halting.fleeting.iter().chain(&halting.lifting).copied();
+                let named = halting
+                    .fleeting
+                    .iter()
+                    .chain(&halting.lifting)
+                    .chain(halting.operands())
+                    .copied();
                 Box::new(
                     values
                         .iter()

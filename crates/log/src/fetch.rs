@@ -131,7 +131,7 @@ impl Fetcher {
         self.stuck.take_if(|&mut (mark, _)| mark != ours || source.is_none());
         let patience = node.peers.timeout(source?) * 2 + CYCLE;
         let (_, since) = *self.stuck.get_or_insert((ours, node.now()));
-        source.filter(|_| is_urgent || node.timer.has_come(since + patience))
+        if is_urgent || node.timer.has_come(since + patience) { source } else { None }
     }
 }
 

@@ -1,6 +1,6 @@
 //! On a busy host, writes that may wait share one round of messages and syncs in each cycle.
 //!
-//! The *beat* falls on each whole cycle of the log's clock. A follower keeps such writes until just before it, and sends
+//! The *beat* falls on each whole cycle of the log's clock, or on every other where cores are short. A follower keeps such writes until just before it, and sends
 //! them together without waking the leader. The leader appends all at the beat. To the rest of the log that is only
 //! a slow network, so no promise rests on any of this.
 //!
@@ -23,6 +23,9 @@ const SECOND: Duration = Duration::from_secs(1);
 /// Commits a second. Fewer would hardly meet, and more share their syncs without waiting.
 const RATES: RangeInclusive<u64> = 20..=2_000;
 
+/// From this rate on, the writes of a round cost more than the round, and a longer wait only takes more connections.
+const BRISK: u64 = 200;
+
 /// Clients that write only just after a beat, for so many, are waiting for their last answers. To keep them
 /// for the next would save nothing, and hold each to one write a cycle.
 const PROMPT_BEATS: u32 = 5;
@@ -33,6 +36,7 @@ const RESPITE: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Gathering {
     pub is_host_busy: bool,
+    pub is_short_of_cores: bool,
     /// The last commit when the present count began, and the time.
     count_from: (u64, LocalTime),
     rate: u64,
@@ -50,6 +54,10 @@ impl Gathering {
         self.beat
     }
 
+    fn period(&self) -> Duration {
+        if self.is_short_of_cores && self.rate < BRISK { CYCLE * 2 } else { CYCLE }
+    }
+
     fn is_worthwhile(&self, now: LocalTime) -> bool {
         self.is_host_busy && RATES.contains(&self.rate) && now >= self.respite_until
     }
@@ -57,7 +65,7 @@ impl Gathering {
     /// Whether a write that has just come, and may wait, is to wait for the beat.
     pub fn keeps_write(&mut self, now: LocalTime) -> bool {
         let Some(beat) = self.beat else { return false };
-        if beat - now < CYCLE - JUST_AFTER {
+        if beat - now < self.period() - JUST_AFTER {
             self.prompt = (0, beat);
         } else if self.prompt.1 != beat {
             self.prompt = (self.prompt.0 + 1, beat);
@@ -95,7 +103,7 @@ impl Gathering {
         if let Some((moment, lead)) = leader
             && (self.is_worthwhile(now) || now < self.asked_until)
         {
-            let beat = next_beat(now, moment, lead);
+            let beat = next_beat(now, moment, lead, self.period());
             timer.has_come(beat);
             self.beat = Some(beat);
         }
@@ -104,9 +112,9 @@ impl Gathering {
 }
 
 /// It is at least half a cycle away, so that a beat which came a little early is not kept twice.
-fn next_beat(now: LocalTime, moment: Moment, lead: Duration) -> LocalTime {
+fn next_beat(now: LocalTime, moment: Moment, lead: Duration, period: Duration) -> LocalTime {
     let soonest = now + CYCLE / 2;
     let log_time = Duration::from_millis(moment.time) + (soonest - moment.heard_at) + lead;
-    let past_a_beat = Duration::from_nanos((log_time.as_nanos() % CYCLE.as_nanos()) as u64);
-    soonest + (CYCLE - past_a_beat)
+    let past_a_beat = Duration::from_nanos((log_time.as_nanos() % period.as_nanos()) as u64);
+    soonest + (period - past_a_beat)
 }

@@ -130,7 +130,9 @@ impl History {
     pub fn state_at(&self, index: u64) -> Arc<State> {
         let mut state = self.state.clone();
         let entries = self.uncommitted().take_while(|it| it.mark.index() <= index);
-        entries.for_each(|it| _ = Arc::make_mut(&mut state).apply(it.mark, &it.entry));
+        for it in entries {
+            Arc::make_mut(&mut state).apply(it.mark, &it.entry);
+        }
         state
     }
 
@@ -225,7 +227,9 @@ impl History {
         }
         let before = self.entries[count - 1].entry.time.saturating_sub(LINGER_MS);
         let old = self.entries.range(..count - LINGERING).take_while(|it| it.entry.time < before);
-        (0..old.count()).for_each(|_| self.drop_first());
+        for _ in 0..old.count() {
+            self.drop_first();
+        }
         if self.entries.len() < self.entries.capacity() / 4 {
             self.entries.shrink_to(self.entries.len() * 2);
         }

@@ -23,6 +23,8 @@
 //! A restarted copy may have an old image of its disk, and so may have forgotten what it acknowledged. So it joins
 //! only a view whose election heard of its present life, and an election needs enough voters that can
 //! [vouch](InSync) for what they hold. Each restart therefore costs an election.
+//!
+//! See `journal/decisions/the-ordered-log.md`.
 
 pub mod disk;
 

@@ -1,4 +1,6 @@
 //! Which copies are enough to commit an entry, and which to elect a leader.
+//!
+//! See `journal/decisions/a-machine-may-stay-dead.md`.
 
 use baton_model::{Copies, CopyId, Roster, Voters};
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,6 @@
 //! What is on the disk, and what to save next. One save is in flight at a time, and takes all that has changed.
+//!
+//! See `journal/decisions/what-a-save-costs.md`.
 
 use std::io;
 use std::sync::Arc;
@@ -88,8 +90,10 @@ impl Saver {
 
     /// The tip of the save in flight, if that has nothing new but entries.
     pub fn only_appends(&self) -> Option<Mark> {
-        let (synced, (next, _)) =
-            self.synced.zip(self.in_flight).filter(|_| self.failed_at.is_none())?;
+        if self.failed_at.is_some() {
+            return None;
+        }
+        let (synced, (next, _)) = self.synced.zip(self.in_flight)?;
         (next != synced && next == Contents { tip: next.tip, ..synced }).then_some(next.tip)
     }
 
@@ -139,7 +143,8 @@ impl Saver {
         let weight = history.state().weight() + size_of(unsaved.table());
         let most = weight.max(LEAST_WEIGHT) * GROWTH;
         let appended = self.appended.filter(|&bytes| bytes < most);
-        let unchanged = history.take_unchanged().filter(|_| appended.is_some());
+        let unchanged = history.take_unchanged();
+        let unchanged = if appended.is_some() { unchanged } else { None };
         let after = unchanged.and_then(|it| history.mark_at(it)).unwrap_or(history.committed());
         let entries = history.after(after.index());
         let has_table = match unchanged.and(self.synced) {

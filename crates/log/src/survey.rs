@@ -129,7 +129,9 @@ impl Surveys {
                 Vec::from_iter(silent.filter(|&it| {
                     sending == Sending::Again || !node.peers.is_suspect(node.now(), it)
                 }));
-            silent.into_iter().for_each(|copy| node.peers.ask(copy, Body::Ask(question)));
+            for copy in silent {
+                node.peers.ask(copy, Body::Ask(question));
+            }
         }
     }
 }

@@ -72,22 +72,38 @@ impl Runner for Line {
         match command.name.as_str() {
             "line" => self.found(words[0].parse()?),
             "wait" => self.wait(words[0].parse()?),
-            "status" => (0..self.hosts.len()).for_each(|copy| self.show(copy)),
+            "status" => {
+                for copy in 0..self.hosts.len() {
+                    self.show(copy);
+                }
+            }
             "write" => self.write(copy(0), &keys)?,
             "hang_up" => {
-                self.last_ticket.into_iter().for_each(|it| self.replica(it.0).handle_hang_up(it.1))
+                if let Some(it) = self.last_ticket {
+                    self.replica(it.0).handle_hang_up(it.1);
+                }
             }
             "survey" => self.replica(copy(0)).survey(now),
             "reseed" => self.replica(copy(0)).relax(now, Trust::Reseed(words[1].parse()?)),
-            "kill" => (0..words.len()).for_each(|nth| self.kill(copy(nth))),
+            "kill" => {
+                for nth in 0..words.len() {
+                    self.kill(copy(nth));
+                }
+            }
             "start" => {
-                (0..words.len()).for_each(|nth| self.start(copy(nth), keys.get("disk").copied()))
+                for nth in 0..words.len() {
+                    self.start(copy(nth), keys.get("disk").copied());
+                }
             }
             "take_image" => {
                 self.hosts[copy(0)].image =
                     self.hosts[copy(0)].process.as_mut().ok_or("down")?.1.disk_mut().clone()
             }
-            "hang_disk" => (0..words.len()).for_each(|nth| self.hosts[copy(nth)].is_hung = true),
+            "hang_disk" => {
+                for nth in 0..words.len() {
+                    self.hosts[copy(nth)].is_hung = true;
+                }
+            }
             "cut" => self.cuts.extend((1..words.len()).map(|nth| (copy(0), copy(nth)))),
             "clog" => {
                 self.clogs.extend((1..words.len()).map(|nth| ((copy(0), copy(nth)), Vec::new())))
@@ -148,7 +164,9 @@ impl Line {
 
     fn mend(&mut self) {
         self.cuts.clear();
-        self.hosts.iter_mut().for_each(|host| host.is_hung = false);
+        for host in self.hosts.iter_mut() {
+            host.is_hung = false;
+        }
         for ((from, to), messages) in std::mem::take(&mut self.clogs) {
             self.network.extend(messages.into_iter().map(|message| (from, to, message)));
         }
@@ -198,7 +216,9 @@ impl Line {
     /// Delivers every message, and ends every sync that can end, until there are none.
     fn settle(&mut self) {
         loop {
-            (0..self.hosts.len()).for_each(|copy| self.poll(copy));
+            for copy in 0..self.hosts.len() {
+                self.poll(copy);
+            }
             self.now = self.now + Duration::from_micros(1);
             if let Some((from, to, message)) = self.network.pop_front() {
                 if let Some((replica, _)) = &mut self.hosts[to].process {

@@ -210,7 +210,9 @@ impl Program {
         }
         let mut kept = self.initial();
         for (new, old) in self.matched(old) {
-            old.into_iter().for_each(|old| new.carry(&mut kept, old, old_kept));
+            if let Some(old) = old {
+                new.carry(&mut kept, old, old_kept);
+            }
         }
         kept
     }

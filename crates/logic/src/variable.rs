@@ -109,7 +109,9 @@ impl Variable {
             }
             Kind::Scalar(_) => Some(word_of(packed)),
         };
-        word.into_iter().for_each(|it| kept[self.offset as usize] = it);
+        if let Some(it) = word {
+            kept[self.offset as usize] = it;
+        }
     }
 
     /// A [packed](Self::pack) value as exact text, such as `TRUE`, `12.5`, `T#90000ms`, `Stirring` or `'lot 7'`.

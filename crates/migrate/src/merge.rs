@@ -66,7 +66,9 @@ pub fn merge(
             }
             Record::Pending(Batch { version, values })
             | Record::Unsaved(Batch { version, values }) => {
-                values.iter().for_each(|(name, value)| merged.raise(name, *version, *value));
+                for (name, value) in values.iter() {
+                    merged.raise(name, *version, *value);
+                }
             }
             Record::Shown(name, version, value) => merged.raise(name, *version, *value),
             // With enough disks, we have it anyway if it was saved.

@@ -333,7 +333,7 @@ impl Planner<'_> {
             }
             let verdict = if has_moved_on { Verdict::Old } else { verdict };
             self.set_ceiling_aside(copy)?;
-            let loss = loss_of(verdict).filter(|_| has_moved_on || !are_enough(&verdicts));
+            let loss = if has_moved_on || !are_enough(&verdicts) { loss_of(verdict) } else { None };
             let reseed = if has_moved_on { 0 } else { first::reseed(&merged) };
             self.install(copy, disk, &first, (reseed, loss))?;
             self.note(copy.into(), verdict);

@@ -204,12 +204,16 @@ fn a_migration_that_is_killed_within_any_step_and_repeated_leaves_the_same_files
     let releases = RELEASES.into_iter().chain(["format-7"]).chain(WITH_LOGS);
     for (release, wiped) in releases.zip([&[][..], &["c"], &["b", "c"], &["b"], &["a"], &[]]) {
         let whole = Plant::of(release);
-        wiped.iter().for_each(|copy| whole.wipe(copy));
+        for copy in wiped.iter() {
+            whole.wipe(copy);
+        }
         let steps = whole.plan().unwrap().steps.len();
         whole.migrate();
         for done in 0..steps {
             let plant = Plant::of(release);
-            wiped.iter().for_each(|copy| plant.wipe(copy));
+            for copy in wiped.iter() {
+                plant.wipe(copy);
+            }
             let steps = plant.plan().unwrap().steps;
             steps[..done].iter().try_for_each(Step::perform).unwrap();
             if let Step::Write(_, bytes) = &steps[done] {
@@ -249,7 +253,9 @@ fn one_disk_that_is_empty_missing_or_damaged_anywhere_loses_nothing() {
 #[test]
 fn two_lost_disks_stay_marked_as_lost_so_that_the_line_waits_for_a_reseed() {
     let plant = Plant::of("format-6");
-    ["a", "b"].into_iter().for_each(|copy| plant.wipe(copy));
+    for copy in ["a", "b"] {
+        plant.wipe(copy);
+    }
     assert!(plant.migrate().needs_reseed);
     assert_eq!(plant.losses(), [Some(Loss::Empty), Some(Loss::Empty), None]);
     assert_eq!(plant.values(), [Some(11.0), Some(22.0), Some(33.0), None]);
@@ -258,7 +264,9 @@ fn two_lost_disks_stay_marked_as_lost_so_that_the_line_waits_for_a_reseed() {
 #[test]
 fn a_line_most_of_whose_directories_are_elsewhere_is_refused() {
     let plant = Plant::of("format-6");
-    ["a", "b"].into_iter().for_each(|copy| fs::remove_dir_all(plant.data(copy)).unwrap());
+    for copy in ["a", "b"] {
+        fs::remove_dir_all(plant.data(copy)).unwrap();
+    }
     plant.assert_refused("give --disks");
 }
 
@@ -324,7 +332,9 @@ const OLD_CEILING: Epoch = Epoch(68_720_525_328);
 fn logs_of_format_7_all_get_one_ceiling_above_the_old_files_though_some_of_those_are_lost() {
     for (lost, generations) in [(&[][..], 0), (&["a"], 0), (&COPIES, 1)] {
         let plant = Plant::of("format-7");
-        lost.iter().for_each(|copy| fs::remove_file(plant.data(copy).join("ceiling")).unwrap());
+        for copy in lost.iter() {
+            fs::remove_file(plant.data(copy).join("ceiling")).unwrap();
+        }
         assert!(plant.migrate().keeps_logs);
         let [a, b, c] = COPIES.map(|copy| plant.log(copy).state().ceiling());
         assert!(a > OLD_CEILING && a == b && b == c);
@@ -340,9 +350,9 @@ fn logs_of_format_7_all_get_one_ceiling_above_the_old_files_though_some_of_those
 fn a_late_log_of_format_7_gets_no_higher_ceiling_than_the_others_have() {
     let plant = Plant::of("format-7");
     plant.migrate();
-    COPIES
-        .iter()
-        .for_each(|it| fs::remove_file(plant.data(it).join("ceiling.before-0.4")).unwrap());
+    for it in COPIES.iter() {
+        fs::remove_file(plant.data(it).join("ceiling.before-0.4")).unwrap();
+    }
     plant.put_back("format-7", "lines/bar/c");
     plant.migrate();
     assert_eq!(plant.log("c").state().ceiling(), plant.log("a").state().ceiling());
@@ -352,7 +362,9 @@ fn a_late_log_of_format_7_gets_no_higher_ceiling_than_the_others_have() {
 fn two_foreign_disks_are_refused_beside_the_plants_own_even_if_that_is_vouched_for() {
     for [ours, theirs] in [[RELEASES[0], RELEASES[1]], [RELEASES[1], RELEASES[0]]] {
         let plant = Plant::of(ours);
-        ["lines/bar/b", "lines/bar/c"].into_iter().for_each(|it| plant.put_back(theirs, it));
+        for it in ["lines/bar/b", "lines/bar/c"] {
+            plant.put_back(theirs, it);
+        }
         plant.assert_refused("may be another plant's");
         match plant.plan_owning(&["a"]) {
             Ok(plan) => {

@@ -359,7 +359,7 @@ pub(crate) const MAX_DIGITS: usize = 9;
 pub(crate) fn position_in(first_name: &str, name: &str) -> Option<u32> {
     let (stem, width, first) = sort_key(first_name);
     let (its_stem, its_width, number) = sort_key(name);
-    number.checked_sub(first).filter(|_| (stem, width) == (its_stem, its_width))
+    if (stem, width) == (its_stem, its_width) { number.checked_sub(first) } else { None }
 }
 
 /// A name's stem, and the width and value of the number that ends it. In this order no name of

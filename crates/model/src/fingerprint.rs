@@ -43,6 +43,7 @@ impl Line {
             // Only a revision changes these.
             membership: _,
             renewals: _,
+            renumbered_trips: _,
             protocol: _,
             // These decide how soon a copy drives, but not what it commands. They are in the digests.
             takeover: _,

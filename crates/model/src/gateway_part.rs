@@ -22,7 +22,7 @@ impl Line {
             Vec::from_iter(responses.extract_if(.., |it| !sensors.contains(&it.sensor.0))),
             (take(&mut self.motors), take(&mut self.calculations), take(&mut self.programs)),
             (take(&mut self.batch_units), take(&mut self.sources), take(&mut self.graphics)),
-            take(&mut self.renewals),
+            (take(&mut self.renewals), take(&mut self.renumbered_trips)),
         );
         *self = Self { catalog, ..self.clone() };
     }

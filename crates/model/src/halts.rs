@@ -20,6 +20,8 @@ pub struct Halts {
     readers: BTreeSet<(PointId, GatewayId)>,
     /// [`Line::stops`].
     stops: BTreeMap<PointId, StopPoint>,
+    /// By each batch's start, and each unit's prompt.
+    operands: BTreeMap<PointId, Vec<PointId>>,
     /// A bit for each point that is among any of those, or takes orders.
     special: FixedBitSet,
 }
@@ -84,6 +86,7 @@ impl Halts {
             uses_at: BTreeMap::new(),
             readers: BTreeSet::new(),
             stops: line.stops.clone(),
+            operands: operands(line),
             special,
         };
         note_uses(line, &schedule.blocks, &mut halts);
@@ -104,11 +107,17 @@ impl Halts {
         matches!(self.roles.get(&point), Some(Role::Mark))
     }
 
+    /// The points whose values an order to this one goes by, as they stand when it is saved. It is among them itself.
+    pub fn operands_of(&self, point: PointId) -> &[PointId] {
+        self.operands.get(&point).map_or(&[], Vec::as_slice)
+    }
+
     /// Forgets the other points.
     pub fn retain(&mut self, is_wanted: impl Fn(PointId) -> bool) {
         self.roles.retain(|&point, _| is_wanted(point));
         self.uses.retain(|&point, _| is_wanted(point));
         self.stops.retain(|&point, _| is_wanted(point));
+        self.operands.retain(|&point, _| is_wanted(point));
         self.uses_at.retain(|it, _| is_wanted(it.0));
         self.readers.retain(|it| is_wanted(it.0));
     }
@@ -243,6 +252,18 @@ impl Use {
             Self::Opaque => [false; 2],
         }
     }
+}
+
+fn operands(line: &Line) -> BTreeMap<PointId, Vec<PointId>> {
+    let mut operands = BTreeMap::new();
+    for unit in &line.batch_units {
+        operands.insert(unit.points.prompt, vec![unit.points.prompt, unit.points.answer]);
+        for recipe in &unit.recipes {
+            let amounts = recipe.parameters.iter().map(|&(_, point)| point);
+            operands.insert(recipe.start, amounts.chain([recipe.start]).collect());
+        }
+    }
+    operands
 }
 
 /// An alarm that a block reads is taken to stand in that block's way while it is raised.

@@ -47,7 +47,9 @@ pub trait Io {
     /// state, or back from an action.
     fn retreat(&mut self, moves: &[(usize, f32)]) {
         let mut outputs = self.outputs().to_vec();
-        moves.iter().for_each(|&(position, value)| outputs[position] = value);
+        for &(position, value) in moves.iter() {
+            outputs[position] = value;
+        }
         self.write(&outputs);
     }
 

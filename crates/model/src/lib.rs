@@ -82,14 +82,16 @@ pub use owner::{Foreign, Identity, Owner};
 pub use precision::as_shown;
 pub use release::Release;
 pub use revision::{
-    Admission, Applied, Declined, Deed, Farewell, Fate, Keeping, Meanings, Membership, Refusal,
-    Renewal, Renumbering, Revision, RevisionId, Settlement, Signed, Step, Succession, Terminal,
-    Transition, Whereabouts,
+    Admission, Applied, Declined, Deed, Edition, Editions, Farewell, Fate, Files, Keeping,
+    Meanings, Membership, Refusal, Renewal, Renumbering, Revision, RevisionId, Settlement, Signed,
+    Step, Succession, Terminal, Transition, Whereabouts,
 };
 pub use roster::{Roster, Voters};
 pub use sanity_limit::SanityLimit;
 pub use sets::{Copies, Gateways, Loops};
-pub use setting::{Issued, KeyId, LogPosition, Reply, Setting, Writer, Writes};
+pub use setting::{
+    Issued, KeyId, LogPosition, MOST_AT_ORDERS, Reply, Setting, ValueAtOrder, Writer, Writes,
+};
 pub use shared_devices::SharedDevice;
 pub use simulation::{Influence, Reactor, Response, Simulation};
 pub use stops::StopPoint;

@@ -27,6 +27,9 @@ pub struct Line {
     pub is_unlogged: bool,
     /// The written points whose numbers meant something else under an earlier revision. They come from its deed.
     pub renewals: std::collections::BTreeMap<PointId, crate::Renewal>,
+    /// The motors whose `.TRIP` once had other numbers for their interlocks, each with the last edit that did that. They
+    /// come from its deed too.
+    pub renumbered_trips: std::collections::BTreeMap<String, u32>,
     /// The newest [protocol](crate::Release) whose formats its nodes may send and store.
     pub protocol: u8,
     /// Its timing.

@@ -180,12 +180,14 @@ impl Line {
         for section in self.roster().gateway_ids() {
             let readers = [Some(section), self.partner(section)].map(|it| it.map(NodeId::Gateway));
             let crate::GatewayConfig { devices, inputs, .. } = &mut self.gateways[section.index()];
-            for device in devices.iter_mut().filter(|_| !readers.contains(&Some(node))) {
-                let forgotten = std::mem::take(&mut device.inputs);
-                let sensors = forgotten.iter().map(|it| it.0);
-                device
-                    .read_by_control
-                    .extend(sensors.filter(|it| inputs.binary_search(it).is_ok()));
+            if !readers.contains(&Some(node)) {
+                for device in devices.iter_mut() {
+                    let forgotten = std::mem::take(&mut device.inputs);
+                    let sensors = forgotten.iter().map(|it| it.0);
+                    device
+                        .read_by_control
+                        .extend(sensors.filter(|it| inputs.binary_search(it).is_ok()));
+                }
             }
         }
     }

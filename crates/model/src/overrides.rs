@@ -21,8 +21,13 @@ pub struct OverrideId {
 pub enum OverrideKind {
     /// A client's write that can only stop something.
     Stop,
-    /// Any other write that a survivor has taken, or a value in use that a reseed has given up.
+    /// Any other write that a survivor has taken.
     Setting,
+    /// A value in use that a reseed has given up. As the entry that it was, it lifts no stop of which control knew nothing.
+    Kept {
+        /// The last client's override of the point that control had taken.
+        follows: OverrideId,
+    },
     /// Control's own write, such as a trip.
     Control {
         /// The last client's override of the point that control had taken. That ends with this one.
@@ -50,8 +55,10 @@ pub struct OverrideMarks {
     pub client_entry: Option<LogPosition>,
     /// Every override up to this one is over.
     pub ended: OverrideId,
-    /// Control's last saved write. Every override up to it is over too, except for clients' stops.
+    /// Control's last saved write, or a kept value that is over. Every override up to it is over too, except for clients' stops.
     pub replied: OverrideId,
+    /// The latest client's stop that it has been told of, and the entry that told it.
+    pub last_stop: (OverrideId, LogPosition),
     /// One that stands and cannot be saved. Every copy shows it, until a client writes the point.
     pub listed: Option<Override>,
 }
@@ -79,6 +86,12 @@ impl Override {
         if self.kind == OverrideKind::Stop {
             return true;
         }
+        let (stop, told_at) = marks.last_stop;
+        if matches!(self.kind, OverrideKind::Kept { follows } if follows < stop)
+            && self.base < told_at
+        {
+            return false;
+        }
         self.id > marks.replied && !self.is_opposed(marks)
     }
 
@@ -92,7 +105,7 @@ impl Override {
         marks.client_entry.is_some_and(|entry| entry > self.base)
     }
 
-    /// Whether it counts in place of another. The later does, unless control wrote it without knowing of a stop.
+    /// Whether it counts in place of another. The later does, unless control wrote or kept it without knowing of a stop.
     pub fn outranks(&self, other: &Self) -> bool {
         if self.id == other.id {
             // Two sections have found them in use, and one had more of the log.
@@ -108,7 +121,7 @@ impl Override {
     pub fn last_of_clients(&self) -> OverrideId {
         match self.kind {
             OverrideKind::Stop | OverrideKind::Setting => self.id,
-            OverrideKind::Control { follows } => follows,
+            OverrideKind::Control { follows } | OverrideKind::Kept { follows } => follows,
         }
     }
 }
@@ -117,7 +130,7 @@ impl OverrideMarks {
     /// Notes that an override is over, and with it those that it replaced.
     pub fn end(&mut self, it: &Override) {
         self.ended = self.ended.max(it.last_of_clients());
-        if matches!(it.kind, OverrideKind::Control { .. }) {
+        if matches!(it.kind, OverrideKind::Control { .. } | OverrideKind::Kept { .. }) {
             self.replied = self.replied.max(it.id);
         }
     }

@@ -56,15 +56,27 @@ pub struct Setting {
     pub is_single: bool,
 }
 
-/// What some whole entries have written.
+/// A point's value is kept for so many of the last orders that go by it.
+pub const MOST_AT_ORDERS: usize = 32;
+
+/// What a point held when an order was saved. No later write can hide that.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ValueAtOrder {
+    /// The order's entry.
+    pub order: LogPosition,
+    /// The point's last write up to that entry, if it has had one.
+    pub last_write: Option<Setting>,
+}
+
+/// What some whole entries have written. A write may be left out if a later one is of the same point.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Writes {
     /// With those before them, these cover the log up to here.
     pub through: LogPosition,
     /// Oldest first.
     pub settings: Vec<(PointId, Setting)>,
-    /// Whether a write may be left out, since a later one is of the same point.
-    pub has_gaps: bool,
+    /// What each of those points held at the last orders that [go by it](crate::Halts::operands_of), oldest first.
+    pub at_orders: BTreeMap<PointId, Vec<ValueAtOrder>>,
     /// Each of those points' last [halts that a later write could hide](crate::Halts::is_fleeting), oldest first.
     pub halts: BTreeMap<PointId, Vec<Setting>>,
     /// What the log now says of each point that has ever had an override, if these entries write it or change that.

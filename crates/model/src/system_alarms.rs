@@ -46,6 +46,7 @@ pub enum SystemAlarmKind {
     Override,
     Move,
     Overlap,
+    Batches,
 }
 
 impl SystemAlarmKind {

@@ -174,7 +174,11 @@ impl Stamp {
 
     /// How long ago we issued this stamp, or `None` if this life of ours cannot have issued it.
     pub fn age(self, our_boot: BootId, now: LocalTime) -> Option<Duration> {
-        now.0.checked_sub(Duration::from_micros(self.micros)).filter(|_| self.boot == our_boot)
+        if self.boot == our_boot {
+            now.0.checked_sub(Duration::from_micros(self.micros))
+        } else {
+            None
+        }
     }
 
     /// How long after `earlier` this was issued, on the issuer's clock, if one life issued both.

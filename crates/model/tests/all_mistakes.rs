@@ -105,18 +105,24 @@ fn examples() -> Vec<BTreeMap<String, String>> {
 /// Slips that touch one place each: a misspelt key, a value of the wrong kind, and a name that means nothing.
 fn slips(node: &Spanned<DeValue<'_>>, all: &mut Vec<(Range<usize>, String)>) {
     match node.get_ref() {
-        DeValue::Table(table) => table.iter().for_each(|(key, value)| {
-            let is_headed = value.span().contains(&key.span().start);
-            if !is_headed {
-                all.push((key.span(), format!("{}x", key.get_ref())));
+        DeValue::Table(table) => {
+            for (key, value) in table.iter() {
+                let is_headed = value.span().contains(&key.span().start);
+                if !is_headed {
+                    all.push((key.span(), format!("{}x", key.get_ref())));
+                }
+                // What refers to a name that is gone is a mistake in its own right. A motor's name is its actuator's.
+                let is_motor = !table.contains_key("name") && !table.contains_key("open_at");
+                if key.get_ref() != "name" && !(key.get_ref() == "actuator" && is_motor) {
+                    slips(value, all);
+                }
             }
-            // What refers to a name that is gone is a mistake in its own right. A motor's name is its actuator's.
-            let is_motor = !table.contains_key("name") && !table.contains_key("open_at");
-            if key.get_ref() != "name" && !(key.get_ref() == "actuator" && is_motor) {
+        }
+        DeValue::Array(list) => {
+            for value in list.iter() {
                 slips(value, all);
             }
-        }),
-        DeValue::Array(list) => list.iter().for_each(|value| slips(value, all)),
+        }
         _ => {
             all.extend(["1979-05-27", "'nothing'", "-7"].map(|slip| (node.span(), slip.to_owned())))
         }

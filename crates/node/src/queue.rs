@@ -140,7 +140,9 @@ mod tests {
     #[test]
     fn a_burst_of_any_size_arrives_whole_and_in_order() {
         let (mut sender, mut receiver) = to(&Waker::new().unwrap());
-        (0..4 * MOST_TURNS_STUCK).for_each(|number| sender.send(Apart(number)));
+        for number in 0..4 * MOST_TURNS_STUCK {
+            sender.send(Apart(number));
+        }
         let mut arrived = Vec::new();
         while sender.limit(Duration::MAX) < Duration::MAX {
             sender.flush();

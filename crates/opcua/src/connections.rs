@@ -206,7 +206,9 @@ impl State {
 
     fn close_if(&mut self, must_go: impl Fn(&Entry) -> bool) {
         let gone = self.entries.extract_if(.., |_, entry| must_go(entry));
-        gone.for_each(|(_, entry)| entry.task.abort());
+        for (_, entry) in gone {
+            entry.task.abort();
+        }
     }
 }
 

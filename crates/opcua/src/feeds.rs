@@ -80,7 +80,10 @@ impl Latest {
         match self.failure.or(is_silent.then_some(StatusCode::BadOutOfService)) {
             Some(status) => Some(Shown::nothing(status, time)),
             None => {
-                let shown = self.points.get(&point).copied().filter(|_| self.round >= round)?;
+                if self.round < round {
+                    return None;
+                }
+                let shown = self.points.get(&point).copied()?;
                 Some(if self.is_behind { shown.stale() } else { shown })
             }
         }

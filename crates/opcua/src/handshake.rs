@@ -221,7 +221,9 @@ impl Handshake {
             server_certificate: self.certificates.identity.certificate.as_byte_string(),
             ..Default::default()
         };
-        url_in(asked).into_iter().for_each(|url| put_first(&mut common.server, url));
+        if let Some(url) = url_in(asked) {
+            put_first(&mut common.server, url);
+        }
         settings::endpoints(self.config, &common).collect()
     }
 }

@@ -179,10 +179,13 @@ impl CoarseClock {
     /// The most by which this request can have been delayed. That is too rough to refuse it by, and will
     /// do to look for a newer write. A clock that has never moved says nothing.
     fn longest_delay(&mut self, at: Instant, stamp: DateTime) -> Option<Duration> {
-        let this = Some(Sighting { at, stamp }).filter(|_| !stamp.is_null())?;
+        if stamp.is_null() {
+            return None;
+        }
+        let this = Some(Sighting { at, stamp })?;
         let step = self.last.replace(this).map_or(0.0, |last| this.stamped_after(last));
         self.has_run |= step > 0.0;
-        let quickest = self.quickest.filter(|_| step >= -REORDERING);
+        let quickest = if step >= -REORDERING { self.quickest } else { None };
         let delay = quickest.map_or(0.0, |quickest| this.later_than(quickest));
         if delay <= 0.0 {
             self.quickest = Some(this);

@@ -115,7 +115,9 @@ impl Quota {
 /// What a token has, and what each of the others has.
 fn sums<T: Copy + Ord>(token: T, pieces: &[(T, usize)]) -> (usize, BTreeMap<T, usize>) {
     let mut sums = BTreeMap::new();
-    pieces.iter().for_each(|&(owner, piece)| *sums.entry(owner).or_default() += piece);
+    for &(owner, piece) in pieces.iter() {
+        *sums.entry(owner).or_default() += piece;
+    }
     (sums.remove(&token).unwrap_or(0), sums)
 }
 

@@ -79,7 +79,9 @@ impl Sessions {
     pub fn make_room(&mut self, now: Instant) -> Option<NodeId> {
         (self.entries.len() >= MOST_SESSIONS).then_some(())?;
         let mut counts = HashMap::<_, usize>::new();
-        self.entries.values().for_each(|entry| *counts.entry(entry.owner()).or_default() += 1);
+        for entry in self.entries.values() {
+            *counts.entry(entry.owner()).or_default() += 1;
+        }
         let claim =
             |entry: &Entry| (entry.has_lapsed(now), counts[&entry.owner()], now - entry.used);
         let token = self.entries.iter().max_by_key(|(_, entry)| claim(entry))?.0.clone();
@@ -140,7 +142,7 @@ impl Sessions {
         count: usize,
         now: Instant,
     ) -> Result<Vec<NodeId>> {
-        let asker = self.entries.get(token).filter(|_| count > 0);
+        let asker = if count > 0 { self.entries.get(token) } else { None };
         let Some(user) = asker.map(Entry::owner) else { return Ok(Vec::new()) };
         let live = self.entries.iter().filter(|(_, entry)| !entry.has_lapsed(now));
         let (tokens, mut kept): (Vec<_>, Vec<_>) =

@@ -344,7 +344,9 @@ mod tests {
         const USERS: u32 = 32;
         let (shares, work) = (Arc::<Shares>::default(), Duration::from_secs(60));
         let users = Vec::from_iter((0..USERS).map(|_| shares.add()));
-        users.iter().for_each(|user| user.charge(work));
+        for user in users.iter() {
+            user.charge(work);
+        }
         for user in &users {
             let before = *lock(&user.requests.busy_until);
             user.charge(work);

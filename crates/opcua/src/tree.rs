@@ -62,8 +62,12 @@ impl Tree {
         let catalog = adapter.catalog();
         let name = |id| catalog.point(id).name.as_str();
         let mut folders = BTreeMap::<_, Vec<_>>::new();
-        catalog.ids().for_each(|id| folders.entry(folder_of(name(id))).or_default().push(id));
-        folders.values_mut().for_each(|points| points.sort_by_cached_key(|&id| name(id)));
+        for id in catalog.ids() {
+            folders.entry(folder_of(name(id))).or_default().push(id);
+        }
+        for points in folders.values_mut() {
+            points.sort_by_cached_key(|&id| name(id));
+        }
         let folders = folders.into_iter().map(|(name, points)| (name.into(), points)).collect();
         Self { adapter, catalog, namespace, folders }
     }
@@ -173,7 +177,7 @@ impl Tree {
         children: impl Iterator<Item = Node> + Send,
     ) -> impl Iterator<Item = Reference> + Send {
         let forward = |kind, target| Reference { kind, is_forward: true, target };
-        let typed = node.type_definition().filter(|_| node != Node::Objects);
+        let typed = if node != Node::Objects { node.type_definition() } else { None };
         let typed = typed.map(|target| forward(ReferenceTypeId::HasTypeDefinition, target));
         let parent = self.parent(node);
         let parent = parent.map(|target| Reference { kind: node.tie(), is_forward: false, target });

@@ -8,7 +8,11 @@ const LEAKY: [&str; 3] = ["asymmetric_decrypt", "asymmetric_sign", "create_signa
 
 fn assert_none_is_called_in(path: &Path) {
     match fs::read_dir(path) {
-        Ok(entries) => entries.for_each(|entry| assert_none_is_called_in(&entry.unwrap().path())),
+        Ok(entries) => {
+            for entry in entries {
+                assert_none_is_called_in(&entry.unwrap().path());
+            }
+        }
         Err(_) => {
             let source = fs::read_to_string(path).unwrap();
             let called = LEAKY.iter().find(|name| source.contains(&format!("{name}(")));

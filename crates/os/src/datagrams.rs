@@ -59,7 +59,9 @@ mod tests {
     fn datagrams_come_in_order_and_cut_to_size_until_the_socket_is_empty() {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         let sent = Vec::from_iter((0..=BATCH).map(|length| vec![length as u8; length]));
-        sent.iter().for_each(|it| _ = socket.send_to(it, socket.local_addr().unwrap()).unwrap());
+        for it in sent.iter() {
+            socket.send_to(it, socket.local_addr().unwrap()).unwrap();
+        }
         let mut taken = Vec::new();
         let emptied = [(); 3].map(|()| read::<4>(&socket, |it| taken.push(it.to_vec())).unwrap());
         assert_eq!(emptied, [false, true, true]);

@@ -135,7 +135,9 @@ mod tests {
     fn a_spool_that_nobody_reads_holds_nobody_up_and_keeps_what_came_first() {
         let (mut reader, writer) = io::pipe().unwrap();
         let spool = Spool::new("test", writer).unwrap();
-        (0..4 * MOST_WAITING).for_each(|at| spool.send(vec![at as u8; 1024]));
+        for at in 0..4 * MOST_WAITING {
+            spool.send(vec![at as u8; 1024]);
+        }
         drop(spool.finish_on_drop());
         drop(spool);
         let mut written = Vec::new();

@@ -21,8 +21,9 @@ const OPEN: &str = "the runtime outlives its tasks";
 
 /// Nine times the weight of an ordinary thread.
 const URGENT_NICENESS: i32 = -10;
-/// The shortest turn that Linux grants.
-const URGENT_TURN: Duration = Duration::from_micros(100);
+/// Shorter than the usual turn on four cores or more, and long enough to end a cycle's work. With the shortest that
+/// Linux grants, urgent threads broke each other off at every datagram: see journal/decisions/a-full-machine.md.
+const URGENT_TURN: Duration = Duration::from_millis(2);
 /// Ten times the usual.
 const PATIENT_TURN: Duration = Duration::from_millis(30);
 

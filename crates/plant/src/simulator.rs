@@ -56,7 +56,9 @@ impl Simulator {
             Self { random: self.random.clone(), ..Self::new(&transition.new, gateway, 0) };
         next.process.go_on_from(&self.process, &transition.back);
         for (&output, at) in self.outputs.iter().zip(transition.positions(gateway)) {
-            at.into_iter().for_each(|at| next.outputs[at] = output);
+            if let Some(at) = at {
+                next.outputs[at] = output;
+            }
         }
         next
     }

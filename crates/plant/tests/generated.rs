@@ -31,7 +31,9 @@ fn changes(line: &Line, burst: f32) -> BTreeMap<PointId, usize> {
             let changed = scan(&mut simulator);
             let distinct: BTreeSet<_> = changed.iter().map(|(id, _)| *id).collect();
             assert_eq!(distinct.len(), changed.len(), "a scan read a sensor twice");
-            distinct.into_iter().for_each(|id| *counts.entry(id).or_default() += 1);
+            for id in distinct {
+                *counts.entry(id).or_default() += 1;
+            }
         }
     }
     counts

@@ -31,6 +31,8 @@ pub struct Write {
     pub sent: Option<LocalTime>,
     /// If it is [dated](Self::sent), it takes effect after the writes of this stream that were handed in before it.
     pub stream: Option<u64>,
+    /// Whether somebody waits for it before going on, so that it is never [gathered](crate::Replica::is_gathered).
+    pub is_awaited: bool,
     /// What to record with it, if a majority saves it.
     pub note: Option<Box<baton_log::Note>>,
 }

@@ -39,7 +39,11 @@ impl Congestion {
         self.is_quick = round_trip.is_some_and(|round_trip| round_trip < QUICK);
         let seems_slow = round_trip.filter(|&round_trip| round_trip >= SLOW);
         self.suspect_ticks = seems_slow.map_or(0, |_| self.suspect_ticks.saturating_add(1));
-        let slow = seems_slow.filter(|_| self.suspect_ticks > TICKS_TO_BE_SURE || self.had_queue());
+        let slow = if self.suspect_ticks > TICKS_TO_BE_SURE || self.had_queue() {
+            seems_slow
+        } else {
+            None
+        };
         self.to_drain = match slow {
             Some(slow) if slow >= QUEUE => TICKS_TO_DRAIN,
             Some(_) => self.to_drain.saturating_sub(1),
@@ -48,7 +52,7 @@ impl Congestion {
         // If it has proved to be only distance, the ticks that showed this were part of the aftermath.
         let is_distance = self.queue.is_some() && slow.is_some() && self.to_drain == 0;
         let passed = if is_distance { TICKS_TO_DRAIN } else { 1 };
-        self.queue = slow.filter(|_| self.to_drain > 0);
+        self.queue = if self.to_drain > 0 { slow } else { None };
         self.after_queue =
             self.queue.map_or(self.after_queue.saturating_sub(passed), |_| 2 * AFTER_QUEUE);
     }

@@ -13,6 +13,8 @@
 //! | unsaved | used by control in place of the log's value, and given to readers apart from the value |
 //! | stream | one gateway's sensors, or what its cycles compute |
 //! | era | a stream's origin: a gateway's incarnation, or a holder's epoch |
+//!
+//! See `journal/decisions/switching-to-the-ordered-log.md`.
 
 mod answer;
 mod congestion;

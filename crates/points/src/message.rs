@@ -100,4 +100,5 @@ pub(crate) struct Condition {
     /// Whether it has a survivor's table that the log has yet to judge.
     pub has_table: bool,
     pub is_host_busy: bool,
+    pub is_short_of_cores: bool,
 }

@@ -94,7 +94,9 @@ impl Outbox {
             is_urgent: false,
             unread: 0,
         }));
-        self.mailboxes.iter_mut().for_each(|it| it.parts.retain(|part| !part.has_ids()));
+        for it in self.mailboxes.iter_mut() {
+            it.parts.retain(|part| !part.has_ids());
+        }
     }
 
     pub fn has_met(&self, node: impl Into<NodeId>) -> bool {
@@ -190,7 +192,9 @@ mod tests {
     fn repeats_that_are_read_together_get_one_answer() {
         let mut outbox = Outbox::new(&baton_model::example(3), BootId(1));
         let answer = |stream| Part::Newest { stream, mark: Mark::default() };
-        [1, 2, 1, 2].into_iter().for_each(|round| outbox.greet(CopyId(1), answer(round)));
+        for round in [1, 2, 1, 2] {
+            outbox.greet(CopyId(1), answer(round));
+        }
         let (_, message) = outbox.gather().unwrap();
         assert_eq!(message.parts, [answer(1), answer(2)]);
     }

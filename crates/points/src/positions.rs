@@ -1,4 +1,6 @@
 //! How far a gateway knows each copy's log to have come, so that an old image of a disk is found out.
+//!
+//! See `journal/decisions/old-images-after-a-blackout.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -37,7 +39,9 @@ impl OwnWords {
     /// A copy has told us the positions that it remembers, its own among them.
     pub fn note(&mut self, now: LocalTime, from: CopyId, its: &[Position], is_caught_up: bool) {
         let before = self.0.remove(&from).filter(|it| now - it.last < WORD_LASTS);
-        if let Some(&Position { view, .. }) = its.get(from.index()).filter(|_| is_caught_up) {
+        if let Some(&Position { view, .. }) = its.get(from.index())
+            && is_caught_up
+        {
             let first = before.filter(|it| it.view == view).map_or(now, |it| it.first);
             self.0.insert(from, Word { view, first, last: now });
         }
@@ -110,7 +114,9 @@ impl Positions {
     /// Takes what our own disk had, which an earlier life believed.
     pub fn recover(&mut self, saved: &KnownPositions) {
         let each = self.known.each.iter_mut().zip(&saved.each);
-        each.for_each(|(known, &saved)| *known = saved);
+        for (known, &saved) in each {
+            *known = saved;
+        }
         self.known.landmarks = saved.landmarks;
     }
 

@@ -128,7 +128,9 @@ impl Publisher {
             return strangers.collect::<Copies>().iter().for_each(|copy| self.introduce(copy));
         }
         let share = if *needs_room { YIELDING_SHARE } else { 1 };
-        self.carousels.iter_mut().for_each(|carousel| carousel.limit_to_one_in(share as isize));
+        for carousel in self.carousels.iter_mut() {
+            carousel.limit_to_one_in(share as isize);
+        }
         let has_turn = |copy: &CopyId| (self.newest.tick + u64::from(copy.0)).is_multiple_of(share);
         for copy in self.roster.copy_ids().filter(has_turn).collect::<Copies>().iter() {
             let mut parts = self.carousels[copy.index()].turn(now.local, &self.table);
@@ -141,7 +143,9 @@ impl Publisher {
             if self.outbox.has_met(copy) && now.local - self.heard[copy.index()] >= UNHEARD_AFTER {
                 parts.push(Part::Unheard);
             }
-            parts.into_iter().for_each(|part| self.outbox.post(copy, part));
+            for part in parts {
+                self.outbox.post(copy, part);
+            }
         }
     }
 
@@ -150,9 +154,9 @@ impl Publisher {
         let line = &transition.new;
         let sensors = line.gateways[self.stream].sensors.clone();
         self.table.renumber_at_origin(sensors, |it| transition.streamed(it));
-        self.carousels
-            .iter_mut()
-            .for_each(|it| it.revise(self.stream, line.display_shares().0, line.timing.cycle));
+        for it in self.carousels.iter_mut() {
+            it.revise(self.stream, line.display_shares().0, line.timing.cycle);
+        }
         (self.roster, self.revision) = (line.roster(), line.revision);
         self.positions.grow_to(self.roster.copy_seats());
         self.outbox.revise(line);
@@ -187,7 +191,9 @@ impl Publisher {
                 Part::Receipt { receipt, .. } if !self.is_hidden => {
                     let carousel = &mut self.carousels[copy.index()];
                     let answer = carousel.take_receipt(now.local, &self.table, receipt);
-                    answer.into_iter().for_each(|part| self.outbox.send(from, part));
+                    for part in answer {
+                        self.outbox.send(from, part);
+                    }
                 }
                 _ => {}
             }
@@ -289,7 +295,9 @@ mod tests {
     fn a_copy_whose_reports_arrive_is_not_told_that_it_is_unheard() {
         let mut publisher = Publisher::new(baton_model::example(3).into(), GatewayId(0), BootId(1));
         let [reporting, silent] = [CopyId(0), CopyId(1)].map(NodeId::from);
-        [reporting, silent].into_iter().for_each(|copy| _ = publisher.outbox.meet(copy, BootId(2)));
+        for copy in [reporting, silent] {
+            publisher.outbox.meet(copy, BootId(2));
+        }
         let now = Now { local: LocalTime::default() + UNHEARD_AFTER, ..Now::default() };
         let report = Part::Report {
             remembered: Vec::new(),

@@ -81,7 +81,9 @@ impl RefillReader {
         let Refill::Page { asked, ids, is_last } = page else { return None };
         let is_id = |id: &ActionId| (1..=crate::MAX_ACTION_ID).contains(&id.0.len());
         self.asked.take_if(|ours| *ours == asked && ids.iter().all(is_id))?;
-        ids.last().into_iter().for_each(|last| self.after.clone_from(last));
+        if let Some(last) = ids.last() {
+            self.after.clone_from(last);
+        }
         self.is_done = is_last;
         Some(ids)
     }

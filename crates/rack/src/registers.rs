@@ -18,7 +18,9 @@ impl Default for Registers {
 impl Registers {
     /// Stores words from the address `first` on.
     pub fn set(&mut self, table: Table, first: u16, words: impl IntoIterator<Item = u16>) {
-        self[table][first.into()..].iter_mut().zip(words).for_each(|(to, word)| *to = word);
+        for (to, word) in self[table][first.into()..].iter_mut().zip(words) {
+            *to = word;
+        }
     }
 
     /// Gives the answer.

@@ -79,7 +79,10 @@ impl Request {
 
     /// What it writes to a holding register, if anything.
     pub fn writes(&self, register: u16) -> Option<u16> {
-        let at = register.checked_sub(self.first).filter(|_| self.table == Table::Holding)?;
+        if self.table != Table::Holding {
+            return None;
+        }
+        let at = register.checked_sub(self.first)?;
         self.written.get(usize::from(at)).copied()
     }
 

@@ -96,7 +96,9 @@ impl Rack {
     /// Starts one that serves a single connection at a time, as many a serial bridge does.
     pub fn bridge() -> Self {
         Self::start("127.0.0.1", |listener, state| {
-            listener.incoming().flatten().for_each(|stream| server::serve_alone(stream, state));
+            for stream in listener.incoming().flatten() {
+                server::serve_alone(stream, state);
+            }
         })
     }
 
@@ -194,7 +196,9 @@ impl State {
 
     /// Does what the watchdog would.
     pub fn trip(&mut self) {
-        self.guarded.clone().into_iter().for_each(|register| self.put(register, 0));
+        for register in self.guarded.clone() {
+            self.put(register, 0);
+        }
         (self.watchdog, self.trips) = (Watchdog::new(self.watchdog.time), self.trips + 1);
     }
 

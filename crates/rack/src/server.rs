@@ -40,7 +40,9 @@ pub enum Answer {
 /// Serves each connection that has a request, and then looks again, as a controller's scan does.
 /// So a stall holds up the whole rack, and never one client's request while another's pass it.
 pub fn serve_in_turn(listeners: &[TcpListener], device: &Mutex<impl Device>) -> ! {
-    listeners.iter().for_each(|it| it.set_nonblocking(true).expect("it is a socket"));
+    for it in listeners.iter() {
+        it.set_nonblocking(true).expect("it is a socket");
+    }
     let mut clients = Vec::<Client>::new();
     loop {
         let mut are_ready = wait_for_any(&clients, listeners).into_iter();
@@ -146,7 +148,9 @@ impl Client {
         }
         header[5] = text.len() as u8 + 1;
         (self.answers, self.busy_at) = (self.answers + 1, Instant::now());
-        [&header[..], text].into_iter().for_each(|part| self.unsent.extend(part));
+        for part in [&header[..], text] {
+            self.unsent.extend(part);
+        }
         match answer {
             Answer::Last(_) => Err(ErrorKind::ConnectionAborted.into()),
             _ => Ok(()),

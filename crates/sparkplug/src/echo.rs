@@ -37,7 +37,10 @@ impl Echo {
 
     /// What is wrong if no birth ever comes back.
     pub fn doubt(&self) -> Option<String> {
-        let size = self.awaited.filter(|_| !self.is_denied)?;
+        if self.is_denied {
+            return None;
+        }
+        let size = self.awaited?;
         Some(format!(
             "the MQTT broker has not passed on the birth, of {size} bytes: raise its limit on the \
              size of messages, and let this client both publish and subscribe to its NBIRTH topic"

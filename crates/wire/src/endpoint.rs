@@ -95,7 +95,9 @@ impl Endpoint {
             let link = self.former.remove(&peer).unwrap_or_else(|| Link::new(self.us, peer).into());
             self.links.entry(peer).or_insert(link).handle_keys(keys);
         }
-        self.former.values_mut().for_each(|link| link.end_trials());
+        for link in self.former.values_mut() {
+            link.end_trials();
+        }
     }
 
     /// The node now runs an applied revision, and no longer its file. Its sessions go on, with all who speak `protocol`.
@@ -103,7 +105,9 @@ impl Endpoint {
         self.us.likeness = Likeness { fingerprint: None, protocol, ..self.us.likeness };
         self.is_settled = false;
         let links = self.links.values_mut().chain(self.former.values_mut());
-        links.for_each(|link| link.handle_likeness(self.us.likeness));
+        for link in links {
+            link.handle_likeness(self.us.likeness);
+        }
     }
 
     /// Seals a message for another node. It is lost if that has left the line.
@@ -173,7 +177,9 @@ impl Endpoint {
     /// Greets the nodes with which no session has been agreed.
     pub fn handle_timeout(&mut self, now: LocalTime) {
         if !self.is_settled {
-            self.links.values_mut().for_each(|link| link.handle_timeout(now, &mut self.outbox));
+            for link in self.links.values_mut() {
+                link.handle_timeout(now, &mut self.outbox);
+            }
             self.is_settled = self.deadline().is_none();
         }
     }

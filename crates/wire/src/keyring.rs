@@ -48,7 +48,8 @@ impl Edition {
             let (name, admission) = (line.name_of(node), line.membership.admissions.get(&node));
             let is_listed = self.listed.joined.get(name) == admission.map(|it| &it.revision);
             let admitted = admission.filter(|it| it.edition == self.number).map(|it| it.key.into());
-            Some((node, self.listed.nodes.get(name).copied().filter(|_| is_listed).or(admitted)?))
+            let listed = if is_listed { self.listed.nodes.get(name).copied() } else { None };
+            Some((node, listed.or(admitted)?))
         };
         Self { nodes: line.roster().node_ids().filter_map(key_of).collect(), ..self.clone() }
     }

@@ -8,6 +8,8 @@
 //! A [`ReliableTransport`] carries what must arrive however long that takes.
 //! A [`LinkTable`] says how soon each peer answers, and whether it has failed. The endpoint itself
 //! tries the ports that may long be idle, and says which have an [`Obstacle`].
+//!
+//! See `journal/decisions/transport.md`.
 
 mod dropped;
 mod endpoint;

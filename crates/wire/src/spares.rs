@@ -28,7 +28,9 @@ pub(crate) fn cut(message: &[u8], has_spares: bool) -> Vec<Cow<'_, [u8]>> {
     if has_spares && let spares @ 1.. = spares_for(count).into() {
         let encoder = HighRateEncoder::new(count.into(), spares, MAX_FRAGMENT, Naive::new(), None);
         let mut encoder = encoder.expect(VALID);
-        full.iter().for_each(|fragment| encoder.add_original_shard(fragment).expect(VALID));
+        for fragment in full.iter() {
+            encoder.add_original_shard(fragment).expect(VALID);
+        }
         encoder.add_original_shard(padded(last)).expect(VALID);
         let code = encoder.encode().expect(VALID);
         fragments.extend(code.recovery_iter().map(|spare| spare.to_vec().into()));
@@ -46,8 +48,12 @@ pub(crate) fn join(fragments: BTreeMap<u8, Vec<u8>>) -> Vec<u8> {
         let (count, most) = (count.into(), spares_for(count).into());
         let decoder = HighRateDecoder::new(count, most, MAX_FRAGMENT, Naive::new(), None);
         let mut decoder = decoder.expect(VALID);
-        own.iter().for_each(|(&at, it)| decoder.add_original_shard(at, it).expect(VALID));
-        spares.iter().for_each(|(at, it)| decoder.add_recovery_shard(at - count, it).expect(VALID));
+        for (&at, it) in own.iter() {
+            decoder.add_original_shard(at, it).expect(VALID);
+        }
+        for (at, it) in spares.iter() {
+            decoder.add_recovery_shard(at - count, it).expect(VALID);
+        }
         let restored = decoder.decode().expect(VALID);
         own.extend(restored.restored_original_iter().map(|(at, it)| (at, it.to_vec())));
     }

@@ -38,7 +38,9 @@ fn the_timeout_follows_the_round_trip_down_to_its_floor() {
 #[test]
 fn an_answer_to_an_earlier_sending_leaves_the_link_late_from_the_next() {
     let mut link = PeerLink::default();
-    [0, 10, 20].into_iter().for_each(|sent| link.note_question(at(sent)));
+    for sent in [0, 10, 20] {
+        link.note_question(at(sent));
+    }
     link.note_answer(at(25), at(0));
     assert_eq!((link.late_since(), link.round_trip()), (Some(at(10)), Some(ms(25))));
     assert!(!link.is_lossy(at(25)));
@@ -47,7 +49,9 @@ fn an_answer_to_an_earlier_sending_leaves_the_link_late_from_the_next() {
 #[test]
 fn an_answer_to_a_later_sending_ends_the_lateness_and_shows_a_loss() {
     let mut link = PeerLink::default();
-    [0, 10].into_iter().for_each(|sent| link.note_question(at(sent)));
+    for sent in [0, 10] {
+        link.note_question(at(sent));
+    }
     link.note_answer(at(11), at(10));
     assert_eq!((link.late_since(), link.round_trip()), (None, Some(ms(1))));
     assert!(link.is_lossy(at(11)) && !link.is_lossy(at(11_000)));
@@ -56,7 +60,9 @@ fn an_answer_to_a_later_sending_ends_the_lateness_and_shows_a_loss() {
 #[test]
 fn a_peer_that_comes_back_from_the_dead_has_not_made_its_link_lossy() {
     let mut link = PeerLink::default();
-    (0..=500).for_each(|turn| link.note_question(at(turn * 10)));
+    for turn in 0..=500 {
+        link.note_question(at(turn * 10));
+    }
     assert_eq!(link.late_since(), Some(at(0)));
     link.note_answer(at(5_001), at(5_000));
     assert!(link.late_since().is_none() && !link.is_lossy(at(5_001)));
@@ -72,7 +78,9 @@ fn patience_is_three_times_the_last_minutes_third_longest_lateness() {
     latenesses.note(at(30_000), ms(30));
     assert_eq!(latenesses.patience(at(30_000)), ms(150));
     assert_eq!(latenesses.patience(at(65_000)), ms(90));
-    (0..3).for_each(|_| latenesses.note(at(70_000), ms(500)));
+    for _ in 0..3 {
+        latenesses.note(at(70_000), ms(500));
+    }
     assert_eq!(latenesses.patience(at(70_000)), MOST_PATIENCE);
 }
 
@@ -93,7 +101,9 @@ fn a_late_link_is_suspect_at_half_its_patience_and_down_at_all_of_it() {
 fn a_node_that_hears_nobody_suspects_nobody() {
     let mut table = LinkTable::<CopyId>::default();
     table.link_mut(B).note_message(at(0));
-    [A, B].into_iter().for_each(|peer| table.link_mut(peer).note_question(at(10)));
+    for peer in [A, B] {
+        table.link_mut(peer).note_question(at(10));
+    }
     assert_eq!([A, B].map(|peer| table.health(at(5_000), peer)), [Health::Up; 2]);
 }
 

@@ -147,7 +147,9 @@ fn a_narrow_link_takes_few_pieces_at_once_unless_it_is_long() {
     let room = |(is_narrow, round_trip)| {
         let mut pacer = Pacer::default();
         pacer.room.is_narrow = is_narrow;
-        (0..20).for_each(|_| pacer.note_arrival(at(100), B, Duration::from_millis(round_trip), 9));
+        for _ in 0..20 {
+            pacer.note_arrival(at(100), B, Duration::from_millis(round_trip), 9);
+        }
         (0..).take_while(|&in_flight| pacer.has_room(in_flight)).count()
     };
     assert_eq!([(false, 1), (true, 1), (true, 40)].map(room), [9, 4, 9]);

@@ -45,7 +45,9 @@ impl Network {
     }
 
     fn run_ms(&mut self, millis: u32) {
-        (0..millis).for_each(|_| self.step());
+        for _ in 0..millis {
+            self.step();
+        }
     }
 
     fn step(&mut self) {
@@ -179,7 +181,9 @@ fn a_long_message_arrives_however_many_short_ones_overtake_it() {
     let mut now = LocalTime::default();
     sender.send(now, to, 0, || vec![0; LONG]);
     let has_arrived = (1..3_000).any(|trip| {
-        (0..4).for_each(|nth| sender.send(now, to, trip * 4 + nth, || vec![1; 1_100]));
+        for nth in 0..4 {
+            sender.send(now, to, trip * 4 + nth, || vec![1; 1_100]);
+        }
         let pieces: Vec<_> = std::iter::from_fn(|| sender.poll_packet(now, None)).collect();
         now = now + Duration::from_millis(10);
         let whole =

@@ -97,7 +97,9 @@ fn stories(records: &Records) -> BTreeMap<&Name, Story<'_>> {
             stories.entry(id).or_default().note_end(end, life);
         }
     }
-    stories.values_mut().for_each(|story| story.acceptances.sort_by_key(|ran| ran.t));
+    for story in stories.values_mut() {
+        story.acceptances.sort_by_key(|ran| ran.t);
+    }
     stories
 }
 

@@ -110,11 +110,15 @@ impl<'a> Device<'a> {
         let (mut open, mut runs) =
             (BTreeMap::<usize, (&Name, f32, Option<&Name>)>::new(), Runs::new());
         let end = |runs: &mut Runs<'a>, id: Option<&Name>, t| {
-            id.and_then(|id| runs.get_mut(id)).into_iter().for_each(|run| run.1 = t);
+            if let Some(run) = id.and_then(|id| runs.get_mut(id)) {
+                run.1 = t;
+            }
         };
         for write @ DeviceWrite { t, sender, wiring, .. } in self.log.writes() {
             if let Some(trip) = write.trip {
-                std::mem::take(&mut open).into_values().for_each(|it| end(&mut runs, it.2, trip));
+                for it in std::mem::take(&mut open).into_values() {
+                    end(&mut runs, it.2, trip);
+                }
             }
             for (place, value) in write.values() {
                 let Some(is_at_rest) = wiring.is_at_rest(place, value) else { continue };
@@ -220,6 +224,8 @@ fn doses(records: &Records) -> Doses<'_> {
             }
         }
     }
-    doses.values_mut().for_each(|doses| doses.sort_by_key(|dose| dose.from));
+    for doses in doses.values_mut() {
+        doses.sort_by_key(|dose| dose.from);
+    }
     doses
 }

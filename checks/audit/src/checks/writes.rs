@@ -9,7 +9,9 @@ use crate::{Origin, Promise, Read, Reading, Records, State};
 pub(super) fn check(records: &Records, index: &WriteIndex<'_>, verdicts: &mut Verdicts<'_>) {
     // Point by point, because a peak's millions of attempts do not fit in any cache together.
     for (point, writes) in index.by_point() {
-        writes.attempts.iter().for_each(|attempt| has_its_place(point, attempt, writes, verdicts));
+        for attempt in writes.attempts.iter() {
+            has_its_place(point, attempt, writes, verdicts);
+        }
     }
     for read in records.reads.iter().filter(|read| read.state != State::Survivor) {
         batches_are_whole(records, read, index, verdicts);

@@ -125,7 +125,9 @@ pub(super) fn sources(paths: &[impl AsRef<Path>], options: &Options) -> Result<F
     for list in &search.process_lists {
         found.flaws.extend(whole::missing_logs(list, &found.lines)?);
     }
-    found.lines.values_mut().for_each(|sources| put_directories_in_order(sources));
+    for sources in found.lines.values_mut() {
+        put_directories_in_order(sources);
+    }
     Ok(found)
 }
 

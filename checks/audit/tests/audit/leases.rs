@@ -75,7 +75,9 @@ fn an_old_epoch_may_not_linger_at_a_gateway_that_has_not_heard_of_the_new() {
 fn times_from_different_hosts_prove_an_order_only_beyond_their_error() {
     for (error_ms, is_proved) in [(24, true), (25, false)] {
         let mut story = lingering_holder(Story::new());
-        story.0.logs.values_mut().for_each(|log| log.clock_error = Duration::from_millis(error_ms));
+        for log in story.0.logs.values_mut() {
+            log.clock_error = Duration::from_millis(error_ms);
+        }
         assert_eq!(story.verdict(G2).broken > 0, is_proved);
     }
 }

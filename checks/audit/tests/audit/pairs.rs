@@ -83,7 +83,9 @@ impl Story {
 fn a_pairs_gap_runs_from_one_writers_last_write_to_the_others_first() {
     let mut story = Story::paired(8000);
     story.fault(4050..8000, FaultKind::Down("g1".into())).write_cycles("g2", 4170..8000);
-    [Writers, G4].into_iter().for_each(|promise| story.keeps(promise));
+    for promise in [Writers, G4] {
+        story.keeps(promise);
+    }
     assert_eq!(story.0.judge().lines[0].faults[0].gap.as_ref().unwrap().length().as_millis(), 170);
 }
 

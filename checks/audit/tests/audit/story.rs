@@ -25,7 +25,9 @@ impl Story {
     /// Both gateways have started, and nothing is known of faults.
     pub fn new() -> Self {
         let mut story = Self(Records::new("line"));
-        GATEWAYS.iter().for_each(|gateway| _ = story.start(gateway, "first", 0));
+        for gateway in GATEWAYS.iter() {
+            story.start(gateway, "first", 0);
+        }
         story
     }
 
@@ -43,7 +45,9 @@ impl Story {
             restarts_count: true,
             voters: Vec::new(),
         }));
-        COPIES.iter().for_each(|copy| _ = story.status(copy, 0, State::Serving));
+        for copy in COPIES.iter() {
+            story.status(copy, 0, State::Serving);
+        }
         story
     }
 
@@ -79,7 +83,9 @@ impl Story {
         for ms in span.step_by(100) {
             let hold =
                 LogEvent::Hold { epoch, holder: holder.into(), cycle: Some(ms), values: vec![] };
-            GATEWAYS.iter().for_each(|gateway| _ = self.log(gateway, ms, hold.clone()));
+            for gateway in GATEWAYS.iter() {
+                self.log(gateway, ms, hold.clone());
+            }
         }
         self
     }

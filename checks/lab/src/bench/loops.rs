@@ -55,7 +55,9 @@ impl<'a> Loops<'a> {
             loops.iter().map(|l| (l.sp.as_str(), Vec::new())).collect();
         for write in &records.writes {
             for written in &write.points {
-                writes.get_mut(written.point.as_str()).into_iter().for_each(|w| w.push(write));
+                if let Some(w) = writes.get_mut(written.point.as_str()) {
+                    w.push(write);
+                }
             }
         }
         let mut gateways = Vec::new();

@@ -20,7 +20,7 @@ use crate::counts::trace_calls;
 use crate::faults::{Fault, Injected, NodeFault, Traffic};
 use crate::load::{Load, Pressure, Tally, Targets, Workload};
 use crate::log_tails::LogTails;
-use crate::machine::{Cost, Ticks, Usage, pids_of, with_priority};
+use crate::machine::{Cost, Ticks, Usage, pids_on, with_priority};
 use crate::rig::Rig;
 
 /// For connections to open, and for a change of load or of network to have its effect.
@@ -28,6 +28,8 @@ const WARM_UP: Duration = Duration::from_secs(3);
 /// How long a line may take to be whole again before the run is given up.
 pub(super) const PATIENCE: Duration = Duration::from_secs(60);
 const BURST_FACTOR: f64 = 10.0;
+/// `perf` opens three files for each thread, and sixty lines would need over 20,000.
+const MOST_LINES_TRACED: usize = 6;
 const PEAK_CLIENTS: usize = 64;
 const BATCH: usize = 100;
 const OVERLOAD_FACTOR: f64 = 3.0;
@@ -227,14 +229,16 @@ impl<'a> Stage<'a> {
     }
 
     fn count(&self, phase: &mut Phase, span: Duration) {
-        let (mut calls, pids) = (None, pids_of(&self.rig.supervisor));
+        let mut lines = self.rig.manifest().lines();
+        lines.truncate(MOST_LINES_TRACED);
+        let (mut calls, pids) = (None, pids_on(&self.rig.supervisor, &lines));
         self.meter(phase, || {
             let end = clock::now() + span;
             calls = trace_calls(&pids, span);
             sleep(end - clock::now());
         });
         if let (Some(cost), Some(calls)) = (&mut phase.cost, calls) {
-            let line_seconds = span.as_secs_f64() * self.rig.manifest().lines().len() as f64;
+            let line_seconds = span.as_secs_f64() * lines.len() as f64;
             [cost.counts.system_calls, cost.counts.syncs] =
                 calls.map(|count| Some(count as f64 / line_seconds));
         }

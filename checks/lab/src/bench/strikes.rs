@@ -23,6 +23,8 @@ use crate::revising::revise;
 pub(super) const OUTAGE: Duration = Duration::from_secs(3);
 /// How long after a fault a gap counts toward it, and so how long the next fault must wait.
 const AFTERMATH: Duration = Duration::from_secs(5);
+/// A line takes longer if its home keeps failing, as it does here on purpose. It is then handed home.
+const GOES_HOME_WITHIN: Duration = Duration::from_secs(7);
 const FLAPS: usize = 5;
 /// Neither is a whole number of cycles, so each flap meets another phase.
 const FLAP_DOWN: Duration = Duration::from_millis(330);
@@ -135,8 +137,12 @@ impl Stage<'_> {
             self.check_for_crashes()?;
             if self.load.block_on(self.rig.has_its_spares(line)) {
                 let took = *took.get_or_insert(clock::now() - began);
-                if self.rig.is_at_home(line, &self.holder(line)?) {
+                let holder = self.holder(line)?;
+                if self.rig.is_at_home(line, &holder) {
                     return Ok(took);
+                }
+                if clock::now() - began > took + GOES_HOME_WITHIN {
+                    self.send_home(line, &holder);
                 }
             }
             ensure!(
@@ -144,6 +150,16 @@ impl Stage<'_> {
                 "{line} is not healthy and at home after {PATIENCE:?}"
             );
             sleep(POLL);
+        }
+    }
+
+    /// The caller sees whether that has worked.
+    fn send_home(&self, line: &str, holder: &str) {
+        let copies = Vec::from_iter(self.rig.manifest().copies(line));
+        let from = copies.iter().find(|it| it.id == holder);
+        let home = copies.iter().find(|it| self.rig.is_at_home(line, &it.id));
+        if let Some((from, home)) = from.zip(home) {
+            _ = self.hand_over(from, home);
         }
     }
 
@@ -261,7 +277,9 @@ impl Stage<'_> {
         injected.into_iter().try_for_each(|fault| self.rig.injector.heal(fault))?;
         // Even with no client to notice, their return must be seen.
         let copies = victims.iter().filter(|victim| victim.kind == Kind::Copy);
-        copies.for_each(|copy| self.load.doubt(&copy.process_id()));
+        for copy in copies {
+            self.load.doubt(&copy.process_id());
+        }
         Ok(())
     }
 

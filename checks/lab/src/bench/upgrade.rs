@@ -23,7 +23,9 @@ impl Stage<'_> {
             let (holder, mut copies) = (self.holder(line)?, manifest.copies(line));
             self.drain(copies.find(|it| it.id == holder).context("no copy holds it")?, &machine)?;
             let its_nodes = Vec::from_iter(nodes.clone().filter(|it| it.machine() == machine));
-            its_nodes.iter().for_each(|it| self.rig.supervisor.set_program(&it.process_id(), next));
+            for it in its_nodes.iter() {
+                self.rig.supervisor.set_program(&it.process_id(), next);
+            }
             let stopped = self.sustain(&NodeFault::Terminate, &its_nodes, Duration::ZERO)?;
             self.boot(stopped, &its_nodes)?;
             self.wait_until_redundant(line, clock::now())?;

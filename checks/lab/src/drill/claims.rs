@@ -39,7 +39,9 @@ impl Claim {
         let names: Vec<Name> = self.gateways.iter().map(Name::from).collect();
         let logs = records.sections_of(&names).map(|section| section.merged_log());
         let mut logs: Vec<_> = logs.collect();
-        logs.iter_mut().for_each(|log| log.retain(|(_, record)| record.t <= self.until));
+        for log in logs.iter_mut() {
+            log.retain(|(_, record)| record.t <= self.until);
+        }
         let mut within = logs.iter().flatten().copied().filter(|(_, record)| record.t >= self.from);
         match &self.that {
             That::NoGapOver(limit) => {

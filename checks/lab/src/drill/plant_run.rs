@@ -86,7 +86,9 @@ impl<'a> PlantRun<'a> {
         if let Err(error) = self.load.settle() {
             self.check("the plant", "a last read at every copy".into(), false, error.to_string());
         }
-        self.rig.injector.reap().iter().for_each(|crash| self.report(crash));
+        for crash in self.rig.injector.reap().iter() {
+            self.report(crash);
+        }
         for (line, fault) in self.rig.injector.records() {
             self.load.record_fault(&line, fault);
         }

@@ -125,7 +125,9 @@ impl Injector {
         let share_one = machines.collect::<Result<BTreeSet<_>>>()?.len() < ids.len();
         let frozen_at = (share_one && *fault == NodeFault::PowerCut).then(clock::now);
         // One that is down already cannot be frozen.
-        ids.iter().filter(|_| frozen_at.is_some()).for_each(|id| _ = self.supervisor.pause(id));
+        for id in ids.iter().filter(|_| frozen_at.is_some()) {
+            _ = self.supervisor.pause(id);
+        }
         ids.iter()
             .map(|id| self.inject_since(frozen_at.unwrap_or_else(clock::now), id, fault))
             .collect()

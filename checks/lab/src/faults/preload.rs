@@ -114,7 +114,9 @@ impl Panel {
             let old = dial.get();
             let new = [now, old.error_at(now) + step_ns, old.parts_per_million + parts_per_million];
             let spare = &dial.slots[(dial.changes.load(SeqCst) + 1) % 2];
-            spare.iter().zip(new).for_each(|(field, value)| field.store(value, SeqCst));
+            for (field, value) in spare.iter().zip(new) {
+                field.store(value, SeqCst);
+            }
             dial.changes.fetch_add(1, SeqCst);
         }
     }

@@ -198,7 +198,9 @@ impl Load {
         let Self { runtime, lines, runs, pacer, recorder, .. } = self;
         drop((pacer, runtime));
         let close = |(line, run): (Arc<Clients>, Run)| {
-            absences(&run).into_iter().for_each(|it| line.history.record(Record::Fault(it)));
+            for it in absences(&run) {
+                line.history.record(Record::Fault(it));
+            }
             line.history.record(Record::Run(Run { until, ..run }));
             (line.line.clone(), std::mem::take(&mut *line.tally()))
         };

@@ -203,7 +203,9 @@ mod tests {
     fn each_line_gets_one_recipe_a_minute() {
         let (mut recipes, mut counts) = (Recipes::new(7, Time(0), Rng::with_seed(1)), [0; 7]);
         let three_minutes = (1..=18_000).map(|tick| Time(0) + Duration::from_millis(10) * tick);
-        three_minutes.filter_map(|now| recipes.take_due(now)).for_each(|line| counts[line] += 1);
+        for line in three_minutes.filter_map(|now| recipes.take_due(now)) {
+            counts[line] += 1;
+        }
         assert_eq!(counts, [3; 7]);
     }
 }

@@ -152,7 +152,9 @@ mod tests {
     #[test]
     fn the_first_rank_is_drawn_about_ten_times_as_often_as_the_tenth() {
         let (zipf, mut rng, mut counts) = (Zipf::new(100), Rng::with_seed(1), [0.0; 100]);
-        (0..200_000).for_each(|_| counts[zipf.draw(&mut rng)] += 1.0);
+        for _ in 0..200_000 {
+            counts[zipf.draw(&mut rng)] += 1.0;
+        }
         assert!((counts[0] / counts[9] / 10f64.powf(ZIPF_EXPONENT) - 1.0).abs() < 0.05);
         assert!(counts[99] > 0.0);
     }

@@ -96,7 +96,9 @@ pub fn review(
     let cost = |(index, outage)| {
         let mut gaps_ms = BTreeMap::<_, Vec<_>>::new();
         let gaps = gaps_by_line.iter().filter_map(|gaps: &Vec<Option<_>>| gaps[index]);
-        gaps.for_each(|(loss, gap)| gaps_ms.entry(loss).or_default().push(ms(gap)));
+        for (loss, gap) in gaps {
+            gaps_ms.entry(loss).or_default().push(ms(gap));
+        }
         Cost { outage, gaps_ms }
     };
     Ok(Review { report, outages: outages.into_iter().enumerate().map(cost).collect() })

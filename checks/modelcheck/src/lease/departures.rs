@@ -49,7 +49,9 @@ impl Leases {
 
     pub(super) fn settle(&self, state: &mut State, gateway: usize) -> Option<()> {
         require(state.requests.iter().flatten().any(|it| it.writing.contains(gateway)))?;
-        state.requests.iter_mut().flatten().for_each(|it| it.writing.remove(gateway));
+        for it in state.requests.iter_mut().flatten() {
+            it.writing.remove(gateway);
+        }
         Some(())
     }
 

@@ -21,7 +21,9 @@ impl Leases {
     pub(super) fn blackout(&self, state: &mut State) -> Option<()> {
         require(self.blackouts)?;
         state.copy_restarts.spend()?;
-        (0..self.copies).for_each(|copy| self.forget(state, copy));
+        for copy in 0..self.copies {
+            self.forget(state, copy);
+        }
         Some(())
     }
 
@@ -32,8 +34,9 @@ impl Leases {
         for vote in voter.votes.iter_mut().filter(|vote| **vote == Vote::Promised) {
             *vote = Vote::Forgotten;
         }
-        (0..self.requests)
-            .for_each(|slot| self.bar(state, copy, slot, Rule::VoterIsOlderThanRequest));
+        for slot in 0..self.requests {
+            self.bar(state, copy, slot, Rule::VoterIsOlderThanRequest);
+        }
     }
 
     fn bar(&self, state: &mut State, copy: usize, slot: usize, by: Rule) {

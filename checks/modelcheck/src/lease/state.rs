@@ -159,7 +159,9 @@ impl State {
     }
 
     pub(super) fn end_waits_for(&mut self, request: usize) {
-        self.requests.iter_mut().flatten().for_each(|later| later.waits_for.remove(request));
+        for later in self.requests.iter_mut().flatten() {
+            later.waits_for.remove(request);
+        }
     }
 
     pub(super) fn canonical(&self) -> Self {

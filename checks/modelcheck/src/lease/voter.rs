@@ -19,7 +19,9 @@ impl Leases {
         let backers = state.voters.iter().filter(|voter| voter.backed.contains(epoch));
         if backers.count() >= self.majority() {
             state.won.insert(epoch);
-            state.voters.iter_mut().for_each(|voter| voter.backed.remove(epoch));
+            for voter in state.voters.iter_mut() {
+                voter.backed.remove(epoch);
+            }
         }
         Some(())
     }

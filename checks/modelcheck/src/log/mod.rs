@@ -308,10 +308,9 @@ impl Log {
         self.promise(state, copy, number);
         state.views[view] =
             View { number, trust, descent, owner: Some(copy as u8), ..View::default() };
-        state.nodes[..self.copies]
-            .iter_mut()
-            .filter(|it| !it.is_running)
-            .for_each(|it| it.named_by.insert(view));
+        for it in state.nodes[..self.copies].iter_mut().filter(|it| !it.is_running) {
+            it.named_by.insert(view);
+        }
         self.sync_if_at_once(state, copy);
         Some(())
     }
@@ -331,7 +330,9 @@ impl Log {
             require(state.nodes[voter].memory.promised < number)?;
             self.promise(state, voter, number);
             self.sync_if_at_once(state, voter);
-            state.views[view].ballots.iter_mut().flatten().for_each(|it| it.after.remove(voter));
+            for it in state.views[view].ballots.iter_mut().flatten() {
+                it.after.remove(voter);
+            }
         }
         let others = (0..self.copies).filter(|&it| it != voter && ballots[it].is_some()).collect();
         let fresh = self.ballot_of(&state.nodes[voter], others);
@@ -355,7 +356,9 @@ impl Log {
             voters.iter().all(|b| a == b || ballots[a].is_some_and(|it| it.after.contains(b)))
         };
         require(voters.iter().all(overlap) || !self.has(Rule::OneMoment))?;
-        (0..COPIES).filter(|&it| !voters.contains(it)).for_each(|it| ballots[it] = None);
+        for it in (0..COPIES).filter(|&it| !voters.contains(it)) {
+            ballots[it] = None;
+        }
         ballots[me] = Some(self.ballot_of(&state.nodes[me], Set::default()));
         let rank = |it: &Label| {
             let number = state.views[usize::from(it.joined)].number;
@@ -586,7 +589,9 @@ impl Log {
         };
         state.nodes[copy] = Node { memory: disk, disk, is_bad, is_noted, ..Node::default() };
         for view in &mut state.views {
-            view.ballots[copy].iter_mut().for_each(|it| it.is_alive = false);
+            for it in view.ballots[copy].iter_mut() {
+                it.is_alive = false;
+            }
             if view.owner.take_if(|owner| usize::from(*owner) == copy).is_some() {
                 view.ballots = [None; COPIES];
             }

@@ -71,7 +71,9 @@ impl Specification for Strides {
             Stride::Commit { view, with } => {
                 require(state.views[view].owner.is_some())?;
                 let length = state.views[view].log.length;
-                with.iter().for_each(|copy| _ = log.take_log(state, copy, view, length));
+                for copy in with.iter() {
+                    log.take_log(state, copy, view, length);
+                }
                 log.count(state, view, seen)
             }
             Stride::One(step) => log.take(state, step, seen),

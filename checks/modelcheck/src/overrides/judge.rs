@@ -1,6 +1,6 @@
 //! The guarantees, in terms of when writes began and ended. Nothing that the rules decide reads any of this.
 
-use super::register::{Author, Override, Register, Value};
+use super::register::{Override, Register, Value};
 use super::{MOST_WRITES, Section};
 use crate::set::Set;
 use crate::{Guarantee, Observer};
@@ -21,6 +21,8 @@ pub(super) struct Judge {
     used: Option<Value>,
     /// The lowest base of an override that is no client's stop. A client's entry beyond it may rightly take control back.
     lowest_base: Option<u8>,
+    /// The client's entry that a reseed has given up, and whose value it has kept. That too may take control back.
+    pub kept_entry: u8,
     /// The orders that have started the motor.
     spent: Set,
     has_forgotten: bool,
@@ -96,7 +98,7 @@ impl Judge {
         if value.is_stop {
             match section.held {
                 // That is a saved stop, which the log was free to order before a write that overlapped it.
-                Some(held) if held.author == Author::Reseed => {}
+                Some(held) if held.is_kept() => {}
                 Some(held) => {
                     let binds_logic = held.is_clients_stop();
                     self.owed = Some(Owed { write: value.write, binds_logic });
@@ -110,7 +112,7 @@ impl Judge {
             seen.check(Guarantee::HaltStands, is_lifted && is_later);
         }
 
-        let is_kept = section.held.is_some_and(|held| held.author == Author::Reseed);
+        let is_kept = section.held.is_some_and(|held| held.is_kept());
         if !value.is_stop && log.value.is_stop && log.is_clients && !is_kept {
             seen.check(Guarantee::HaltStands, self.precedes(log.value.write, value.write));
         }
@@ -120,7 +122,8 @@ impl Judge {
             && self.precedes(value.write, used.write)
             && !(used.is_stop && value.is_stop)
         {
-            let has_given_way = self.lowest_base.is_some_and(|base| log.client_at > base);
+            let entry = if is_kept { log.client_at.max(self.kept_entry) } else { log.client_at };
+            let has_given_way = self.lowest_base.is_some_and(|base| entry > base);
             // A stop that the log has only just heard of may have been lost with a state. It acts, however late.
             let is_late_stop = value.is_stop && self.has_forgotten;
             seen.check(Guarantee::LaterWriteWins, has_given_way || is_late_stop);

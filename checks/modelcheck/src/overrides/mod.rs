@@ -58,6 +58,8 @@ pub enum Rule {
     TableFeedsNoLivingState,
     /// A value in use that a reseed gives up becomes an override.
     ReseedKeepsWhatIsUsed,
+    /// It gives way to a client's stop that control had not had.
+    KeptValueYieldsToAnUnheardStop,
     /// Control writes nothing over a client's stop that stands, not even a stop of its own.
     ControlLeavesAClientsStop,
     /// Nor does a write that control made without knowing of such a stop end it.
@@ -326,7 +328,8 @@ impl Overrides {
                     id,
                     value: section.saved,
                     base: section.position,
-                    author: Author::Reseed,
+                    author: Author::Found,
+                    is_survivors: false,
                 }
             }
             _ => return,
@@ -340,7 +343,13 @@ impl Overrides {
         let value = state.judge.begin(is_stop, false);
         state.judge.finish(value);
         let id = Id { epoch: state.epoch, count: value.write };
-        let it = Override { id, value, base: disk.has_log_to, author: Author::Client };
+        let it = Override {
+            id,
+            value,
+            base: disk.has_log_to,
+            author: Author::Client,
+            is_survivors: true,
+        };
         state.judge.note_override(it);
         state.judge.note_unheard(value);
         disk.table = Some(it);
@@ -353,8 +362,13 @@ impl Overrides {
             && section.saved != state.log[usize::from(first)].value;
         if is_given_up && section.held.is_none() && self.keeps(Rule::ReseedKeepsWhatIsUsed) {
             let id = Id { epoch: token, count: 0 };
-            let kept = Override { id, value: section.saved, base: first, author: Author::Reseed };
+            let follows =
+                if self.keeps(Rule::KeptValueYieldsToAnUnheardStop) { section.last_id } else { id };
+            let author = Author::Reseed { follows };
+            let kept =
+                Override { id, value: section.saved, base: first, author, is_survivors: false };
             state.judge.note_override(kept);
+            state.judge.kept_entry = state.log[usize::from(section.position)].client_at;
             section.held = Some(kept);
             seen.reach(KEPT, true);
         }
@@ -376,7 +390,11 @@ impl Overrides {
         state.judge.check_step(section, state.log[usize::from(section.position)], seen);
         if self.has_absences {
             section.epoch = state.epoch;
-            section.last_id = section.held.map_or(section.last_id, Override::last_of_clients);
+        }
+        if self.has_absences || self.reseeds {
+            section.last_id = section
+                .last_id
+                .max(section.held.map(Override::last_of_clients).unwrap_or_default());
         }
         state.section = Some(section);
     }
@@ -401,8 +419,13 @@ impl Overrides {
         }
         let value = state.judge.begin(is_stop, author != Author::Client);
         state.judge.finish(value);
-        let it =
-            Override { id: Id { epoch: state.epoch, count: value.write }, value, base, author };
+        let it = Override {
+            id: Id { epoch: state.epoch, count: value.write },
+            value,
+            base,
+            author,
+            is_survivors: state.survivor.is_some(),
+        };
         state.judge.note_override(Override { base: section.position, ..it });
         section.held = Some(it);
         if it.is_controls() && is_stop {

@@ -23,8 +23,12 @@ pub(super) enum Author {
     Control {
         follows: Id,
     },
-    /// A value in use that a reseed has given up, or that a survivor has only from control's state.
-    Reseed,
+    /// A value in use that a reseed has given up. Control had had the clients' overrides up to this one.
+    Reseed {
+        follows: Id,
+    },
+    /// A value that a survivor has only from control's state.
+    Found,
 }
 
 /// A value that control uses, and that has not come by the log.
@@ -35,6 +39,8 @@ pub(super) struct Override {
     /// The furthest entry that its copy or the state had when it was made.
     pub base: u8,
     pub author: Author,
+    /// Whether a survivor has taken it, so that its write may have had other points.
+    pub is_survivors: bool,
 }
 
 /// The point after some entry.
@@ -51,10 +57,20 @@ pub(super) struct Register {
     pub ended: Id,
     /// So is every one up to this, which control wrote, except for clients' stops.
     pub replied: Id,
+    /// The last client's stop that it has been told of, and the entry that did.
+    pub last_stop: Id,
+    pub last_stop_at: u8,
     pub listed: Option<Override>,
 }
 
 impl Register {
+    fn has_saved_its_last_stop(self) -> bool {
+        self.value.is_stop
+            && !self.is_clients
+            && self.ended == self.last_stop
+            && self.listed.is_none()
+    }
+
     /// A snapshot knows only who wrote a point last, so a client's write no longer counts once it is replaced.
     fn is_written_since(self, base: u8) -> bool {
         self.is_clients && self.client_at > base
@@ -66,6 +82,11 @@ impl Override {
         matches!(self.author, Author::Control { .. })
     }
 
+    /// Whether it is no write, but a value that was in use.
+    pub fn is_kept(self) -> bool {
+        matches!(self.author, Author::Reseed { .. } | Author::Found)
+    }
+
     pub fn is_clients_stop(self) -> bool {
         self.author == Author::Client && self.value.is_stop
     }
@@ -73,8 +94,8 @@ impl Override {
     /// The last of clients' overrides that this one is, or replaces.
     pub fn last_of_clients(self) -> Id {
         match self.author {
-            Author::Client | Author::Reseed => self.id,
-            Author::Control { follows } => follows,
+            Author::Client | Author::Found => self.id,
+            Author::Control { follows } | Author::Reseed { follows } => follows,
         }
     }
 }
@@ -95,11 +116,22 @@ impl Overrides {
         if it.id <= log.replied && yields_to_control {
             return false;
         }
+        let yields_to_stops = match it.author {
+            Author::Reseed { .. } => true,
+            // A start by logic is saved over no stop of which it knew nothing.
+            Author::Control { .. } => {
+                !it.is_survivors && !it.value.is_stop && log.has_saved_its_last_stop()
+            }
+            Author::Client | Author::Found => false,
+        };
+        if yields_to_stops && it.last_of_clients() < log.last_stop && it.base < log.last_stop_at {
+            return false;
+        }
         if !log.is_written_since(it.base) {
             return true;
         }
         match it.author {
-            Author::Control { .. } | Author::Reseed => false,
+            Author::Control { .. } | Author::Reseed { .. } | Author::Found => false,
             Author::Client if it.value.is_stop => self.keeps(Rule::StopOutlastsEntries),
             Author::Client => !self.keeps(Rule::EntryEndsTheRest),
         }
@@ -147,17 +179,18 @@ impl Overrides {
         }
         let mut log = before;
         let is_unopposed = !log.is_written_since(it.base) || !self.keeps(Rule::SavingIsConditional);
-        // A holder has only what one gateway uses of a client's write, so it must not save that.
-        let is_whole = is_from_table || it.value.is_stop && it.author == Author::Client;
+        // A holder has only what one gateway uses of a survivor's write, so it must not save that.
+        let is_whole = is_from_table || it.is_clients_stop() && !it.is_survivors;
         if is_unopposed && (is_whole || it.is_controls()) {
             (log.value, log.is_clients) = (it.value, false);
             end(&mut log, it);
-        } else if it.value == log.value
-            || it.value.is_stop && log.value.is_stop && it.author != Author::Reseed
-        {
+        } else if it.value == log.value || it.value.is_stop && log.value.is_stop && !it.is_kept() {
             end(&mut log, it);
         } else {
             log.listed = self.foremost(log.listed, Some(it));
+        }
+        if it.is_clients_stop() && it.id > log.last_stop {
+            (log.last_stop, log.last_stop_at) = (it.id, at);
         }
         if log.listed.is_some_and(|listed| !self.stands(listed, log)) {
             log.listed = None;
@@ -171,7 +204,7 @@ impl Overrides {
 
 fn end(log: &mut Register, it: Override) {
     log.ended = log.ended.max(it.last_of_clients());
-    if it.is_controls() {
+    if it.last_of_clients() != it.id {
         log.replied = log.replied.max(it.id);
     }
 }

@@ -140,7 +140,9 @@ impl Tokens {
         state.newest_token += 2;
         state.first_outage.insert(state.newest_token);
         let named = state.gateways[..self.named()].iter_mut();
-        named.for_each(|gateway| gateway.honours.insert(state.newest_token));
+        for gateway in named {
+            gateway.honours.insert(state.newest_token);
+        }
         Some(())
     }
 
@@ -148,7 +150,9 @@ impl Tokens {
         require(token <= state.newest_token)?;
         let request = state.requests[..self.requests].iter().position(Option::is_none)?;
         state.requests[request] = Some(token);
-        gateways.iter().for_each(|gateway| state.gateways[gateway].quoted_by.insert(request));
+        for gateway in gateways.iter() {
+            state.gateways[gateway].quoted_by.insert(request);
+        }
         Some(())
     }
 }
@@ -157,7 +161,9 @@ impl State {
     fn expire(&mut self, request: usize) -> Option<()> {
         self.requests[request].take()?;
         let sets = self.gateways.iter_mut().flat_map(Gateway::request_sets);
-        sets.for_each(|set| set.remove(request));
+        for set in sets {
+            set.remove(request);
+        }
         Some(())
     }
 }

@@ -61,7 +61,7 @@ impl Workload {
     pub fn after(&self, commits: usize) -> Vec<f64> {
         let mut values = vec![0.0; POINTS as usize];
         for commit in self.preload.iter().chain(&self.commits[..commits]) {
-            commit.values.iter().for_each(|&(point, value)| values[point.index()] = value);
+            for &(point, value) in commit.values.iter() { values[point.index()] = value; }
         }
         values
     }
@@ -87,7 +87,7 @@ impl Copies {
         let mut copies = Self { replicas, now, saves: Vec::new() };
         for _ in 0..20 {
             copies.now = copies.now + Duration::from_millis(100);
-            copies.replicas.iter_mut().for_each(|replica| replica.handle_timeout(copies.now));
+            for replica in copies.replicas.iter_mut() { replica.handle_timeout(copies.now); }
             copies.settle();
         }
         copies

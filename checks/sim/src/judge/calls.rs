@@ -83,7 +83,9 @@ impl Judge {
             answer: None,
         });
         let call = CallId(self.exchanges.len());
-        self.scrutiny.iter_mut().for_each(|scrutiny| scrutiny.asked(call));
+        for scrutiny in self.scrutiny.iter_mut() {
+            scrutiny.asked(call);
+        }
         call
     }
 
@@ -123,7 +125,9 @@ impl Judge {
         settled: bool,
         readings: &[(PointId, Reading)],
     ) {
-        readings.iter().for_each(|it| self.check_new_version(t, it.0, &it.1));
+        for it in readings.iter() {
+            self.check_new_version(t, it.0, &it.1);
+        }
         let points = readings.iter().map(|(point, reading)| audit::Reading {
             point: self.names[point].clone(),
             origin: match self.line.catalog.kind(*point) {

@@ -115,7 +115,9 @@ impl Judge {
         from: u64,
         line: &std::sync::Arc<Line>,
     ) {
-        self.control.references.iter_mut().for_each(|it| it.add_revision(node, from, line));
+        for it in self.control.references.iter_mut() {
+            it.add_revision(node, from, line);
+        }
         self.control.prefix.add_revision(&self.line, line);
         self.note_units(t, line);
     }
@@ -146,7 +148,9 @@ impl Judge {
         if let Some(permit) = command.computed.as_ref().and_then(|it| it.permit.as_ref()) {
             let (id, scan) =
                 (StateId { epoch: lease.epoch, cycle: command.proof.cycle }, command.proof.scan);
-            self.control.references.iter_mut().for_each(|it| it.sent_in(permit.turn, id, scan));
+            for it in self.control.references.iter_mut() {
+                it.sent_in(permit.turn, id, scan);
+            }
         }
         if lease.asked.age(boot, now.local).is_some_and(|age| age >= self.line.timing.lease) {
             self.accuse(
@@ -191,6 +195,22 @@ impl Judge {
         {
             self.accuse(t, format!("out of order: {id:?} {what}"));
         }
+    }
+
+    /// What is wrong, if a faulty clock has let a replaced writer obey a command after its partner's later one.
+    /// Control goes on from the later, so that stays what the next is judged by.
+    pub(super) fn old_command(
+        &self,
+        t: Time,
+        section: GatewayId,
+        record: &Record,
+    ) -> Option<String> {
+        let Record::Cycle { epoch, cycle, .. } = *record else { return None };
+        let (id, last) =
+            (StateId { epoch, cycle }, self.control.references[section.index()].last_obeyed()?);
+        let is_old =
+            id < last && self.line.partner(section).is_some() && self.may_have_unsafe_clock(t);
+        is_old.then(|| format!("G9: {} obeyed {id:?} after {last:?}", self.name(section)))
     }
 
     /// `devices` are as they stand before the record takes effect.

@@ -1,6 +1,6 @@
 //! Gateways' logs, as the audit reads them.
 
-use baton_audit::{Closure, LogEvent, LogRecord, Name, Time};
+use baton_audit::{Closure, FaultKind, LogEvent, LogRecord, Name, Time};
 use baton_line::Record;
 use baton_model::{Action, BootId, Epoch, GatewayId};
 
@@ -13,7 +13,10 @@ impl Judge {
     pub fn logged(&mut self, t: Time, gateway: GatewayId, record: Record, devices: &Devices) {
         let section = self.line.section_of(gateway);
         self.watch_pair(t, gateway, &record);
-        self.watch_outputs(t, section, &record, devices);
+        match self.old_command(t, section, &record) {
+            Some(finding) => self.accuse(t, finding),
+            None => self.watch_outputs(t, section, &record, devices),
+        }
         self.watch_doses(t, section, &record, devices);
         self.watch_commands(t, section, &record);
         match record {
@@ -110,6 +113,19 @@ impl Judge {
             self.two_writers.note(t);
         } else if t < self.misled_since {
             self.accuse(t, format!("two writers: {} and its partner", self.name(gateway)));
+        }
+    }
+
+    /// A gateway says that it may have. Clocks that keep their margin never show that.
+    pub fn overlap_told(&mut self, t: Time, gateway: GatewayId) {
+        let margin = f64::from(self.line.timing.drift_percent);
+        let has_been_wrong = self.records.faults.iter().any(|fault| match fault.what {
+            FaultKind::ClockRate { percent, .. } => percent.abs() > margin,
+            FaultKind::ClockStep { .. } => true,
+            _ => false,
+        });
+        if !has_been_wrong && t < self.misled_since {
+            self.accuse(t, format!("false alarm: {} tells of an overlap", self.name(gateway)));
         }
     }
 

@@ -179,7 +179,9 @@ impl Judge {
         }
         match node {
             NodeId::Copy(copy) => {
-                self.scrutiny.iter_mut().for_each(|scrutiny| scrutiny.started(copy));
+                for scrutiny in self.scrutiny.iter_mut() {
+                    scrutiny.started(copy);
+                }
                 self.records.statuses.push((self.call(copy, t, t), State::CatchingUp))
             }
             NodeId::Gateway(gateway) => self.log_start(t, gateway, boot),

@@ -175,6 +175,10 @@ impl Reference {
         prefix.check([line, own], section, &trace.step, [&parent, next])
     }
 
+    pub fn last_obeyed(&self) -> Option<StateId> {
+        self.last_obeyed
+    }
+
     /// The scans behind the steps that a command would commit, its own first.
     fn scans_behind(&self, id: StateId) -> impl Iterator<Item = &Sample> {
         let step = |id: Option<StateId>| {

@@ -203,7 +203,9 @@ impl Host {
     }
 
     pub fn hang_up(&mut self, call: usize) {
-        self.process.iter_mut().for_each(|it| it.hung_up.push(call));
+        for it in self.process.iter_mut() {
+            it.hung_up.push(call);
+        }
     }
 
     /// Returns whether the process was there to take it.

@@ -243,7 +243,9 @@ impl Judge {
             "what changed nothing never lands",
         );
         let begun = first.begun;
-        attempts.iter().for_each(|&it| self.calls[it].landed = Some((change.position, now)));
+        for &it in attempts.iter() {
+            self.calls[it].landed = Some((change.position, now));
+        }
         for &(register, _) in change.values.iter().take(8) {
             self.check_order(change, register);
             self.touch(register, change.position.index, begun);

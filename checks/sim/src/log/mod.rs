@@ -129,7 +129,9 @@ impl Plant {
             recording: None,
             is_traced: false,
         };
-        plant.everyone().for_each(|at| plant.start(at));
+        for at in plant.everyone() {
+            plant.start(at);
+        }
         plant
     }
 

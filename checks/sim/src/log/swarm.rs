@@ -187,7 +187,11 @@ impl Swarm {
         let (copy, other) = (self.victim(), self.any_copy());
         match self.strikes[self.rng.usize(..self.strikes.len())] {
             Strike::Kill => self.crash(copy),
-            Strike::Blackout => self.plant.everyone().for_each(|at| self.crash(at.copy)),
+            Strike::Blackout => {
+                for at in self.plant.everyone() {
+                    self.crash(at.copy);
+                }
+            }
             Strike::Damage if self.plant.may_damage(copy.into()) => {
                 self.plant.kill(copy, true);
                 let damage = [Damage::Empty, Damage::Corrupt, Damage::Old, Damage::Old];
@@ -307,9 +311,9 @@ impl Swarm {
             |&at: &_| self.plant.replica(at).is_some_and(|it| it.status().loss.is_none());
         let sound = self.plant.everyone().filter(is_sound).count();
         if self.strikes.contains(&Strike::Survivor) && sound <= usize::from(self.copies) / 2 {
-            self.plant
-                .everyone()
-                .for_each(|at| self.plant.relax(at, Trust::Reseed(self.tokens + 1)));
+            for at in self.plant.everyone() {
+                self.plant.relax(at, Trust::Reseed(self.tokens + 1));
+            }
             self.plant.run_for(RECOVERY);
         }
     }
@@ -332,7 +336,9 @@ impl Swarm {
             3 => self.plant.cut(copy, other),
             4 => self.plant.cut(other, copy),
             _ => {
-                self.plant.everyone().for_each(|at| self.plant.cut(at, copy));
+                for at in self.plant.everyone() {
+                    self.plant.cut(at, copy);
+                }
                 absent.push(copy);
             }
         }

@@ -23,9 +23,9 @@ impl Wires {
 
     pub fn set_conditions(&mut self, conditions: Conditions) {
         self.shared.conditions.queue = conditions.queue;
-        self.lines
-            .iter_mut()
-            .for_each(|it| it.conditions = Conditions { queue: None, ..conditions });
+        for it in self.lines.iter_mut() {
+            it.conditions = Conditions { queue: None, ..conditions };
+        }
     }
 
     pub fn cut(&mut self, from: At, to: CopyId) {

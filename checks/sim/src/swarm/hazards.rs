@@ -100,6 +100,8 @@ pub enum Hazard {
     Edits,
     /// The hosts are busy, and clients write so often that their writes are gathered.
     BusyHosts,
+    /// With that, they are short of cores, and gather for twice as long.
+    FewCores,
     /// Gateways share the copies' machines, and whole machines fail. The storm finds a calm line, with a short lease.
     SharedMachines,
     /// The seed draws any of [`Self::MIXED`], most of them in one seed of three.
@@ -145,6 +147,7 @@ impl Hazard {
         Self::Edits,
         Self::BusyHosts,
         Self::SharedMachines,
+        Self::FewCores,
     ];
 
     /// What a search has unless it is told otherwise.
@@ -210,7 +213,11 @@ impl Hazards {
         for &hazard in drawn.iter().filter(|&&hazard| {
             !matches!(
                 hazard,
-                Hazard::Noise | Hazard::RealState | Hazard::DeadCopies | Hazard::BusyHosts
+                Hazard::Noise
+                    | Hazard::RealState
+                    | Hazard::DeadCopies
+                    | Hazard::BusyHosts
+                    | Hazard::FewCores
             )
         }) {
             let wait = if matches!(hazard, Hazard::Watchdogs | Hazard::SlowLink) {
@@ -231,6 +238,7 @@ impl Hazards {
         setup.has_logic =
             self.drawn.contains(&Hazard::Logic) || self.drawn.contains(&Hazard::Forces);
         setup.is_busy = self.drawn.contains(&Hazard::BusyHosts);
+        setup.is_short_of_cores = self.drawn.contains(&Hazard::FewCores);
         setup.has_programs = self.drawn.contains(&Hazard::Programs);
         setup.edits = self.drawn.contains(&Hazard::Edits).then(|| self.dice.seed());
         setup.is_revised = self.drawn.contains(&Hazard::Revisions) || setup.edits.is_some();
@@ -324,6 +332,7 @@ impl Hazards {
                         | Hazard::SlowLink
                         | Hazard::Mixed
                         | Hazard::BusyHosts
+                        | Hazard::FewCores
                         | Hazard::DeadCopies => {
                             unreachable!("it stays")
                         }
@@ -348,7 +357,9 @@ impl Hazards {
                 (ms(self.dice.pick(&[700, 1_000, 3_000])), world.line.partner(section));
             // Nothing feeds a pair's during a takeover.
             let time = if partner.is_some() { world.line.timing.hold } else { time };
-            partner.into_iter().chain([section]).for_each(|it| world.fit_watchdogs(it, time));
+            for it in partner.into_iter().chain([section]) {
+                world.fit_watchdogs(it, time);
+            }
         }
     }
 
@@ -383,8 +394,16 @@ impl Hazards {
         let machine =
             line.roster().node_ids().filter(|&it| line.host_of(it) == line.host_of(gateway));
         match kind {
-            0 => machine.for_each(|node| self.inject(world, Fault::PowerCut(node), span)),
-            1 => machine.for_each(|node| self.inject(world, Fault::Stall(node, None), span)),
+            0 => {
+                for node in machine {
+                    self.inject(world, Fault::PowerCut(node), span);
+                }
+            }
+            1 => {
+                for node in machine {
+                    self.inject(world, Fault::Stall(node, None), span);
+                }
+            }
             2 => self.inject(world, Fault::Relieve(gateway), span),
             3 => self.inject(world, Fault::Stall(gateway.into(), None), span),
             _ => world

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_audit::{State, Time};
 use baton_lease::Terms;
-use baton_model::{CopyId, GatewayId, NodeId, Outcome, PointId, PointKind};
+use baton_model::{CopyId, GatewayId, Halts, NodeId, Outcome, PointId, PointKind};
 use baton_points::{Quality, Reading, Waiting};
 
 use super::dice::Dice;
@@ -60,7 +60,9 @@ fn finishes_its_change(world: &mut World) -> Progress {
             if world.steps_left() < left {
                 return Ok(());
             }
-            voters.iter().for_each(|&it| world.apply(it));
+            for &it in voters.iter() {
+                world.apply(it);
+            }
             Err(format!("stuck {left} steps from the end, with {:?}", world.roster()))
         })?;
     }
@@ -292,7 +294,12 @@ fn ends_its_overrides(world: &mut World, copies: &[CopyId], gateways: &[GatewayI
         return Ok(());
     }
     world.reach(Path::OverrideListed, copies[0].into());
+    let halts = Halts::new(world.line());
     for point in listed {
+        // The write of a stop also writes its mark.
+        if halts.is_mark(point) && !world.overridden(copies[0]).contains(&point) {
+            continue;
+        }
         let call = if world.writable_points().contains(&point) {
             world.write(copies[0], &[point])
         } else {

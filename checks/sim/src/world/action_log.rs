@@ -19,7 +19,9 @@ impl ActionLog {
     pub fn note(&mut self, t: Time, record: &Record) {
         self.last_record = t - Time(0);
         self.has_had_a_gap |= *record == Record::LogGap;
-        self.recent.iter_mut().for_each(|recent| recent.note_record(t - Time(0), record));
+        for recent in self.recent.iter_mut() {
+            recent.note_record(t - Time(0), record);
+        }
     }
 
     pub fn begin_life(&mut self, t: Time, boot: BootId, is_blank: bool) -> LoggedActions {

@@ -72,7 +72,9 @@ impl Editions {
         let [old] = &self.lines[revision as usize - 1..] else { return };
         let mut sources = old.sources.clone();
         for [from, to] in self.editor.draw(&mut self.random) {
-            sources.values_mut().chain([&mut self.text]).for_each(|it| *it = it.replace(from, to));
+            for it in sources.values_mut().chain([&mut self.text]) {
+                *it = it.replace(from, to);
+            }
         }
         let new = Line::parse_with("edited line", &self.text, &sources);
         let new = setup.finish(new.unwrap_or_else(|error| panic!("{error}")));

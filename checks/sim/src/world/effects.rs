@@ -132,7 +132,9 @@ impl World {
             }
             _ => {}
         }
-        done.into_iter().for_each(|done| self.hand(at, plane, self.now, done));
+        if let Some(done) = done {
+            self.hand(at, plane, self.now, done);
+        }
     }
 
     /// As a copy's status would have it: caught up only once both planes are.
@@ -199,6 +201,11 @@ impl World {
                     &message
                 {
                     self.judge.scan_sent(decided, gateway, sample);
+                }
+                if let Message::Beacon(report, _) = &message
+                    && report.pair.is_some_and(|it| it.may_have_overlapped)
+                {
+                    self.judge.overlap_told(self.now, gateway);
                 }
                 self.send(at, to, Plane::Lease, message, Input::Lease);
             }

@@ -144,7 +144,11 @@ impl World {
         for (_, fault) in self.faults() {
             match (&fault, fault.victim()) {
                 (Fault::OnOneNetwork(network, fault), _) => self.spoil(network.index(), fault),
-                (_, None) => (0..self.networks.len()).for_each(|it| self.spoil(it, &fault)),
+                (_, None) => {
+                    for it in 0..self.networks.len() {
+                        self.spoil(it, &fault);
+                    }
+                }
                 (_, Some(node)) => add_fault(&mut faults[self.position(node)], &fault),
             }
         }
@@ -203,8 +207,7 @@ impl World {
             self.keep_log(gateway);
         }
         let (line, host) = (self.line_on_disk(at), &mut self.hosts[at]);
-        let (node, boot) =
-            (host.node, host.start(self.now, &line, self.setup.is_busy, &mut self.rng));
+        let (node, boot) = (host.node, host.start(self.now, &line, &self.setup, &mut self.rng));
         self.equip_for_revisions(at, &line);
         trace!(self, Story, Some(node), "starts as {boot:?} with {:?}", self.hosts[at].disk.epoch);
         if let NodeId::Copy(copy) = node {
@@ -225,7 +228,9 @@ impl World {
     fn spoil(&mut self, network: usize, fault: &Fault) {
         let mut each = |links, spoil: &dyn Fn(&mut Network, Link)| {
             let links = self.each_of(network, links);
-            links.into_iter().for_each(|link| spoil(&mut self.networks[network], link));
+            for link in links {
+                spoil(&mut self.networks[network], link);
+            }
         };
         match fault {
             Fault::Cut(links) => each(links, &|it, link| it.obstruct(link, Passage::Cut)),
@@ -258,12 +263,20 @@ fn add_fault(faults: &mut HostFaults, fault: &Fault) {
         Fault::Kill(_) | Fault::PowerCut(_) | Fault::Terminate(_) | Fault::Relieve(_) => {
             faults.is_kept_down = true
         }
-        Fault::Stall(_, only) => planes(only).for_each(|p| faults.is_stalled[p as usize] = true),
+        Fault::Stall(_, only) => {
+            for p in planes(only) {
+                faults.is_stalled[p as usize] = true;
+            }
+        }
         Fault::Suspend(_) => {
             (faults.is_stalled, faults.is_suspended) = ([true; 2], true);
             faults.disk_is_stalled = true;
         }
-        Fault::Lag(_, only, lag) => planes(only).for_each(|p| faults.lag[p as usize] = lag),
+        Fault::Lag(_, only, lag) => {
+            for p in planes(only) {
+                faults.lag[p as usize] = lag;
+            }
+        }
         Fault::SlowQueues(_, lag) => faults.queue_lag = lag,
         Fault::DiskStall(_) => faults.disk_is_stalled = true,
         Fault::DiskFull(_) => faults.disk_is_full = true,

@@ -99,14 +99,21 @@ impl Host {
         }
     }
 
-    pub fn start(&mut self, t: Time, line: &Arc<Line>, is_busy: bool, rng: &mut Rng) -> BootId {
+    pub fn start(
+        &mut self,
+        t: Time,
+        line: &Arc<Line>,
+        setup: &crate::Setup,
+        rng: &mut Rng,
+    ) -> BootId {
         let (boot, now, epoch) = (BootId(rng.u64(..)), Now::default(), self.disk.epoch);
         let notary = Box::new(HashNotary(Signer::Node(self.node)));
         let machines = match self.node {
             NodeId::Copy(me) => {
                 let recovered = self.disk.open_points(line, me);
                 let mut replica = Replica::new(line.clone(), me, boot, recovered, now);
-                replica.set_host_busy(is_busy);
+                replica.set_host_busy(setup.is_busy);
+                replica.set_short_of_cores(setup.is_short_of_cores);
                 let mut driver = Driver::new(line.clone(), me, boot, notary, now);
                 driver.trace();
                 [
@@ -119,10 +126,14 @@ impl Host {
                 field.reconnect();
                 let outputs = &field.devices.outputs;
                 let mut gateway = Gateway::new(line.clone(), me, boot, epoch, outputs, notary, now);
-                self.logged.into_iter().for_each(|epoch| gateway.handle_logged(epoch));
+                if let Some(epoch) = self.logged {
+                    gateway.handle_logged(epoch);
+                }
                 let actions = self.action_log.begin_life(t, boot, epoch == Some(Epoch::NONE));
                 gateway.handle_logged_actions(now, actions);
-                self.last_cycles[0].into_iter().for_each(|it| gateway.handle_last_command(t - it));
+                if let Some(it) = self.last_cycles[0] {
+                    gateway.handle_last_command(t - it);
+                }
                 let safe_at = *self
                     .safe_at
                     .get_or_insert(t + line.timing.hold.saturating_sub(self.commanded.1));

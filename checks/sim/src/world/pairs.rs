@@ -15,8 +15,13 @@ use crate::thread::Input;
 impl World {
     /// Has a copy ask a pair's writer to make way for its partner.
     pub fn ask_to_yield(&mut self, copy: CopyId, writer: GatewayId) {
+        self.ask_to_yield_within(copy, writer, self.line().timing.lease * 2);
+    }
+
+    /// The same, with a deadline.
+    pub fn ask_to_yield_within(&mut self, copy: CopyId, writer: GatewayId, within: Duration) {
         trace!(self, Story, Some(copy.into()), "asks {writer:?} to yield");
-        self.ask(copy, Plane::Lease, Input::AskToYield(writer));
+        self.ask(copy, Plane::Lease, Input::AskToYield(writer, within));
     }
 
     /// Drains a copy, and has it drain the paired gateways of its machine.

@@ -114,10 +114,9 @@ impl World {
             trace!(self, Story, Some(self.hosts[at].node), "changes over: {news:?}");
             return self.enqueue(at, Plane::Points, Input::Revision(news));
         };
-        self.hosts[at]
-            .process
-            .iter_mut()
-            .for_each(|it| it.told.push_back(revision.transition.new.clone()));
+        for it in self.hosts[at].process.iter_mut() {
+            it.told.push_back(revision.transition.new.clone());
+        }
         self.enqueue(at, Plane::Lease, Input::Revision(news));
     }
 

@@ -13,7 +13,9 @@ fn line_without_its_last_writes(damage: Damage) -> (Plant, [CopyId; 3]) {
     save(&mut plant, a, 0);
     plant.run_for(ms(500));
     isolate(&mut plant, b);
-    (0..5).for_each(|_| _ = save(&mut plant, a, 1));
+    for _ in 0..5 {
+        save(&mut plant, a, 1);
+    }
     plant.run_for(ms(500));
     plant.mend_links();
     isolate(&mut plant, a);
@@ -102,7 +104,9 @@ fn a_reseed_at_a_copy_that_was_put_back_and_is_still_ahead_elects() {
     save(&mut plant, a, 0);
     plant.run_for(ms(500));
     plant.kill(b, false);
-    (0..5).for_each(|_| _ = save(&mut plant, a, 1));
+    for _ in 0..5 {
+        save(&mut plant, a, 1);
+    }
     plant.kill(c, true);
     plant.kill(a, false);
     plant.run_for(SETTLE);
@@ -130,7 +134,9 @@ fn a_copy_that_returns_to_an_idle_reseeded_line_does_not_keep_a_state_of_its_own
 fn a_copy_that_returns_to_a_reseeded_line_with_a_shorter_fork_raises_an_alarm() {
     let (mut plant, [a, b, _]) = line_without_its_last_writes(Damage::Old);
     elect(&mut plant, b, Trust::Reseed(1));
-    (0..9).for_each(|_| _ = save(&mut plant, b, 2));
+    for _ in 0..9 {
+        save(&mut plant, b, 2);
+    }
     expect_fork_given_up(&mut plant, a);
 }
 
@@ -190,7 +196,9 @@ fn a_follower_of_a_branch_that_has_yet_to_open_takes_no_entries_from_the_old_one
 fn a_copy_that_returns_two_branches_later_raises_an_alarm() {
     let (mut plant, [a, b, c]) = line_without_its_last_writes(Damage::Old);
     elect(&mut plant, b, Trust::Reseed(1));
-    (0..9).for_each(|_| _ = save(&mut plant, b, 2));
+    for _ in 0..9 {
+        save(&mut plant, b, 2);
+    }
     plant.kill(c, false);
     plant.start(c);
     plant.run_for(SETTLE);

@@ -22,7 +22,9 @@ fn haunt(plant: &mut Plant, copy: CopyId, messages: &[Sent]) {
     plant.run_for(ms(5));
     plant.damage(copy, Damage::Old);
     plant.start(copy);
-    messages.iter().filter(|it| it.to == copy).for_each(|it| plant.replay(it));
+    for it in messages.iter().filter(|it| it.to == copy) {
+        plant.replay(it);
+    }
     plant.run_for(ms(5));
     plant.mend_links();
 }
@@ -65,7 +67,9 @@ fn a_whole_earlier_exchange_that_comes_again_changes_nothing() {
         }
     }));
     let saved = save(&mut plant, b, 0);
-    past.iter().chain(past.iter().rev()).for_each(|it| plant.replay(it));
+    for it in past.iter().chain(past.iter().rev()) {
+        plant.replay(it);
+    }
     expect_one_state(&mut plant);
     assert_eq!(value(&plant, a, 0), saved);
     save(&mut plant, c, 0);

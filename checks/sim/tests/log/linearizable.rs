@@ -37,9 +37,9 @@ impl Model for Registers {
         let mut next = *state;
         let is_possible = match step {
             Step::Wrote { cells, conditions, after } => {
-                cells.iter().for_each(|(it, cell)| {
+                for (it, cell) in cells.iter() {
                     next[it.0 as usize] = (cell.version, cell.value.to_bits())
-                });
+                }
                 hold(conditions) && state.iter().map(|it| it.0).max() == Some(*after)
             }
             Step::Refused(conditions) => !hold(conditions),

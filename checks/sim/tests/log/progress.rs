@@ -44,7 +44,9 @@ fn follower(plant: &Plant, nth: u8, copies: u8) -> CopyId {
 fn writes_go_on_when_the_leaders_of_sixty_lines_die_at_once_behind_one_queue() {
     let (mut plant, mut load) = loaded(Setup { lines: 60, ..Setup::default() }, networks()[2]);
     let leaders: Vec<At> = (0..60).map(|line| plant.leader(line).unwrap()).collect();
-    leaders.into_iter().for_each(|leader| plant.kill(leader, true));
+    for leader in leaders {
+        plant.kill(leader, true);
+    }
     assert_that_writes_are_saved(&mut plant, &mut load, ms(1_000));
 }
 
@@ -54,7 +56,9 @@ fn writes_go_on_at_every_copy_beside_a_link_that_has_failed_either_way_or_both()
         let (mut plant, mut load) = loaded(Setup::default(), network);
         let (leader, other) = (follower(&plant, 0, 3), follower(&plant, 1, 3));
         let cuts = [(1, leader, other), (2, other, leader)];
-        cuts.into_iter().filter(|it| ways & it.0 > 0).for_each(|(_, from, to)| plant.cut(from, to));
+        for (_, from, to) in cuts.into_iter().filter(|it| ways & it.0 > 0) {
+            plant.cut(from, to);
+        }
         assert_that_writes_are_saved(&mut plant, &mut load, Duration::ZERO);
     }
 }
@@ -131,9 +135,13 @@ fn with_one_copy_long_dead_the_others_come_through_a_blackout() {
         let [dead, left, emptied] = [0, 1, 2].map(|nth| follower(&plant, nth, 3));
         plant.kill(dead, true);
         load.run(&mut plant, ms(33_000));
-        [left, emptied].into_iter().for_each(|copy| plant.kill(copy, true));
+        for copy in [left, emptied] {
+            plant.kill(copy, true);
+        }
         plant.damage(emptied, Damage::Empty);
-        [left, emptied].into_iter().for_each(|copy| plant.start(copy));
+        for copy in [left, emptied] {
+            plant.start(copy);
+        }
         assert_that_writes_are_saved(&mut plant, &mut load, ms(5_000));
     }
 }
@@ -151,7 +159,9 @@ fn a_reseed_brings_back_a_line_that_lost_most_disks_and_then_the_copy_that_it_le
                 plant.damage(at, Damage::Empty);
             }
         }
-        plant.everyone().filter(|it| it.copy != absent).for_each(|at| plant.start(at));
+        for at in plant.everyone().filter(|it| it.copy != absent) {
+            plant.start(at);
+        }
         plant.run_for(ms(3_000));
         assert_eq!(plant.leader(0), None);
         plant.relax(seed, Trust::Reseed(1));
@@ -169,9 +179,13 @@ fn a_token_that_has_reseeded_the_line_excuses_no_second_election() {
     let [a, b, c] = [0, 1, 2].map(CopyId);
     plant.kill(c, true);
     for is_first in [true, false] {
-        [a, b].into_iter().for_each(|copy| plant.kill(copy, true));
+        for copy in [a, b] {
+            plant.kill(copy, true);
+        }
         plant.damage(b, Damage::Empty);
-        [a, b].into_iter().for_each(|copy| plant.start(copy));
+        for copy in [a, b] {
+            plant.start(copy);
+        }
         plant.relax(a, Trust::Reseed(1));
         plant.run_for(ms(3_000));
         assert_eq!(plant.leader(0).is_some(), is_first);
@@ -206,6 +220,8 @@ fn sixty_lines_of_five_back_off_behind_a_full_queue_and_come_through_their_leade
     let setup = Setup { lines: 60, copies: 5, ..Setup::default() };
     let (mut plant, mut load) = loaded(setup, networks()[2]);
     let leaders: Vec<At> = (0..60).map(|line| plant.leader(line).unwrap()).collect();
-    leaders.into_iter().for_each(|leader| plant.kill(leader, true));
+    for leader in leaders {
+        plant.kill(leader, true);
+    }
     assert_that_writes_are_saved(&mut plant, &mut load, ms(1_000));
 }

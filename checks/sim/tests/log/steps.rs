@@ -44,12 +44,16 @@ pub fn value(plant: &Plant, copy: CopyId, register: u32) -> f64 {
 
 /// Nothing that it sends arrives.
 pub fn mute(plant: &mut Plant, copy: CopyId) {
-    plant.everyone().for_each(|other| plant.cut(copy, other.copy));
+    for other in plant.everyone() {
+        plant.cut(copy, other.copy);
+    }
 }
 
 pub fn isolate(plant: &mut Plant, copy: CopyId) {
     mute(plant, copy);
-    plant.everyone().for_each(|other| plant.cut(other, copy));
+    for other in plant.everyone() {
+        plant.cut(other, copy);
+    }
 }
 
 /// Returns the value that it saved.

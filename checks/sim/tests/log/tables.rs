@@ -56,7 +56,9 @@ fn a_write_that_was_given_up_does_not_replace_a_later_table() {
     plant.write_alone(c, 1, &[(Register(0), -1.0)]);
     plant.run_for(ms(100));
     assert_eq!(value(&plant, a, 0), -1.0);
-    held_up.iter().for_each(|it| plant.replay(it));
+    for it in held_up.iter() {
+        plant.replay(it);
+    }
     expect_one_state(&mut plant);
     assert_eq!(value(&plant, a, 0), -1.0, "a write that was given up has replaced a table");
 }

@@ -42,6 +42,12 @@ fn storms_pass_where_busy_hosts_gather_the_writes() {
 }
 
 #[test]
+fn storms_pass_where_hosts_that_are_short_of_cores_gather_for_longer() {
+    use Hazard::*;
+    run_all(0..40, &[BusyHosts, FewCores, Logic, NamedNetworks, Mixed]);
+}
+
+#[test]
 fn short_leases_keep_every_promise_through_any_storm() {
     run_all(0..100, &[Hazard::SharedMachines, Hazard::Logic, Hazard::NamedNetworks]);
 }

@@ -3,6 +3,7 @@
 //! Nothing here remembers how far it has come. The revision is one entry of the line's log, and the nodes do the
 //! rest by themselves, so a command that was cut short is simply run again.
 
+pub(crate) mod kept;
 mod letting_go;
 mod nodes;
 mod other_lines;
@@ -21,7 +22,9 @@ use baton_api::{SignedRevision, WhatRuns};
 use baton_files::disk::RevisionFile;
 use baton_files::layout::{LineDir, PlantDir};
 use baton_model::modbus::Claim;
-use baton_model::{Applied, Deed, Identity, Line, PointKind, Revision, Settlement, Signed, Step};
+use baton_model::{
+    Applied, Deed, Files, Identity, Line, PointKind, Revision, Settlement, Signed, Step,
+};
 pub use baton_wire::ArbiterKey;
 
 use self::letting_go::{GivenUp, Words, note_finished};
@@ -38,9 +41,10 @@ pub use crate::credentials::plants_key;
 use crate::files;
 use crate::init::LineFile;
 use crate::manifest::Manifest;
-use crate::plan::{Fate, Plan, Present};
+use crate::plan::{Fate, Overwritten, Plan, Present};
 
-const POINTS_PER_READ: usize = 5_000;
+/// So many make one request of a reasonable size.
+pub const POINTS_PER_READ: usize = 5_000;
 
 /// What a line runs, as a majority has just confirmed.
 pub struct Running {
@@ -137,6 +141,16 @@ impl Running {
         Ok(if newest.claims.is_empty() { &newest.replaces } else { &newest.revision })
     }
 
+    /// The [list](baton_model::Edition::list) that has given it its files.
+    pub fn list(&self) -> Option<u64> {
+        self.newest.as_ref()?.editions.list
+    }
+
+    /// Those of the revision of this number, from the line or else from the plant's directory.
+    pub fn files_of(&self, dir: &Path, line: &str, number: u64) -> Result<Files> {
+        kept::files_of((dir, line), &self.revision, self.newest.as_ref(), number)
+    }
+
     /// Reads the points that control uses, and works out what `file` would do.
     pub async fn propose(
         mut self,
@@ -175,7 +189,9 @@ impl Running {
     fn note_absent_points(&mut self) {
         let Present { meanings, dormant, .. } = &mut self.present;
         meanings.note_absent(dormant.keys(), || self.newest.as_ref()?.replaces.line().ok());
-        self.newest.iter_mut().for_each(|it| it.meanings.clone_from(meanings));
+        for it in self.newest.iter_mut() {
+            it.meanings.clone_from(meanings);
+        }
     }
 
     fn proposal(
@@ -191,7 +207,9 @@ impl Running {
         let (mut next, mut plan) =
             Plan::of_revision(&self.revision, file, &self.present, &serving)?;
         let (concerned, claims) = self.foresee(file, words)?;
-        if let Some((step, claims)) = claims.filter(|_| has_neighbours) {
+        if let Some((step, claims)) = claims
+            && has_neighbours
+        {
             if plan.steps.is_empty() {
                 plan.steps.push(Step::Text(Vec::new()).to_string());
             }
@@ -297,10 +315,21 @@ impl Proposal {
             }
             stale.push(revision);
         }
-        stale.into_iter().for_each(|it| deed.supersede(it));
+        for it in stale {
+            deed.supersede(it);
+        }
         deed.meanings.clone_from(&plan.meanings);
         let (concerned, valueless) = Default::default();
         Self { plan, deed, drafts, concerned, given_up_before: None, valueless }
+    }
+
+    /// Notes where its files come from, and adds to its plan what they would overwrite of the line's own.
+    pub fn find_local_changes(&mut self, list: Option<u64>) {
+        let running = self.deed.replaces.files();
+        if running != self.deed.revision.files() {
+            self.deed.editions.list = list;
+            self.plan.overwritten = Overwritten::by(&self.deed, &running);
+        }
     }
 
     /// Whether the line had this point, and no value for it, when the plan was made.
@@ -485,5 +514,5 @@ fn write_files(
             .save(signed)
             .context("cannot tell the arbiter of the revision")?;
     }
-    Ok(())
+    kept::keep(dir, &file.line.name, deed).context("cannot keep the revision's files")
 }

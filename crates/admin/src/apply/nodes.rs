@@ -266,10 +266,9 @@ impl<'a> NodeChange<'a> {
         let statuses = if nodes.is_empty() { Vec::new() } else { self.line.statuses().await };
         for status in statuses.into_iter().flatten().filter(|it| it.state == State::Serving) {
             let heard = status.gateways.iter().filter(|it| is_heard(it)).map(|it| &it.name);
-            heard
-                .filter(|it| status.driven.contains(it))
-                .chain([&status.copy])
-                .for_each(|it| _ = nodes.remove(it));
+            for it in heard.filter(|it| status.driven.contains(it)).chain([&status.copy]) {
+                nodes.remove(it);
+            }
         }
         nodes.into_iter().collect()
     }
@@ -316,6 +315,7 @@ impl<'a> NodeChange<'a> {
         if has_the_text && !had_the_text {
             deed.settled.clone_from(&agreed.settled);
             deed.meanings.clone_from(&agreed.meanings);
+            deed.editions.list = agreed.editions.list;
         }
         Ok(deed)
     }

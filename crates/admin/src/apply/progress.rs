@@ -106,7 +106,9 @@ pub(crate) async fn silent(line: &LineClient, mut nodes: BTreeSet<String>) -> BT
             let others = status.peers.iter().chain(&status.gateways);
             let heard = others
                 .filter(|it| it.silent_ms.is_some_and(|ms| u128::from(ms) < waited.as_millis()));
-            heard.map(|it| &it.name).chain([&status.copy]).for_each(|it| _ = nodes.remove(it));
+            for it in heard.map(|it| &it.name).chain([&status.copy]) {
+                nodes.remove(it);
+            }
         }
         if waited > PATIENCE_FOR_A_WORD {
             break;

@@ -25,7 +25,7 @@ impl Running {
         client: &LineClient,
         are_isolated: bool,
     ) -> Result<()> {
-        let deed = self.newest.as_ref().filter(|_| self.revision.lists_its_nodes());
+        let deed = if self.revision.lists_its_nodes() { self.newest.as_ref() } else { None };
         let Some(deed) = deed.filter(|_| !are_isolated) else { return Ok(()) };
         let (line, manifest) = (self.revision.line()?, Manifest::load(dir)?);
         let is_listed = |name: &str| manifest.gateways(&line.name).any(|it| it.id == name);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_api::TokenRequest;
+use baton_api::{TOKEN_IS_SPENT, TokenRequest};
 use baton_lease::{Terms, Token, TokenError};
 use baton_model::Epoch;
 use tokio::time::{Instant, sleep};
@@ -88,7 +88,7 @@ pub async fn deliver(line: &LineClient, token: &Token) -> Result<Status> {
         status.holder.is_some() && status.epoch >= epoch.0 && status.driven.len() >= needed
     };
     let deadline = Instant::now() + TAKING_OVER;
-    let mut is_taken = false;
+    let (mut is_taken, mut may_be_taken) = (false, false);
     loop {
         // Offered again after a quick return of the majority, it would be refused as a replay.
         let answer = if is_taken { copy.status().await } else { copy.offer_token(token).await };
@@ -98,8 +98,16 @@ pub async fn deliver(line: &LineClient, token: &Token) -> Result<Status> {
             Ok(status) => {
                 status.waiting.iter().map(|wait| format!("\n  {}", wait.reason)).collect()
             }
+            // Our own earlier offer, whose answer we lack, has used it.
+            Err(error) if may_be_taken && error.to_string().contains(TOKEN_IS_SPENT) => {
+                is_taken = true;
+                continue;
+            }
             Err(error) if error.is_final() => bail!("{} refused the token: {error}", copy.id()),
-            Err(error) => format!("\n  {error}"),
+            Err(error) => {
+                may_be_taken = true;
+                format!("\n  {error}")
+            }
         };
         if Instant::now() >= deadline {
             bail!("{} is NOT driving, though it may yet: watch `baton status`{why_not}", copy.id());
@@ -157,7 +165,7 @@ pub async fn await_gateway(line: &LineClient, gateway: &str) -> Result<Status> {
 }
 
 fn majority_holder(status: &Status) -> Option<&str> {
-    status.holder.as_deref().filter(|_| !is_under_token(status))
+    if is_under_token(status) { None } else { status.holder.as_deref() }
 }
 
 fn is_under_token(status: &Status) -> bool {

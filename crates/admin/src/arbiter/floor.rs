@@ -6,7 +6,7 @@ use anyhow::Result;
 use baton_files::disk::checked;
 use baton_files::layout::LineDir;
 use baton_files::load;
-use baton_model::{CopyId, Epoch, SanityLimit};
+use baton_model::{Epoch, SanityLimit};
 
 use crate::files;
 
@@ -30,5 +30,23 @@ pub(super) fn by_date(now: SystemTime) -> Epoch {
     let passed = now.duration_since(SystemTime::UNIX_EPOCH + FIRST_DATE).unwrap_or_default();
     let each_second = Epoch::of_generation(1).0 / GENERATION.as_secs();
     let most = Epoch::of_generation(SanityLimit::HALFWAY.generation() - SPARE_GENERATIONS);
-    Epoch(passed.as_secs().saturating_mul(each_second)).min(most).owned_by(CopyId(0))
+    let dated = Epoch(passed.as_secs().saturating_mul(each_second)).min(most);
+    // In the middle of an era, the line might have no room for a token.
+    dated.next_era().past_tokens()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_floor_of_any_date_rises_with_it_and_leaves_room_for_every_token() {
+        let mut last = Epoch::NONE;
+        for second in 0..2 * GENERATION.as_secs() {
+            let floor = by_date(SystemTime::UNIX_EPOCH + FIRST_DATE + Duration::from_secs(second));
+            assert!(floor > last && !floor.is_token(), "{second}");
+            assert_eq!(floor.tokens_left(), Epoch::NONE.tokens_left(), "{second}");
+            last = floor;
+        }
+    }
 }

@@ -126,7 +126,9 @@ impl Arbiter {
         let (left_out, covered): (Vec<_>, Vec<_>) =
             line.roster().gateway_ids().partition(|gateway| isolated.contains(gateway));
         ensure!(!covered.is_empty(), "a token must cover a gateway: leave fewer out");
-        left_out.iter().for_each(|&gateway| petition.leave_out(gateway));
+        for &gateway in left_out.iter() {
+            petition.leave_out(gateway);
+        }
 
         let names = |ids: Vec<GatewayId>| ids.into_iter().map(|id| line.name_of(id).to_owned());
         let is_unheard = |id: &GatewayId| petition.stamps.iter().all(|(heard, _)| heard != id);

@@ -1,9 +1,11 @@
 //! Requests to a line, through whichever of its copies answers.
 
+use std::cmp::Reverse;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use baton_api::Link;
 use futures_util::StreamExt;
 use futures_util::future::{join, join_all};
 use futures_util::stream::FuturesUnordered;
@@ -88,12 +90,24 @@ impl LineClient {
     /// Picks the copy to try first: the quickest to say that all is well, or else a survivor, which
     /// has writes that no other copy does, or else the least troubled.
     pub async fn choose_copy(&self) {
+        _ = self.reach().await;
+    }
+
+    /// The same, which fails if no copy says how it is.
+    pub async fn reach(&self) -> Result<()> {
+        let mut failures = String::new();
         let ask = async |(at, copy)| (at, prompt_status(copy).await);
         let mut answers: FuturesUnordered<_> = self.copies.iter().enumerate().map(ask).collect();
         let (mut best, mut led, began) = (None, 0, Instant::now());
         let mut until = began + STATUS_TIMEOUT * 3;
         while let Ok(Some((at, answer))) = timeout_at(until, answers.next()).await {
-            let Ok(Status { state, holder, log, waiting, driven, .. }) = answer else { continue };
+            let Status { state, holder, log, waiting, driven, .. } = match answer {
+                Ok(status) => status,
+                Err(error) => {
+                    failures += &format!("\n  {}: {error}", self.copies[at].id());
+                    continue;
+                }
+            };
             self.experience.hear(at, state);
             led +=
                 usize::from(state == State::Serving && log.leader.is_some() && !driven.is_empty());
@@ -113,9 +127,10 @@ impl LineClient {
                 self.current.store(at, Ordering::Relaxed);
             }
             if is_well {
-                return;
+                break;
             }
         }
+        if best.is_some() { Ok(()) } else { Err(self.none_could_answer(&failures)) }
     }
 
     /// Moves to a copy that now shows every saved write, as a majority has just confirmed. Only if
@@ -151,6 +166,33 @@ impl LineClient {
         if matches!(own, Ok(Ok(it)) if it.state == State::Serving) {
             self.move_to(chosen);
         }
+    }
+
+    /// For an order that lapses unless its copy can date it, which takes the word of a gateway. Unless the chosen copy
+    /// is well, it waits for all, and moves to one that hears more gateways, or as many with less other trouble.
+    pub async fn prefer_hearing_copy(&self) {
+        let chosen = self.current.load(Ordering::Relaxed);
+        if self.experience.has_met_survivor()
+            || prompt_status(&self.copies[chosen]).await.is_ok_and(|it| it.waiting.is_empty())
+        {
+            return;
+        }
+        let mut best = None;
+        for (at, status) in self.statuses().await.into_iter().enumerate() {
+            if let Ok(Status { state: State::Serving, log, gateways, waiting, .. }) = status {
+                let heard = gateways.iter().filter(|gateway| gateway.link == Link::Up).count();
+                let merit = (log.leader.is_some(), heard, Reverse(waiting.len()), at == chosen);
+                best = best.max(Some((merit, at)));
+            }
+        }
+        if let Some((_, at)) = best {
+            self.move_to(at);
+        }
+    }
+
+    /// The chosen copy has taken such an order, which has lapsed all the same.
+    pub fn try_next_copy(&self) {
+        self.move_to((self.current.load(Ordering::Relaxed) + 1) % self.copies.len());
     }
 
     fn move_to(&self, at: usize) -> &CopyClient {

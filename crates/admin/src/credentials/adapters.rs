@@ -183,10 +183,13 @@ impl Credentials {
     }
 
     pub(super) fn list_in_shares(&self) -> Result<()> {
-        for host in self.manifest.nodes().map(|node| node.address).filter(|_| is_split(&self.dir)) {
-            let dir = share_dir(&self.dir, host);
-            let own = self.manifest.processes.iter().filter(|process| process.address == host);
-            Manifest { processes: own.cloned().collect(), ..Manifest::load(&dir)? }.save(&dir)?;
+        if is_split(&self.dir) {
+            for host in self.manifest.nodes().map(|node| node.address) {
+                let dir = share_dir(&self.dir, host);
+                let own = self.manifest.processes.iter().filter(|process| process.address == host);
+                Manifest { processes: own.cloned().collect(), ..Manifest::load(&dir)? }
+                    .save(&dir)?;
+            }
         }
         Ok(())
     }

@@ -112,7 +112,9 @@ impl Credentials {
         if self.is_whole_plant(lines) && self.is_authority_half_replaced()? {
             let pem = certify_authority(&self.dir, &self.manifest.processes)?;
             let trusted = self.manifest.processes.iter_mut().flat_map(|it| &mut it.authority);
-            trusted.for_each(|authority| authority.clone_from(&pem));
+            for authority in trusted {
+                authority.clone_from(&pem);
+            }
             self.renew_credentials()?;
         }
         let is_due = |copy: &&mut Process| copy.authority.is_some() && lines.contains(&&*copy.line);

@@ -25,7 +25,11 @@ impl Credentials {
                 break;
             }
         }
-        let Some(link) = link else { return Ok(()) };
+        link.map_or(Ok(()), |link| self.keep_console_link(link))
+    }
+
+    /// Puts a link in the manifest, which no other command can be changing meanwhile.
+    pub fn keep_console_link(&mut self, link: String) -> Result<()> {
         self.manifest.console = link;
         self.manifest.save(&self.dir)
     }

@@ -41,10 +41,9 @@ impl Credentials {
         let before = self.manifest.clone();
         // No list names them yet, so none of their disks has been used.
         self.write_lines(lines, &std::path::absolute(binary)?).inspect_err(|_| {
-            lines
-                .iter()
-                .flat_map(|it| self.paths_of(&it.line.name))
-                .for_each(|it| drop(fs::remove_dir_all(it)));
+            for it in lines.iter().flat_map(|it| self.paths_of(&it.line.name)) {
+                _ = fs::remove_dir_all(it);
+            }
             self.manifest = before;
         })?;
         init::write_lists(&self.dir, &self.manifest)?;
@@ -80,7 +79,9 @@ impl Credentials {
     ) -> Result<()> {
         let ports_of = |name: &&str| {
             let mut line = load::line_unverified(&self.line_dir(name))?;
-            line.gateways.iter_mut().for_each(|it| it.devices.retain(|it| it.is_simulated));
+            for it in line.gateways.iter_mut() {
+                it.devices.retain(|it| it.is_simulated);
+            }
             Ok(line)
         };
         let others = others.par_iter().map(ports_of).collect::<Result<Vec<_>>>()?;
@@ -136,7 +137,9 @@ impl Credentials {
     pub(super) fn certify_newcomers(&self, new: &mut [Process]) -> Result<()> {
         self.check_can_certify()?;
         if let Some(pem) = self.sites_authority() {
-            new.iter_mut().filter(|it| it.http.is_some()).for_each(|it| vouch_for(it, &pem));
+            for it in new.iter_mut().filter(|it| it.http.is_some()) {
+                vouch_for(it, &pem);
+            }
             return Ok(());
         }
         let old = &self.manifest.processes;

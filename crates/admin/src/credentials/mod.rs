@@ -18,10 +18,10 @@ mod site_files;
 mod tokens;
 
 use std::collections::BTreeSet;
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use baton_files::layout::{LineDir, PlantDir};
@@ -62,7 +62,22 @@ impl Drop for Credentials {
 impl Credentials {
     /// `distribute` is a shell command that copies the hosts' shares to them. It is run after each
     /// change.
+    ///
+    /// It waits ten seconds for another command that has them open.
     pub fn open(dir: &Path, distribute: Option<String>) -> Result<Self> {
+        let deadline = Instant::now() + Duration::from_secs(10);
+        loop {
+            match Self::try_open(dir, distribute.clone()) {
+                Err(error) if error.is::<TryLockError>() && Instant::now() < deadline => {
+                    std::thread::sleep(Duration::from_millis(10))
+                }
+                opened => return opened,
+            }
+        }
+    }
+
+    /// The same, but it fails at once if another command has them open.
+    pub fn try_open(dir: &Path, distribute: Option<String>) -> Result<Self> {
         ensure!(
             !Manifest::load(dir)?.is_share(),
             "{} is a host's share: run this where `baton init` ran",

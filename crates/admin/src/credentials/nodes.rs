@@ -4,7 +4,6 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use baton_files::disk::read_text;
@@ -23,15 +22,7 @@ impl Credentials {
         // Our own threads stand in a queue, so that the deadline is for one step and not for every line's.
         static QUEUE: Mutex<()> = Mutex::new(());
         let _at_its_head = QUEUE.lock();
-        let deadline = Instant::now() + Duration::from_secs(10);
-        loop {
-            match Self::open(dir, None) {
-                Err(error) if error.is::<fs::TryLockError>() && Instant::now() < deadline => {
-                    std::thread::sleep(Duration::from_millis(10))
-                }
-                opened => return opened,
-            }
-        }
+        Self::open(dir, None)
     }
 
     /// Checks that a line could be given the nodes of this file.

@@ -52,7 +52,9 @@ impl Credentials {
             sleep(POLL).await;
         }
         self.check_seen_safe(name, |_| !are_isolated)?;
-        if let Some(line) = line.filter(|_| !are_isolated) {
+        if let Some(line) = line
+            && !are_isolated
+        {
             self.look_at_devices(&line, deadline).await?;
         }
         self.unlist(name, |_| true).await?;

@@ -40,7 +40,9 @@ impl Credentials {
         }
         let confirmed = self.distribute_and_confirm_tokens(&due).await;
         if confirmed.is_ok() {
-            due.iter().for_each(|line| _ = unconfirmed.remove(&entry(line)));
+            for line in due.iter() {
+                unconfirmed.remove(&entry(line));
+            }
             files::write_json(&self.unconfirmed_path(), &unconfirmed)?;
         }
         if is_ours {

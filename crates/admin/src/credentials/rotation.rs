@@ -97,8 +97,10 @@ impl Credentials {
 
         let [arbiter, plant] = self.signers_paths();
         let replaced = [plant.1].into_iter().chain(arbiter.0.exists().then_some(arbiter.1));
-        for next in replaced.filter(|_| extent != Extent::Lines) {
-            files::write_private(&next, provision::new_arbiter_key().to_text().as_bytes())?;
+        if extent != Extent::Lines {
+            for next in replaced {
+                files::write_private(&next, provision::new_arbiter_key().to_text().as_bytes())?;
+            }
         }
         self.take_remaining_steps(lines, succession, everybody, &tell).await?;
         self.replace_adapters_tokens(lines).await?;

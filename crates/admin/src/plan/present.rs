@@ -28,17 +28,18 @@ impl Present {
     pub fn note(&mut self, line: &Line, readings: impl IntoIterator<Item = (String, Reading)>) {
         let value = |(tag, reading): (String, Reading)| {
             let counts = match line.catalog.kind(line.catalog.find(&tag)?) {
-                PointKind::Written => reading
-                    .version
-                    .as_ref()?
-                    .split('-')
-                    .take(3)
-                    .any(|it| it.contains(|it| it != '0')),
+                PointKind::Written => Self::is_saved(&reading),
                 _ => reading.quality != Quality::Bad,
             };
             Some((tag, reading.latest().filter(|_| counts)?))
         };
         self.values.extend(readings.into_iter().filter_map(value));
+    }
+
+    /// Whether a written point has a value of its own, and not just the file's.
+    pub fn is_saved(reading: &Reading) -> bool {
+        let Some(version) = &reading.version else { return false };
+        version.split('-').take(3).any(|part| part.contains(|digit| digit != '0'))
     }
 
     /// Takes the state of control under this revision, if a copy of our release drives the line.
@@ -53,7 +54,8 @@ impl Present {
 
     pub(super) fn value(&self, line: &Line, id: PointId) -> Option<f64> {
         let point = line.catalog.point(id);
-        let dormant = self.dormant.get(point.name).filter(|_| point.kind == PointKind::Written);
+        let dormant =
+            if point.kind == PointKind::Written { self.dormant.get(point.name) } else { None };
         dormant.or(self.values.get(point.name)).copied()
     }
 }

@@ -5,10 +5,13 @@ use std::fmt;
 
 use baton_control::Reset;
 
-use super::{Change, Doubt, Fate, Leaving, Move, Plan, Value, Verb};
+use super::changes::printable;
+use super::{Change, Doubt, Fate, Leaving, Move, Overwritten, Plan, Value, Verb};
 
 /// Any more like tags than this are counted. The JSON has them all.
 const MOST_TAGS: usize = 6;
+/// A plan shows so many lines of one file's difference. `baton diff` shows them all.
+const MOST_LINES: usize = 60;
 const MOST_FAMILIES: usize = 8;
 /// Every revision carries the last hundred summaries, so they need a bound. Only dozens of unlike changes reach it.
 const LONGEST_SUMMARY: usize = 2_000;
@@ -16,7 +19,8 @@ const LONGEST_SUMMARY: usize = 2_000;
 impl fmt::Display for Plan {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let parts = [
-            ("Changes", self.changes.iter().map(change).collect()),
+            ("Changes", self.changes.iter().flat_map(|it| it.rows(MOST_LINES)).collect()),
+            ("LOCAL CHANGES THAT WOULD BE LOST", self.overwritten.iter().flat_map(lost).collect()),
             ("Steps, each a revision", self.steps.clone()),
             ("Memory that is reset", together(self.resets.iter().map(reset))),
             ("Values", together(self.values.iter().map(value))),
@@ -50,7 +54,29 @@ impl Plan {
     }
 }
 
-fn change(Change { verb, kind, tags, keys }: &Change) -> String {
+impl Change {
+    /// It in words, and then at most so many of the lines that differ.
+    pub fn rows(&self, most_lines: usize) -> Vec<String> {
+        let mut rows = vec![printable(&change(self))];
+        rows.extend(
+            self.lines.iter().take(most_lines).map(|line| format!("  {}", printable(line))),
+        );
+        if self.lines.len() > most_lines {
+            rows.push(format!("  ... and {} more lines", self.lines.len() - most_lines));
+        }
+        rows
+    }
+}
+
+fn lost(Overwritten { changes, .. }: &Overwritten) -> Vec<String> {
+    let mut rows = Vec::from_iter(changes.iter().take(MOST_LINES).cloned());
+    if changes.len() > MOST_LINES {
+        rows.push(format!("... and {} more", changes.len() - MOST_LINES));
+    }
+    rows
+}
+
+fn change(Change { verb, kind, tags, keys, .. }: &Change) -> String {
     let colon = if keys.is_empty() { "" } else { ": " };
     format!("{verb:?} {kind} {}{colon}{}", some_of(tags), keys.join(", "))
 }
@@ -137,7 +163,9 @@ fn doubt(doubt: &Doubt) -> (&String, String) {
 /// One row for each thing that is said.
 fn together<'a>(all: impl Iterator<Item = (&'a String, String)>) -> Vec<String> {
     let mut rows = BTreeMap::<_, Vec<_>>::new();
-    all.for_each(|(tag, words)| rows.entry(words).or_default().push(tag.clone()));
+    for (tag, words) in all {
+        rows.entry(words).or_default().push(tag.clone());
+    }
     let mut rows =
         Vec::from_iter(rows.iter().map(|(words, tags)| format!("{}: {words}", some_of(tags))));
     rows.sort();
@@ -162,8 +190,8 @@ fn some_of(tags: &[String]) -> String {
 
 fn grouped(tags: &[String], family: impl Fn(&str) -> String) -> BTreeMap<String, Vec<&str>> {
     let mut families = BTreeMap::<_, Vec<&str>>::new();
-    BTreeSet::from_iter(tags)
-        .into_iter()
-        .for_each(|tag| families.entry(family(tag)).or_default().push(tag));
+    for tag in BTreeSet::from_iter(tags) {
+        families.entry(family(tag)).or_default().push(tag);
+    }
     families
 }

@@ -31,7 +31,9 @@ pub fn push(list: &mut Item, mut entry: InlineTable) {
         Item::Value(Value::Array(all)) => {
             let mut end = text(Some(all.trailing()));
             let has_comma = all.trailing_comma();
-            if let Some(last) = all.iter_mut().last().filter(|_| !has_comma) {
+            if let Some(last) = all.iter_mut().last()
+                && !has_comma
+            {
                 end.insert_str(0, &text(last.decor().suffix()));
                 last.decor_mut().set_suffix("");
             }
@@ -60,8 +62,8 @@ pub fn remove(list: &mut Item, at: usize) {
     match list {
         Item::ArrayOfTables(all) => {
             let above = text(all.remove(at).decor().prefix());
-            if let Some(decor) =
-                all.get_mut(at).map(Table::decor_mut).filter(|_| above.contains('#'))
+            if let Some(decor) = all.get_mut(at).map(Table::decor_mut)
+                && above.contains('#')
             {
                 decor.set_prefix(above + text(decor.prefix()).trim_start_matches('\n'));
             }

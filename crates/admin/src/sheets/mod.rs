@@ -181,8 +181,12 @@ impl Merge<'_> {
                 None => self.import.kept += 1,
             }
         }
-        reshaped.into_iter().for_each(|at| lists::tidy(list, at));
-        gone.into_iter().rev().for_each(|at| lists::remove(list, at));
+        for at in reshaped {
+            lists::tidy(list, at);
+        }
+        for at in gone.into_iter().rev() {
+            lists::remove(list, at);
+        }
         used
     }
 

@@ -223,8 +223,10 @@ fn records(text: &str, delimiter: u8) -> impl Iterator<Item = (usize, csv::Strin
 /// `27.648` and `27,648` may each have decimals or thousands, so they are taken only with the sheet's own mark.
 fn with_decimal_point(cell: &str, decimal_mark: Option<char>) -> Result<String> {
     let digits = cell.replace(',', ".");
-    let Some((whole, rest)) = digits.split_once('.').filter(|_| digits.parse::<f64>().is_ok())
-    else {
+    if digits.parse::<f64>().is_err() {
+        return Ok(cell.into());
+    }
+    let Some((whole, rest)) = digits.split_once('.') else {
         return Ok(cell.into());
     };
     let may_be_thousands = rest.len() == 3

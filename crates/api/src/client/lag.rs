@@ -40,7 +40,9 @@ mod tests {
     fn lag_ms(read_every_ms: u64, waits_ms: u64) -> u128 {
         let (start, ms) = (Instant::now(), Duration::from_millis);
         let mut lag = Lag::new(start);
-        (1..=100).for_each(|n| lag.hear(start + ms(n * read_every_ms), ms(n * 200), ms(waits_ms)));
+        for n in 1..=100 {
+            lag.hear(start + ms(n * read_every_ms), ms(n * 200), ms(waits_ms));
+        }
         lag.at(start + ms(100 * read_every_ms)).as_millis()
     }
 

@@ -16,7 +16,8 @@ use super::Error;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The many connections that an outage leaves behind must not pile up as open files.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
-const MOST_IDLE: usize = 24;
+/// But a busy copy answers all its writes together, and each connection beyond these would then be made anew for the next.
+const MOST_IDLE: usize = 64;
 /// A network that fails may say nothing, so once one has brought no answer for this long, a request takes the other too.
 const HEAD_START: Duration = Duration::from_millis(250);
 /// A route that brings no answer for this long is probed, and is silent if the probe brings none as quickly.
@@ -38,6 +39,8 @@ pub(super) enum Repeat {
 pub(super) struct Routes {
     routes: Arc<[Route]>,
     current: Arc<AtomicUsize>,
+    /// When the last probe for short requests ended. It is held during one.
+    probed: Arc<tokio::sync::Mutex<Option<Instant>>>,
 }
 
 #[derive(Debug)]
@@ -121,7 +124,8 @@ impl Route {
 
 impl Routes {
     pub fn new(first: Route, second: Option<Route>) -> Self {
-        Self { routes: [first].into_iter().chain(second).collect(), current: Arc::default() }
+        let routes = [first].into_iter().chain(second).collect();
+        Self { routes, current: Arc::default(), probed: Arc::default() }
     }
 
     /// The root of the route that answered last.
@@ -160,10 +164,26 @@ impl Routes {
 
     /// What can be sent only once must not be spent on finding out which network works. One may lose just the long packets.
     async fn sound_route(&self, usual: usize, length: usize) -> usize {
-        if length <= SHORT_BODY && self.routes[usual].has_just_answered() {
+        if length > SHORT_BODY {
+            return self.probe(usual, FULL_PACKET).await;
+        }
+        if self.routes[usual].has_just_answered() {
             return usual;
         }
-        let filler = "x".repeat(if length <= SHORT_BODY { 0 } else { FULL_PACKET });
+        // All who wait share one probe, or a copy that is slow would get three requests for each.
+        let began = Instant::now();
+        let mut probed = self.probed.lock().await;
+        if probed.is_some_and(|ended| ended >= began) {
+            return self.current.load(Ordering::Relaxed);
+        }
+        let sound = self.probe(usual, 0).await;
+        *probed = Some(Instant::now());
+        sound
+    }
+
+    /// The route that first answers a request with so many bytes more, or else the `usual` one.
+    async fn probe(&self, usual: usize, filler: usize) -> usize {
+        let filler = "x".repeat(filler);
         let probe = |route: &Route| {
             route
                 .request(Method::HEAD, "/")
@@ -262,7 +282,7 @@ mod tests {
     #[tokio::test]
     async fn a_dose_that_may_have_arrived_on_one_network_is_not_sent_again_unannounced() {
         let ((first, _), (second, _)) = (server(), server());
-        let repeat = crate::client::copy::repeat_of(&Method::PUT, "/v1/actions/one");
+        let repeat = crate::client::copy::sending::repeat_of(&Method::PUT, "/v1/actions/one");
         let unanswered =
             |route: &Route| route.request(Method::GET, "/slow").timeout(HEAD_START * 2);
         let sent = AtomicUsize::new(0);
@@ -293,6 +313,15 @@ mod tests {
             |it: &Route| it.request(Method::POST, "/").body(vec![0; 3000]).timeout(IDLE_TIMEOUT);
         routes.send(Repeat::Never, change).await.unwrap();
         assert_eq!(routes.root(), sound);
+    }
+
+    #[tokio::test]
+    async fn changes_that_wait_to_learn_which_network_works_share_one_probe() {
+        let ((first, connections), (second, _)) = (server_for_up_to(0), server());
+        let routes = Routes::new(first, Some(second));
+        let sound = || routes.sound_route(0, 0);
+        assert_eq!(tokio::join!(sound(), sound(), sound()), (1, 1, 1));
+        assert!(connections.load(Ordering::Relaxed) <= 1);
     }
 
     #[tokio::test]

@@ -41,7 +41,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn back_up(Args { file, target, format }: Args) -> Result<ExitCode> {
     let lines = target.each_line()?;
-    if lines.len() == 1 && !file.is_dir() && !file.to_string_lossy().ends_with('/') {
+    let is_one_line = lines.len() == 1 && !target.has_pattern();
+    if is_one_line && !file.is_dir() && !file.to_string_lossy().ends_with('/') {
         take(&target)?.write(&file, format)?;
         return Ok(ExitCode::SUCCESS);
     }
@@ -148,6 +149,9 @@ async fn ended_batches(line: &LineClient) -> Result<Vec<KeptBatch>> {
             batches.extend(page.batches);
             before = page.next;
             if before.is_none() {
+                if let Some(warning) = baton_api::MissingBatches::warning(&page.missing) {
+                    crate::print::warning(format!("{}: {warning}", line.name()));
+                }
                 return Ok(batches);
             }
         }

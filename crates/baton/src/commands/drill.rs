@@ -44,7 +44,7 @@ pub struct Args {
     /// Multiply the clients' requests [default: the scenario's, or 1]
     #[arg(long, value_name = "TIMES")]
     load: Option<u8>,
-    /// Leave out the recipe of 2,400 points that each line gets once a minute
+    /// Leave out the large write of 2,400 points that each line gets once a minute
     #[arg(long)]
     no_recipe: bool,
     /// A new directory for the plant, its records and the timeline [default: drills/NAME-SEED]

@@ -121,7 +121,7 @@ fn row(
     let named = states.iter().rfind(|it| it.0 <= ms).zip(value);
     let choice = named.and_then(|(names, value)| names.1.get(&(value as i32))).or(choice);
     let since = &units[units.partition_point(|it| it.0 <= ms).saturating_sub(1)..];
-    let present = point.map(|point| &point.unit).filter(|_| !since.is_empty());
+    let present = if since.is_empty() { None } else { point.map(|point| &point.unit) };
     let unit = since.iter().find_map(|it| it.1.as_ref()).or(present);
     let unit = unit.filter(|it| !it.is_empty()).or(choice).cloned().unwrap_or_default();
     let value = value.map(|value| value.to_string()).unwrap_or_default();

@@ -15,7 +15,7 @@ use serde_json::json;
 
 use crate::block_on;
 use crate::print::{self, BAD, BOLD, DOUBTFUL, Format, GOOD, styled};
-use crate::target::{Target, find_line, plant_dir};
+use crate::target::{Target, find_lines, plant_dir};
 
 /// When a whole plant is in trouble, more advice than this would bury the table.
 const LINES_ADVISED: usize = 3;
@@ -39,10 +39,7 @@ pub struct Args {
 pub fn run(Args { dir, wait, mut target, format }: Args) -> Result<ExitCode> {
     target.plant = dir.or(target.plant);
     let manifest = target.manifest()?;
-    let names = match target.line.as_deref() {
-        None => manifest.lines(),
-        line => vec![find_line(&manifest, line)?],
-    };
+    let names = find_lines(&manifest, target.line.as_deref())?;
     let (lines, is_steady) =
         block_on(async { Ok(survey_until_steady(&manifest, &names, wait).await) })?;
 
@@ -109,7 +106,11 @@ fn one_line(manifest: &Manifest, line: &LineSurvey) -> String {
     let adapters =
         line.copies.iter().zip(manifest.copies(&line.line)).flat_map(|(copy, process)| {
             copy.status.iter().flat_map(|status| &status.adapters).map(|adapter| {
-                let url = process.opcua.as_deref().filter(|_| adapter.kind == AdapterKind::Opcua);
+                let url = if adapter.kind == AdapterKind::Opcua {
+                    process.opcua.as_deref()
+                } else {
+                    None
+                };
                 let (name, state) = (adapter.kind.name_at(&copy.id), adapter_state(adapter));
                 format!("{name}\tadapter\t{state}\t-\t{}", url.unwrap_or_default())
             })

@@ -116,11 +116,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         (lock, _) => lock?,
     };
     // What is wrong with a line's file is for its nodes to say, and a share's adapters come with it.
-    drop(Credentials::open(dir, None).and_then(|mut plant| plant.provide_adapters(&binary)));
+    drop(Credentials::try_open(dir, None).and_then(|mut plant| plant.provide_adapters(&binary)));
     let mut manifest = Manifest::load_to_run(dir, &binary)?;
     // The last link may have been used. A copy whose key cannot be read will say so itself.
     if !manifest.is_share() && manifest.renew_console_link(dir).is_ok() {
-        manifest.save(dir)?;
+        keep_link(dir, &manifest.console);
     }
     if let Some(disks) = &args.first_start {
         init::install_first_disks(&manifest, disks)?;
@@ -265,12 +265,17 @@ async fn link_that_names_a_list(manifest: &Manifest, dir: &Path) -> Option<Strin
         }
     };
     let list = timeout(LINK_PATIENCE, asking).await.ok()??;
-    let mut latest = Manifest::load(dir).ok()?;
+    let token = Manifest::load(dir).ok()?.token;
     let copy = manifest.copies(line).next()?;
     let root = Some(client.copies().first()?.root());
-    latest.console = copy.console_link(dir, root, &latest.token, None, Some(&list)).ok()?;
-    drop(latest.save(dir));
-    Some(latest.console)
+    let link = copy.console_link(dir, root, &token, None, Some(&list)).ok()?;
+    keep_link(dir, &link);
+    Some(link)
+}
+
+/// Saves a link in the manifest, unless another command is changing that. The link is shown either way.
+fn keep_link(dir: &Path, link: &str) {
+    drop(Credentials::try_open(dir, None).and_then(|mut it| it.keep_console_link(link.into())));
 }
 
 fn describe_exit(supervisor: &Supervisor, Exit { id, status }: &Exit, respawn: bool) -> String {

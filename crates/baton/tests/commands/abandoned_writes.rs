@@ -36,7 +36,9 @@ fn a_write_whose_client_hung_up_is_not_saved_when_a_majority_answers_after_all()
         let plant = Plant::start("");
         assert!(block_on(plant.client(lone).write(&[(RECIPE, 1.0)])).unwrap().saved);
         let others = Vec::from_iter(COPIES.into_iter().filter(|&it| it != lone).map(id));
-        others.iter().for_each(|copy| plant.supervisor.pause(copy).unwrap());
+        for copy in others.iter() {
+            plant.supervisor.pause(copy).unwrap();
+        }
         eventually(|| match block_on(plant.client(lone).read(&[RECIPE])) {
             Ok(readings) if readings.points[RECIPE].quality == Quality::Stale => Ok(()),
             other => Err(format!("{lone} to miss the others, and not {other:?}")),
@@ -45,7 +47,9 @@ fn a_write_whose_client_hung_up_is_not_saved_when_a_majority_answers_after_all()
         // This comes on a later connection, so the copy has seen the first one close.
         block_on(plant.client(lone).status()).unwrap();
 
-        others.iter().for_each(|copy| plant.supervisor.resume(copy).unwrap());
+        for copy in others.iter() {
+            plant.supervisor.resume(copy).unwrap();
+        }
         plant.site.wait_for_health("healthy");
         // One copy's writes are saved in order, so the abandoned one would be by the time that this is.
         eventually(|| {

@@ -1,6 +1,7 @@
 //! The arbiter, by network and by carried files. What counts is what the gateways' logs show.
 
 use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -325,6 +326,33 @@ fn copies_with_lost_disks_start_from_the_survivor_only_with_reseed() {
 }
 
 #[test]
+fn a_reseed_whose_answer_was_lost_is_not_reported_as_refused() {
+    let plant = without_majority("");
+    for copy in ["a", "b"] {
+        fs::remove_dir_all(&plant.process(copy).data).unwrap();
+    }
+    plant.restart(&["a", "b"]);
+    plant.site.ok(&format!("{GRANT} --yes"));
+    plant.site.ok(REQUEST);
+    plant.site.ok("arbiter sign plant request.json --yes --reseed");
+
+    // The token works, and the majority that it reseeds ends it.
+    plant.site.ok("arbiter deliver plant token.json");
+    plant.site.wait_for_health("healthy");
+    plant.site.fails("arbiter deliver plant token.json", "has been used");
+
+    // So it looks to a delivery whose first offer did all that, and got no answer.
+    let is_first = AtomicBool::new(true);
+    plant.relay(move |request| {
+        if !request.is("POST /v1/arbiter/token") || !is_first.swap(false, Ordering::Relaxed) {
+            request.pass();
+        }
+    });
+    plant.site.ok("arbiter deliver relayed token.json");
+    plant.assert_audit_is_clean();
+}
+
+#[test]
 fn a_reseed_saves_no_part_of_a_missed_batch_and_lists_what_control_uses_of_it() {
     const FOLLOWED: &str = "LINE-BURST";
     const SETPOINT: &str = "R01-FIC101.SP";
@@ -435,7 +463,9 @@ fn no_epoch_falls_though_the_survivor_and_every_gateway_are_put_back_with_no_reb
     let nodes = ["c", "g1", "g2"];
     let image = |node: &str| plant.site.path(&format!("image-{node}"));
     plant.kill(&nodes);
-    nodes.into_iter().for_each(|node| copy_tree(&plant.process(node).data, &image(node)));
+    for node in nodes {
+        copy_tree(&plant.process(node).data, &image(node));
+    }
     plant.restart(&nodes);
     eventually(|| {
         let output = plant.site.output(&format!("{GRANT} --yes"));
@@ -449,8 +479,12 @@ fn no_epoch_falls_though_the_survivor_and_every_gateway_are_put_back_with_no_reb
     plant.kill(&nodes);
     for node in nodes {
         let process = plant.process(node);
-        process.log.iter().chain([&process.data]).for_each(|dir| fs::remove_dir_all(dir).unwrap());
-        process.log.iter().for_each(|dir| fs::create_dir(dir).unwrap());
+        for dir in process.log.iter().chain([&process.data]) {
+            fs::remove_dir_all(dir).unwrap();
+        }
+        for dir in process.log.iter() {
+            fs::create_dir(dir).unwrap();
+        }
         copy_tree(&image(node), &process.data);
     }
     plant.restart(&["a", "b", "c", "g1", "g2"]);
@@ -528,7 +562,9 @@ fn with_a_write_that_c_missed() -> Plant {
     // A copy throws away what came while it was frozen.
     plant.freeze("c");
     eventually(|| block_on(plant.client("a").write(&[(RECIPE, 77.0)])).map_err(|e| e.to_string()));
-    ["a", "b"].into_iter().for_each(|copy| plant.freeze(copy));
+    for copy in ["a", "b"] {
+        plant.freeze(copy);
+    }
     sleep(Duration::from_secs(1));
     plant.supervisor.resume(&id("c")).unwrap();
     plant
@@ -547,7 +583,9 @@ fn a_survivor_whose_disk_hangs_as_the_majority_returns_answers_at_once_and_says_
     let plant = with_a_write_that_c_missed();
     plant.site.ok(&format!("{GRANT} --yes"));
     let held = Held::new(&plant, "c", "point-log");
-    ["a", "b"].into_iter().for_each(|copy| plant.supervisor.resume(&id(copy)).unwrap());
+    for copy in ["a", "b"] {
+        plant.supervisor.resume(&id(copy)).unwrap();
+    }
 
     // A look at a majority ends only once the disk has what it brought, and readers wait for a look.
     let hasty = plant.client("c").with_timeout(Duration::from_millis(200));
@@ -581,7 +619,9 @@ fn a_survivor_whose_token_has_ended_says_serving_only_once_it_has_what_it_missed
     assert_eq!(read.state, State::Provisional, "{read:?}");
 
     plant.site.ok(&format!("{GRANT} --yes"));
-    ["a", "b"].into_iter().for_each(|copy| plant.supervisor.resume(&id(copy)).unwrap());
+    for copy in ["a", "b"] {
+        plant.supervisor.resume(&id(copy)).unwrap();
+    }
     let serving = eventually(|| {
         Some(after_the_token()).filter(|it| it.state == State::Serving).ok_or("serving".into())
     });

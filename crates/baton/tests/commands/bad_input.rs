@@ -113,7 +113,9 @@ fn rubbish_at_every_socket_is_counted_and_the_line_drives_on() {
         let mut rubbish = vec![0; length];
         random.fill(&mut rubbish);
         // Small first bytes look like a version, a kind and a sender, and so get further in.
-        rubbish.iter_mut().take(length % 7).for_each(|byte| *byte %= 3);
+        for byte in rubbish.iter_mut().take(length % 7) {
+            *byte %= 3;
+        }
         for node in &plant.supervisor.manifest().processes {
             socket.send_to(&rubbish, (node.address, 7401)).unwrap();
             socket.send_to(&rubbish, (node.address, 7402)).unwrap();

@@ -57,7 +57,9 @@ fn a_copy_that_has_long_been_dead_is_named_and_no_restart_waits_for_it() {
     let outages = [(&["b"][..], None), (&["b"], Some("b")), (&all, None), (&all, Some("a"))];
     for (saved, (nodes, emptied)) in (1..).zip(outages) {
         plant.kill(nodes);
-        emptied.iter().for_each(|it| std::fs::remove_dir_all(&plant.process(it).data).unwrap());
+        for it in emptied.iter() {
+            std::fs::remove_dir_all(&plant.process(it).data).unwrap();
+        }
         plant.restart(nodes);
         eventually(|| {
             let status = plant.site.status();

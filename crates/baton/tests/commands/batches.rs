@@ -91,7 +91,7 @@ fn charging() -> Plant {
     plant
 }
 
-fn edit(site: &Site, file: &str, from: &str, to: &str) {
+pub fn edit(site: &Site, file: &str, from: &str, to: &str) {
     let text = fs::read_to_string(site.path(file)).unwrap();
     assert!(text.contains(from), "{file} has no {from}");
     fs::write(site.path(file), text.replace(from, to)).unwrap();
@@ -189,7 +189,9 @@ fn an_abort_at_a_survivor_that_cannot_reach_its_gateway_is_not_said_to_be_saved(
     plant.kill(&["b", "c"]);
     let grant = "arbiter grant plant --survivor a --yes";
     eventually(|| plant.site.output(grant).status.success().then_some(()).ok_or("a token".into()));
-    ["g1", "g1b"].into_iter().for_each(|it| plant.freeze(it));
+    for it in ["g1", "g1b"] {
+        plant.freeze(it);
+    }
     plant.site.fails("batch abort", "a survivor has the order, which is NOT SAVED");
 }
 
@@ -227,7 +229,8 @@ fn survivor_of_a_missed_start() -> Plant {
     let plant = kettle();
     plant.kill(&["c"]);
     eventually(|| {
-        plant.site.output("batch start R").status.success().then_some(()).ok_or("a start".into())
+        let start = plant.site.output("batch start R --lot L7");
+        start.status.success().then_some(()).ok_or("a start".into())
     });
     shows(&plant, "batch status", "CONDENSE asks");
     plant.kill(&["a", "b"]);
@@ -259,6 +262,7 @@ fn a_batch_that_a_survivor_has_missed_is_listed_and_aborted_and_the_next_follows
     plant.site.ok("batch start R");
     let first = block_on(plant.client("a").batch_record("K1", 1)).unwrap();
     assert_eq!((first.is_whole, first.batch.recipe.as_deref()), (false, Some("R")));
+    assert_eq!(first.batch.lot.as_deref(), Some("L7"));
 }
 
 #[test]

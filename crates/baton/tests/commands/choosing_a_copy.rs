@@ -67,9 +67,7 @@ fn a_batch_is_started_at_a_copy_that_hears_its_gateway_though_none_is_well() {
         (false, _) => request.pass(),
     });
     let output = plant.site.output("batch start UF --plant relayed");
-    baton_known::still_fails("a-batch-still-picks-a-deaf-copy", "it is deaf", || {
-        assert!(output.status.success(), "{}", text(output.stderr));
-    });
+    assert!(output.status.success(), "{}", text(output.stderr));
 }
 
 #[test]

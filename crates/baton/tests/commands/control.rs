@@ -223,5 +223,7 @@ fn a_stop_that_no_majority_can_save_is_carried_out_at_any_copy_and_saved_later()
         );
     }
     plant.restart(&["a"]);
-    motors.iter().for_each(|motor| wait_for(&plant, &[(name(motor.command), 0.0)]));
+    for motor in motors.iter() {
+        wait_for(&plant, &[(name(motor.command), 0.0)]);
+    }
 }

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::amounts::{completed, plant, revise, send};
-use crate::batches::{KETTLE, put_kettle};
+use crate::batches::{KETTLE, edit, put_kettle};
 use crate::console::in_a_browser_at;
 
 #[test]
@@ -65,6 +65,9 @@ fn each_correction_is_taken_once_and_is_on_the_record_through_a_revision_and_a_b
 fn the_console_corrects_a_held_batch_and_a_faceplate_names_its_owner() {
     in_a_browser_at("batches.py", "corrections", |site| {
         put_kettle(site);
+        let input = "UREA : REAL; END_VAR\nVAR_INPUT Settle : TIME := T#1s; END_VAR";
+        edit(site, "examples/resin-kettle/phases.st", "UREA : REAL; END_VAR", input);
+        edit(site, KETTLE, "Amount = \"Urea\"", "Amount = \"Urea\", Settle = \"T#2.5s\"");
         format!("--from {KETTLE}")
     });
 }

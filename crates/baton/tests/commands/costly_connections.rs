@@ -37,7 +37,9 @@ fn connect(plant: &Plant, token: Option<&str>) -> Stream {
 fn key_updates(tls: &mut ClientConnection) -> Vec<u8> {
     let mut bytes = Vec::new();
     while bytes.len() < BYTES_EACH {
-        (0..31).for_each(|_| tls.refresh_traffic_keys().unwrap());
+        for _ in 0..31 {
+            tls.refresh_traffic_keys().unwrap();
+        }
         tls.writer().write_all(b"0").unwrap();
         while tls.wants_write() {
             tls.write_tls(&mut bytes).unwrap();

@@ -5,7 +5,7 @@ use std::fs;
 use crate::amounts::{completed, plant, put_line};
 use crate::batches::{KETTLE, put_kettle};
 use crate::console::in_a_browser_at;
-use crate::harness::{Plant, Site, block_on, eventually, files_under};
+use crate::harness::{Plant, Site, block_on, eventually, files_under, text};
 
 fn changes(plant: &Plant, copy: &str) -> std::path::PathBuf {
     plant.site.path(&format!("plant/lines/line-01/{copy}/changes"))
@@ -91,6 +91,61 @@ fn an_ended_batch_is_in_a_backup_and_outlives_damage_and_the_loss_of_every_disk_
 #[test]
 fn the_console_compares_ended_batches_and_its_csv_keeps_a_lot_as_text() {
     in_a_browser_at("batches.py", "comparison", |site| {
+        put_kettle(site);
+        format!("--from {KETTLE}")
+    });
+}
+
+#[test]
+fn a_batch_that_is_damaged_at_every_copy_comes_back_from_the_log_or_is_named_and_raises_an_alarm() {
+    let damage_and_compare = |plant: &Plant| {
+        let files = ["a", "b", "c"].map(|copy| kept(plant, copy, 2).remove(0));
+        for file in &files {
+            fs::write(file, "damaged").unwrap();
+        }
+        plant.site.ok("batch compare");
+    };
+    let plant = plant();
+    for number in [1, 2] {
+        plant.site.ok(&format!("batch start R --lot L{number}"));
+        completed(&plant, number);
+    }
+    damage_and_compare(&plant);
+    plant.site.wait_for_row("batch compare", &["lot", "L1", "L2"]);
+    for copy in ["a", "b", "c"] {
+        eventually(|| {
+            let page =
+                block_on(plant.client(copy).kept_batches(None)).map_err(|it| it.to_string())?;
+            let is_whole =
+                page.batches.iter().filter(|it| it.name.ends_with(".final")).count() == 2;
+            is_whole.then_some(()).ok_or(format!("{copy} lacks a final file"))
+        });
+    }
+    eventually(|| {
+        let output = plant.site.output("backup last.json");
+        output.status.success().then_some(()).ok_or(text(output.stderr))
+    });
+
+    // The new line's log has neither batch.
+    let site = Site::new();
+    put_line(&site);
+    fs::copy(plant.site.path("last.json"), site.path("last.json")).unwrap();
+    drop(plant);
+    site.ok("init plant --from line.toml --backup last.json");
+    let plant = Plant::run(site);
+    damage_and_compare(&plant);
+    plant.site.wait_for_row("alarms", &["SYS-BATCHES-", "only a damaged file of T batch 1"]);
+    for command in ["batch compare", "backup later.json"] {
+        eventually(|| {
+            let warnings = text(plant.site.output(command).stderr);
+            warnings.contains("this lacks T batch 1,").then_some(()).ok_or(warnings)
+        });
+    }
+}
+
+#[test]
+fn the_console_replaces_no_formula_that_it_has_not_shown_and_drops_nothing_that_is_typed() {
+    in_a_browser_at("batches.py", "rival_edits", |site| {
         put_kettle(site);
         format!("--from {KETTLE}")
     });

@@ -168,7 +168,9 @@ fn an_operator_who_connects_during_a_flood_of_silent_connections_is_served() {
     let answers = thread::scope(|scope| {
         let mut squat = squatters(to);
         // By then the strangers are at their connection limit.
-        (0..1200).for_each(|_| squat());
+        for _ in 0..1200 {
+            squat();
+        }
         let operators = scope.spawn(operators);
         while !operators.is_finished() {
             squat();

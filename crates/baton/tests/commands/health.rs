@@ -64,7 +64,9 @@ fn a_line_whose_data_directories_are_moved_saves_nothing_until_they_are_back() {
     let write = || block_on(plant.client("c").write(&[(RECIPE, 5.0)]));
     write().unwrap_err();
     wait_for_reason(&plant, "disk");
-    places.iter().for_each(|(data, away)| fs::rename(away, data).unwrap());
+    for (data, away) in places.iter() {
+        fs::rename(away, data).unwrap();
+    }
     plant.site.wait_for_health("healthy");
     eventually(|| write().map_err(|error| error.to_string()));
 }
@@ -151,9 +153,13 @@ fn a_line_is_degraded_while_a_gateway_gets_only_short_datagrams() {
     let line = Line::load(plant.site.path("plant/lines/line-01/line.toml")).unwrap();
     let g1 = &line.gateways[0];
     let sockets = [g1.points, g1.quiet].map(|address| socket_of(&plant, "g1", address.first()));
-    sockets.iter().for_each(|socket| drop_if(socket, (LOAD_LENGTH, 0), (IS_ABOVE, 1_100)));
+    for socket in sockets.iter() {
+        drop_if(socket, (LOAD_LENGTH, 0), (IS_ABOVE, 1_100));
+    }
     wait_for_reason(&plant, "long datagrams are lost between it and g1");
-    sockets.iter().for_each(|socket| SockRef::from(socket).detach_filter().unwrap());
+    for socket in sockets.iter() {
+        SockRef::from(socket).detach_filter().unwrap();
+    }
     plant.site.wait_for_health("healthy");
 }
 
@@ -236,7 +242,9 @@ fn a_copy_that_wakes_does_not_take_what_lay_in_its_sockets_for_news() {
     plant.supervisor.pause(&id("c")).unwrap();
     sleep(Duration::from_millis(500));
     let others = ["a", "b", "g1", "g2"];
-    others.iter().for_each(|node| plant.supervisor.pause(&id(node)).unwrap());
+    for node in others.iter() {
+        plant.supervisor.pause(&id(node)).unwrap();
+    }
     sleep(Duration::from_secs(3));
     plant.supervisor.resume(&id("c")).unwrap();
     for _ in 0..10 {
@@ -246,7 +254,9 @@ fn a_copy_that_wakes_does_not_take_what_lay_in_its_sockets_for_news() {
         }
         sleep(Duration::from_millis(50));
     }
-    others.iter().for_each(|node| plant.supervisor.resume(&id(node)).unwrap());
+    for node in others.iter() {
+        plant.supervisor.resume(&id(node)).unwrap();
+    }
 }
 
 /// A holder renews only when a scan comes, so it hears its voters less often than such a file says.

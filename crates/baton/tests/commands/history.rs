@@ -400,3 +400,28 @@ fn a_lone_history_with_a_wrong_clock_records_by_the_other_copies() {
         is_dated.then_some(()).ok_or(format!("a value in {samples:?}"))
     });
 }
+
+#[test]
+fn a_history_with_a_wrong_clock_and_no_other_copy_records_by_the_gateways() {
+    let mut plant = plant_with(Site::new(), SMALL, "");
+    plant.kill(&["a.history", "b.history", "c.history", "b", "c"]);
+    crate::lasting_records::wrong_clocks::set_clock(&mut plant, "a.history", 5);
+    plant.site.wait_for_health("no_output");
+    // A copy passes on the others' clocks for 3 s after their last word.
+    let from = after(4) + 2_000;
+    plant.restart(&["a.history"]);
+    let hours_ahead = eventually(|| {
+        for hours in [0, 5] {
+            let ahead = hours * 3_600_000;
+            let window = from + ahead..=after(0).max(from) + ahead;
+            let samples = ask(&plant.client("a"), SENSOR, &window).map_err(|it| it.to_string())?;
+            if samples.iter().any(|(_, value, _)| value.is_some()) {
+                return Ok(hours);
+            }
+        }
+        Err("a value under either time".into())
+    });
+    baton_known::still_fails("a-lone-history-asks-no-gateway", "by its own clock", || {
+        assert_eq!(hours_ahead, 0, "it records by its own clock");
+    });
+}

@@ -121,7 +121,9 @@ impl Story {
     }
 
     fn replace_each(&mut self, _: &str) {
-        COPIES.into_iter().for_each(|copy| self.plant.replace(copy));
+        for copy in COPIES {
+            self.plant.replace(copy);
+        }
     }
 
     fn check(&mut self, copy: &str) -> Result<(), String> {
@@ -175,7 +177,9 @@ fn each_saved_change_keeps_its_one_record_at_every_copy() {
     for step in steps {
         step(&mut story, random.choice(COPIES).unwrap());
         story.plant.site.wait_for_health("healthy");
-        COPIES.into_iter().for_each(|copy| eventually(|| story.check(copy)));
+        for copy in COPIES {
+            eventually(|| story.check(copy));
+        }
     }
 
     story.plant.kill(&COPIES);
@@ -200,7 +204,9 @@ fn black_out_before_archiving(story: &mut Story, work: fn(&mut Story)) {
     let full = COPIES.map(|copy| story.fill_archive(copy));
     work(story);
     story.plant.kill(&COPIES);
-    full.iter().for_each(|path| fs::remove_file(path).unwrap());
+    for path in full.iter() {
+        fs::remove_file(path).unwrap();
+    }
     story.plant.restart(&COPIES);
     story.plant.site.wait_for_health("healthy");
     eventually(|| {

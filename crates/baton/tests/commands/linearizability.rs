@@ -133,7 +133,9 @@ fn conditional_writes_and_confirmed_reads_are_linearizable_while_each_copy_is_ki
         is_over: AtomicBool::new(false),
     };
     thread::scope(|scope| {
-        (0..CLIENTS).for_each(|_| drop(scope.spawn(|| block_on(run.work()))));
+        for _ in 0..CLIENTS {
+            scope.spawn(|| block_on(run.work()));
+        }
         for copy in COPIES {
             plant.kill(&[copy]);
             run.await_progress();

@@ -158,7 +158,9 @@ fn cross(plant: &Plant, cases: &[Case], revision: (&str, &str)) {
             // Its 200 would say that the force stands.
             assert_status(plant, "c", case, "", if case.1.0 == "forces" { "409" } else { "200" });
         }
-        (0..cases.len()).for_each(|nth| assert_one_record(plant, nth));
+        for nth in 0..cases.len() {
+            assert_one_record(plant, nth);
+        }
     }
 }
 
@@ -255,7 +257,9 @@ fn a_change_that_takes_no_key_is_not_made_again_by_its_repeat() {
     let signed: Value =
         serde_json::from_slice(&std::fs::read(site.path("token.json")).unwrap()).unwrap();
     let token = (TOKEN, signed, "");
-    (0..2).for_each(|_| assert_status(&plant, "c", (bearer, &token), "", "200"));
+    for _ in 0..2 {
+        assert_status(&plant, "c", (bearer, &token), "", "200");
+    }
     repeat(503);
 
     plant.restart(&["a", "b"]);

@@ -35,7 +35,9 @@ fn opc_ua_is_served_on_both_networks() {
     let copy = plant.process("a");
     assert_eq!((copy.addresses.len(), copy.addresses[0]), (2, copy.address));
     let port: u16 = copy.opcua.as_ref().unwrap().rsplit(':').next().unwrap().parse().unwrap();
-    copy.addresses.iter().for_each(|&at| drop(TcpStream::connect((at, port)).unwrap()));
+    for &at in copy.addresses.iter() {
+        TcpStream::connect((at, port)).unwrap();
+    }
 }
 
 #[test]

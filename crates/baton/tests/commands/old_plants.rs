@@ -38,7 +38,9 @@ fn old_plant(site: &Site, release: &str) {
         None => keys.founding = None,
     }
     fs::write(path, keys.to_text()).unwrap();
-    NODES.iter().for_each(|node| put_back(site, release, node));
+    for node in NODES.iter() {
+        put_back(site, release, node);
+    }
 }
 
 fn migrated(release: &str) -> Plant {
@@ -119,7 +121,9 @@ fn disks_are_gathered_from_their_hosts_and_migrated_and_copied_back() {
     site.fails("upgrade migrate plant --disks disks --yes", "bar/a is running");
     drop(running);
     site.ok("upgrade migrate plant --disks disks --yes");
-    places.iter().for_each(|[data, gathered]| copy_tree(gathered, data));
+    for [data, gathered] in places.iter() {
+        copy_tree(gathered, data);
+    }
     assert_is_whole(&Plant::run(site).site);
 }
 

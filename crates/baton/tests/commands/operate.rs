@@ -21,7 +21,7 @@ fn a_batch_is_saved_and_read_back_by_pattern_on_the_chosen_line_only() {
     assert_eq!(points["R02-RCP001"]["value"], 22.5);
     assert_eq!(points[RECIPE]["version"], written["versions"][RECIPE]);
     assert_ne!(read("1")[RECIPE]["value"], 11.25);
-    let (points, actuators, counts_of_alarms) = (12_000, 400, 29);
+    let (points, actuators, counts_of_alarms) = (12_000, 400, 30);
     assert_eq!(
         site.ok("get --line 1 *").lines().count(),
         1 + points + actuators + counts_of_alarms

@@ -97,7 +97,9 @@ fn a_disk_knows_its_lines_nodes_even_if_the_keys_are_edited_to_match_the_file() 
     edit_keys(&site, |keys| {
         keys.nodes.retain(|name, _| name != "d" && name != "e");
         let founding = keys.founding.iter_mut();
-        founding.for_each(|it| it.members.retain(|member| keys.nodes.contains_key(&member.name)));
+        for it in founding {
+            it.members.retain(|member| keys.nodes.contains_key(&member.name));
+        }
     });
     assert_refused(&site, "a", "written with the copies a, b, c, d, e");
     assert_refused(&site, "g1", "written with the copies a, b, c, d, e");

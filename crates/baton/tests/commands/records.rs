@@ -56,7 +56,9 @@ fn a_saved_write_is_on_record_with_its_author_and_old_value_after_every_copy_has
     for write in [&Write::new(&[(RECIPE, 11.0)]), &once, &once] {
         block_on(ann.submit(write)).unwrap();
     }
-    ["a", "b", "c"].into_iter().for_each(|copy| plant.replace(copy));
+    for copy in ["a", "b", "c"] {
+        plant.replace(copy);
+    }
     let changes = Vec::from_iter(
         plant.site.records("--who ann").iter().map(|it| it["points"][RECIPE].clone()),
     );
@@ -109,9 +111,9 @@ fn a_program_pushes_out_nobodys_records_and_what_leaves_the_logs_memory_stays_on
         (plant.client_as("a", "ann --role operator"), plant.client_as("a", "bob --role operator"));
     block_on(ann.write(&[(RECIPE, 77.0)])).unwrap();
     let program = plant.client("a");
-    (0..2_000).for_each(|nth| {
+    for nth in 0..2_000 {
         _ = block_on(program.write(&[("R01-RCP002", f64::from(nth % 100))])).unwrap()
-    });
+    }
     let of_ann = RecordQuery { who: Some("ann".into()), ..RecordQuery::default() };
     let count_at = |copy| block_on(plant.client(copy).records(&of_ann)).unwrap().records.len();
     plant.replace("c");
@@ -124,7 +126,9 @@ fn a_program_pushes_out_nobodys_records_and_what_leaves_the_logs_memory_stays_on
     let names = block_on(bob.catalog()).unwrap().points.into_iter().map(|it| it.name);
     let recipe =
         Vec::from_iter(names.filter(|it| it.contains("-RCP")).take(120).map(|it| (it, 5.0)));
-    (0..60).for_each(|_| _ = block_on(bob.write(&recipe)).unwrap());
+    for _ in 0..60 {
+        block_on(bob.write(&recipe)).unwrap();
+    }
     plant.replace("c");
     assert_eq!(["a", "b", "c"].map(count_at), [1, 1, 1]);
     plant.kill(&["a"]);

@@ -90,7 +90,9 @@ fn recorded_messages_show_nothing_and_are_not_believed_again() {
     let posing = [0, 1].map(pose_as);
     // For longer than a starting copy is silent.
     for datagram in recorded.iter().cycle().take(40) {
-        posing.iter().for_each(|socket| drop(socket.send_to(datagram, port)));
+        for socket in posing.iter() {
+            _ = socket.send_to(datagram, port);
+        }
         sleep(line.timing.lease / 20);
         let peers = status().unwrap().peers;
         assert!(peers.iter().all(|peer| peer.link != Link::Up), "{peers:?}");

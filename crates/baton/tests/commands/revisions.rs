@@ -239,7 +239,9 @@ fn what_cannot_be_applied_changes_nothing() {
 fn of_two_at_once_one_is_refused_and_a_repeat_changes_nothing() {
     let plant = Plant::start("");
     let files = ["X", "Y"].map(|unit| (format!("{unit}.toml"), plant.file_with(unit, 100)));
-    files.iter().for_each(|(name, file)| fs::write(plant.site.path(name), file).unwrap());
+    for (name, file) in files.iter() {
+        fs::write(plant.site.path(name), file).unwrap();
+    }
     let apply = |at: usize| plant.site.output(&format!("apply plant {} --yes", files[at].0));
     let outputs = std::thread::scope(|scope| {
         [0, 1].map(|at| scope.spawn(move || apply(at))).map(|it| it.join().unwrap())
@@ -449,7 +451,9 @@ fn a_gateway_that_starts_on_an_old_file_writes_nothing_by_its_map() {
     let g1 = plant.process("g1");
     for lost in [vec![&g1.data], vec![&g1.data, g1.log.as_ref().unwrap()]] {
         plant.kill(&["g1"]);
-        lost.into_iter().for_each(|it| fs::remove_dir_all(it).unwrap());
+        for it in lost {
+            fs::remove_dir_all(it).unwrap();
+        }
         let heater = plant.watch_the_heater();
         plant.restart(&["g1"]);
         let values = wait_for_heat(heater);
@@ -465,7 +469,9 @@ fn a_blank_gateway_that_hears_no_copy_leaves_the_safe_state_to_the_watchdogs() {
     plant.put_back(&first);
     let (g1, heater) = (plant.process("g1"), plant.watch_the_heater());
     let log = g1.log.as_ref().unwrap();
-    [&g1.data, log].into_iter().for_each(|it| fs::remove_dir_all(it).unwrap());
+    for it in [&g1.data, log] {
+        fs::remove_dir_all(it).unwrap();
+    }
     fs::create_dir(log).unwrap();
     plant.restart(&["g1"]);
     let is_due = |it: &PathBuf| fs::read_to_string(it).unwrap().contains("safe_state");

@@ -61,7 +61,9 @@ fn a_copy_that_was_away_learns_of_a_revocation_from_the_others_and_remembers_it_
     remote.start_host(1);
     remote.await_answers(&ann, &[false; 3]);
 
-    remote.hosts.iter_mut().for_each(|host| _ = host.stop(Signal::SIGTERM));
+    for host in remote.hosts.iter_mut() {
+        host.stop(Signal::SIGTERM);
+    }
     remote.start_host(1);
     remote.await_answers(&bob, &[true]);
     assert_eq!(accepted(&remote.site, &ann), [false]);

@@ -21,6 +21,8 @@ fn get_shows_no_part_of_a_batch_however_many_points_it_reads() {
                 assert_eq!(values.len(), 1, "{values:?}");
             }
         });
-        (0..100).cycle().take_while(|_| !reader.is_finished()).for_each(|value| drop(write(value)));
+        for value in (0..100).cycle().take_while(|_| !reader.is_finished()) {
+            _ = write(value);
+        }
     });
 }

@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 from playwright.sync_api import expect
-from rig import Plant, browser, confirm, enter, eventually, go, picture
+from rig import Plant, browser, confirm, enter, eventually, go, intercept, picture
 from steps import button, new_token, receipt
 
 
@@ -47,6 +47,50 @@ def kettle(plant, page):
     assert record["is_whole"]
 
 
+def rival_edits(plant, page):
+    def amounts():
+        return {it["name"]: it["amounts"] for it in plant.call("/v1/formulas?confirm=true")["formulas"]}
+
+    plant.baton("batch", "formula", "set", "UF", "E1", "Urea=260", "Formalin=710")
+    go(page, "line-01/batches")
+    button(page, "New formula of UF").click()
+    form = page.locator("form.formula")
+    urea = form.get_by_role("textbox", name="Urea", exact=True)
+    form.get_by_role("textbox", name="Formula's name").fill("E1")
+    urea.fill("270")
+    confirm(page, button(page, "Save"))
+    expect(receipt(page)).to_contain_text("There is a formula E1 already")
+
+    button(page, "Change").click()
+    expect(urea).to_have_value("260")
+    urea.fill("280")
+    plant.baton("batch", "formula", "set", "UF", "E1", "Formalin=720")
+    expect(page.get_by_role("region", name="Formulas").get_by_role("alert")).to_contain_text("has changed E1 meanwhile")
+    expect(urea).to_have_value("280")
+    confirm(page, button(page, "Save"))
+    expect(receipt(page)).to_contain_text("has changed formula E1 meanwhile")
+    assert amounts() == {"E1": {"Urea": 260, "Formalin": 720}}
+    button(page, "Change").click()
+    expect(urea).to_have_value("260")
+    urea.fill("280")
+    confirm(page, button(page, "Save"))
+    eventually(lambda: amounts() == {"E1": {"Urea": 280, "Formalin": 720}}, "both engineers' changes")
+
+    plant.baton("batch", "start", "UF", "--formula", "E1")
+    plant.baton("batch", "hold")
+    form = page.get_by_role("form", name="Set amounts")
+    urea = form.get_by_role("textbox", name="Urea", exact=True)
+    urea.fill("300")
+    plant.baton("batch", "set", "Urea=290", "Formalin=730")
+    expect(form).to_contain_text("in place of 290")
+    expect(urea).to_have_value("300")
+    confirm(page, button(page, "Set amounts"))
+    eventually(lambda: plant.call("/v1/batches")[0]["batches"][0]["corrected"] == {"Urea": 300, "Formalin": 730}, "both")
+    expect(receipt(page)).to_contain_text("It is in the batch's record")
+    plant.baton("batch", "set", "Urea=310")
+    expect(urea).to_have_value("310")
+
+
 def lots(plant, page):
     go(page, "line-01/batches")
     button(page, "New formula of UF").click()
@@ -70,6 +114,7 @@ def corrections(plant, page):
     plant.baton("batch", "start", "UF", "Formalin=700", "Urea=250")
     go(page, "line-01/batches")
     expect(page.locator("form.waiting")).to_contain_text("Take a sample")
+    expect(page.locator('[data-step="UREA"] td').nth(3)).to_have_text("Amount 250Settle 2.5 s")
     button(page, "Hold").click()
     expect(page.locator(".batch-state")).to_have_text("Held")
     record = page.get_by_label("Record of batch 1")
@@ -81,9 +126,11 @@ def corrections(plant, page):
     expect(page.locator('[data-step="DISCHARGE"]')).to_contain_text("skipped")
     button(page, "WEIGH").click()
     page.get_by_role("textbox", name="Amount").fill("20")
+    page.get_by_role("textbox", name="Settle").fill("1.5")
     picture(page, "batch-corrections")
     confirm(page, button(page, "Run WEIGH"))
     expect(page.locator('[data-step="WEIGH.hand1"]')).to_contain_text("complete")
+    expect(page.locator('[data-step="WEIGH.hand1"]')).to_contain_text("Settle 1.5 s")
     expect(page.locator(".batch-state")).to_have_text("Held")
     go(page, "line-01/loops/K1-AGITATOR")
     expect(page.locator(".owner")).to_contain_text("K1 batch 1")
@@ -107,6 +154,7 @@ def comparison(plant, page):
 
 def rivals(plant, page):
     other = page.context.browser.new_page(service_workers="block")
+    intercept(other)
     other.goto(plant.nodes["b"]["http"])
     other.get_by_label("Token").fill(new_token(plant, page, "bob", "operator"))
     button(other, "Sign in").click()

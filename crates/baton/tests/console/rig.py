@@ -109,6 +109,11 @@ class Plant:
         return eventually(holder, "a whole line")
 
 
+def intercept(page):
+    """On a busy machine, a page's first route can miss a request that follows at once. So it gets one before it loads."""
+    page.context.route("**/never-asked-for", lambda route: route.abort())
+
+
 @contextmanager
 def browser(address, width=1600, height=940, is_routed=False):
     """A page at this address. A script's error, or a breach of the page's policy, fails the test.
@@ -118,7 +123,9 @@ def browser(address, width=1600, height=940, is_routed=False):
     with sync_playwright() as playwright:
         chromium = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=["--no-proxy-server"])
         page = chromium.new_page(viewport={"width": width, "height": height}, service_workers="block" if is_routed else "allow")
-        if not is_routed:
+        if is_routed:
+            intercept(page)
+        else:
             page.route = None
         page.set_default_timeout(PATIENCE_S * 1000)
         errors = []

@@ -326,7 +326,7 @@ impl BatchBlock {
             }
             // Nothing says which valve moves which sensor, and a dose would count what the other had added.
             if let Some(reading) = &self.interfaces[other].reading
-                && !self.phases[other].through_hold
+                && !self.phases[other].only_keeps_motors_going
             {
                 let name = &self.phases[other].name;
                 return Err(format!(

@@ -192,11 +192,15 @@ impl BatchBlock {
         (plan.digest() == digest).then_some(Cow::Owned(plan))
     }
 
-    /// No step begins until the record has all of it. A large one takes some cycles.
+    /// No step begins until the record has all of it. All but the longest are entered with the start, so no revision comes between.
     pub(super) fn record_plan(&self, scan: &mut Scan<'_>) {
+        let has_room = |scan: &Scan<'_>| match scan.get(self.steps_begun) {
+            0 => self.outbox.has_room_for_a_plan(&scan.next.state),
+            _ => self.outbox.has_room(&scan.next.state),
+        };
         while scan.get(self.state).is_active()
             && !self.course.is_recorded(scan)
-            && self.outbox.has_room(&scan.next.state)
+            && has_room(scan)
             && let Some(plan) = self.plan(scan)
         {
             let first = scan.get(self.course.recorded).min(plan.steps.len() as u64);

@@ -72,6 +72,10 @@ pub enum Entry {
     Refused { serial: u64, by: String, correction: Correction, why: String },
     /// A correction has changed these inputs of a step that is half done.
     Inputs { phase: String, inputs: Values },
+    /// An earlier batch of this one's unit may have left something in that unit, and another batch has yet to be warned.
+    Leftovers { unit: String },
+    /// After a gap: the JSON of its start's [label](super::Label).
+    Label(Vec<u8>),
 }
 
 /// What an operator can tell a batch. Disks hold these by number.

@@ -1,6 +1,6 @@
 //! What the log keeps for batches beside their records: a recipe's formulas, and the label of each start.
 //!
-//! Control reads neither. A copy turns a formula into amounts before it saves a start.
+//! Control understands neither. A copy turns a formula into amounts before it saves a start.
 //! See `journal/decisions/lots-and-formulas.md`.
 
 use std::collections::BTreeMap;

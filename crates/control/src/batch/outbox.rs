@@ -1,10 +1,9 @@
 //! The lines of a record that are not yet known to be saved. They are part of the state, so a successor has them.
 
-use std::marker::PhantomData;
-
 use baton_model::{BatchUnit, BookLine};
 
 use super::Entry;
+use super::bytes::Bytes;
 use crate::State;
 use crate::layout::Layout;
 use crate::scan::{Millis, Scan};
@@ -13,40 +12,32 @@ use crate::state::Cell;
 /// With more unsaved bytes than this, nothing happens that could wait.
 const MOST_WITH_ROOM: u64 = 1 << 10;
 
+/// Before a batch's first step, its plan may take the room that steps would need, up to this.
+const MOST_WITH_ROOM_FOR_A_PLAN: u64 = 10 << 10;
+
 /// What cannot wait has a bound: each of six steps runs, is held and is aborted. That is three lines with twelve values
 /// under the longest names and a dose's interval, of 610 bytes each, and some of 50. Orders and causes take the rest.
 const BYTES: usize = 16 << 10;
 /// A phase that is called for a hold, and again for an end, has four such lines.
 const BYTES_OF_A_CALLED_PHASE: usize = 3 << 10;
-const WORD_BYTES: usize = size_of::<u64>();
 
 /// When a line was entered, and its body.
 type Unsaved = (Millis, Vec<u8>);
 
-/// Its words hold the encoded lines, and then zeros, which cost a snapshot nothing.
 #[derive(Clone, Copy, Debug)]
 pub struct Outbox {
     /// How many lines there have ever been, and how many of them the log has.
     lines: Cell<u64>,
     saved: Cell<u64>,
-    bytes: Cell<u64>,
-    first_word: u32,
-    capacity: usize,
+    bytes: Bytes,
 }
 
 impl Outbox {
     /// A hold enters `kept_bytes`, and a person may change as many just before.
     pub fn new(layout: &mut Layout<'_>, config: &BatchUnit, kept_bytes: usize) -> Self {
         let called = config.phases.iter().filter(|phase| !phase.on.is_empty()).count();
-        let capacity = BYTES
-            + called * BYTES_OF_A_CALLED_PHASE
-            + (2 * kept_bytes).next_multiple_of(WORD_BYTES);
-        let (lines, saved, bytes) = (layout.cell(), layout.cell(), layout.cell());
-        let first_word = layout.words;
-        for _ in 0..capacity / WORD_BYTES {
-            layout.cell::<u64>();
-        }
-        Self { lines, saved, bytes, first_word, capacity }
+        let capacity = BYTES + called * BYTES_OF_A_CALLED_PHASE + 2 * kept_bytes;
+        Self { lines: layout.cell(), saved: layout.cell(), bytes: Bytes::new(layout, capacity) }
     }
 
     /// The number of the last line that the log is known to have.
@@ -60,7 +51,11 @@ impl Outbox {
     }
 
     pub fn has_room(self, state: &State) -> bool {
-        state.get(self.bytes) <= MOST_WITH_ROOM
+        self.bytes.length(state) <= MOST_WITH_ROOM
+    }
+
+    pub fn has_room_for_a_plan(self, state: &State) -> bool {
+        self.bytes.length(state) <= MOST_WITH_ROOM_FOR_A_PLAN
     }
 
     /// `date` gives the time of day for a time of the section's.
@@ -110,24 +105,12 @@ impl Outbox {
     }
 
     fn load(self, state: &State) -> Vec<Unsaved> {
-        let words = self.words(state.get(self.bytes));
-        let bytes = Vec::from_iter(words.flat_map(|word| state.get(word).to_le_bytes()));
-        postcard::from_bytes(&bytes).unwrap_or_default()
+        postcard::from_bytes(&self.bytes.load(state)).unwrap_or_default()
     }
 
     fn store(self, scan: &mut Scan<'_>, saved: u64, lines: &[Unsaved]) {
-        let mut bytes = postcard::to_stdvec(lines).expect("lines are plain data");
-        bytes.resize(bytes.len().next_multiple_of(WORD_BYTES), 0);
-        let new = bytes.as_chunks().0.iter().map(|&it| u64::from_le_bytes(it));
-        let words = self.words(scan.get(self.bytes).max(bytes.len() as u64));
-        words.zip(new.chain(std::iter::repeat(0))).for_each(|(cell, word)| scan.set(cell, word));
-        scan.set(self.bytes, bytes.len() as u64);
+        self.bytes.store(scan, &postcard::to_stdvec(lines).expect("lines are plain data"));
         scan.set(self.saved, saved);
         scan.set(self.lines, saved.saturating_add(lines.len() as u64));
-    }
-
-    fn words(self, bytes: u64) -> impl Iterator<Item = Cell<u64>> {
-        let count = (bytes as usize).min(self.capacity).div_ceil(WORD_BYTES);
-        (self.first_word..).take(count).map(|at| Cell(at, PhantomData))
     }
 }

@@ -218,6 +218,7 @@ impl PhaseBlock {
             let kept = self.with_count_put_back(scan, [before, &kept], moment, is_suspect);
             return Ok(Scanned { kept, finished: present });
         }
+        let mut has_found_its_flow = false;
         if is_disturbed || is_to_repeat {
             let counting = self.counting(scan, Shown::Present, before, moment);
             self.clock.note_counting(scan, counting.any() || !is_to_repeat);
@@ -239,9 +240,13 @@ impl PhaseBlock {
                 let kept = self.with_count_put_back(scan, [before, &kept], moment, is_suspect);
                 return Ok(Scanned { kept, finished: present });
             }
+            // Its feed is shut now, so these may be the only readings of its flow, even if its device is silent.
+            has_found_its_flow = is_to_repeat
+                && counting.has_more_than(&self.counting(scan, Shown::Past, before, moment));
         }
         // Under readings that make it fail, nothing would count.
-        if is_running && self.clock.is_feeding(scan) && !self.says(&present, FAILED) {
+        let is_feeding = has_found_its_flow || self.clock.is_feeding(scan);
+        if is_running && is_feeding && !self.says(&present, FAILED) {
             for past in &self.readings.past {
                 let (value, is_good) = self.routine.read(scan, past.position);
                 scan.set(past.value, is_good.then_some(value as f32));

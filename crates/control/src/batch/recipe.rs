@@ -10,6 +10,7 @@ use super::course::{Course, digest_of_name};
 use super::plan::Plan;
 use crate::layout::{Layout, Slot};
 use crate::scan::{Scan, Turn};
+use crate::settings::MOST_HIDDEN;
 use crate::state::Cell;
 
 #[derive(Debug)]
@@ -55,10 +56,15 @@ impl RecipeBlock {
         let is_another_start = |turn: Turn| {
             turn != started && scan.writes(self.start).any(|it| it.turn == turn && it.value != 0.0)
         };
+        // Of a flood of starts, a step has only the last ones. What was written before those may have come with another.
+        let mut starts = scan.writes(self.start);
+        let known_from = starts.next()?.turn;
+        let is_flood = starts.count() + 1 >= MOST_HIDDEN;
         let mut values = Values::new();
         for Parameter { name, next, .. } in &self.parameters {
             let value = match scan.writes(*next).filter(|it| it.turn <= started).last() {
                 Some(write) if is_another_start(write.turn) => next.initial(),
+                Some(write) if is_flood && write.turn < known_from => return None,
                 _ => scan.sure_setting_at(*next, started)?,
             };
             values.push((name.clone(), value));

@@ -43,6 +43,10 @@ impl BatchBlock {
             let line = self.enter(scan, &gap);
             scan.set(whole_from, line);
             scan.set(steps_left, plan.map_or(0, |plan| plan.steps.len() as u64));
+            if let Some(label) = self.label.after_gap(scan) {
+                self.enter(scan, &Entry::Label(label));
+            }
+            self.record_leftovers(scan);
             self.restate_what_orders_name(scan);
             if scan.get(self.state).is_active() {
                 self.course.record_again(scan);
@@ -90,7 +94,9 @@ impl BatchBlock {
             }
             self.enter_state(scan, state);
         }
-        self.phases.iter().for_each(|it| it.withdraw(scan));
+        for it in self.phases.iter() {
+            it.withdraw(scan);
+        }
     }
 
     /// Such a batch cannot be resumed once it is recalled, but its phases must still hold and end it.

@@ -34,6 +34,10 @@ pub struct Share {
     overrun: Cell<Millis>,
     /// What has been taken off `to_repeat`, since another feed may have had it.
     forgone: Cell<Millis>,
+    /// What a person has said that it has had in all. None of that is ever given to another.
+    said: Cell<Millis>,
+    /// Whether some of `to_repeat` or `overrun` came unasked, as in a gap, and no hold has told of that.
+    is_untold: Cell<bool>,
     /// Whether it was on at the last count, or has not been confirmed shut since it was.
     may_be_on: Cell<bool>,
     /// Whether the logic has counted any of it, since it last began to ask for it.
@@ -63,6 +67,8 @@ impl Share {
             is_presumed_last: layout.cell(),
             overrun: layout.cell(),
             forgone: layout.cell(),
+            said: layout.cell(),
+            is_untold: layout.cell(),
             may_be_on: layout.cell(),
             is_under_way: layout.cell(),
             was_shut: layout.cell(),
@@ -70,7 +76,7 @@ impl Share {
         }
     }
 
-    pub fn words(&self, feed: &str) -> [Saved; 12] {
+    pub fn words(&self, feed: &str) -> [Saved; 14] {
         [
             saved(&format!("counted {feed}"), self.counted),
             saved(&format!("doubt {feed}"), self.doubt),
@@ -80,6 +86,8 @@ impl Share {
             saved(&format!("is presumed last {feed}"), self.is_presumed_last),
             saved(&format!("overrun {feed}"), self.overrun),
             saved(&format!("forgone {feed}"), self.forgone),
+            saved(&format!("said {feed}"), self.said),
+            saved(&format!("is untold {feed}"), self.is_untold),
             saved(&format!("may be on {feed}"), self.may_be_on),
             saved(&format!("is under way {feed}"), self.is_under_way),
             saved(&format!("was shut {feed}"), self.was_shut),
@@ -88,14 +96,16 @@ impl Share {
     }
 
     pub fn reset(&self, scan: &mut Scan<'_>) {
-        let Self { counted, doubt, to_repeat, presumed, overrun, forgone, earlier_claim, .. } =
-            *self;
-        for cell in [counted, doubt, to_repeat, presumed, overrun, forgone, earlier_claim] {
+        let Self {
+            counted, doubt, to_repeat, presumed, overrun, forgone, said, earlier_claim, ..
+        } = *self;
+        for cell in [counted, doubt, to_repeat, presumed, overrun, forgone, said, earlier_claim] {
             scan.set(cell, 0);
         }
         for flag in [
             self.is_settled,
             self.is_presumed_last,
+            self.is_untold,
             self.may_be_on,
             self.is_under_way,
             self.was_shut,
@@ -120,6 +130,21 @@ impl Share {
         if so_far.to_repeat == 0 {
             scan.set(self.is_settled, true);
         }
+    }
+
+    /// By how much it may be long already.
+    fn excess(&self, scan: &Scan<'_>) -> Millis {
+        scan.get(self.overrun).saturating_add(scan.get(self.forgone))
+    }
+
+    /// The most that it has had beyond what the logic has counted. Each part may be within the tolerance, and their sum beyond it.
+    fn most_overrun(&self, scan: &Scan<'_>) -> Millis {
+        let parts = [self.overrun, self.forgone, self.doubt].map(|cell| scan.get(cell));
+        parts.into_iter().fold(self.claim(scan), Millis::saturating_add)
+    }
+
+    pub fn has_run_over(&self, scan: &Scan<'_>) -> bool {
+        scan.get(self.overrun) != 0 || scan.get(self.to_repeat) != 0
     }
 
     /// How much of what it has to repeat no other feed has been given.
@@ -153,7 +178,10 @@ impl Share {
 
     /// Another feed has had so much of what both were given.
     fn yield_up(&self, scan: &mut Scan<'_>, span: Millis) {
-        take(scan, self.to_repeat, span.min(scan.get(self.presumed)));
+        let parts = [self.counted, self.to_repeat, self.overrun].map(|cell| scan.get(cell));
+        let unsaid =
+            parts.into_iter().fold(0, Millis::saturating_add).saturating_sub(scan.get(self.said));
+        take(scan, self.to_repeat, span.min(scan.get(self.presumed)).min(unsaid));
         take(scan, self.presumed, span);
     }
 
@@ -170,7 +198,7 @@ impl Share {
 }
 
 impl Clock {
-    fn asked<'a>(&'a self, scan: &'a Scan<'_>) -> impl Iterator<Item = &'a Feed> {
+    pub(super) fn asked<'a>(&'a self, scan: &'a Scan<'_>) -> impl Iterator<Item = &'a Feed> {
         self.feeds.iter().filter(|feed| scan.get(feed.is_asked))
     }
 
@@ -197,8 +225,12 @@ impl Clock {
         for Feed { share, is_asked, .. } in &self.feeds {
             if scan.get(*is_asked) {
                 take(scan, share.counted, span);
+                // What an answer has given it may still be another's.
+                if scan.get(share.to_repeat) == 0 {
+                    share.settle(scan);
+                }
                 add(scan, share.to_repeat, span);
-                share.settle(scan);
+                scan.set(share.is_untold, true);
             }
         }
     }
@@ -267,6 +299,44 @@ impl Clock {
         owed
     }
 
+    /// An answer of so much `more` may say that the feeds have made up what an earlier one took. Gives the rest of it.
+    pub(super) fn less_what_was_owed(&self, scan: &mut Scan<'_>, more: Millis) -> Millis {
+        let made_up = more.min(scan.get(self.owed));
+        take(scan, self.owed, made_up);
+        for feed in &self.feeds {
+            if scan.get(feed.is_asked) {
+                add(scan, feed.share.counted, made_up);
+            }
+        }
+        more - made_up
+    }
+
+    /// An answer of so much `more` may hide that the feeds which are asked for have had less than was counted, by up to
+    /// `unsure`, since another may have had its doubt instead. Gives how much they are to make up for that.
+    pub(super) fn take_what_may_be_hidden(
+        &self,
+        scan: &mut Scan<'_>,
+        more: Millis,
+        unsure: Millis,
+    ) -> Millis {
+        let others = self.feeds.iter().filter(|feed| !scan.get(feed.is_asked));
+        let doubt = others.map(|feed| scan.get(feed.share.doubt)).fold(0, Millis::saturating_add);
+        // So may one that is asked for, if it was on before the others.
+        let own = Vec::from_iter(self.asked(scan).map(|feed| scan.get(feed.share.doubt)));
+        let alone = own.iter().max().zip(own.iter().min()).map_or(0, |(most, least)| most - least);
+        let doubt = doubt.max(alone);
+        let owed = self.take_from_shares(scan, doubt.saturating_sub(more).min(unsure));
+        for Feed { share, is_asked, .. } in &self.feeds {
+            if owed != 0 && scan.get(*is_asked) {
+                add(scan, share.forgone, owed);
+                scan.set(share.is_settled, false);
+            } else if !scan.get(*is_asked) {
+                add(scan, share.overrun, owed.min(scan.get(share.doubt)));
+            }
+        }
+        owed
+    }
+
     /// The least and the most that one feed has fed in all.
     pub(super) fn interval_of(
         &self,
@@ -276,7 +346,12 @@ impl Clock {
         // Whatever was too little to ask about may have been counted for the wrong feed.
         let forgone = self.feeds.iter().flat_map(|feed| [feed.share.forgone, feed.share.doubt]);
         let parts = forgone.chain([share.counted, share.to_repeat, share.overrun]);
-        (scan.get(share.counted), parts.map(|cell| scan.get(cell)).fold(0, Millis::saturating_add))
+        // What it had before a blackout may have given way to another's count since.
+        let earlier = if scan.get(share.was_shut) { scan.get(share.earlier_claim) } else { 0 };
+        (
+            scan.get(share.counted),
+            parts.map(|cell| scan.get(cell)).fold(earlier, Millis::saturating_add),
+        )
     }
 
     /// By how much a feed that is asked for may be long already, though nobody was asked.
@@ -337,23 +412,64 @@ impl Clock {
         rivals.map(move |rival| rival.share.claim(scan).min(most))
     }
 
+    /// What this feed must forgo if nobody is asked, since a feed is rather long than short.
+    fn contested(&self, scan: &Scan<'_>, feed: &Feed) -> Millis {
+        let mut contested = self.rival_claims(scan, feed).fold(0, Millis::saturating_add);
+        // What an earlier feed has forgone may have been its own after all, and is then not this one's.
+        for rival in self.feeds.iter().filter(|other| Self::is_a_rival(scan, other, feed)) {
+            if scan.get(rival.share.is_settled) {
+                contested = contested.max(scan.get(rival.share.forgone));
+            }
+        }
+        contested
+    }
+
+    /// One that is about to begin another turn, and may have had more than its tolerance of that already.
+    pub(super) fn feed_that_is_ahead<'a>(&'a self, scan: &'a Scan<'_>) -> Option<&'a Feed> {
+        if !self.asks_a_person {
+            return None;
+        }
+        let can_repeat = self.to_repeat(scan) != Some(0);
+        self.asked(scan).find(|Feed { share, .. }| {
+            let (counted, to_repeat) = (scan.get(share.counted), scan.get(share.to_repeat));
+            // Beside a feed that has nothing to repeat, it cannot count off what it has.
+            let is_stuck = !can_repeat
+                && counted != 0
+                && counted.saturating_add(to_repeat) > scan.get(share.said);
+            let ahead = share.excess(scan).saturating_add(if is_stuck { to_repeat } else { 0 });
+            !scan.get(share.is_under_way) && ahead > self.tolerance
+        })
+    }
+
     /// One that the logic asks for, and of which a person must say how much it has had.
     pub(super) fn disputed_feed<'a>(&'a self, scan: &'a Scan<'_>) -> Option<&'a Feed> {
-        let feed = self.unsettled_feed(scan)?;
-        if self.rival_claims(scan, feed).any(|claim| claim > self.tolerance) {
+        if let Some(feed) = self.feed_that_is_ahead(scan) {
             return Some(feed);
         }
-        // What only a blackout has given it may have been written off as another's since.
-        let is_presumed =
-            scan.get(feed.share.was_shut) && self.to_repeat(scan) > Some(self.tolerance);
+        let feed = self.unsettled_feed(scan)?;
+        // Parts that are each too small to ask about add up.
+        let to_forgo = self.contested(scan, feed).min(self.to_repeat(scan).unwrap_or_default());
+        if scan.get(feed.share.forgone).saturating_add(to_forgo) > self.tolerance {
+            return Some(feed);
+        }
+        // What only a blackout has given it may have been written off as another's since, or be of an earlier turn.
+        let left = self.to_repeat(scan).unwrap_or_default().max(feed.share.claim(scan));
+        let is_presumed = scan.get(feed.share.was_shut) && left > self.tolerance;
         let has_run_over = |other: &Feed| scan.get(other.share.overrun) > self.tolerance;
-        (is_presumed && self.feeds.iter().any(has_run_over)).then_some(feed)
+        let has_had_a_turn = scan.get(feed.share.counted) != 0;
+        (is_presumed && (has_had_a_turn || self.feeds.iter().any(has_run_over))).then_some(feed)
     }
 
     /// Call this when the logic has said which feeds it asks for.
     pub(super) fn settle_shares(&self, scan: &mut Scan<'_>) {
         for Feed { share, is_asked, .. } in &self.feeds {
             scan.set(share.is_under_way, scan.get(share.is_under_way) && scan.get(*is_asked));
+            // What is too little to ask about counts against the tolerance of its next turn.
+            let begins_a_turn = scan.get(*is_asked) && !scan.get(share.is_under_way);
+            if begins_a_turn && share.excess(scan) <= self.tolerance {
+                add(scan, share.forgone, scan.get(share.overrun));
+                scan.set(share.overrun, 0);
+            }
         }
         let has_ended = |feed: &Feed| feed.guarded.was_on(scan) && !scan.get(feed.is_asked);
         let is_open = |Feed { share, .. }: &Feed| {
@@ -364,6 +480,11 @@ impl Clock {
         // The logic has come further than it had ever been, so whatever is left of the past was too much.
         if has_counted_all && scan.get(self.fed_anew) > ROUGHNESS {
             for feed in &self.feeds {
+                // An answer has passed the start of another feed, and this one runs on beside that.
+                let is_news = feed.share.claim(scan) != 0 && scan.get(feed.share.said) == 0;
+                if scan.get(feed.is_asked) && is_news {
+                    scan.set(feed.share.is_untold, true);
+                }
                 feed.share.write_off(scan);
             }
         }
@@ -371,14 +492,8 @@ impl Clock {
             return;
         }
         let Some(feed) = self.unsettled_feed(scan) else { return };
-        // Other feeds keep what is too little to ask about, since a feed is rather long than short.
-        let mut contested = self.rival_claims(scan, feed).fold(0, Millis::saturating_add);
-        // What an earlier feed has forgone may have been its own after all, and is then not this one's.
-        for rival in self.feeds.iter().filter(|other| Self::is_a_rival(scan, other, feed)) {
-            if scan.get(rival.share.is_settled) {
-                contested = contested.max(scan.get(rival.share.forgone));
-            }
-        }
+        // Other feeds keep what is too little to ask about.
+        let contested = self.contested(scan, feed);
         for Feed { share, is_asked, .. } in &self.feeds {
             if scan.get(*is_asked) {
                 if !scan.get(share.is_settled) {
@@ -401,7 +516,17 @@ impl Clock {
     pub(super) fn settle_dispute(&self, scan: &mut Scan<'_>, fed: Millis) {
         let Some(disputed) = self.disputed_feed(scan) else { return };
         let (id, more) = (disputed.id, fed.saturating_sub(scan.get(disputed.share.counted)));
-        let claimed = more.saturating_sub(disputed.share.own(scan));
+        let (overrun, own) = (scan.get(disputed.share.overrun), disputed.share.own(scan));
+        let Some(Feed { share, .. }) = self.feeds.iter().find(|feed| feed.id == id) else { return };
+        // The answer covers its doubt too, which a later one must not add again.
+        let known = scan.get(share.to_repeat).saturating_add(overrun);
+        let was_in_doubt = more.saturating_sub(known).min(scan.get(share.doubt));
+        take(scan, share.doubt, was_in_doubt);
+        take(scan, self.doubt, was_in_doubt);
+        add(scan, self.fed, was_in_doubt);
+        let more = self.less_what_was_owed(scan, more);
+        let ran_over = overrun.min(more);
+        let claimed = more.saturating_sub(own).saturating_sub(ran_over);
         for feed in &self.feeds {
             let share = &feed.share;
             if !scan.get(feed.is_asked) {
@@ -412,25 +537,44 @@ impl Clock {
                 continue;
             }
             if feed.id == id {
+                scan.set(share.said, fed);
                 scan.set(share.overrun, 0);
                 scan.set(share.forgone, 0);
                 scan.set(share.to_repeat, more);
                 scan.set(share.presumed, claimed);
                 scan.set(share.is_presumed_last, true);
-            } else if !scan.get(share.is_under_way) {
-                share.yield_up(scan, scan.get(share.to_repeat).saturating_sub(more));
+            } else {
+                if !scan.get(share.is_under_way) {
+                    share.yield_up(scan, scan.get(share.to_repeat).saturating_sub(more));
+                }
+                // One that ran over beside it, such as its pump, is shut beside it too.
+                let beside = scan.get(share.overrun).min(ran_over);
+                take(scan, share.overrun, beside);
+                add(scan, share.to_repeat, beside);
             }
             share.settle(scan);
         }
+    }
+
+    /// Call this for a feed that has just ended. By how many seconds it has run over untold, if that is too many.
+    pub fn take_untold_overrun_s(
+        &self,
+        scan: &mut Scan<'_>,
+        Feed { share, .. }: &Feed,
+    ) -> Option<f64> {
+        let overrun = share.most_overrun(scan);
+        if !scan.get(share.is_untold) || overrun <= self.tolerance {
+            return None;
+        }
+        scan.set(share.is_untold, false);
+        Some(seconds(overrun))
     }
 
     /// By how much each feed may have run over what the logic has counted, for the record of a dose that is done.
     pub fn overruns(&self, scan: &Scan<'_>) -> Values {
         let mut overruns = Values::new();
         for Feed { share, name, .. } in &self.feeds {
-            // Each may be within the tolerance, and their sum beyond it.
-            let parts = [share.overrun, share.forgone, share.doubt].map(|cell| scan.get(cell));
-            let overrun = parts.into_iter().fold(share.claim(scan), Millis::saturating_add);
+            let overrun = share.most_overrun(scan);
             if overrun > self.tolerance {
                 overruns
                     .push((format!("(seconds that {name} ran over, at most)"), seconds(overrun)));

@@ -50,7 +50,9 @@ impl BatchBlock {
     /// Call this for each line that is recalled.
     pub(super) fn recall_stops(&self, scan: &mut Scan<'_>, entry: &Entry) {
         if let Entry::Order { order: super::Order::Restart | super::Order::Run, .. } = entry {
-            self.phases.iter().for_each(|it| it.forget_stops(scan, None));
+            for it in self.phases.iter() {
+                it.forget_stops(scan, None);
+            }
         } else if let Some((point, Some(is_stop))) = self.command_in(entry) {
             self.note_stop(scan, point, is_stop);
         }
@@ -66,7 +68,10 @@ impl BatchBlock {
             } => Some((&entries[..at], index)),
             _ => None,
         });
-        let Some((since, index)) = last_go.filter(|_| scan.is_start) else { return };
+        if !scan.is_start {
+            return;
+        }
+        let Some((since, index)) = last_go else { return };
         for offer in &scan.step.offers {
             let (point, write) = (scan.section.point_of(offer), offer.setting);
             let last = since.iter().find(|it| self.command_in(it).is_some_and(|it| it.0 == point));
@@ -92,7 +97,9 @@ impl BatchBlock {
     }
 
     fn note_stop(&self, scan: &mut Scan<'_>, point: PointId, is_stop: bool) {
-        self.orders_by(point).for_each(|it| scan.set(it.is_stopped_by_hand, is_stop));
+        for it in self.orders_by(point) {
+            scan.set(it.is_stopped_by_hand, is_stop);
+        }
     }
 
     fn orders_by(&self, point: PointId) -> impl Iterator<Item = Order> {

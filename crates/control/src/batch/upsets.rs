@@ -146,10 +146,10 @@ impl Subject {
                 return Some((STOP_BY_FORCE.into(), None));
             }
             (&Sort::Control(point, name), _) => {
-                let value = scan
-                    .section
-                    .read(&scan.next.state, point)
-                    .filter(|_| scan.is_point_written(point) && !scan.is_start)?;
+                if !scan.is_point_written(point) || scan.is_start {
+                    return None;
+                }
+                let value = scan.section.read(&scan.next.state, point)?;
                 return Some(name(value).map_or(("set by hand".into(), Some(value)), |it| {
                     let text = format!("set to {} by hand", it.to_lowercase());
                     let was_on =

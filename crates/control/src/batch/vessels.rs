@@ -76,6 +76,15 @@ impl Vessel {
         }
         all.into()
     }
+
+    fn abandon(&self, scan: &mut Scan<'_>) {
+        scan.set(self.abandoned_at, scan.now.max(1));
+    }
+
+    /// Whether the batch that knows this same vessel as `theirs` has yet to be warned of what was left in it.
+    fn is_news_to(&self, scan: &Scan<'_>, theirs: &Self) -> bool {
+        self.name == theirs.name && scan.get(self.abandoned_at) >= scan.get(theirs.chosen_at).max(1)
+    }
 }
 
 impl BatchBlock {
@@ -146,7 +155,7 @@ impl BatchBlock {
                     scan.set(vessel.is_upset, false);
                 }
                 BatchState::Stopped | BatchState::Aborted if scan.get(vessel.is_taken) => {
-                    scan.set(vessel.abandoned_at, scan.now);
+                    vessel.abandon(scan);
                 }
                 _ => {}
             }
@@ -162,10 +171,7 @@ impl BatchBlock {
         phase: &PhaseBlock,
     ) -> Option<String> {
         for vessel in phase.vessels.iter().map(|&position| &self.vessels[position]) {
-            let is_left = |theirs: &Vessel| {
-                theirs.name == vessel.name
-                    && scan.get(theirs.abandoned_at) >= scan.get(vessel.chosen_at).max(1)
-            };
+            let is_left = |theirs: &Vessel| theirs.is_news_to(scan, vessel);
             let mut others = scan.section.batches().filter(|other| other.unit != self.unit);
             if !scan.get(vessel.is_taken)
                 && let Some(other) = others.find(|other| other.vessels.iter().any(is_left))
@@ -178,6 +184,31 @@ impl BatchBlock {
             }
         }
         None
+    }
+
+    /// A blackout recalls only a unit's last batch, and only what a reseed has left of that. So call this with each
+    /// first line and each gap: it is saved in one entry with them.
+    pub(super) fn record_leftovers(&self, scan: &mut Scan<'_>) {
+        for vessel in self.vessels.iter().filter(|vessel| vessel.is_shared) {
+            let is_unwarned = |other: &Self| {
+                // In a first step, the other may have yet to be recalled.
+                (scan.get(other.state).is_active() || scan.is_start)
+                    && other.unit != self.unit
+                    && other.vessels.iter().any(|theirs| vessel.is_news_to(scan, theirs))
+            };
+            if scan.section.batches().any(is_unwarned) {
+                self.enter(scan, &Entry::Leftovers { unit: vessel.name.clone() });
+            }
+        }
+    }
+
+    /// Such a line is new or recalled. It changes nothing while control remembers when that was.
+    pub(super) fn note_leftovers(&self, scan: &mut Scan<'_>, unit: &str) {
+        for vessel in &self.vessels {
+            if vessel.name == unit && scan.get(vessel.abandoned_at) == 0 {
+                vessel.abandon(scan);
+            }
+        }
     }
 
     /// A recall begins the batch anew, which would pass for a person's choice to have it go to each vessel.
@@ -196,7 +227,7 @@ impl BatchBlock {
                 scan.set(vessel.is_taken, false);
                 scan.set(vessel.released_at, line);
                 if scan.get(vessel.is_upset) {
-                    scan.set(vessel.abandoned_at, scan.now);
+                    vessel.abandon(scan);
                 }
                 self.release_equipment_of(scan, position);
             }

@@ -3,6 +3,8 @@
 //! It is a pure function of the two lines and the state, so a holder and a gateway that each do it get
 //! the same bits. A setting keeps its value even if nobody wrote it. The file's new one then comes as an
 //! undated write, so a new gain moves no output, and a new `command = "run"` starts no motor.
+//!
+//! See `journal/decisions/carrying-state.md`.
 
 mod naming;
 mod orphans;
@@ -121,7 +123,9 @@ impl Carry {
     /// The state of the new revision that goes on from this one of the old.
     pub fn apply(&self, old: &State) -> State {
         let mut new = self.start.clone();
-        self.words.iter().for_each(|&(from, to)| _ = new.set(to, old.get(from)));
+        for &(from, to) in self.words.iter() {
+            new.set(to, old.get(from));
+        }
         for &(from, to) in &self.settings {
             let held = from.get(old);
             to.set(&mut new, held);
@@ -139,7 +143,9 @@ impl Carry {
         }
         self.orphans.put_to_rest(&mut new);
         let waits = self.queues.0.waits(old);
-        self.queued.iter().for_each(|&(from, to)| self.queues.1.resume(&mut new, to, waits[from]));
+        for &(from, to) in self.queued.iter() {
+            self.queues.1.resume(&mut new, to, waits[from]);
+        }
         new
     }
 }
@@ -185,12 +191,15 @@ fn outputs(old: &Side, new: &Side, ids: &Renumbering) -> (State, Moves<Cell<u64>
     let (mut start, mut words) = (new.section.blank(), Vec::new());
     let (owners, old, new) = (&new.section.owners, &old.layout, &new.layout);
     let all = |it: &Layout| it.line.gateways[it.gateway.index()].actuators.clone().map(ActuatorId);
-    all(new).for_each(|id| _ = start.set(new.output(id), new.line.actuators[id.index()].rest));
+    for id in all(new) {
+        start.set(new.output(id), new.line.actuators[id.index()].rest);
+    }
     let (were_driven, are_driven) = (driven(old.line), driven(new.line));
     for (from, to) in all(old).filter_map(|from| Some((from, ids.actuator(from)?))) {
         let actuator = &new.line.actuators[to.index()];
         let is_abandoned = were_driven.contains(&from) && !are_driven.contains(&to);
-        match actuator.safe.filter(|_| is_abandoned) {
+        let safe = if is_abandoned { actuator.safe } else { None };
+        match safe {
             _ if actuator.gateway != new.gateway => {}
             Some(safe) => _ = start.set(new.output(to), safe),
             None => words.push((word(old.output(from).0), word(new.output(to).0))),
@@ -202,7 +211,9 @@ fn outputs(old: &Side, new: &Side, ids: &Renumbering) -> (State, Moves<Cell<u64>
         terminals(old.line, old.gateway).any(|(id, was)| were_driven.contains(&id) && was == *now)
     });
     let abandoned = by_tag.chain(by_terminal.map(|it| it.0)).filter(|it| !are_driven.contains(it));
-    abandoned.filter_map(|it| owners.abandonment(it)).for_each(|it| _ = start.set(it, true));
+    for it in abandoned.filter_map(|it| owners.abandonment(it)) {
+        start.set(it, true);
+    }
     (start, words)
 }
 

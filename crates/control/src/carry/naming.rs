@@ -51,7 +51,9 @@ impl Naming {
 
 impl Drop for Named {
     fn drop(&mut self) {
-        self.0.0.iter().for_each(|names| _ = names.borrow_mut().open.pop());
+        for names in self.0.0.iter() {
+            names.borrow_mut().open.pop();
+        }
     }
 }
 

@@ -58,11 +58,15 @@ impl LoopBlock {
         // An override waits beside the valve, so to limit the last output would add each peak of its noise to the last.
         let output = scan.read(self.output);
         let held = scan.get(self.unlimited).map(f64::from).or(output);
-        let held = held.filter(|_| scan.get(self.stance).is_limited);
+        let held = if scan.get(self.stance).is_limited { held } else { None };
         scan.set(self.unlimited, held.map(|it| it as f32));
         let limited =
             held.zip(self.limits.room(scan)).map(|(it, (low, high))| it.max(low).min(high));
-        limited.filter(|_| limited != output).into_iter().for_each(|it| self.steer(scan, it));
+        if let Some(it) = limited
+            && limited != output
+        {
+            self.steer(scan, it);
+        }
         if self.is_long_blind(scan) && !self.expects_sample(scan) && self.is_under_tracking(scan) {
             self.controller.fall_out_of_step(scan);
             self.rest(scan);

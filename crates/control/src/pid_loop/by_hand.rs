@@ -11,6 +11,7 @@ use crate::layout::Layout;
 use crate::scan::{Millis, Scan, Upset};
 use crate::split::Legs;
 use crate::state::Cell;
+use crate::watch::GRACE_S;
 
 /// No watchdog behind a pair may be quicker, and one behind a single gateway is set to about `hold_ms`.
 const QUICKEST_WATCHDOG: Duration = Duration::from_secs(2);
@@ -22,7 +23,11 @@ const COARSEST_STEP: f64 = 1.0;
 pub struct HandMove {
     /// Its value, until it is known whether the output has stayed there.
     owed: Cell<Option<f32>>,
-    /// Whether it has not, and nothing has been asked of the loop since.
+    /// Its value, until something else takes the output further from its safe state.
+    made: Cell<Option<f32>>,
+    /// Its value, if control has lost its memory since, and has yet to learn where the output stands.
+    forgotten: Cell<Option<f32>>,
+    /// Whether the output has not stayed there, and nothing has been asked of the loop since.
     is_dropped: Cell<bool>,
     /// Whether it leads out of the safe state.
     opens: Cell<bool>,
@@ -37,6 +42,8 @@ impl HandMove {
         let unshut_for = watchdogs.fold(QUICKEST_WATCHDOG.min(layout.line.timing.hold), Ord::min);
         Self {
             owed: layout.cell(),
+            made: layout.cell(),
+            forgotten: layout.cell(),
             is_dropped: layout.cell(),
             opens: layout.cell(),
             unshut_for: unshut_for.as_millis() as Millis,
@@ -73,12 +80,18 @@ impl LoopBlock {
 
     /// Call this once it has computed.
     pub(super) fn judge_hand_move(&self, scan: &mut Scan<'_>, mode: Mode, upset: Upset) {
-        let HandMove { owed, is_dropped, .. } = self.hand_move;
-        if self.target(scan) != Mode::Manual {
+        let HandMove { owed, made, is_dropped, .. } = self.hand_move;
+        let target = self.target(scan);
+        let is_let_go = target != Mode::Manual
+            && (matches!(mode, Mode::Auto | Mode::Cascade)
+                || !scan.is_start && target != Mode::of(self.target_mode.value(scan.before)));
+        if is_let_go {
             scan.set(owed, None);
+            scan.set(made, None);
             scan.set(is_dropped, false);
         } else if let Some(offer) = self.new_move(scan) {
             scan.set(owed, Some(offer.setting.value as f32));
+            scan.set(made, Some(offer.setting.value as f32));
             scan.set(is_dropped, false);
         } else if mode == Mode::Tracking
             || upset.forced_to.is_some()
@@ -87,8 +100,6 @@ impl LoopBlock {
         {
             // Something later has the output now.
             scan.set(owed, None);
-        } else if let Some(ordered) = self.forgotten_move(scan, upset) {
-            scan.set(owed, Some(ordered as f32));
         }
 
         let is_on_its_way = scan.get(self.undelivered).is_some()
@@ -99,22 +110,79 @@ impl LoopBlock {
             scan.set(owed, None);
             self.take_back_if_elsewhere(scan, ordered);
         }
+        let is_judged = scan.get(owed).is_none() && scan.get(self.hand_move.forgotten).is_none();
+        if is_judged && target == Mode::Manual {
+            self.withdraw_if_overtaken(scan);
+        }
         if scan.get(is_dropped) {
             scan.next.dropped_moves.insert(self.number);
         }
     }
 
-    /// After a loss of memory: a client's last move, if the actuators are found neither there nor in their safe state.
-    /// It may be last week's, so it moves nothing.
-    fn forgotten_move(&self, scan: &Scan<'_>, upset: Upset) -> Option<f64> {
-        let Downstream::Legs(legs) = &self.downstream else { return None };
-        if !scan.is_start || !scan.is_written(self.manual) || upset.is_lost || legs.stand_safe(scan)
+    /// After a loss of memory, a client's last move is judged once the output is known. If that stands neither there
+    /// nor in its safe state, the move is owed. It is made if it leads toward that state, and cannot be an old one.
+    pub(super) fn with_forgotten_move(
+        &self,
+        scan: &mut Scan<'_>,
+        (mode, upset): (Mode, Upset),
+        moved: Option<f64>,
+    ) -> Option<f64> {
+        let HandMove { owed, made, forgotten, .. } = self.hand_move;
+        if scan.is_start {
+            self.recall_last_move(scan);
+        }
+        let Some(ordered) = scan.get(forgotten) else { return moved };
+        let controls = matches!(mode, Mode::Auto | Mode::Cascade);
+        if moved.is_some() || controls || upset.forced_to.is_some() || self.new_move(scan).is_some()
         {
+            scan.set(forgotten, None);
+            return moved;
+        }
+        // Any loop may lack its first readings for a moment.
+        let blind_since = self.bad_input.since(&scan.next.state);
+        let is_by_hand = self.target(scan) == Mode::Manual
+            || blind_since.is_some_and(|since| scan.seconds_since(since) >= GRACE_S);
+        if !is_by_hand || upset.is_lost {
             return None;
         }
-        let setting = &scan.step.offers.iter().find(|it| it.index == self.manual.index)?.setting;
-        let is_elsewhere = (scan.read(self.output)? - setting.value).abs() > COARSEST_STEP;
-        (setting.issued().is_some() && is_elsewhere).then_some(setting.value)
+        let found = scan.read(self.output)?;
+        scan.set(forgotten, None);
+        let stands_safe = self.legs().is_some_and(|legs| legs.stand_safe(scan));
+        if stands_safe || (found - f64::from(ordered)).abs() <= COARSEST_STEP {
+            return None;
+        }
+        scan.set(owed, Some(ordered));
+        let Downstream::Legs(legs) = &self.downstream else { return None };
+        let ordered = f64::from(scan.get(made)?);
+        (legs.distance_from_safe(ordered) < legs.distance_from_safe(found)).then_some(ordered)
+    }
+
+    /// A loop whose sensor has failed obeys `.MAN` in any mode. But only in manual is an old move withdrawn.
+    fn recall_last_move(&self, scan: &mut Scan<'_>) {
+        let Some(offer) = scan.step.offers.iter().find(|it| it.index == self.manual.index) else {
+            return;
+        };
+        let mode_since = scan.write(self.target_mode).map(|it| it.since);
+        if offer.setting.issued().is_none() || Some(offer.setting.turn()) < mode_since {
+            return;
+        }
+        let ordered = Some(offer.setting.value as f32);
+        scan.set(self.hand_move.forgotten, ordered);
+        if scan.is_written(self.manual) {
+            scan.set(self.hand_move.made, ordered);
+        }
+    }
+
+    /// So a `.MAN` that is still a client's is never an old one that would undo what has been done since.
+    fn withdraw_if_overtaken(&self, scan: &mut Scan<'_>) {
+        let Downstream::Legs(legs) = &self.downstream else { return };
+        let Some(ordered) = scan.get(self.hand_move.made) else { return };
+        let Some(output) = scan.read(self.output) else { return };
+        if (output - f64::from(ordered)).abs() > COARSEST_STEP
+            && legs.distance_from_safe(ordered.into()) < legs.distance_from_safe(output)
+        {
+            self.take_back(scan, ordered, output as f32);
+        }
     }
 
     fn take_back_if_elsewhere(&self, scan: &mut Scan<'_>, ordered: f32) {
@@ -123,10 +191,15 @@ impl LoopBlock {
             return;
         }
         scan.set(self.hand_move.is_dropped, true);
+        if let Some(output) = output {
+            self.take_back(scan, ordered, output);
+        }
+    }
+
+    fn take_back(&self, scan: &mut Scan<'_>, ordered: f32, output: f32) {
+        scan.set(self.hand_move.made, None);
         // A batch may have put the output there that it will resume with.
-        if let Some(output) = output
-            && scan.setting(self.manual) as f32 == ordered
-        {
+        if scan.setting(self.manual) as f32 == ordered {
             let (lowest, highest) = self.limits.fixed;
             scan.reply(self.manual, as_shown(output).clamp(lowest, highest));
         }

@@ -248,7 +248,8 @@ impl Controller {
         let offset = glide(scan.get(self.offset).0, scan.elapsed_s);
         let derivative = self.derivative.as_ref();
         // What the measurement did during a pause is no slope of this one cycle.
-        let last = derivative.filter(|_| !demand.was_paused).map(|it| scan.get(it.measurement));
+        let last =
+            if demand.was_paused { None } else { derivative.map(|it| scan.get(it.measurement)) };
         let rise = last.map_or(0.0, |last| demand.measurement - f64::from(last));
         // Nor is all that it did during a gap, of which only a part is counted.
         let share = scan.elapsed_s / scan.gap.as_secs_f64().max(f64::MIN_POSITIVE);
@@ -269,7 +270,7 @@ impl Controller {
         else {
             return (None, 0.0);
         };
-        let before = scan.get(last_good).filter(|_| goes_on);
+        let before = if goes_on { scan.get(last_good) } else { None };
         let now = scan.raw(sensor).map(|reading| reading.clamp(min, max) as f32).or(before);
         let change = now.zip(before).map(|(now, before)| f64::from(now) - f64::from(before));
         (now, scan.setting(gain) * change.unwrap_or_default())
@@ -280,7 +281,7 @@ impl Controller {
         let Some(Feedforward { gain, first_good, last_good, .. }) = self.feedforward else {
             return 0.0;
         };
-        let first = scan.get(first_good).filter(|_| goes_on).or(reading);
+        let first = if goes_on { scan.get(first_good).or(reading) } else { reading };
         scan.set(first_good, first);
         scan.set(last_good, reading);
         reading.zip(first).map_or(0.0, |(now, first)| scan.setting(gain) * f64::from(now - first))

@@ -88,7 +88,9 @@ impl LoopBlock {
             Downstream::Legs(_)
                 if upset.is_moved && is_parked && !upset.was_safe && upset.forced_to.is_none() =>
             {
-                self.tracked_output.into_iter().for_each(|output| self.place(scan, output));
+                if let Some(output) = self.tracked_output {
+                    self.place(scan, output);
+                }
             }
             Downstream::Legs(legs) if upset.is_moved || upset.was_safe => {
                 scan.set(self.is_parked, false);
@@ -102,7 +104,9 @@ impl LoopBlock {
                 if self.is_limit_by_hand(scan) && scan.read(self.output).is_some() =>
             {
                 let both = scan.read(self.output).zip(owner.standing(scan));
-                if let Some((ours, valve)) = both.filter(|_| owner.have_left(scan)) {
+                if let Some((ours, valve)) = both
+                    && owner.have_left(scan)
+                {
                     let is_floor = self.controller.select == Some(Select::High);
                     self.note_output(
                         scan,
@@ -112,7 +116,9 @@ impl LoopBlock {
             }
             Downstream::Others(others) => {
                 let follows = waits || scan.read(self.output).is_none();
-                if let Some(output) = others.standing(scan).filter(|_| follows) {
+                if let Some(output) = others.standing(scan)
+                    && follows
+                {
                     scan.set(self.is_placed, false);
                     self.note_output(scan, output);
                 } else if scan.read(self.output).is_none() && others.are_indifferent(scan) {
@@ -153,7 +159,9 @@ impl LoopBlock {
             Downstream::Inner(inner) => Some(inner.setpoint.percent(&scan.next.state)),
             Downstream::Others(others) => others.standing(scan),
         };
-        output.into_iter().for_each(|output| self.note_output(scan, output));
+        if let Some(output) = output {
+            self.note_output(scan, output);
+        }
     }
 
     /// Loops that feed it from outside see no upset. They see that it is not listening, and follow it meanwhile.
@@ -178,7 +186,9 @@ impl LoopBlock {
 
     fn follow_measurement(&self, scan: &mut Scan<'_>) {
         let measurement = scan.raw(self.measurement);
-        measurement.into_iter().for_each(|value| self.setpoint.follow(scan, value));
+        if let Some(value) = measurement {
+            self.setpoint.follow(scan, value);
+        }
     }
 
     /// A loop in cascade has no setpoint while the loop above is suspended or at rest, and holds.
@@ -188,7 +198,9 @@ impl LoopBlock {
             scan.set(self.stance, Stance { awaits_setpoint: true, ..scan.get(self.stance) });
             self.controller.fall_out_of_step(scan);
             self.follow_measurement(scan);
-            self.inner().into_iter().for_each(|inner| inner.await_setpoint(scan));
+            if let Some(inner) = self.inner() {
+                inner.await_setpoint(scan);
+            }
         }
     }
 }

@@ -200,7 +200,9 @@ impl LoopBlock {
             scan.set(self.latched_at, 0);
             scan.set(self.is_faulted, false);
         }
-        self.inner().into_iter().for_each(|inner| inner.take_orders(scan));
+        if let Some(inner) = self.inner() {
+            inner.take_orders(scan);
+        }
     }
 
     pub fn run(&self, scan: &mut Scan<'_>) {
@@ -212,7 +214,8 @@ impl LoopBlock {
     /// A value that someone chose is shown exactly, and one that moves by itself within a deadband.
     pub fn show(&self, state: &State, shown: &mut Vec<Shown>) {
         let (mode, points) = (self.mode(state), self.points);
-        let output = scan::read(self.output, state, &[]).filter(|_| state.get(self.is_sound));
+        let output =
+            if state.get(self.is_sound) { scan::read(self.output, state, &[]) } else { None };
         let is_still = matches!(mode, Mode::Manual | Mode::Tracking);
         let deadband = |is_chosen| if is_chosen { 0.0 } else { DEADBAND };
         let setpoint_deadband = deadband(mode == Mode::Auto) * self.span as f32 / 100.0;
@@ -226,7 +229,9 @@ impl LoopBlock {
             value: value.map(|value| value as f32),
             deadband,
         }));
-        self.inner().into_iter().for_each(|inner| inner.show(state, shown));
+        if let Some(inner) = self.inner() {
+            inner.show(state, shown);
+        }
     }
 
     /// A survivor's write that control never took may be saved days later, when that copy returns. It must not set a
@@ -272,7 +277,9 @@ impl LoopBlock {
             Downstream::Others(_) => Upset::default(),
         };
         self.take_programs_mode(scan);
-        self.cadence.iter().for_each(|it| it.watch(scan));
+        for it in self.cadence.iter() {
+            it.watch(scan);
+        }
         scan.set(self.stance, self.stance_after(scan, upset));
         let mode = self.actual_mode(scan, upset);
         scan.set(self.mode, Some(mode.value() as f32));
@@ -294,7 +301,9 @@ impl LoopBlock {
         let long_bad = self.bad_input.has_lasted(scan, !good, GRACE_S);
         let forced = matches!(tracking, Verdict::Obstacle(_));
         if forced {
-            self.tracked_actuators.iter().for_each(|&actuator| scan.claim(actuator));
+            for &actuator in self.tracked_actuators.iter() {
+                scan.claim(actuator);
+            }
         }
         let was_safe = self.was_safe(scan, upset);
         let latched = self.latches && (long_bad || forced || was_safe);
@@ -358,11 +367,16 @@ impl LoopBlock {
             Mode::Tracking => self.tracked_output,
         };
         let moved = self.with_kept_move(scan, moved);
+        let moved = self.with_forgotten_move(scan, (mode, upset), moved);
         let moved = self.with_undelivered_move(scan, mode, moved);
         if matches!(mode, Mode::Auto | Mode::Cascade) {
-            moved.into_iter().for_each(|output| self.steer(scan, output));
+            if let Some(output) = moved {
+                self.steer(scan, output);
+            }
         } else {
-            moved.into_iter().for_each(|output| self.place(scan, output));
+            if let Some(output) = moved {
+                self.place(scan, output);
+            }
             self.controller.pause(scan);
             self.ramp_between_samples(scan);
         }
@@ -381,16 +395,22 @@ impl LoopBlock {
         }
         self.keep_at_rest(scan, mode, moved);
         self.judge_hand_move(scan, mode, upset);
-        if let Some(inner) = self.inner().filter(|_| scan.get(self.is_suspended)) {
+        if let Some(inner) = self.inner()
+            && scan.get(self.is_suspended)
+        {
             inner.await_setpoint(scan);
         }
         if scan.get(self.is_faulted) {
             scan.next.faulted.insert(self.number);
         }
         let is_held = u8::from(scan.get(self.latched_at) != 0).into();
-        self.held.into_iter().for_each(|held| scan.reply(held, is_held));
+        if let Some(held) = self.held {
+            scan.reply(held, is_held);
+        }
         self.note_stance(scan, upset, mode == Mode::Manual && moved.is_some());
-        self.inner().into_iter().for_each(|it| it.compute(scan, scan.read(self.output), upset));
+        if let Some(it) = self.inner() {
+            it.compute(scan, scan.read(self.output), upset);
+        }
     }
 
     /// A write to `.MAN` is an order to move, and not a standing position: otherwise a change to

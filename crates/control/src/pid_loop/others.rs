@@ -1,6 +1,8 @@
 //! What a loop sees of loops that it does not own: a master's followers, or the loop whose selector it feeds.
 //!
 //! It reads only their points and their stances, so they may be behind other gateways.
+//!
+//! See `journal/decisions/blocks-that-connect.md`.
 
 use baton_model::{Loop, Mode, Select};
 
@@ -166,7 +168,7 @@ impl Others {
         let Self::Followers(all) = self else { return None };
         let listening = all.iter().filter(|it| it.is_listening(scan));
         let each = listening.map(|it| it.limits.stuck(scan, scan.raw(it.output)?, || None));
-        each.reduce(|one, other| one.filter(|_| one == other))?
+        each.reduce(|one, other| if one == other { one } else { None })?
     }
 
     /// How far the selector's output is above `ours`.

@@ -114,7 +114,7 @@ impl LoopBlock {
     }
 
     fn masters_word(&self, scan: &Scan<'_>) -> Stance {
-        let link = self.to_master.as_ref().filter(|_| self.target(scan) == Mode::Cascade);
+        let link = if self.target(scan) == Mode::Cascade { self.to_master.as_ref() } else { None };
         link.map(|it| it.master.stance(scan)).unwrap_or_default()
     }
 
@@ -155,7 +155,9 @@ impl LoopBlock {
     /// A loop below that an operator has taken out of cascade is theirs.
     pub(super) fn rest(&self, scan: &mut Scan<'_>) {
         scan.set(self.unlimited, None);
-        self.kept_move.iter().for_each(|it| it.forget(scan));
+        for it in self.kept_move.iter() {
+            it.forget(scan);
+        }
         match &self.downstream {
             _ if self.mode(&scan.next.state) == Mode::Tracking => {}
             Downstream::Legs(legs) if legs.upset(scan).forced_to.is_some() => {}

@@ -116,7 +116,9 @@ impl Setpoint {
     /// Makes this the working setpoint.
     pub fn follow(&self, scan: &mut Scan<'_>, value: f64) {
         scan.set(self.working, Some(value as f32));
-        self.ramp.into_iter().for_each(|(_, exact)| scan.set(exact, value));
+        if let Some((_, exact)) = self.ramp {
+            scan.set(exact, value);
+        }
     }
 
     /// Whether all that it needs in this mode has a good value.

@@ -63,7 +63,9 @@ impl Stance {
 impl Word for Stance {
     fn of_word(word: u64) -> Self {
         let mut stance = Self::default();
-        stance.bits().into_iter().zip(0..).for_each(|(bit, nth)| *bit = word >> nth & 1 != 0);
+        for (bit, nth) in stance.bits().into_iter().zip(0..) {
+            *bit = word >> nth & 1 != 0;
+        }
         stance
     }
 
@@ -150,7 +152,7 @@ impl LoopBlock {
         let renewed_at = scan.get(it.renewed_at);
         let stands = scan.seconds_since(renewed_at) < handshake_s(scan)
             && !self.manual_since.is_after(scan, renewed_at);
-        let kept = scan.get(it.output).filter(|_| stands).map(f64::from);
+        let kept = if stands { scan.get(it.output).map(f64::from) } else { None };
         it.forget(scan);
         if moved.is_some() || self.target(scan) != Mode::Manual {
             return moved;

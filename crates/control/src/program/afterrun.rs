@@ -30,7 +30,10 @@ impl Guarded {
     /// Unless it is behind another gateway, or its safe state is to hold.
     pub fn of(layout: &Layout<'_>, id: ActuatorId) -> Option<Self> {
         let line = layout.line;
-        let safe = line.actuators[id.index()].safe.filter(|_| layout.has(id))?;
+        if !layout.has(id) {
+            return None;
+        }
+        let safe = line.actuators[id.index()].safe?;
         let position = usize::from(layout.position(id));
         let mut devices = line.gateways[layout.gateway.index()].devices.iter();
         let device = devices.find(|it| it.outputs.iter().any(|&(at, _)| at == position));

@@ -39,9 +39,9 @@ impl Memory {
     }
 
     pub fn store(&self, state: &mut State, kept: &[u64]) {
-        self.words()
-            .zip(kept)
-            .for_each(|((word, initial), new)| _ = state.set(word, new ^ initial));
+        for ((word, initial), new) in self.words().zip(kept) {
+            state.set(word, new ^ initial);
+        }
     }
 
     /// One of the program's variables, unless it is a string.
@@ -55,8 +55,13 @@ impl Memory {
         variable.scalar.number(kept[(variable.word.0 - self.first) as usize])
     }
 
+    /// Its words, in the order of their offsets.
+    pub fn cells(&self) -> impl Iterator<Item = Cell<u64>> {
+        (self.first..).take(self.initial.len()).map(|at| Cell(at, PhantomData))
+    }
+
     fn words(&self) -> impl Iterator<Item = (Cell<u64>, u64)> {
-        (self.first..).map(|at| Cell(at, PhantomData)).zip(self.initial.iter().copied())
+        self.cells().zip(self.initial.iter().copied())
     }
 }
 

@@ -1,4 +1,6 @@
 //! Programs. Their variables are words of the state like any other, so a takeover needs nothing more.
+//!
+//! See `journal/decisions/structured-text.md`.
 
 mod afterrun;
 mod clock;
@@ -238,7 +240,9 @@ impl ProgramBlock {
         if !has_just_stopped {
             return;
         }
-        self.moved.iter().for_each(|&actuator| scan.claim(actuator));
+        for &actuator in self.moved.iter() {
+            scan.claim(actuator);
+        }
         for (_, order) in self.routine.orders() {
             match order.kind == Kind::Command || scan.get(self.has_lost_memory) {
                 true => order.let_go_in_doubt(scan),

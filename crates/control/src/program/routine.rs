@@ -103,7 +103,9 @@ impl Routine {
                 let manual = self
                     .orders()
                     .filter(|(_, it)| (it.kind, it.output) == (Kind::Manual, mode.output));
-                manual.for_each(|(_, it)| scan.set(it.last, None));
+                for (_, it) in manual {
+                    scan.set(it.last, None);
+                }
             }
         }
         for (link, &value) in self.links.iter().zip(assigned) {

@@ -99,7 +99,9 @@ impl Reader<'_> {
         let marks = self.settings.marks_of(slot);
         let mut untaken = Vec::new();
         // A log that lags may list what the state has seen end.
-        if let Some(listed) = marks.listed.filter(|_| self.is_level) {
+        if let Some(listed) = marks.listed
+            && self.is_level
+        {
             let is_later = match held.clients_override() {
                 Some(it) => !it.stands(&marks) || listed.outranks(&it),
                 None => held.author == Author::Log || listed.id > held.id,
@@ -137,7 +139,11 @@ impl Reader<'_> {
         }
         let is_driven_since =
             it.id.epoch < self.section.epoch(self.state) && !slot.is_unread(self.state);
-        it.id > held.id && (it.kind == OverrideKind::Stop || !is_driven_since)
+        match it.kind {
+            OverrideKind::Stop if held.author == Author::Kept => it.id > held.follows,
+            OverrideKind::Stop => it.id > held.id,
+            _ => it.id > held.id && !is_driven_since,
+        }
     }
 
     /// The log's value, if the log has ended the state's override.
@@ -184,7 +190,8 @@ impl Reader<'_> {
         // It is later than all that the log knows of, and earlier than the survivor's writes, whenever its table lands.
         let known = listed.map(|it| it.id).unwrap_or_default().max(ended).max(replied).max(held.id);
         let id = OverrideId::start_of(self.section.epoch(self.state)).max(known.next());
-        let it = Override { id, value: held.value, base, kind: OverrideKind::Setting };
+        let it =
+            Override { id, value: held.value, base, kind: OverrideKind::Kept { follows: held.id } };
         Some(Offer {
             is_echo: true,
             ..Offer::new(slot, as_setting((it, None)), Route::Override(it))
@@ -194,7 +201,9 @@ impl Reader<'_> {
 
 fn as_setting((it, issued): Dated) -> Setting {
     let writer = match it.kind {
-        OverrideKind::Stop | OverrideKind::Setting => Writer::Client(issued),
+        OverrideKind::Stop | OverrideKind::Setting | OverrideKind::Kept { .. } => {
+            Writer::Client(issued)
+        }
         OverrideKind::Control { .. } => Writer::Control,
     };
     Setting { origin: it.id, ..Setting::new(it.value, LogPosition::UNSAVED, writer) }

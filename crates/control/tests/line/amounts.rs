@@ -116,13 +116,79 @@ fn a_start_does_not_get_the_amount_of_one_that_it_has_beaten() {
 }
 
 #[test]
-fn a_start_whose_amount_control_never_heard_is_taken_back() {
+fn a_start_whose_amount_a_revision_has_made_the_log_forget_is_taken_back() {
     let mut rig = rig(100.0);
     rig.miss_hidden_writes(|rig| {
         rig.set_together(&[("K-R.Kg", 250.0), ("K-R.START", 1.0)], 0.0);
         rig.set("K-R.Kg", 300.0);
+        rig.at_orders.clear();
     });
     rig.run(2.0);
+    baton_known::still_fails("a-revision-takes-back-a-start", "no batch began", || {
+        assert!(rig.get("K-BATCH.NUMBER") == 1.0, "no batch began");
+    });
+    // Until that is mended, the start's point must say so, and its amount must go to no other batch.
     assert_eq!((rig.get("K-BATCH.NUMBER"), rig.get("K-R.START")), (0.0, 0.0));
     assert_eq!(make(&mut rig, &[]), 300.0);
+}
+
+/// Whatever is written between two steps, the first start of the next batch gets what its amount was at its turn.
+#[test]
+fn no_later_write_hides_a_start_or_its_amount() {
+    for seed in seeds(200) {
+        let (mut rig, mut random) = (rig(100.0), fastrand::Rng::with_seed(seed));
+        let (mut next, mut given) = (100.0, None);
+        if random.bool() {
+            next = 50.0;
+            rig.set("K-R.Kg", next);
+        }
+        rig.run(1.0);
+        let is_stalled = random.bool();
+        let mut write = |rig: &mut Rig| {
+            for _ in 0..random.u32(2..8) {
+                let amount = f64::from(random.u32(1..500));
+                let number = [0.0, 1.0, 1.0, 7.0][random.usize(..4)];
+                match random.u8(0..3) {
+                    0 => {
+                        for _ in 0..[1, 40][random.usize(..2)] {
+                            rig.set("K-R.Kg", amount);
+                        }
+                        next = amount;
+                    }
+                    1 => {
+                        rig.set("K-R.START", number);
+                        if number == 1.0 {
+                            given.get_or_insert(next);
+                        }
+                    }
+                    _ => {
+                        rig.set_together(&[("K-R.Kg", amount), ("K-R.START", number)], 0.0);
+                        if number == 1.0 {
+                            given.get_or_insert(amount);
+                        }
+                        next = if number == 0.0 { amount } else { 100.0 };
+                    }
+                }
+            }
+        };
+        if is_stalled {
+            rig.miss_hidden_writes(write);
+        } else {
+            write(&mut rig);
+        }
+        rig.run(2.0);
+        let made = (rig.get("K-BATCH.NUMBER") == 1.0).then(|| rig.get("K-P.Given"));
+        assert_eq!(made, given, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_flood_of_starts_gives_none_the_amount_of_one_that_it_has_hidden() {
+    let mut rig = rig(100.0);
+    rig.set_together(&[("K-R.Kg", 300.0), ("K-R.START", 7.0)], 0.0);
+    for _ in 0..40 {
+        rig.set("K-R.START", 1.0);
+    }
+    rig.run(2.0);
+    assert_eq!((rig.get("K-BATCH.NUMBER"), rig.get("K-R.START")), (0.0, 0.0));
 }

@@ -334,7 +334,9 @@ fn a_batch_is_recalled_again_if_an_earlier_holders_lines_turn_up() {
         ["FIRST", "SECOND"].map(|it| BatchState::of(rig.get(&format!("K-R-{it}.STATE"))))
     };
     assert_eq!(states(&rig), [Held, Idle]);
-    late.into_iter().for_each(|it| it.add_to(&mut rig.books));
+    for it in late {
+        it.add_to(&mut rig.books);
+    }
     rig.loses_saves = false;
     rig.run(2.0);
     assert_eq!((states(&rig), rig.cause().0), ([Complete, Idle], HoldCause::MemoryLost));
@@ -406,6 +408,42 @@ fn a_holder_whose_log_lacks_the_old_recipe_waits_for_it() {
     assert_eq!(rig.valves(), (Running, 0.0, 0.0));
     (rig.books, rig.loses_saves, rig.is_alone) = (books, false, false);
     rig.finish();
+}
+
+/// Whether a batch of 64 steps runs, if its recipe is removed so many cycles after its start. Each phase has so many long inputs more.
+fn outlasts_a_removal_after(cycles: u32, inputs: usize) -> bool {
+    let inputs = String::from_iter((0..inputs).map(|at| format!("I{at:031} : REAL := 1.0; ")));
+    let phase = format!(
+        "PROGRAM Wait VAR_INPUT Go : REAL := 1.0; {inputs}END_VAR Done := Go > 1.0; END_PROGRAM\nPROGRAM Ask"
+    );
+    let step = |at| format!("{{ name = 'S{at:030}', phase = 'WAIT' }},");
+    let steps = String::from_iter((0..BatchUnit::MOST_STEPS).map(step));
+    let long = format!("[[unit.recipes]]\nname = 'LONG'\nsteps = [{steps}]\n[[unit.recipes]]");
+    let edits = [
+        ("phases = [", "phases = [{ name = 'WAIT', file = 'k.st' },"),
+        ("PROGRAM Ask", &phase),
+        ("[[unit.recipes]]", &long),
+    ];
+    let mut rig = Rig::of(line(&edits).unwrap());
+    rig.order("K-LONG.START", 1.0, f64::from(cycles) * 0.1);
+    rig.revise(line(&edits[..2]).unwrap());
+    rig.run(3.0);
+    rig.batch_state() == Running && BatchState::of(rig.get("K-WAIT.STATE")) == Running
+}
+
+#[test]
+fn a_batch_keeps_a_recipe_that_is_revised_in_any_cycle_after_its_start() {
+    for cycles in 1..6 {
+        assert!(outlasts_a_removal_after(cycles, 1), "{cycles}");
+    }
+}
+
+#[test]
+fn a_batch_keeps_the_longest_recipe_though_that_is_revised_just_after_its_start() {
+    assert!(outlasts_a_removal_after(20, 11));
+    baton_known::still_fails("a-huge-recipe-is-revised-at-its-start", "it is held", || {
+        assert!(outlasts_a_removal_after(1, 11), "it is held");
+    });
 }
 
 #[test]
@@ -589,6 +627,30 @@ fn whichever_lines_a_reseed_gives_up_the_record_shows_the_batch_and_its_question
 }
 
 #[test]
+fn a_label_outlasts_every_reseed_and_is_never_the_next_batchs() {
+    let labels = |rig: &Rig| {
+        let lines = rig.record().into_iter();
+        Vec::from_iter(lines.map(|it| it.1).filter(|it| matches!(it, Entry::Label(_))))
+    };
+    let mut rig = charging();
+    let Entry::Order { index, .. } = rig.last_line("order").1 else { unreachable!() };
+    let body = br#"{"lot":"2027-0114"}"#;
+    let line = baton_model::BookLine { number: index, unix_ms: 0, body: body[..].into() };
+    std::sync::Arc::make_mut(&mut rig.books).insert("labels/K".into(), [line].into());
+    rig.run(0.2);
+    for _ in 0..2 {
+        rig.reseed_at(0);
+        assert_eq!(labels(&rig), [Entry::Label(body.into())]);
+        rig.restart();
+        rig.run(1.0);
+    }
+    rig.order("K-BATCH.ABORT", 1.0, 5.0);
+    rig.order("K-R.START", 2.0, 2.0);
+    rig.reseed_at(0);
+    assert_eq!((rig.get("K-BATCH.NUMBER"), labels(&rig)), (2.0, vec![]));
+}
+
+#[test]
 fn a_batch_that_a_reseed_had_lost_runs_its_logic_for_an_abort_after_a_blackout() {
     let mut rig = charging();
     rig.reseed_at(0);
@@ -650,7 +712,9 @@ fn the_largest_recipe_loses_no_line_to_being_held_and_aborted_while_nothing_is_s
     let mut rig = Rig::of(line(&edits).unwrap());
     rig.order("K-WIDE.START", 1.0, 5.0);
     rig.loses_saves = true;
-    ["HOLD", "ABORT"].iter().for_each(|it| rig.order(&format!("K-BATCH.{it}"), 1.0, 1.0));
+    for it in ["HOLD", "ABORT"].iter() {
+        rig.order(&format!("K-BATCH.{it}"), 1.0, 1.0);
+    }
     rig.loses_saves = false;
     rig.run(1.0);
     let outputs = |(_, it)| match it {

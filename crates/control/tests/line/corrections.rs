@@ -299,6 +299,36 @@ fn a_correction_and_a_resume_that_name_one_hold_are_not_both_taken() {
 }
 
 #[test]
+fn no_phase_is_run_by_hand_beside_a_dose_by_weight_that_works_through_the_hold() {
+    let charge = r#"{ name = "CHARGE", file = "k.st" }"#;
+    let by_a_pump =
+        PHASES.replace("KG : REAL; FEED : BOOL;", r#"KG : REAL; Feed AT "STIRRER.CMD" : BOOL;"#);
+    for (owned, phases) in [("FEED", PHASES), ("STIRRER", &by_a_pump)] {
+        let keys = format!("owns = ['{owned}'], through_hold = true }}");
+        let text = LINE.replace(charge, &charge.replace(" }", &format!(", {keys}")));
+        let mut kettle = Kettle::of(&text, phases, "CHARGE");
+        let why = kettle.correct(run("DOSE", "Span", 2.0));
+        assert!(why.contains("goes by K-KG"), "{why}");
+    }
+}
+
+#[test]
+fn a_phase_is_run_by_hand_beside_a_stirrer_that_only_starts_at_some_weight() {
+    let text = LINE.replace(
+        r#""STIR", file = "k.st""#,
+        r#""STIR", file = "k.st", owns = ["STIRRER"], through_hold = true"#,
+    );
+    let phases = PHASES
+        .replace(r#""STIRRER.CMD" : BOOL;"#, r#""STIRRER.CMD" : BOOL; KG : REAL;"#)
+        .replace("On := TRUE; Done := TRUE;", "On := KG > 50.0; Done := KG < 10.0;");
+    let mut kettle = Kettle::of(&text, &phases, "STIR");
+    assert_eq!(kettle.correct(run("DOSE", "Span", 2.0)), "");
+    kettle.rig.order_the_run("K");
+    kettle.run(5.0);
+    assert_eq!((kettle.acid, kettle.rig.output("K-STIRRER")), (20, 100.0));
+}
+
+#[test]
 fn what_cannot_be_done_is_refused_with_its_reason_and_changes_nothing() {
     let mut kettle = Kettle::held_in("CHARGE");
     for (correction, words) in [

@@ -38,7 +38,9 @@ fn an_interlock_on_the_output_of_a_loop_that_has_faulted_trips() {
 fn other_gateways_are_not_told_what_a_block_on_a_lost_device_does() {
     let mut rig = watching("S3 > 80");
     for is_lost in [true, false] {
-        ["T-MIXER", "T-V"].into_iter().for_each(|actuator| rig.lose(actuator, is_lost));
+        for actuator in ["T-MIXER", "T-V"] {
+            rig.lose(actuator, is_lost);
+        }
         rig.run(0.1);
         let told = |name| rig.sections[0].read(&rig.last[0].state, rig.id(name)).is_some();
         assert_eq!(["T-MIXER.STATE", "T-C.OUT"].map(told), [!is_lost; 2]);

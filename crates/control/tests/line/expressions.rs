@@ -115,7 +115,9 @@ fn two_of_three_decide_and_so_does_their_median_while_one_is_bad() {
         ([bad, 70.0, 20.0], [bad, 45.0]),
         ([bad, 70.0, bad], [bad, bad]),
     ] {
-        ["T-S1", "T-S2", "T-S3"].into_iter().zip(readings).for_each(|(it, to)| rig.force(it, to));
+        for (it, to) in ["T-S1", "T-S2", "T-S3"].into_iter().zip(readings) {
+            rig.force(it, to);
+        }
         rig.run(0.1);
         let got = ["T-HOT", "T-MID"].map(|it| rig.get(it) as f32);
         assert_eq!(format!("{got:?}"), format!("{expected:?}"));
@@ -223,7 +225,9 @@ fn an_expression_that_would_not_mean_what_it_seems_to_is_refused() {
 fn an_old_limit_trips_nothing_at_an_approximate_start() {
     let mut rig = running();
     let readings = [("U-PT", 0.5), ("FAR-LT", 90.0)];
-    readings.into_iter().for_each(|(sensor, reading)| rig.force(sensor, reading));
+    for (sensor, reading) in readings {
+        rig.force(sensor, reading);
+    }
     for limit in [1.0, 8.0] {
         rig.set("U-LIMIT", limit);
         rig.run(0.5);

@@ -63,7 +63,9 @@ fn an_alarm_that_comes_and_goes_before_its_turn_is_raised_if_it_outlasted_its_de
 fn alarms_that_chatter_keep_no_other_waiting_for_ever() {
     let mut rig = with_alarms(", on_delay_s = 0, off_delay_s = 0");
     for _ in 0..50 {
-        [95.0, 50.0].into_iter().for_each(|reading| read_for(&mut rig, reading, 1));
+        for reading in [95.0, 50.0] {
+            read_for(&mut rig, reading, 1);
+        }
     }
     assert_eq!(count(&rig, Normal), 0);
 }
@@ -134,7 +136,9 @@ fn a_start_with_as_many_standing_alarms_as_a_file_may_have_costs_only_a_few_ordi
     let cost = |rig: &mut Rig, tries: u32| {
         let (step, state) = (rig.step(GatewayId(0)), rig.state(0).clone());
         let began = used();
-        (0..tries).for_each(|_| _ = rig.sections[0].step(&state, &step));
+        for _ in 0..tries {
+            rig.sections[0].step(&state, &step);
+        }
         (used() - began) / tries
     };
     let ordinary = cost(&mut rig, 100);

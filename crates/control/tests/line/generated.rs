@@ -100,7 +100,9 @@ fn a_point_that_takes_0_to_100_and_is_no_setpoint_moves_nothing() {
     let harmless: Vec<_> = harmless.collect();
     assert!(harmless.len() >= 2_000);
     for value in [0.0, 100.0, 1.0, 37.5] {
-        harmless.iter().for_each(|&id| rig.write(id, value));
+        for &id in harmless.iter() {
+            rig.write(id, value);
+        }
         for rig in [&mut rig, &mut twin] {
             rig.run(1.0);
             rig.take_over();

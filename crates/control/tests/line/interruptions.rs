@@ -388,7 +388,9 @@ fn an_analyser_that_rests_between_samples_delays_no_ramp() {
             0.0,
         );
         rig.run(0.5);
-        (0..6).for_each(|_| blind(&mut rig, "T-S1", 9.5, 50.0));
+        for _ in 0..6 {
+            blind(&mut rig, "T-S1", 9.5, 50.0);
+        }
         assert_eq!(rig.get(&format!("T-{ramped}.WSP")), 60.0, "{outer}{inner}");
     }
 }

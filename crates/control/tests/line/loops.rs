@@ -21,7 +21,9 @@ fn a_setpoint_saved_during_a_takeover_acts_as_a_step() {
 #[test]
 fn a_step_already_made_is_not_repeated() {
     let (mut rig, mut twin) = (Rig::new(), Rig::new());
-    [&mut rig, &mut twin].into_iter().for_each(|rig| rig.set("R01-FIC101.SP", 48.0));
+    for rig in [&mut rig, &mut twin] {
+        rig.set("R01-FIC101.SP", 48.0);
+    }
     rig.run(0.1);
     rig.take_over();
     rig.run(0.1);

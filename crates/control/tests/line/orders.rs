@@ -83,7 +83,9 @@ fn an_unshelving_stands_when_the_shelving_after_it_comes_too_late() {
             let mut rig = Rig::unit("alarms = [{ name = 'A', when = 'S1 > 40', text = 'High' }]");
             rig.set("T-A.SHELVE", 2.0);
             rig.run(1.0);
-            writes.iter().for_each(|&hours| rig.set("T-A.SHELVE", hours));
+            for &hours in writes.iter() {
+                rig.set("T-A.SHELVE", hours);
+            }
             rig.coast(8.0);
             come_back(&mut rig);
             rig.run(1.0);
@@ -150,7 +152,9 @@ fn a_later_halt_stops_a_motor_that_its_order_switched_on() {
                 let mut rig = Rig::unit(MIXER);
                 rig.set(CMD, 0.0);
                 rig.run(7.0);
-                (0..2).for_each(|_| rig.set_together(&[(TRIP, 0.0), (CMD, 1.0)], 0.0));
+                for _ in 0..2 {
+                    rig.set_together(&[(TRIP, 0.0), (CMD, 1.0)], 0.0);
+                }
                 assert_eq!(soon(&mut rig), (100.0, 1.0, 0.0));
                 rig.set_together(&[(point, value)], halt_s);
                 come_back(&mut rig);

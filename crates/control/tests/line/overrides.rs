@@ -120,3 +120,27 @@ fn a_mode_that_only_a_dead_survivor_had_puts_a_loop_in_manual_but_takes_none_out
         assert_eq!(rig.get("R01-FIC101.ACTUAL"), 1.0);
     }
 }
+
+#[test]
+fn what_a_reseed_keeps_gives_way_to_a_tables_stop_unless_control_has_had_that() {
+    for was_heard in [false, true] {
+        let mut rig = Rig::unit(UNIT);
+        rig.set(BLOCK, 0.25);
+        rig.run(1.0);
+        let stop = rig.go_round(BLOCK, 1.0);
+        if was_heard {
+            rig.run(1.0);
+            rig.end(&stop);
+        }
+        rig.give(&[], false);
+        rig.set(BLOCK, 0.125);
+        rig.run(1.0);
+        rig.reseed_from_nothing();
+        rig.run(1.0);
+        assert_eq!(rig.override_of(BLOCK).map(|it| it.value), Some(0.125));
+        rig.give(&stop, false);
+        rig.run(1.0);
+        let used = if was_heard { 0.125 } else { 1.0 };
+        assert_eq!(rig.override_of(BLOCK).map(|it| it.value), Some(used));
+    }
+}

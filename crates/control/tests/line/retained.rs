@@ -1,6 +1,7 @@
 //! `RETAIN` and `PERSISTENT` variables, through blackouts, outages of the log and revisions.
 
 use baton_control::RetainedValues;
+use baton_known::still_fails;
 use baton_model::{Line, OpenBooks};
 
 use crate::rig::{Rig, seeds};
@@ -133,6 +134,18 @@ fn a_returning_majority_keeps_what_a_survivor_has_changed_and_brings_what_it_mis
         black_out(&mut rig);
         assert_eq!(rig.get("U-P.Locked"), 1.0);
     }
+}
+
+#[test]
+fn a_count_that_a_stale_survivor_has_moved_gets_what_that_had_missed() {
+    let mut rig = rig();
+    rig.run(3.0);
+    let stale = rig.books.clone();
+    rig.run(30.0);
+    survive(&mut rig, stale, |rig| rig.run(10.0));
+    still_fails("a-survivors-count-replaces-a-saved-one", "the count lacks", || {
+        assert!(rig.get("U-P.Scans") >= 430.0, "the count lacks what was saved meanwhile");
+    });
 }
 
 #[test]

@@ -118,11 +118,17 @@ impl Story {
             7 => {
                 self.rig.coast(5.0);
                 [Rig::take_over, Rig::restart][self.dice.usize(..2)](&mut self.rig);
-                self.branches.iter_mut().for_each(|it| it.has_left = true);
+                for it in self.branches.iter_mut() {
+                    it.has_left = true;
+                }
                 stayed.clear();
             }
             8..11 if !self.is_auto => self.order(position),
-            _ => self.dice.choice(absences).into_iter().for_each(|it| self.set(at, it, false, 0.0)),
+            _ => {
+                if let Some(it) = self.dice.choice(absences) {
+                    self.set(at, it, false, 0.0);
+                }
+            }
         }
         self.run(1);
         self.rig.forces.retain(|it| it.phase.is_open());
@@ -185,7 +191,9 @@ impl Story {
                 );
             }
         }
-        present.into_iter().for_each(|at| self.branches[at].has_left = false);
+        for at in present {
+            self.branches[at].has_left = false;
+        }
     }
 
     fn run(&mut self, cycles: u32) {
@@ -244,6 +252,8 @@ fn loops(dice: &mut Rng, outer: Option<&str>) -> String {
 fn a_valve_goes_only_where_it_was_asked_to_whatever_has_interrupted_its_loops() {
     for seed in seeds(40) {
         let mut story = Story::new(seed);
-        (0..50).for_each(|_| story.act());
+        for _ in 0..50 {
+            story.act();
+        }
     }
 }

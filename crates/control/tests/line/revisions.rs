@@ -118,9 +118,13 @@ fn revise_at_random(text: &str, edits: &[Edit], seed: u64) {
             0 => (block.points.mode, 0.0),
             _ => (id, twin.value(id) + (max - min) * (random.f64() - 0.5) / 5.0),
         };
-        [&mut rig, &mut twin].into_iter().for_each(|it| it.write(id, value));
+        for it in [&mut rig, &mut twin] {
+            it.write(id, value);
+        }
     }
-    (0..random.u8(5..30)).for_each(|_| rig.run_beside(&mut twin));
+    for _ in 0..random.u8(5..30) {
+        rig.run_beside(&mut twin);
+    }
     // From here nothing but the revision can move an output quickly.
     for id in twin.line.gateways.clone().into_iter().flat_map(|it| it.inputs) {
         let tag = twin.line.catalog.point(id).name.to_owned();
@@ -153,18 +157,24 @@ fn revise_at_random(text: &str, edits: &[Edit], seed: u64) {
 #[test]
 fn random_edits_of_the_generated_line_bump_nothing_and_leave_the_rest_bit_for_bit() {
     let text = generate(&Options { points: 0, sensor_rate: 0, ..Options::default() });
-    (0..40).for_each(|seed| revise_at_random(&text, RESIN_EDITS, seed));
+    for seed in 0..40 {
+        revise_at_random(&text, RESIN_EDITS, seed);
+    }
 }
 
 #[test]
 fn random_edits_of_connected_loops_bump_nothing_and_leave_the_rest_bit_for_bit() {
-    (0..300).for_each(|seed| revise_at_random(STRATEGIES, STRATEGY_EDITS, seed));
+    for seed in 0..300 {
+        revise_at_random(STRATEGIES, STRATEGY_EDITS, seed);
+    }
 }
 
 #[test]
 fn a_batch_that_is_revised_twice_a_second_is_the_batch_that_it_would_have_been() {
     let (mut random, [mut rig, mut twin]) = (Rng::with_seed(1), twins(KETTLE));
-    [&mut rig, &mut twin].into_iter().for_each(|it| it.set("K1-START", 1.0));
+    for it in [&mut rig, &mut twin] {
+        it.set("K1-START", 1.0);
+    }
     for _ in 0..1_200 {
         if random.u8(..5) == 0 {
             let chosen = Vec::from_iter(KETTLE_EDITS.iter().filter(|_| random.bool()));
@@ -184,14 +194,18 @@ fn a_lock_out_a_stop_and_a_latch_hold_when_their_blocks_change() {
     twin.force("R03-TT201", 120.0);
     rig.run_beside(&mut twin);
     twin.release("R03-TT201");
-    (0..10).for_each(|_| rig.run_beside(&mut twin));
+    for _ in 0..10 {
+        rig.run_beside(&mut twin);
+    }
 
     let more: [Edit; 2] =
         [("pv = \"FT103\"", "pv = \"FT103\", direct = true", &[]), ("\"TT403 > 100\"", "", &[])];
     rig.revise(edited(&text, &Vec::from_iter(RESIN_EDITS.iter().chain(&more)), true));
     // It was given before the loop latched.
     rig.set_together(&[("R03-FIC103.MODE", 2.0)], 1.5);
-    (0..30).for_each(|_| rig.run_beside(&mut twin));
+    for _ in 0..30 {
+        rig.run_beside(&mut twin);
+    }
     assert_eq!(["R01-M206", "R02-XV405", "R03-SC103"].map(|it| rig.output(it)), [0.0; 3]);
     assert_eq!((rig.get("R01-M206.TRIP"), rig.modes("R03-FIC103").0), (1.0, Mode::Manual));
 }
@@ -203,7 +217,9 @@ fn a_new_first_command_starts_no_motor_and_an_edited_program_repeats_no_order() 
     let mut stirs_after = |rig: &mut Rig, edits: &[&Edit]| {
         rig.run_beside(&mut twin);
         rig.revise(edited(KETTLE, edits, false));
-        (0..5).for_each(|_| rig.run_beside(&mut twin));
+        for _ in 0..5 {
+            rig.run_beside(&mut twin);
+        }
         rig.output("K1-AGITATOR") > 0.0
     };
     assert!(!stirs_after(
@@ -219,7 +235,9 @@ fn a_new_first_command_starts_no_motor_and_an_edited_program_repeats_no_order() 
 fn an_actuator_that_loses_its_block_goes_to_its_safe_state() {
     let [mut rig, mut twin] = twins(KETTLE);
     rig.set("K1-TIC.SP", 90.0);
-    (0..10).for_each(|_| rig.run_beside(&mut twin));
+    for _ in 0..10 {
+        rig.run_beside(&mut twin);
+    }
     assert!(rig.output("K1-STEAM") > 50.0);
     let edit: Edit = (", { actuator = \"STEAM\", closed_at = 20, open_at = 100 }", "", &[]);
     rig.revise(edited(KETTLE, &[&edit], false));
@@ -241,7 +259,9 @@ fn alarms_that_wait_their_turn_in_a_flood_are_all_raised_after_a_revision() {
         |rig: &Rig| (0..200).filter(|it| rig.get(&format!("K1-A{it}.ACKED")) == 0.0).count();
     assert!(raised(&rig) < 100);
     rig.revise(edited(&text, &[&KETTLE_EDITS[4]], true));
-    (0..30).for_each(|_| rig.run_beside(&mut twin));
+    for _ in 0..30 {
+        rig.run_beside(&mut twin);
+    }
     assert_eq!(raised(&rig), 200);
 }
 
@@ -273,7 +293,9 @@ loops = [{ name = 'C', pv = 'S1', actuator = 'V', setpoint = 50, gain = 1 }]";
 /// A state that a revision has given this text, its section, and settings that lack its last entry.
 fn behind_a_revised_state(text: &str) -> (Rig, Settings, LogPosition) {
     let mut rig = Rig::unit(LOOP);
-    (0..3).for_each(|_| rig.set("T-C.SP", 40.0));
+    for _ in 0..3 {
+        rig.set("T-C.SP", 40.0);
+    }
     rig.run(1.0);
     rig.revise(Rig::unit(text).line);
     let (settings, position) =
@@ -312,4 +334,39 @@ fn a_survivor_whose_last_entry_is_not_known_to_be_saved_takes_up_a_files_new_val
         &Writes { through, ..Writes::default() },
     );
     assert_eq!(offered(&rig, &settings, "T-C.GAIN"), Some(2.0));
+}
+
+#[test]
+fn a_blackout_keeps_a_trips_cause_unless_its_number_may_be_an_earlier_revisions() {
+    let line = |interlocks: &str, edit: Option<u32>| {
+        let text = format!(
+            "name = 'test'
+            copy = [{{ name = 'a', address = '127.0.0.1' }}, {{ name = 'b', address = '127.0.0.2' }}, {{ name = 'c', address = '127.0.0.3' }}]
+            gateway = [{{ name = 'g1', address = '127.0.0.4', simulate = true }}]
+            [[unit]]
+            name = 'U'
+            gateways = ['g1']
+            points = [{{ name = 'SP', span = [0, 100] }}, {{ name = 'OTHER', span = [0, 100] }}]
+            actuators = [{{ name = 'PUMP', safe = 0 }}]
+            motors = [{{ actuator = 'PUMP', interlocks = [{interlocks}] }}]"
+        );
+        let mut line = baton_model::Line::parse_with("u.toml", &text, &Default::default()).unwrap();
+        line.renumbered_trips.extend(edit.map(|edit| ("U-PUMP".into(), edit)));
+        line
+    };
+    for (has_stepped, code) in [(true, 11.0), (false, 6.0)] {
+        let mut rig = Rig::of(line("'SP > 70'", None));
+        for (point, value) in [("U-PUMP.CMD", 1.0), ("U-SP", 80.0)] {
+            rig.set(point, value);
+            rig.run(1.0);
+        }
+        assert_eq!(rig.get("U-PUMP.TRIP"), 10.0);
+        rig.revise(line("'OTHER > 90', 'SP > 70'", Some(1)));
+        if has_stepped {
+            rig.run(1.0);
+        }
+        rig.restart();
+        rig.run(1.0);
+        assert_eq!(rig.get("U-PUMP.TRIP"), code);
+    }
 }

@@ -13,7 +13,7 @@ use baton_control::{
 };
 use baton_model::{
     AlarmChange, BootId, CopyId, Epoch, GatewayId, Halts, Io, Issued, Line, LocalTime, LogPosition,
-    Mode, PointId, PointKind, Setting, Stamp, Writer, Writes,
+    MOST_AT_ORDERS, Mode, PointId, PointKind, Setting, Stamp, ValueAtOrder, Writer, Writes,
 };
 use baton_plant::{Options, Simulator, generate};
 
@@ -52,6 +52,7 @@ pub struct Rig {
     pub entries: Vec<AlarmChange>,
     /// Each point's last write in the log.
     saved: BTreeMap<PointId, Setting>,
+    pub at_orders: BTreeMap<PointId, Vec<ValueAtOrder>>,
     halts: Halts,
     /// The cycle in which each point's orders were last made void by a client's write.
     halted: BTreeMap<PointId, u64>,
@@ -116,7 +117,9 @@ impl Rig {
              sensors = [{{ name = 'S{{1..3}}', span = [0, 100] }}]\n{tables}"
         );
         let mut rig = Self::unstarted(Line::parse("line.toml", &text).unwrap());
-        ["T-S1", "T-S2", "T-S3"].into_iter().for_each(|sensor| rig.force(sensor, 50.0));
+        for sensor in ["T-S1", "T-S2", "T-S3"] {
+            rig.force(sensor, 50.0);
+        }
         rig
     }
 
@@ -162,6 +165,7 @@ impl Rig {
             journal: Journal::of(&line),
             entries: Vec::new(),
             saved: BTreeMap::new(),
+            at_orders: BTreeMap::new(),
             halts: Halts::new(&line),
             halted: BTreeMap::new(),
             computed: BTreeMap::new(),
@@ -250,7 +254,10 @@ impl Rig {
         self.settings = settings;
         let last = self.saved.iter().filter(|(_, it)| it.position > heard);
         let last = last.map(|(&point, &setting)| (point, setting)).collect();
-        self.tell(&Writes { has_gaps: true, ..Writes::new(self.position(), last) });
+        self.tell(&Writes {
+            at_orders: self.at_orders.clone(),
+            ..Writes::new(self.position(), last)
+        });
     }
 
     /// The log takes in a write that a survivor had taken, so long ago that it has no date.
@@ -317,7 +324,9 @@ impl Rig {
     pub fn run(&mut self, seconds: f64) {
         for _ in 0..cycles(seconds) {
             self.cycles += 1;
-            self.line.roster().gateway_ids().for_each(|gateway| self.cycle(gateway));
+            for gateway in self.line.roster().gateway_ids() {
+                self.cycle(gateway);
+            }
         }
     }
 
@@ -373,7 +382,9 @@ impl Rig {
     }
 
     pub fn lose_logs(&mut self) {
-        self.gateways.iter_mut().for_each(|gateway| gateway.latches = None);
+        for gateway in self.gateways.iter_mut() {
+            gateway.latches = None;
+        }
     }
 
     pub fn state(&mut self, gateway: usize) -> &mut State {
@@ -393,7 +404,22 @@ impl Rig {
         self.counter += 1;
         let entry = Writes::of_entry(self.position(), writer, values);
         self.saved.extend(entry.settings.iter().copied());
-        self.tell(&entry);
+        for &(point, setting) in &entry.settings {
+            if setting.issued().is_some() {
+                self.keep_operands_of(point);
+            }
+        }
+        self.tell(&Writes { at_orders: self.at_orders.clone(), ..entry });
+    }
+
+    /// As the log does.
+    fn keep_operands_of(&mut self, point: PointId) {
+        let order = self.position();
+        for &operand in self.halts.operands_of(point) {
+            let kept = self.at_orders.entry(operand).or_default();
+            kept.push(ValueAtOrder { order, last_write: self.saved.get(&operand).copied() });
+            kept.drain(..kept.len().saturating_sub(MOST_AT_ORDERS));
+        }
     }
 
     fn tell(&mut self, writes: &Writes) {
@@ -424,7 +450,9 @@ impl Rig {
             }
         }
         let lines = section.unsaved_lines(&next.state, Some(time)).into_iter();
-        lines.filter(|_| !self.loses_saves).for_each(|it| it.add_to(&mut self.books));
+        for it in lines.filter(|_| !self.loses_saves) {
+            it.add_to(&mut self.books);
+        }
         self.last[at] = next;
         self.note_forces(at);
         self.batches += usize::from(!replies.is_empty());
@@ -442,7 +470,9 @@ impl Rig {
             safe: positions().filter(|_| gateway.is_safe).map(|(_, at)| at).collect(),
             latches: gateway.latches.clone().map(Box::new),
         };
-        self.lateness.into_iter().for_each(|it| readback.note_lateness(it));
+        if let Some(it) = self.lateness {
+            readback.note_lateness(it);
+        }
         let remote = |(point, of): (_, GatewayId)| {
             let (section, state) = (&self.sections[of.index()], &self.last[of.index()].state);
             let value = match self.line.catalog.kind(point) {
@@ -489,10 +519,12 @@ impl Rig {
     fn scan(&mut self, gateway: GatewayId) {
         let mut changed = Vec::new();
         self.gateways[gateway.index()].process.scan(&mut changed);
-        changed.into_iter().for_each(|(id, reading)| self.readings[id.index()] = reading);
+        for (id, reading) in changed {
+            self.readings[id.index()] = reading;
+        }
     }
 
-    fn go_safe(&mut self, id: GatewayId) {
+    pub fn go_safe(&mut self, id: GatewayId) {
         let gateway = &mut self.gateways[id.index()];
         let positions = self.line.actuators_of(id).iter().zip(gateway.process.outputs());
         gateway

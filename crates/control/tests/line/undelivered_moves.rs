@@ -135,19 +135,97 @@ fn a_move_that_cannot_be_dated_is_taken_back_even_toward_safe() {
 }
 
 #[test]
-fn a_move_that_is_saved_as_control_loses_its_memory_is_taken_back_with_an_alarm() {
+fn a_move_that_is_saved_as_control_loses_its_memory_is_made_toward_safe_or_else_taken_back() {
     for (ordered, found, expected) in [
-        (0.0, 60.0, (60.0, 60.0, true)),
+        (0.0, 60.0, (0.0, 0.0, false)),
+        (20.0, 60.0, (20.0, 20.0, false)),
         (90.0, 60.0, (60.0, 60.0, true)),
         (20.0, 20.0, (20.0, 20.0, false)),
         (20.4, 20.0, (20.0, 20.4, false)),
         (20.0, 0.0, (0.0, 20.0, false)),
     ] {
+        for lost_for_s in [0.0, 0.5, 30.0] {
+            let mut rig = by_hand("0");
+            rig.set("T-C.MAN", ordered);
+            if lost_for_s > 0.0 {
+                rig.lose("T-V", true);
+                rig.find("T-V", 0.0);
+                rig.restart();
+                rig.run(lost_for_s);
+                after_its_return_at(&mut rig, found);
+            } else {
+                rig.find("T-V", found);
+                rig.restart();
+            }
+            assert_eq!(outcome(&mut rig), expected, "{ordered} at {found}, after {lost_for_s} s");
+        }
+    }
+}
+
+#[test]
+fn a_move_of_a_blind_loop_that_is_lost_with_the_memory_raises_the_alarm_until_the_loop_controls() {
+    for (is_made, is_blind, has_alarm) in
+        [(false, true, true), (true, true, false), (false, false, false)]
+    {
         let mut rig = by_hand("0");
-        rig.set("T-C.MAN", ordered);
-        rig.find("T-V", found);
+        rig.set("T-C.MODE", 1.0);
+        rig.force("T-S1", f32::NAN);
+        rig.run(3.0);
+        rig.set("T-C.MAN", 5.0);
+        rig.run(if is_made { 1.0 } else { 0.0 });
         rig.restart();
-        assert_eq!(outcome(&mut rig), expected, "{ordered} is ordered, and {found} is found");
+        rig.run(0.5);
+        if !is_blind {
+            rig.force("T-S1", 50.0);
+        }
+        let (valve, point, alarm) = outcome(&mut rig);
+        assert_eq!((valve, alarm), (if is_made { 5.0 } else { 60.0 }, has_alarm));
+        assert_eq!(point, if has_alarm { 60.0 } else { 5.0 });
+        rig.force("T-S1", 50.0);
+        assert!(!outcome(&mut rig).2);
+    }
+}
+
+#[test]
+fn so_does_a_move_of_an_outer_loop() {
+    for (ordered, has_alarm) in [(5.0, true), (50.0, false)] {
+        let mut rig = Rig::unit(
+            "actuators = [{ name = 'V', safe = 0 }]
+             loops = [{ name = 'C', pv = 'S2', cascade = 'I', setpoint = 50, gain = 1, mode = 'manual' },
+                      { name = 'I', pv = 'S1', actuator = 'V', setpoint = 50, gain = 1, integral_s = 10 }]",
+        );
+        rig.set("T-C.MAN", 50.0);
+        rig.run(10.0);
+        rig.find("T-V", 60.0);
+        rig.run(3.0);
+        rig.set("T-C.MAN", ordered);
+        rig.restart();
+        assert_eq!(outcome(&mut rig), (60.0, 50.0, has_alarm));
+    }
+}
+
+#[test]
+fn an_old_move_undoes_no_later_opening_after_a_loss_of_memory() {
+    let openings: [fn(&mut Rig); 2] = [
+        |rig| rig.find("T-V", 90.0),
+        |rig| {
+            rig.force("T-S2", 99.0);
+            rig.run(1.0);
+            rig.force("T-S2", 50.0);
+        },
+    ];
+    for open in openings {
+        let mut rig = Rig::unit(
+            "actuators = [{ name = 'V', safe = 0 }]
+             loops = [{ name = 'C', pv = 'S1', actuator = 'V', setpoint = 50, gain = 1, mode = 'manual', \
+             track = { when = ['S2 > 80'], output = 90 } }]",
+        );
+        rig.set("T-C.MAN", 10.0);
+        rig.run(10.0);
+        open(&mut rig);
+        rig.run(1.0);
+        rig.restart();
+        assert_eq!(outcome(&mut rig), (90.0, 90.0, false));
     }
 }
 
@@ -231,4 +309,28 @@ fn an_opening_that_finds_its_valve_still_shut_is_made_again_unless_a_watchdog_ha
         after_its_return_at(&mut rig, 0.0);
         assert_eq!(outcome(&mut rig), expected);
     }
+}
+
+#[test]
+fn a_start_outlasts_the_first_reading_of_a_device_that_was_silent_as_control_began() {
+    let mut rig = Rig::unit(
+        "actuators = [{ name = 'M{1..2}', safe = 0 }]
+         motors = [{ actuator = 'M1' }, { actuator = 'M2' }]",
+    );
+    rig.set("T-M2.CMD", 1.0);
+    rig.run(10.0);
+    for motor in ["T-M1", "T-M2"] {
+        rig.lose(motor, true);
+    }
+    rig.restart();
+    rig.run(0.5);
+    rig.set("T-M1.CMD", 1.0);
+    rig.run(0.5);
+    for motor in ["T-M1", "T-M2"] {
+        rig.lose(motor, false);
+    }
+    rig.go_safe(baton_model::GatewayId(0));
+    rig.run(0.5);
+    assert_eq!(rig.outputs(), [100.0, 0.0]);
+    assert_eq!((rig.get("T-M1.TRIP"), rig.get("T-M2.TRIP")), (0.0, 2.0));
 }

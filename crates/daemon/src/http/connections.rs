@@ -38,6 +38,10 @@ const READING_PER_TURN: Duration = Duration::from_micros(250);
 /// bytes, since on a busy host any turn may take long.
 const MODEST_BYTES: usize = 8 << 10;
 
+/// A client is in lockstep once so many changes in a row have each followed their last answer within this.
+const LOCKSTEP: u32 = 4;
+const AT_ONCE: Duration = Duration::from_millis(8);
+
 /// Whose work a connection's is. Each party gets as many turns as another.
 #[derive(PartialEq, Eq, Hash)]
 pub enum Party {
@@ -66,6 +70,7 @@ pub struct Connection {
     owner: Mutex<Option<(Caller, OwnedSemaphorePermit)>>,
     /// Only what we send counts as activity, so a request that trickles in buys no time.
     quiet_sweeps: AtomicU32,
+    prompt_changes: AtomicU32,
     longest_wait: Mutex<Duration>,
     accepted: Instant,
     last_answer: Mutex<Option<Instant>>,
@@ -81,6 +86,7 @@ impl Connection {
             socket,
             owner,
             quiet_sweeps,
+            prompt_changes: AtomicU32::new(0),
             longest_wait,
             accepted,
             last_answer,
@@ -95,6 +101,16 @@ impl Connection {
     /// The time since its last answer, or else since we took it.
     pub fn silence(&self) -> Duration {
         lock(&self.last_answer).unwrap_or(self.accepted).elapsed()
+    }
+
+    /// Notes a change that has `waited` to be read, and says whether its client is in lockstep with our answers.
+    pub fn note_change(&self, waited: Duration) -> bool {
+        let mut count = 0;
+        if self.silence().saturating_sub(waited) <= AT_ONCE {
+            count = LOCKSTEP.min(self.prompt_changes.load(Ordering::Relaxed) + 1);
+        }
+        self.prompt_changes.store(count, Ordering::Relaxed);
+        count == LOCKSTEP
     }
 
     /// The longest that anything has [lain in it](super::fresh) since its last answer.
@@ -223,7 +239,9 @@ impl Connections {
             .rev()
             .filter_map(|&position| self.strangers.remove(position))
             .collect();
-        leaving.iter().for_each(|entry| entry.task.abort());
+        for entry in leaving.iter() {
+            entry.task.abort();
+        }
         for entry in leaving {
             drop(entry.task.await);
         }
@@ -369,6 +387,16 @@ mod tests {
         assert_eq!(connections.push_out_strangers().await, 2);
         let closed: Vec<_> = (0..tasks.len()).filter(|&at| tasks[at].is_finished()).collect();
         assert_eq!(closed, [2, 3]);
+    }
+
+    #[test]
+    fn a_client_is_in_lockstep_after_a_few_prompt_changes_and_until_its_first_pause() {
+        let connection = Connection::new([127, 0, 0, 1].into(), -1);
+        // However long this test is held up, the change has waited for longer.
+        let prompt = || connection.note_change(Duration::MAX);
+        assert!((1..LOCKSTEP).all(|_| !prompt()) && prompt() && prompt());
+        std::thread::sleep(AT_ONCE * 2);
+        assert!(!connection.note_change(Duration::ZERO) && !prompt());
     }
 
     #[test]

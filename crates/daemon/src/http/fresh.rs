@@ -79,6 +79,7 @@ impl<T: DeserializeOwned> FreshBody<T> {
             })
         };
         let mut waited = fresh_wait()?;
+        terms.is_in_lockstep = connection.note_change(waited);
         if service.is_overloaded(bytes.len(), waited) {
             let detail = "more changes are coming than this copy can take; nothing has changed";
             terms.excess.get_or_insert(Excess { why: TurnedAway::Overload, detail });
@@ -96,7 +97,7 @@ impl<T: DeserializeOwned> FreshBody<T> {
         if let Some(patience) = patience {
             // It may have been sent right after our last answer, and given up as long ago as this.
             let given_up = connection.silence().checked_sub(patience);
-            let given_up = given_up.filter(|_| terms.deadline.is_none());
+            let given_up = if terms.deadline.is_none() { given_up } else { None };
             terms.sent = terms.sent.or(given_up.map(|ago| clock::moment().earlier_by(ago)));
             terms.patience = Some(clock::deadline_in(patience).earlier_by(age(waited)));
         }

@@ -137,8 +137,9 @@ impl Listener {
         }
         if self.is_crowded(connections) {
             patience.handle_flood();
-            (0..connections.push_out_strangers().await)
-                .for_each(|_| service.count_refusal(TurnedAway::Connections));
+            for _ in 0..connections.push_out_strangers().await {
+                service.count_refusal(TurnedAway::Connections);
+            }
         }
     }
 
@@ -231,7 +232,7 @@ fn report_lapses(node: &Node, path: PathBuf) -> Result<()> {
     let mut said = None;
     node.housekeeping.add(move || {
         let lapse = validity.load().and_then(|it| it.lapse(SystemTime::now()));
-        if let Some(lapse) = lapse.as_ref().filter(|_| lapse != said) {
+        if lapse != said && let Some(lapse) = &lapse {
             tracing::error!(
                 "this copy's certificate {lapse}, so no client can connect: set the clock, or run `baton renew`"
             );

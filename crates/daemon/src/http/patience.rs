@@ -43,7 +43,9 @@ mod tests {
     #[test]
     fn patience_returns_only_when_the_flood_is_over() {
         let mut patience = Patience::default();
-        (0..MOST_WASTED_PAUSES).for_each(|_| patience.handle_wasted_pause());
+        for _ in 0..MOST_WASTED_PAUSES {
+            patience.handle_wasted_pause();
+        }
         patience.handle_flood();
         patience.handle_sweep();
         assert!(!patience.is_left());

@@ -126,7 +126,9 @@ mod tests {
     #[tokio::test]
     async fn a_newcomer_waits_for_few_turns_of_an_address_however_many_connections_that_has() {
         let (turns, taken) = (Turns::default(), Arc::default());
-        (0..GREEDY).for_each(|_| start_greedy(&turns, &taken));
+        for _ in 0..GREEDY {
+            start_greedy(&turns, &taken);
+        }
         let newcomer = turns.take(Connection::new([127, 0, 0, 2].into(), -1), async {});
         tokio::spawn(newcomer).await.unwrap();
         let taken = taken.load(Ordering::Relaxed);

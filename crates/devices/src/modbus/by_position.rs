@@ -89,7 +89,9 @@ mod tests {
     #[test]
     fn positions_with_gaps_are_found_as_surely_as_those_without() {
         let mut outputs = ByPosition::from_iter([9, 3, 4].map(|it| (it, it)));
-        [6, 2, 4].into_iter().for_each(|it| outputs.insert(it, it));
+        for it in [6, 2, 4] {
+            outputs.insert(it, it);
+        }
         let found = (0..12).filter_map(|position| Some((position, *outputs.get(position)?)));
         assert!(found.eq([2, 3, 4, 6, 9].map(|it| (it, it))));
     }

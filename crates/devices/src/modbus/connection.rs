@@ -293,14 +293,17 @@ impl Connection {
     ) -> Result<Option<Vec<Answer<Bytes>>>> {
         while self.overdue.could_pass_for(read) {
             let is_only = self.markers.is_first_and_only(read);
-            let marker = self.markers.next(read).filter(|_| !is_only);
+            let next = self.markers.next(read);
+            let marker = if is_only { None } else { next };
             let answer =
                 self.ask(from_ref(marker.as_ref().unwrap_or(read)), None, &mut *may_leave).await;
             if self.unanswered > 0 || answer.is_err() {
                 self.markers.note_missed(marker.as_ref(), answer.is_ok());
                 return answer;
             }
-            marker.iter().for_each(|it| self.markers.note_answered(it));
+            for it in marker.iter() {
+                self.markers.note_answered(it);
+            }
             if marker.is_none() {
                 // All that such a unit allows is to throw one answer away, and wait for another.
                 self.overdue.forget();
@@ -381,7 +384,9 @@ impl Connection {
                 self.rests_until = deadline_in(self.device.timeout / 2);
             }
             let took = since(sent).min(self.device.timeout);
-            probe.into_iter().for_each(|mut next| *next = deadline_in(took * REST_AFTER_PROBE));
+            if let Some(mut next) = probe {
+                *next = deadline_in(took * REST_AFTER_PROBE);
+            }
         }
         result.map(Some)
     }

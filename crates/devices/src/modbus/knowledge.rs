@@ -4,6 +4,8 @@
 //! write has been acknowledged. A new connection, a failed write and a pause in the feeding all end
 //! that, as does an output that is seen to have stopped. Then nothing but a read-back brings it back.
 //! Nothing else in the link decides this.
+//!
+//! See `journal/decisions/what-a-read-back-may-be-believed.md`.
 
 mod lag;
 mod shared;
@@ -332,7 +334,9 @@ impl Knowledge {
         if before.is_some_and(|before| before.value == value) {
             return;
         }
-        before.into_iter().for_each(|before| self.note_replaced(position, before.value));
+        if let Some(before) = before {
+            self.note_replaced(position, before.value);
+        }
         // What was only ever read at rest, or was rounded to it, is not known to have run at all.
         let Wiring { rest, reads_at_rest, modulates, .. } = self.wiring[position];
         let has_not_run = |before: &Move<_>| {
@@ -346,7 +350,9 @@ impl Knowledge {
         self.note_move(position, value, in_vain.map_or(earliest, |start| start.latest));
         let is_stopping = was_started && !self.is_started(position) && !modulates;
         self.outputs.modify(position, |it| it.is_stopping = is_stopping);
-        if let Some(before) = before.filter(|_| ends_a_dose || self.is_dosing(position)) {
+        if let Some(before) = before
+            && (ends_a_dose || self.is_dosing(position))
+        {
             let acknowledged_at = self.outputs[position].last_move.latest;
             self.evidence.insert(position, Evidence::new(before.value, acknowledged_at));
         }
@@ -375,7 +381,9 @@ impl Knowledge {
         let was_starved = since(self.seen_at) > self.quickest_watchdog;
         let lagging = if was_starved { Vec::new() } else { self.lagging(readings) };
         let believed = |&(at, reading): &(usize, Option<f32>)| {
-            if let Some(value) = self.value(at).filter(|_| lagging.contains(&at)) {
+            if let Some(value) = self.value(at)
+                && lagging.contains(&at)
+            {
                 return (at, reading, self.rounded(at, value));
             }
             let believed = reading.filter(|&it| self.is_believed(at, it));
@@ -393,14 +401,19 @@ impl Knowledge {
             if let Some(value) = landed {
                 self.note_move(at, value, self.seen_at);
             } else if self.value(at).filter(explains).is_none() || may_be_undone {
-                let value = self.safe(at).filter(|_| self.is_safe(at, found)).unwrap_or(found);
+                let value = match self.safe(at) {
+                    Some(safe) if self.is_safe(at, found) => safe,
+                    _ => found,
+                };
                 self.note_move(at, value, self.seen_at);
                 self.note_upset(at);
                 self.notes[at].replaced.clear();
             }
             self.date_move(at, reading);
             self.note_standing(at, reading);
-            if let Some(value) = attempted.filter(|_| landed.is_none()) {
+            if let Some(value) = attempted
+                && landed.is_none()
+            {
                 self.note_stray(at, value);
             }
             let is_presumed = reading != Some(found);
@@ -440,7 +453,8 @@ impl Knowledge {
             Some(_) => reading.is_some() && !was_starved,
             None => reading.is_some() || modulates,
         };
-        self.rounded(position, self.value(position).filter(|_| stays).unwrap_or(off))
+        let value = if stays { self.value(position).unwrap_or(off) } else { off };
+        self.rounded(position, value)
     }
 
     /// Trusts the last read-back, unless something has gone wrong since it began.

@@ -73,7 +73,9 @@ mod tests {
         let is_above = |(is_newcomer, later)| {
             let mut laps = Laps { is_newcomer, ..Laps::default() };
             laps.note_refusal(ours, &theirs, moment(), long);
-            laps.shown.iter_mut().for_each(|it| it.1 = it.1.earlier_by(later));
+            for it in laps.shown.iter_mut() {
+                it.1 = it.1.earlier_by(later);
+            }
             laps.note_refusal(ours, &theirs, moment(), long);
             laps.words(ours) > theirs
         };

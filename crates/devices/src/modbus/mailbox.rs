@@ -292,7 +292,9 @@ impl Mailbox {
         while !self.has_waiting(&self.orders()) {
             self.news.notified().await;
         }
-        self.orders().command.iter().for_each(|it| self.taken.store(it.number, SeqCst));
+        for it in self.orders().command.iter() {
+            self.taken.store(it.number, SeqCst);
+        }
     }
 
     fn has_waiting(&self, orders: &Orders) -> bool {

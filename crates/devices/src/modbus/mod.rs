@@ -247,7 +247,9 @@ impl Modbus {
 
     fn permit_retirements(&self, command: Option<Command>) {
         let orders = Orders { command, pairing: self.pairing, ..Orders::default() };
-        self.retiring().for_each(|it| it.order(&orders));
+        for it in self.retiring() {
+            it.order(&orders);
+        }
     }
 
     /// Gives outputs that have left the map of `line` their safe values, whenever that is due.
@@ -345,7 +347,8 @@ fn routes_to(devices: &[Device], line: &Line, gateway: GatewayId) -> (Vec<Arc<De
     let ours = line.lease_port_of(gateway.into());
     let is_second = line.section_of(gateway) != gateway;
     let is_apart = is_second && devices.iter().any(|device| device.second_address.is_some());
-    let address = ours.second_address().filter(|_| is_apart).or(Some(ours.first().ip()));
+    let second = if is_apart { ours.second_address() } else { None };
+    let address = second.or(Some(ours.first().ip()));
     let reached =
         |device: Device| Arc::new(if is_second { device.for_a_partner() } else { device });
     let caller = Caller { address, is_paired: line.partner(gateway).is_some() };
@@ -376,7 +379,9 @@ fn reserve_files(devices: usize, caller: Caller) -> Result<()> {
 async fn pass_on_orders(wakeups: Wakeups, mailboxes: Arc<ArcSwap<Vec<Arc<Mailbox>>>>) {
     loop {
         wakeups.wait().await;
-        mailboxes.load().iter().for_each(|mailbox| mailbox.news.notify_one());
+        for mailbox in mailboxes.load().iter() {
+            mailbox.news.notify_one();
+        }
     }
 }
 
@@ -494,9 +499,11 @@ impl Io for Modbus {
             self.permit_retirements(None);
         }
         let withdraws = until.is_none() && self.pairing.is_none();
-        for device in self.devices.iter_mut().filter(|_| withdraws) {
-            device.orders.command = None;
-            device.mailbox.order(&device.orders);
+        if withdraws {
+            for device in self.devices.iter_mut() {
+                device.orders.command = None;
+                device.mailbox.order(&device.orders);
+            }
         }
     }
 
@@ -509,10 +516,9 @@ impl Io for Modbus {
             self.devices[owner].orders.retreats.insert(position, Retreat { number, value });
             concerned.insert(owner);
         }
-        concerned
-            .into_iter()
-            .map(|at| &self.devices[at])
-            .for_each(|it| it.mailbox.order(&it.orders));
+        for it in concerned.into_iter().map(|at| &self.devices[at]) {
+            it.mailbox.order(&it.orders);
+        }
         self.waker.wake();
     }
 

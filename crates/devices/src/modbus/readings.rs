@@ -172,7 +172,11 @@ impl Readings {
                         self.blocks[at].latest = data.map(|it| (Values::Answer(it), asked_at));
                     }
                 }
-                Polled::Lost => self.blocks.iter_mut().for_each(|it| it.latest = None),
+                Polled::Lost => {
+                    for it in self.blocks.iter_mut() {
+                        it.latest = None;
+                    }
+                }
             }
         }
     }

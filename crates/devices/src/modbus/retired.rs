@@ -219,11 +219,13 @@ impl Debt {
     /// Ends it with no further write. If they are not known to be safe, it says what a person must do.
     pub fn end(&self, are_safe: bool) {
         let is_abandoned = self.outcome.set(are_safe).is_ok() && !are_safe;
-        for output in self.left.outputs.iter().filter(|_| is_abandoned) {
-            tracing::error!(
-                "{} has left the map, and may still be on; give it its safe value at the device",
-                self.left.place_of(output)
-            );
+        if is_abandoned {
+            for output in self.left.outputs.iter() {
+                tracing::error!(
+                    "{} has left the map, and may still be on; give it its safe value at the device",
+                    self.left.place_of(output)
+                );
+            }
         }
     }
 }

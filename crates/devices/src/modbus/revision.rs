@@ -78,11 +78,17 @@ impl Modbus {
             }
             before.relieve(Some(Heir { link, connection, places }));
         }
-        old.into_iter().for_each(|gone| gone.relieve(None));
+        for gone in old {
+            gone.relieve(None);
+        }
         let staying = positions.iter().zip(outputs).filter_map(|(&at, it)| Some((at?, it)));
-        staying.for_each(|(at, output)| self.outputs[at] = output);
+        for (at, output) in staying {
+            self.outputs[at] = output;
+        }
         self.retirements.retain(|it| Arc::strong_count(it) > 1);
-        self.retirements.iter().for_each(|it| it.spare(&line.behind(gateway).devices));
+        for it in self.retirements.iter() {
+            it.spare(&line.behind(gateway).devices);
+        }
         self.settled.set(0);
         self.waker.wake();
         Ok(())

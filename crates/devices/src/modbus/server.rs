@@ -87,7 +87,7 @@ struct Sources {
 
 impl Sources {
     fn next(&mut self) -> Option<SocketAddr> {
-        let source = self.last_answered.filter(|_| self.is_its_turn);
+        let source = if self.is_its_turn { self.last_answered } else { None };
         self.is_its_turn ^= true;
         source
     }
@@ -126,7 +126,9 @@ impl Servers {
         let mut next = Self::new(devices, caller);
         for (address, server) in &mut next.shared {
             let old = self.shared.iter().find(|it| it.0 == *address && it.1.is_like(server));
-            old.into_iter().for_each(|old| server.clone_from(&old.1));
+            if let Some(old) = old {
+                server.clone_from(&old.1);
+            }
         }
         next
     }
@@ -262,7 +264,9 @@ impl Wire {
             result = open.call(device, first_id, requests) => result.map_err(|error| self.explain(error)),
             () = timeout => Err(anyhow::anyhow!("no answer came in {:?}", device.timeout)),
         };
-        result.iter().for_each(|_| self.sources.note_answer());
+        for _ in result.iter() {
+            self.sources.note_answer();
+        }
         self.answers = self.answers.saturating_add(requests.len() as u32);
         if result.is_ok() && Some(self.answers) > self.most_answers.max(self.closed_after) {
             (self.most_answers, self.closed_after) = (None, None);

@@ -254,7 +254,9 @@ fn an_output_that_reads_as_safe_stops_a_command_only_if_it_has_been_seen_running
         io.permit(Some(deadline_in(AMPLE * 2)));
         io.write(&[40.0, 0.0]);
         show_valve(&mut device, shown_before);
-        (0..2).for_each(|_| written(&mut device).1(&mut device));
+        for _ in 0..2 {
+            written(&mut device).1(&mut device);
+        }
         io.write(&[40.0, 0.0]);
         show_valve(&mut device, 0);
         io.scan(&mut Vec::new());
@@ -417,7 +419,9 @@ fn neither_write_of_a_dose_waits_for_the_rest_of_a_poll() {
         meanwhile();
         answer(device, &request, &[READ_HOLDING, 2, 0, 0]);
     };
-    (0..4).for_each(|_| read(&mut device, &mut || ()));
+    for _ in 0..4 {
+        read(&mut device, &mut || ());
+    }
     until_found(&mut io);
 
     io.permit(Some(deadline_in(AMPLE * 2)));
@@ -460,7 +464,9 @@ fn a_dose_that_reads_as_shut_is_not_the_output_that_is_written_for_the_watchdog(
         answer(device, &look, &[READ_HOLDING, 2, 0, 0]);
     };
     // The first answer is thrown away.
-    (0..2).for_each(|_| show_shut(&mut device));
+    for _ in 0..2 {
+        show_shut(&mut device);
+    }
     until_found(&mut io);
     io.permit(Some(deadline_in(AMPLE * 2)));
     io.write(&[0.0, 80.0]);

@@ -93,7 +93,9 @@ fn a_hang_up_is_given_as_the_reason() {
 #[test]
 fn units_behind_a_bridge_that_takes_one_connection_are_all_read_and_driven() {
     let server = Rack::bridge();
-    (1..).zip([1000, 20, 30]).for_each(|(unit, word)| server.state().unit(unit)[Input][0] = word);
+    for (unit, word) in (1..).zip([1000, 20, 30]) {
+        server.state().unit(unit)[Input][0] = word;
+    }
     let mut gateway = Gateway::start(line(&server, 3, &[SKID, &meter(2), &meter(3)]));
     let all = [10.0, 20.0, 30.0];
     gateway.until("all are read", |it| it.readings.values().eq(&all) && it.read_backs > 0);

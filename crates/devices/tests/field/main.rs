@@ -126,10 +126,9 @@ impl Gateway {
         self.readings.extend(changed.into_iter().map(named));
         for finding in self.io.take_findings() {
             let Finding::Found(found) = finding else { continue };
-            found
-                .iter()
-                .filter(|it| it.has_moved)
-                .for_each(|it| self.wanted[it.position] = it.value);
+            for it in found.iter().filter(|it| it.has_moved) {
+                self.wanted[it.position] = it.value;
+            }
             (self.found, self.read_backs) = (found, self.read_backs + 1);
         }
     }

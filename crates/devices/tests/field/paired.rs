@@ -180,7 +180,9 @@ fn a_writer_feeds_the_watchdog_only_with_commands_and_does_not_undo_its_trip() {
     let (rack, [mut writer, _]) = pair("");
     rack.state().guarded = vec![0];
     writer.call();
-    (0..2).for_each(|_| writer.command([40.0, 0.0, 0.0]));
+    for _ in 0..2 {
+        writer.command([40.0, 0.0, 0.0]);
+    }
     writer.io.limit_retreats(deadline_in(PATIENCE));
     writer.io.retreat(&[(PUMP, 0.0)]);
     let before = writes(&rack).len();
@@ -280,7 +282,9 @@ fn a_command_to_a_silent_device_settles() {
     let (rack, [mut writer, _]) = pair("");
     writer.call();
     rack.reply(|_| Reply::Ignore);
-    (0..2).for_each(|_| writer.command(RUNNING));
+    for _ in 0..2 {
+        writer.command(RUNNING);
+    }
     assert_eq!(writer.io.account().unreached().written, 1);
 }
 

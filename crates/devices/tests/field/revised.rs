@@ -18,7 +18,9 @@ impl Gateway {
         self.wanted = self.io.outputs().to_vec();
         let left = driven.into_iter().filter_map(|it| it.without(&line.gateways[0].devices));
         let debts = Vec::from_iter(left.map(|it| Debt::new(it, true)));
-        debts.iter().for_each(|it| self.io.retire(&line, me, it.clone()).unwrap());
+        for it in debts.iter() {
+            self.io.retire(&line, me, it.clone()).unwrap();
+        }
         debts
     }
 

@@ -37,7 +37,10 @@ fn line_near(dir: &LineDir, places: &[Place], is_share_current: bool) -> Option<
     match folders.filter_map(|it| Some(deed_in(dir, &it)?.revision)).max_by_key(|it| it.number()) {
         Some(revision) => has_device_at(revision.text(), places).then(|| revision.line().ok())?,
         None => {
-            let text = baton_model::read_text(&dir.config()).ok().filter(|_| is_share_current)?;
+            if !is_share_current {
+                return None;
+            }
+            let text = baton_model::read_text(&dir.config()).ok()?;
             has_device_at(&text, places).then(|| Line::parse_at(&dir.config(), &text).ok())?
         }
     }

@@ -140,7 +140,9 @@ impl Contents {
     }
 
     pub fn begin(&mut self, journal: Unsealed) {
-        self.journals.iter_mut().for_each(|earlier| earlier.is_open = false);
+        for earlier in self.journals.iter_mut() {
+            earlier.is_open = false;
+        }
         if self.journals.len() >= MOST_JOURNALS {
             self.abandoned.push(self.journals.remove(0).path);
         }

@@ -40,7 +40,8 @@ impl Store {
         self.remove(&expired);
         // They must be gone before they could pass for files that were put back.
         drop(expired);
-        let earliest = lock(&self.contents).earliest().filter(|_| later >= self.retention.seconds);
+        let earliest =
+            if later >= self.retention.seconds { lock(&self.contents).earliest() } else { None };
         earliest.map_or(Ok(()), |earliest| self.keep_since(earliest))
     }
 

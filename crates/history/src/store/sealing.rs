@@ -21,7 +21,9 @@ impl Store {
         let _sealing = lock(&self.sealing);
         self.see_to_damage();
         let abandoned = std::mem::take(&mut lock(&self.contents).abandoned);
-        abandoned.into_iter().for_each(|path| drop(fs::remove_file(path)));
+        for path in abandoned {
+            _ = fs::remove_file(path);
+        }
         let has_worked = self.seal_a_journal()? || self.merge_a_period(now)?;
         if !has_worked {
             self.drop_expired(now)?;
@@ -106,6 +108,8 @@ impl Store {
         contents
             .discarded
             .extend(unwanted.iter().map(|it| (it.path.clone(), Arc::downgrade(&it.segment))));
-        unwanted.iter().for_each(|it| it.segment.discard());
+        for it in unwanted.iter() {
+            it.segment.discard();
+        }
     }
 }

@@ -71,7 +71,9 @@ impl Story {
             3 => self.rigs[one] = Rig::new(KEEP),
             4 => {
                 self.now += 100_000;
-                (0..3).for_each(|one| self.restart(one, KEEP));
+                for one in 0..3 {
+                    self.restart(one, KEEP);
+                }
             }
             5 => {
                 self.restart(one, Retention { bytes: 20_000, ..KEEP });
@@ -137,8 +139,12 @@ impl Story {
     fn mend(&self) {
         for rig in &self.rigs {
             rig.store.look_around().unwrap();
-            rig.store.sources().iter().for_each(|source| source.series(None).for_each(drop));
-            self.rigs.iter().for_each(|other| rig.mend_from(other));
+            for source in rig.store.sources().iter() {
+                source.series(None).for_each(drop);
+            }
+            for other in self.rigs.iter() {
+                rig.mend_from(other);
+            }
             rig.tidy(self.now);
         }
     }

@@ -21,7 +21,9 @@ fn after_a_split_every_history_has_each_reading_that_any_of_them_saw() {
         }
         let expected = Vec::from_iter((0..700).map(|second| at(second, good(second % 100))));
         for rig in &rigs {
-            NAMES.iter().for_each(|name| assert_eq!(rig.ask(name, 0..700, None), expected));
+            for name in NAMES.iter() {
+                assert_eq!(rig.ask(name, 0..700, None), expected);
+            }
         }
     }
 }
@@ -29,7 +31,9 @@ fn after_a_split_every_history_has_each_reading_that_any_of_them_saw() {
 #[test]
 fn a_restart_remembers_how_far_a_long_past_with_a_stale_point_has_been_compared() {
     let mut rig = Rig::new(AMPLE);
-    (0..5).for_each(|it| rig.record(it * PERIOD..it * PERIOD + 1, &NAMES, |_, _| FROZEN));
+    for it in 0..5 {
+        rig.record(it * PERIOD..it * PERIOD + 1, &NAMES, |_, _| FROZEN);
+    }
     rig.store.note_compared(START + 4 * PERIOD + 1).unwrap();
     rig.restart();
     assert_eq!(rig.store.compared_until(), START + 4 * PERIOD);

@@ -3,6 +3,8 @@
 //! They fail with it, so no fence can free the voters, and the rest of the line waits out their lease. While all is well the
 //! holder therefore quotes *earlier* stamps for them, and renews in every cycle. To a gateway and a voter that is only a report
 //! that was long on its way, so no rule of safety knows of it.
+//!
+//! See `journal/decisions/a-short-lease-beside-the-holder.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,4 +1,6 @@
 //! One attempt to take the line: pre-vote, claim, and then the fence and the first lease at once.
+//!
+//! See `journal/decisions/takeover-by-fence.md` and `journal/decisions/votes-ahead-of-the-fence.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -190,9 +192,9 @@ impl Campaign {
         match self.phase {
             Phase::Elected { ref term, .. } if term.is_leased(now, out) => return Progress::Won,
             Phase::Elected { ref claim, ref term, .. } if self.is_hopeless(now, detector, out) => {
-                out.roster
-                    .copy_ids()
-                    .for_each(|copy| out.send(copy, Message::Withdraw(claim.body)));
+                for copy in out.roster.copy_ids() {
+                    out.send(copy, Message::Withdraw(claim.body));
+                }
                 // Its voters may have died. That is no reason to rest, and to start the takeover's clock again.
                 let lacked_votes = term.has_waited_too_long(now, out);
                 return if lacked_votes {
@@ -283,10 +285,14 @@ impl Campaign {
     ) {
         let Phase::PreVoting { .. } = self.phase else { return };
         let unproven = self.links.unproven(now, needed_for, detector, &out.timing);
-        unproven.iter().for_each(|gateway| self.links.probe(now, gateway, out));
+        for gateway in unproven.iter() {
+            self.links.probe(now, gateway, out);
+        }
         let unanswered = detector.reach(now).without(detector.listening(self.began));
         let doubted: Gateways = unanswered.iter().chain(unproven.iter()).collect();
-        doubted.iter().for_each(|gateway| out.probe(now, gateway));
+        for gateway in doubted.iter() {
+            out.probe(now, gateway);
+        }
     }
 
     fn next_phase(
@@ -376,13 +382,14 @@ impl Campaign {
         match &self.phase {
             &Phase::PreVoting { backers, .. } => {
                 let attempt = self.attempt;
-                let Suspicion { suspect, unserved, .. } = self.suspicion;
+                let Suspicion { suspect, unserved, cause, .. } = self.suspicion;
                 let reach = detector.reach(now);
                 let pre_vote = PreVote {
                     attempt,
                     suspect,
                     reach,
                     unserved,
+                    is_for_lateness: cause == Cause::HolderFailed,
                     overdue,
                     out_of_touch: self.is_out_of_touch,
                     voters: out.roster.voters.number,

@@ -2,6 +2,8 @@
 //! ceiling that the log has saved ahead of need, and a restarted copy can take all of that as promised.
 //!
 //! A copy that needs a higher one also asks the others, since its own log may be cut off or still starting.
+//!
+//! See `journal/decisions/a-machine-may-stay-dead.md`.
 
 use baton_model::{CopyId, Epoch, LocalTime, LoggedCeiling};
 
@@ -101,7 +103,9 @@ impl Ceiling {
         let again = if self.is_unsaved() { out.timing.cycle } else { out.timing.renew };
         if is_near(self.needed, self.saved()) && out.fires(now, &mut self.next_ask, again) {
             let others = out.roster.copy_ids().filter(|&copy| copy != me);
-            others.for_each(|copy| out.send(copy, self.message()));
+            for copy in others {
+                out.send(copy, self.message());
+            }
         }
     }
 

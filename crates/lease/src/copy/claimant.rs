@@ -81,11 +81,36 @@ impl Claimant {
 
     /// Whether it is heard from, and hears its voters. It has nothing new to say until they have answered.
     fn is_at_work(&self, now: LocalTime, timing: &Timing) -> bool {
-        // A longer round trip is that of a queue, which may have gone. It could use no answer that took so long.
-        let answered_within = (self.round_trip * 3 / 2).min(timing.usable_lease());
+        // A longer round trip is that of a queue, which may have gone. In one that stands, it repeats itself sooner.
+        let round_trip = self.round_trip.min(figures::LONGEST_QUEUE);
+        let answered_within = (round_trip * 3 / 2).min(timing.usable_lease());
         let is_alive =
             now - self.heard_at < figures::current_for(timing.cycle).max(answered_within);
         let longest = figures::longest_repetition(timing.cycle).max(timing.cycle + answered_within);
         is_alive && self.newest_request.is_none_or(|(_, at)| now - at < longest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::{A, B, at, epoch, line, ms};
+
+    #[test]
+    fn a_silent_claimant_is_given_its_round_trip_but_not_that_of_a_deep_queue() {
+        let (line, start) = (line(), at(1_000).local);
+        let detector = Detector::new(&line, A);
+        let left_for = |round_trip_ms| {
+            let claimant = Claimant::heard(
+                None,
+                start,
+                epoch(2, B),
+                ms(round_trip_ms),
+                &detector,
+                &line.timing,
+            );
+            (0..).find(|&it| !claimant.is_left_to_it(start + ms(it), &detector, &line.timing))
+        };
+        assert_eq!([1, 400, 1_260].map(left_for), [300, 600, 750].map(Some));
     }
 }

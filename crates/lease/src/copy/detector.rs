@@ -173,7 +173,10 @@ impl Detector {
         });
         // A link that was down says nothing of what the network loses.
         let cycle = self.timing.cycle;
-        if since_last.is_some_and(|it| it > cycle * 3 / 2 && it < cycle * figures::DOWN_CYCLES) {
+        let has_skipped = last.is_some_and(|last| report.round.wrapping_sub(last.report.round) > 1);
+        if has_skipped
+            && since_last.is_some_and(|it| it > cycle * 3 / 2 && it < cycle * figures::DOWN_CYCLES)
+        {
             self.missed_report_at = Some(now);
         }
         let is_just_fenced = last.is_some_and(|last| last.report.quote.fence < report.quote.fence);
@@ -182,7 +185,7 @@ impl Detector {
             .or(report.idle)
             .map(|idle| now - idle)
             .or(is_just_fenced.then_some(now));
-        let obeyed_us_at = obeyed_at.filter(|_| report.quote.fence.owner() == self.me);
+        let obeyed_us_at = if report.quote.fence.owner() == self.me { obeyed_at } else { None };
         let heard_us_at = last.and_then(|last| last.heard_us_at).max(obeyed_us_at);
         let is_untouched = |last: Heard| !last.report.ready || !is_just_fenced;
         let is_just_restarted = report.idle.is_none()
@@ -221,6 +224,19 @@ impl Detector {
         if let Some(Some(heard)) = self.gateways.get_mut(from.index()) {
             heard.silent_from = heard.silent_from.min(now);
         }
+    }
+
+    /// Whether to probe a gateway again, which was last `asked` anything then. Unless reports are being
+    /// lost, one that has fallen silent is asked only as often as it would be commanded.
+    pub fn is_worth_a_probe(
+        &self,
+        now: LocalTime,
+        gateway: GatewayId,
+        asked: Option<LocalTime>,
+    ) -> bool {
+        let cycle = figures::detection_cycle(self.timing.cycle);
+        let is_silent = self.last_heard(gateway).is_some_and(|it| it.silence(now) >= cycle);
+        !is_silent || self.has_lost_a_report(now) || asked.is_none_or(|at| now - at >= cycle)
     }
 
     /// The gateways whose last word was that they rest.

@@ -12,7 +12,9 @@ impl Elector {
     /// Drains this copy until it stops, or ends that. It still votes, and stands if no other copy does.
     pub fn set_drained(&mut self, now: Now, is_drained: bool) {
         self.is_drained = is_drained;
-        if let Some(term) = self.role.term().filter(|_| is_drained) {
+        if let Some(term) = self.role.term()
+            && is_drained
+        {
             self.give_away(now.local, term.epoch, None);
             self.out.wake_at(now.local);
         }

@@ -53,7 +53,9 @@ impl Floors {
             Start::Undriven { token, .. } => self.hear_of(token),
             Start::Driven => self.heard_at_work.insert(gateway),
         }
-        if let Some(idle) = report.idle.filter(|_| !fence.is_token()) {
+        if let Some(idle) = report.idle
+            && !fence.is_token()
+        {
             self.obeyed_at.insert(gateway, now - idle);
         }
     }
@@ -120,7 +122,9 @@ impl Elector {
         if lacks.contains(self.me) {
             self.floors.open.insert((gateway, from), question);
         } else if from == gateway.into() {
-            lacks.iter().for_each(|copy| self.out.send(copy, Message::AskFloor(question)));
+            for copy in lacks.iter() {
+                self.out.send(copy, Message::AskFloor(question));
+            }
         }
     }
 
@@ -196,7 +200,9 @@ impl Elector {
         let left = voter.grants(now.patient).filter(binds).map(|it| it.left).max();
         let ended = self.floors.bound_until.map(|until| until.min(now.local));
         self.floors.bound_until = left.map(|left| now.local + left).or(ended);
-        left.into_iter().for_each(|left| self.out.wake_at(now.local + left));
+        if let Some(left) = left {
+            self.out.wake_at(now.local + left);
+        }
     }
 
     /// The gateways that need a later era than the one that drives.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, Epoch, LocalTime, Now, Stamp};
+use baton_model::{Copies, CopyId, Epoch, GatewayId, LocalTime, Now, Stamp};
 
 use super::Elector;
 use super::succession::ring_from;
@@ -96,7 +96,7 @@ impl Elector {
         deadline: Option<LocalTime>,
     ) -> Result<(), HandoverError> {
         let epoch = self.held_epoch(now).filter(|epoch| !epoch.is_token());
-        let member = self.role.member_mut().filter(|_| self.is_caught_up);
+        let member = if self.is_caught_up { self.role.member_mut() } else { None };
         let member = member.ok_or(HandoverError::Starting)?;
         let epoch = epoch.ok_or(HandoverError::NoHolder)?;
         let is_there_already = to == Some(epoch.owner());
@@ -105,6 +105,15 @@ impl Elector {
         member.handover = (!is_there_already).then_some(handover);
         self.out.wake_at(now.local);
         Ok(())
+    }
+
+    /// Asks a pair's writer to have itself replaced, once its doses have ended. The request may be lost,
+    /// so repeat it until the gateway's reports show it. One that comes after the deadline is ignored.
+    pub fn ask_to_yield(&mut self, writer: GatewayId, deadline: LocalTime) {
+        if let Some(heard) = self.detector.last_heard(writer) {
+            let expiry = Expiry { since: heard.report.quote.stamp, after: deadline - heard.at };
+            self.out.send(writer, Message::Yield(expiry));
+        }
     }
 
     /// Offers the line that we hold to that copy, or to any, unless it is on its way elsewhere.
@@ -138,7 +147,9 @@ impl Elector {
         let present = self.present(now);
         let Some(member) = self.role.member_mut() else { return };
         member.handover.take_if(|handover| handover.is_offer && !is_offer);
-        if let Some(term) = member.office.term().filter(|_| stands_aside || is_offer) {
+        if let Some(term) = member.office.term()
+            && (stands_aside || is_offer)
+        {
             member
                 .handover
                 .get_or_insert(Handover { is_offer, ..Handover::new(now, term.epoch, None) });
@@ -171,11 +182,11 @@ impl Elector {
         expiry: Option<Expiry>,
     ) {
         if occasion == Occasion::Ordered {
-            let Some(Expiry { since, after }) = expiry else {
-                let stamp = self.out.stamp(now);
+            let stamp = self.out.stamp(now);
+            let Some(expiry) = expiry else {
                 return self.out.send(from, Message::Invited { epoch, stamp });
             };
-            if since.age(self.out.boot, now).is_none_or(|age| age >= after) {
+            if expiry.has_come(stamp) {
                 return;
             }
         }

@@ -25,10 +25,9 @@ impl Elector {
                 (None, _) => link.put_off_heartbeats(now),
                 (Some(holder), NodeId::Gateway(gateway)) if holder == self.me => {
                     let heard = self.detector.last_heard(gateway);
-                    heard
-                        .and_then(|it| it.heard_us_at)
-                        .into_iter()
-                        .for_each(|at| link.note_use(at));
+                    if let Some(at) = heard.and_then(|it| it.heard_us_at) {
+                        link.note_use(at);
+                    }
                 }
                 _ => {}
             }
@@ -57,7 +56,10 @@ impl Elector {
         if is_troubled && self.out.fires(now, &mut self.next_waking, retry) {
             for gateway in resting.iter() {
                 self.detector.expect_an_answer(now, gateway);
-                self.out.ask(now, gateway, Message::Probe);
+                let asked = self.out.links.link(gateway).asked_at();
+                if self.detector.is_worth_a_probe(now, gateway, asked) {
+                    self.out.ask(now, gateway, Message::Probe);
+                }
             }
         }
     }

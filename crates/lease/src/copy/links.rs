@@ -108,6 +108,7 @@ mod tests {
             idle: Some(Duration::from_millis(900)),
             reminded: None,
             complaint: None,
+            round: (now.local - LocalTime::default()).as_millis().div_ceil(100) as u8,
             is_at_rest: false,
             wants_a_short_lease: false,
             rest: Duration::ZERO,

@@ -23,10 +23,10 @@ impl Elector {
         self.out.links.change_peers(now.local, others, is_same);
         self.detector.revise(new);
         self.aging.resize(new.gateways.len(), Default::default());
-        if let Some(starting) = self.role.starting_mut().filter(|_| {
-            !(old.roster().gateways == roster.gateways
+        if let Some(starting) = self.role.starting_mut()
+            && !(old.roster().gateways == roster.gateways
                 && roster.gateway_ids().all(|it| is_same(it.into())))
-        }) {
+        {
             starting.witnesses = Witnesses::new(now.local, &self.out);
         }
         if !had_pairs || before != roster.voters {
@@ -51,17 +51,23 @@ impl Elector {
     ) {
         let ours = self.out.roster;
         let is_ahead = report.voters > ours.voters.number || !all.without(ours.gateways).is_empty();
-        if let Some(starting) = self.role.starting_mut().filter(|_| !is_ahead) {
+        if let Some(starting) = self.role.starting_mut()
+            && !is_ahead
+        {
             starting.witnesses.hear_word(now.local, asked, report);
         }
     }
 
     fn count_by_other_voters(&mut self) {
-        self.role.recall_mut().into_iter().for_each(|it| it.forget_answers());
+        if let Some(it) = self.role.recall_mut() {
+            it.forget_answers();
+        }
         self.floors.forget_answers();
 
         let terms = self.role.member_mut().into_iter().flat_map(|it| it.office.terms_mut());
-        terms.for_each(|it| it.count_by(self.out.roster.voters));
+        for it in terms {
+            it.count_by(self.out.roster.voters);
+        }
     }
 
     /// Whether it is to give the line away: it is stopping, or is not among the newest voters.

@@ -20,6 +20,7 @@ mod pacing;
 mod quoted;
 mod quoting;
 mod relay;
+mod reprieve;
 mod request;
 mod rivals;
 mod role;
@@ -52,6 +53,7 @@ use self::home::Home;
 pub use self::quoted::QuotedSince;
 use self::quoted::{Quoted, Told};
 use self::relay::Relay;
+use self::reprieve::Reprieve;
 use self::rivals::Rivals;
 use self::role::{Member, Role};
 use self::stand_in::StandIn;
@@ -84,6 +86,7 @@ pub struct Elector {
     log_has_leader: bool,
     stand_in: StandIn,
     rivals: Rivals,
+    reprieve: Reprieve,
     /// The newest epoch that this life signed for before it started again. The others see no new [life](crate::lives) in that.
     signed_before: Epoch,
     ceiling: Ceiling,
@@ -130,6 +133,7 @@ impl Elector {
             log_has_leader: false,
             stand_in: StandIn::No,
             rivals: Rivals::default(),
+            reprieve: Reprieve::default(),
             signed_before: Epoch::NONE,
             ceiling: Ceiling::default(),
             above_ceiling: None,
@@ -296,11 +300,9 @@ impl Elector {
                 self.handle_message(now, self.me.into(), message);
             }
             if self.out.deadline > now.local {
-                self.out
-                    .links
-                    .heartbeat_deadline(now.local)
-                    .into_iter()
-                    .for_each(|at| self.out.wake_at(at));
+                if let Some(at) = self.out.links.heartbeat_deadline(now.local) {
+                    self.out.wake_at(at);
+                }
                 return self.assert_state_is_legal();
             }
         }
@@ -347,16 +349,10 @@ impl Elector {
         self.quoted.since(epoch, gateway, first, self.out.roster.voters)
     }
 
-    /// Asks a pair's writer to have itself replaced, once its doses have ended. The request may be lost,
-    /// so repeat it until the gateway's reports show it.
-    pub fn ask_to_yield(&mut self, writer: GatewayId) {
-        self.out.send(writer, Message::Yield);
-    }
-
     /// The epoch that another copy has claimed, while some gateway has obeyed nobody since it started.
     pub fn heir(&self, now: LocalTime) -> Option<Epoch> {
         let is_wanted = self.detector.audible(now).any(|heard| !heard.report.has_obeyed());
-        self.claim_of_another().filter(|_| is_wanted)
+        if is_wanted { self.claim_of_another() } else { None }
     }
 
     /// Whether another copy's claim is the newest. We may have missed it, but then we must hold no lease.
@@ -392,7 +388,7 @@ impl Elector {
     /// What a command is to carry as [`crate::Proof::aged`]. A gateway whose window is open waits for nothing.
     pub fn aged_stamp(&self, gateway: GatewayId) -> Option<Stamp> {
         let is_closed = self.detector.last_heard(gateway)?.report.idle.is_none();
-        self.aging[gateway.index()].aged().filter(|_| is_closed)
+        if is_closed { self.aging[gateway.index()].aged() } else { None }
     }
 
     /// What the roles' types cannot say. A survivor may also stand, for the returning majority.
@@ -428,7 +424,9 @@ impl Elector {
         let before = self.out.lives.ours;
         self.out.lives.hear(from, message);
         let claim = self.claim_of_another().filter(|&claim| claim > self.detector.newest_obeyed());
-        if let Some(claim) = claim.filter(|_| self.out.lives.ours != before) {
+        if let Some(claim) = claim
+            && self.out.lives.ours != before
+        {
             self.out.send(claim.owner(), Message::NewTenure(self.out.lives.ours));
         }
     }
@@ -478,7 +476,9 @@ impl Elector {
             }
             Message::LongEcho(asked, life, _) if self.is_prompt(now.local, asked) => {
                 self.detector.hear_echo(now.local, gateway, life);
-                self.role.campaign_mut().into_iter().for_each(|it| it.links.proven.insert(gateway));
+                if let Some(it) = self.role.campaign_mut() {
+                    it.links.proven.insert(gateway);
+                }
             }
             Message::HiddenFence(quote) if quote.gateway == gateway => {
                 self.detector.departures.hear_hidden_fence(quote);
@@ -508,11 +508,15 @@ impl Elector {
         }
         let is_in_touch = self.is_in_touch(now.local);
         match message {
-            Message::PreVote(pre_vote) if self.passes_over(now.local, from, pre_vote) => {}
+            Message::PreVote(pre_vote)
+                if self.takes_its_reprieve(now.local, from, pre_vote)
+                    || self.passes_over(now.local, from, pre_vote) => {}
             Message::Memory { asker, memory, voters }
                 if asker == self.out.boot && voters <= self.out.roster.voters.number =>
             {
-                self.role.recall_mut().into_iter().for_each(|it| it.hear(now, from, memory));
+                if let Some(it) = self.role.recall_mut() {
+                    it.hear(now, from, memory);
+                }
             }
             Message::Claim(epoch, ..) | Message::Withdraw(epoch) if epoch.owner() != from => {}
             Message::PreVote(_)
@@ -624,7 +628,9 @@ impl Elector {
                 campaign.handle_promise(from.into(), epoch, signature);
             }
             (Some(campaign), Message::NewTenure(_)) => {
-                campaign.term_mut().into_iter().for_each(|term| term.handle_new_tenure(from))
+                if let Some(term) = campaign.term_mut() {
+                    term.handle_new_tenure(from);
+                }
             }
             (_, Message::Outranked(epoch)) => {
                 elections.outranked_by = elections.outranked_by.max(epoch)
@@ -633,7 +639,9 @@ impl Elector {
             (Some(campaign), Message::ClaimAbove(_)) if campaign.has_its_votes(&self.out) => {}
             (campaign, Message::ClaimAbove(epoch)) => {
                 elections.outranked_by = elections.outranked_by.max(epoch);
-                campaign.into_iter().for_each(|campaign| campaign.claim_above(now, epoch));
+                if let Some(campaign) = campaign {
+                    campaign.claim_above(now, epoch);
+                }
             }
             _ => {}
         }

@@ -55,7 +55,7 @@ impl Elector {
             false => is_quiet || round_trip >= figures::lossless_queue(cycle),
         };
         // When nothing at all answers, and nothing is lost, a queue is forming. So the wait doubles.
-        let unanswered = self.out.probed_at.filter(|_| !is_lossy).map(|at| now - at);
+        let unanswered = if is_lossy { None } else { self.out.probed_at.map(|at| now - at) };
         let wait =
             unanswered.unwrap_or_default().max(self.in_flight_for).min(cycle * QUEUED_CYCLES);
         self.out.least_retry = match self.out.links.is_narrow() {

@@ -1,5 +1,7 @@
 //! Which lease last quoted each gateway of a paired line. A successor that cannot hear one gateway of a pair
 //! learns from this whether that can have been commanded after the other.
+//!
+//! See `journal/decisions/a-silent-spare-is-left-out.md`.
 
 use std::collections::BTreeMap;
 
@@ -40,14 +42,18 @@ impl Quoted {
     /// What we have forgotten is older than this lease, and may have quoted any of these.
     pub fn bound_by(&mut self, lease: &Lease, gateways: Gateways) {
         if std::mem::take(&mut self.has_forgotten) {
-            gateways.iter().for_each(|it| self.raise(it, (lease.id(), ANY_LIFE)));
+            for it in gateways.iter() {
+                self.raise(it, (lease.id(), ANY_LIFE));
+            }
         }
     }
 
     /// We have signed this lease.
     pub fn note(&mut self, lease: &Lease, gateways: Gateways) {
         self.bound_by(lease, gateways);
-        lease.quotes.iter().for_each(|it| self.raise(it.gateway, (lease.id(), it.stamp.boot())));
+        for it in lease.quotes.iter() {
+            self.raise(it.gateway, (lease.id(), it.stamp.boot()));
+        }
     }
 
     fn raise(&mut self, gateway: GatewayId, quote: (LeaseId, BootId)) {
@@ -129,7 +135,9 @@ impl Told {
             quoted.has_forgotten = false;
         }
         quoted.has_forgotten |= quotes.has_forgotten;
-        quotes.known.iter().for_each(|it| quoted.raise(it.gateway, (it.lease, it.life)));
+        for it in quotes.known.iter() {
+            quoted.raise(it.gateway, (it.lease, it.life));
+        }
         quoted.token = quoted.token.max(quotes.token);
         message
     }

@@ -45,6 +45,7 @@ impl Quoting {
         self.probe(
             now,
             if is_starting { reach } else { detector.quotable(now).without(listening) },
+            detector,
             out,
         );
         if is_starting && doubted == reach {
@@ -60,16 +61,23 @@ impl Quoting {
                 return Some(fresh);
             }
             let age = now - heard.at + fresh.stamp.since(standing?.stamp)?;
-            standing.filter(|_| age < out.timing.max_input_age || !detector.is_relieved(heard))
+            if age >= out.timing.max_input_age && detector.is_relieved(heard) {
+                return None;
+            }
+            standing
         };
         Some(detector.quotes(now).into_iter().filter_map(quote).collect())
     }
 
     /// A gateway that does not obey us gives no other sign of whether it hears. One that has fallen
     /// silent is still asked, so that the first that we hear of it again lets us renew its lease.
-    fn probe(&mut self, now: LocalTime, gateways: Gateways, out: &mut Outbox) {
+    fn probe(&mut self, now: LocalTime, gateways: Gateways, detector: &Detector, out: &mut Outbox) {
         if !gateways.is_empty() && out.fires(now, &mut self.next_probe, out.timing.retry) {
-            gateways.iter().for_each(|gateway| out.probe(now, gateway));
+            for gateway in gateways.iter() {
+                if detector.is_worth_a_probe(now, gateway, out.links.link(gateway).asked_at()) {
+                    out.probe(now, gateway);
+                }
+            }
         }
     }
 }

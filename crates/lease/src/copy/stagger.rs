@@ -29,7 +29,9 @@ impl Stagger {
     /// Returns whether the time of any has just come.
     pub fn advance(&mut self, now: LocalTime, out: &mut Outbox) -> bool {
         let due = self.0.extract_if(.., |_, at| now >= *at).count();
-        self.0.values().for_each(|&at| out.wake_at(at));
+        for &at in self.0.values() {
+            out.wake_at(at);
+        }
         due > 0
     }
 }

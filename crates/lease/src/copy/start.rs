@@ -125,10 +125,13 @@ impl Elector {
 
     /// The epoch to take as promised, if we may vote now.
     fn learned(&self, now: Now) -> Option<Epoch> {
-        let recall =
-            self.role.recall().filter(|_| self.is_caught_up || self.would_stand_in(now.local))?;
+        let recall = self.role.recall()?;
+        if !self.is_caught_up && !self.would_stand_in(now.local) {
+            return None;
+        }
         let is_vote_wanted = self.role.starting().is_some_and(|it| it.is_vote_wanted);
-        let by_gateways = self.gateways_word(recall.is_silent(now)).filter(|_| is_vote_wanted);
+        let by_gateways =
+            if is_vote_wanted { self.gateways_word(recall.is_silent(now)) } else { None };
         // One of these was in every majority that we were in.
         let live = recall.sources(|it| it != Memory::Starting);
         let by_voters = self.out.roster.voters.are_witnesses(live).then(|| recall.newest());
@@ -148,7 +151,10 @@ impl Elector {
             && self.ceiling.bound() >= Some(self.ceiling.saved())
             && self.gateways_word(false).is_some_and(|word| Some(word) < self.ceiling.bound());
         let is_due = self.is_caught_up && hears_a_majority && !may_hear_enough && !is_a_dead_end;
-        self.ceiling.bound().filter(|_| is_due).map(|ceiling| ceiling.max(recall.newest()))
+        if !is_due {
+            return None;
+        }
+        Some(self.ceiling.bound()?.max(recall.newest()))
     }
 
     /// After a blackout the missing copies are likely to be starting too. But a line that has a

@@ -107,16 +107,22 @@ impl Elector {
     }
 
     pub(super) fn step_campaign(&mut self, clocks @ Now { local: now, .. }: Now) {
-        let Some(voter) = self.role.voter().filter(|_| self.is_caught_up) else { return };
+        if !self.is_caught_up {
+            return;
+        }
+        let Some(voter) = self.role.voter() else { return };
         let newest =
             voter.promised().max(self.detector.newest_fence()).max(self.elections.outranked_by);
         let is_resting = self.is_resting(now);
         let rival =
             (self.me, if is_resting { Gateways::default() } else { self.detector.reach(now) });
         let is_taken = voter.knows_takeover_under_way(now, rival, &self.detector, &self.out);
-        let suspicion = self.suspicion(now, newest).filter(|_| !is_taken && self.may_stand(now));
+        let mut suspicion = self.suspicion(now, newest);
         // Its time to make do with fewer gateways still counts from their complaints.
-        let resumption = self.resumption(now).filter(|_| !is_taken && self.may_stand(now));
+        let mut resumption = self.resumption(now);
+        if (suspicion.is_some() || resumption.is_some()) && (is_taken || !self.may_stand(now)) {
+            (suspicion, resumption) = (None, None);
+        }
         let reason = resumption.or(suspicion).map(|it| (it, self.wait_for_turn(now, it)));
         let is_out_of_touch = !self.is_in_touch(now);
 
@@ -207,11 +213,13 @@ impl Elector {
                 && now - at < figures::current_for(self.out.timing.cycle)
         };
         let invitation = self.role.member()?.invitation.filter(is_open);
-        let failure = self
+        let mut failure = self
             .detector
             .suspicion(now)
-            .filter(|it| !self.only_await_their_floors(now, it.unserved))
-            .filter(|_| self.log_has_leader || !self.would_unseat_a_survivor(now));
+            .filter(|it| !self.only_await_their_floors(now, it.unserved));
+        if failure.is_some() && !self.log_has_leader && self.would_unseat_a_survivor(now) {
+            failure = None;
+        }
         invitation
             .map(|(epoch, _)| for_all(epoch, Cause::Handover))
             .or(failure.map(|it| self.with_all_that_will_lapse(now, it)))

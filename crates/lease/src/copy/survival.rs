@@ -102,7 +102,9 @@ impl Elector {
         } else {
             if self.out.fires(now, &mut offer.next_ask, self.out.timing.retry) {
                 let message = Message::Offer(Box::new(offer.token.clone()));
-                offer.undecided.iter().for_each(|gateway| self.out.send(gateway, message.clone()));
+                for gateway in offer.undecided.iter() {
+                    self.out.send(gateway, message.clone());
+                }
             }
             self.offer = Some(offer);
         }
@@ -148,7 +150,9 @@ impl Elector {
     }
 
     fn end_survival(&mut self, why: Closure) {
-        if let Some(epoch) = self.token_used.filter(|_| self.is_survivor()) {
+        if let Some(epoch) = self.token_used
+            && self.is_survivor()
+        {
             self.out.tell(Event::Lost(epoch, why));
         }
         self.survival = None;

@@ -95,7 +95,8 @@ impl Term {
 
     /// When we asked for our newest lease, if we had it already at that time.
     pub fn asked_for_lease_held_at(&self, time: LocalTime) -> Option<LocalTime> {
-        self.granted.as_ref().filter(|_| self.granted_at < time).map(|granted| granted.at)
+        let granted = self.granted.as_ref()?;
+        (self.granted_at < time).then_some(granted.at)
     }
 
     pub fn is_leased(&self, now: LocalTime, out: &Outbox) -> bool {
@@ -111,7 +112,8 @@ impl Term {
     ) -> Option<&Certificate<Lease>> {
         let newest = &self.granted.as_ref()?.certificate;
         let certificate = self.brevity.lasting_for(&report.quote).unwrap_or(newest);
-        let floor = report.floor.filter(|_| self.token.is_none()).unwrap_or_default();
+        let floor =
+            if self.token.is_some() { Epoch::default() } else { report.floor.unwrap_or_default() };
         let may = self.is_leased(now, out) && report.quote.fence.max(floor) <= self.epoch;
         (may && certificate.body.quote_of_life(&report.quote).is_some()).then_some(certificate)
     }
@@ -170,17 +172,18 @@ impl Term {
     pub fn count_by(&mut self, voters: baton_model::Voters) {
         (self.voters, self.joint_since, self.has_changed_voters) =
             (Signers::MostOf(voters), None, false);
-        self.requests
-            .iter_mut()
-            .chain(&mut self.granted)
-            .for_each(|it| it.informed = Copies::default());
+        for it in self.requests.iter_mut().chain(&mut self.granted) {
+            it.informed = Copies::default();
+        }
     }
 
     /// This copy knew of the newest voters when it signed that request.
     pub fn note_informed(&mut self, from: NodeId, asked: Stamp) {
         let NodeId::Copy(from) = from else { return };
         let request = self.requests.iter_mut().find(|it| it.certificate.body.asked == asked);
-        request.into_iter().for_each(|it| it.informed.insert(from));
+        if let Some(it) = request {
+            it.informed.insert(from);
+        }
     }
 
     /// Most of the old voters refuse their own set once they know of the new, and a gateway that knows tells any of them that
@@ -222,7 +225,9 @@ impl Term {
         {
             self.votes_at[copy.index()] = Some(now.local);
         }
-        if let Some(request) = request.filter(|_| self.voters.nodes().any(|it| it == from)) {
+        if let Some(request) = request
+            && self.voters.nodes().any(|it| it == from)
+        {
             request.add_vote(now.patient, from, signature, remainders, detector);
             self.take_up(now, detector);
         }
@@ -392,7 +397,8 @@ impl Term {
             self.next_fence = now;
         }
         let unfenced = detector.unfenced(now, self.epoch).without(self.stagger.waiting());
-        if let Some(claim) = self.claim.as_ref().filter(|_| !unfenced.is_empty())
+        if let Some(claim) = self.claim.as_ref()
+            && !unfenced.is_empty()
             && out.fires(now, &mut self.next_fence, detector.retry(now))
         {
             for gateway in unfenced.iter() {

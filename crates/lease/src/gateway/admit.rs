@@ -1,4 +1,6 @@
 //! The one place where a command is accepted or rejected.
+//!
+//! See `journal/decisions/lease-timing.md`.
 
 use baton_model::{CopyId, Epoch, LocalTime, Now, Stamp};
 use serde::{Deserialize, Serialize};
@@ -87,7 +89,9 @@ impl Gate {
             return Ok(Admission::Wait(until));
         }
         // The lease is good even if the command that brought it is too late to obey.
-        self.window.iter_mut().for_each(|window| window.until = window.until.max(until));
+        for window in self.window.iter_mut() {
+            window.until = window.until.max(until);
+        }
         let admission = self.check_cycle(now.local, proof)?;
         // The first command of a window has waited for an election, and says nothing of the network.
         if self.window.is_none() {

@@ -30,6 +30,7 @@ impl Gate {
 
     /// No token has left us out since this epoch began to drive.
     pub(super) fn alibi(&self, now: LocalTime) -> Option<Epoch> {
-        self.alibi_from.filter(|_| !self.lacks_a_majority(now))
+        let from = self.alibi_from?;
+        if self.lacks_a_majority(now) { None } else { Some(from) }
     }
 }

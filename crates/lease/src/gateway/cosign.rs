@@ -80,7 +80,7 @@ impl Gate {
         }
         let terms = &token.terms;
         let age = terms.stamp_of(self.me).and_then(|stamp| stamp.age(self.out.boot, now));
-        let age = age.filter(|_| survivor == terms.asked.boot());
+        let age = if survivor == terms.asked.boot() { age } else { None };
         let age = age.ok_or(TokenError::Restarted)?;
         if age >= terms.duration {
             return Err(TokenError::Expired);

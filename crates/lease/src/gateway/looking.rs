@@ -17,7 +17,7 @@ impl Gate {
             && !self.fence.is_token()
             && !self.network_is_narrow();
         let after = figures::look_after(self.watch.patience.alone(), self.out.timing.cycle);
-        self.look_at = after.filter(|_| is_of_use).map(|after| now + after);
+        self.look_at = if is_of_use { after.map(|after| now + after) } else { None };
     }
 
     /// Asks what is due. Returns who should be sent a scan or a report.

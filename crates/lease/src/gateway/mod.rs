@@ -70,6 +70,7 @@ pub struct Gate {
     watch: Watch,
     look_at: Option<LocalTime>,
     rest: Rest,
+    round: u8,
     /// The latest scan, until its command comes.
     unanswered: Option<Stamp>,
     /// Whether the copies should have a report before the next scan.
@@ -139,6 +140,7 @@ impl Gate {
             watch: Watch::new(Patience::new(line.timing.cycle, gateways)),
             look_at: None,
             rest: Rest::default(),
+            round: 0,
             unanswered: None,
             owes_news: false,
         };
@@ -153,7 +155,9 @@ impl Gate {
         self.out.has_pairs = line.pairs().next().is_some();
         self.out.roster = roster;
         self.watch.patience.gateways = roster.gateways.len() as u32;
-        self.inquiry.iter_mut().for_each(|it| it.revise(roster));
+        for it in self.inquiry.iter_mut() {
+            it.revise(roster);
+        }
     }
 
     /// The newest that it has been given.
@@ -273,6 +277,7 @@ impl Gate {
         self.watch.patience.is_narrow = self.network_is_narrow();
         self.plan_a_look(now.local);
         let speaks = !self.sleeps_through(now.local, cycle);
+        self.round = self.round.wrapping_add(speaks.into());
         if speaks && self.is_ready() {
             self.unanswered = Some(self.out.stamp(now.local));
             self.watch.scanned(now.local);
@@ -336,7 +341,8 @@ impl Gate {
     /// How the gateway stands now.
     pub fn report(&self, now: LocalTime) -> Report {
         let is_open = self.window.is_some_and(|window| now < window.until);
-        let since_command = self.last_command.filter(|_| is_open).map(|last| now - last.at);
+        let since_command =
+            if is_open { self.last_command.map(|last| now - last.at) } else { None };
         let is_latest = |last: &LastCommand| self.tended.is_none_or(|it| it.at <= last.at);
         let unanswered_for =
             self.since_heartbeat(now).map(|since| since.saturating_sub(self.rest.unasked_for));
@@ -361,7 +367,11 @@ impl Gate {
                 .filter(|last| is_open && is_latest(last))
                 .and_then(|last| Some(now - last.repeated_at?)),
             // The wait is ours, and complaints would only bring a new holder, who must stop the others for it.
-            complaint: self.watch.complaint().filter(|_| !self.keeps_its_holder_waiting()),
+            complaint: match self.watch.complaint() {
+                Some(_) if self.keeps_its_holder_waiting() => None,
+                complaint => complaint,
+            },
+            round: self.round,
             is_at_rest: self.is_at_rest(),
             wants_a_short_lease: self.wants_a_short_lease(),
             rest: self.spares_rest(now),

@@ -181,7 +181,9 @@ mod tests {
         for cycle in 0..300 {
             let scanned = LocalTime::default() + ms(100 * cycle);
             patience.note_scan(scanned);
-            took().into_iter().for_each(|it| patience.note_answer(scanned + ms(it), scanned));
+            if let Some(it) = took() {
+                patience.note_answer(scanned + ms(it), scanned);
+            }
         }
         patience
     }
@@ -219,7 +221,9 @@ mod tests {
         let mut patience = learned(4, || Some(1));
         let spans = [31, 32, 33].map(|second| {
             let woke = LocalTime::default() + Duration::from_secs(second);
-            [70, 60, 45].into_iter().for_each(|ago| patience.note_present(woke, woke - ms(ago)));
+            for ago in [70, 60, 45] {
+                patience.note_present(woke, woke - ms(ago));
+            }
             patience.alone()
         });
         assert!(spans[1] == ms(30) && spans[2] > ms(200), "{spans:?}");

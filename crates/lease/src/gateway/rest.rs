@@ -3,6 +3,8 @@
 //! It reports to a standby only in answer to that one's pings, for as long as those come, and the holder passes on
 //! its stamps meanwhile. A spare speaks to the holder
 //! only with every few scans. Each such report says for how long it may be the last, and any news ends the rest.
+//!
+//! See `journal/decisions/one-watch.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

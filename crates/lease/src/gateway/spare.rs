@@ -18,12 +18,13 @@ pub(super) struct Tended {
 
 impl Gate {
     /// Whether a heartbeat that `answers` a stamp of ours is from a holder that we would obey. It moves
-    /// nothing, so only the first of an epoch needs a `proof`.
+    /// nothing, so only the first of an epoch needs a `proof`. Our first question has `waited` so much longer.
     pub fn admit_heartbeat(
         &mut self,
         now: Now,
         (from, epoch): (CopyId, Epoch),
         (sent, answers): (Stamp, Stamp),
+        waited: Duration,
         proof: Option<&Proof>,
     ) -> bool {
         self.expire(now.local);
@@ -45,7 +46,7 @@ impl Gate {
             return true;
         }
         if is_known {
-            self.watch.patience.note_answer(now.local, now.local - took);
+            self.watch.patience.note_answer(now.local, now.local - (took + waited));
         } else {
             self.watch.patience.forget_scans();
         }

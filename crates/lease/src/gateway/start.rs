@@ -76,7 +76,10 @@ impl Inquiry {
     /// A token's era may be one that a reseeded majority does not know, so one that anybody names counts too.
     /// Before a line's first election there is no era for a token to be in, and so no floor.
     fn floor(&self, token: Epoch) -> Option<Epoch> {
-        let newest = self.promised().filter(|_| self.is_ready)?;
+        if !self.is_ready {
+            return None;
+        }
+        let newest = self.promised()?;
         let newest = newest.max(self.found.unwrap_or_default()).max(token).max(self.noted);
         Some(if newest == Epoch::NONE { newest } else { newest.next_era() })
     }
@@ -163,12 +166,12 @@ impl Gate {
     }
 
     pub(super) fn start(&self) -> Start {
-        match self.inquiry.as_ref().filter(|_| !self.has_been_driven()) {
-            Some(inquiry) => Start::Undriven {
+        match &self.inquiry {
+            Some(inquiry) if !self.has_been_driven() => Start::Undriven {
                 token: self.newest_token,
                 witnessed_from: inquiry.witnessed_from(),
             },
-            None => Start::Driven,
+            _ => Start::Driven,
         }
     }
 
@@ -202,9 +205,12 @@ impl Gate {
         let Some(inquiry) = &mut self.inquiry else { return };
         let (roster, lacks) = (self.out.roster, inquiry.lacks());
         let is_unheard = |it: &GatewayId| *it != self.me && !inquiry.siblings.contains_key(it);
-        let siblings = roster.gateway_ids().filter(is_unheard).map(Into::into);
-        let copies = roster.copy_ids().filter(|_| !lacks.is_empty()).map(Into::into);
-        let asked: Vec<NodeId> = copies.chain(siblings).collect();
+        let siblings = roster.gateway_ids().filter(is_unheard).map(NodeId::from);
+        let mut asked: Vec<NodeId> = Vec::new();
+        if !lacks.is_empty() {
+            asked.extend(roster.copy_ids().map(NodeId::from));
+        }
+        asked.extend(siblings);
         let retry = if self.out.links.is_narrow() {
             crate::figures::NARROW_FLOOR_RETRY
         } else {
@@ -213,7 +219,9 @@ impl Gate {
         if !asked.is_empty() && self.out.fires(now, &mut inquiry.next_ask, retry) {
             let (stamp, found) = (self.out.stamp(now), inquiry.found.unwrap_or_default());
             let question = FloorQuestion { gateway: self.me, stamp, lacks, found };
-            asked.into_iter().for_each(|node| self.out.send(node, Message::AskFloor(question)));
+            for node in asked {
+                self.out.send(node, Message::AskFloor(question));
+            }
         }
     }
 

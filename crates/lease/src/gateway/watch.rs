@@ -1,5 +1,7 @@
 //! The failure detector. From each scan, and from each look between scans, the holder owes the gateway a word. While
 //! that does not come the gateway asks again, and from half of its [patience](super::patience) on it tells the copies.
+//!
+//! See `journal/decisions/one-watch.md`.
 
 use std::time::Duration;
 

@@ -217,6 +217,7 @@ fn votes_if_they_know_of(
         reach: none,
         unserved: none,
         overdue: false,
+        is_for_lateness: false,
         out_of_touch: false,
     };
     copy.hear(B, Message::PreVote(pre_vote));

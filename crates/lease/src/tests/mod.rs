@@ -70,7 +70,9 @@ pub(crate) fn seal_of(node: impl Into<NodeId>) -> Box<Seal> {
 
 fn signed<T: Statement>(body: T, voters: &[CopyId]) -> Certificate<T> {
     let (text, mut certificate) = (body.text(), Certificate::unsigned(body));
-    voters.iter().for_each(|&voter| certificate.add(voter.into(), seal_of(voter).sign(&text)));
+    for &voter in voters.iter() {
+        certificate.add(voter.into(), seal_of(voter).sign(&text));
+    }
     certificate
 }
 

@@ -117,7 +117,7 @@ impl Awaiting {
         retry: Duration,
     ) -> Option<(CopyId, Vec<(GatewayId, BootId)>)> {
         let is_open = claim.epoch != Epoch::NONE && now - claim.announced_at < PATIENCE;
-        let giver = self.giver_for(claim).filter(|_| is_open);
+        let giver = if is_open { self.giver_for(claim) } else { None };
         if giver.is_none() || self.question.claim != claim.epoch {
             self.question = Question { claim: claim.epoch, ..Question::default() };
         }

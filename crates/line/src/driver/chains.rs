@@ -3,6 +3,8 @@
 //! in it has taken the earlier writes, and what its links show. No write is held back meanwhile.
 //!
 //! That is read off the committed states, so a chain in which nothing is happening holds nothing up.
+//!
+//! See `journal/decisions/blocks-run-in-order.md`.
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
@@ -94,7 +96,9 @@ impl Chains {
     pub fn note_write(&mut self, values: impl Iterator<Item = (PointId, f64)>) {
         self.moment.0 += 1;
         for (point, value) in values {
-            self.links.takers(point).for_each(|at| self.written[at] = self.moment);
+            for at in self.links.takers(point) {
+                self.written[at] = self.moment;
+            }
             if let Some(&at) = self.links.motors.get(&point) {
                 self.note_command(at, Command::of(value));
             }

@@ -137,7 +137,7 @@ impl Lineage {
             true => (!self.is_held).then_some(&self.anchor),
             false => Some(self.tip()),
         };
-        named.filter(|_| !self.is_in_doubt() && !self.epoch.is_token())
+        if !self.is_in_doubt() && !self.epoch.is_token() { named } else { None }
     }
 
     /// Goes on from another holder's state in place of the blank one.
@@ -188,8 +188,10 @@ impl Lineage {
 
     /// Each step in flight on which the next rests: its command's number, and the stamp of its oldest reading.
     pub fn by_way_of(&self) -> Vec<(u64, Stamp)> {
-        let steps = self.in_flight.iter().filter(|_| !self.steps_stand_alone());
-        steps.filter_map(|(step, scan)| Some((step.id?.cycle, *scan))).collect()
+        if self.steps_stand_alone() {
+            return Vec::new();
+        }
+        self.in_flight.iter().filter_map(|(step, scan)| Some((step.id?.cycle, *scan))).collect()
     }
 
     pub fn steps_in_flight(&self) -> usize {

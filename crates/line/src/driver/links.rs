@@ -52,9 +52,13 @@ impl Links {
         all.takers.shrink_to_fit();
         all.blocks.shrink_to_fit();
         let blocks = &mut all.blocks;
-        (0..blocks.len()).for_each(|at| blocks[at].upstream = upstream(blocks, at));
+        for at in 0..blocks.len() {
+            blocks[at].upstream = upstream(blocks, at);
+        }
         let hesitant = schedule.after_circles();
-        (0..blocks.len()).for_each(|at| blocks[at].distant = distant(blocks, &hesitant, at));
+        for at in 0..blocks.len() {
+            blocks[at].distant = distant(blocks, &hesitant, at);
+        }
         all
     }
 
@@ -77,7 +81,9 @@ impl Blocks {
 
     pub fn join(&mut self, other: &Self) {
         self.0.resize(self.0.len().max(other.0.len()), 0);
-        self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours |= theirs);
+        for (ours, theirs) in self.0.iter_mut().zip(&other.0) {
+            *ours |= theirs;
+        }
     }
 
     pub fn meets(&self, other: &Self) -> bool {

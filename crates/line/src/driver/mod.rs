@@ -1,17 +1,20 @@
 //! The side of a copy that drives: it votes, and while it holds the line it runs the loops.
 
 mod backing;
+mod bequeathing;
 pub(crate) mod bequest;
 mod chains;
 mod claim;
 mod currency;
 mod direct;
+mod first_sending;
 mod forces;
 mod lineage;
 mod links;
 mod pair;
 mod pending_actions;
 mod reporter;
+mod reporting;
 mod revision;
 mod staging;
 mod task;
@@ -24,25 +27,24 @@ use baton_control::{Journal, Section, Settings, Step};
 use baton_lease::{self as lease, Cause, Certificate, Elector, Event, Notary, Report};
 use baton_model::{
     Action, BootId, CopyId, Duty, Epoch, GatewayId, Halts, Line, LocalTime, NodeId, Now, OpenBooks,
-    PointId, PointKind, Reply, RevisionId, Stamp, Timing, Writes,
+    PointId, PointKind, RevisionId, Stamp, Writes,
 };
 use baton_points::{Notice, Request, Standing};
-use baton_wire::{Packet, Room};
+use baton_wire::Room;
 
 use self::backing::Backing;
 pub use self::backing::Hearsay;
-use self::bequest::{Awaiting, Bequest, Giving};
+use self::bequest::{Awaiting, Giving};
 use self::chains::Chains;
 use self::claim::Claim;
 use self::currency::Currency;
 use self::direct::{Asking, Taking};
 use self::forces::ForceTable;
-use self::lineage::Named;
 use self::pair::Pair;
 use self::pending_actions::PendingActions;
 pub use self::revision::DriverRevision;
 use self::task::{Context, Followed, Task};
-use crate::transfer::{self, Transfers};
+use crate::transfer::Transfers;
 use crate::{DirectAnswer, HolderHistory, Message, Scan, StateId};
 
 /// Something that a driver needs done.
@@ -231,12 +233,15 @@ impl Driver {
                 self.handle_inputs(now.local, gateway, (asked, age), sample.inputs);
             }
             (NodeId::Gateway(_), Message::WantTime(asked)) => {
-                let time = Message::Time { asked, at: self.host_time(now) };
+                let in_life = Stamp::new(self.boot, now.local);
+                let time = Message::Time { asked, at: self.host_time(now), in_life };
                 self.effects.push_back(DriverEffect::Send(from, time));
             }
             (NodeId::Gateway(gateway), Message::Packet(life, packet)) => {
                 let snapshot = self.transfers.handle_packet(now.local, (from, life), packet);
-                snapshot.into_iter().for_each(|it| self.task_of(gateway).handle_snapshot(it));
+                if let Some(it) = snapshot {
+                    self.task_of(gateway).handle_snapshot(it);
+                }
                 self.has_work = true;
             }
             (NodeId::Copy(copy), Message::WantStates(heir, lives)) if heir.owner() == copy => {
@@ -294,11 +299,15 @@ impl Driver {
             Notice::Forces(forces) => self.forces.stage(forces),
             Notice::Settings(writes) => {
                 self.forces.take_up();
-                self.tasks.iter_mut().for_each(|task| task.update(&writes, Settings::update));
+                for task in self.tasks.iter_mut() {
+                    task.update(&writes, Settings::update);
+                }
                 self.note_writes(&writes);
             }
             Notice::Alone(writes) => {
-                self.tasks.iter_mut().for_each(|task| task.update(&writes, Settings::update_alone));
+                for task in self.tasks.iter_mut() {
+                    task.update(&writes, Settings::update_alone);
+                }
                 self.chains.note_writes(&writes);
             }
             Notice::Books(books) => self.books = books,
@@ -306,7 +315,9 @@ impl Driver {
             Notice::Rejoined => {
                 for task in &mut self.tasks {
                     task.settings.rejoin();
-                    task.successor.iter_mut().for_each(|it| it.settings.rejoin());
+                    for it in task.successor.iter_mut() {
+                        it.settings.rejoin();
+                    }
                 }
             }
             Notice::Keys(keys) => self.taking.note_keys(keys),
@@ -351,9 +362,13 @@ impl Driver {
         if let Some(epoch) = epoch {
             self.choose_writers(now, epoch);
             // Sections read each other, so all are brought up to date before any runs.
-            self.line.roster().gateway_ids().for_each(|id| self.follow(now.local, epoch, id));
+            for id in self.line.roster().gateway_ids() {
+                self.follow(now.local, epoch, id);
+            }
             self.tend_direct_writes(now);
-            self.line.roster().gateway_ids().for_each(|id| self.drive(now, id));
+            for id in self.line.roster().gateway_ids() {
+                self.drive(now, id);
+            }
             self.ask_for_inputs(now.local);
         } else {
             self.tend_direct_writes(now);
@@ -375,7 +390,7 @@ impl Driver {
         let is_free = |wait: &mut _| self.chains.frees_dose(now.local, &self.tasks, wait);
         let due = self.pending_actions.due(now.local, epoch.is_some(), least, timing, is_free);
         for (action, may_start) in due {
-            let epoch = epoch.filter(|_| may_start);
+            let epoch = if may_start { epoch } else { None };
             for gateway in self.keepers_of(now, &action) {
                 let message =
                     Message::Pursue(action.clone(), epoch, self.host_time(now), self.line.revision);
@@ -496,7 +511,8 @@ impl Driver {
         self.elector.handle_report(now, gateway, report);
         let rival = self.elector.last_rival_driver();
         // One from a spare's start would cast doubt on all that its partner has done since.
-        let newest = self.elector.gateway_view(now, gateway).filter(|_| report.pair.is_some());
+        let newest =
+            if report.pair.is_some() { self.elector.gateway_view(now, gateway) } else { None };
         let is_old = newest.is_some_and(|it| report.quote.stamp.precedes(it.report.quote.stamp));
         let task = self.task_of(gateway);
         if task.writer == gateway && !is_old {
@@ -528,7 +544,9 @@ impl Driver {
                         self.note_alarms(gateway, state);
                     }
                 }
-                states.last().into_iter().for_each(|state| self.report(now, epoch, gateway, state));
+                if let Some(state) = states.last() {
+                    self.report(now, epoch, gateway, state);
+                }
             }
             Some(Followed::Lacks(id, stamp)) => {
                 self.effects.push_back(DriverEffect::Send(writer.into(), Message::Want(id, stamp)));
@@ -557,7 +575,7 @@ impl Driver {
             let task = &mut self.tasks[gateway.index()];
             task.settings.is_surviving = epoch.is_token();
             let trace = task.answer(now, timing, context, &mut self.transfers);
-            let trace = trace.filter(|_| self.is_traced);
+            let trace = if self.is_traced { trace } else { None };
             self.effects.extend(trace.map(|trace| DriverEffect::Trace(trace.into())));
         }
         let in_flight_for = self.least_repeat(now);
@@ -565,7 +583,7 @@ impl Driver {
         if !self.elector.network_is_quiet(now) || self.elector.network_is_lossy(now) {
             task.remind(now, timing);
         }
-        let cause = self.cause.filter(|_| !epoch.is_token());
+        let cause = if epoch.is_token() { None } else { self.cause };
         let permit = (certificate, self.elector.aged_stamp(writer));
         if let Some(command) = task.command(now, permit, cause, in_flight_for) {
             self.send_command(clocks, gateway, command);
@@ -595,57 +613,6 @@ impl Driver {
         self.tasks.iter().any(|task| task.last_survivor().is_some())
     }
 
-    /// The last holder also says so if it has nothing, since its heir may be waiting.
-    fn bequeath(&mut self, now: LocalTime, heir: Epoch, is_asked: bool) {
-        let lives: Vec<_> = self.tasks.iter().filter_map(Task::bereft_life).collect();
-        let is_wanted = is_asked || !lives.is_empty() || self.elector.was_last_holder();
-        let Some(id) = is_wanted.then(|| self.giving.begin(heir, lives)).flatten() else { return };
-        let all = self.tasks.iter().filter_map(|task| task.bequeath(now, &self.giving));
-        let timeout = self.line.timing.retry / bequest::TRIES_PER_RETRY;
-        let is_far = self.elector.round_trip(now) >= self.line.timing.cycle;
-        let outlook = transfer::outlook(timeout, self.elector.network_is_lossy(now), is_far);
-        let message = || (heir, all.collect::<Vec<_>>());
-        self.transfers.send(now, (heir.owner().into(), heir), id, outlook, message);
-    }
-
-    fn ask_for_states(&mut self, now: LocalTime) {
-        let retry = self.least_repeat(now).max(self.line.timing.retry / bequest::TRIES_PER_RETRY);
-        let undriven = || self.elector.undriven_lives(now);
-        if let Some((giver, lives)) = self.awaiting.poll_question(now, self.claim, undriven, retry)
-        {
-            let message = Message::WantStates(self.claim.epoch, lives);
-            self.effects.push_back(DriverEffect::Send(giver.into(), message));
-        }
-    }
-
-    fn handle_want_states(&mut self, now: LocalTime, heir: Epoch, lives: Vec<(GatewayId, BootId)>) {
-        if !self.elector.may_be_heir(now, heir) {
-            return;
-        }
-        for (gateway, life) in lives {
-            self.tasks.get_mut(gateway.index()).into_iter().for_each(|task| task.hear_of(life));
-        }
-        self.bequeath(now, heir, true);
-        self.has_work = true;
-    }
-
-    fn handle_bequests(&mut self, now: LocalTime, (from, life): (CopyId, BootId), packet: Packet) {
-        if packet.is_piece() {
-            self.awaiting.hear_giver(now, from);
-        }
-        self.has_work = true;
-        let Claim { epoch, announced_at } = self.claim;
-        let whole: Option<(Epoch, Vec<Bequest>)> =
-            self.transfers.handle_packet(now, (from.into(), life), packet);
-        let Some((_, bequests)) = whole.filter(|(heir, _)| *heir == epoch) else { return };
-        self.awaiting.note_received(epoch);
-        for bequest in bequests {
-            if let Some(task) = self.tasks.get_mut(bequest.gateway.index()) {
-                task.handle_bequest(bequest, announced_at);
-            }
-        }
-    }
-
     /// An interlock must not go unwatched for as long as its sensor's gateway takes to start.
     fn ask_for_inputs(&mut self, now: LocalTime) {
         for &gateway in &self.read_remotely {
@@ -664,14 +631,6 @@ impl Driver {
 
     fn flights(&self, now: LocalTime) -> impl Iterator<Item = Duration> {
         self.tasks.iter().filter_map(move |it| it.in_flight_for(now, &self.line.timing))
-    }
-
-    /// The point plane measures no width, and its own round trips show a queue most of a second later.
-    fn tell_of_room(&mut self, now: LocalTime) {
-        let room = self.elector.room(now);
-        if std::mem::replace(&mut self.room, room) != room {
-            self.request(Request::Room(room));
-        }
     }
 
     /// For how long nothing is sent to a gateway again. A new holder has timed its own questions, while
@@ -714,59 +673,6 @@ impl Driver {
         }
     }
 
-    /// Tells the point plane what a committed state shows, and what it has replied.
-    fn report(&mut self, now: LocalTime, epoch: Epoch, gateway: GatewayId, committed: &Named) {
-        let time_of_day = self.time_of_day(now);
-        let Task { section, settings, reporter, halts, .. } = &mut self.tasks[gateway.index()];
-        let Named { id: Some(id), state, .. } = committed else { return };
-        let values = reporter.replies(now, settings.unsaved(section, state));
-        let voided = values.iter().flat_map(|&(point, value, _)| halts.voids(point, value));
-        let cutoffs = voided.filter_map(|it| Some((it, section.cutoff(state, it)?))).collect();
-        let seen = section.position(state).unwrap_or_default();
-        let overrides = reporter.overrides(now, section.overrides(state));
-        let lines = reporter.lines(now, section.unsaved_lines(state, time_of_day));
-        let is_inherited = epoch.is_token() && committed.made_at.is_none();
-        let missed = is_inherited.then(|| settings.missed(section, state));
-        let news = section.news_of(state, &self.forces.in_epoch(epoch));
-        // The last commit before a gateway was cut off becomes known only when it is back.
-        let Timing { max_input_age, cycle, .. } = self.line.timing;
-        let is_current = committed.made_at.is_some_and(|at| now - at <= max_input_age + cycle * 2);
-        if id.epoch == epoch && is_current {
-            let (cycle, values) = (id.cycle, reporter.changes(section, state));
-            self.request_for(gateway, Request::Computed { epoch, gateway, cycle, values });
-        }
-        lines.into_iter().for_each(|it| self.request(Request::Append(it)));
-        if !news.is_empty() {
-            self.request(Request::Forces(news));
-        }
-        if let Some(settings) = missed {
-            self.request_for(gateway, Request::InUse(Writes::new(seen, settings)));
-        }
-        if let Some(overrides) = overrides {
-            self.request_for(gateway, Request::Overrides(gateway, overrides));
-        }
-        if !values.is_empty() {
-            let id = self.taking.next_id(epoch);
-            self.request_for(gateway, Request::Save(Reply { seen, id, cutoffs, values }));
-        }
-    }
-
-    fn note_alarms(&mut self, gateway: GatewayId, committed: &Named) {
-        let section = &self.tasks[gateway.index()].section;
-        // A commit becomes known a cycle later, or only when its gateway is back.
-        let age = committed.made_at.map_or(Duration::ZERO, |made_at| self.now - made_at);
-        let time = self.time_of_day(self.now).map(|time| time.saturating_sub(age));
-        let changes = self.journal.note(&self.line, section, &committed.state, time);
-        if !changes.is_empty() {
-            self.request(Request::Journal(changes));
-        }
-    }
-
-    fn time_of_day(&self, now: LocalTime) -> Option<Duration> {
-        let (time, told_at) = self.time_of_day?;
-        Some(time + (now - told_at))
-    }
-
     fn drain_elector(&mut self) {
         while let Some(effect) = self.elector.poll_effect() {
             let effect = match effect {
@@ -797,7 +703,9 @@ impl Driver {
                 // A rival's claim ends our states, though it may never have had a lease.
                 for task in &mut self.tasks {
                     let own = task.bequeath(self.now, &self.giving);
-                    own.into_iter().for_each(|own| task.handle_bequest(own, self.now));
+                    if let Some(own) = own {
+                        task.handle_bequest(own, self.now);
+                    }
                 }
                 self.giving.elected = (epoch, self.elector.newest_rival());
                 self.refresh(epoch);
@@ -820,10 +728,6 @@ impl Driver {
             self.journal.begin();
         }
         self.request(Request::Refresh(epoch));
-    }
-
-    fn request_for(&mut self, gateway: GatewayId, request: Request) {
-        self.request(self.tasks[gateway.index()].for_points(request));
     }
 
     fn request(&mut self, request: Request) {

@@ -1,5 +1,6 @@
 //! The holder's work for one gateway: one command for each scan.
 
+mod inheritance;
 mod overrides;
 mod relief;
 mod revision;
@@ -8,15 +9,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_control::{Aged, Section, Settings, State, Step, Stepped};
-use baton_lease::{Cause, Certificate, Lease, Proof, Report, Start};
+use baton_lease::{Cause, Certificate, Lease, Proof, Start};
 use baton_model::{
     BootId, CopyId, Epoch, Forces, GatewayId, Halts, KeyId, Line, LocalTime, LogPosition,
     OpenBooks, PointId, Stamp, Timing,
 };
 
 pub(super) use self::revision::Successor;
-use super::bequest::{Bequest, Giving};
+use super::bequest::Bequest;
 use super::chains::Moment;
+use super::first_sending::FirstSending;
 use super::lineage::{Lineage, Named};
 use super::reporter::Reporter;
 use super::staging::{self, Arrears, Staging};
@@ -33,8 +35,8 @@ const MOST_HOLDS_FOR_A_STATE: u32 = 3;
 /// outlast the first steps' scans, since one burst of loss can make all of those steps too old.
 const FIRST_CYCLES: u64 = 10;
 
-/// A gateway that has had no command for so many cycles is soon out of repeats, and then out of lease.
-const STARVED_CYCLES: u32 = 4;
+/// A gateway that has had no command for so many cycles is in a burst of loss, and its lease is running down.
+const STARVED_CYCLES: f64 = 2.5;
 
 /// While steps pile up in flight, a command is repeated at no more than 20 kB/s. It is several times the
 /// size of the scan that asks for it, and if the cause is a queue, repeats would keep that full.
@@ -65,8 +67,7 @@ pub(super) struct Task {
     /// Whether that sending of the scan has been looked at, and whether it has had its command.
     is_followed: bool,
     is_answered: bool,
-    /// The first of its sendings that came since our last answer. To name that shows our own delay, and no loss.
-    first_sending: Option<Stamp>,
+    pub first_sending: FirstSending,
     reminded_at: LocalTime,
     /// The last command that was sent, and when.
     sent: Option<(StateId, LocalTime)>,
@@ -158,7 +159,7 @@ impl Task {
             inputs_wanted_at: LocalTime::default(),
             is_followed: true,
             is_answered: true,
-            first_sending: None,
+            first_sending: FirstSending::default(),
             reminded_at: LocalTime::default(),
             sent: None,
             lease_shows_token: false,
@@ -186,13 +187,7 @@ impl Task {
         self.clock_bound.check(scan.report.quote.stamp, now, timing);
         self.note_in_flight_for(now, scan.in_flight_for);
         if !self.scan.as_ref().is_some_and(|(newest, _)| scan.is_behind(newest)) {
-            let is_owed = !self.is_answered
-                && self
-                    .scan
-                    .as_ref()
-                    .is_some_and(|(last, _)| last.sample.taken == scan.sample.taken);
-            self.first_sending =
-                self.first_sending.filter(|_| is_owed).or(Some(scan.report.quote.stamp));
+            self.first_sending.note(scan.report.quote.stamp, timing);
             (self.scan, self.is_followed, self.is_answered) = (Some((scan, now)), false, false);
         }
     }
@@ -213,140 +208,6 @@ impl Task {
         if self.inputs.as_ref().is_none_or(|(_, newest)| *newest < read_at) {
             self.inputs = Some((inputs, read_at));
         }
-    }
-
-    pub fn handle_snapshot(&mut self, snapshot: Snapshot) {
-        // Both gateways of a pair may think that they write, and neither soon sends again what has arrived.
-        // A scan from the epoch that made a state is left over from then, and does not ask for it.
-        let is_named = self.scan.as_ref().is_some_and(|(scan, _)| {
-            scan.state == Some(snapshot.id) && scan.report.quote.fence != snapshot.id.epoch
-        });
-        let is_better = |kept: &Snapshot| match kept.id == snapshot.id {
-            true => kept.revision > snapshot.revision,
-            false => self.is_paired && kept.id > snapshot.id && !is_named,
-        };
-        if !self.fetched.as_ref().is_some_and(is_better) {
-            (self.fetched, self.is_followed) = (Some(snapshot), false);
-        }
-    }
-
-    /// Frees the states that a later fence has made useless, or that a survivor may have replaced.
-    pub fn handle_report(&mut self, report: &Report, rival: Epoch) {
-        self.life = Some(report.quote.stamp.boot());
-        if report.ready && report.start != Start::Driven {
-            self.start = self.life.zip(Some(report.start));
-        }
-        // It may be a straggler from an earlier life, and a state that is dropped during a switch is not fetched again.
-        // A present life tells its doubts again once it is ready.
-        let can_wait = self.is_paired && !report.ready;
-        let ended = self.lineage.take_if(|lineage| !can_wait && !lineage.outlasts(report, rival));
-        let may_be_wanted = |it: &Lineage| {
-            let is_token = it.epoch.is_token() || report.quote.fence.is_token();
-            report.start != Start::Driven && !report.start.doubts(it.epoch) && !is_token
-        };
-        self.ended = ended.or(self.ended.take()).filter(may_be_wanted);
-        self.bequest.take_if(|(it, _)| {
-            report.start.doubts(it.snapshot.id.epoch)
-                || report.start == Start::Driven && report.quote.fence > it.through
-        });
-    }
-
-    /// Another copy has heard this life of the gateway. If that is old news, it will not use what we send.
-    pub fn hear_of(&mut self, life: BootId) {
-        self.life = Some(life);
-    }
-
-    /// The life of the gateway that has lost a state which we have.
-    pub fn bereft_life(&self) -> Option<BootId> {
-        let lineage = self.lineage.as_ref().or(self.ended.as_ref())?;
-        self.life.filter(|&life| lineage.to_bequeath(life).is_some())
-    }
-
-    pub fn bequeath(&self, now: LocalTime, giving: &Giving) -> Option<Bequest> {
-        // We may yet go on at a restarted gateway's partner.
-        if self.is_paired {
-            return None;
-        }
-        let (lineage, life) = (self.lineage.as_ref().or(self.ended.as_ref())?, self.life?);
-        let named = lineage.to_bequeath(life)?;
-        Some(Bequest {
-            gateway: self.gateway,
-            life,
-            through: giving.unbroken_until(lineage.epoch),
-            snapshot: self.snapshot(named.id?, &named.state),
-            age: named.age(now),
-        })
-    }
-
-    pub fn handle_bequest(&mut self, bequest: Bequest, sent_after: LocalTime) {
-        if self.bequest.as_ref().is_none_or(|(other, _)| other.through <= bequest.through) {
-            self.bequest = Some((bequest, sent_after));
-        }
-    }
-
-    /// Not if a survivor may have driven the gateway since.
-    pub fn could_inherit_from(&self, epoch: Epoch) -> bool {
-        let start =
-            self.start.filter(|&(life, _)| self.lineage.as_ref().is_some_and(|it| it.life == life));
-        !epoch.is_token() && start.is_some_and(|(_, start)| !start.doubts(epoch))
-    }
-
-    /// Uses it, if we would otherwise begin from the blank state and nobody can have driven since.
-    pub fn take_up_bequest(&mut self, epoch: Epoch, last_driver: Epoch) {
-        let is_blank = |it: &&mut Lineage| it.epoch == epoch && it.is_approximate;
-        let Some(lineage) = self.lineage.as_mut().filter(is_blank) else { return };
-        let Some(((bequest, sent_after), (scan, _))) = self.bequest.take().zip(self.scan.as_ref())
-        else {
-            return;
-        };
-        let Bequest { life, through, snapshot: Snapshot { id, revision, patch }, age, .. } =
-            bequest;
-        let is_last = (last_driver.max(self.stepped_in)..epoch).contains(&through)
-            && revision == self.line.revision
-            && [lineage.life, scan.sample.taken.boot()] == [life; 2]
-            && self.start.is_some_and(|(of, start)| of == life && !start.doubts(id.epoch));
-        if let Some(state) = self.section.blank().patched(&patch).filter(|_| is_last) {
-            let (made_at, age_before) = (age.and(Some(sent_after)), age.unwrap_or_default());
-            lineage.take_up(Named { made_at, age_before, ..Named::given(Some(id), state) });
-            self.staging = Staging::Idle;
-        }
-    }
-
-    /// Brings our states into line with the newest scan. `claimed_at` is when we made this epoch known.
-    pub fn follow(
-        &mut self,
-        epoch: Epoch,
-        claimed_at: Option<LocalTime>,
-        rival: Epoch,
-        timing: &Timing,
-    ) -> Option<Followed> {
-        // A scan from before our fence may name a state that the old holder has since replaced.
-        let (scan, _) = self.scan.as_ref().filter(|(scan, _)| scan.report.quote.fence == epoch)?;
-        if std::mem::replace(&mut self.is_followed, true) {
-            return None;
-        }
-        let (report, named, stamp) = (scan.report, scan.state, scan.report.quote.stamp);
-        claimed_at.into_iter().for_each(|at| self.clock_bound.learn(stamp, at, timing));
-        self.lineage.take_if(|lineage| !lineage.reaches(epoch, rival));
-        let is_ours =
-            |lineage: &&mut Lineage| (lineage.epoch, lineage.life) == (epoch, stamp.boot());
-        let Some(lineage) = self.lineage.as_mut().filter(is_ours) else {
-            return Some(self.begin_lineage(epoch, stamp, named));
-        };
-        let Some(committed) = named.map_or(Some(Vec::new()), |id| lineage.confirm(id)) else {
-            return Some(self.begin_lineage(epoch, stamp, named));
-        };
-        if lineage.drop_expired(stamp, timing.max_input_age) {
-            self.last = None;
-            self.staging.settle(self.last_id);
-        }
-        if let Some(&Named { id: Some(id), made_at: Some(made_at), .. }) = committed.last() {
-            let idle = report.idle.unwrap_or_default().min(timing.lease);
-            self.clock_bound.learn(stamp, made_at + timing.least_on_another_clock(idle), timing);
-            self.staging.settle(id);
-            self.fetched = None;
-        }
-        Some(Followed::Committed(committed))
     }
 
     /// The `.CMD` of each motor that our last step left waiting to start.
@@ -475,7 +336,7 @@ impl Task {
             permit: None,
         };
         let read = scan.earlier_by(input_lag);
-        let moment = step.through.and(Some(moment)).filter(|_| is_refreshed);
+        let moment = if is_refreshed { step.through.and(Some(moment)) } else { None };
         let state = Arc::new(stepped.state);
         lineage.push(
             Named { made_at: Some(now), moment, ..Named::given(Some(id), state.clone()) },
@@ -502,7 +363,7 @@ impl Task {
         let Some((ref scan, came)) = self.scan else { return };
         let is_overdue = (timing.cycle * 3 / 2..timing.usable_lease()).contains(&(now - came));
         let is_starved = (scan.report.idle.map(|idle| idle + (now - came))).is_some_and(|idle| {
-            (timing.cycle * STARVED_CYCLES..timing.usable_lease()).contains(&idle)
+            (timing.cycle.mul_f64(STARVED_CYCLES)..timing.usable_lease()).contains(&idle)
         });
         let has_committed = scan.state.is_some_and(|id| id.epoch == scan.report.quote.fence);
         let ends_a_gap = (scan.report.idle.is_none() || !has_committed)
@@ -540,7 +401,10 @@ impl Task {
         if std::mem::replace(&mut self.lease_shows_token, shows_token) && !shows_token {
             (self.is_answered, self.sent) = (false, None);
         }
-        let (scan, _) = self.scan.as_ref().filter(|_| !self.is_answered)?;
+        if self.is_answered {
+            return None;
+        }
+        let (scan, _) = self.scan.as_ref()?;
         let is_current = |last: &&Answer| {
             (last.id.epoch, last.scan) == (certificate.body.epoch, scan.sample.taken)
         };
@@ -553,7 +417,7 @@ impl Task {
         self.is_answered = true;
         let sending = self.first_sending.take();
         let is_piling_up = self.lineage.as_ref().is_some_and(|it| it.steps_in_flight() > 1);
-        let patch = last.computed.as_ref().map(|it| &it.patch).filter(|_| is_piling_up);
+        let patch = if is_piling_up { last.computed.as_ref().map(|it| &it.patch) } else { None };
         let spacing = SPACING_PER_BYTE * patch.map_or(0, |patch| patch.bytes() as u32);
         let spacing = spacing.max(in_flight_for);
         if self.sent.is_some_and(|(id, at)| id == last.id && now - at < spacing) {
@@ -565,32 +429,6 @@ impl Task {
         Some(Command { proof, cause, computed: last.computed.clone() })
     }
 
-    /// Starts from the state that a scan names, or from what is left if it names none.
-    fn begin_lineage(&mut self, epoch: Epoch, stamp: Stamp, named: Option<StateId>) -> Followed {
-        let (last, blank, life) = (self.lineage.take(), self.section.blank(), stamp.boot());
-        let set_aside = self.set_aside.take();
-        if last.as_ref().is_none_or(|last| last.epoch != epoch) {
-            self.reporter = Reporter::default();
-        }
-        (self.staging, self.arrears, self.ended) = (Staging::Idle, Arrears::default(), None);
-        let Some(id) = named else {
-            let blank = Named::given(None, blank);
-            self.lineage = Some(Lineage::after_restart(last, epoch, life, blank));
-            self.restore_readback();
-            return Followed::Committed(Vec::new());
-        };
-        let fetched =
-            self.fetched.as_ref().filter(|it| (it.id, it.revision) == (id, self.line.revision));
-        let Some(state) = fetched.and_then(|snapshot| blank.patched(&snapshot.patch)) else {
-            self.set_aside = last.filter(|last| last.epoch != epoch).or(set_aside);
-            return Followed::Lacks(id, stamp);
-        };
-        let held = Named::given(Some(id), state);
-        let lineage = self.lineage.insert(Lineage::from_held(epoch, life, held.clone()));
-        (lineage.has_lost_steps, lineage.is_chained) = (self.stepped_in == epoch, self.is_paired);
-        Followed::Committed(vec![held])
-    }
-
     /// Runs the blocks, unless there is nothing to run them from, or no way yet to send the result.
     fn take_step(
         &mut self,
@@ -600,7 +438,10 @@ impl Task {
         transfers: &mut Transfers,
     ) -> Option<(Step, Stepped)> {
         let ((scan, came), epoch) = (self.scan.as_ref()?, context.epoch);
-        let lineage = self.lineage.as_ref().filter(|_| !context.lacks_settings)?;
+        if context.lacks_settings {
+            return None;
+        }
+        let lineage = self.lineage.as_ref()?;
         let (parent, base) = (lineage.parent().clone(), lineage.committed().cloned());
         let age = self.clock_bound.age(now, scan.sample.taken, timing);
         let mut step = Step {
@@ -618,11 +459,12 @@ impl Task {
             forces: context.forces,
         };
         // A stop that a survivor cannot hear may have followed any order that it has inherited.
-        self.survives_from = self.survives_from.or(step.through).filter(|_| epoch.is_token());
+        self.survives_from =
+            if epoch.is_token() { self.survives_from.or(step.through) } else { None };
         let offered = step.offers.iter_mut().map(|it| &mut it.setting);
-        offered
-            .filter(|it| Some(it.position) <= self.survives_from)
-            .for_each(|it| *it = it.undated());
+        for it in offered.filter(|it| Some(it.position) <= self.survives_from) {
+            *it = it.undated();
+        }
         let stepped = self.section.step(&parent.state, &step);
         let to = (self.writer.into(), epoch);
         let (timeout, is_lossy) = (scan.report.response_timeout, scan.in_flight_for.is_zero());
@@ -646,10 +488,26 @@ impl Task {
             self.staging = Staging::Sending(id, Arc::new(stepped.state), 0);
         }
         // A gateway that has no state must wait for one anyway, and its first is to have every setting.
-        parent.id.and(base.as_ref())?;
+        let base = parent.id.and(base)?;
+        self.step_meanwhile(step, &parent, &base, has_advanced, timing)
+    }
+
+    /// While a large change is on its way to the gateway, runs the blocks with as little of it as fits in a command.
+    fn step_meanwhile(
+        &mut self,
+        mut step: Step,
+        parent: &Named,
+        base: &State,
+        has_advanced: bool,
+        timing: &Timing,
+    ) -> Option<(Step, Stepped)> {
         // A link that brings only the first pieces, again and again, must not keep the old settings in use.
         if self.section.behind(&parent.state) > timing.max_settings_age {
-            self.last.iter_mut().filter(|_| has_advanced).for_each(|last| last.holds = 0);
+            if has_advanced {
+                for last in self.last.iter_mut() {
+                    last.holds = 0;
+                }
+            }
             return None;
         }
         staging::keep_halts(&mut step, &self.halts, &self.section, &parent.state);
@@ -658,7 +516,7 @@ impl Task {
             || !self.arrears.is_long() && self.section.unconfirmed(&parent.state).is_zero();
         loop {
             let stepped = self.section.step(&parent.state, &step);
-            if !self.staging.is_needed(&self.section, base.as_deref(), &step, &stepped.state) {
+            if !self.staging.is_needed(&self.section, Some(base), &step, &stepped.state) {
                 return Some((step, stepped));
             }
             // One halt can set off a surge.

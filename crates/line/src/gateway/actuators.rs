@@ -15,7 +15,7 @@ use baton_model::{
 
 use super::dose::{Dose, Ended};
 use super::sweeps::Sweeps;
-use super::timekeepers::Testimony;
+use super::timekeepers::{Pings, Testimony};
 
 /// A restart puts the safe state off by up to this much. It is longer than an ordinary takeover, which so logs nothing.
 const NOTE_WAIT_EVERY: Duration = Duration::from_millis(300);
@@ -32,6 +32,7 @@ pub(super) struct Actuators {
     /// If control has had its say in the open window: when the inputs of its last command were read.
     controlled_from: Option<LocalTime>,
     doses: Vec<Dose>,
+    pub pings: Pings,
     sweeps: Sweeps,
     /// When the safe state comes, unless a command does first.
     hold_until: Option<LocalTime>,
@@ -94,7 +95,7 @@ impl Actuators {
                 .flat_map(|it| it.points())
                 .any(|it| !inputs.contains(it)),
             safe: config.safe,
-            commanded: config.fallback().filter(|_| config.actions).unwrap_or(found),
+            commanded: if config.actions { config.fallback().unwrap_or(found) } else { found },
             commanded_at: now,
             is_unchecked: false,
             stays_safe: false,
@@ -114,6 +115,7 @@ impl Actuators {
             forced: Vec::new(),
             controlled_from: None,
             doses: Vec::new(),
+            pings: Pings::default(),
             sweeps: Sweeps::default(),
             hold_until: Some(now + line.timing.hold),
             lateness: None,
@@ -164,7 +166,9 @@ impl Actuators {
     /// What the devices should be given.
     pub fn outputs(&self) -> Vec<f32> {
         let mut outputs = self.commanded();
-        self.held_doses().for_each(|dose| outputs[dose.position] = dose.action.value);
+        for dose in self.held_doses() {
+            outputs[dose.position] = dose.action.value;
+        }
         outputs
     }
 
@@ -177,7 +181,9 @@ impl Actuators {
                 safe: self.positions(|actuator| actuator.was_safe),
                 latches: self.latches.clone().map(Box::new),
             })?;
-        self.lateness.into_iter().for_each(|it| readback.note_lateness(it));
+        if let Some(it) = self.lateness {
+            readback.note_lateness(it);
+        }
         Some(readback)
     }
 
@@ -234,7 +240,9 @@ impl Actuators {
     }
 
     fn lose_doses(&mut self, positions: &BTreeSet<usize>) {
-        self.doses.iter_mut().for_each(|dose| dose.is_lost |= positions.contains(&dose.position));
+        for dose in self.doses.iter_mut() {
+            dose.is_lost |= positions.contains(&dose.position);
+        }
     }
 
     /// Control is to go on from where a device has its actuators, if something else has moved them. If its
@@ -251,7 +259,7 @@ impl Actuators {
             // A command that never arrived is given again, but not past the deadline of an order.
             let is_overdue = now - actuator.commanded_at >= self.timing.action_deadline
                 && actuator.can_be_too_late_for(value);
-            let safe = actuator.safe.filter(|_| has_tripped);
+            let safe = if has_tripped { actuator.safe } else { None };
             if !actuator.is_pinned() && (has_moved || is_overdue || safe.is_some()) {
                 (actuator.commanded, actuator.is_upset, is_upset) = (value, true, true);
                 // An output that refuses writes stays lost and is still written, so control must hear now that its order has lapsed.
@@ -309,7 +317,7 @@ impl Actuators {
     }
 
     pub fn start_action(&mut self, now: LocalTime, position: usize, action: Action) {
-        self.doses.push(Dose::new(now, position, action));
+        self.doses.push(Dose::new(now, position, action, self.pings.clone()));
     }
 
     /// Whether any dose wants the copies asked for their time now, under this stamp.
@@ -319,7 +327,7 @@ impl Actuators {
 
     pub fn hear_the_time(&mut self, now: LocalTime, boot: BootId, said: Testimony) {
         // Questions come with sweeps, but there is a request for each dose. One may just have started the last.
-        let is_for_all = said.is_answer || !self.sweeps.rest(now);
+        let is_for_all = said.answered_at.is_some() || !self.sweeps.rest(now);
         let doses = self.doses.iter_mut().rev().take(if is_for_all { usize::MAX } else { 1 });
         // What is older than a dose says nothing of the time that it has run.
         for dose in doses.filter(|dose| !said.ours.precedes(dose.action.stamp)) {
@@ -347,7 +355,9 @@ impl Actuators {
     ) {
         for dose in &mut self.doses {
             let rest = self.each[dose.position].commanded;
-            last_move(dose.position).into_iter().for_each(|last| dose.note(last, rest, is_settled));
+            if let Some(last) = last_move(dose.position) {
+                dose.note(last, rest, is_settled);
+            }
         }
     }
 
@@ -394,7 +404,9 @@ impl Actuators {
             let actuator = &mut self.each[position];
             (actuator.commanded, actuator.stays_safe, actuator.is_upset) = (value, true, true);
         }
-        self.each.iter_mut().for_each(|actuator| actuator.was_safe = true);
+        for actuator in self.each.iter_mut() {
+            actuator.was_safe = true;
+        }
         self.end(now, Some(Cut::SafeState), |_| true);
         (self.controlled_from, self.upsets) = (None, self.upsets.wrapping_add(1));
         Some(self.safe_state.clone())

@@ -2,12 +2,14 @@
 //!
 //! Its time counts from the write that opened it, and the verdict waits for the write that closes
 //! it. So `done` speaks of the device, and not of the gateway's intentions.
+//!
+//! See `journal/decisions/how-an-action-ended.md`.
 
 use std::time::Duration;
 
 use baton_model::{Action, Cut, LocalTime, Move, Outcome, Stamp};
 
-use super::timekeepers::Timekeepers;
+use super::timekeepers::{Pings, Timekeepers};
 use super::verdicts::ending;
 
 /// How much longer or shorter than asked a dose may have run and be `done`. Two requests to a
@@ -66,9 +68,9 @@ impl Ended {
 }
 
 impl Dose {
-    pub fn new(now: LocalTime, position: usize, action: Action) -> Self {
+    pub fn new(now: LocalTime, position: usize, action: Action, pings: Pings) -> Self {
         let (opened, ending, closed) = (None, None, None);
-        let timekeepers = Timekeepers::new(now);
+        let timekeepers = Timekeepers::new(now, pings);
         Self {
             position,
             action,
@@ -153,7 +155,10 @@ impl Dose {
 
     /// What to log while no copy answers, so that a restart does not take the dose for one that it has cut.
     pub fn take_interim_verdict(&mut self, now: LocalTime) -> Option<Ended> {
-        let ended = self.outcome(now).filter(|_| self.timekeepers.are_overdue(now))?;
+        let ended = self.outcome(now)?;
+        if !self.timekeepers.are_overdue(now) {
+            return None;
+        }
         let Ended { ran, cut, is_unconfirmed, .. } = ended;
         let is_news = self.logged.is_none_or(|it| (it.1, it.2) != (cut, is_unconfirmed));
         is_news.then_some(ended).inspect(|_| self.logged = Some((ran, cut, is_unconfirmed)))

@@ -33,7 +33,9 @@ impl Gateway {
             && self.gate.report(now).complaint.is_some()
             && self.round_trip.in_flight_for().is_zero()
             && self.recent_advance(now).is_none();
-        if let Some(id) = self.states.current().filter(|_| is_worth_it) {
+        if let Some(id) = self.states.current()
+            && is_worth_it
+        {
             let fence = self.fence(now);
             self.advance = Some(Advance { to, fence, id, at: now });
             self.send_state(now, to, fence, id);

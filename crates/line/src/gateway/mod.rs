@@ -1,5 +1,6 @@
 //! A gateway: it scans, and lets only the holder move its actuators.
 
+mod actions;
 mod actuators;
 mod dose;
 mod doubt;
@@ -31,13 +32,12 @@ use baton_lease::{
     self as lease, Admission, Audience, Gate, Notary, Quote, Rejection, Report, Turn,
 };
 use baton_model::{
-    Action, ActionId, BootId, CopyId, Cut, Duty, Epoch, Finding, GatewayId, Line, LocalTime, Move,
-    NodeId, Now, Outcome, Sharing, Stamp,
+    BootId, CopyId, Duty, Epoch, Finding, GatewayId, Line, LocalTime, Move, NodeId, Now, Sharing,
+    Stamp,
 };
-use baton_points::{ACTION_RETENTION, Refill};
 
+use self::actions::Question;
 use self::actuators::Actuators;
-use self::dose::Ended;
 pub use self::doubt::{MapDoubt, Standing};
 use self::handing_over::Advance;
 use self::history::HistoryKeeper;
@@ -58,7 +58,7 @@ use self::round_trip::RoundTrip;
 use self::scan_timer::ScanTimer;
 use self::states::States;
 use self::timekeepers::Testimony;
-use self::verdicts::{Verdicts, ending};
+use self::verdicts::Verdicts;
 use self::waiting::WaitingCommand;
 use crate::transfer::{Snapshot, Transfers};
 use crate::{Command, Message, Scan, StateId};
@@ -95,14 +95,6 @@ pub enum GatewayEffect {
     KeepConnections(LocalTime),
     /// Its partner's need of such connections has changed.
     ShareConnections(Sharing),
-}
-
-/// A copy asks after an action. With the holder's epoch, that is an order to run it.
-#[derive(Clone, Debug)]
-struct Question {
-    action: Action,
-    epoch: Option<Epoch>,
-    said: Testimony,
 }
 
 /// A gateway, apart from its sockets, clock, disk and devices.
@@ -224,30 +216,11 @@ impl Gateway {
     pub fn handle_logged_latches(&mut self, mut latches: Latches) {
         // A scan has room for all that are ours, whatever the log says.
         let is_ours = |&(at, _): &(u16, _)| self.line.alarms[usize::from(at)].gateway == self.me;
-        latches.alarms.iter_mut().for_each(|alarms| alarms.retain(is_ours));
+        for alarms in latches.alarms.iter_mut() {
+            alarms.retain(is_ours);
+        }
         // A partner may have obeyed later ones.
         self.actuators.latches = self.pair.is_none().then_some(latches);
-    }
-
-    /// The log of earlier lives shows these actions.
-    pub fn handle_logged_actions(&mut self, now: Now, logged: LoggedActions) {
-        if logged.has_new_gap() {
-            self.gate.handle_interruption();
-        }
-        self.verdicts.note_gap(now.local + logged.gap);
-        logged.each.into_iter().for_each(|action| self.inherit(now, action));
-    }
-
-    /// If the log shows no end, the restart has ended it.
-    fn inherit(&mut self, now: Now, logged: LoggedAction) {
-        let LoggedAction { boot, id, outcome, age } = logged;
-        if outcome.is_final() {
-            let taken_until = now.local + ACTION_RETENTION.saturating_sub(age);
-            return self.verdicts.inherit(boot, id, outcome, taken_until);
-        }
-        let (ran, cut) = (age, Some(Cut::GatewayRestart));
-        self.verdicts.inherit(boot, id.clone(), ending(ran, cut), now.local + ACTION_RETENTION);
-        self.effects.push_front(GatewayEffect::Log(Record::ActionEnded { id, ran, cut }));
     }
 
     /// Earlier lives have already waited this long for a command, so the safe state comes that much
@@ -325,7 +298,9 @@ impl Gateway {
         }
         self.catch_up(now.local);
         match (from, message) {
-            (NodeId::Copy(_), Message::Lease(lease::Message::Yield)) => self.handle_yield(now),
+            (NodeId::Copy(_), Message::Lease(lease::Message::Yield(expiry))) => {
+                self.handle_yield(now, expiry)
+            }
             (NodeId::Copy(_), Message::Lease(lease::Message::Drain(on))) => {
                 self.handle_drain(now, on)
             }
@@ -351,22 +326,25 @@ impl Gateway {
                 let fence = self.fence(now.local);
                 let snapshot = snapshot.filter(|it| it.id.epoch == fence && copy == fence.owner());
                 let keep = if self.is_writer() { States::stage } else { States::cache_snapshot };
-                snapshot.into_iter().for_each(|snapshot| keep(&mut self.states, snapshot));
+                if let Some(snapshot) = snapshot {
+                    keep(&mut self.states, snapshot);
+                }
                 self.send_packets(now.local);
             }
             (NodeId::Copy(copy), Message::Command(command)) => {
                 self.handle_command(now, copy, command)
             }
             (NodeId::Copy(copy), Message::Pursue(action, epoch, theirs, revision)) => {
-                let said = Testimony { copy, theirs, ours: action.stamp, is_answer: false };
+                let said = Testimony { copy, theirs, ours: action.stamp, answered_at: None };
                 if revision == self.line.revision {
                     self.handle_action(now.local, Question { action, epoch, said });
                 }
                 self.hear_the_time(now.local, said);
             }
             (NodeId::Copy(copy), Message::Refill(it)) => self.handle_refill(now.local, copy, it),
-            (NodeId::Copy(copy), Message::Time { asked: ours, at: theirs }) => {
-                self.hear_the_time(now.local, Testimony { copy, theirs, ours, is_answer: true });
+            (NodeId::Copy(copy), Message::Time { asked: ours, at: theirs, in_life }) => {
+                let said = Testimony { copy, theirs, ours, answered_at: Some(in_life) };
+                self.hear_the_time(now.local, said);
             }
             _ => {}
         }
@@ -467,6 +445,9 @@ impl Gateway {
         if let (NodeId::Copy(candidate), lease::Message::LongProbe(..)) = (from, &message) {
             self.hand_over_in_advance(now.local, candidate);
         }
+        if let (NodeId::Copy(copy), lease::Message::Ping(ping)) = (from, &message) {
+            self.actuators.pings.note(copy, ping.sent, self.gate.report(now.local).quote.stamp);
+        }
         let is_fence = matches!(message, lease::Message::Fence(..));
         let fence = self.fence(now.local);
         self.gate.handle_message(now, from, message);
@@ -476,7 +457,9 @@ impl Gateway {
         self.drain_gate(now.local);
         // The successor need not ask: its state is there before the scan that names it.
         let is_wanted = self.fence(now.local) > fence && self.is_writer();
-        if let Some(id) = self.states.current().filter(|_| is_wanted) {
+        if let Some(id) = self.states.current()
+            && is_wanted
+        {
             self.hand_over(now.local, id);
         }
         if is_fence && !self.send_scan(now.local, from) {
@@ -570,10 +553,9 @@ impl Gateway {
                 None => self.log_and_move(record, None),
             };
         };
-        computed
-            .permit
-            .into_iter()
-            .for_each(|permit| self.take_permit(clocks, id, permit, lease, is_alone));
+        if let Some(permit) = computed.permit {
+            self.take_permit(clocks, id, permit, lease, is_alone);
+        }
         let is_approximate = computed.is_approximate && self.states.may_begin_anew();
         self.upcoming.is_holder_ready = computed.has_successor;
         self.history_keeper.obeyed(now, epoch, cause);
@@ -609,109 +591,6 @@ impl Gateway {
 
     fn fence(&self, now: LocalTime) -> Epoch {
         self.gate.report(now).quote.fence
-    }
-
-    fn handle_action(&mut self, now: LocalTime, question: Question) {
-        let Question { ref action, epoch, said: Testimony { copy: from, .. } } = question;
-        if !self.line.behind(self.me).actuators.contains(&action.actuator.0) {
-            return;
-        }
-        if self.pair.is_none() {
-            self.take_action(now, from, question.action, epoch);
-        } else if let Some(outcome) = self.outcome_between_commands(now, &question) {
-            self.log_verdicts();
-            self.send(from, Message::Outcome(question.action.id, outcome));
-        }
-    }
-
-    fn take_action(&mut self, now: LocalTime, from: CopyId, action: Action, epoch: Option<Epoch>) {
-        let position = usize::from(action.actuator.0 - self.line.behind(self.me).actuators.start);
-        if let Some(outcome) = self.verdicts.outcome(now, &action) {
-            self.log_verdicts();
-            return self.send(from, Message::Outcome(action.id, outcome));
-        }
-        let epoch = epoch.filter(|&epoch| self.gate.is_open_to(now, from, epoch));
-        self.drain_gate(now);
-        let (Some(epoch), Some(is_free)) = (epoch, self.actuators.is_free(now, position)) else {
-            return;
-        };
-        let is_fit = self.line.actuators[action.actuator.index()].actions
-            && Action::is_in_range(action.value, action.duration);
-        let outcome = if is_free && is_fit { Outcome::Running } else { Outcome::Refused };
-        self.verdicts.decide(now, &action, outcome);
-        if outcome == Outcome::Running {
-            self.actuators.start_action(now, position, action.clone());
-            self.note_opened(position);
-            self.log_and_move(Record::Action { epoch, action: action.clone() }, Some(position));
-        }
-        self.log_verdicts();
-        self.tell_outcome(&action.id, outcome);
-    }
-
-    /// It begins a while after the start, whose network is needed for the first commands.
-    fn ask_for_ids(&mut self, now: LocalTime) {
-        let report = self.gate.report(now);
-        if self.verdicts.are_complete(now) || !report.ready {
-            return;
-        }
-        let begin = || Refilling::new(self.gate.roster(), now + self.line.timing.action_deadline);
-        let refilling = self.refilling.get_or_insert_with(begin);
-        for (copy, want) in refilling.poll(now, report.quote.stamp.boot()) {
-            self.send(copy, Message::Refill(want));
-        }
-    }
-
-    fn handle_refill(&mut self, now: LocalTime, from: CopyId, refill: Refill) {
-        if let Refill::Want { asked, after } = refill {
-            let page = self.verdicts.page(now, asked, &after);
-            let page = page.filter(|_| self.report(now).knows_its_actions);
-            page.into_iter().for_each(|page| self.send(from, Message::Refill(page)));
-        } else if let Some(ids) = self.refilling.as_mut().and_then(|it| it.take(from, refill)) {
-            self.verdicts.refill(now, ids);
-            self.log_verdicts();
-        }
-    }
-
-    fn log_verdicts(&mut self) {
-        self.effects.extend(self.verdicts.unlogged.drain(..).map(GatewayEffect::Log));
-    }
-
-    fn tell_outcome(&mut self, id: &ActionId, outcome: Outcome) {
-        for copy in self.gate.roster().copy_ids() {
-            self.send(copy, Message::Outcome(id.clone(), outcome));
-        }
-    }
-
-    fn hear_the_time(&mut self, now: LocalTime, said: Testimony) {
-        self.actuators.hear_the_time(now, self.gate.report(now).quote.stamp.boot(), said);
-        self.catch_up(now);
-    }
-
-    /// Logs and tells the verdicts that have been reached, and asks for what the rest need.
-    fn report_ended_actions(&mut self, now: LocalTime) {
-        if self.actuators.doses_rest(now) {
-            return;
-        }
-        for ended in self.actuators.take_ended(now) {
-            let outcome = ended.outcome();
-            self.log_end(&ended);
-            self.verdicts.end(now, &ended.action, outcome);
-            self.tell_outcome(&ended.action.id, outcome);
-        }
-        self.actuators.take_unconfirmed(now).iter().for_each(|ended| self.log_end(ended));
-        let stamp = self.gate.report(now).quote.stamp;
-        if self.actuators.ask_the_time(now, stamp) {
-            self.gate.roster().copy_ids().for_each(|it| self.send(it, Message::WantTime(stamp)));
-        }
-    }
-
-    fn log_end(&mut self, &Ended { ref action, ran, cut, is_unconfirmed, is_logged }: &Ended) {
-        let id = action.id.clone();
-        let record = match is_unconfirmed {
-            true => Record::ActionUnconfirmed { id, ran },
-            false => Record::ActionEnded { id, ran, cut },
-        };
-        self.effects.extend((!is_logged).then_some(GatewayEffect::Log(record)));
     }
 
     /// Does what the passing of time calls for, so that it comes before whatever happens now.
@@ -763,14 +642,6 @@ impl Gateway {
         let is_controlled = is_controlled || !self.is_writer() && report.idle.is_some();
         let pair = self.pair_report(now);
         Report { knows_its_actions, is_controlled, pair, ..report }
-    }
-
-    /// A blank disk in a line that has long been running may be an image from before its first life.
-    fn doubt_a_blank_log(&mut self, now: LocalTime) {
-        if self.is_blank && !self.began_with_the_line {
-            self.verdicts.note_gap(now + ACTION_RETENTION);
-            self.effects.push_back(GatewayEffect::Log(Record::LogGap));
-        }
     }
 
     fn scan(&self, now: LocalTime) -> Option<Scan> {

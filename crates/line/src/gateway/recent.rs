@@ -94,7 +94,9 @@ impl RecentActions {
 
     /// These were all that was missing. Nobody knows how they ended.
     pub fn note_refill(&mut self, t: Duration, ids: &[ActionId]) {
-        ids.iter().for_each(|id| self.note(t, id, Outcome::Unknown));
+        for id in ids.iter() {
+            self.note(t, id, Outcome::Unknown);
+        }
         self.gap_until = t;
     }
 

@@ -40,6 +40,7 @@ impl Refilling {
             return None;
         }
         self.readers.clear();
-        Some(std::mem::take(&mut self.ids)).filter(|_| fit)
+        let ids = std::mem::take(&mut self.ids);
+        fit.then_some(ids)
     }
 }

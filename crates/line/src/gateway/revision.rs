@@ -2,6 +2,8 @@
 //!
 //! It may do so at any moment, since its scans name their revision and it obeys the commands of no other. To lose
 //! no cycle, one that is being driven waits until a command says that the holder is ready, and a spare until a heartbeat does.
+//!
+//! See `journal/decisions/applying-a-revision.md`.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -62,7 +64,9 @@ impl GatewayRevision {
     /// See [`Line::keep_only_the_part_of`](baton_model::Line::keep_only_the_part_of). Call it before the transition is shared.
     pub fn keep_only_the_part_of(&mut self, me: GatewayId) {
         let Transition { old, new, .. } = Arc::get_mut(&mut self.transition).expect("it is new");
-        [new, old].into_iter().for_each(|line| Arc::make_mut(line).keep_only_the_part_of(me));
+        for line in [new, old] {
+            Arc::make_mut(line).keep_only_the_part_of(me);
+        }
     }
 
     /// From what, and to what.
@@ -113,7 +117,9 @@ impl Gateway {
         let (ours, is_driven) = (self.line.section_of(self.me), !self.states.may_begin_anew());
         self.states.carry(&carry, self.readout.words(), self.line.revision);
         self.actuators.revise((&self.line, ours), &positions, is_driven, now);
-        self.actuators.latches.iter_mut().for_each(|it| renumber(it, &positions, &transition.ids));
+        for it in self.actuators.latches.iter_mut() {
+            renumber(it, &positions, &transition.ids);
+        }
         self.history_keeper.renumber(&transition.ids);
         self.transfers.revise();
         if let Some(pair) = &mut self.pair {

@@ -1,4 +1,6 @@
 //! Control's memory, which a gateway commits together with the outputs.
+//!
+//! See `journal/decisions/state-travels-with-the-command.md`.
 
 use std::borrow::Cow;
 
@@ -74,7 +76,7 @@ impl States {
     }
 
     fn cache(&mut self, id: StateId, state: Option<State>) {
-        let state = state.filter(|_| Some(id) > self.newest_cached());
+        let state = if Some(id) > self.newest_cached() { state } else { None };
         self.cached.extend(state.map(|state| (id, state)));
         self.cached.drain(..self.cached.len().saturating_sub(MOST_CACHED));
     }
@@ -93,7 +95,9 @@ impl States {
 
     /// The state that a command brings, if that descends from the current one.
     pub fn next(&self, id: StateId, computed: &Computed) -> Option<State> {
-        self.skipped(id, computed).filter(|_| computed.revision == self.revision)?;
+        if self.skipped(id, computed).is_none() || computed.revision != self.revision {
+            return None;
+        }
         let base = match computed.base {
             Some(base) => Cow::Borrowed(self.get(base)?),
             None => Cow::Owned(self.blank()),
@@ -130,7 +134,11 @@ impl States {
     }
 
     fn unpack(&self, snapshot: &Snapshot) -> Option<State> {
-        self.blank().patched(&snapshot.patch).filter(|_| snapshot.revision == self.revision)
+        if snapshot.revision == self.revision {
+            self.blank().patched(&snapshot.patch)
+        } else {
+            None
+        }
     }
 
     fn blank(&self) -> State {

@@ -29,8 +29,34 @@ pub(super) struct Testimony {
     pub copy: CopyId,
     pub theirs: Stamp,
     pub ours: Stamp,
-    /// Whether it answers a question, and so was given at once. A copy's request may quote a much older stamp.
-    pub is_answer: bool,
+    /// The same moment in its present life, if it answers a question, and so was given at once.
+    /// A copy's request may quote a much older stamp.
+    pub answered_at: Option<Stamp>,
+}
+
+/// Each copy's last ping. It is a reading of that clock from before the next dose, which needs no question to get through.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Pings(BTreeMap<CopyId, Ping>);
+
+#[derive(Clone, Copy, Debug)]
+struct Ping {
+    sent: Stamp,
+    heard: Stamp,
+}
+
+impl Pings {
+    pub fn note(&mut self, copy: CopyId, sent: Stamp, heard: Stamp) {
+        if self.0.get(&copy).is_none_or(|last| !sent.precedes(last.sent)) {
+            self.0.insert(copy, Ping { sent, heard });
+        }
+    }
+
+    /// Where the stretch begins that a copy's first answer ends, if it has not restarted since its ping.
+    fn take_start(&mut self, said: Testimony) -> Option<Pace> {
+        let Ping { sent, heard } = self.0.remove(&said.copy)?;
+        let theirs = said.theirs.earlier_by(said.answered_at?.since(sent)?);
+        Some(Pace { from: heard, until: heard, theirs, heard })
+    }
 }
 
 #[derive(Debug)]
@@ -87,12 +113,15 @@ impl Witness {
 #[derive(Debug)]
 pub(super) struct Timekeepers {
     witnesses: BTreeMap<CopyId, Witness>,
+    /// From before the dose, of the copies that have yet to answer.
+    pings: Pings,
     pub ask_at: LocalTime,
     asked_at: Option<LocalTime>,
     first_question: Option<Stamp>,
     /// The first question after the closing, and when it was asked.
     last_question: Option<(Stamp, LocalTime)>,
-    is_answered: bool,
+    /// When the first answer to that came.
+    answered_at: Option<LocalTime>,
     /// When one of them first contradicted our clock.
     disputed_at: Option<LocalTime>,
     /// The question up to which the copies have vouched for our clock, without a break since the first.
@@ -100,14 +129,15 @@ pub(super) struct Timekeepers {
 }
 
 impl Timekeepers {
-    pub fn new(now: LocalTime) -> Self {
+    pub fn new(now: LocalTime, pings: Pings) -> Self {
         Self {
             witnesses: BTreeMap::new(),
+            pings,
             ask_at: now,
             asked_at: None,
             first_question: None,
             last_question: None,
-            is_answered: false,
+            answered_at: None,
             disputed_at: None,
             vouched_until: None,
         }
@@ -133,7 +163,9 @@ impl Timekeepers {
         if let Some(lost) = witness.bound.lost(now, said.theirs, timing) {
             witness.lost = witness.lost.max(lost);
             self.disputed_at = self.disputed_at.or((!lost.is_zero()).then_some(now));
-            self.is_answered |= self.last_question.is_some_and(|(it, _)| !said.ours.precedes(it));
+            if self.last_question.is_some_and(|(it, _)| !said.ours.precedes(it)) {
+                self.answered_at.get_or_insert(now);
+            }
         }
         witness.bound.learn(said.theirs, now - age, timing);
         if witness.answered.precedes(said.ours) {
@@ -153,11 +185,12 @@ impl Timekeepers {
     fn note_pace(&mut self, now: Stamp, said: Testimony) {
         let question = match self.first_question {
             None => now,
-            Some(first) if !said.is_answer || said.ours.precedes(first) => return,
+            Some(first) if said.answered_at.is_none() || said.ours.precedes(first) => return,
             Some(_) => said.ours,
         };
+        let start = self.pings.take_start(said);
         self.witnesses.entry(said.copy).and_modify(|witness| {
-            witness.pace = Some(Pace::after(witness.pace, now, question, said.theirs));
+            witness.pace = Some(Pace::after(witness.pace.or(start), now, question, said.theirs));
         });
         let mut until = self.vouched_until.or(self.first_question).unwrap_or(now);
         let paces = || self.witnesses.values().filter_map(|witness| witness.pace);
@@ -172,7 +205,7 @@ impl Timekeepers {
     /// Whether they have vouched for all the time from the dose's acceptance to its closing.
     pub fn have_vouched(&self) -> bool {
         let stamps = self.vouched_until.zip(self.last_question);
-        self.is_answered && stamps.is_some_and(|(until, (last, _))| !until.precedes(last))
+        self.answered_at.is_some() && stamps.is_some_and(|(until, (last, _))| !until.precedes(last))
     }
 
     /// No copy is given up for one lost question.
@@ -209,7 +242,10 @@ impl Timekeepers {
                 && self.last_question.is_some_and(|(it, _)| witness.answered.precedes(it))
         };
         let is_needed = |witness| is_missing(witness) || self.may_yet_vouch(now, witness);
-        self.is_answered && !self.witnesses.values().any(is_needed) || self.witnesses.is_empty()
+        let Some(answered_at) = self.answered_at else { return self.witnesses.is_empty() };
+        let awaits_a_first_answer = !(self.have_vouched() || self.pings.0.is_empty())
+            && now - answered_at < PATIENCE_FOR_THE_LAST_HOPE;
+        !(awaits_a_first_answer || self.witnesses.values().any(is_needed))
     }
 
     /// Whether its next answer could cover the part of the dose that nobody has vouched for.

@@ -232,7 +232,10 @@ impl Disk for FileDisk {
 
     fn note_synced(&mut self, length: usize) {
         self.notes.set_time(file_time());
-        let Some(file) = self.file.as_ref().filter(|_| self.notes.take_one()) else { return };
+        let Some(file) = &self.file else { return };
+        if !self.notes.take_one() {
+            return;
+        }
         let name = format!("{SYNCED}{length}");
         // In this order, one note at a time fits in the inode.
         _ = self.note.take().map(|last| fremovexattr(file, last));

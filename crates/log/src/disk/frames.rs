@@ -7,6 +7,8 @@
 //!
 //! A file that is cut short loses its seals too. So a frame is written only over zeros that are
 //! synced already, and that go on past it: a torn frame ends in zeros, and never with the file.
+//!
+//! See `journal/decisions/storing-points.md`.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

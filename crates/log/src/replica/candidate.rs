@@ -116,7 +116,9 @@ impl Candidate {
                 node.history.contains(start) && start.index() >= node.history.committed().index();
             if has_it || fetched.is_some_and(|run| node.history.splice(run)) {
                 let mut lives = std::mem::take(&mut self.lives);
-                ballots.iter().for_each(|it| lives[it.voter.copy.index()] = Some(it.voter.boot));
+                for it in ballots.iter() {
+                    lives[it.voter.copy.index()] = Some(it.voter.boot);
+                }
                 return Some(Mandate { view: self.view, start, lives });
             }
             if source != node.me.copy && !node.peers.is_lost(&node.timer, source) {
@@ -148,11 +150,13 @@ impl Candidate {
         // Only that view's leader counted acknowledgements, so what it did not commit, nobody has.
         let endings = self.ballots.iter().map(|it| it.promise.ending).chain([node.label.ending]);
         let shorter = node.history.committed().index()..best.tip.index();
-        let ending = endings
-            .flatten()
+        let ending = match self.trust {
             // Unless a later view did, of which a reseed may have lost every trace.
-            .filter(|_| !matches!(self.trust, Trust::Reseed(_)))
-            .find(|it| it.view == best.joined && shorter.contains(&it.last.index()));
+            Trust::Reseed(_) => None,
+            _ => endings
+                .flatten()
+                .find(|it| it.view == best.joined && shorter.contains(&it.last.index())),
+        };
         let denied =
             self.end_of_possible_commits(node, best).filter(|it| shorter.contains(&it.index()));
         Some((source, ending.map(|it| it.last).or(denied).unwrap_or(best.tip)))
@@ -160,7 +164,10 @@ impl Candidate {
 
     /// A running voter never acknowledged what it lacks, and never will. So no quorum can have had what enough of them lack.
     fn end_of_possible_commits(&self, node: &Node, best: Promise) -> Option<Mark> {
-        let set = Some(best.in_sync.new).filter(|_| best.in_sync == best.in_sync.ended())?;
+        if best.in_sync != best.in_sync.ended() {
+            return None;
+        }
+        let set = Some(best.in_sync.new)?;
         let theirs = self.ballots.iter().map(|it| (it.voter.copy, it.promise));
         let can_deny = |(copy, it): &(CopyId, Promise)| {
             set.contains(*copy)
@@ -179,7 +186,9 @@ impl Candidate {
         let timeout = node.peers.election_timeout();
         if self.repeat.poll(&node.timer, timeout).is_some() {
             let elect = Body::Elect { view: self.view, serial: self.serial };
-            node.peers.others().for_each(|copy| node.peers.ask(copy, elect.clone()));
+            for copy in node.peers.others() {
+                node.peers.ask(copy, elect.clone());
+            }
         }
     }
 }

@@ -1,4 +1,6 @@
 //! Which followers get entries at once. Each costs a wake-up and a sync, so that is a bare quorum unless it fails.
+//!
+//! See `journal/decisions/who-wakes-for-a-write.md`.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -42,8 +44,10 @@ impl Fanout {
                 self.spread(node);
             }
         }
-        bare.filter(|_| self.late.is_none() && node.now() >= self.spreads_until)
-            .unwrap_or_else(|| heard.map(|it| it.copy).collect())
+        match bare {
+            Some(bare) if self.late.is_none() && node.now() >= self.spreads_until => bare,
+            _ => heard.map(|it| it.copy).collect(),
+        }
     }
 
     /// Whether a datagram seems lost, or a disk slow. That may be our own.

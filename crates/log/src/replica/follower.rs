@@ -126,7 +126,10 @@ impl Follower {
         let is_awaited = !following.is_lazy
             && node.is_in(*view)
             && node.peers.is_near(node.now(), view.leader());
-        let tip = node.saver.only_appends().filter(|_| is_awaited)?;
+        if !is_awaited {
+            return None;
+        }
+        let tip = node.saver.only_appends()?;
         following.delegated = Some(tip);
         let membership = Membership::Joined { held: tip.index(), synced: Some(tip), gap: 0 };
         Some((view.leader(), Body::Ack(Ack { view: *view, membership })))
@@ -203,7 +206,7 @@ impl Follower {
         match self.chief.as_mut().filter(|it| (it.life, it.view) == (from, view)) {
             Some(Chief { office: Office::Candidate(owed), .. }) => {
                 let promise = node.promise();
-                *owed = (*owed).max(Some(serial)).filter(|_| !promise.is_synced);
+                *owed = if promise.is_synced { None } else { (*owed).max(Some(serial)) };
                 node.peers.send(
                     from.copy,
                     Body::Vote {
@@ -277,7 +280,9 @@ pub(super) fn support(node: &mut Node, candidate: CopyId, question: Question) {
 /// A leader's pre-vote tells its followers that its view is over. Nobody waits for this one's answers.
 pub(super) fn announce_resignation(node: &mut Node) {
     let pre_vote = pre_vote(node, Question(node.me.boot, 0));
-    node.peers.others().for_each(|copy| node.peers.send(copy, pre_vote.clone()));
+    for copy in node.peers.others() {
+        node.peers.send(copy, pre_vote.clone());
+    }
 }
 
 fn pre_vote(node: &Node, question: Question) -> Body {
@@ -462,10 +467,9 @@ impl Canvass {
         self.asked_all_at = if asks_all { node.now() } else { self.asked_all_at };
         let is_asked =
             |&copy: &CopyId| asks_all || self.supporters.iter().all(|it| it.0.copy != copy);
-        node.peers
-            .others()
-            .filter(is_asked)
-            .for_each(|copy| node.peers.ask(copy, pre_vote.clone()));
+        for copy in node.peers.others().filter(is_asked) {
+            node.peers.ask(copy, pre_vote.clone());
+        }
         None
     }
 }

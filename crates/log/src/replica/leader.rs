@@ -185,11 +185,10 @@ impl Leader {
             let is_full = is_full
                 || size.is_none_or(|it| it > LARGE)
                     && self.followers.iter().any(|it| it.lags(node, self.time(node)));
-            let Some(request) =
-                node.large.fill(id, &request).filter(|_| id.copy == from && !is_full)
-            else {
+            let Some(request) = node.large.fill(id, &request) else { continue };
+            if id.copy != from || is_full {
                 continue;
-            };
+            }
             // Our own clients were seen waiting after every number that has been drawn.
             let seen = if from == node.me.copy { self.sequencer.number() } else { seen };
             match self.sequencer.admit(node, Arrival { id, serials, request, seen, deadline }) {

@@ -149,7 +149,7 @@ impl Replica {
         self.requests.put_in_stream(ticket, stream);
     }
 
-    /// Lets a request that has just been submitted wait for others, a cycle at most, if that saves work on a busy host.
+    /// Lets a request that has just been submitted wait for others, two cycles at most, if that saves work on a busy host.
     /// Returns whether it does. It then needs no poll before the [beat](Self::beat).
     pub fn gather(&mut self, ticket: Ticket) -> bool {
         let now = self.node.now();
@@ -163,6 +163,11 @@ impl Replica {
     /// Says whether the copies' hosts are short of cores, or their disks have much to do.
     pub fn set_host_busy(&mut self, is_busy: bool) {
         self.gathering.is_host_busy = is_busy;
+    }
+
+    /// Says whether it is cores that they lack. Writes are then gathered for twice as long.
+    pub fn set_short_of_cores(&mut self, is_short: bool) {
+        self.gathering.is_short_of_cores = is_short;
     }
 
     /// While writes are [gathered](Self::gather), when the next go. Other work does well to share that wake-up.

@@ -299,9 +299,9 @@ impl Progress {
         };
         let from = if !is_lazy && !is_sparing && near == last { self.held } else { self.sent };
         // One that is further behind than we keep entries, or that cannot join, fetches what it needs.
-        let (after, end) = match history.mark_at(from).filter(|_| self.takes_entries(node)) {
-            Some(after) => (after, reach(from).min(last).max(from)),
-            None => (history.tip(), history.tip().index()),
+        let (after, end) = match history.mark_at(from) {
+            Some(after) if self.takes_entries(node) => (after, reach(from).min(last).max(from)),
+            _ => (history.tip(), history.tip().index()),
         };
         let entries = history.after(after.index()).take((end - after.index()) as usize);
         let hollow =

@@ -11,6 +11,7 @@ use super::halts::LastHalts;
 use super::keys::Keys;
 use super::lost_merges::LostMerges;
 use super::merges::EnteredSlips;
+use super::operands::Operands;
 use super::overrides::Overridden;
 use super::renewals::Renewals;
 use super::spent::SpentKeys;
@@ -31,6 +32,7 @@ pub(super) struct Annex {
     /// The newest revision to which values have been [fitted](crate::Operation::Fit), or zero.
     pub fitted: u64,
     pub overridden: Overridden,
+    pub operands: Operands,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,6 +56,7 @@ enum Part {
     MadeUpKeys(Keys),
     Fitted(u64),
     Overridden(Overridden),
+    Operands(Operands),
 }
 
 impl From<Annex> for Stored {
@@ -69,6 +72,7 @@ impl From<Annex> for Stored {
             made_up_keys,
             fitted,
             overridden,
+            operands,
         }: Annex,
     ) -> Self {
         let parts = [
@@ -81,6 +85,7 @@ impl From<Annex> for Stored {
             (made_up_keys.len() > 0).then_some(Part::MadeUpKeys(made_up_keys)),
             (fitted > 0).then_some(Part::Fitted(fitted)),
             (!overridden.is_empty()).then_some(Part::Overridden(overridden)),
+            (!operands.is_empty()).then_some(Part::Operands(operands)),
         ];
         match Vec::from_iter(parts.into_iter().flatten()) {
             parts if parts.is_empty() => revision.map_or(Self::Empty, Self::Revision),
@@ -107,6 +112,7 @@ impl From<Stored> for Annex {
                 Part::MadeUpKeys(keys) => annex.made_up_keys = keys,
                 Part::Fitted(revision) => annex.fitted = revision,
                 Part::Overridden(overridden) => annex.overridden = overridden,
+                Part::Operands(operands) => annex.operands = operands,
                 Part::Slips(slips) => annex.slips = slips,
                 Part::Renewals(renewals) => annex.renewals = renewals,
             }

@@ -1,5 +1,7 @@
 //! Records, such as a batch's. They are part of the state, so they outlive compaction, and a copy that has lost its
 //! disk gets them with its snapshot. That is also why they have a bound: every snapshot carries them.
+//!
+//! See `journal/decisions/batches-on-the-log.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -22,8 +22,15 @@ pub struct Halting {
     pub fleeting: Vec<Register>,
     /// Those whose values could lift a halt.
     pub lifting: Vec<Register>,
-    /// Only on older disks.
-    witnesses: Option<Witnesses>,
+    more: More,
+}
+
+/// Older disks have optional witnesses here, whose tag is 0 or 1.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum More {
+    Nothing,
+    Witnesses(Witnesses),
+    Operands(Vec<Register>),
 }
 
 /// By these an earlier release ordered a write beside an unsaved stop. Nothing goes by them.
@@ -32,7 +39,20 @@ pub(super) type Witnesses = (Vec<(CopyId, Epoch, u64)>, u32);
 impl Halting {
     /// That of a write with these fleeting and lifting registers.
     pub fn new(fleeting: Vec<Register>, lifting: Vec<Register>) -> Self {
-        Self { fleeting, lifting, witnesses: None }
+        Self { fleeting, lifting, more: More::Nothing }
+    }
+
+    /// The same, for a write with orders that [go by](State::values_at_orders) these registers.
+    #[must_use]
+    pub fn with_operands(self, registers: Vec<Register>) -> Self {
+        if registers.is_empty() { self } else { Self { more: More::Operands(registers), ..self } }
+    }
+
+    pub(crate) fn operands(&self) -> &[Register] {
+        match &self.more {
+            More::Operands(registers) => registers,
+            More::Nothing | More::Witnesses(_) => &[],
+        }
     }
 }
 

@@ -1,4 +1,6 @@
 //! The keys under which clients may repeat their requests.
+//!
+//! See `journal/decisions/conditions-keys-and-deadlines.md`.
 
 use std::time::Duration;
 

@@ -47,7 +47,9 @@ impl Adopted {
     /// Leaves each register only in the last of these that names it.
     pub fn drop_replaced(writes: &mut Vec<Self>) {
         let mut later = BTreeSet::new();
-        writes.iter_mut().rev().for_each(|it| it.values.retain(|it| later.insert(it.0)));
+        for it in writes.iter_mut().rev() {
+            it.values.retain(|it| later.insert(it.0));
+        }
         writes.retain(|it| !it.values.is_empty());
     }
 }
@@ -149,8 +151,8 @@ impl State {
         if follows.is_some() && *follows != self.set_aside_by(copy) {
             return;
         }
-        let earlier = self.annex.slips.aside.remove(&copy).filter(|_| follows.is_some());
-        let mut all = earlier.unwrap_or_default();
+        let earlier = self.annex.slips.aside.remove(&copy);
+        let mut all = if follows.is_some() { earlier.unwrap_or_default() } else { Vec::new() };
         all.extend_from_slice(writes);
         if *has_more {
             self.annex.slips.aside.insert(copy, all);
@@ -168,7 +170,9 @@ impl State {
                 }
             }
         }
-        slips.iter().for_each(|slip| self.enter_slip(slip, change));
+        for slip in slips.iter() {
+            self.enter_slip(slip, change);
+        }
     }
 
     /// A later token's value outlasts this write, though its survivor's log may have been shorter. Its version must say so.

@@ -11,6 +11,7 @@ mod lost_merges;
 mod merges;
 mod names;
 mod notes;
+mod operands;
 mod orders;
 mod overrides;
 mod recent;
@@ -209,7 +210,9 @@ impl State {
             annex: Annex::default(),
             sessions: vec![Session::default(); roster.copy_seats()],
         };
-        registers.into_iter().for_each(|(name, cell)| _ = state.declare(&name, cell));
+        for (name, cell) in registers {
+            state.declare(&name, cell);
+        }
         state.mark.checksum = checksum_after(0, &state);
         state
     }
@@ -317,7 +320,7 @@ impl State {
             + self.revision().map_or(0, |(_, signed)| signed.0.len())
             + (self.annex.lost_merges.len() + self.annex.renewals.len()) * 40
             + self.annex.slips.values_aside() * 16
-            + self.annex.overridden.len() * 120
+            + (self.annex.overridden.len() + self.annex.operands.len()) * 120
             + self.annex.books.weight()
     }
 
@@ -380,7 +383,9 @@ impl State {
             Content::Request { id, oldest_open, request } => {
                 let verdict = self.judge(id.copy, request, &mut change);
                 self.remember(*id, *oldest_open, verdict);
-                change.values.iter().for_each(|it| self.writers.note(it.0, id.copy, mark.index()));
+                for it in change.values.iter() {
+                    self.writers.note(it.0, id.copy, mark.index());
+                }
             }
         }
         change
@@ -448,7 +453,9 @@ impl State {
             }
             Err(refusal) => Verdict { refusal: Some(refusal), ..fresh },
         };
-        if let Some(key) = key.as_ref().filter(|_| verdict.refusal != Some(Refusal::Contradicted)) {
+        if let Some(key) = key.as_ref()
+            && verdict.refusal != Some(Refusal::Contradicted)
+        {
             self.remember_key(key, verdict);
         }
         verdict
@@ -475,6 +482,7 @@ impl State {
                 self.order(values, named, terms, change)?;
                 if let Operation::Halting { halting, .. } = operation {
                     self.note_halting(halting, change.position);
+                    self.note_operands(halting.operands(), change.position);
                 }
             }
             Operation::Revise(revise) => self.revise(revise, change)?,
@@ -508,7 +516,9 @@ impl State {
             Operation::Merge(merge) => self.merge(merge, change),
             Operation::Adopt(adoption) => self.adopt(adoption, change),
             Operation::Declare(names) => {
-                names.iter().for_each(|name| _ = self.declare(name, Cell::default()));
+                for name in names.iter() {
+                    self.declare(name, Cell::default());
+                }
             }
             &Operation::Raise(register, era) => {
                 if era.to_bits() > self.at(register).value.to_bits() {

@@ -62,7 +62,9 @@ impl<'de> Deserialize<'de> for Names {
         let map = BTreeMap::<&str, Register>::deserialize(from)?;
         let text = String::with_capacity(map.keys().map(|it| it.len()).sum());
         let mut names = Self { text, places: Vec::with_capacity(map.len()) };
-        map.into_iter().for_each(|(name, register)| names.insert(name, register));
+        for (name, register) in map {
+            names.insert(name, register);
+        }
         Ok(names)
     }
 }

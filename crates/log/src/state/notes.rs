@@ -47,7 +47,8 @@ pub struct Note {
     /// The beginning of its line. For a write, a [`Replacement`] follows.
     #[serde(with = "serde_bytes")]
     pub body: Vec<u8>,
-    /// A line for each of these other books, whose number is the entry's index. It names who gave a batch an order.
+    /// A line for each of these other books, whose number is the entry's index. It names who gave a batch an order, or labels its start.
+    /// The last of each is in use, so control is told of it.
     pub signatures: Vec<(String, String)>,
 }
 
@@ -170,8 +171,9 @@ impl State {
             _ = self.annex.books.append(&Append {
                 book: book.clone(),
                 lines: vec![line],
-                keep_from: None,
+                keep_from: Some(change.position.index),
             });
+            change.book.get_or_insert_with(|| book.clone());
         }
         if !is_recorded {
             self.enter_note(note, replacement, change);

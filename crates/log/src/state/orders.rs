@@ -1,6 +1,8 @@
 //! Clients' orders, the halts that make them void, and what control writes back.
 //!
 //! The log knows no motors. A request says which of its registers take orders, and whose orders it makes void.
+//!
+//! See `journal/decisions/control-follows-the-log.md`.
 
 use std::collections::BTreeMap;
 

@@ -74,7 +74,9 @@ impl<'de, K: Clone + Ord + Deserialize<'de>, V: Deserialize<'de>> Deserialize<'d
 {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (items, mut recent) = (Vec::deserialize(deserializer)?, Self::default());
-        items.into_iter().for_each(|(time, name, item)| recent.insert(time, name, item));
+        for (time, name, item) in items {
+            recent.insert(time, name, item);
+        }
         Ok(recent)
     }
 }

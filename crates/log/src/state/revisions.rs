@@ -98,8 +98,14 @@ impl State {
             let is_beyond = |it: &&Register| self.cell(**it).is_some_and(|it| !bounds.admit(it));
             registers.iter().find(is_beyond).map_or(Ok(()), |&it| Err(Refusal::Condition(it)))?;
         }
-        revise.names.iter().for_each(|name| _ = self.declare(name, Cell::default()));
-        revise.values.iter().for_each(|&(register, value)| self.write(register, value, change));
+        for name in revise.names.iter() {
+            self.declare(name, Cell::default());
+        }
+        for &(register, value) in revise.values.iter() {
+            self.write(register, value, change);
+        }
+        // Those numbers may mean something else now.
+        self.annex.operands.clear();
         self.annex.revision = Some((revise.number, revise.signed.clone()));
         Ok(())
     }

@@ -63,7 +63,10 @@ impl State {
     }
 
     pub(super) fn check_unspent(&self, request: &Request) -> Result<(), Refusal> {
-        let key = request.key.as_ref().filter(|_| self.annex.spent.len() > 0).map(|it| it.id());
+        if self.annex.spent.len() == 0 {
+            return Ok(());
+        }
+        let key = request.key.as_ref().map(|it| it.id());
         let Some((key, values)) = key.zip(request.operation.written()) else { return Ok(()) };
         let is_lifted =
             |&&(register, value): &&(Register, f64)| self.has_lifted(key, register, value);

@@ -152,7 +152,9 @@ fn an_id_keeps_its_first_action_and_stamp_and_the_most_that_was_reported() {
 #[test]
 fn a_full_ledger_refuses_new_actions_and_forgets_none_before_its_time() {
     let mut log = Log::new();
-    (0..MOST_ACTIONS).for_each(|id| _ = log.apply(dose(&id.to_string(), 1.0, 1)));
+    for id in 0..MOST_ACTIONS {
+        log.apply(dose(&id.to_string(), 1.0, 1));
+    }
     log.time = RETENTION;
     assert_eq!(log.apply(dose("new", 1.0, 1)).0.refusal, Some(Refusal::TooManyActions));
     assert!(log.apply(dose("0", 1.0, 1)).0.is_repeat);

@@ -82,7 +82,9 @@ fn image() -> Save {
     let contents = requests.chain([Content::InSync(first.in_sync())]);
     let entries = Vec::from_iter(contents.map(|content| Entry { view, time: 17, content }));
     let mut history = History::new(first.into());
-    entries.iter().for_each(|entry| _ = history.append(entry.clone()));
+    for entry in entries.iter() {
+        history.append(entry.clone());
+    }
     let after = history.tip();
     while history.commit_toward(after.index()).is_some() {}
     let ending = Some(Ending { view, last: after });

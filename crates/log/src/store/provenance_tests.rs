@@ -19,7 +19,9 @@ impl Machine {
         let machine = Self(tempfile::tempdir().unwrap());
         machine.run("mkdir data");
         let (mut store, _) = machine.open("receipt");
-        [true, false].into_iter().for_each(|is_image| store.save(&save(is_image)).unwrap());
+        for is_image in [true, false] {
+            store.save(&save(is_image)).unwrap();
+        }
         let Provenance { born: 1.., synced: 1.., .. } = store.disk.provenance() else {
             return None;
         };

@@ -49,7 +49,9 @@ fn summary(recovered: &Recovered) -> (Option<Loss>, u64, u64, u64) {
 
 pub(super) fn file_of(saves: &[Save]) -> Vec<u8> {
     let (mut store, _) = open(MemoryDisk::default());
-    saves.iter().for_each(|save| store.save(save).unwrap());
+    for save in saves.iter() {
+        store.save(save).unwrap();
+    }
     store.disk.read().unwrap()
 }
 

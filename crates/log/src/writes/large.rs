@@ -62,7 +62,9 @@ impl Large {
         request: Option<Arc<Request>>,
     ) -> bool {
         while self.kept.pop_front_if(|it| now - it.2 >= longest_wait(&it.1, it.3) * 4).is_some() {}
-        if let Some(request) = request.filter(|_| self.fill(id, &None).is_none()) {
+        if let Some(request) = request
+            && self.fill(id, &None).is_none()
+        {
             let size = size_of(&request);
             self.kept.push_back((id, request, now, size));
             self.make_room(state);

@@ -168,7 +168,10 @@ impl Requests {
         request: Request,
         deadline: LocalTime,
     ) -> Result<Ticket, Error> {
-        let life = node.life.filter(|_| node.is_serving()).ok_or(Error::CatchingUp)?;
+        let life = node.life.ok_or(Error::CatchingUp)?;
+        if !node.is_serving() {
+            return Err(Error::CatchingUp);
+        }
         let action =
             if let Operation::Act(id, _) = &request.operation { Some(&id.0) } else { None };
         let size = size_of(&request);
@@ -289,7 +292,9 @@ impl Requests {
             false
         });
         // Any message tells them of the commit, and any answer tells us that they know.
-        doubters.iter().for_each(|copy| node.peers.ask(copy, Body::Ping));
+        for copy in doubters.iter() {
+            node.peers.ask(copy, Body::Ping);
+        }
     }
 
     /// Sends the leader what is due. If that is ourselves, returns it instead.
@@ -482,7 +487,9 @@ impl Open {
             }
             let timeout = unaware.clone().map(|copy| node.peers.timeout(copy)).min()?;
             if self.repeat.poll(&node.timer, timeout).is_some() {
-                unaware.for_each(|copy| doubters.insert(copy));
+                for copy in unaware {
+                    doubters.insert(copy);
+                }
             }
         }
         let error = if self.was_forwarded { Error::NoMajority } else { Error::TooLate };

@@ -1,6 +1,8 @@
 //! A survivor's table: the last value that it has taken of each point, and the keys of its newest writes.
 //!
 //! It goes to the log as one entry, so no copy shows a part of a write that the log has not beaten.
+//!
+//! See `journal/decisions/a-survivors-table.md`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

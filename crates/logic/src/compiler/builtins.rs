@@ -321,7 +321,9 @@ impl<'a> Compiler<'a> {
         let (first, rest) =
             values.split_at(if parameters.contains(&MORE) { 2 } else { values.len() });
         self.text_op(function, &result, &first.iter().collect::<Vec<_>>());
-        rest.iter().for_each(|more| self.text_op(function, &result, &[&result, more]));
+        for more in rest.iter() {
+            self.text_op(function, &result, &[&result, more]);
+        }
         Ok(Some(result))
     }
 }

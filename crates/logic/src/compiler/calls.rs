@@ -63,7 +63,9 @@ impl<'a> Compiler<'a> {
             given.iter().map(|(field, it)| self.passing(unit, field, it)).collect();
         let passings = passings.into_iter().collect::<Checked<Vec<_>>>()?;
         self.body.at = call.callee.at;
-        instance.iter().for_each(|instance| self.load_into(unit.frame, instance));
+        for instance in instance.iter() {
+            self.load_into(unit.frame, instance);
+        }
         for field in
             unit.fields.iter().filter(|it| given.iter().all(|(given, _)| given.name != it.name))
         {

@@ -63,7 +63,9 @@ impl<'a> Compiler<'a> {
             };
             if let Some((first, others)) = filled.split_at_mut_checked(size) {
                 self.initialise(ty, first, initial)?;
-                others.chunks_mut(size).for_each(|other| other.copy_from_slice(first));
+                for other in others.chunks_mut(size) {
+                    other.copy_from_slice(first);
+                }
             }
             words = rest;
         }

@@ -218,8 +218,12 @@ impl<'a> Compiler<'a> {
         let own = |declarations: &'a [Declaration<'a>]| {
             declarations.iter().flat_map(|it| &it.names).filter(|name| name.at.file == 0)
         };
-        own(&tree.types).for_each(|&name| _ = self.named_type(name));
-        own(&tree.globals).for_each(|name| _ = self.global(name));
+        for &name in own(&tree.types) {
+            _ = self.named_type(name);
+        }
+        for name in own(&tree.globals) {
+            self.global(name);
+        }
         let mut starts = Vec::new();
         while let Some((unit, written)) = self.queue.get(starts.len()).cloned() {
             starts.push(self.code.ops.len() as u32);
@@ -291,9 +295,9 @@ impl<'a> Names<'a> {
                 names.types.insert(name.key(), declaration);
             }
             if let Ok(TypeName::Enumeration(members, _)) = &declaration.ty {
-                members
-                    .iter()
-                    .for_each(|(it, _)| names.members.entry(it.key()).or_default().push(name));
+                for (it, _) in members.iter() {
+                    names.members.entry(it.key()).or_default().push(name);
+                }
             }
         }
         for unit in &tree.units {

@@ -163,7 +163,9 @@ impl<'a> Parser<'a, '_> {
     fn call(&mut self, callee: Expression<'a>) -> Checked<Form<'a>> {
         let (first, arguments) = (self.next, self.arguments()?);
         let is_named = |key: &&str| matches!(callee.form, Form::Name(name) if name.key() == *key);
-        if let Some(name) = EXTENSIBLE.into_iter().find(is_named).filter(|_| arguments.len() > 2) {
+        if let Some(name) = EXTENSIBLE.into_iter().find(is_named)
+            && arguments.len() > 2
+        {
             let commas = self.commas_since(first);
             // A table of choices is often written with no spaces at all.
             let is_table = name == "MUX" && commas.iter().all(|it| it.is_tight);

@@ -137,7 +137,9 @@ impl<'a> Parser<'a, '_> {
     fn expect(&mut self, text: &str) -> Checked {
         if let Some(words) = self.misspelt(text) {
             self.mistakes.add(self.at(), format!("this lacks its underscore; write `{text}`"));
-            (0..words).for_each(|_| self.advance());
+            for _ in 0..words {
+                self.advance();
+            }
             return Ok(());
         }
         if self.eats(text) { Ok(()) } else { self.unexpected(&format!("`{text}`")) }

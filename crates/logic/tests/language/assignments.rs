@@ -23,7 +23,9 @@ fn what_is_passed_in_and_out_is_assigned_only_if_the_callee_assigns_to_it() {
     ] {
         let Plc { program, kept, moment } = program(body);
         let mut run = program.begin(&kept);
-        program.externals().iter().for_each(|it| run.set(it, 1.0, true));
+        for it in program.externals().iter() {
+            run.set(it, 1.0, true);
+        }
         run.scan(moment, BUDGET).unwrap();
         let [a, b] = [0, 1].map(|at| run.assigned(&program.externals()[at]).is_some());
         assert_eq!([a, b, run.has_assigned(program.variable("C").unwrap())], expected, "{body}");

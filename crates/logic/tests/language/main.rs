@@ -39,11 +39,9 @@ impl Plc {
 
     fn try_scan(&mut self, externals: &[Option<f64>]) -> Result<u32, Fault> {
         let mut run = self.program.begin(&self.kept);
-        self.program
-            .externals()
-            .iter()
-            .zip(externals)
-            .for_each(|(it, &value)| run.set(it, value.unwrap_or(0.0), value.is_some()));
+        for (it, &value) in self.program.externals().iter().zip(externals) {
+            run.set(it, value.unwrap_or(0.0), value.is_some());
+        }
         self.moment.clock_ms += self.moment.elapsed_ms;
         run.scan(self.moment, BUDGET).inspect(|_| run.keep(&mut self.kept))
     }

@@ -51,7 +51,9 @@ impl Schedule {
     /// The gateway of each stretch of the row of blocks that crosses most often on its way to a motor or a station.
     pub fn longest_row(&self) -> Vec<GatewayId> {
         let mut graph = DiGraph::<(), ()>::new();
-        self.blocks.iter().for_each(|_| _ = graph.add_node(()));
+        for _ in self.blocks.iter() {
+            graph.add_node(());
+        }
         for (links, reader) in self.links.iter().zip(0..) {
             graph.extend_with_edges(links.iter().map(|it| (reader, it.source as u32)));
         }
@@ -166,7 +168,9 @@ fn order(sources: &[Vec<usize>]) -> Vec<usize> {
 /// read others come before them.
 pub(crate) fn circles(members: &[usize], sources: &[Vec<usize>]) -> Vec<Vec<usize>> {
     let mut graph = DiGraph::<usize, ()>::new();
-    members.iter().for_each(|&it| _ = graph.add_node(it));
+    for &it in members.iter() {
+        graph.add_node(it);
+    }
     for (reader, &member) in members.iter().enumerate() {
         for source in sources[member].iter().filter_map(|it| members.binary_search(it).ok()) {
             graph.add_edge(NodeIndex::new(source), NodeIndex::new(reader), ());

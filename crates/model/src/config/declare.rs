@@ -23,7 +23,9 @@ pub fn declare(units: &[Unit<'_>], programs: &Programs, line: &mut Line) -> Chec
     let mut families = Vec::new();
     for unit in units {
         points(unit, programs, &mut families)?;
-        unit.table.programs.iter().for_each(|table| programs.declare(unit, table, &mut families));
+        for table in unit.table.programs.iter() {
+            programs.declare(unit, table, &mut families);
+        }
         programs::batches::declare(unit, units, programs, &mut families)?;
     }
     let plain = families.iter().filter(|family| family.kind == PointKind::Written).count();
@@ -230,9 +232,9 @@ impl<'a, 'b> Block<'a, 'b> {
                 "a ratio is set either by operators or by a master",
                 "give it `initial`, or give the loop `master`"
             );
-            initial
-                .iter()
-                .for_each(|initial| self.written("RATIO", Usage::Setting, scale, initial.0));
+            for initial in initial.iter() {
+                self.written("RATIO", Usage::Setting, scale, initial.0);
+            }
         }
         if table.latch {
             self.written("HELD", Usage::Record, Scale::choices(FLAG), 0.0);

@@ -20,7 +20,9 @@ impl Descriptions {
             let points = (table.points.iter().map(|it| (&it.name, &it.description)))
                 .chain(table.sensors.iter().map(|it| (&it.name, &it.description)))
                 .chain(table.calculations.iter().map(|it| (&it.name, &it.description)));
-            points.for_each(|entry| all.add(unit, entry, |tag| line.catalog.find(tag)));
+            for entry in points {
+                all.add(unit, entry, |tag| line.catalog.find(tag));
+            }
             for it in &table.actuators {
                 let find = |tag: &str| Some(line.id_to_read(line.actuator_named(tag)?));
                 all.add(unit, (&it.name, &it.description), find);

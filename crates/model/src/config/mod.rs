@@ -152,6 +152,7 @@ fn bare(file: &file::File, read: sources::Reader<'_>) -> Checked<Line> {
         ceded: Vec::new(),
         is_unlogged: false,
         renewals: Default::default(),
+        renumbered_trips: Default::default(),
         protocol: crate::Release::THIS.newest,
         revision: RevisionId::OF_A_FILE,
         timing: timing::resolve(&file.timing)?,

@@ -10,7 +10,7 @@ const LOOK_ALIKES: &str = "\u{a0}\u{202f}\u{200b}\u{feff}“”„‘’−–";
 
 pub fn explain(text: &str, error: toml::de::Error) -> Mistake {
     let is_of_syntax = || text.parse::<toml::Table>().is_err();
-    let offset = error.span().map(|span| span.start).filter(|_| is_of_syntax());
+    let offset = if is_of_syntax() { error.span().map(|span| span.start) } else { None };
     offset
         .and_then(|offset| slip_near(text, offset, error.message()))
         .unwrap_or_else(|| Mistake::Here(error.into()))

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
+use rayon::prelude::*;
 use serde::Deserialize;
 use toml::{Spanned, Value};
 
@@ -71,7 +72,10 @@ fn load_list(path: &Path, text: &str) -> Result<Vec<(String, Line)>, ConfigError
         }
         Err(other) => Err(other),
     };
-    list.fill(text, &template).map_err(in_list)?.into_iter().map(line).collect()
+    // All are checked side by side, and the first mistake in the list's order is told.
+    let lines: Vec<_> =
+        list.fill(text, &template).map_err(in_list)?.into_par_iter().map(line).collect();
+    lines.into_iter().collect()
 }
 
 impl List {

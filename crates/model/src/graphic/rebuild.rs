@@ -142,7 +142,9 @@ fn list_ids<'a>(element: &'a Drawing, by_id: &mut BTreeMap<&'a str, &'a Drawing>
     if let Some(id) = element.attributes.get("id") {
         by_id.entry(id).or_insert(element);
     }
-    element.elements().for_each(|it| list_ids(it, by_id));
+    for it in element.elements() {
+        list_ids(it, by_id);
+    }
 }
 
 /// Counts what a browser would draw. A few clones of clones can stand for millions.

@@ -167,15 +167,32 @@ impl Keeping<'_> {
         None
     }
 
-    /// A shared unit that a batch could forget it has. It knows its vessels by the phases of its steps.
+    /// A shared unit that a batch could forget it has, or come to need unawares. It knows its vessels by the phases of its steps.
     fn lost_vessel(self, unit: &BatchUnit) -> Option<String> {
         let shared = self.0.shared_units(unit.gateway);
-        let is_in_place = |it: &&BatchUnit| {
-            it.name == unit.name && self.1.name_of(it.gateway) == self.0.name_of(unit.gateway)
+        let successor_of = |was: &BatchUnit| {
+            let gateway = self.0.name_of(was.gateway);
+            let mut units = self.1.batch_units.iter();
+            units.find(|it| it.name == was.name && self.1.name_of(it.gateway) == gateway)
         };
-        let now = self.1.batch_units.iter().find(is_in_place);
+        // Only the unit whose batch has left something in a vessel remembers that.
+        let can_have = |unit: &BatchUnit, name: &str| self.0.train(unit).any(|it| it.name == name);
+        for other in &self.0.batch_units {
+            if !other.recipes.is_empty()
+                && successor_of(other).is_none()
+                && let Some(&vessel) =
+                    shared.iter().find(|it| can_have(other, it) && can_have(unit, it))
+            {
+                return Some(vessel.into());
+            }
+        }
+        let now = successor_of(unit);
         for phase in unit.phases.iter().filter(|phase| phase.on.is_empty()) {
             let successor = now.and_then(|now| now.phases.iter().find(|it| it.name == phase.name));
+            let mut needs = successor.iter().flat_map(|successor| &successor.needs);
+            if let Some(added) = needs.find(|&vessel| !phase.needs.contains(vessel)) {
+                return Some(added.clone());
+            }
             for vessel in [&phase.unit, &unit.name].into_iter().chain(&phase.needs) {
                 let is_kept = successor.is_some_and(|successor| {
                     !phase.needs.contains(vessel) || successor.needs.contains(vessel)
@@ -231,7 +248,11 @@ impl BatchUnit {
         let state = |point| BatchState::of(value(point).unwrap_or_default());
         let has_begun =
             |it: &&Recipe| it.steps.iter().any(|it| state(it.state) != BatchState::Idle);
-        self.recipes.iter().find(has_begun).filter(|_| state(self.points.state).is_active())
+        if state(self.points.state).is_active() {
+            self.recipes.iter().find(has_begun)
+        } else {
+            None
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::keeping::{check_members, choices, renumbered};
 use super::{FormerReadings, Refusal};
 use crate::catalog::{position_in, sort_key, spell};
-use crate::{Line, PointId, PointKind};
+use crate::{Line, Motor, PointId, PointKind};
 
 /// So many runs of tags are remembered from earlier revisions, which keeps a deed within its size.
 const MOST_RUNS: usize = 20_000;
@@ -26,6 +26,9 @@ pub struct Meanings {
     /// A deed carries these at its end.
     #[serde(skip)]
     pub(super) readings: FormerReadings,
+    /// And these: see [`Line::renumbered_trips`].
+    #[serde(skip)]
+    pub(super) trips: BTreeMap<String, u32>,
 }
 
 /// The last change of a point's meaning. The log gives the point a new version for it, and writes nothing.
@@ -68,7 +71,10 @@ impl Meanings {
         for (tag, was) in before {
             all.entry(tag).or_default().left = Some((edit, Some(was)));
         }
-        Self::of(edit, all, self.readings.after(old, new))
+        let mut trips = self.trips.clone();
+        trips.retain(|name, _| new.motors.iter().any(|motor| motor.name == *name));
+        trips.extend(old.motors_renumbered_by(new).map(|motor| (motor.name.clone(), edit)));
+        Self { readings: self.readings.after(old, new), trips, ..Self::of(edit, all) }
     }
 
     /// Notes those of these saved points that have left unrecorded, under release 0.2.0 or before the line's first revision.
@@ -87,7 +93,8 @@ impl Meanings {
         for tag in unrecorded {
             all.entry(tag.clone()).or_default().left = Some((0, known.remove(tag)));
         }
-        *self = Self::of(self.edits + 1, all, self.readings.clone());
+        let Self { edits, runs, .. } = Self::of(self.edits + 1, all);
+        (self.edits, self.runs) = (edits, runs);
     }
 
     /// The points that come back as a choice, with a saved number of which nobody knows what it stood for.
@@ -141,7 +148,7 @@ impl Meanings {
         each.collect()
     }
 
-    fn of(edits: u32, all: BTreeMap<String, Past>, readings: FormerReadings) -> Self {
+    fn of(edits: u32, all: BTreeMap<String, Past>) -> Self {
         let (mut all, mut runs) = (Vec::from_iter(all), Vec::<(String, u32, Past)>::new());
         all.sort_by(|a, b| sort_key(&a.0).cmp(&sort_key(&b.0)));
         for (tag, past) in all {
@@ -156,7 +163,21 @@ impl Meanings {
         runs.sort_by_key(|it| Reverse(last_edit(&it.2)));
         runs.truncate(runs.partition_point(|it| last_edit(&it.2) == edits).max(MOST_RUNS));
         runs.sort_by(|a, b| sort_key(&a.0).cmp(&sort_key(&b.0)));
-        Self { edits, runs, readings }
+        Self { edits, runs, ..Self::default() }
+    }
+}
+
+impl Line {
+    /// The motors of a later revision for which a number of `.TRIP` no longer stands for the interlock that it does here.
+    pub(super) fn motors_renumbered_by<'a>(
+        &'a self,
+        new: &'a Self,
+    ) -> impl Iterator<Item = &'a Motor> {
+        let texts = |motor: &'a Motor| Vec::from_iter(motor.interlocks.iter().map(|it| &it.text));
+        let before = BTreeMap::from_iter(self.motors.iter().map(|it| (&it.name, texts(it))));
+        new.motors.iter().filter(move |motor| {
+            before.get(&motor.name).is_some_and(|was| !texts(motor).starts_with(was))
+        })
     }
 }
 

@@ -2,8 +2,11 @@
 //!
 //! The id that outlasts a revision is a tag, and for a node its [seat](Revision::seat_of). Every other id is a position in one
 //! revision, and means nothing without that revision's number. A [`Renumbering`] leads from one's to another's.
+//!
+//! See `journal/decisions/applying-a-revision.md`.
 
 mod deed;
+mod editions;
 mod farewell;
 mod keeping;
 mod meanings;
@@ -22,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::deed::{Applied, Deed, Settlement, Signed};
 pub(crate) use self::deed::{FormerDevices, StoredDeed};
+pub use self::editions::{Edition, Editions, Files};
 pub use self::farewell::Farewell;
 pub use self::keeping::Keeping;
 pub use self::meanings::{Meanings, Renewal};

@@ -220,8 +220,11 @@ impl Nodes {
             });
             let is_named =
                 |&it: &GatewayId| Some(&self.places[&it.into()].name) == partner_of.as_ref();
-            let partner_of =
-                self.roster().gateway_ids().find(is_named).filter(|_| self.roster().has(node));
+            let partner_of = if self.roster().has(node) {
+                self.roster().gateway_ids().find(is_named)
+            } else {
+                None
+            };
             match http {
                 Some(http) => {
                     line.copies.push(CopyConfig { name, host, lease, points, quiet, http, opcua })

@@ -59,7 +59,7 @@ pub enum Refusal {
     )]
     Rescaled { unit: String, tag: String },
     #[error(
-        "{unit} may be making a batch in {vessel}, and would lose or rename a phase by which it keeps that; nothing \
+        "{unit} may be making a batch that can have {vessel}, and the file changes which units or phases need that; nothing \
          was changed: let the batch finish, or stop it, and apply again while its gateway runs"
     )]
     Vessel { unit: String, vessel: String },

@@ -53,14 +53,16 @@ impl Renumbering {
             settings: self.keys(writes.settings.iter().copied()),
             marks: self.keys(writes.marks.clone()),
             halts: self.keys(writes.halts.clone()),
-            has_gaps: writes.has_gaps,
+            at_orders: self.keys(writes.at_orders.clone()),
         }
     }
 
     /// Some loops.
     pub fn loops(&self, loops: &Loops) -> Loops {
         let mut staying = Loops::default();
-        loops.iter().filter_map(|it| self.pid_loop(it)).for_each(|it| staying.insert(it));
+        for it in loops.iter().filter_map(|it| self.pid_loop(it)) {
+            staying.insert(it);
+        }
         staying
     }
 

@@ -36,7 +36,9 @@ impl Seats {
     }
 
     pub fn given_to<'a>(mut self, nodes: impl Iterator<Item = &'a String>) -> Self {
-        nodes.for_each(|it| _ = self.give(it));
+        for it in nodes {
+            self.give(it);
+        }
         self
     }
 

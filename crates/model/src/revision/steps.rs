@@ -2,6 +2,8 @@
 //!
 //! Each step follows from the running revision and the file alone. So whoever applies them needs no record of how far
 //! it has come, and a change that was left half done can be finished, or turned toward another file.
+//!
+//! See `journal/decisions/changing-the-members.md`.
 
 use std::fmt;
 
@@ -238,10 +240,11 @@ impl Nodes {
         let Voters { new, number, .. } = roster.voters;
         match step {
             // A gateway's successor takes its seat, which is its section's too.
-            Step::Join(_) => dismissed
-                .into_iter()
-                .filter(|it| matches!(it, NodeId::Copy(_)))
-                .for_each(|it| self.forget(it)),
+            Step::Join(_) => {
+                for it in dismissed.into_iter().filter(|it| matches!(it, NodeId::Copy(_))) {
+                    self.forget(it);
+                }
+            }
             Step::Joint(names) => {
                 let next: Copies = roster
                     .copy_ids()
@@ -256,7 +259,9 @@ impl Nodes {
                     .extend(roster.node_ids().filter(|it| names.contains(&self.places[it].name)));
             }
             Step::Text(_) => {
-                dismissed.into_iter().for_each(|it| self.forget(it));
+                for it in dismissed {
+                    self.forget(it);
+                }
                 let staying =
                     wanted.iter().filter_map(|it| Some((self.named(&it.name)?, it.clone())));
                 self.places.extend(Vec::from_iter(staying));

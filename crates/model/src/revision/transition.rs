@@ -51,6 +51,8 @@ impl Transition {
             was.is_some_and(|was| renumbered(was, now).next().is_some())
         });
         let moved = new.keepers().filter(has_moved).map(|it| it.0).chain(reordered.map(|it| it.0));
+        // So a motor's state shows when control has stepped, and has renumbered its trip.
+        let moved = moved.chain(old.motors_renumbered_by(&new).map(|motor| motor.state));
         let moved = moved.chain(new.catalog.ids().filter(has_another_unit)).collect();
         Self { old: old.into(), new: new.into(), ids, back, moved }
     }
@@ -74,7 +76,7 @@ impl Transition {
         let [from, to] = [&self.old, &self.new].map(|it| &it.gateways[section.index()].actuators);
         let position = |was| {
             let id = self.ids.actuator(was).filter(|it| to.contains(&it.0))?;
-            Some(usize::from(id.0 - to.start)).filter(|_| old.get(&was) == new.get(&id))
+            if old.get(&was) == new.get(&id) { Some(usize::from(id.0 - to.start)) } else { None }
         };
         from.clone().map(ActuatorId).map(position).collect()
     }

@@ -28,12 +28,16 @@ const TIME_PER_REQUEST: Duration = Duration::from_micros(200);
 /// In points that are looked at in each beat: room for two watches of a whole line.
 const WATCHING: usize = 10_200;
 
+/// A token that has written nothing for so long sends no stream of writes.
+const PAUSE: Duration = Duration::from_millis(500);
+
 pub(super) struct Account {
     pub name: String,
     pub grant: Grant,
     allowance: Option<Mutex<Allowance>>,
     pace: Mutex<Pace>,
     rare_writes: Mutex<RareWrites>,
+    last_write: Mutex<Option<Instant>>,
     connections: Arc<Semaphore>,
     memory: Arc<Semaphore>,
     watching: Arc<Semaphore>,
@@ -64,6 +68,7 @@ impl Account {
             allowance,
             pace: Mutex::default(),
             rare_writes: Mutex::default(),
+            last_write: Mutex::default(),
             connections,
             memory,
             watching,
@@ -122,6 +127,12 @@ impl Caller {
         let (Account { pace, rare_writes, .. }, now) = (&*self.account, Instant::now());
         pace.lock().expect("a panic ends the process").has_room(now)
             || rare_writes.lock().expect("a panic ends the process").has_room(now, changes)
+    }
+
+    /// Notes that it begins a write, and says whether that follows a pause.
+    pub(crate) fn writes_after_a_pause(&self, now: Instant) -> bool {
+        let last = self.account.last_write.lock().expect("a panic ends the process").replace(now);
+        last.is_none_or(|last| now - last >= PAUSE)
     }
 
     /// Counts a change that has been made. A refusal or a repeat is none.

@@ -54,10 +54,16 @@ impl TokenLists {
         let (found, keys, line) = (kept.load(), node.keys.clone(), node.line.identity);
         let lists = Arc::new(Self { in_force, known, keys, line, file: kept.into() });
         match found {
-            Some(it) if it.0.starts_with(&UNSIGNED) => TokenList::from_signed(it)
-                .into_iter()
-                .for_each(|it| lists.adopt(TokenList { signed: None, ..it })),
-            found => found.into_iter().for_each(|it| _ = lists.take(it)),
+            Some(it) if it.0.starts_with(&UNSIGNED) => {
+                if let Some(it) = TokenList::from_signed(it) {
+                    lists.adopt(TokenList { signed: None, ..it });
+                }
+            }
+            found => {
+                if let Some(it) = found {
+                    lists.take(it);
+                }
+            }
         }
         lists.change(|known| known.kept = known.latest.as_ref().map(|it| it.number));
 

@@ -57,7 +57,7 @@ impl SignIn {
     fn open(keys: Live<Vec<LessSafeKey>>, path: PathBuf, lost_if_missing: Option<u64>) -> Self {
         let mut used = noted(&path);
         let has = |start| used.iter().any(|line| line.starts_with(start));
-        let lost_now = lost_if_missing.filter(|_| used.is_empty());
+        let lost_now = if used.is_empty() { lost_if_missing } else { None };
         let mut lines = Vec::from_iter(lost_now.map(|time| format!("{LOST_AT}{time}")));
         // 32bc7c23 noted only the time.
         if lost_now.is_some() || has(LOST_AT) && !has(LOST_UNDER) {

@@ -27,14 +27,40 @@ const FEWEST_SYNCS: f64 = 20.0;
 const LOOKS_TO_BUSY: u32 = 2;
 const LOOKS_TO_CALM: u32 = 5;
 
+/// A thread is starved if it waits for a core for this share of the time.
+const STARVED: f64 = 0.5;
+const GLANCE_EVERY: Duration = Duration::from_millis(200);
+
 #[derive(Default)]
 pub struct BusyHost {
     gauges: Gauges,
     looked_at: LocalTime,
     last: Option<(Load, Syncs)>,
-    is_busy: bool,
+    busy: Verdict,
+    short_of_cores: Verdict,
+    /// When the thread's wait for cores was last read, and its sum then.
+    glance: (LocalTime, Duration),
+    is_starved: bool,
+}
+
+#[derive(Default)]
+struct Verdict {
+    holds: bool,
     /// How many looks in a row have said otherwise.
     doubts: u32,
+}
+
+impl Verdict {
+    /// Takes each sign as a share of its limit.
+    fn look(&mut self, shares: &[f64]) -> bool {
+        let (limit, enough) = if self.holds { (0.5, LOOKS_TO_CALM) } else { (1.0, LOOKS_TO_BUSY) };
+        let seems_to = shares.iter().any(|&share| share >= limit);
+        self.doubts = if seems_to == self.holds { 0 } else { self.doubts + 1 };
+        if self.doubts == enough {
+            (self.holds, self.doubts) = (seems_to, 0);
+        }
+        self.holds
+    }
 }
 
 impl BusyHost {
@@ -45,10 +71,32 @@ impl BusyHost {
 
     pub fn is_busy(&mut self, now: LocalTime, log: &PointLog) -> bool {
         if now - self.looked_at < LOOK_EVERY {
-            return self.is_busy;
+            return self.busy.holds;
         }
         self.looked_at = now;
-        self.look(self.gauges.read(), log.syncs())
+        let load = self.gauges.read();
+        self.glance(now, load);
+        self.look(load, log.syncs())
+    }
+
+    pub fn is_short_of_cores(&self) -> bool {
+        self.short_of_cores.holds
+    }
+
+    /// It goes by the last moments, since a burst fills any queue within a second.
+    pub fn is_starved(&mut self, now: LocalTime) -> bool {
+        if now - self.glance.0 >= GLANCE_EVERY {
+            self.glance(now, self.gauges.read());
+        }
+        self.is_starved
+    }
+
+    fn glance(&mut self, now: LocalTime, load: Load) {
+        let (then, queued) = self.glance;
+        if now - then >= GLANCE_EVERY {
+            self.is_starved = load.queued.saturating_sub(queued) >= (now - then).mul_f64(STARVED);
+            self.glance = (now, load.queued);
+        }
     }
 
     fn look(&mut self, load: Load, syncs: Syncs) -> bool {
@@ -57,20 +105,12 @@ impl BusyHost {
         let count = (syncs.count - last_syncs.count).max(1) as f64;
         let queued = load.queued.saturating_sub(last_load.queued);
         let written = load.written.saturating_sub(last_load.written) as f64;
-        let shares = [
-            queued.div_duration_f64(LONG_QUEUE) / turns,
-            queued.div_duration_f64(LONG_QUEUES),
-            (syncs.took - last_syncs.took).div_duration_f64(LONG_SYNC) / count,
-            written / CROWDED_DISK as f64 / count.max(FEWEST_SYNCS),
-        ];
-        let (limit, enough) =
-            if self.is_busy { (0.5, LOOKS_TO_CALM) } else { (1.0, LOOKS_TO_BUSY) };
-        let seems_busy = shares.iter().any(|&share| share >= limit);
-        self.doubts = if seems_busy == self.is_busy { 0 } else { self.doubts + 1 };
-        if self.doubts == enough {
-            (self.is_busy, self.doubts) = (seems_busy, 0);
-        }
-        self.is_busy
+        let per_turn = queued.div_duration_f64(LONG_QUEUE) / turns;
+        let in_all = queued.div_duration_f64(LONG_QUEUES);
+        let slowness = (syncs.took - last_syncs.took).div_duration_f64(LONG_SYNC) / count;
+        let crowding = written / CROWDED_DISK as f64 / count.max(FEWEST_SYNCS);
+        self.short_of_cores.look(&[in_all]);
+        self.busy.look(&[per_turn, in_all, slowness, crowding])
     }
 }
 
@@ -105,6 +145,31 @@ mod tests {
             let eased = busy.map(|it| it * 2 / 3);
             let spell = [[busy; 2].as_slice(), &[eased; 6], &[QUIET; 5]].concat();
             assert_eq!(verdicts(&spell), [[false].as_slice(), &[true; 11], &[false]].concat());
+        }
+    }
+
+    #[test]
+    fn only_a_long_wait_for_cores_is_a_shortage_of_them() {
+        for (queued_ms, sync_ms, is_short) in [(150, 0, true), (20, 50, false)] {
+            let (mut host, mut load, mut syncs) = <(BusyHost, Load, Syncs)>::default();
+            for _ in 0..=LOOKS_TO_BUSY {
+                load.turns += 150;
+                load.queued += Duration::from_millis(queued_ms);
+                syncs.took += Duration::from_millis(sync_ms);
+                host.look(load, syncs);
+            }
+            assert_eq!((host.busy.holds, host.is_short_of_cores()), (true, is_short));
+        }
+    }
+
+    #[test]
+    fn a_thread_is_starved_as_soon_as_it_mostly_waits_and_no_longer() {
+        let (mut host, mut load, mut now) = <(BusyHost, Load, LocalTime)>::default();
+        for (share, is_starved) in [(0.1, false), (0.9, true), (0.1, false)] {
+            now = now + GLANCE_EVERY;
+            load.queued += GLANCE_EVERY.mul_f64(share);
+            host.glance(now, load);
+            assert_eq!(host.is_starved(now), is_starved);
         }
     }
 

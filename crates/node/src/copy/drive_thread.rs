@@ -65,7 +65,7 @@ impl Merge for ToDrive {
 impl Merge for Writes {
     fn merge(&mut self, next: Self) -> Option<Self> {
         self.through = next.through;
-        self.has_gaps = true;
+        self.at_orders.extend(next.at_orders);
         self.marks.extend(next.marks);
         self.halts.extend(next.halts);
         queue::merge_by_key(&mut self.settings, next.settings, |it| it.0);
@@ -119,7 +119,9 @@ impl DriveThread {
             let view = View::of(&self.driver, now);
             let silences = self.transport.silences(now.local);
             self.outbox.post(FromDrive::View(View { silences, ..view }));
-            replies.into_iter().for_each(|reply| self.outbox.send(FromDrive::Reply(reply)));
+            for reply in replies {
+                self.outbox.send(FromDrive::Reply(reply));
+            }
             self.outbox.flush();
             self.heartbeat.beat();
 

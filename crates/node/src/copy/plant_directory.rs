@@ -34,7 +34,9 @@ impl DirectoryFile {
         let root = |socket| format!("{}://{socket}", self.scheme);
         let copies = line.each_copy().map(|copy| (copy.name.clone(), root(copy.http.first())));
         let listed = directory.lines.insert(line.name.clone(), copies.collect());
-        listed.iter().flatten().for_each(|(_, root)| _ = directory.second_roots.remove(root));
+        for (_, root) in listed.iter().flatten() {
+            directory.second_roots.remove(root);
+        }
         directory.second_roots.extend(line.each_copy().filter_map(|copy| {
             Some((root(copy.http.first()), root(copy.http.on(Network::Second)?)))
         }));

@@ -88,9 +88,10 @@ impl PointThread {
                     self.files.hear(from, telemetry.file_digest);
                     self.metrics.gateways.hear(from, *telemetry);
                 }
-                Payload::Presence(digest, is_drained, unix_ms) => {
+                Payload::Presence(digest, is_drained, unix_ms, first_token) => {
                     if let NodeId::Copy(copy) = from {
                         self.records.clocks.hear(now.local, copy, unix_ms);
+                        self.records.survivors.hear(copy, first_token);
                     }
                     self.files.hear(from, digest);
                     self.drained.insert(from, is_drained);
@@ -126,7 +127,9 @@ impl PointThread {
             // That is at least once a tick. A write's turns need not even look at these.
             self.send_presence(now.local);
             self.tend_records(now);
+            self.trips.watch(&self.line, &self.replica, now);
             self.replica.set_host_busy(self.host.is_busy(now.local, &self.log));
+            self.replica.set_short_of_cores(self.host.is_short_of_cores());
         }
         if self.start != Start::Over || self.last_look != LastLook::Done {
             self.advance_start(now);
@@ -163,12 +166,13 @@ impl PointThread {
     fn send_presence(&mut self, now: LocalTime) {
         let Some(digest) = self.files.poll(now) else { return };
         let is_drained = self.drained.get(&self.me.into()) == Some(&true);
+        let first_token = self.records.survivors.first_token_of(self.me);
         let ailments = Payload::Ailments(self.own_ailments(now));
         for copy in self.line.roster().copy_ids().filter(|&copy| copy != self.me) {
             self.transport.post(
                 now,
                 copy.into(),
-                Payload::Presence(digest, is_drained, hosts_ms()),
+                Payload::Presence(digest, is_drained, hosts_ms(), first_token),
             );
             self.transport.post(now, copy.into(), ailments.clone());
         }
@@ -223,6 +227,9 @@ impl PointThread {
                     let Status { holder, epoch, present, .. } = view.lease;
                     if holder.is_none() || epoch.is_token() || present.contains(self.me) {
                         self.counted_at = now.local;
+                    }
+                    if self.records.survivors.first_token_of(self.me).is_none() {
+                        self.records.survivors.hear(self.me, view.lease.token_used);
                     }
                     (self.view, self.viewed_at) = (view, now.local);
                 }

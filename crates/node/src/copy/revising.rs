@@ -33,7 +33,6 @@ impl PointThread {
         for Checked(offer, prepared) in self.reviser.checked.drain() {
             let (now, logged) = (self.clock.now(), offer.logged);
             if let Some((running, revision)) = prepared.map(|it| *it) {
-                self.trips.note(&self.line, &self.replica, now);
                 let transition = revision.transition.clone();
                 (self.line, self.applied) = (transition.new.clone(), Some(offer.signed.clone()));
                 self.to_drive.send(ToDrive::Revision((offer, revision).into()));
@@ -48,7 +47,9 @@ impl PointThread {
                 self.replica.handle_revision(now, transition);
                 tracing::info!(revision = self.line.revision.number, "changed over");
             }
-            logged.into_iter().for_each(|number| self.replica.handle_checked(now, number));
+            if let Some(number) = logged {
+                self.replica.handle_checked(now, number);
+            }
         }
     }
 }

@@ -1,63 +1,77 @@
-//! Tells when a motor's `.TRIP` still has the number that its interlock had before a revision.
+//! Tells when a motor's `.TRIP` may still have the number that its interlock had before a revision.
+//!
+//! Control renumbers a standing trip in its first step under that revision. Until that step, the motor has no `.STATE`.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use baton_control::codes;
-use baton_model::{ForceKey, Line, Motor, Now, PointId};
-use baton_points::{Replica, Version};
+use baton_control::Trip;
+use baton_model::{Line, LocalTime, Motor, Now, PointId};
+use baton_points::{Quality, Reading, Replica};
 
-/// The trips that stood at the last change of revision, by their motors' names.
+/// By then the log has what control has written in a step.
+const SAVED_AFTER: Duration = Duration::from_secs(1);
+
+/// By name, the motors that control has been seen to step since an edit renumbered their interlocks.
 #[derive(Default)]
-pub struct Trips(BTreeMap<String, StandingTrip>);
+pub struct Trips(BTreeMap<String, Stepped>);
 
-/// A write of `.TRIP`, and the interlock that it names.
-#[derive(Clone, Copy)]
-struct StandingTrip {
-    version: Option<Version>,
-    code: f64,
-    interlock: Option<ForceKey>,
+struct Stepped {
+    edit: u32,
+    /// When that was first seen, until it is long enough ago.
+    lately: Option<LocalTime>,
 }
 
 impl Trips {
-    /// Call this just before `line` is replaced.
-    pub fn note(&mut self, line: &Line, replica: &Replica, now: Now) {
-        let mut noted = BTreeMap::new();
-        for (motor, trip) in standing(line, replica, now) {
-            noted.insert(motor.name.to_string(), self.as_first_noted(motor, trip));
-        }
-        self.0 = noted;
-    }
-
-    /// Those whose numbers a revision has given to other interlocks, and which control has yet to renumber.
-    pub fn misnumbered(&self, line: &Line, replica: &Replica, now: Now) -> Vec<PointId> {
-        let mut misnumbered = Vec::new();
-        for (motor, trip) in standing(line, replica, now) {
-            if self.as_first_noted(motor, trip).interlock != trip.interlock {
-                misnumbered.push(motor.trip);
+    /// Call this in every tick. It has nothing to do unless a revision has changed a motor's interlocks.
+    pub fn watch(&mut self, line: &Line, replica: &Replica, now: Now) {
+        for (name, &edit) in &line.renumbered_trips {
+            match self.0.get_mut(name) {
+                Some(seen) if seen.edit == edit => {
+                    seen.lately.take_if(|since| now.local - *since >= SAVED_AFTER);
+                }
+                _ if has_a_state(line, name, replica, now) => {
+                    self.0.insert(name.clone(), Stepped { edit, lately: Some(now.local) });
+                }
+                _ => {}
             }
         }
-        misnumbered
     }
 
-    fn as_first_noted(&self, motor: &Motor, trip: StandingTrip) -> StandingTrip {
-        match self.0.get(motor.name.as_str()) {
-            Some(&noted) if noted.version == trip.version && noted.code == trip.code => noted,
-            _ => trip,
+    /// The `.TRIP` of each motor whose number for an interlock cannot be trusted yet.
+    pub fn in_doubt<'a>(&'a self, line: &'a Line) -> impl Iterator<Item = PointId> {
+        line.renumbered_trips.iter().filter_map(|(name, &edit)| {
+            let is_sure = self.0.get(name).is_some_and(|it| it.edit == edit && it.lately.is_none());
+            if is_sure { None } else { Some(motor_named(line, name)?.trip) }
+        })
+    }
+
+    /// Such a trip still reads as one, but by an interlock that a revision has changed, and as stale.
+    pub fn veil(&self, line: &Line, points: &[PointId], readings: &mut [Reading]) {
+        for trip in self.in_doubt(line) {
+            for (&point, reading) in points.iter().zip(&mut *readings) {
+                if point != trip {
+                    continue;
+                }
+                let Reading { value, unsaved, in_use, last_known, quality, .. } = reading;
+                for code in [value, unsaved, in_use, last_known].into_iter().flatten() {
+                    if Trip::of(*code).and_then(Trip::interlock).is_some() {
+                        *code = Trip::FormerInterlock.value();
+                        *quality = Quality::Stale.max(*quality);
+                    }
+                }
+            }
         }
     }
 }
 
-/// A replica that is catching up shows none.
-fn standing<'a>(line: &'a Line, replica: &Replica, now: Now) -> Vec<(&'a Motor, StandingTrip)> {
-    let points = Vec::from_iter(line.motors.iter().map(|motor| motor.trip));
-    let readings = replica.read(now, &points).unwrap_or_default();
-    let mut trips = Vec::new();
-    for (motor, reading) in line.motors.iter().zip(readings) {
-        let code = reading.latest().unwrap_or(0.0);
-        if code != 0.0 {
-            let interlock = codes::interlock(motor, code);
-            trips.push((motor, StandingTrip { version: reading.version, code, interlock }));
-        }
-    }
-    trips
+fn motor_named<'a>(line: &'a Line, name: &str) -> Option<&'a Motor> {
+    line.motors.iter().find(|motor| motor.name == name)
+}
+
+/// One of which nothing has been heard has no age.
+fn has_a_state(line: &Line, name: &str, replica: &Replica, now: Now) -> bool {
+    let Some(motor) = motor_named(line, name) else { return false };
+    let readings = replica.read(now, &[motor.state]).unwrap_or_default();
+    readings.first().is_some_and(|reading| reading.age.is_some())
 }

@@ -138,7 +138,7 @@ impl Mapper {
         known: Option<u64>,
     ) -> Vec<DrivenDevice> {
         let can_ask = line.partner(self.me).is_some();
-        let deed = signed.filter(|_| can_ask).and_then(Signed::deed);
+        let deed = if can_ask { signed.and_then(Signed::deed) } else { None };
         let deed = deed.filter(|it| known < Some(it.replaces.number()));
         let Some(earlier) = deed.and_then(|it| it.replaced_line().ok()) else { return Vec::new() };
         let name = line.name_of(line.section_of(self.me));
@@ -209,7 +209,9 @@ impl Devices {
         let [old, new] =
             [&transition.old, &transition.new].map(|it| it.actuators_of(it.section_of(self.me)));
         let seen = self.shown.by_name(old);
-        remap.before.iter_mut().chain(&mut remap.of_last_revision).for_each(|it| it.note(&seen));
+        for it in remap.before.iter_mut().chain(&mut remap.of_last_revision) {
+            it.note(&seen);
+        }
         self.shown = Shown::listed(new, &remap.driven, &remap.before);
         if self.standing != Standing::Confirmed {
             (self.standing, self.shown) = (Standing::Unfounded, std::mem::take(&mut remap.shown));
@@ -220,7 +222,9 @@ impl Devices {
             self.start_modbus(node, &transition.old)?;
         }
         self.modbus.iter_mut().try_for_each(|it| it.revise(transition, self.me))?;
-        self.simulated.iter_mut().for_each(|it| it.revise(transition, self.me));
+        for it in self.simulated.iter_mut() {
+            it.revise(transition, self.me);
+        }
         let simulate = || Simulated::new(&node.line, self.me, self.drive_waker.clone());
         self.simulated = is_simulated.then(|| self.simulated.take().unwrap_or_else(simulate));
         if let Some(doubted) = &mut self.doubted {
@@ -251,8 +255,12 @@ impl Devices {
 
     /// Tells both kinds of device, since a pair's outputs are left safe only under its permits.
     pub fn order(&mut self, mut order: impl FnMut(&mut dyn Io)) {
-        self.simulated.iter_mut().for_each(|it| order(it));
-        self.modbus.iter_mut().for_each(|it| order(it));
+        for it in self.simulated.iter_mut() {
+            order(it);
+        }
+        for it in self.modbus.iter_mut() {
+            order(it);
+        }
     }
 
     fn start_modbus(&mut self, node: &Node, line: &Line) -> Result<()> {
@@ -277,7 +285,9 @@ impl Devices {
     }
 
     fn tend(&mut self, line: &Line) {
-        self.retirements.tend(line).for_each(|note| _ = self.notes.send(note));
+        for note in self.retirements.tend(line) {
+            _ = self.notes.send(note);
+        }
     }
 
     /// The number with which the copies are to be asked what its partner has left.
@@ -313,7 +323,10 @@ impl Devices {
 
     /// Has the disk say which outputs their devices have shown.
     pub fn note_shown(&mut self, line: &Line, is_lost: impl Fn(usize) -> bool) {
-        let Some(modbus) = self.modbus.as_ref().filter(|_| self.simulated.is_none()) else {
+        if self.simulated.is_some() {
+            return;
+        }
+        let Some(modbus) = self.modbus.as_ref() else {
             return;
         };
         let is_found = |at| modbus.last_move(at).is_some() && !is_lost(at);

@@ -128,7 +128,9 @@ impl DriveThread {
         if let Some(latches) = logged_latches::read(&self.log_dir, &self.node.line, self.me) {
             gateway.handle_logged_latches(latches);
         }
-        last_cycle(&self.log_dir).into_iter().for_each(|it| gateway.handle_last_command(it.age));
+        if let Some(it) = last_cycle(&self.log_dir) {
+            gateway.handle_last_command(it.age);
+        }
         gateway.handle_logged_actions(now, actions);
         gateway.handle_uncommanded(uncommanded);
         Ok(Life { gateway, log, note })
@@ -152,7 +154,9 @@ impl DriveThread {
                 let (mut findings, wall) = (Vec::new(), time_of_day());
                 self.io.order(|io| findings.append(&mut io.take_findings()));
                 self.decide(life, |gateway, now| {
-                    findings.into_iter().for_each(|finding| gateway.handle_finding(now, finding));
+                    for finding in findings {
+                        gateway.handle_finding(now, finding);
+                    }
                     gateway.handle_scan(now, wall, inputs);
                 })?;
                 let is_hidden = !life.gateway.shows_sensors(self.clock.now());

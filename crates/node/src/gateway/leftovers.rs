@@ -105,7 +105,9 @@ impl Retirements {
     /// A paired gateway has a new duty.
     pub fn set_writes(&mut self, writes: bool) {
         if std::mem::replace(&mut self.writes, writes) != writes {
-            self.all.iter().for_each(|it| it.debt.set_ours(false));
+            for it in self.all.iter() {
+                it.debt.set_ours(false);
+            }
             self.question = Question::new();
         }
     }
@@ -116,7 +118,9 @@ impl Retirements {
             if number == self.question.number {
                 self.question.answered.insert(from);
                 let waiting = self.all.iter().filter(|it| it.awaits_a_word());
-                waiting.for_each(|it| it.hear(&word, self.writes));
+                for it in waiting {
+                    it.hear(&word, self.writes);
+                }
             }
         }
         if self.writes && self.question.is_answered(line) {
@@ -143,7 +147,9 @@ impl Retirements {
     /// A revision has ceded those devices, or given them to another gateway.
     pub fn cede(&self, has_passed: impl Fn(&DrivenDevice) -> bool) {
         let open = self.all.iter().map(|it| &it.debt).filter(|it| it.outcome().is_none());
-        open.filter(|it| has_passed(&it.left)).for_each(|it| it.end(true));
+        for it in open.filter(|it| has_passed(&it.left)) {
+            it.end(true);
+        }
     }
 
     /// The next revision is made only once a person has seen to those that were given up.

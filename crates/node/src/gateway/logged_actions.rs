@@ -127,7 +127,9 @@ fn of_file(file: &[u8]) -> Option<LoggedActions> {
             recent.note(t, id, outcome);
         } else if record.kind == "log_gap" {
             recent.note_gap(t);
-        } else if let Some(ids) = record.ids.filter(|_| record.kind == "log_refilled") {
+        } else if let Some(ids) = record.ids
+            && record.kind == "log_refilled"
+        {
             recent.note_refill(t, &ids);
         }
     }
@@ -184,7 +186,9 @@ mod tests {
             let (line, earlier) = (line.clone(), read(dir.path()).unwrap_or_default());
             let log = Log::start(dir.path().into(), line, GatewayId(0), BootId(boot), &earlier);
             let (mut log, t) = (log.unwrap(), host_time());
-            records.iter().for_each(|record| log.write(t, record).unwrap());
+            for record in records.iter() {
+                log.write(t, record).unwrap();
+            }
             for minute in 1..=minutes {
                 log.write(t + Duration::from_secs(60 * minute), &Record::SafeState).unwrap();
             }

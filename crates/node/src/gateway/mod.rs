@@ -78,7 +78,7 @@ pub fn start(mut node: Node, options: &NodeOptions) -> Result<(PointThread, Leav
     let doubt =
         MapDoubt { logged: last_cycle.as_ref().map(|it| it.revision), has_disk, was_called: false };
     // A partner may have been commanded since.
-    let alone = last_cycle.filter(|_| node.line.partner(me).is_none());
+    let alone = if node.line.partner(me).is_none() { last_cycle } else { None };
     let last_command = alone.as_ref().map(|it| (clock.now().local, it.age));
     let (io, mapper) = devices::start(&node, me, &data.path, alone, answers, &drive_waker)?;
     let drive_thread = DriveThread {

@@ -35,7 +35,9 @@ pub fn keep(file: OutputsFile) -> io::Result<mpsc::Sender<Note>> {
     let ((notes, noted), mut list) = (mpsc::channel(), List::default());
     threads::spawn("outputs", move || {
         while let Ok(first) = noted.recv() {
-            [first].into_iter().chain(noted.try_iter()).for_each(|note| list.take(note));
+            for note in [first].into_iter().chain(noted.try_iter()) {
+                list.take(note);
+            }
             let listed = Vec::from_iter(list.driven.iter().chain(list.left.values()));
             let saved = file.save(&listed);
             if let Err(error) = saved.and(file.mark_as_safe(list.are_safe && list.left.is_empty()))
@@ -61,7 +63,11 @@ impl List {
             Note::Abandoned(number) => {
                 self.left.entry(number).and_modify(|it| it.abandoned_under = Some(self.digest));
             }
-            Note::Seen(seen) => self.driven.iter_mut().for_each(|it| it.note(&seen)),
+            Note::Seen(seen) => {
+                for it in self.driven.iter_mut() {
+                    it.note(&seen);
+                }
+            }
             Note::AreSafe(now) => self.are_safe = now,
         }
     }

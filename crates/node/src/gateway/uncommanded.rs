@@ -86,7 +86,9 @@ impl Note {
                 _ = fs::write(place, &start);
             }
             if news.recv().is_ok() {
-                places.iter().for_each(|place| _ = fs::write(place, ""));
+                for place in places.iter() {
+                    _ = fs::write(place, "");
+                }
             }
         })?;
         Ok((Self { commanded: Some(commanded) }, oldest))
@@ -94,7 +96,9 @@ impl Note {
 
     /// This life has obeyed a computed command.
     pub fn end(&mut self) {
-        self.commanded.take().into_iter().for_each(|commanded| _ = commanded.send(()));
+        if let Some(commanded) = self.commanded.take() {
+            _ = commanded.send(());
+        }
     }
 }
 

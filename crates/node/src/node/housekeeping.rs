@@ -28,7 +28,9 @@ impl Housekeeping {
             loop {
                 thread::sleep(RELOAD_EVERY);
                 chores.extend(added.try_iter());
-                chores.iter_mut().for_each(|chore| chore());
+                for chore in chores.iter_mut() {
+                    chore();
+                }
             }
         })?;
         Ok(Self(sender))

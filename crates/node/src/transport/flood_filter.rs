@@ -59,13 +59,17 @@ impl FloodFilter {
         if self.rubbish == FLOOD && self.raised_until.is_none() {
             self.raised_until = Some(now + RAISED_FOR);
             // If the kernel has no memory for it, we are no worse off than before.
-            self.sockets.iter().for_each(|s| drop(SockRef::from(s).attach_filter(&self.filter)));
+            for s in self.sockets.iter() {
+                _ = SockRef::from(s).attach_filter(&self.filter);
+            }
         }
     }
 
     pub fn handle_timeout(&mut self, now: LocalTime) {
         if self.raised_until.take_if(|until| now >= *until).is_some() {
-            self.sockets.iter().for_each(|socket| drop(SockRef::from(socket).detach_filter()));
+            for socket in self.sockets.iter() {
+                _ = SockRef::from(socket).detach_filter();
+            }
         }
     }
 }
@@ -121,7 +125,9 @@ mod tests {
                 })
             };
             let now = LocalTime::default();
-            (1..FLOOD).for_each(|_| filter.handle_rubbish(now));
+            for _ in 1..FLOOD {
+                filter.handle_rubbish(now);
+            }
             assert_eq!(heard(), [true, true]);
             filter.handle_rubbish(now);
             assert_eq!(heard(), [false, true]);

@@ -380,7 +380,9 @@ pub struct Prepared {
 
 impl Prepared {
     pub fn send(self) {
-        self.datagrams.iter().for_each(|(route, bytes)| route.transmit(bytes, &self.traffic));
+        for (route, bytes) in self.datagrams.iter() {
+            route.transmit(bytes, &self.traffic);
+        }
     }
 }
 

@@ -12,8 +12,9 @@ use strum::EnumCount;
 pub enum Payload {
     Points(baton_points::Message),
     Telemetry(Box<Telemetry>),
-    /// From a copy to the others: what it runs, whether it is drained, and its host's time since 1970, in ms.
-    Presence(Running, bool, u64),
+    /// From a copy to the others: what it runs, whether it is drained, its host's time since 1970, in ms, and the first
+    /// token under which this life of it has driven.
+    Presence(Running, bool, u64, Option<baton_model::Epoch>),
     /// Between copies: of the list of API tokens.
     Tokens(baton_line::Parcel),
     /// From a copy to a gateway: where do its actuators stand?

@@ -34,7 +34,8 @@ impl PublishQueue {
         let (token, timeout) =
             (header.authentication_token, Duration::from_millis(header.timeout_hint.into()));
         let mut theirs = (0..self.0.len()).filter(|&at| self.0[at].token == token);
-        let surplus = theirs.next().filter(|_| theirs.count() + 1 >= MOST_OF_A_SESSION);
+        let oldest = theirs.next();
+        let surplus = if theirs.count() + 1 >= MOST_OF_A_SESSION { oldest } else { None };
         let surplus = surplus.or((self.0.len() >= MOST_OF_A_CONNECTION).then_some(0));
         let deadline = (!timeout.is_zero()).then(|| now + timeout);
         self.0.push_back(Waiting { caller, token, acknowledged, deadline });

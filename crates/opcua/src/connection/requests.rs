@@ -170,7 +170,9 @@ impl Connection<'_> {
         let ([before, after], response) =
             services.handshake.activate_session(client, request, self).await?;
         lock(&services.subscriptions).handle_activation(&before, &after, Instant::now());
-        after.user.into_iter().for_each(|user| self.place.recognise(user));
+        if let Some(user) = after.user {
+            self.place.recognise(user);
+        }
         Ok(response)
     }
 

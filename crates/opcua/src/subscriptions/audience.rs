@@ -143,7 +143,9 @@ impl Audience {
         for id in Vec::from_iter(expired.map(|(&id, _)| id)) {
             self.end(id, StatusCode::BadTimeout);
         }
-        self.subscriptions.values_mut().for_each(|it| it.sample(now, &mut refresh));
+        for it in self.subscriptions.values_mut() {
+            it.sample(now, &mut refresh);
+        }
     }
 
     /// The answer to a session's Publish, without its header, if one is due. The longest overdue goes first.
@@ -160,7 +162,9 @@ impl Audience {
         let theirs = self.subscriptions.iter_mut().filter(|(_, it)| it.session == session);
         let mut theirs: Vec<_> = theirs.collect();
         require(!theirs.is_empty(), StatusCode::BadNoSubscription)?;
-        theirs.iter_mut().for_each(|(_, it)| it.wanted = now);
+        for (_, it) in theirs.iter_mut() {
+            it.wanted = now;
+        }
         theirs.sort_by_key(|(_, it)| it.due);
         let published = theirs.into_iter().find_map(|(&id, subscription)| {
             Some((id, subscription.publish(now, bytes)?, subscription.has_more(now)))

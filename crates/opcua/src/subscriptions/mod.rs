@@ -106,7 +106,9 @@ impl Subscriptions {
 
     pub fn delete_all(&mut self, session: &Session) {
         let audience = self.audience(session);
-        audience.ids_of(session.id).into_iter().for_each(|id| drop(audience.remove(id)));
+        for id in audience.ids_of(session.id) {
+            audience.remove(id);
+        }
     }
 
     fn audience(&mut self, session: &Session) -> &mut Audience {
@@ -137,7 +139,9 @@ impl Subscriptions {
         let mut others: Vec<_> = others.map(|other| &mut other.audience).collect();
         let mut theirs: Vec<_> = others.iter().map(|other| other.usage().items).collect();
         let claim = ItemClaim::new(self.adapter.catalog().places(), ours + items, &theirs);
-        while let Some(at) = claim.who_gives_way(&theirs).filter(|_| claim.items > ours) {
+        while let Some(at) = claim.who_gives_way(&theirs)
+            && claim.items > ours
+        {
             others[at].give_way();
             theirs[at] = others[at].usage().items;
         }

@@ -71,7 +71,9 @@ impl SubAssign for Usage {
 impl Sum for Usage {
     fn sum<I: Iterator<Item = Self>>(usages: I) -> Self {
         let mut sum = Self::default();
-        usages.for_each(|usage| sum += usage);
+        for usage in usages {
+            sum += usage;
+        }
         sum
     }
 }

@@ -55,7 +55,9 @@ pub fn take(unread: &mut BytesMut) -> Result<Option<Bytes>> {
 /// A chunk of these numbers, followed by `rest`.
 pub fn build(kind: &[u8; 4], numbers: &[u32], rest: &[u8]) -> Vec<u8> {
     let mut chunk = [&kind[..], &[0; 4]].concat();
-    numbers.iter().for_each(|&number| chunk.put_u32_le(number));
+    for &number in numbers.iter() {
+        chunk.put_u32_le(number);
+    }
     chunk.extend(rest);
     let size = chunk.len();
     set_size(&mut chunk, size);

@@ -139,7 +139,9 @@ impl Actions {
     pub fn follow_all(&mut self, cx: &mut Context) {
         let open = cx.log.state().actions().filter(|it| !it.2.is_some_and(Outcome::is_final));
         let ids = open.map(|it| ActionId(it.0.into())).chain(self.pursued.clone());
-        Vec::from_iter(ids).into_iter().for_each(|id| self.follow(cx, id));
+        for id in Vec::from_iter(ids) {
+            self.follow(cx, id);
+        }
     }
 
     /// The actuators of the actions that have yet to end.
@@ -263,7 +265,10 @@ impl super::Replica {
         actuator: &str,
         (value, duration): (f32, Duration),
     ) -> Option<Result<Acted, Error>> {
-        let (dose, outcome) = known(&self.cx, id).filter(|_| record(&self.cx, id).is_none())?;
+        if record(&self.cx, id).is_some() {
+            return None;
+        }
+        let (dose, outcome) = known(&self.cx, id)?;
         let register = self.cx.log.state().register(&crate::registers::actuator(actuator));
         let is_same =
             (register, value, duration) == (Some(dose.actuator), dose.value, dose.duration);

@@ -54,18 +54,18 @@ impl Replica {
     /// Begins to save the key of a change that has found nothing to do. No leader takes it after the `deadline`.
     /// A survivor keeps it with its writes.
     pub fn handle_key(&mut self, now: Now, key: Key, deadline: LocalTime) {
-        if self.cx.is_surviving() {
-            return self.handle_unsaved_key(now, key);
+        if !self.cx.is_surviving() {
+            return self.handle_saved_key(now, key, deadline);
         }
+        self.take_input(now);
+        self.survivor.keep_key(&mut self.cx, key);
+    }
+
+    /// The same for a key that counts only once a majority has it.
+    pub fn handle_saved_key(&mut self, now: Now, key: Key, deadline: LocalTime) {
         self.take_input(now);
         let request = Request { key: Some(key), ..Operation::Confirm(Vec::new()).into() };
         _ = self.cx.log.submit(now, request, deadline);
-    }
-
-    /// Keeps such a key on our own disk, until a majority can take it.
-    pub fn handle_unsaved_key(&mut self, now: Now, key: Key) {
-        self.take_input(now);
-        self.survivor.keep_key(&mut self.cx, key);
     }
 
     /// What became of the first committed request under this key.

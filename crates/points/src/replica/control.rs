@@ -55,9 +55,9 @@ impl Control {
         self.books.follow(cx, effects);
         let is_replaced = effects.iter().any(|it| matches!(it, Effect::Replaced));
         let settings = if is_replaced { self.changed(cx) } else { applied(cx, effects) };
-        settings
-            .iter()
-            .for_each(|&(point, _)| self.told.set(point.index(), cx.cell(point).version));
+        for &(point, _) in settings.iter() {
+            self.told.set(point.index(), cx.cell(point).version);
+        }
         // Entries of earlier views that an open one lacks have been given up. A section may have taken some.
         let log = cx.log.status();
         let has_all = log.joined == log.open && log.tip == log.committed;
@@ -69,7 +69,7 @@ impl Control {
             self.through = through;
             self.forces.follow(cx);
             let marks = if is_replaced { all_marks(cx) } else { changed_marks(cx, effects) };
-            let writes = Writes { marks, has_gaps: is_replaced, ..self.writes(cx, settings) };
+            let writes = Writes { marks, ..self.writes(cx, settings) };
             cx.effects.notify(Notice::Settings(writes));
         }
     }
@@ -98,17 +98,27 @@ impl Control {
         let special = settings.iter().filter(|it| !cx.halts.is_plain(it.0));
         let special = special.filter_map(|it| Some((it.0, cx.registers.of(Purpose::Point(it.0))?)));
         let halts = special.filter_map(|it| Some((it.0, cx.log.state().last_halts(it.1)?)));
-        Writes { halts: halts.collect(), ..Writes::new(self.through, settings) }
+        let (halts, mut at_orders) = (halts.collect(), BTreeMap::new());
+        if !cx.line.batch_units.is_empty() {
+            for &(point, _) in &settings {
+                if let Some(register) = cx.registers.of(Purpose::Point(point))
+                    && let Some(values) = cx.log.state().values_at_orders(register)
+                {
+                    at_orders.insert(point, values);
+                }
+            }
+        }
+        Writes { halts, at_orders, ..Writes::new(self.through, settings) }
     }
 
     /// Tells it of a new revision, with every setting under the new ids.
     pub fn revise(&mut self, cx: &mut Context) {
         self.told = Versions::initial(cx.written_points().len());
         let settings = self.changed(cx);
-        settings
-            .iter()
-            .for_each(|&(point, _)| self.told.set(point.index(), cx.cell(point).version));
-        let writes = Writes { marks: all_marks(cx), has_gaps: true, ..self.writes(cx, settings) };
+        for &(point, _) in settings.iter() {
+            self.told.set(point.index(), cx.cell(point).version);
+        }
+        let writes = Writes { marks: all_marks(cx), ..self.writes(cx, settings) };
         cx.effects.notify(Notice::Revised(writes));
         spent::tell(cx, true);
     }

@@ -48,7 +48,9 @@ impl Dated {
 
     pub fn renumber(&mut self, ids: &Renumbering) {
         let noted: Vec<_> = ids.keys((0..).map(PointId).zip(std::mem::take(&mut self.newest)));
-        noted.into_iter().for_each(|(point, sent)| self.raise(point, sent));
+        for (point, sent) in noted {
+            self.raise(point, sent);
+        }
         for (_, points) in self.open.values_mut() {
             *points = points.iter().filter_map(|&it| ids.point(it)).collect();
             points.sort_unstable();

@@ -134,7 +134,9 @@ impl OwnDisk {
 
     pub fn advance(&mut self, cx: &Context, log: &baton_log::Status) {
         self.first_view = log.first_view;
-        if let Some(tip) = self.synced.tip.filter(|_| self.has_joined()) {
+        if let Some(tip) = self.synced.tip
+            && self.has_joined()
+        {
             let ours = &mut self.remembered[cx.me.index()];
             // An entry that is not committed may yet be dropped, and a later view may commit another in its place.
             let is_same_log = log.open.max(log.joined) <= self.synced.joined;

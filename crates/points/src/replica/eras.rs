@@ -64,11 +64,13 @@ impl Eras {
             let (known, before) = self.each[stream];
             self.each[stream] = (known.max(committed), committed);
             risen.extend((committed > before).then_some(stream));
-            let register = cx.registers.of(purpose).filter(|_| known > committed);
+            let register = if known > committed { cx.registers.of(purpose) } else { None };
             raises.extend(register.map(|it| Operation::Raise(it, f64::from_bits(known))));
         }
         cx.chores.retain(|it| !matches!(it, Operation::Raise(..)) || raises.contains(it));
-        raises.into_iter().for_each(|it| cx.chores.add(it));
+        for it in raises {
+            cx.chores.add(it);
+        }
         risen
     }
 

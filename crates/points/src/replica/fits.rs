@@ -24,7 +24,9 @@ pub(super) fn ask(cx: &mut Context) {
         owed = (is_untold(cx) || !values.is_empty()).then_some(Operation::Fit(ours.number, values));
     }
     cx.chores.retain(|it| !matches!(it, Operation::Fit(..)) || Some(it) == owed.as_ref());
-    owed.into_iter().for_each(|it| cx.chores.add(it));
+    if let Some(it) = owed {
+        cx.chores.add(it);
+    }
 }
 
 /// What a saved value reads as, if that is another.

@@ -82,7 +82,9 @@ impl Freshness {
             _ => self.waiting.push_back((tip, now)),
         }
         if let Some(since) = self.silent_since.take_if(|_| !cx.log.lacks_entries()) {
-            self.waiting.iter_mut().for_each(|it| it.1 = it.1.min(since));
+            for it in self.waiting.iter_mut() {
+                it.1 = it.1.min(since);
+            }
         }
     }
 

@@ -143,7 +143,9 @@ impl Halts {
     }
 
     pub fn renumber(&mut self, transition: &Transition) {
-        self.open.values_mut().for_each(|open| renumber(&mut open.write, transition));
+        for open in self.open.values_mut() {
+            renumber(&mut open.write, transition);
+        }
     }
 
     pub fn note_taken(&mut self, asked: Stamp) {

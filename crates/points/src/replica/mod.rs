@@ -1,5 +1,6 @@
 //! The point plane in a copy: a shell around its [log](baton_log::Replica). This file takes the inputs, and
-//! [`routes`] carries them, and what the log does, to the roles. A role owns its data, and is lent a [`Context`].
+//! [`routes`] carries them to the roles, as [`applying`] does for what the log does.
+//! A role owns its data, and is lent a [`Context`].
 //!
 //! | Role | Owns |
 //! |---|---|
@@ -12,12 +13,15 @@
 //! | [`control`], [`forces`], [`ceiling`] | what control and the lease have been told |
 //! | [`streams`], [`eras`] | measured and computed values |
 //! | [`revisions`] | the change from one revision of the line to the next |
-//! | [`start`], [`opening`] | how far a start has come |
+//! | [`start`], [`rising`], [`opening`] | how far a start has come |
 //! | [`disk`], [`reports`] | our saves, and what the other nodes remember of them |
 //! | [`survivor`], [`reseeds`], [`refills`] | what a token allows, and what follows from it |
 //! | [`link`], [`peers`] | the way to the others, and what they say of themselves |
+//!
+//! See `journal/decisions/a-replica-in-parts.md`.
 
 mod actions;
+mod applying;
 mod bookmark;
 mod books;
 mod ceiling;
@@ -43,6 +47,7 @@ mod renewals;
 mod reports;
 mod reseeds;
 mod revisions;
+mod rising;
 mod routes;
 mod shown;
 mod spent;
@@ -129,7 +134,9 @@ impl Replica {
         let (disk, loss) = (OwnDisk::new(line.roster(), &recovered, now.local), recovered.loss());
         let streams = Streams::new(&line, now.local);
         let mut cx = Context::new(line, me, boot, recovered, now);
-        loss.into_iter().for_each(|loss| disk::announce_loss(&mut cx, loss));
+        if let Some(loss) = loss {
+            disk::announce_loss(&mut cx, loss);
+        }
         let mut replica = Self {
             writes: Writes::default(),
             halts: Halts::default(),
@@ -196,6 +203,11 @@ impl Replica {
     /// While half the copies' hosts are busy, a write that can neither stop nor start anything may wait a cycle, to be saved with others.
     pub fn set_host_busy(&mut self, is_busy: bool) {
         self.condition.is_host_busy = is_busy;
+    }
+
+    /// While half of them are short of cores, it may wait two.
+    pub fn set_short_of_cores(&mut self, is_short: bool) {
+        self.condition.is_short_of_cores = is_short;
     }
 
     /// Refuses a write because the rest of the copy is still catching up, but passes its stops on.
@@ -311,8 +323,11 @@ impl Replica {
     pub fn poll_effect(&mut self) -> Option<Effect> {
         if mem::take(&mut self.has_input) {
             self.advance();
-            if self.next_tick > self.cx.now.local {
-                self.next_tick = self.cx.log.beat().unwrap_or(self.next_tick);
+            if self.next_tick > self.cx.now.local
+                && let Some(beat) = self.cx.log.beat()
+                && beat <= self.next_tick + TICK * 3 / 4
+            {
+                self.next_tick = beat;
             }
         }
         let Context { effects, link, log, now, .. } = &mut self.cx;

@@ -126,7 +126,7 @@ if cx.is_caught_up() && (cx.is_surviving() || self.has_sensors(cx, eras, streams
 
     /// How many points may have been fetched by now.
     pub fn admitted_points(&self, cx: &Context) -> u32 {
-        let rate = cx.line.catch_up_rate.filter(|_| !cx.is_surviving());
+        let rate = if cx.is_surviving() { None } else { cx.line.catch_up_rate };
         let (Stage::Filling(_), Some(rate)) = (self.stage, rate) else { return u32::MAX };
         (self.time_fetching(cx).as_secs_f64() * f64::from(rate)) as u32
     }

@@ -75,10 +75,10 @@ impl Peers {
         self.in_reach(now).filter(|it| test(it.1)).map(|it| it.0).collect()
     }
 
-    /// Whether every quorum has a copy on a busy host. All then gather their writes, since one that did not would undo the gain.
-    pub fn is_half_busy(&self, now: LocalTime, ours: Condition) -> bool {
+    /// Whether every quorum has a copy whose host is like this. All then gather their writes alike, since one that did not would undo the gain.
+    pub fn are_half(&self, now: LocalTime, ours: Condition, test: fn(&Condition) -> bool) -> bool {
         let all = self.in_reach(now).map(|it| it.1).chain([ours]);
-        all.clone().filter(|it| it.is_host_busy).count() * 2 >= all.count()
+        all.clone().filter(test).count() * 2 >= all.count()
     }
 
     pub fn is_cut_off(&self, now: LocalTime, roster: Roster, me: CopyId) -> bool {

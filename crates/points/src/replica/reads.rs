@@ -4,6 +4,8 @@
 //! finds it at a majority before it gives any, and no read goes backward whatever befalls our own disk.
 //! A survivor may meet neither condition. What it has goes in other fields, and is no older than what
 //! it has shown if its disk is sound, because a value also [waits for our own disk](super::shown).
+//!
+//! See `journal/decisions/only-saved-values.md`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

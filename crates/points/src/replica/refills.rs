@@ -56,7 +56,7 @@ impl Refills {
     /// A copy that was away may still pursue an action that the reseed gave up. So the lists are read only when
     /// all of those are past their deadlines.
     fn follow_gap(&mut self, cx: &Context) {
-        let reseed = cx.log.state().gap().filter(|_| cx.standing == Standing::Serving);
+        let reseed = if cx.standing == Standing::Serving { cx.log.state().gap() } else { None };
         if std::mem::replace(&mut self.reseed, reseed) != reseed
             || self.readers.len() < cx.line.gateways.len()
         {

@@ -77,7 +77,9 @@ impl Reports {
             && cx.now.local - std::mem::replace(&mut self.moved_at, cx.now.local) >= PAUSE;
         if ends_a_pause || reseed > self.landmarks.reseed {
             (self.position, self.landmarks.reseed) = (position, reseed.max(self.landmarks.reseed));
-            cx.roster().gateway_ids().for_each(|gateway| self.report_to(cx, sources, gateway));
+            for gateway in cx.roster().gateway_ids() {
+                self.report_to(cx, sources, gateway);
+            }
         }
     }
 
@@ -87,7 +89,9 @@ impl Reports {
         let ours = Landmarks { reseed: 0, token: cx.log.table().last_token() };
         self.landmarks.hear(cx.now.local, &mut self.limit, ours);
         self.landmarks.token = given.max(self.landmarks.token.max(self.landmarks.reseed) + 1);
-        cx.roster().gateway_ids().for_each(|gateway| self.report_to(cx, sources, gateway));
+        for gateway in cx.roster().gateway_ids() {
+            self.report_to(cx, sources, gateway);
+        }
         self.landmarks.token
     }
 

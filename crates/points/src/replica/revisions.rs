@@ -9,8 +9,8 @@ use baton_log::{Bounds, Operation, Register, Revise};
 use baton_model::{Keeping, Line, Now, PointId, PointKind, Settlement, Signed, Transition};
 
 use super::Replica;
+use super::applying::MOST_DECLARED;
 use super::context::Context;
-use super::routes::MOST_DECLARED;
 use crate::registers::{Purpose, Registers};
 use crate::{Effect, Error, Notice, Request, Ticket, Version};
 
@@ -114,7 +114,9 @@ impl Replica {
             .roster()
             .copy_ids()
             .filter(|&it| old.fate_in(new, it.into()) == baton_model::Fate::Forgotten);
-        gone.clone().for_each(|it| self.cx.peers.meet(now.local, it));
+        for it in gone.clone() {
+            self.cx.peers.meet(now.local, it);
+        }
         self.cx.log.handle_roster(now, roster, gone.collect());
         self.eras.grow_to(self.streams.len());
         self.disk.revise(roster);

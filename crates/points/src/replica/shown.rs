@@ -123,7 +123,9 @@ impl Shown {
     pub fn release_synced(&mut self, disk: &OwnDisk) {
         while let Some(group) = self.groups.pop_front_if(|it| disk.has_synced(it.save)) {
             self.level_at = self.level_at.max(group.level_at);
-            group.cells.into_iter().for_each(|(point, cell)| self.set(point, cell));
+            for (point, cell) in group.cells {
+                self.set(point, cell);
+            }
         }
     }
 

@@ -1,4 +1,6 @@
 //! The keys of stops that control has carried out without their entries. No repeat under one undoes a later write.
+//!
+//! See `journal/decisions/a-halt-spends-its-key.md`.
 
 use std::collections::VecDeque;
 

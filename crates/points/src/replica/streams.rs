@@ -88,17 +88,21 @@ impl Streams {
     pub fn revise(&mut self, transition: &Transition, now: LocalTime) {
         let seats = transition.new.gateways.len();
         let added = extents(&transition.old).enumerate().filter(|it| it.0 % seats >= self.gateways);
-        added.for_each(|(index, extent)| {
+        for (index, extent) in added {
             self.streams.insert(index, Stream::new(index, extent, now))
-        });
+        }
         (self.gateways, self.partners) = (seats, partners(&transition.new));
         let id = |point| transition.streamed(point);
         for (index, (stream, (ids, rate))) in
             self.streams.iter_mut().zip(extents(&transition.new)).enumerate()
         {
-            stream.ours.iter_mut().for_each(|(table, _)| table.renumber_at_origin(ids.clone(), id));
+            for (table, _) in stream.ours.iter_mut() {
+                table.renumber_at_origin(ids.clone(), id);
+            }
             stream.shown.renumber(ids, id);
-            stream.carousels.iter_mut().for_each(|it| it.revise(index, rate, TICK));
+            for it in stream.carousels.iter_mut() {
+                it.revise(index, rate, TICK);
+            }
         }
     }
 
@@ -155,7 +159,7 @@ impl Streams {
     fn origin_of(&self, stream: usize, era: u64) -> NodeId {
         match stream < self.gateways {
             true => {
-                let partner = self.partners[stream].filter(|_| era & 1 == 1);
+                let partner = if era & 1 == 1 { self.partners[stream] } else { None };
                 partner.unwrap_or(GatewayId(stream as u8)).into()
             }
             false => Epoch(era).owner().into(),
@@ -208,8 +212,10 @@ impl Streams {
         }
         let (now, era) = (cx.now.local, eras.era_of(index));
         let (origin, may_show) = (self.origin_of(index, era), may_show(cx, eras, index, era));
-        let peers = cx.peers.in_reach(now).map(|(peer, _)| peer).filter(|_| self.is_open);
-        let peers: Vec<_> = peers.collect();
+        let mut peers = Vec::new();
+        if self.is_open {
+            peers.extend(cx.peers.in_reach(now).map(|(peer, _)| peer));
+        }
         let silence = cx.line.timing.cycle.max(TICK) * SILENT_CYCLES;
         let is_other = origin != cx.me.into() && cx.roster().node_ids().any(|n| n == origin);
         let shown = &mut self.streams[index].shown;
@@ -233,7 +239,9 @@ impl Streams {
         let source = self.streams[index].source(from, Some(receipt.relayed));
         let Some((carousel, table)) = source else { return };
         let answer = carousel.take_receipt(cx.now.local, table, receipt);
-        answer.into_iter().for_each(|part| cx.link.send(from, part));
+        for part in answer {
+            cx.link.send(from, part);
+        }
     }
 
     /// Keeps a cycle's results for the next tick, so that all gateways' share one wake-up.
@@ -280,7 +288,8 @@ impl Streams {
             shown.take_own(cx.now.local, ours);
         }
         let newest = self.computed_up_to(index);
-        let news = newest.filter(|_| mem::take(&mut self.streams[index].has_news));
+        let has_news = newest.is_some() && mem::take(&mut self.streams[index].has_news);
+        let news = if has_news { newest } else { None };
         for peer in cx.others() {
             let Some((carousel, table)) = self.streams[index].source(peer, None) else {
                 continue;
@@ -289,7 +298,9 @@ impl Streams {
             if parts.is_empty() || carousel.is_relaying() {
                 parts.extend(news.map(|mark| Part::Newest { stream: index, mark }));
             }
-            parts.into_iter().for_each(|part| cx.link.post(peer, part));
+            for part in parts {
+                cx.link.post(peer, part);
+            }
         }
     }
 }

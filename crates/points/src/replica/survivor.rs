@@ -1,5 +1,7 @@
 //! Writes under the arbiter's token. Each goes to control as overrides, and then into the [table](baton_log::Table)
 //! on our own disk. It is answered when both have it.
+//!
+//! See `journal/decisions/a-survivors-table.md`.
 
 use baton_log::{Key, LONGEST_WAIT, Note, Reported};
 use baton_model::{
@@ -62,7 +64,9 @@ impl Survivor {
     }
 
     pub fn renumber(&mut self, transition: &Transition) {
-        self.pending.iter_mut().for_each(|pending| halts::renumber(&mut pending.write, transition));
+        for pending in self.pending.iter_mut() {
+            halts::renumber(&mut pending.write, transition);
+        }
     }
 
     /// Takes a client's write.

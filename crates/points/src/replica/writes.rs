@@ -68,7 +68,9 @@ impl Writes {
         let ticket = self.start(cx, survivor, write, heard)?;
         points.sort_unstable();
         let (is_dated, sent) = (sent.is_some() && !cx.is_surviving(), sent.unwrap_or(cx.now.local));
-        points.iter().for_each(|&point| self.dated.note(point, sent));
+        for &point in points.iter() {
+            self.dated.note(point, sent);
+        }
         if is_dated {
             self.dated.open(ticket, sent, points);
             if let Some(stream) = stream {
@@ -78,7 +80,9 @@ impl Writes {
         } else {
             // The client of an older write of these points may be the one that has sent this.
             let older = self.dated.older_than(sent, &points).into_iter();
-            older.rev().for_each(|older| self.abandon(cx, older));
+            for older in older.rev() {
+                self.abandon(cx, older);
+            }
         }
         Ok(ticket)
     }
@@ -129,7 +133,7 @@ impl Writes {
         let may_be_stops =
             write.key.is_some() && !write.values.iter().any(|it| cx.halts.is_plain(it.0));
         let kept = may_be_stops.then(|| write.clone());
-        let Write { values, key, conditions, deadline, sent, stream, note } = write;
+        let Write { values, key, conditions, deadline, sent, stream, is_awaited, note } = write;
         let values = with_marks(cx, values);
         let is_outdated = |it: &&(PointId, _)| super::renewals::owed(cx, it.0).is_some();
         conditions.iter().find(is_outdated).map_or(Ok(()), |it| Err(Error::Condition(it.0)))?;
@@ -138,7 +142,7 @@ impl Writes {
         let conditions =
             conditions.into_iter().map(|(point, seen)| Ok((register_of(cx, point)?, seen)));
         let operation = operation(cx, &values, conditions.collect::<Result<_, Error>>()?, heard)?;
-        let may_wait = sent.is_none() && stream.is_none() && are_plain(cx, &values);
+        let may_wait = !is_awaited && sent.is_none() && stream.is_none() && are_plain(cx, &values);
         let since = sent.map(|_| cx.log.state().mark().index());
         let request = Request {
             key: key.clone(),
@@ -186,7 +190,9 @@ impl Writes {
 
     pub fn abandon(&mut self, cx: &mut Context, ticket: Ticket) {
         let submitted = self.tickets.extract_if(.., |_, ours| *ours == ticket).next();
-        submitted.iter().for_each(|it| cx.log.handle_hang_up(it.0));
+        for it in submitted.iter() {
+            cx.log.handle_hang_up(it.0);
+        }
         if submitted.is_some() || self.dated.holds(ticket) {
             self.answer(cx, ticket, Err(Error::NoMajority));
             self.release(cx);
@@ -208,9 +214,9 @@ impl Writes {
 }
 
 pub(super) fn written(cx: &Context, key: Option<&Key>, verdict: Verdict) -> Written {
-    let version = match key.filter(|_| verdict.is_repeat) {
-        Some(key) => cx.log.state().first_version(key, verdict),
-        None => Version::of(verdict.position),
+    let version = match key {
+        Some(key) if verdict.is_repeat => cx.log.state().first_version(key, verdict),
+        _ => Version::of(verdict.position),
     };
     Written { version, saved: true, is_repeat: verdict.is_repeat }
 }
@@ -319,11 +325,12 @@ fn operation(
     let lifting = batch.iter().filter(|it| cx.halts.may_lift(*it.0, *it.1));
     let fleeting = batch.iter().filter(|it| cx.halts.is_fleeting(*it.0, *it.1));
     let (dates, mut halting) = (dates(cx, batch, heard), None);
-    if lifting.clone().chain(fleeting.clone()).next().is_some() {
-        halting = Some(Halting::new(
-            fleeting.filter_map(|it| register(*it.0)).collect(),
-            lifting.filter_map(|it| register(*it.0)).collect(),
-        ));
+    let operands = batch.keys().flat_map(|&point| cx.halts.operands_of(point));
+    let operands = Vec::from_iter(operands.filter_map(|&point| register(point)));
+    if lifting.clone().chain(fleeting.clone()).next().is_some() || !operands.is_empty() {
+        let fleeting = fleeting.filter_map(|it| register(*it.0)).collect();
+        let lifting = lifting.filter_map(|it| register(*it.0)).collect();
+        halting = Some(Halting::new(fleeting, lifting).with_operands(operands));
     }
     if halting.is_none() && dates.is_empty() && dated.clone().next().is_none() {
         return Ok(Operation::Write { values, conditions });

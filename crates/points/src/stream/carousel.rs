@@ -74,7 +74,7 @@ impl Carousel {
         self.is_keeping_up = receipt.is_routine() && receipt.stalest() > self.receipt.stalest();
         (self.receipt, self.credit) = (receipt, most.min(self.credit + paid));
         self.receipt_came = now;
-        let question = self.receipt.question.filter(|_| self.share == 1);
+        let question = if self.share == 1 { self.receipt.question } else { None };
         question.map_or(Vec::new(), |_| self.spend(now, table, paid, question))
     }
 
@@ -96,7 +96,7 @@ impl Carousel {
         let part = |(number, page)| {
             // An answer takes several datagrams, and any of them may be lost.
             self.turns = self.turns.wrapping_add(u8::from(number == 1 || answers.is_some()));
-            let (turn, answers) = (self.turns, answers.filter(|_| number == count));
+            let (turn, answers) = (self.turns, if number == count { answers } else { None });
             let delivery = Delivery { page, relayed, turn, answers, not_before_ms };
             Part::Page { stream: self.stream, delivery }
         };
@@ -134,7 +134,10 @@ impl Carousel {
     /// Up to where the changes are taken to be on their way. Behind a queue a receipt is old, and pages that
     /// began from it would grow with the queue. The last tick is sent again, so that one loss costs nothing.
     fn in_flight(&self) -> Option<Mark> {
-        let lapped = self.lapped.filter(|_| self.is_keeping_up)?;
+        if !self.is_keeping_up {
+            return None;
+        }
+        let lapped = self.lapped?;
         Some(Mark { tick: lapped.tick.saturating_sub(1), ..lapped })
     }
 }

@@ -9,6 +9,8 @@
 //! Nothing is sent again on a timer. What was lost is still owed on the next lap, and more changes
 //! only make the lap longer. Leases share the wire and need more of it under loss, so while pages
 //! are being lost, receipts pay only half.
+//!
+//! See `journal/decisions/a-carousel-for-displays.md`.
 
 mod carousel;
 mod mirror;

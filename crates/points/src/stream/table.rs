@@ -167,7 +167,9 @@ impl Table {
     /// At the origin: takes one tick's changes.
     pub fn record(&mut self, now: LocalTime, mark: Mark, changed: &[(PointId, f32)]) {
         self.recent.resize(self.blocks.len(), Default::default());
-        self.recent.iter_mut().for_each(|bits| *bits = [0, bits[0], bits[1], bits[2]]);
+        for bits in self.recent.iter_mut() {
+            *bits = [0, bits[0], bits[1], bits[2]];
+        }
         for &(point, value) in changed {
             assert!(self.ids.contains(&point.0), "{point:?} is not of this stream");
             let at = (point.0 - self.ids.start) as usize;
@@ -175,7 +177,9 @@ impl Table {
             self.blocks[at / BLOCK].changed = mark.tick;
             self.recent[at / BLOCK][0] |= 1 << (at % BLOCK);
         }
-        self.blocks.iter_mut().for_each(|block| (block.mark, block.received) = (mark, now));
+        for block in self.blocks.iter_mut() {
+            (block.mark, block.received) = (mark, now);
+        }
     }
 
     pub fn blocks(&self) -> usize {
@@ -194,8 +198,12 @@ impl Table {
 
     /// Makes hearsay of every block of an era before this one.
     pub fn doubt_before(&mut self, era: u64) {
-        self.strays.values_mut().for_each(|(_, it)| it.is_from_origin &= it.mark.era >= era);
-        self.blocks.iter_mut().for_each(|block| block.is_from_origin &= block.mark.era >= era);
+        for (_, it) in self.strays.values_mut() {
+            it.is_from_origin &= it.mark.era >= era;
+        }
+        for block in self.blocks.iter_mut() {
+            block.is_from_origin &= block.mark.era >= era;
+        }
     }
 
     /// How far the first blocks have come.

@@ -14,10 +14,14 @@ fn a_peer_is_asked_for_every_run_though_it_can_add_nothing_to_the_stalest() {
         let changed: Vec<_> = (0..POINTS).map(|id| (PointId(id), tick as f32)).collect();
         origin.record(now, Mark { era: 1, tick }, &changed);
         let page = origin.page(now, block..block + 1, Mark::default(), usize::MAX);
-        to.iter_mut().for_each(|mirror| _ = mirror.table.apply(now, &page, false));
+        for mirror in to.iter_mut() {
+            mirror.table.apply(now, &page, false);
+        }
     };
     // Each block is a run of its own, and only the peer has the origin's last page.
-    (0..BLOCKS).for_each(|block| send(block as u64 + 1, block, &mut [&mut ours, &mut peer]));
+    for block in 0..BLOCKS {
+        send(block as u64 + 1, block, &mut [&mut ours, &mut peer]);
+    }
     send(100, BLOCKS - 1, &mut [&mut peer]);
 
     let mut carousel = Carousel::new(0, 10_000, RECEIPT_PERIOD);

@@ -20,6 +20,8 @@ const LEEWAY: Duration = Duration::from_millis(100);
 const LEAST_MISSED: Duration = Duration::from_millis(150);
 /// The link is then tried this often...
 const TRY_AGAIN: Duration = Duration::from_millis(60);
+/// ...or this often, if no link has been losing anything, since its peer is then probably dead...
+const TRY_AGAIN_WITHOUT_LOSS: Duration = Duration::from_millis(190);
 /// ...until it is blocked. The second in between outlasts two bursts of loss.
 const BLOCKED_AFTER: Duration = Duration::from_millis(1_150);
 
@@ -140,9 +142,10 @@ impl<Peer: Copy + Ord> LinkTable<Peer> {
     pub fn poll_heartbeats(&mut self, now: LocalTime, boot: BootId) -> Vec<(Peer, Heartbeat)> {
         let (sent, mut heartbeats) = (Stamp::new(boot, now), Vec::new());
         let (passed, is_narrow) = (self.newest_answered(), self.width.measured());
+        let again = self.try_again_after(now);
         let short = Heartbeat { sent, padding: None, is_narrow };
         for (&peer, link) in &mut self.links {
-            let next_try = link.next_try(now, passed);
+            let next_try = link.next_try(now, passed, again);
             let Some(full) = link.full_size.as_mut().filter(|it| now >= next_try.min(it.due))
             else {
                 continue;
@@ -186,14 +189,19 @@ impl<Peer: Copy + Ord> LinkTable<Peer> {
 
     /// When next to poll, at the latest.
     pub fn heartbeat_deadline(&self, now: LocalTime) -> Option<LocalTime> {
-        let passed = self.newest_answered();
+        let (passed, again) = (self.newest_answered(), self.try_again_after(now));
         let tried = self.links.values().filter(|link| link.full_size.is_some());
         let latest = |link: &PeerLink| match link.late_since() {
-            _ if link.is_in_doubt(now) => link.next_try(now, passed),
+            _ if link.is_in_doubt(now) => link.next_try(now, passed, again),
             Some(since) if !link.is_blocked(now) => since + link.timeout().max(LEAST_MISSED),
-            _ => link.next_try(now, passed) + LEEWAY,
+            _ => link.next_try(now, passed, again) + LEEWAY,
         };
         tried.map(latest).min()
+    }
+
+    fn try_again_after(&self, now: LocalTime) -> Duration {
+        let is_lossy = self.links.values().any(|link| link.is_lossy(now));
+        if is_lossy { TRY_AGAIN } else { TRY_AGAIN_WITHOUT_LOSS }
     }
 
     /// A queue keeps the order, so nothing that was sent before this is still in one that all links share.
@@ -279,11 +287,12 @@ impl PeerLink {
 
     /// The same, but a link that is blocked stays so.
     pub fn hold_heartbeats(&mut self, now: LocalTime) {
-        self.asked_at =
-            self.asked_at.max(Some(now - TRY_EVERY / 2).filter(|_| self.late_since().is_none()));
-        self.full_size
-            .iter_mut()
-            .for_each(|full| full.due = full.due.max(full.turn_after(now + TRY_AGAIN)));
+        if self.late_since().is_none() {
+            self.asked_at = self.asked_at.max(Some(now - TRY_EVERY / 2));
+        }
+        for full in self.full_size.iter_mut() {
+            full.due = full.due.max(full.turn_after(now + TRY_AGAIN));
+        }
     }
 
     fn is_in_doubt(&self, now: LocalTime) -> bool {
@@ -292,13 +301,13 @@ impl PeerLink {
     }
 
     /// Unless another link has answered what was sent later, ours may be in a queue, and the wait doubles.
-    fn next_try(&self, now: LocalTime, passed: Option<LocalTime>) -> LocalTime {
+    fn next_try(&self, now: LocalTime, passed: Option<LocalTime>, again: Duration) -> LocalTime {
         let asked_at = self.asked_at.unwrap_or_default();
         asked_at
             + match self.late_since().filter(|_| self.is_in_doubt(now)) {
                 None => TRY_EVERY,
-                Some(since) if passed >= Some(since - Duration::from_micros(1)) => TRY_AGAIN,
-                Some(since) => (asked_at - since).clamp(TRY_AGAIN, HEARTBEAT),
+                Some(since) if passed >= Some(since - Duration::from_micros(1)) => again,
+                Some(since) => (asked_at - since).clamp(again, HEARTBEAT),
             }
     }
 }

@@ -5,6 +5,8 @@
 //!
 //! A link is *late* from a sending until that or a later one is answered. Its *patience* follows how late it
 //! has been while in good order. Nothing here bears on safety: it decides only how soon something is tried.
+//!
+//! See `journal/decisions/one-table-of-links.md`.
 
 mod heartbeats;
 

@@ -194,7 +194,9 @@ impl Pacer {
         self.rests_until.take_if(|until| now >= *until);
         if now - self.used_at > PAUSE && self.rests_until.is_none() {
             self.window = FIRST_WINDOW;
-            self.paths.values_mut().for_each(|it| it.unloaded = it.samples.front().map(|it| it.1));
+            for it in self.paths.values_mut() {
+                it.unloaded = it.samples.front().map(|it| it.1);
+            }
         }
     }
 

@@ -117,7 +117,9 @@ mod tests {
     /// How many trials must look narrow, after ten that took so long and did not.
     fn trials_needed_after(took_ms: u64) -> Option<u8> {
         let (mut width, at) = (Width::default(), LocalTime::default());
-        (0..10).for_each(|_| width.note_trial(Duration::from_millis(took_ms), Some(at), at, at));
+        for _ in 0..10 {
+            width.note_trial(Duration::from_millis(took_ms), Some(at), at, at);
+        }
         (1..10).find(|_| {
             width.note(true);
             width.is_narrow()

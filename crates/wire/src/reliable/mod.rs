@@ -8,6 +8,8 @@
 //!
 //! A node has [`WINDOW`] pieces on their way at most, and one more for each peer, however many messages
 //! wait. On a slow link even those would hold up the leases, so what no output waits for is [paced](Pacer).
+//!
+//! See `journal/decisions/large-messages.md`.
 
 mod incoming;
 mod outgoing;
@@ -169,7 +171,9 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
 
     /// A peer that has had something which was sent at this time, after any piece of that time, still lacks a message.
     pub fn note_lack(&mut self, to: NodeId, subject: &Subject, sent: LocalTime) {
-        self.outgoing.get_mut(&to).into_iter().for_each(|it| it.note_lack(subject, sent));
+        if let Some(it) = self.outgoing.get_mut(&to) {
+            it.note_lack(subject, sent);
+        }
     }
 
     /// Names the peer that gets twice the window, and before any other, since output waits for what it lacks.
@@ -217,7 +221,9 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
 
     /// The same, to every peer.
     pub fn cancel_everywhere(&mut self, is_unwanted: impl Fn(&Subject) -> bool) {
-        self.outgoing.values_mut().for_each(|outgoing| outgoing.cancel(&is_unwanted));
+        for outgoing in self.outgoing.values_mut() {
+            outgoing.cancel(&is_unwanted);
+        }
     }
 
     /// Call this before taking a packet from another life of a peer than the last. Each life numbers
@@ -305,7 +311,10 @@ impl<Subject: PartialEq> ReliableTransport<Subject> {
         let is_awaited = self.preferred.is_some_and(|peer| self.subjects(peer).next().is_some());
         let least = 1 + usize::from(is_awaited);
         let is_clean = !self.outgoing.values().any(Outgoing::has_lost_any);
-        let distance = pacer.filter(|_| is_clean).map(Pacer::distance).unwrap_or_default();
+        let distance = match pacer {
+            Some(pacer) if is_clean => pacer.distance(),
+            _ => Duration::ZERO,
+        };
         let is_clear = distance >= Pacer::FAR && pacer.is_some_and(Pacer::is_clear);
         if is_clear && self.outgoing.values().any(Outgoing::is_in_a_burst) {
             return Pacer::MOST;

@@ -148,7 +148,9 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         let lacked = message.missing.len();
         for pieces in [&mut message.missing, &mut message.unsent] {
             *pieces = pieces.split_off(&receipt.first_missing);
-            receipt.latest.iter().for_each(|index| _ = pieces.remove(index));
+            for index in receipt.latest.iter() {
+                pieces.remove(index);
+            }
         }
         message.in_flight.retain(|index, _| message.missing.contains(index));
         let is_news = message.missing.len() < lacked;
@@ -173,7 +175,9 @@ impl<Subject: PartialEq> Outgoing<Subject> {
         self.fruitless_rounds += u32::from(has_lost);
         self.has_lost_any |= has_lost;
         let timeout = self.timeout();
-        self.messages.values_mut().for_each(|message| message.ask_again(now, timeout));
+        for message in self.messages.values_mut() {
+            message.ask_again(now, timeout);
+        }
         if now - self.advanced >= GIVE_UP_AFTER {
             self.messages.clear();
         }
@@ -235,7 +239,7 @@ impl<Subject: PartialEq> Outgoing<Subject> {
     pub fn shortest(&self) -> Option<(usize, u64)> {
         let ready = self.messages.iter().filter(|(_, message)| !message.unsent.is_empty());
         let shortest = ready.map(|(&number, message)| (message.missing.len(), number)).min();
-        shortest.filter(|_| self.fruitless_rounds < FRUITLESS_ROUNDS)
+        if self.fruitless_rounds < FRUITLESS_ROUNDS { shortest } else { None }
     }
 
     pub fn next_piece(&mut self, now: LocalTime, number: u64) -> Option<Piece> {

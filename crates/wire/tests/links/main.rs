@@ -94,14 +94,18 @@ impl Pair {
 
     fn wait(&mut self, span: Duration) {
         self.now = self.now + span;
-        self.ends.iter_mut().for_each(|end| end.handle_timeout(self.now));
+        for end in self.ends.iter_mut() {
+            end.handle_timeout(self.now);
+        }
     }
 
     /// Lets the timers fire, and delivers everything until nobody has more to say.
     fn settle(&mut self) {
         self.wait(Duration::from_secs(1));
         while let sent @ [_, ..] = &self.sent()[..] {
-            sent.iter().for_each(|datagram| drop(self.deliver(datagram)));
+            for datagram in sent.iter() {
+                _ = self.deliver(datagram);
+            }
         }
     }
 
@@ -160,7 +164,9 @@ fn spares_end_once_messages_come_whole_and_begin_again_when_a_fragment_is_lost()
     let mut datagrams_after = |messages, lost| {
         let sizes = (0..messages).map(|_| {
             let sent = pair.seal(A, &[7; 9_000]);
-            sent.iter().skip(lost).for_each(|datagram| drop(pair.deliver(datagram)));
+            for datagram in sent.iter().skip(lost) {
+                _ = pair.deliver(datagram);
+            }
             assert!(pair.carries(G));
             sent.len()
         });
@@ -176,7 +182,9 @@ fn spares_end_once_messages_come_whole_and_begin_again_when_a_fragment_is_lost()
 fn incomplete_messages_are_forgotten_oldest_first() {
     let mut pair = Pair::connected();
     let messages: Vec<_> = (0..100).map(|_| pair.seal(A, &[0; 2000])).collect();
-    messages.iter().for_each(|halves| assert_eq!(pair.deliver(&halves[0]), Ok(None)));
+    for halves in messages.iter() {
+        assert_eq!(pair.deliver(&halves[0]), Ok(None));
+    }
     assert!(matches!(pair.deliver(&messages[99][1]), Ok(Some(_))));
     assert_eq!(pair.deliver(&messages[0][1]), Ok(None));
 }
@@ -222,12 +230,16 @@ fn a_flood_of_one_greeting_is_answered_once_and_keeps_no_restarted_peer_waiting(
     pair.restart(G, 7);
     pair.wait(Duration::from_secs(1));
     let fresh = pair.sent();
-    (0..1000).for_each(|_| drop(pair.deliver(&hello)));
+    for _ in 0..1000 {
+        _ = pair.deliver(&hello);
+    }
     assert_eq!(pair.sent().len(), 1);
 
     let mut in_flight = fresh;
     while !in_flight.is_empty() {
-        in_flight.iter().for_each(|datagram| drop(pair.deliver(datagram)));
+        for datagram in in_flight.iter() {
+            _ = pair.deliver(datagram);
+        }
         in_flight = pair.sent();
     }
     assert!(pair.carries(A) && pair.carries(G));

@@ -59,7 +59,9 @@ fn greetings_that_come_twice_agree_one_session_and_then_end() {
     pair.wait(CYCLE);
     while let sent @ [_, ..] = &pair.sent()[..] {
         for network in Network::BOTH {
-            sent.iter().for_each(|greeting| drop(pair.deliver_on(network, greeting)));
+            for greeting in sent.iter() {
+                _ = pair.deliver_on(network, greeting);
+            }
         }
         assert!(pair.wiretap.len() < 30);
     }
@@ -92,7 +94,9 @@ fn a_network_that_loses_only_full_datagrams_is_silent_until_it_brings_one() {
     let mut pair = Pair::connected();
     let mut probe = |networks: &[Network]| {
         let full = pair.seal(A, &[0; baton_wire::MAX_DATAGRAM]).remove(0);
-        networks.iter().for_each(|&on| drop(pair.deliver_on(on, &full)));
+        for &on in networks.iter() {
+            _ = pair.deliver_on(on, &full);
+        }
         pair.run(20, &Network::BOTH)
     };
     let found = Vec::from_iter((0..6).map(|_| probe(&[First])));

@@ -25,7 +25,9 @@ impl Pair {
     fn tick(&mut self, passes: Passes<'_>) -> usize {
         self.wait(Duration::from_millis(TICK_MS));
         let (now, mut came) = (self.now, 0);
-        self.ends.iter_mut().for_each(|end| end.probe(now, |_| true));
+        for end in self.ends.iter_mut() {
+            end.probe(now, |_| true);
+        }
         while let sent @ [_, ..] = &self.sent()[..] {
             for datagram in sent {
                 for network in Network::BOTH {

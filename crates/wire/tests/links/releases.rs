@@ -65,6 +65,8 @@ fn old_greetings_do_not_hide_that_a_node_has_been_put_back() {
     let mut pair = Pair::half_upgraded();
     let old = pair.wiretap.clone();
     pair.install(A, 20, 20);
-    old.iter().for_each(|datagram| drop(pair.deliver(datagram)));
+    for datagram in old.iter() {
+        _ = pair.deliver(datagram);
+    }
     assert_eq!(pair.end(G).release_of(A), Some(release(20)));
 }

@@ -32,7 +32,9 @@ impl LineRun<'_> {
             self.watch_catching_up(&self.roles.names(who)?, until);
         }
         thread::sleep(until - clock::now());
-        expectation.network_alarms.iter().for_each(|wanted| self.check_network_alarms(wanted));
+        for wanted in expectation.network_alarms.iter() {
+            self.check_network_alarms(wanted);
+        }
 
         let names = |who: &Option<Who>| who.as_ref().map(|who| self.roles.names(who)).transpose();
         let (began, applied) = self.last_fault;

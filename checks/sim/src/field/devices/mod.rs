@@ -187,7 +187,9 @@ impl Devices {
 
     pub fn retreat(&mut self, now: LocalTime, moves: Vec<(usize, f32)>) {
         self.standing_retreats.extend(moves.iter().copied());
-        moves.iter().for_each(|&(position, value)| self.known[position] = value);
+        for &(position, value) in moves.iter() {
+            self.known[position] = value;
+        }
         self.retreats.extend(moves);
         self.send_waiting_retreats(now);
     }
@@ -201,7 +203,9 @@ impl Devices {
             self.retreats
                 .extend(standing.filter(|&(at, value)| self.last_moves[at].value == value));
         }
-        self.retreats.iter().for_each(|&(position, value)| self.known[position] = value);
+        for &(position, value) in self.retreats.iter() {
+            self.known[position] = value;
+        }
         self.send_waiting_retreats(now);
         findings
     }
@@ -209,8 +213,12 @@ impl Devices {
     pub fn reconnect(&mut self) {
         (self.permit, self.is_known_lost) = (None, [false; 2]);
         self.known.clone_from(&self.outputs);
-        Device::BOTH.into_iter().for_each(|device| self.give_up(device));
-        self.shared.iter_mut().for_each(|shared| *shared = Shared::default());
+        for device in Device::BOTH {
+            self.give_up(device);
+        }
+        for shared in self.shared.iter_mut() {
+            *shared = Shared::default();
+        }
         self.attempted.clear();
         self.retreats.clear();
         self.standing_retreats.clear();
@@ -260,7 +268,9 @@ impl Devices {
             };
             self.awaited[device as usize] = Some(request);
         } else {
-            moves.into_iter().for_each(|(position, value)| self.put(now, position, value));
+            for (position, value) in moves {
+                self.put(now, position, value);
+            }
         }
     }
 

@@ -73,7 +73,9 @@ impl Devices {
     }
 
     pub fn limit_retreats(&mut self, until: LocalTime) {
-        self.shared.iter_mut().for_each(|shared| shared.retreats_until = until);
+        for shared in self.shared.iter_mut() {
+            shared.retreats_until = until;
+        }
     }
 
     pub fn is_spare(&self) -> bool {
@@ -110,7 +112,9 @@ impl Devices {
     }
 
     pub(super) fn note_dropped_command(&mut self) {
-        self.shared.iter_mut().for_each(|shared| shared.cut_short += 1);
+        for shared in self.shared.iter_mut() {
+            shared.cut_short += 1;
+        }
     }
 
     pub fn is_busy(&self, now: LocalTime) -> bool {
@@ -137,10 +141,9 @@ impl Devices {
             self.outputs[position] = value;
             self.was_away[Device::of(position) as usize] |= mover != Mover::Gateway;
         }
-        Device::BOTH
-            .into_iter()
-            .filter(|&it| fed[it as usize])
-            .for_each(|it| self.feed_watchdog(it));
+        for it in Device::BOTH.into_iter().filter(|&it| fed[it as usize]) {
+            self.feed_watchdog(it);
+        }
     }
 
     pub fn take_feeds(&mut self) -> [bool; 2] {

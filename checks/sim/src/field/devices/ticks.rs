@@ -116,7 +116,9 @@ impl Devices {
 
     fn land_strays(&mut self, device: Device) {
         let strays = &mut self.strays[device as usize];
-        strays.iter_mut().for_each(|stray| stray.age += TICK);
+        for stray in strays.iter_mut() {
+            stray.age += TICK;
+        }
         for stray in strays.extract_if(.., |stray| stray.has_landed()).collect::<Vec<_>>() {
             for (position, value) in stray.moves {
                 self.land_astray(device, position, value);

@@ -244,7 +244,9 @@ fn a_write_saved_while_a_copy_returns_is_kept_however_far_the_reseed_had_come() 
         story.part(&[seed], &[away, lost].concat());
         story.save(A);
         story.inject_at(lost, Fault::PowerCut);
-        lost.iter().for_each(|&node| story.world.damage(node, Damage::Empty));
+        for &node in lost.iter() {
+            story.world.damage(node, Damage::Empty);
+        }
         story.reconnect();
         story.part(away, &[rest, &[G1, G2]].concat());
         story.start_all();
@@ -319,14 +321,18 @@ impl Story {
         self.expect_all(Standing::Serving);
 
         self.blackout();
-        emptied.iter().for_each(|&node| self.world.damage(node, Damage::Empty));
+        for &node in emptied.iter() {
+            self.world.damage(node, Damage::Empty);
+        }
         self.start(&[A, B, G1, G2]);
         self.wait(3_000);
     }
 
     fn restart_b_beside_empty_gateways(&mut self) {
         self.inject_at(&[B, G1, G2], Fault::PowerCut);
-        [G1, G2].into_iter().for_each(|node| self.world.damage(node, Damage::Empty));
+        for node in [G1, G2] {
+            self.world.damage(node, Damage::Empty);
+        }
         self.start(&[B, G1, G2]);
         self.wait(3_000);
     }

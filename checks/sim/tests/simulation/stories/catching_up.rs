@@ -118,7 +118,9 @@ fn after_a_blackout_an_overloaded_network_does_not_keep_the_line_waiting_for_its
 
     story.heal(overload);
     story.wait(3_000);
-    [A, B, C].into_iter().for_each(|node| assert_has_every_sensor(&mut story, node));
+    for node in [A, B, C] {
+        assert_has_every_sensor(&mut story, node);
+    }
     story.end();
 }
 
@@ -184,7 +186,9 @@ fn catch_up_beside_a_dead_copys_late_messages(leader: Option<NodeId>, phase: u64
     for point in story.world.writable_points() {
         story.write(A, &[point]).1.unwrap();
     }
-    leader.into_iter().for_each(|it| story.lead_from(it));
+    if let Some(it) = leader {
+        story.lead_from(it);
+    }
     story.wait(phase * 23);
     let links = Links { from: vec![D], to: vec![A, B], only: Some(Plane::Points) };
     let queue = story.inject(Fault::Delay(links, ms(2_500)));

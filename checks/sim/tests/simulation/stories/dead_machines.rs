@@ -25,7 +25,9 @@ impl Story {
                 && copies.iter().all(|&it| story.readiness(it) == baton_lease::Readiness::Voting)
                 && story.holder().is_some()
         });
-        copies.iter().for_each(|&it| assert_eq!(self.shown(it).0, saved));
+        for &it in copies.iter() {
+            assert_eq!(self.shown(it).0, saved);
+        }
         let saved = copies.iter().fold(saved, |_, &it| self.save(it));
         assert!(self.world.now() - began < ms(5_000));
         println!("resumed after {:?}", self.world.now() - began);
@@ -55,7 +57,9 @@ fn outlives(setup: Setup, dead: &[NodeId]) {
     }
     for damage in [None, Some(Damage::Empty), Some(Damage::Old)] {
         let (before, down) = (story.epoch(), story.inject_at(&living, Fault::PowerCut));
-        damage.into_iter().for_each(|damage| story.world.damage(copies[0], damage));
+        if let Some(damage) = damage {
+            story.world.damage(copies[0], damage);
+        }
         story.heal(down);
         saved = story.expect_to_resume(&living, saved);
         assert!(story.epoch() > before);
@@ -69,7 +73,9 @@ fn outlives(setup: Setup, dead: &[NodeId]) {
 
 #[test]
 fn two_copies_of_three_come_back_from_reboots_lost_disks_and_blackouts() {
-    [A, B, C].into_iter().for_each(|dead| outlives(Setup::default(), &[dead]));
+    for dead in [A, B, C] {
+        outlives(Setup::default(), &[dead]);
+    }
 }
 
 #[test]

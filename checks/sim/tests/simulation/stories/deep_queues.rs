@@ -128,7 +128,9 @@ fn a_burst_of_small_writes_costs_a_full_line_no_takeover() {
             story.wait(8_000);
             story.forget();
             let recipe = story.world.writable_points();
-            (0..writes).for_each(|_| _ = story.world.write(copy(B), &recipe[..points]));
+            for _ in 0..writes {
+                story.world.write(copy(B), &recipe[..points]);
+            }
             story.wait(4_000);
             assert!(story.elections() == 0 && story.gap() < ms(1_000), "{:?}", story.gap());
             story.end();

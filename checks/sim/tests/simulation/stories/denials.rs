@@ -117,6 +117,8 @@ fn a_helper_that_never_gets_enough_denials_holds_up_no_other_write() {
         story.cut(&[C], &[D, E]);
         story.inject(Fault::Network(Conditions { latency: ms(60), ..Conditions::HEALTHY }));
         story.wait(3_000);
-        (0..5).for_each(|_| _ = story.save(D));
+        for _ in 0..5 {
+            story.save(D);
+        }
     });
 }

@@ -8,7 +8,9 @@ const ONCE: [AlarmState; 2] = [Unacknowledged, Returned];
 
 fn line() -> Story {
     let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
-    ["T1", "T2"].into_iter().for_each(|it| heat(&mut story, it, 50.0));
+    for it in ["T1", "T2"] {
+        heat(&mut story, it, 50.0);
+    }
     story
 }
 
@@ -18,7 +20,9 @@ fn heat(story: &mut Story, tank: &str, degrees: f32) {
 }
 
 fn come_and_go(story: &mut Story, tank: &str, times: usize) {
-    [70.0, 50.0].repeat(times).into_iter().for_each(|it| heat(story, tank, it));
+    for it in [70.0, 50.0].repeat(times) {
+        heat(story, tank, it);
+    }
 }
 
 fn entries(story: &mut Story, tank: &str) -> Vec<AlarmState> {
@@ -115,7 +119,9 @@ fn an_acknowledgement_outlasts_a_blackout_unless_its_alarm_was_raised_again_unsa
         story.wait(1_000);
         let dead = stop_saving(&mut story);
         if is_raised_again {
-            [50.0, 70.0].into_iter().for_each(|it| heat(&mut story, "T1", it));
+            for it in [50.0, 70.0] {
+                heat(&mut story, "T1", it);
+            }
         }
         story.restart(&[A, B, G1, G2]);
         story.heal(dead);

@@ -19,7 +19,9 @@ fn a_gateways_reboot_on_any_disk_beside_a_dead_copy_costs_its_sibling_no_cycle()
                 story.forget();
                 story.wait(200);
                 let down = story.inject(Fault::PowerCut(G1));
-                damage.into_iter().for_each(|damage| story.world.damage(G1, damage));
+                if let Some(damage) = damage {
+                    story.world.damage(G1, damage);
+                }
                 story.heal(down);
                 story.wait(3_000);
                 assert!(story.gap_at(G1) < ms(2_000), "{:?}", story.gap_at(G1));
@@ -247,7 +249,9 @@ fn an_era_opens_a_cycle_after_every_gateway_has_refused_its_first_fence() {
             story.cut(&story.copies(), &[starting]);
             story.respawn(starting);
             story.wait(2_000 + seed * 13);
-            gateways.iter().for_each(|&it| story.respawn(it));
+            for &it in gateways.iter() {
+                story.respawn(it);
+            }
             if holder_dies {
                 story.kill(&[holder]);
             }

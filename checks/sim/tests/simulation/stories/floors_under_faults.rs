@@ -34,7 +34,9 @@ fn a_floor_is_met_at_no_cost_beside_a_deaf_or_mute_sibling_and_hung_disks() {
         vec![Fault::Kill(C), Fault::Kill(G3), Fault::ClockRate(A, -10), Fault::ClockRate(G1, 10)],
     ] {
         let mut story = line(3);
-        faults.into_iter().for_each(|fault| drop(story.inject(fault)));
+        for fault in faults {
+            story.inject(fault);
+        }
         story.wait(3_000);
         story.restart_g1_at_no_cost(|_| {});
         story.end();
@@ -134,7 +136,9 @@ fn a_reseed_drives_a_gateway_that_got_its_floor_from_the_copies_that_are_lost() 
     story.respawn(G1);
     story.wait(500);
     let down = story.inject_at(&[A, B], Fault::PowerCut);
-    [A, B].into_iter().for_each(|lost| story.world.damage(lost, Damage::Empty));
+    for lost in [A, B] {
+        story.world.damage(lost, Damage::Empty);
+    }
     story.heal(down);
     story.survive(C, true);
     story.within(8_000, |story| story.epoch_at(G1).is_some_and(|it| !it.is_token()));

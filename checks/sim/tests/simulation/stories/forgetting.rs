@@ -37,7 +37,9 @@ impl Blackout {
     }
 
     fn damage(&mut self, node: NodeId, damage: Option<Damage>) {
-        damage.into_iter().for_each(|damage| self.story.world.damage(node, damage));
+        if let Some(damage) = damage {
+            self.story.world.damage(node, damage);
+        }
     }
 
     /// A gateway that was left out may have obeyed the old majority. G1 must not have.
@@ -123,7 +125,9 @@ fn a_lone_blank_gateway_is_driven_though_a_copy_has_restarted_meanwhile() {
 fn gateways_that_all_lose_their_disks_under_running_copies_need_no_arbiter() {
     for gateways in [&[G1][..], &[G1, G2]] {
         let mut story = Story::driven(Setup { gateways: gateways.len() as u8, ..Setup::default() });
-        gateways.iter().for_each(|&gateway| story.restart_with(gateway, Damage::Empty));
+        for &gateway in gateways.iter() {
+            story.restart_with(gateway, Damage::Empty);
+        }
         story.wait(4_000);
         assert!(gateways.iter().all(|&gateway| story.epoch_at(gateway).is_some()));
         story.end();
@@ -170,7 +174,9 @@ fn after_an_era_that_only_the_dead_know(damage: Option<Damage>) -> (Story, Epoch
     story.wait(3_000);
     let last = story.epoch_at(G1).expect("it is driven");
     story.inject_at(&[A, B, C, G1], Fault::PowerCut);
-    damage.into_iter().for_each(|damage| story.world.damage(G1, damage));
+    if let Some(damage) = damage {
+        story.world.damage(G1, damage);
+    }
     story.reconnect();
     story.start(&[C, G1]);
     story.wait(3_000);
@@ -330,7 +336,9 @@ fn a_reseed_beside_a_hidden_majority_is_below_that_majoritys_next_era() {
 #[test]
 fn a_reseeded_majority_is_above_an_era_that_every_disk_has_forgotten() {
     let (mut story, last) = after_an_era_that_only_the_dead_know(Some(Damage::Old));
-    [A, B].into_iter().for_each(|lost| story.world.damage(lost, Damage::Empty));
+    for lost in [A, B] {
+        story.world.damage(lost, Damage::Empty);
+    }
     story.start(&[A, B]);
     story.survive(C, true);
     story.within(8_000, |story| story.epoch_at(G1).is_some_and(|it| !it.is_token()));

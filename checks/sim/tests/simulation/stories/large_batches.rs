@@ -184,7 +184,9 @@ fn many_clients_writes_are_all_saved_where_the_copies_are_far_apart() {
     story.inject(Fault::Network(Conditions { latency: ms(25), ..Conditions::HEALTHY }));
     // It takes the copies a while to learn the round trip.
     story.wait(2_000);
-    (0..10).for_each(|_| _ = story.save(B));
+    for _ in 0..10 {
+        story.save(B);
+    }
     let saved = saved_of(&mut story, 64, BATCH);
     assert_eq!(saved, 64, "some writes have failed");
 }
@@ -239,7 +241,9 @@ fn many_writes_are_all_saved_on_a_link_that_jitters_and_loses_nothing() {
 fn many_writes_are_all_saved_if_they_come_to_two_copies_at_once() {
     let mut story = on_slow_disks(with_recipes(), FARTHER, 0);
     let recipe = story.world.writable_points();
-    (0..400).for_each(|_| _ = story.world.write(copy(A), &recipe[100..180]));
+    for _ in 0..400 {
+        story.world.write(copy(A), &recipe[100..180]);
+    }
     let saved = saved_of(&mut story, 400, 80);
     assert_eq!(saved, 400, "some writes have failed");
 }

@@ -57,7 +57,9 @@ fn the_last_holder_gives_the_states_back_on_a_network_that_loses_a_tenth() {
 /// driven again, and how long after their restart that is.
 fn after_a_restart_and(befall: impl FnOnce(&mut Story)) -> (Story, Duration) {
     let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
-    [G1, G2].into_iter().for_each(|gateway| story.respawn(gateway));
+    for gateway in [G1, G2] {
+        story.respawn(gateway);
+    }
     story.wait(1_400);
     befall(&mut story);
     let took = story.within(600, |it| it.holder_at(G1).is_some() && it.holder_at(G2).is_some());
@@ -91,7 +93,9 @@ fn a_last_holders_states_are_not_used_if_a_third_copy_has_driven_since_though_ne
     story.within(2_000, |story| story.holder_at(G1) == Some(B));
     story.wait(2_000);
     story.kill(&[B]);
-    [G1, G2].into_iter().for_each(|gateway| story.respawn(gateway));
+    for gateway in [G1, G2] {
+        story.respawn(gateway);
+    }
     story.wait(500);
     story.reconnect();
     story.cut(&[A], &[G1, G2]);
@@ -158,7 +162,9 @@ fn a_last_holder_gives_its_states_whenever_it_ceased_to_hear_the_gateways() {
     over_seeds(20, |seed| {
         let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, seed);
         let holder = story.holder().unwrap();
-        [G1, G2].into_iter().for_each(|gateway| story.respawn(gateway));
+        for gateway in [G1, G2] {
+            story.respawn(gateway);
+        }
         story.wait(100 + seed * 65);
         story.part(&[holder], &[G1, G2]);
         story.within(2_000, |it| it.holder_at(G1).is_some() && it.holder_at(G2).is_some());
@@ -194,7 +200,9 @@ fn a_holder_that_is_asked_nearly_always_gives_its_states_on_a_network_that_loses
     let are_approximate = over_seeds(60, |seed| {
         let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, seed);
         story.inject(Fault::Network(Conditions::LOSSY));
-        [G1, G2].into_iter().for_each(|gateway| story.respawn(gateway));
+        for gateway in [G1, G2] {
+            story.respawn(gateway);
+        }
         story.part(&[A], &[G1, G2]);
         story.wait(3_000);
         let is_approximate = story.is_approximate(G1) || story.is_approximate(G2);
@@ -213,7 +221,9 @@ fn states_of_a_holder_that_hears_no_gateway_are_not_used_if_a_third_copy_has_dri
     story.within(2_000, |story| story.holder_at(G1) == Some(B));
     story.wait(2_000);
     story.kill(&[B]);
-    [G1, G2].into_iter().for_each(|gateway| story.respawn(gateway));
+    for gateway in [G1, G2] {
+        story.respawn(gateway);
+    }
     story.wait(500);
     story.reconnect();
     story.part(&[A], &[G1, G2]);
@@ -231,7 +241,9 @@ fn states_of_a_holder_that_hears_no_gateway_are_not_used_if_a_survivor_has_drive
     story.wait(2_000);
     assert_eq!(story.holder_at(G1), Some(C));
     story.kill(&[C]);
-    [G1, G2].into_iter().for_each(|gateway| story.respawn(gateway));
+    for gateway in [G1, G2] {
+        story.respawn(gateway);
+    }
     story.reconnect();
     story.part(&[A], &[G1, G2]);
     story.within(8_000, |story| story.holder_at(G1) == Some(B));
@@ -246,13 +258,17 @@ fn no_state_from_before_a_token_passes_for_exact_if_every_gateway_goes_back_and_
  {
     let are_approximate = [false, true].map(|is_asked| {
         let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
-        [G1, G2].into_iter().for_each(|gateway| story.back_up(gateway));
+        for gateway in [G1, G2] {
+            story.back_up(gateway);
+        }
         story.part(&[A, B], &[C, G1, G2]);
         story.survive(C, false);
         story.wait(2_000);
         assert_eq!(story.holder_at(G1), Some(C));
         story.kill(&[C]);
-        [G1, G2].into_iter().for_each(|gateway| story.respawn_on_a_snapshot(gateway));
+        for gateway in [G1, G2] {
+            story.respawn_on_a_snapshot(gateway);
+        }
         story.reconnect();
         if is_asked {
             story.part(&[A], &[G1, G2]);

@@ -45,8 +45,12 @@ impl Story {
     fn end_with(mut self, saved: f64) {
         assert!(self.advances_to(0));
         self.wait(6_000);
-        self.voters().into_iter().for_each(|it| assert_eq!(self.shown(it).0, saved));
-        self.voters().into_iter().for_each(|it| _ = self.save(it));
+        for it in self.voters() {
+            assert_eq!(self.shown(it).0, saved);
+        }
+        for it in self.voters() {
+            self.save(it);
+        }
         assert!(self.holder().is_some());
         self.end();
     }

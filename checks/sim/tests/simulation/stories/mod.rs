@@ -36,6 +36,7 @@ mod large_commands;
 mod late_takeovers;
 mod on_time;
 mod restarting_standby;
+mod rising_outputs;
 mod round_trips;
 mod shared_machines;
 mod standing_in;
@@ -241,7 +242,9 @@ impl Story {
     }
 
     fn heal(&mut self, faults: Vec<FaultId>) {
-        faults.into_iter().for_each(|id| self.world.heal(id));
+        for id in faults {
+            self.world.heal(id);
+        }
     }
 
     /// Mends every link, and wakes every thread.

@@ -18,7 +18,9 @@ fn blackout_after_a_write(later: u64, damage: &[(NodeId, Damage)]) -> (Story, Ve
     story.wait(later);
 
     let mut down = story.inject_at(&nodes, Fault::PowerCut);
-    damage.iter().for_each(|&(node, damage)| story.world.damage(node, damage));
+    for &(node, damage) in damage.iter() {
+        story.world.damage(node, damage);
+    }
     story.reconnect();
     story.heal(down.split_off(1));
     story.wait(8_000);
@@ -108,6 +110,8 @@ fn gateways_with_new_disks_let_a_line_restart_without_a_copy_that_is_out_of_sync
     story.go_without(A);
     story.restart(&[B, C, G1, G2]);
     story.wait(8_000);
-    [B, C].into_iter().for_each(|it| _ = story.expect(it, Standing::Serving));
+    for it in [B, C] {
+        story.expect(it, Standing::Serving);
+    }
     story.end();
 }

@@ -199,7 +199,9 @@ fn an_order_that_was_held_up_undoes_no_later_halt_whoever_has_heard_the_gateway(
             story.wait(250);
             save(&mut story, B, &[[STOP, LOCK_OUT][seed as usize % 2]]);
             story.heal(id);
-            hold_ups.into_iter().for_each(|it| story.heal(it));
+            for it in hold_ups {
+                story.heal(it);
+            }
             assert!(is_refused(story.await_answer(order)));
             assert!(!runs_in_the_end(story), "seed {seed}, {fault:?}");
         });
@@ -250,12 +252,18 @@ fn a_held_up_order_undoes_no_later_trip_though_its_copy_or_the_gateway_is_frozen
             story.world.set_sensor("T1-TE", 99.0);
             match frozen {
                 C => faults.extend(freeze),
-                _ => freeze.into_iter().for_each(|it| story.heal(it)),
+                _ => {
+                    for it in freeze {
+                        story.heal(it);
+                    }
+                }
             }
             story.within(1_000, |story| story.value_at(A, "T1-M.TRIP") == Some(10.0));
             story.world.set_sensor("T1-TE", 50.0);
             story.wait(100);
-            faults.into_iter().for_each(|it| story.heal(it));
+            for it in faults {
+                story.heal(it);
+            }
             assert!(is_refused(story.await_answer(order.unwrap())));
             assert!(!runs_in_the_end(story), "seed {seed}, {frozen:?}");
         });
@@ -278,7 +286,9 @@ fn a_held_up_order_undoes_no_later_trip_though_its_copy_missed_seconds_of_scans_
         story.within(1_000, |story| story.value_at(A, "T1-M.TRIP") == Some(10.0));
         story.world.set_sensor("T1-TE", 50.0);
         story.wait(300);
-        faults.into_iter().for_each(|it| story.heal(it));
+        for it in faults {
+            story.heal(it);
+        }
         assert!(is_refused(story.await_answer(order)));
         assert!(!runs_in_the_end(story), "seed {seed}");
     });
@@ -293,7 +303,9 @@ fn overtake(story: &mut Story, held: (&str, f64), later: (&str, f64)) {
     let order = story.order(C, &[held]);
     story.wait(400);
     save(story, B, &[later]);
-    faults.into_iter().for_each(|it| story.heal(it));
+    for it in faults {
+        story.heal(it);
+    }
     assert!(is_refused(story.await_answer(order)));
 }
 
@@ -359,7 +371,9 @@ fn a_queue_that_keeps_a_stop_from_a_copy_does_not_change_which_came_first() {
                 story.order(at, &[write]);
                 story.wait(if at == writes[0].0 { after.unsigned_abs() } else { 400 });
             }
-            queues.into_iter().for_each(|it| story.heal(it));
+            for it in queues {
+                story.heal(it);
+            }
             runs_in_the_end(story)
         });
         assert_eq!(ran, [after > 0; 8], "{after} ms after");

@@ -145,13 +145,17 @@ fn a_gateway_that_loses_its_disk_is_driven_above_a_token_that_nobody_tells_it_of
 fn a_starting_sibling_with_an_old_disk_answers_from_its_log() {
     after_a_token_that_the_majority_missed(|story| {
         story.world.keep_log(gateway(G2));
-        [G1, G2].into_iter().for_each(|gateway| story.respawn_on_a_snapshot(gateway));
+        for gateway in [G1, G2] {
+            story.respawn_on_a_snapshot(gateway);
+        }
     });
 }
 
 fn both_reboot_on_old_disks(story: &mut Story) {
     story.world.keep_log(gateway(G2));
-    [G1, G2].into_iter().for_each(|gateway| story.restart_with(gateway, Damage::Old));
+    for gateway in [G1, G2] {
+        story.restart_with(gateway, Damage::Old);
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use baton_points::{Error, Quality, Standing};
 use baton_sim::{Answer, MOTOR, STATION};
 
 use super::undone_halts::{line, surviving};
-use super::unsaved_halts::{START, answer_to, runs};
+use super::unsaved_halts::{START, STOP, answer_to, runs};
 use super::*;
 
 const INTERLOCK: &str = "T1-RCP0001";
@@ -189,4 +189,55 @@ fn a_survivor_shows_the_saved_write_that_has_beaten_its_own() {
     story.make_survivor(A);
     story.assert_in_use(&[A], HAND, later);
     story.end();
+}
+
+#[test]
+fn a_dead_survivors_stop_is_listed_and_is_saved_only_with_the_rest_of_its_write() {
+    const UNUSED: &str = "T1-RCP0002";
+    let mut story = line();
+    story.plane = None;
+    let write = |story: &mut Story, stop, other| {
+        let values = [(story.world.point(INTERLOCK), stop), (story.world.point(UNUSED), other)];
+        let call = story.world.write_audited(copy(A), &values);
+        story.await_answer(call)
+    };
+    assert!(write(&mut story, 0.25, 3.0).saved().is_some());
+    story.wait(500);
+    let cut = story.part(&[A, G1, G2], &[B, C]);
+    story.survive(A, false);
+    story.wait(2_000);
+    write(&mut story, 7.0, 8.0);
+    story.kill(&[A]);
+    story.heal(cut);
+    story.wait(8_000);
+    story.assert_listed(&[B, C], INTERLOCK, [0.25, 7.0]);
+    assert_eq!(story.value_at(B, UNUSED), Some(3.0));
+
+    story.start(&[A]);
+    story.wait(8_000);
+    assert_eq!([INTERLOCK, UNUSED].map(|it| story.value_at(B, it)), [Some(7.0), Some(8.0)]);
+    assert_eq!(story.world.overridden(copy(B)), []);
+    story.end();
+}
+
+#[test]
+fn one_start_or_stop_ends_both_a_dead_survivors_stop_of_a_motor_and_its_mark() {
+    for next in [START, STOP] {
+        let mut story = line();
+        story.plane = None;
+        story.order(A, &[START]);
+        story.within(1_000, runs);
+        let cut = story.part(&[A, G1, G2], &[B, C]);
+        story.survive(A, false);
+        story.wait(2_000);
+        answer_to(&mut story, A, &[STOP]);
+        story.kill(&[A]);
+        story.heal(cut);
+        story.wait(8_000);
+        assert!(!runs(&mut story) && !story.world.overridden(copy(B)).is_empty());
+        assert!(answer_to(&mut story, B, &[next]).saved().is_some());
+        story.wait(1_000);
+        assert_eq!((runs(&mut story), story.world.overridden(copy(B))), (next == START, vec![]));
+        story.end();
+    }
 }

@@ -423,7 +423,9 @@ fn doses_that_wait_behind_chained_starts_keep_their_distance() {
     let second_dose_after = |starts: &[&str]| {
         at_every_phase(CHAINED, |story, _| {
             story.wait(1_000);
-            starts.iter().for_each(|start| story.save_at(B, &[(start, 1.0)]));
+            for start in starts.iter() {
+                story.save_at(B, &[(start, 1.0)]);
+            }
             story.dose_at(B, 1);
             story.wait(1_200);
             story.dose_at(B, 2);

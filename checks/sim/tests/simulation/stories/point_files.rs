@@ -103,7 +103,9 @@ fn values_follow_their_names_when_points_are_added_and_removed() {
         let files = [A, B, C].map(|node| (copy(node), story.world.point_file(copy(node))));
         story = Story::cold(with_points(writable));
         story.blackout();
-        files.iter().for_each(|(copy, file)| story.world.replace_point_file(*copy, file));
+        for (copy, file) in files.iter() {
+            story.world.replace_point_file(*copy, file);
+        }
         story.start_all();
         story.expect_all(Standing::Serving);
 

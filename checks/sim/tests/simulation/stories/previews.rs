@@ -150,7 +150,9 @@ fn a_reseed_keeps_what_its_own_survivor_inherited_and_ends_what_another_did() {
         story.wait(1_000);
         story.blackout();
         story.reconnect();
-        [A, C].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
+        for node in [A, C] {
+            story.world.damage(node, Damage::Empty);
+        }
         story.start(if is_away { &[A, C, G1, G2] } else { &[A, B, C, G1, G2] });
         story.wait(5_000);
         story.survive(if is_away { A } else { B }, true);

@@ -32,7 +32,9 @@ impl Story {
     fn replace_holder(&mut self) {
         let down = self.kill(&[self.holder().expect("the line is driven")]);
         self.wait(600);
-        down.into_iter().for_each(|fault| self.world.heal(fault));
+        for fault in down {
+            self.world.heal(fault);
+        }
         self.wait(3_000);
     }
 }
@@ -162,13 +164,19 @@ fn gap_if_programs_take(millis: u64, phase: u64) -> Duration {
         story.heal(busy);
         story.wait(1);
     };
-    (0..100).for_each(|_| compute(&mut story));
+    for _ in 0..100 {
+        compute(&mut story);
+    }
     story.forget();
-    (0..5).for_each(|_| compute(&mut story));
+    for _ in 0..5 {
+        compute(&mut story);
+    }
     assert!(story.gap() < ms(120), "it is late with no fault");
     story.wait(phase);
     story.kill(&[story.holder().unwrap()]);
-    (0..5).for_each(|_| compute(&mut story));
+    for _ in 0..5 {
+        compute(&mut story);
+    }
     let gap = story.gap();
     story.end();
     gap

@@ -50,7 +50,9 @@ impl Story {
     fn reseed_after_gateways_stop_by(&mut self, stop: Stop) {
         self.inject_at(&self.copies(), Fault::PowerCut);
         self.inject_at(&self.gateways(), stop);
-        [A, B].into_iter().for_each(|node| self.world.damage(node, Damage::Empty));
+        for node in [A, B] {
+            self.world.damage(node, Damage::Empty);
+        }
         self.reconnect();
         self.start_all();
         self.wait(2_000);
@@ -386,7 +388,9 @@ fn see_repeats_refused_without_the_log(story: &mut Story, refusal: Option<Answer
         for node in [A, B, C] {
             let calls = [1, 2].map(|id| story.dose_at(node, id));
             story.wait(500);
-            calls.into_iter().for_each(|call| assert_eq!(story.world.answer(call), refusal));
+            for call in calls {
+                assert_eq!(story.world.answer(call), refusal);
+            }
         }
     }
     assert_eq!(story.times(Path::ActionRun), 1);
@@ -408,7 +412,9 @@ fn repeat_a_dose_at_copies_that_missed_the_reseed(is_log_lost_too: bool, refusal
         story.restart(&[G1]);
     }
     story.kill(&[A, B, D]);
-    [A, B, D].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
+    for node in [A, B, D] {
+        story.world.damage(node, Damage::Empty);
+    }
     story.reconnect();
     story.part(&[E], &[A, B, C, D, G1, G2]);
     story.start_all();
@@ -587,12 +593,38 @@ fn a_dose_is_done_though_its_holder_dies_and_its_first_question_is_lost() {
     story.wait(10);
     story.reconnect();
     story.wait(5_000);
-    let (runs, outcome) = story.doses_and_outcome(1);
-    assert_eq!(runs, 1);
+    assert_eq!(story.doses_and_outcome(1), (1, Some(Outcome::Done)));
     story.end();
-    baton_known::still_fails("a-sound-dose-ends-unknown", "it is Some(Unknown)", || {
-        assert!(outcome == Some(Outcome::Done), "it is {outcome:?}");
-    });
+}
+
+/// A dies as a dose of a second begins, and G1 is then frozen with its clock for so long.
+/// B restarts, and C hears nothing of the dose until `c_is_back` after that.
+fn outcome_when_only_a_ping_comes_before_it(frozen_for: u64, c_is_back: u64) -> Option<Outcome> {
+    let mut story = Story::of(3, Fence);
+    story.dose_at(B, 1);
+    let b_is_away = story.part(&[G1], &[B]);
+    story.part(&[G1], &[C]);
+    assert_eq!(story.until(Path::ActionRun), G1);
+    let a_is_dead = story.kill(&[A]);
+    story.wait(0);
+    story.freeze_with_clocks(&[G1], frozen_for);
+    story.restart(&[B]);
+    story.heal(b_is_away);
+    story.wait(c_is_back);
+    story.reconnect();
+    story.wait(3_000);
+    story.heal(a_is_dead);
+    story.wait(8_000);
+    story.doses_and_outcome(1).1
+}
+
+#[test]
+fn a_standbys_ping_from_before_a_dose_vouches_for_its_beginning_unless_its_gateway_then_froze() {
+    for c_is_back in [10, 700, 1_500, 2_500] {
+        let outcome = |frozen_for| outcome_when_only_a_ping_comes_before_it(frozen_for, c_is_back);
+        assert_eq!(outcome(0), Some(Outcome::Done), "{c_is_back} ms");
+        assert_eq!(outcome(400), Some(Outcome::Unknown), "{c_is_back} ms");
+    }
 }
 
 #[test]
@@ -610,12 +642,18 @@ fn a_dose_is_done_if_different_copies_vouch_for_its_beginning_and_its_end() {
 }
 
 /// A has started the dose, and no question about it reaches any copy until it is over.
+/// The others have restarted since G1 last heard them.
 #[test]
 fn the_only_copy_that_can_vouch_for_a_dose_is_waited_for_though_not_for_ever() {
     for (back_after, outcome) in [(1_500, Outcome::Done), (3_000, Outcome::Unknown)] {
         let mut story = Story::of(3, Fence);
         assert_eq!(story.holder(), Some(A));
-        let others_are_away = story.part(&[G1], &[B, C]);
+        let mut others_are_away = story.cut(&[B, C], &[G1]);
+        for copy in [B, C] {
+            story.restart(&[copy]);
+            story.wait(5_000);
+        }
+        others_are_away.extend(story.cut(&[G1], &[B, C]));
         story.begin_dose();
         story.part(&[G1], &[A]);
         story.wait(1_100);
@@ -633,7 +671,9 @@ fn clocks_as_far_apart_as_they_may_be_cut_no_dose() {
     for rate in [-10, 10] {
         let mut story = Story::of(3, Fence);
         story.inject(Fault::ClockRate(G1, rate));
-        [A, B, C].into_iter().for_each(|node| _ = story.inject(Fault::ClockRate(node, -rate)));
+        for node in [A, B, C] {
+            story.inject(Fault::ClockRate(node, -rate));
+        }
         story.begin_dose();
         story.wait(2_000);
         assert_eq!(story.doses_and_outcome(1), (1, Some(Outcome::Done)));
@@ -734,7 +774,9 @@ fn a_dose_is_shortened_by_as_much_as_most_copies_show_its_gateway_to_have_lost()
     let mut story = Story::of(3, Fence);
     story.begin_dose();
     story.wait(100);
-    [A, B].into_iter().for_each(|node| story.world.step_clock(node, 5_000));
+    for node in [A, B] {
+        story.world.step_clock(node, 5_000);
+    }
     story.wait(500);
     assert_eq!(story.pump(), 0.0);
 }

@@ -27,7 +27,9 @@ fn a_peer_that_is_catching_up_does_not_make_an_old_value_good() {
         story.wait(2_000);
         let saved = story.save(A);
         story.inject_at(&[A, B], Fault::PowerCut);
-        damage.into_iter().for_each(|damage| story.world.damage(B, damage));
+        if let Some(damage) = damage {
+            story.world.damage(B, damage);
+        }
         story.reconnect();
         story.start(&[B]);
         story.assert_never_good_without(C, saved);

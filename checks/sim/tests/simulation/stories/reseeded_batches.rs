@@ -39,7 +39,9 @@ fn without_c() -> (Story, f64, Vec<FaultId>) {
 }
 
 fn lose_the_other_disks(story: &mut Story, cut: Vec<FaultId>) {
-    [A, B].into_iter().for_each(|node| story.restart_with(node, Damage::Empty));
+    for node in [A, B] {
+        story.restart_with(node, Damage::Empty);
+    }
     story.heal(cut);
 }
 
@@ -124,7 +126,9 @@ fn reseeded_after(follows: &'static [(&str, &str)], writes: &[&[(&str, f64)]]) -
     assert_eq!(story.outputs(G1)[STATION], 70.0);
     let cut = story.part(&[C], &[A, B]);
     story.wait(2_000);
-    writes.iter().for_each(|it| save(&mut story, it));
+    for it in writes.iter() {
+        save(&mut story, it);
+    }
     lose_the_other_disks(&mut story, cut);
     reseed(&mut story);
     story

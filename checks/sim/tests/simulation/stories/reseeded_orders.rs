@@ -15,7 +15,9 @@ fn a_reseed_that_gives_up_a_stop_does_not_start_its_motor_again() {
     let cut = story.part(&[C], &[A, B]);
     story.order(A, &[("T1-M.CMD", 0.0)]);
     story.within(1_000, |story| story.outputs(G1)[MOTOR] == 0.0);
-    [A, B].into_iter().for_each(|node| story.restart_with(node, Damage::Empty));
+    for node in [A, B] {
+        story.restart_with(node, Damage::Empty);
+    }
     story.heal(cut);
     story.wait(2_000);
     let terms = story.world.petition(copy(C), ms(60_000), true).unwrap();

@@ -131,7 +131,9 @@ fn a_fence_from_before_a_gateways_reboot_releases_no_promise() {
 
 fn claimants_quote_forgotten_fences(stop: Stop) {
     // That life's last report is worth quoting only if C stopped soon after hearing it.
-    (110..210).step_by(20).for_each(|after| a_claimant_quotes_a_forgotten_fence(stop, after));
+    for after in (110..210).step_by(20) {
+        a_claimant_quotes_a_forgotten_fence(stop, after);
+    }
 }
 
 fn a_claimant_quotes_a_forgotten_fence(stop: Stop, stops_after: u64) {

@@ -38,7 +38,9 @@ fn a_blackout_forgets_no_epoch_even_if_every_gateway_does() {
     story.wait(1_000);
     let before = story.epoch();
     let down = story.inject_at(&story.nodes(), Fault::PowerCut);
-    [B, G1, G2].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
+    for node in [B, G1, G2] {
+        story.world.damage(node, Damage::Empty);
+    }
     story.heal([dead, down].concat());
     story.wait(2_000);
     story.wait(1_000);
@@ -50,7 +52,9 @@ fn a_blackout_forgets_no_epoch_even_if_every_gateway_does() {
 fn copies_that_have_lost_most_ceilings_with_their_logs_are_restarted_above_them_by_a_reseed() {
     let mut story = Story::of_line(Setup::default());
     let down = story.kill(&[A, B, C]);
-    [A, B].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
+    for node in [A, B] {
+        story.world.damage(node, Damage::Empty);
+    }
     story.heal(down);
     story.wait(3_000);
     assert_eq!(story.status(C).waiting, Some(Waiting::Reseed(vec![copy(A), copy(B)])));
@@ -107,7 +111,9 @@ fn the_ceiling_on_an_old_image_misleads_nobody_in_a_blackout() {
     story.wait(31_000);
     let (before, down) = (story.epoch(), story.inject_at(&[A, B, G1, G2], Fault::PowerCut));
     story.world.damage(A, Damage::Old);
-    [G1, G2].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
+    for node in [G1, G2] {
+        story.world.damage(node, Damage::Empty);
+    }
     story.heal(down);
     story.wait(3_000);
     assert!(story.holder().is_some() && story.epoch() > before);

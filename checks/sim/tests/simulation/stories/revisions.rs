@@ -82,7 +82,9 @@ fn a_node_that_returns_on_any_disk_catches_up_with_several_revisions() {
                 story.world.apply(copy(B));
                 story.wait(2 * CHANGE_OVER_MS);
             }
-            damage.into_iter().for_each(|it| story.world.damage(node, it));
+            if let Some(it) = damage {
+                story.world.damage(node, it);
+            }
             story.heal(down);
             story.end_on(6);
         }

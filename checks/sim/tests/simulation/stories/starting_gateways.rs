@@ -106,7 +106,9 @@ fn both_are_driven_beside_a_dead_copy(stop: Stop) {
     story.part(&[A, B], &[C, G1, G2]);
     story.wait(6_500);
     story.kill(&[C]);
-    [G1, G2].into_iter().for_each(|gateway| story.restart_by(stop, gateway));
+    for gateway in [G1, G2] {
+        story.restart_by(stop, gateway);
+    }
     story.reconnect();
     story.wait(5_000);
     assert!(story.epoch_at(G1).is_some(), "it stays dark");
@@ -148,7 +150,9 @@ fn no_epoch_falls_at_two_images_under_a_majority_whose_clocks_stood_still() {
     let clocks = story.inject_at(&[A, B], |node| Fault::ClockRate(node, -100));
     let token = story.drive_under_a_hidden_token(&[G1]);
     story.kill(&[C]);
-    [G1, G2].into_iter().for_each(|gateway| from_an_image(&mut story, gateway));
+    for gateway in [G1, G2] {
+        from_an_image(&mut story, gateway);
+    }
     story.wait(1_500);
     story.heal([clocks, stalls].concat());
     story.reconnect();
@@ -515,7 +519,9 @@ fn any_one_node_comes_back_unaided_on_any_disk_while_the_others_run() {
                 story.save(B);
                 story.wait(1_000);
                 let down = story.inject(Fault::PowerCut(node));
-                damage.into_iter().for_each(|damage| story.world.damage(node, damage));
+                if let Some(damage) = damage {
+                    story.world.damage(node, damage);
+                }
                 story.wait(off_for);
                 story.heal(down);
                 story.wait(4_500);
@@ -633,8 +639,12 @@ fn gateways_on_images_from_before_their_first_lives_do_not_start_as_new() {
 fn a_line_whose_nodes_all_go_back_to_before_their_first_start_passes_for_new() {
     let mut story = Story::steady(Setup { has_logic: true, ..Setup::default() }, 0);
     let down = story.inject_at(&story.nodes(), Fault::PowerCut);
-    story.nodes().into_iter().for_each(|node| story.world.damage(node, Damage::Old));
-    [G1, G2].into_iter().for_each(|node| story.world.lose_log(gateway(node)));
+    for node in story.nodes() {
+        story.world.damage(node, Damage::Old);
+    }
+    for node in [G1, G2] {
+        story.world.lose_log(gateway(node));
+    }
     story.heal(down);
     story.wait(4_000);
     assert!(story.epoch_at(G1).is_some());

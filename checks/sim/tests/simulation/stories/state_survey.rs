@@ -87,7 +87,9 @@ fn run(mut story: Story, network: Network, loops: Loops, seed: u64) -> Run {
     });
     let gaps = gaps.collect();
     let violations = story.world.verdict().violations;
-    violations.iter().take(3).for_each(|violation| println!("seed {seed}: {violation}"));
+    for violation in violations.iter().take(3) {
+        println!("seed {seed}: {violation}");
+    }
     Run { traffic, wake_ups, gaps, violations: violations.len() }
 }
 

@@ -172,7 +172,9 @@ fn after_a_token_that_no_gateway_could_save(stop: Stop) -> Story {
     story.world.present(copy(C), token);
     story.wait(500);
     story.inject(Fault::Kill(C));
-    [G1, G2].into_iter().for_each(|gateway| story.restart_by(stop, gateway));
+    for gateway in [G1, G2] {
+        story.restart_by(stop, gateway);
+    }
     story.heal([full, away].concat());
     story
 }

@@ -184,7 +184,9 @@ fn only_a_token_that_says_so_lets_empty_copies_reseed() {
     let value = story.save(A);
     story.within(100, |story| story.shown(A).0 == value);
     story.blackout();
-    [B, C].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
+    for node in [B, C] {
+        story.world.damage(node, Damage::Empty);
+    }
     story.start_all();
     story.survive(A, false);
     assert_eq!(story.expect_stuck(B), Waiting::Reseed(ids(&[B, C])));

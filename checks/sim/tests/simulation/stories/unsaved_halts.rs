@@ -378,7 +378,9 @@ fn started_unknown_to_the_holder(other_stops: usize) -> (Story, Vec<FaultId>) {
     story.plane = Some(Plane::Points);
     let cut = story.part(&[A], &[B, C]);
     let stop = begin_under_one_key(&mut story, A, &[STOP]);
-    (0..other_stops).for_each(|_| _ = story.order(A, &[STOP]));
+    for _ in 0..other_stops {
+        story.order(A, &[STOP]);
+    }
     assert_eq!(story.await_answer(stop), Answer::Failed(Error::HaltedUnsaved));
     assert!(answer_to(&mut story, B, &[START]).saved().is_some());
     (story, cut)
@@ -419,4 +421,29 @@ fn an_unsaved_stop_is_not_carried_out_again_once_its_copy_is_the_survivor() {
     answer_to(&mut story, A, &[START]);
     story.within(1_000, runs);
     assert!(runs_after_a_repeat(&mut story, A), "the motor was stopped again");
+}
+
+// Limit: a-cut-off-holder-forgets-old-stops
+#[test]
+fn a_successor_knows_the_last_64_keyed_stops_that_it_lacks_and_takes_an_older_one_for_new() {
+    for (later_stops, is_known) in [(63, true), (64, false)] {
+        let mut story = running();
+        story.plane = Some(Plane::Points);
+        story.part(&[C], &[A, B]);
+        assert!(under_one_key(&mut story, A, STOP).saved().is_some());
+        let stop = [(story.world.point(STOP.0), STOP.1)];
+        for nth in 0..later_stops {
+            let key = Some(baton_log::Key { name: format!("later-{nth}"), digest: 0 });
+            let write =
+                story.world.write_values_on(copy(A), &stop, Write { key, ..Write::default() });
+            assert!(story.await_answer(write).saved().is_some());
+        }
+        story.within(500, |story| !runs(story));
+        story.wait(500);
+        assert!(answer_to(&mut story, A, &[START]).saved().is_some());
+        story.within(500, runs);
+        story.world.hand_over(copy(A), Some(copy(C)));
+        story.within(2_000, |story| story.holder() == Some(C));
+        assert_eq!(runs_after_a_repeat(&mut story, C), is_known, "after {later_stops} more");
+    }
 }

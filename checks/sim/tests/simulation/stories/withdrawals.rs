@@ -116,7 +116,9 @@ fn a_reseed_keeps_a_withdrawn_write_that_a_copy_with_a_sound_disk_has_shown() {
     story.heal(c_from_a);
     story.the_moment(5_000, |story| story.shown_at(A) == Some(write.value()));
     story.blackout();
-    [C, D, E].into_iter().for_each(|node| story.world.damage(node, Damage::Empty));
+    for node in [C, D, E] {
+        story.world.damage(node, Damage::Empty);
+    }
     story.reconnect();
     story.start(&[B, G1, G2]);
     story.wait(3_000);

@@ -94,7 +94,9 @@ fn two_requests_that_are_answered_together_do_not_make_later_writes_dearer() {
             story.world.write(copy(origin), &[story.recipe(nth)]);
             story.wait(1);
         }
-        stall.into_iter().for_each(|it| story.heal(it));
+        if let Some(it) = stall {
+            story.heal(it);
+        }
         story.wait(20);
         write_through(&mut story, &[origin]).wake_ups
     };

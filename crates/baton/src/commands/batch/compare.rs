@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use baton_admin::client::LineClient;
-use baton_api::{ComparedBatch, ComparisonQuery};
+use baton_api::{ComparedBatch, ComparisonQuery, MissingBatches};
 
 use super::text::number;
 use crate::print::{self, Format, table};
@@ -38,15 +38,18 @@ pub async fn run(
     let Args { recipe, formula, lot, last, csv } = args;
     let mut query = ComparisonQuery { unit, recipe, formula, lot, last: None, before: None };
     let (mut batches, mut incomplete) = (Vec::new(), false);
-    loop {
+    let missing = loop {
         query.last = Some((last as usize - batches.len()).try_into().unwrap_or(u16::MAX));
         let page = line.any(async |copy| copy.compare_batches(&query).await).await?;
         batches.extend(page.batches);
         incomplete |= page.incomplete;
         query.before = page.next;
         if query.before.is_none() || batches.len() >= last as usize {
-            break;
+            break page.missing;
         }
+    };
+    if let Some(warning) = MissingBatches::warning(&missing) {
+        print::warning(warning);
     }
     if incomplete {
         print::warning("the copy that answered may lack some batches: see `baton status`");

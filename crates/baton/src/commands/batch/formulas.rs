@@ -59,7 +59,15 @@ pub async fn run(
         Command::Remove { recipe, name } => (recipe, name, FormulaChange::Remove, [].into()),
     };
     let unit = unit.unwrap_or_default();
-    let request = FormulaRequest { unit, recipe, name, change, amounts, meanings: [].into() };
+    let request = FormulaRequest {
+        unit,
+        recipe,
+        name,
+        change,
+        if_version: None,
+        amounts,
+        meanings: [].into(),
+    };
     let mut formulas = save(line, &request).await?;
     formulas.retain(|it| (&it.unit, &it.recipe) == (&request.unit, &request.recipe));
     Ok(format.report(&formulas, shown(&formulas))?)

@@ -2,6 +2,7 @@
 
 mod compare;
 pub mod formulas;
+pub mod shift;
 pub mod text;
 
 use std::collections::BTreeMap;
@@ -39,7 +40,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Show where each unit's batch stands
+    /// Show where each unit's batch stands, and what it asks
     Status,
     /// Start a batch
     Start {
@@ -128,29 +129,17 @@ pub fn number(text: &str) -> Result<f64, &'static str> {
 
 pub fn run(Args { unit, target, format, command }: Args) -> Result<ExitCode> {
     block_on(async {
+        if matches!(command, Command::Status | Command::List) && target.means_several()? {
+            return shift::run(&target, unit.as_deref(), &command, format).await;
+        }
         let line = target.connect().await?;
-        line.prefer_current_copy().await;
-        let last = if let Command::List = command { u16::MAX } else { 1 };
-        let ask = async |copy: &CopyClient| match command {
-            Command::List | Command::Compare(_) | Command::Record { .. } => {
-                copy.batch_units_ever(last).await
-            }
-            _ => copy.batch_units(last).await,
-        };
-        let mut units = line.any(ask).await?;
+        let mut units = units_for(&line, &command).await?;
         // The only unit that makes batches need not be named, whichever once did.
         if matches!(command, Command::Record { .. })
             && unit.is_none()
             && units.iter().any(|it| !it.recipes.is_empty())
         {
             units.retain(|it| !it.recipes.is_empty());
-        }
-        // What control shows takes longer to reach a copy than what it has saved.
-        if matches!(command, Command::Status)
-            && units.iter().any(|it| text::unsaved_state(it).is_some())
-        {
-            tokio::time::sleep(LOOK_EVERY * 3).await;
-            units = line.any(async |copy| copy.batch_units(last).await).await?;
         }
         let names = units.iter().map(|it| &*it.unit).collect::<Vec<_>>().join(", ");
         ensure!(!units.is_empty(), "no unit of {} has recipes: see docs/batches.md", line.name());
@@ -179,12 +168,33 @@ pub fn run(Args { unit, target, format, command }: Args) -> Result<ExitCode> {
                 let owners = line.any(async |copy| copy.owners().await).await?;
                 format.report(&owners, text::owners(&owners))?;
             }
-            (Command::List, [_, ..]) => format.report(&units, text::list(&units))?,
+            (Command::List, [_, ..]) => {
+                format.report(&units, print::table(text::LIST_HEADING, text::list_rows(&units)))?;
+            }
             (command, [unit]) => Session { line: &line, unit, format }.run(command).await?,
             _ => bail!("choose a unit with --unit: {names}"),
         }
         Ok(ExitCode::SUCCESS)
     })
+}
+
+/// A line's units, with as many of their batches as the command needs.
+async fn units_for(line: &LineClient, command: &Command) -> Result<Vec<BatchUnit>> {
+    line.prefer_current_copy().await;
+    let ask = async |copy: &CopyClient| match command {
+        Command::List => copy.batch_units_ever(u16::MAX).await,
+        Command::Compare(_) | Command::Record { .. } => copy.batch_units_ever(1).await,
+        _ => copy.batch_units(1).await,
+    };
+    let units = line.any(ask).await?;
+    // What control shows takes longer to reach a copy than what it has saved.
+    if matches!(command, Command::Status)
+        && units.iter().any(|it| text::unsaved_state(it).is_some())
+    {
+        tokio::time::sleep(LOOK_EVERY * 3).await;
+        return line.any(ask).await;
+    }
+    Ok(units)
 }
 
 fn narrow_to_recipe(units: &mut Vec<BatchUnit>, recipe: &str) {
@@ -285,6 +295,16 @@ impl Session<'_> {
     }
 
     async fn order(&self, number: u32, order: BatchOrder) -> Result<()> {
+        let can_lapse = matches!(
+            order,
+            BatchOrder::Start { .. }
+                | BatchOrder::Restart { .. }
+                | BatchOrder::Answer { .. }
+                | BatchOrder::Run { .. }
+        );
+        if can_lapse {
+            self.line.prefer_hearing_copy().await;
+        }
         let (unit, began) = (&self.unit.unit, Instant::now());
         let earlier_halt = OnceLock::new();
         while began.elapsed() < PATIENCE {
@@ -302,7 +322,9 @@ impl Session<'_> {
             let receipt = self.line.any(give).await?.with_context(|| {
                 format!("batch {number} was held, stopped or aborted while its start waited, so that is not repeated")
             })?;
-            if let Some(batch) = receipt.batch.filter(|_| receipt.is_taken) {
+            if let Some(batch) = receipt.batch
+                && receipt.is_taken
+            {
                 let mut text = text::heading(unit, &batch);
                 if let BatchOrder::Skip { .. }
                 | BatchOrder::Repeat { .. }
@@ -312,6 +334,9 @@ impl Session<'_> {
                     text = format!("{text}\n{}", text::last_correction(&record));
                 }
                 return Ok(self.format.report(&batch, text.trim_end())?);
+            }
+            if let BatchOrder::Start { .. } | BatchOrder::Restart { .. } = order {
+                self.line.try_next_copy();
             }
         }
         let outcome = match self.line.any(async |copy| copy.status().await).await?.state {

@@ -79,7 +79,9 @@ pub fn status(it @ BatchUnit { unit, recipes, batches, quality, .. }: &BatchUnit
     format!("{}{doubt}\n{}", heading(unit, batch), steps(batch))
 }
 
-pub fn list(units: &[BatchUnit]) -> String {
+pub const LIST_HEADING: &str = "UNIT\tBATCH\tRECIPE\tSTATE\tBEGAN\tENDED\tFORMULA\tLOT";
+
+pub fn list_rows(units: &[BatchUnit]) -> Vec<String> {
     let rows = units.iter().flat_map(|unit| {
         unit.batches.iter().map(|batch| {
             let Batch { number, recipe, state, began_ms, ended_ms, .. } = batch;
@@ -93,7 +95,7 @@ pub fn list(units: &[BatchUnit]) -> String {
             )
         })
     });
-    table("UNIT\tBATCH\tRECIPE\tSTATE\tBEGAN\tENDED\tFORMULA\tLOT", rows)
+    rows.collect()
 }
 
 pub fn owners(all: &[Ownership]) -> String {

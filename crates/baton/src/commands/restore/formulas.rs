@@ -48,7 +48,15 @@ pub async fn write(line: &LineClient, requests: &[FormulaRequest]) -> Result<()>
 
 fn request_for(formula: &Formula) -> FormulaRequest {
     let Formula { unit, recipe, name, amounts, meanings, .. } = formula.clone();
-    FormulaRequest { unit, recipe, name, change: FormulaChange::Replace, amounts, meanings }
+    FormulaRequest {
+        unit,
+        recipe,
+        name,
+        change: FormulaChange::Replace,
+        if_version: None,
+        amounts,
+        meanings,
+    }
 }
 
 /// The copy would refuse it too, but only once some of the restore had been written.

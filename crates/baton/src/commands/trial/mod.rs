@@ -127,8 +127,12 @@ fn play(line: &Line, script: &Script, args: &Args) -> Report {
     while trial.time() < args.length + cycle {
         let now = trial.time();
         let is_due = |time: Duration| time <= now && now < time + cycle;
-        args.blackout.iter().filter(|&&time| is_due(time)).for_each(|_| trial.black_out());
-        script.changes.iter().filter(|it| is_due(it.time)).for_each(|it| it.make(&mut trial));
+        for _ in args.blackout.iter().filter(|&&time| is_due(time)) {
+            trial.black_out();
+        }
+        for it in script.changes.iter().filter(|it| is_due(it.time)) {
+            it.make(&mut trial);
+        }
         for it in script.answers.iter().filter(|it| is_due(it.time)) {
             if it.give(line, &mut trial).is_none() {
                 failures.insert(

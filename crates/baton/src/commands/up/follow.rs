@@ -68,8 +68,9 @@ impl Follower {
         }
         self.newcomers.extend(new.difference(&old).map(|it| it.0.clone()));
         supervisor.change_to(next, GRACE);
-        old.difference(&new)
-            .for_each(|(id, _)| output.say(format!("Stopped {id}, which is no longer listed.")));
+        for (id, _) in old.difference(&new) {
+            output.say(format!("Stopped {id}, which is no longer listed."));
+        }
         Ok(!old.is_subset(&new))
     }
 }

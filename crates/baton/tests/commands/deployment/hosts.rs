@@ -41,7 +41,9 @@ impl Hosts {
         fs::write(site.path("tank.toml"), guide::line_file(GUIDE, &site)).unwrap();
         fs::copy(&*PACKAGE, site.path("baton.deb")).unwrap();
         let mut hosts = Self { services: BTreeMap::new(), _device: start_device(&site), site };
-        (1..=4).for_each(|host| hosts.replace(host));
+        for host in 1..=4 {
+            hosts.replace(host);
+        }
         hosts.follow(GUIDE);
         hosts
     }
@@ -80,8 +82,9 @@ impl Hosts {
             if let Some(hosts) = command.strip_prefix("for host in ") {
                 let body = shown.lines().take_while(|line| line.trim() != "done");
                 for host in hosts.strip_suffix("; do").unwrap().split(' ') {
-                    body.clone()
-                        .for_each(|line| drop(self.run(line.replace("$host", host).trim())));
+                    for line in body.clone() {
+                        self.run(line.replace("$host", host).trim());
+                    }
                 }
             } else if command == "baton status" || command.starts_with("baton get") {
                 eventually(|| {

@@ -37,9 +37,13 @@ fn a_line_that_has_grown_to_five_copies_can_lose_two() {
     }
     fs::write(hosts.site.path("larger.toml"), file).unwrap();
     hosts.follow(runbook!("change-the-nodes"));
-    (1..=2).for_each(|host| hosts.cut_power(host));
+    for host in 1..=2 {
+        hosts.cut_power(host);
+    }
     hosts.site.ok("set T1-RCP1=1");
-    (1..=2).for_each(|host| hosts.boot(host));
+    for host in 1..=2 {
+        hosts.boot(host);
+    }
     assert_recovered(hosts);
 }
 
@@ -114,8 +118,12 @@ fn a_survivor_reseeds_copies_whose_disks_are_gone() {
 fn a_line_comes_back_from_a_blackout() {
     let mut hosts = Hosts::deployed();
     hosts.site.ok("backup nightly.json");
-    (1..=4).for_each(|host| hosts.cut_power(host));
-    [4, 1, 2].into_iter().for_each(|host| hosts.boot(host));
+    for host in 1..=4 {
+        hosts.cut_power(host);
+    }
+    for host in [4, 1, 2] {
+        hosts.boot(host);
+    }
     hosts.follow(runbook!("blackout"));
     assert_recovered(hosts);
 }

@@ -52,11 +52,15 @@ fn a_node_that_only_lacks_the_others_is_ready_and_stays_fed() {
     let mut hosts = Hosts::deployed();
     hosts.services[UNITS[2]].wait_for("STATUS=serving");
     for (host, status) in [(3, "STATUS=catching up; it needs"), (4, "STATUS=running")] {
-        (1..=4).for_each(|host| hosts.cut_power(host));
+        for host in 1..=4 {
+            hosts.cut_power(host);
+        }
         hosts.boot(host);
         let service = hosts.services.values_mut().next().unwrap();
         service.wait_for(status);
-        (0..5).for_each(|_| service.wait_for("WATCHDOG=1"));
+        for _ in 0..5 {
+            service.wait_for("WATCHDOG=1");
+        }
         assert!(service.process.stop(Signal::SIGTERM).success());
         service.wait_for("STOPPING=1");
     }

@@ -70,8 +70,12 @@ impl Walk {
 
     fn black_out(&mut self) {
         self.hosts.site.ok("backup nightly.json");
-        (1..=4).for_each(|host| self.hosts.cut_power(host));
-        [4, 1].into_iter().for_each(|host| self.hosts.boot(host));
+        for host in 1..=4 {
+            self.hosts.cut_power(host);
+        }
+        for host in [4, 1] {
+            self.hosts.boot(host);
+        }
         self.follow("```console\n$ ssh 10.0.1.2 systemctl start baton-copy@line-01.b\n```\n");
         self.follow(runbook!("blackout"));
     }

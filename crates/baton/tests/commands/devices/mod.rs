@@ -145,7 +145,9 @@ impl Rig {
             _ = moves(request).then(|| tell.send(()));
             Reply::Serve
         });
-        (0..more).for_each(|_| told.recv_timeout(PATIENCE).expect("a write of the outputs"));
+        for _ in 0..more {
+            told.recv_timeout(PATIENCE).expect("a write of the outputs");
+        }
     }
 
     /// Freezes the gateway just after a write, since one that is about to leave cannot be called back.

@@ -79,11 +79,15 @@ impl Plant {
     }
 
     pub fn kill(&self, nodes: &[&str]) {
-        nodes.iter().for_each(|node| self.supervisor.kill(&self.id(node)).unwrap());
+        for node in nodes.iter() {
+            self.supervisor.kill(&self.id(node)).unwrap();
+        }
     }
 
     pub fn restart(&self, nodes: &[&str]) {
-        nodes.iter().for_each(|node| self.supervisor.restart(&self.id(node)).unwrap());
+        for node in nodes.iter() {
+            self.supervisor.restart(&self.id(node)).unwrap();
+        }
     }
 
     /// Empties a stopped gateway's data directory, but for what lets it obey a token.

@@ -106,3 +106,51 @@ fn only_the_death_of_every_copy_leaves_a_gap() {
         }
     }
 }
+
+impl Story {
+    /// Has c drive alone, and change the alarm. The others are frozen, and so have run all along when they go on.
+    fn leave_c_alone(&mut self) {
+        self.plant.freeze("a");
+        self.plant.freeze("b");
+        self.plant.site.wait_for_health("no_output");
+        self.plant.site.ok("arbiter grant plant --survivor c --yes");
+        self.plant.site.ok("set T-SP=5");
+        self.plant.site.wait_for_row("records --kind alarm", &["T-LO", "raised"]);
+    }
+
+    /// The gaps that the others list, once they have entered the token's takeover.
+    fn gaps_after_the_token(&self) -> Vec<Record> {
+        for copy in ["a", "b"] {
+            self.plant.supervisor.resume(&crate::harness::id(copy)).unwrap();
+        }
+        let leaders_gaps = |copy| {
+            let takeovers = self.of_kind(copy, RecordKind::Takeover)?;
+            if !takeovers.iter().any(|takeover| takeover.text.contains("(token)")) {
+                return Err(format!("the token's takeover at {copy}"));
+            }
+            self.of_kind(copy, RecordKind::Gap)
+        };
+        ["a", "b"].into_iter().flat_map(|copy| eventually(|| leaders_gaps(copy))).collect()
+    }
+}
+
+#[test]
+fn a_survivor_that_dies_with_its_records_leaves_a_gap_though_the_others_have_run_all_along() {
+    let mut story = Story::of(&format!("{LINE}{ALARM}"));
+    story.plant.site.ok("set T-SP=60");
+    story.leave_c_alone();
+    let raised = story.of_kind("c", RecordKind::Alarm).unwrap().remove(0);
+    story.plant.kill(&["c"]);
+    story.lose_records_of("c");
+    story.plant.restart(&["c"]);
+    let gaps = story.gaps_after_the_token();
+    assert!(gaps.first().is_some_and(|gap| gap.unix_ms <= raised.unix_ms), "{gaps:?} {raised:?}");
+}
+
+#[test]
+fn a_survivor_that_hands_the_line_back_leaves_no_gap() {
+    let mut story = Story::of(&format!("{LINE}{ALARM}"));
+    story.plant.site.ok("set T-SP=60");
+    story.leave_c_alone();
+    assert_eq!(story.gaps_after_the_token(), []);
+}

@@ -22,7 +22,9 @@ fn an_outage_under_fast_clocks_hides_no_later_one() {
     let mut plant = Plant::of_units(LINE);
     for hours in [2, 0] {
         plant.kill(&COPIES);
-        COPIES.into_iter().for_each(|copy| set_clock(&mut plant, copy, hours));
+        for copy in COPIES {
+            set_clock(&mut plant, copy, hours);
+        }
         sleep(Duration::from_secs(3));
         plant.restart(&COPIES);
         plant.site.wait_for_row("alarms", &["returned", "SYS-STOPPED"]);

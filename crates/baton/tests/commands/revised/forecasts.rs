@@ -70,14 +70,18 @@ impl Skid {
     }
 
     fn replace(&self, all: Vec<Replacement>) {
-        all.into_iter().for_each(|[from, to]| self.edit(from, to));
+        for [from, to] in all {
+            self.edit(from, to);
+        }
     }
 }
 
 #[test]
 fn a_plan_foresees_the_moves_that_come_of_a_bypass_a_returning_value_new_wiring_and_a_batch() {
     let skid = Skid::start();
-    WORK[..6].iter().for_each(|it| drop(skid.site().ok(it)));
+    for it in WORK[..6].iter() {
+        skid.site().ok(it);
+    }
     let mut editor = Editor::new(EDITS);
     for at in [0, 1, 1, 2, 3, 4] {
         skid.replace(editor.toggle(at));
@@ -108,7 +112,9 @@ fn random_edits_of_a_line_at_work_move_just_what_their_plans_say() {
     let (skid, mut random) = (Skid::start(), Rng::with_seed(seed));
     let mut editor = Editor::new(EDITS);
     for _ in 0..5 {
-        WORK.iter().filter(|_| random.bool()).for_each(|it| drop(skid.site().output(it)));
+        for it in WORK.iter().filter(|_| random.bool()) {
+            skid.site().output(it);
+        }
         skid.replace(editor.draw(&mut random));
         skid.assert_as_forecast(APPLY);
     }

@@ -1,5 +1,6 @@
 //! A revision does what its plan says, no number changes its meaning unnoticed, and everything follows it.
 
+mod differences;
 mod following;
 mod forecasts;
 mod meanings;

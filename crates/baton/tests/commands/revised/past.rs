@@ -74,14 +74,18 @@ fn the_oldest_entries_of_alarms_with_long_texts_keep_their_words() {
 
 /// Leaves copy c to drive without the `others`.
 fn lose_the_majority(plant: &Plant, others: &[&str]) {
-    others.iter().for_each(|it| plant.freeze(it));
+    for it in others.iter() {
+        plant.freeze(it);
+    }
     plant.site.ok("arbiter grant plant --line line-01 --survivor c --yes");
 }
 
 /// The `others` return only once the survivor has died.
 fn lose_the_survivor(plant: &Plant, others: &[&str]) {
     plant.kill(&["c"]);
-    others.iter().for_each(|it| plant.supervisor.resume(&id(it)).unwrap());
+    for it in others.iter() {
+        plant.supervisor.resume(&id(it)).unwrap();
+    }
     eventually(|| {
         block_on(plant.client("a").write(&[("T-R001", 1.0)])).map_err(|it| it.to_string())
     });
@@ -292,6 +296,18 @@ fn history_does_not_name_a_trip_by_a_new_interlock_before_control_has_renumbered
     fs::write(plant.site.path("new.toml"), file.replace("SP > 70", "SP > 75")).unwrap();
     let _applying = plant.site.spawn("apply plant new.toml --yes");
     rows_with(r#","bad""#);
+    // Nor does a read, even at copies that have not run the earlier revision in this life.
+    for have_restarted in [false, true] {
+        if have_restarted {
+            plant.kill(&["a", "b", "c"]);
+            plant.restart(&["a", "b", "c"]);
+        }
+        let read = eventually(|| {
+            let read = text(plant.site.output("get T-PUMP.TRIP").stdout);
+            if read.contains("a revision has changed") { Ok(read) } else { Err(read) }
+        });
+        assert!(read.contains("stale"), "{read}");
+    }
     plant.restart(&["g1"]);
     let rows = rows_with("an interlock that a revision has changed");
     assert!(!rows.contains("SP > 75"), "{rows}");

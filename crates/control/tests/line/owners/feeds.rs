@@ -9,7 +9,6 @@ use std::collections::VecDeque;
 use std::fmt::Write;
 
 use baton_control::batch::FED;
-use baton_known::still_fails;
 use baton_model::BatchState::*;
 use fastrand::Rng;
 
@@ -82,7 +81,18 @@ struct Feed {
     is_the_carrier: bool,
 }
 
+/// What a story has beyond the plain one. Each has its own tests, so a seed always tells the same story.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Twist {
+    None,
+    /// The third stage gives the first feed another turn. There is no carrier, beside which that could not be shortened.
+    Turns,
+    /// The rack also loses its power, which takes a while to notice.
+    DyingRack,
+}
+
 struct Story {
+    twist: Twist,
     rig: Rig,
     dice: Rng,
     feeds: Vec<Feed>,
@@ -99,12 +109,24 @@ struct Story {
     disputes: u32,
 }
 
+fn source_of(stages: &str, valves: &str, last_stage: usize) -> String {
+    let timers = (0..3).flat_map(|number| ["T", "Dry", "Wait"].map(|it| format!("{it}{number}")));
+    let timers = timers.filter(|name| stages.contains(&format!("{name}(")));
+    let timers = String::from_iter(timers.map(|name| format!("{name} : TON; ")));
+    format!(
+            "PROGRAM P VAR_EXTERNAL F0, F1, F2 : REAL; V0, V1, V2, V3 : BOOL; END_VAR
+            VAR {timers} Stage : INT; Full, Seen0, Seen1, Seen2 : BOOL; Ms0, Ms1, Ms2 : TIME; Kg0, Kg1, Kg2 : REAL; END_VAR
+            IF State = Running THEN\n{stages}{valves} Done := Stage = {last_stage}; END_IF; END_PROGRAM"
+        )
+}
+
 impl Story {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, twist: Twist) -> Self {
         let mut dice = Rng::with_seed(seed);
         let (mut feeds, mut stages, mut valves) = (Vec::new(), String::new(), String::new());
         let lag = dice.usize(..8);
-        for number in 0..dice.usize(1..=3) {
+        let count_of_stages = if twist == Twist::Turns { 3 } else { dice.usize(1..=3) };
+        for number in 0..count_of_stages {
             let (seconds, goes_by_its_meter) = (dice.u32(4..12), dice.bool());
             let counts: &[_] = if goes_by_its_meter { &BY_THE_FLOW } else { &BY_THE_TIME };
             let (count, guard) = (dice.choice(counts).unwrap(), dice.choice(GUARDS).unwrap());
@@ -113,26 +135,26 @@ impl Story {
                 "IF Stage = {stage} THEN {count} {guard} IF Full THEN Stage := Stage + 1; END_IF; END_IF;
                 IF Stage = {stage} + 1 THEN Wait?(TRUE, T#{pause}s); IF Wait?.Q THEN Stage := Stage + 1; END_IF; END_IF;\n"
             );
-            stages +=
-                &text.replace("SECONDS", &seconds.to_string()).replace('?', &number.to_string());
+            let text = text.replace("SECONDS", &seconds.to_string());
+            if twist == Twist::Turns && number == 2 {
+                stages += &text.replace("F?", "F0").replace('?', "2");
+                valves = valves.replace("V0 := Stage = 0", "V0 := Stage = 0 OR Stage = 4");
+                let first: &mut Feed = &mut feeds[0];
+                first.due += 10 * seconds;
+                first.goes_by_its_meter |= goes_by_its_meter;
+                continue;
+            }
+            stages += &text.replace('?', &number.to_string());
             write!(valves, "V{number} := Stage = {stage}; ").unwrap();
             let (due, pipe) = (10 * seconds, vec![false; lag].into());
             feeds.push(Feed { due, pipe, goes_by_its_meter, ..Feed::default() });
         }
-        let last_stage = 2 * feeds.len();
-        if dice.u8(..3) == 0 {
+        let last_stage = 2 * count_of_stages;
+        if twist != Twist::Turns && dice.u8(..3) == 0 {
             write!(valves, "V{} := Stage < {last_stage}; ", feeds.len()).unwrap();
             feeds.push(Feed { is_the_carrier: true, ..Feed::default() });
         }
-        let timers =
-            (0..3).flat_map(|number| ["T", "Dry", "Wait"].map(|it| format!("{it}{number}")));
-        let timers = timers.filter(|name| stages.contains(&format!("{name}(")));
-        let timers = String::from_iter(timers.map(|name| format!("{name} : TON; ")));
-        let source = format!(
-            "PROGRAM P VAR_EXTERNAL F0, F1, F2 : REAL; V0, V1, V2, V3 : BOOL; END_VAR
-            VAR {timers} Stage : INT; Full, Seen0, Seen1, Seen2 : BOOL; Ms0, Ms1, Ms2 : TIME; Kg0, Kg1, Kg2 : REAL; END_VAR
-            IF State = Running THEN\n{stages}{valves} Done := Stage = {last_stage}; END_IF; END_PROGRAM"
-        );
+        let source = source_of(&stages, &valves, last_stage);
         let watchdog = dice.choice([None, Some(HOLD), Some(50)]).unwrap();
         let stated = match watchdog {
             Some(cycles) if dice.bool() => format!("watchdog_ms = {cycles}00"),
@@ -150,6 +172,7 @@ impl Story {
         rig.set("K-R.START", 1.0);
         let (fed, unheard, is_silent, answers, disputes) = Default::default();
         Self {
+            twist,
             rig,
             dice,
             feeds,
@@ -232,6 +255,11 @@ impl Story {
             feed.has_shown_flow = feed.is_on && self.rig.get(METERS[number]) > 20.0;
             feed.saved_flow += u32::from(feed.has_shown_flow && !self.rig.loses_saves);
             feed.is_on = is_on;
+            // What its meter showed in its first turn is of no use in its second.
+            if self.twist == Twist::Turns && number == 1 && is_on {
+                self.feeds[0].saved_flow = 0;
+            }
+            let feed = &self.feeds[number];
             // A blackout can lose all that a meter has shown. Its timer then needs to see the flow once more.
             let is_sought =
                 feed.goes_by_its_meter && feed.saved_flow <= CHECKPOINT && !feed.has_shown_flow;
@@ -251,6 +279,25 @@ impl Story {
             self.pass();
             self.find_the_rack();
         }
+    }
+
+    /// Until that is noticed, the gateway shows its last readings, and misses its word only if it has a switch to make.
+    fn kill_the_rack(&mut self, cycles: u32) {
+        let told = VALVES.map(|valve| self.rig.output(valve));
+        let readings = METERS.map(|meter| self.rig.get(meter));
+        self.shut_the_valves();
+        for _ in 0..self.dice.u32(1..=NOTICE) {
+            self.pass();
+            for (meter, reading) in METERS.into_iter().zip(readings) {
+                self.rig.force(meter, reading as f32);
+            }
+            self.rig.run(0.1);
+            if VALVES.map(|valve| self.rig.output(valve)) != told {
+                break;
+            }
+        }
+        self.silence_the_rack(cycles + 2 * TOLERANCE);
+        self.find_the_rack();
     }
 
     /// The gateway feeds the watchdog, and gives the safe state itself.
@@ -318,6 +365,7 @@ impl Story {
                 self.rig.loses_saves = false;
                 self.cut_the_power(cycles, true);
             }
+            8.. if self.twist == Twist::DyingRack => self.kill_the_rack(cycles),
             _ => {}
         }
         self.run(3);
@@ -334,7 +382,9 @@ impl Story {
         let is_within = (last[FED_AT_LEAST]..=last[FED_AT_MOST]).contains(&fed_s);
         self.check(is_within, || format!("it has fed for {fed_s} s"));
         for (feed, valve) in self.feeds.iter().zip(VALVES) {
-            self.check(feed.fed >= feed.due, || format!("{valve} is short"));
+            // The scan that begins a later turn may add its cycle to a count, if it sees the flow of the last.
+            let rounding = u32::from(self.twist == Twist::Turns && feed.goes_by_its_meter);
+            self.check(feed.fed + rounding >= feed.due, || format!("{valve} is short"));
             let overrun = last.iter().find(|(name, _)| name.contains(valve));
             let overrun = overrun.map_or(0, |(_, seconds)| (seconds * 10.0).round() as u32);
             let is_told = has_held_for(&self.rig, &format!("{valve} may have overrun"));
@@ -356,7 +406,11 @@ impl Feed {
 }
 
 fn tell(seed: u64) -> Story {
-    let mut story = Story::new(seed);
+    tell_with(Twist::None, seed)
+}
+
+fn tell_with(twist: Twist, seed: u64) -> Story {
+    let mut story = Story::new(seed, twist);
     story.run(3);
     for _ in 0..story.dice.u32(1..12) {
         story.act();
@@ -387,6 +441,22 @@ fn each_feed_of_a_phase_gets_its_amount_once_however_it_is_timed_and_whatever_it
 }
 
 #[test]
+fn a_feed_that_takes_turns_with_another_gets_its_amount_once_over_all_its_turns() {
+    for seed in
+        crate::rig::seeds(400).chain([1003, 1549, 3789, 3_106_398, 3_106_466, 3_108_151, 3_408_436])
+    {
+        tell_with(Twist::Turns, seed);
+    }
+}
+
+#[test]
+fn no_feed_is_short_for_a_rack_that_died_some_cycles_before_that_was_noticed() {
+    for seed in crate::rig::seeds(400).chain([4289, 8255, 8337, 3_103_247]) {
+        tell_with(Twist::DyingRack, seed);
+    }
+}
+
+#[test]
 fn the_last_of_three_feeds_is_whole_after_several_answers() {
     tell(1_105_577);
 }
@@ -398,7 +468,10 @@ fn a_doubt_and_an_overrun_that_are_too_much_only_together_are_on_record() {
 
 #[test]
 fn a_second_feed_is_within_its_tolerance_after_two_answers() {
-    still_fails("two-answers-lengthen-a-later-feed", "V1 is on, and has had its amount", || {
-        tell(2_003_935);
-    });
+    tell(2_003_935);
+}
+
+#[test]
+fn a_turn_that_waits_for_its_flow_is_shortened_through_a_silence() {
+    tell_with(Twist::Turns, 3_206_455);
 }

@@ -55,6 +55,22 @@ fn a_feed_that_was_due_in_a_gap_gets_all_its_time_afterwards() {
 }
 
 #[test]
+fn a_feed_that_a_gap_has_made_run_over_holds_its_batch_once_as_it_ends() {
+    let in_turn = "FEED := T.ET < T#3s; Pump := NOT FEED AND NOT T.Q;";
+    let with_a_carrier = "FEED := NOT T.Q; Pump := T.ET >= T#3s AND NOT T.Q;";
+    for (feeds, pumped_s) in [(in_turn, 0.0), (with_a_carrier, 3.0)] {
+        let body = format!("IF State = Running THEN T(TRUE, T#6s); {feeds} Done := T.Q; END_IF;");
+        let mut rig = started(&body, &[]);
+        rig.run(1.3);
+        rig.coast(2.0);
+        assert_eq!((seconds_on(&mut rig, "D-PUMP", 10), state(&rig)), (pumped_s, Held));
+        assert!(has_held_for(&rig, "K-FEED may have overrun by up to 1."));
+        resume(&mut rig);
+        assert_eq!((pumped_s + seconds_on(&mut rig, "D-PUMP", 10), state(&rig)), (3.0, Complete));
+    }
+}
+
+#[test]
 fn a_long_gap_skips_no_short_feed() {
     let body = "IF State = Running THEN T(TRUE, T#12s); Done := T.Q;
         Pump := T.ET >= T#4s AND T.ET < T#4.1s; FEED := NOT Pump AND NOT Done; END_IF;";

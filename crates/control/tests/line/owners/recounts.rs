@@ -373,6 +373,80 @@ fn a_rack_may_have_lost_its_power_before_its_silence_was_noticed() {
 }
 
 #[test]
+fn a_feed_that_ends_just_before_its_dead_rack_is_noticed_is_made_up() {
+    let alone = "IF State = Running THEN T(TRUE, T#4s); Done := T.Q; FEED := NOT Done; END_IF;";
+    for (body, second_s) in [(alone, 0.0), (IN_TURN, 6.0)] {
+        for has_a_blackout in [false, true] {
+            let mut rig = behind_a_rack(body, &[], "watchdog_ms = 3000");
+            while rig.output("K-FEED") > 0.0 {
+                rig.run(0.1);
+            }
+            go_through_a_silence(&mut rig, 4.0);
+            if has_a_blackout {
+                rig.restart();
+                rig.run(2.0);
+            }
+            say_what_was_fed(&mut rig, 3.6);
+            resume(&mut rig);
+            let mut cycles = [0, 0];
+            for _ in 0..150 {
+                rig.run(0.1);
+                cycles[0] += u32::from(rig.output("K-FEED") > 0.0);
+                cycles[1] += u32::from(rig.output("K-XV") > 0.0);
+            }
+            assert_eq!(cycles.map(|it| f64::from(it) / 10.0), [0.4, second_s], "{body}");
+            assert_eq!((state(&rig), last_interval(&rig)), (Complete, [4.0 + second_s; 2]));
+        }
+    }
+}
+
+#[test]
+fn what_a_feed_ran_over_in_one_turn_is_taken_from_its_next() {
+    let body = "IF State = Running THEN T(TRUE, T#12s); Done := T.Q;
+        OPEN := T.ET >= T#4s AND T.ET < T#8s; FEED := NOT OPEN AND NOT Done; END_IF;";
+    let mut rig = behind_a_rack(body, &[], "watchdog_ms = 4000");
+    rig.run(1.4);
+    go_through_a_silence(&mut rig, 8.0);
+    say_what_was_fed(&mut rig, 6.2);
+    resume(&mut rig);
+    assert_eq!((seconds_on(&mut rig, "K-FEED", 10), state(&rig)), (0.0, Held));
+    say_what_was_fed(&mut rig, 6.2);
+    resume(&mut rig);
+    assert_eq!((seconds_on(&mut rig, "K-FEED", 10), state(&rig)), (1.8, Complete));
+    assert_eq!((last_interval(&rig), last_outputs(&rig).get(FEED_RAN_OVER)), ([12.0; 2], None));
+}
+
+#[test]
+fn a_turn_that_cannot_be_shortened_waits_for_a_person_who_is_told_so() {
+    let body = "IF State = Running THEN T(TRUE, T#12s); Done := T.Q;
+        OPEN := T.ET >= T#4s AND NOT Done; FEED := T.ET < T#4s OR T.ET >= T#8s AND NOT Done; END_IF;";
+    let mut rig = behind_a_rack(body, &[], "watchdog_ms = 4000");
+    rig.run(1.4);
+    go_through_a_silence(&mut rig, 8.0);
+    say_what_was_fed(&mut rig, 6.2);
+    resume(&mut rig);
+    assert_eq!((seconds_on(&mut rig, "K-FEED", 10), state(&rig)), (0.0, Held));
+    assert!(format!("{:?}", record(&rig)).contains("a resume gives it all"));
+    say_what_was_fed(&mut rig, 6.2);
+    resume(&mut rig);
+    assert_eq!((seconds_on(&mut rig, "K-FEED", 10), state(&rig)), (4.0, Complete));
+    assert_near(last_outputs(&rig)[FEED_RAN_OVER], 2.2, 0.01);
+}
+
+#[test]
+fn a_carrier_that_an_answer_makes_long_holds_its_batch_as_it_ends() {
+    let body = "IF State = Running THEN T(TRUE, T#11s); Done := T.Q;
+        FEED := NOT Done; OPEN := T.ET >= T#3s AND T.ET < T#8s; END_IF;";
+    let mut rig = behind_a_rack(body, &[], "watchdog_ms = 4000");
+    rig.run(1.2);
+    go_through_a_silence(&mut rig, 2.5);
+    say_what_was_fed(&mut rig, 4.3);
+    resume(&mut rig);
+    assert_eq!((seconds_on(&mut rig, "K-XV", 20), state(&rig)), (5.0, Held));
+    assert!(has_held_for(&rig, "K-FEED may have overrun by up to 1.3"));
+}
+
+#[test]
 fn a_hold_repeats_no_dose_whose_logic_resets_its_own_count() {
     const COUNT: &str = "IF Flow > 20.0 THEN Since := Since + CYCLE_TIME(); END_IF;";
     const END: &str = "Done := Since >= T#30s; FEED := NOT Done;";

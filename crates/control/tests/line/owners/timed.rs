@@ -42,6 +42,7 @@ const LATE: usize = 5;
 const FEEDS: [&str; 3] = ["ACID := On;", "WANT := SEL(On, 0.0, 60.0);", "Pump := On;"];
 /// The cycles after which a gateway takes a silent rack for lost.
 const NOTICE: u32 = 4;
+const WATER_CYCLES: u32 = 300;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Upset {
@@ -68,6 +69,8 @@ struct Story {
     /// These are in cycles.
     watchdog: u32,
     delivered: [u32; ACTUATORS.len()],
+    /// What a rack that was left to itself has given beyond the water's amount. Control may add nothing to that.
+    unstoppable_water: u32,
     /// How many seconds of inhibitor are due.
     kill_s: f64,
     log: String,
@@ -113,12 +116,25 @@ impl Story {
             .replace("WATCHDOG", &format!("{watchdog}00"))
             + &format!("outputs = [{}]", String::from_iter(outputs));
         let mut rig = Rig::unstarted(parse(&text, source.clone()));
-        ["K-TEMP", "K-KG"].into_iter().for_each(|it| rig.force(it, 50.0));
+        for it in ["K-TEMP", "K-KG"] {
+            rig.force(it, 50.0);
+        }
         rig.run(1.0);
         rig.set("K-R.START", 1.0);
         let log = format!("seed {seed}: {} {count} {end} watchdog {watchdog}\n", FEEDS[feed]);
-        let (files, (delivered, kill_s)) = ([text, source], Default::default());
-        Self { rig, dice, files, feed, has_water, watchdog, delivered, kill_s, log }
+        let (files, (delivered, unstoppable_water, kill_s)) = ([text, source], Default::default());
+        Self {
+            rig,
+            dice,
+            files,
+            feed,
+            has_water,
+            watchdog,
+            delivered,
+            unstoppable_water,
+            kill_s,
+            log,
+        }
     }
 
     /// The rack keeps its outputs for so many cycles.
@@ -126,6 +142,13 @@ impl Story {
         for (actuator, delivered) in ACTUATORS.iter().zip(&mut self.delivered) {
             *delivered += cycles * u32::from(self.rig.output(actuator) > 0.0);
         }
+    }
+
+    /// The same, while no command reaches it.
+    fn deliver_unheard(&mut self, cycles: u32) {
+        let before = self.delivered[WATER].max(WATER_CYCLES);
+        self.deliver(cycles);
+        self.unstoppable_water += self.delivered[WATER].saturating_sub(before);
     }
 
     fn run(&mut self, cycles: u32) {
@@ -136,7 +159,9 @@ impl Story {
     }
 
     fn trip_the_watchdog(&mut self) {
-        ACTUATORS.iter().for_each(|it| self.rig.find(it, 0.0));
+        for it in ACTUATORS.iter() {
+            self.rig.find(it, 0.0);
+        }
     }
 
     /// If the batch cannot be resumed under these edits, they are rolled back.
@@ -150,7 +175,7 @@ impl Story {
     }
 
     fn silence_the_rack(&mut self, cycles: u32) {
-        self.deliver(cycles.min(self.watchdog));
+        self.deliver_unheard(cycles.min(self.watchdog));
         self.rig.force("K-KG", f32::NAN);
         for cycle in 0..cycles {
             for actuator in ACTUATORS {
@@ -170,16 +195,16 @@ impl Story {
         match upset {
             Upset::Hold => self.rig.set("K-BATCH.HOLD", 1.0),
             Upset::CutOff | Upset::AbortAfterTheSafeState => {
-                self.deliver(30);
+                self.deliver_unheard(30);
                 self.rig.coast(5.0);
             }
             Upset::DeadGateway | Upset::DeadGatewayAndRack => {
-                self.deliver(if upset == Upset::DeadGateway { self.watchdog } else { 0 });
+                self.deliver_unheard(if upset == Upset::DeadGateway { self.watchdog } else { 0 });
                 self.rig.power_off_gateways(10.0);
                 self.trip_the_watchdog();
             }
             Upset::HungGateway => {
-                self.deliver(self.watchdog);
+                self.deliver_unheard(self.watchdog);
                 self.rig.coast(10.0);
                 self.rig.lateness = Some(std::time::Duration::from_secs(7));
                 self.run(1);
@@ -199,7 +224,7 @@ impl Story {
                     self.run(60);
                 } else if self.dice.bool() {
                     // The rack keeps its power.
-                    self.deliver(self.watchdog);
+                    self.deliver_unheard(self.watchdog);
                 }
                 self.rig.restart();
                 self.trip_the_watchdog();
@@ -245,8 +270,6 @@ impl Story {
         if self.has_water && upsets.iter().all(|it| format!("{it:?}").contains("Blackout")) {
             self.run(230);
         }
-        // A rack that is left to its watchdog can pass the amount, and nothing more may then be given.
-        let mut said_s: f64 = 0.0;
         for &upset in upsets {
             // What was said to have gone in is counted first, with the feeds shut.
             while ACTUATORS.iter().all(|it| self.rig.output(it) == 0.0)
@@ -270,7 +293,7 @@ impl Story {
             self.rig.set("K-PUMP.TRIP", 0.0);
             self.run(3);
             let fed = self.delivered[if self.has_water { WATER } else { self.feed }];
-            said_s = f64::from(fed) / 10.0;
+            let said_s = f64::from(fed) / 10.0;
             // After a second blackout it may be asked about that feed alone too.
             for _ in 0..2 {
                 say_what_was_fed(&mut self.rig, said_s);
@@ -285,7 +308,8 @@ impl Story {
         });
         let recorded = std::collections::BTreeMap::from_iter(recorded.unwrap());
         let fed_s = if is_aborted { recorded[baton_control::batch::FED_AT_LEAST] } else { 24.0 };
-        let water_s = f64::from(self.has_water) * if is_aborted { fed_s } else { said_s.max(30.0) };
+        let water_s = f64::from(self.has_water)
+            * if is_aborted { fed_s } else { 30.0 + f64::from(self.unstoppable_water) / 10.0 };
         let slack = 0.15 + 0.2 * upsets.len() as f64;
         for (at, due_s) in [(self.feed, fed_s), (WATER, water_s), (KILL, self.kill_s), (LATE, 0.0)]
         {
@@ -378,7 +402,9 @@ fn a_blackout_repeats_no_part_of_the_dose_of_a_phase_that_remembers_much() {
     let source =
         story.files[1].replace("Sum1 : TIME", &format!("{table} : TIME")).replace("Seen :=", &fill);
     story.rig = Rig::unstarted(parse(&story.files[0], source));
-    ["K-TEMP", "K-KG"].into_iter().for_each(|it| story.rig.force(it, 50.0));
+    for it in ["K-TEMP", "K-KG"] {
+        story.rig.force(it, 50.0);
+    }
     story.rig.run(1.0);
     story.rig.set("K-R.START", 1.0);
     story.run(100);

@@ -1,7 +1,6 @@
 //! One recipe spans several units, each of which has one batch at a time.
 
 use baton_control::batch::Correction;
-use baton_known::still_fails;
 use baton_model::BatchState::*;
 use baton_model::Keeping;
 
@@ -309,6 +308,9 @@ fn a_revision_is_refused_that_could_make_an_unfinished_batch_forget_a_vessel() {
             true,
         ),
         (try_plant(&[("name = \"A\"", "name = 'C'")]), true),
+        (try_plant(&[("needs = [\"T\"]", "needs = ['T', 'F']")]), true),
+        // B may have left something in T, of which A is yet to be warned.
+        (try_plant(&[("name = \"B\"", "name = 'C'")]), true),
         (try_plant(&unshared), false),
     ] {
         let (new, mut rig) = (new.unwrap(), starting(&["A"]));
@@ -412,15 +414,73 @@ fn the_hold_for_leftovers_outlasts_a_revision_that_is_rolled_back() {
 
 #[test]
 fn the_hold_for_leftovers_outlasts_a_blackout_in_the_other_units_next_batch() {
+    // After each of A's later batches, a bit says whether a blackout comes.
+    for blackouts in 1..8 {
+        let mut rig = held_before_leftovers();
+        for number in [2, 3, 4] {
+            // It is given up before it has taken anything.
+            let next = f64::from(number);
+            rig.set_together(&[("A-R.START", next), ("A-BATCH.ABORT", next)], 0.0);
+            rig.run(2.0);
+            assert_eq!((rig.get("A-BATCH.NUMBER"), state_of(&rig, "A-BATCH")), (next, Aborted));
+            if blackouts >> (number - 2) & 1 == 1 {
+                rig.restart();
+                rig.run(2.0);
+            }
+        }
+        resume_in(&mut rig, "B");
+        assert_eq!((seconds_on(&mut rig, "T-FEED", 5), was_warned_of_t(&rig)), (0.0, true));
+        resume_in(&mut rig, "B");
+        assert_eq!(seconds_on(&mut rig, "T-FEED", 5), 3.0);
+    }
+}
+
+#[test]
+fn the_hold_for_leftovers_outlasts_a_reseed_of_the_other_units_record_and_a_blackout() {
     let mut rig = held_before_leftovers();
-    // It is given up before it has taken anything.
-    rig.set_together(&[("A-R.START", 2.0), ("A-BATCH.ABORT", 2.0)], 0.0);
-    rig.run(2.0);
-    assert_eq!((rig.get("A-BATCH.NUMBER"), state_of(&rig, "A-BATCH")), (2.0, Aborted));
+    std::sync::Arc::make_mut(&mut rig.books).remove("batch/A");
+    rig.run(1.0);
     rig.restart();
     rig.run(2.0);
     resume_in(&mut rig, "B");
-    still_fails("a-blackout-forgets-leftovers", "B doses onto what A has left", || {
-        assert!(seconds_on(&mut rig, "T-FEED", 5) == 0.0, "B doses onto what A has left");
-    });
+    assert_eq!((seconds_on(&mut rig, "T-FEED", 5), was_warned_of_t(&rig)), (0.0, true));
+}
+
+#[test]
+fn leftovers_of_which_no_batch_is_to_be_warned_are_not_on_the_next_ones_record() {
+    let mut rig = starting(&["A"]);
+    run_until(&mut rig, "A-R-THIN", Running);
+    give(&mut rig, "A-BATCH.STOP", 1.0, 1.0);
+    give(&mut rig, "B-R.START", 1.0, 0.5);
+    give(&mut rig, "A-R.START", 2.0, 0.5);
+    assert!(!record_of(&rig, "A").iter().any(|(_, it)| matches!(it, Entry::Leftovers { .. })));
+}
+
+/// With this, SEND keeps the header until RINSE is complete, and that runs beside it.
+const SEND_WAITS: (&str, &str) = (
+    "Inlet AT \"T-INLET\" : BOOL; END_VAR VAR T : TON; END_VAR\n    IF State = Running THEN T(TRUE,",
+    "Inlet AT \"T-INLET\" : BOOL; Rinse AT \"R-RINSE.STATE\" : REAL; END_VAR VAR T : TON; END_VAR\n    IF State = Running THEN T(Rinse > 0.0,",
+);
+const RINSE_BESIDE: (&str, &str) = ("name = \"RINSE\",", "name = 'RINSE', after = ['FILL'],");
+
+#[test]
+fn a_step_that_keeps_a_header_may_wait_for_no_step_that_another_batch_can_keep_waiting() {
+    let needs_both = ("needs = [\"T\"]", "needs = ['T', 'F']");
+    // T's phase makes the header shared.
+    let flush = (
+        "{ name = \"MIX\", file = \"k.st\" },",
+        "{ name = 'MIX', file = 'k.st' }, { name = 'FLUSH', file = 'k.st', owns = ['H-PUMP'], clock = [] },",
+    );
+    let program = "\nPROGRAM Flush VAR_EXTERNAL Pump AT \"H-PUMP.CMD\" : BOOL; END_VAR Pump := TRUE; Done := TRUE; END_PROGRAM";
+    let verdict = |edits: &[(&str, &str)], logic: &[(&str, &str)]| {
+        try_parse(&edited(PLANT, edits), &[("k.st", &(edited(PHASES, logic) + program))]).map(drop)
+    };
+    let refusal = verdict(&[flush, RINSE_BESIDE], &[SEND_WAITS]).unwrap_err();
+    for part in ["SEND keeps H-PUMP", "RINSE", "`needs`"] {
+        assert!(refusal.contains(part), "{refusal}");
+    }
+    assert_eq!(verdict(&[flush, RINSE_BESIDE, needs_both], &[SEND_WAITS]), Ok(()));
+    assert_eq!(verdict(&[flush, RINSE_BESIDE], &[]), Ok(()), "it ends by its own timer");
+    assert_eq!(verdict(&[flush], &[SEND_WAITS]), Ok(()), "they run in turn");
+    assert_eq!(verdict(&[RINSE_BESIDE], &[SEND_WAITS]), Ok(()), "nobody else needs the header");
 }

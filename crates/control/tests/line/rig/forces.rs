@@ -43,7 +43,9 @@ impl Rig {
 
     pub(super) fn note_forces(&mut self, at: usize) {
         for (id, phase) in self.sections[at].news_of(&self.last[at].state, &self.forces) {
-            self.forces.iter_mut().filter(|it| it.id == id).for_each(|it| it.phase = phase);
+            for it in self.forces.iter_mut().filter(|it| it.id == id) {
+                it.phase = phase;
+            }
         }
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! An answer there shows only its function and its length, and a bridge gives it the id of whichever request is
 //! waiting. But a unit answers in order, if at all. So an answer is its request's if no overdue one could look like it.
+//!
+//! See `journal/decisions/whose-answer-it-is.md`.
 
 use std::collections::VecDeque;
 

@@ -25,7 +25,10 @@ impl Knowledge {
             let is_ours = self.evidence.contains_key(&at)
                 && !(self.is_seen_running(at) && self.is_at_rest(at, value, found));
             if found != self.rounded(at, value) && self.is_believed(at, found) && !is_ours {
-                let value = self.safe(at).filter(|_| self.is_safe(at, found)).unwrap_or(found);
+                let value = match self.safe(at) {
+                    Some(safe) if self.is_safe(at, found) => safe,
+                    _ => found,
+                };
                 self.note_move(at, value, self.seen_at);
             }
             self.notes[at].is_seen_running |= self.is_running(at) && !self.is_off(at, found);

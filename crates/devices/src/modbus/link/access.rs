@@ -62,7 +62,7 @@ impl Link {
 
     fn proof_of_writes(&self, pairing: Pairing, lost: &BTreeSet<usize>) -> Proof {
         // The partner would have to wait as long, and a switch cuts the doses of other devices.
-        let turn = self.device.turn.filter(|_| !self.pair.awaits_a_lap);
+        let turn = if self.pair.awaits_a_lap { None } else { self.device.turn };
         let mut registers = self.device.heartbeat.into_iter().chain(turn);
         if registers.any(|address| self.refusals.refuses_register(address)) {
             return Proof::Failed;

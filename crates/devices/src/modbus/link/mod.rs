@@ -313,7 +313,10 @@ impl Link {
         &mut self,
         connection: &mut Connection,
     ) -> Result<()> {
-        let Some(until) = self.may_lag_until.filter(|_| self.commands == 0) else { return Ok(()) };
+        if self.commands != 0 {
+            return Ok(());
+        }
+        let Some(until) = self.may_lag_until else { return Ok(()) };
         self.may_lag_until.take_if(|_| left_until(until).is_zero());
         let stands = |&(at, found): &(usize, Option<f32>), knowledge: &Knowledge| {
             found.is_none_or(|found| knowledge.stands_as_put(at, found))

@@ -2,6 +2,8 @@
 //!
 //! Every write then takes a permit, the heartbeat too, except the one that ends a dose of its own. So the
 //! device's watchdog gives the safe state. And out of its turn, the outputs move without its orders.
+//!
+//! See `journal/decisions/a-pairs-devices.md` and `journal/decisions/a-new-writer-reads-first.md`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -97,10 +99,16 @@ impl Link {
     }
 
     pub(super) fn keeps_the_only_connection_for(&self) -> Option<Duration> {
-        let until = self.pairing().filter(|_| self.device.has_one_connection)?.connects_until;
+        if !self.device.has_one_connection {
+            return None;
+        }
+        let until = self.pairing()?.connects_until;
         let left = if self.is_idle() {
             let orders = self.mailbox.orders();
-            let asked_for = orders.next_scan.filter(|_| orders.is_retried)?;
+            if !orders.is_retried {
+                return None;
+            }
+            let asked_for = orders.next_scan?;
             self.timing.connection_kept_for().saturating_sub(since(asked_for))
         } else {
             left_until(until)
@@ -190,7 +198,9 @@ impl Link {
             return Ok(true);
         }
         // What this link last knew of them says nothing of where control wants them.
-        positions.for_each(|at| self.knowledge.note_upset(at));
+        for at in positions {
+            self.knowledge.note_upset(at);
+        }
         self.pair.ran.clear();
         if self.pair.call != self.polled_for.call {
             connection.follow_another_client();

@@ -130,7 +130,10 @@ impl Link {
         connection: &mut Connection,
         purpose: Purpose,
     ) -> Result<()> {
-        let Some(first) = self.device.heartbeat.filter(|_| self.owed.is_empty()) else {
+        if !self.owed.is_empty() {
+            return Ok(());
+        }
+        let Some(first) = self.device.heartbeat else {
             return Ok(());
         };
         self.beat = self.beat.next();

@@ -10,6 +10,8 @@
 //!
 //! A register that stands still may be one that the device holds at a number of its own. So before the gateway
 //! writes more than it would to such a device, it puts one number there, and sees whether that stays.
+//!
+//! See `journal/decisions/a-gateway-keeps-silent.md`.
 
 mod pulse;
 
@@ -124,7 +126,10 @@ impl Link {
 
     fn sight(&self) -> Sight {
         let watch = self.watch.as_ref().filter(|it| !left_until(it.until).is_zero());
-        watch.filter(|_| !self.keeps_away()).map_or(Sight::Unclear, |it| it.sight)
+        match watch {
+            Some(watch) if !self.keeps_away() => watch.sight,
+            _ => Sight::Unclear,
+        }
     }
 
     /// Whether it may feed the watchdog, and keep any output in its safe state.
@@ -202,9 +207,11 @@ impl Link {
         if self.starving_since.is_some() && self.sight() != Sight::Unclear {
             return;
         }
-        let answer = match self.device.heartbeat.filter(|_| ignored_reads < MOST_IGNORED_READS) {
-            Some(address) => self.read_the_heartbeat(connection, address).await,
-            None => None,
+        let answer = match self.device.heartbeat {
+            Some(address) if ignored_reads < MOST_IGNORED_READS => {
+                self.read_the_heartbeat(connection, address).await
+            }
+            _ => None,
         };
         let (word, enough) = (answer.and_then(Result::ok), self.readings_needed());
         let may_have_a_successor = !self.has_just_been_commanded();
@@ -346,6 +353,8 @@ impl Link {
 
     /// The device may have been out of reach for long enough to change hands.
     pub(super) fn lose_sight(&mut self) {
-        self.watch.iter_mut().for_each(|watch| watch.until = moment());
+        for watch in self.watch.iter_mut() {
+            watch.until = moment();
+        }
     }
 }

@@ -107,7 +107,10 @@ impl Link {
         // A later command takes over from here, so that a slow device's last block is not starved.
         let orders = self.mailbox.orders();
         let until = orders.command.as_ref().map(|command| command.until);
-        Ok(until.filter(|_| !self.note_hindrance(&orders)).map(|until| (orders, until)))
+        match until {
+            Some(until) if !self.note_hindrance(&orders) => Ok(Some((orders, until))),
+            _ => Ok(None),
+        }
     }
 
     /// Returns whether anything keeps the command of these orders from being written.
@@ -230,9 +233,11 @@ impl Link {
         self.feed_if_due(connection).await?;
         let device = self.device.clone();
         let block = channels::outputs(&device).find(|it| it.channels.iter().any(|it| it.0 == due));
-        match block.filter(|_| self.knowledge.is_sure()) {
-            Some(block) => self.look_for_a_trip(connection, &block).await?,
-            None => return Ok(()),
+        match block {
+            Some(block) if self.knowledge.is_sure() => {
+                self.look_for_a_trip(connection, &block).await?
+            }
+            _ => return Ok(()),
         }
         self.write_retreats(connection).await
     }
@@ -255,7 +260,9 @@ impl Link {
         self.surveyed_after = self.commands;
         let is_unread = |&(at, _): &(usize, _)| self.unread.get(at) == Some(&true);
         let block = channels::outputs(&device).find(|it| it.channels.iter().any(is_unread));
-        if let Some(block) = block.filter(|_| self.knowledge.is_sure()) {
+        if let Some(block) = block
+            && self.knowledge.is_sure()
+        {
             self.feed_if_due(connection).await?;
             // A refusal is left for the next read-back to meet.
             let words = self.read(connection, &block).await?;
@@ -350,7 +357,10 @@ impl Link {
             return Ok(());
         }
         let idle = self.device.outputs.iter().filter_map(|&(at, ref channel)| {
-            let safe = self.knowledge.safe(at).filter(|_| self.refusals.takes_a_write(channel))?;
+            if !self.refusals.takes_a_write(channel) {
+                return None;
+            }
+            let safe = self.knowledge.safe(at)?;
             (self.knowledge.value(at) == Some(safe)).then_some((at, safe))
         });
         let idle = idle.min_by_key(|&(at, _)| self.knowledge.is_dosing(at));
@@ -417,7 +427,9 @@ impl Link {
         }
         let name = &self.device.name;
         tracing::error!("no command reaches device {name}, so its outputs go to their safe state");
-        unsafe_outputs.keys().for_each(|&position| self.knowledge.note_upset(position));
+        for &position in unsafe_outputs.keys() {
+            self.knowledge.note_upset(position);
+        }
         self.owed.append(&mut unsafe_outputs);
         self.knowledge.doubt();
     }
@@ -437,7 +449,9 @@ impl Link {
         for block in self.soundest_first(&outputs) {
             match self.write_outputs(connection, &block, |at| values[&at], purpose).await? {
                 Written::Taken => {
-                    block.channels.iter().for_each(|(at, _)| _ = self.owed.remove(at))
+                    for (at, _) in block.channels.iter() {
+                        self.owed.remove(at);
+                    }
                 }
                 Written::Refused => {}
                 Written::Withheld => break,

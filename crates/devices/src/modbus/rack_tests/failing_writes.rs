@@ -26,7 +26,9 @@ impl Rig {
         let mut rig = Self::altered(kinds, Duration::ZERO, |line| {
             let device = &mut line.gateways[0].devices[0];
             device.heartbeat = heartbeat;
-            device.outputs.iter_mut().for_each(|(at, channel)| channel.address = registers[*at]);
+            for (at, channel) in device.outputs.iter_mut() {
+                channel.address = registers[*at];
+            }
         });
         // A gateway begins by ending any dose of an earlier life.
         let doses = (0..).zip(kinds).filter(|(_, kind)| **kind == Kind::Dose);
@@ -105,7 +107,9 @@ fn a_write_that_is_never_answered_is_not_made_good_by_those_between_commands() {
     ];
     for (kind, first, is_lost) in cases {
         let mut rig = Rig::spread(&[kind, Kind::Loop, Kind::Motor], &[0, 1, 5], None);
-        (0..2).for_each(|_| _ = rig.command(&[0.0, 40.0, 100.0]));
+        for _ in 0..2 {
+            rig.command(&[0.0, 40.0, 100.0]);
+        }
         rig.fail_writes(move |at, values| is_lost(at, values).then_some(UNANSWERED));
         let outputs = [first, 41.0, 0.0];
         assert!(rig.comes_about(&outputs, |rig| rig.rack().value(5) == 0), "the pump runs on");
@@ -119,7 +123,9 @@ fn a_write_that_is_never_answered_is_not_made_good_by_those_between_commands() {
 #[test]
 fn an_idle_output_that_takes_a_write_of_its_own_feeds_the_watchdog_though_its_commands_fail() {
     let mut rig = Rig::spread(&[Kind::Loop, Kind::Loop, Kind::Motor], &[0, 1, 5], None);
-    (0..2).for_each(|_| _ = rig.command(&[0.0, 40.0, 100.0]));
+    for _ in 0..2 {
+        rig.command(&[0.0, 40.0, 100.0]);
+    }
     rig.fail_writes(|at, _| (at.len() > 1).then_some(UNANSWERED));
     for _ in 0..10 {
         rig.scan_and_command(&[0.0, 41.0, 100.0]);
@@ -158,7 +164,9 @@ fn a_device_whose_every_command_is_broken_off_by_a_lost_heartbeat_is_faulty() {
     let mut rig = Rig::altered(&[Kind::Motor], Duration::ZERO, |line| {
         line.gateways[0].devices[0].heartbeat = Some(HEARTBEAT);
     });
-    (0..2).for_each(|_| _ = rig.command(&[100.0]));
+    for _ in 0..2 {
+        rig.command(&[100.0]);
+    }
     let mailbox = rig.io.devices[0].mailbox.clone();
     rig.fail_writes(move |registers, _| {
         let is_commanding = !mailbox.is_settled(&Orders::default());
@@ -213,7 +221,9 @@ fn whichever_writes_fail_a_stop_arrives_or_a_fault_is_shown() {
         let [mut before, mut after]: [Vec<_>; 2] =
             [(); 2].map(|()| kinds.iter().map(&mut draw).collect());
         (before[pump], after[pump]) = (100.0, 0.0);
-        (0..2).for_each(|_| _ = rig.command(&before));
+        for _ in 0..2 {
+            rig.command(&before);
+        }
         let spared = random.bool().then_some(registers[pump]);
         rig.fail_writes(draw_mishaps(&mut random, spared));
 

@@ -13,7 +13,9 @@ fn dosing(safe: f32, rest: f32) -> Rig {
         (line.actuators[0].safe, line.actuators[0].rest) = (Some(safe), rest);
         line.gateways[0].devices[0].outputs[0].1.raw = [0.0, 1000.0];
     });
-    (0..2).for_each(|_| _ = rig.command(&[rest, 0.0]));
+    for _ in 0..2 {
+        rig.command(&[rest, 0.0]);
+    }
     rig
 }
 
@@ -24,7 +26,9 @@ fn a_dose_is_written_once_whatever_its_value_and_wherever_its_device_puts_it() {
         [(20.0, 20.0, 200), (20.0, 20.0, 0), (0.0, 0.4, 0), (0.0, 20.0, 50)]
     {
         let mut rig = dosing(safe, 0.0);
-        (0..2).for_each(|_| _ = rig.command(&[value, 0.0]));
+        for _ in 0..2 {
+            rig.command(&[value, 0.0]);
+        }
         rig.rack().put(0, put_at);
         let written = writes(&rig.command(&[value, 0.0]));
         assert!(!written.iter().any(|it| it.contains(&0)), "{value}% is written again");
@@ -38,7 +42,9 @@ fn a_dose_is_written_once_whatever_its_value_and_wherever_its_device_puts_it() {
 fn a_dose_does_not_count_as_open_while_its_device_throttles_it() {
     for is_let_go in [true, false] {
         let (mut rig, began) = (dosing(0.0, 0.0), Instant::now());
-        (0..2).for_each(|_| _ = rig.command(&[20.0, 0.0]));
+        for _ in 0..2 {
+            rig.command(&[20.0, 0.0]);
+        }
         let opening = rig.io.last_move(0).unwrap();
         rig.rack().put(0, 50);
         let throttled = Duration::from_millis(300);
@@ -59,7 +65,9 @@ fn a_dose_counts_as_open_while_its_device_shuts_it_between_two_readings() {
     const SHUT: Duration = Duration::from_millis(300);
     let [sound, shut] = [200, 0].map(|between_readings| {
         let mut rig = dosing(0.0, 0.0);
-        (0..2).for_each(|_| _ = rig.command(&[20.0, 0.0]));
+        for _ in 0..2 {
+            rig.command(&[20.0, 0.0]);
+        }
         let opening = rig.io.last_move(0).unwrap();
         rig.rack().put(0, between_readings);
         thread::sleep(SHUT);
@@ -75,12 +83,18 @@ fn a_dose_counts_as_open_while_its_device_shuts_it_between_two_readings() {
 #[test]
 fn the_end_of_a_dose_of_less_than_a_devices_rounding_is_told_only_once_it_shows() {
     let mut rig = dosing(0.0, 0.0);
-    (0..2).for_each(|_| _ = rig.command(&[0.4, 0.0]));
+    for _ in 0..2 {
+        rig.command(&[0.4, 0.0]);
+    }
     rig.rack().held.push(0);
-    (0..2).for_each(|_| _ = rig.command(&[0.0, 0.0]));
+    for _ in 0..2 {
+        rig.command(&[0.0, 0.0]);
+    }
     assert_eq!(rig.io.last_move(0), None, "it is taken to have ended");
     rig.rack().held.clear();
-    (0..2).for_each(|_| _ = rig.command(&[0.0, 0.0]));
+    for _ in 0..2 {
+        rig.command(&[0.0, 0.0]);
+    }
     assert!(rig.io.last_move(0).is_some());
 }
 
@@ -88,7 +102,9 @@ fn the_end_of_a_dose_of_less_than_a_devices_rounding_is_told_only_once_it_shows(
 fn a_dosing_valve_that_is_found_open_in_the_safe_state_is_put_right() {
     let mut rig = dosing(0.0, 10.0);
     rig.io.retreat(&[(0, 0.0)]);
-    (0..2).for_each(|_| _ = rig.command(&[0.0, 0.0]));
+    for _ in 0..2 {
+        rig.command(&[0.0, 0.0]);
+    }
     rig.rack().put(0, 200);
     rig.command(&[0.0, 0.0]);
     assert_eq!(rig.rack().value(0), 0);
@@ -173,8 +189,12 @@ fn a_dose_that_a_late_write_shuts_is_not_opened_again_however_small_it_is() {
             let mut rig = Rig::altered(&[Kind::Dose, Kind::Loop], AMPLE, |line| {
                 line.gateways[0].devices[0].outputs[0].1.raw = [0.0, 10_000.0];
             });
-            (0..2).for_each(|_| _ = rig.command(&[0.0, 40.0]));
-            (0..2).for_each(|_| _ = rig.command(&[value, 41.0]));
+            for _ in 0..2 {
+                rig.command(&[0.0, 40.0]);
+            }
+            for _ in 0..2 {
+                rig.command(&[value, 41.0]);
+            }
             let opening = rig.io.last_move(0).unwrap();
             assert_eq!(rig.rack().value(0), steps);
             if is_shut {

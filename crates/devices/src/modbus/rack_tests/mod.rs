@@ -150,7 +150,9 @@ fn an_output_that_is_rounded_to_off_keeps_no_stop_from_its_device() {
 fn a_motor_or_dose_with_no_safe_value_is_not_started_again_when_its_device_stops_it() {
     for kind in [Kind::HeldMotor, Kind::HeldDose] {
         let mut rig = Rig::new(&[kind, Kind::Motor], AMPLE);
-        (0..2).for_each(|_| _ = rig.command(&[100.0, 0.0]));
+        for _ in 0..2 {
+            rig.command(&[100.0, 0.0]);
+        }
         rig.rack().put(0, 0);
         rig.command(&[100.0, 0.0]);
         assert_eq!(rig.rack().value(0), 0, "it has started again");
@@ -166,7 +168,9 @@ fn idle_motors_between_running_ones_take_one_write_a_command_and_each_has_its_tu
     written.sort_by_key(|registers| registers.start);
     assert_eq!(written, (1..40).step_by(2).map(|at| at..at + 1).collect::<Vec<_>>());
 
-    [7, 21].into_iter().for_each(|at| rig.rack().put(at, 100));
+    for at in [7, 21] {
+        rig.rack().put(at, 100);
+    }
     rig.command(&outputs);
     assert_eq!([7, 21].map(|at| rig.rack().value(at)), [0, 0], "late starts stand");
 }
@@ -190,7 +194,9 @@ fn a_command_that_outlasts_a_cycle_lets_the_sensors_be_read_between_its_writes()
 #[test]
 fn a_dose_that_its_device_ends_while_no_commands_come_is_seen_to_end() {
     let mut rig = Rig::new(&[Kind::Dose], Duration::ZERO);
-    (0..2).for_each(|_| _ = rig.command(&[80.0]));
+    for _ in 0..2 {
+        rig.command(&[80.0]);
+    }
     rig.io.permit(None);
     rig.rack().put(0, 0);
     rig.scan_until(|rig| rig.io.last_move(0).is_some_and(|last| last.value == 0.0));
@@ -211,7 +217,9 @@ fn a_dose_that_was_never_open_is_not_known_to_have_lasted() {
     for (kind, is_held) in [(Kind::Dose, true), (Kind::CoarseDose, false), (Kind::Dose, false)] {
         let mut rig = Rig::new(&[kind], AMPLE);
         rig.rack().held.extend(is_held.then_some(0));
-        (0..2).for_each(|_| _ = rig.command(&[30.0]));
+        for _ in 0..2 {
+            rig.command(&[30.0]);
+        }
         let opening = rig.io.last_move(0).unwrap();
         let has_lasted = rig.end_the_dose().earliest != opening.latest;
         assert_eq!(has_lasted, kind == Kind::Dose && !is_held);
@@ -290,7 +298,9 @@ fn a_heartbeat_that_is_due_waits_for_one_request_at_most_with_commands_or_withou
     let mut rig = Rig::altered(&kinds, Duration::ZERO, |line| {
         let device = &mut line.gateways[0].devices[0];
         device.heartbeat = Some(HEARTBEAT);
-        device.outputs.iter_mut().for_each(|(_, channel)| channel.address *= 2);
+        for (_, channel) in device.outputs.iter_mut() {
+            channel.address *= 2;
+        }
     });
     rig.io.retreat(&[(2, 0.0), (5, 0.0)]);
     rig.command(&[40.0, 100.0, 0.0].repeat(2));
@@ -307,7 +317,9 @@ fn a_motor_that_its_device_stops_with_a_value_below_its_range_is_not_started_aga
     let mut rig = Rig::altered(&[Kind::Motor], AMPLE, |line| {
         line.gateways[0].devices[0].outputs[0].1.raw = [40.0, 200.0];
     });
-    (0..2).for_each(|_| _ = rig.command(&[100.0]));
+    for _ in 0..2 {
+        rig.command(&[100.0]);
+    }
     rig.rack().put(0, 0);
     rig.command(&[100.0]);
     assert_eq!(rig.rack().value(0), 0, "it has started again");
@@ -319,7 +331,9 @@ fn a_faint_output_that_its_device_takes_for_off_is_not_thought_to_run_on() {
         line.gateways[0].devices[0].outputs[0].1.raw = [0.0, 250.0];
     });
     rig.rack().held.push(0);
-    (0..2).for_each(|_| _ = rig.command(&[0.4, 100.0]));
+    for _ in 0..2 {
+        rig.command(&[0.4, 100.0]);
+    }
     assert!(rig.io.last_move(0).is_some());
 }
 
@@ -332,7 +346,9 @@ fn a_dose_whose_rest_is_not_its_safe_value_is_judged_by_its_rest() {
         // The motor runs, so that the valve is read at each command.
         let mut put = |value, is_held: bool, times| {
             rig.rack().held = Vec::from_iter(is_held.then_some(0));
-            (0..times).for_each(|_| _ = rig.command(&[value, 100.0]));
+            for _ in 0..times {
+                rig.command(&[value, 100.0]);
+            }
             rig.io.last_move(0)
         };
         put(rest, false, 2);
@@ -366,7 +382,9 @@ fn a_dose_that_its_device_puts_back_to_a_rest_that_is_not_safe_is_not_opened_aga
 #[test]
 fn a_device_whose_every_command_ends_in_a_read_back_is_faulty_and_goes_to_its_safe_state() {
     let mut rig = Rig::new(&[Kind::Motor, Kind::Motor], AMPLE);
-    (0..2).for_each(|_| _ = rig.command(&[100.0, 100.0]));
+    for _ in 0..2 {
+        rig.command(&[100.0, 100.0]);
+    }
     // So it reads as stopped at each command's look, and as running at each read-back.
     let mut is_off = false;
     rig.rack.reply(move |it| {
@@ -387,7 +405,9 @@ fn a_device_whose_every_command_ends_in_a_read_back_is_faulty_and_goes_to_its_sa
 fn outputs_whose_writes_fail_do_not_take_the_rest_of_their_device_out_of_reach() {
     let mut rig = Rig::altered(&[Kind::Motor, Kind::Loop, Kind::Loop], AMPLE, |line| {
         let outputs = &mut line.gateways[0].devices[0].outputs;
-        outputs.iter_mut().for_each(|(_, channel)| channel.address *= 2);
+        for (_, channel) in outputs.iter_mut() {
+            channel.address *= 2;
+        }
     });
     // Each refusal brings a read-back, so no command ever gets as far as its last request.
     rig.fail_writes(|at, _| [2, 4].contains(&at.start).then_some(REFUSED));

@@ -5,6 +5,8 @@
 //! another copy with a stamp, which that echoes only while its client still waits. The stamp lapses when a client's
 //! write of those points reaches the holder. Nor does the holder carry out a stop again whose key its copy or
 //! its sections know.
+//!
+//! See `journal/decisions/whatever-goes-round-the-log-is-an-override.md`.
 
 mod asking;
 
@@ -249,7 +251,9 @@ impl Driver {
         }
         if std::mem::take(&mut self.taking.has_changed) {
             let all = self.taking.overrides();
-            self.tasks.iter_mut().for_each(|task| task.set_overrides(&all));
+            for task in self.tasks.iter_mut() {
+                task.set_overrides(&all);
+            }
         }
     }
 

@@ -6,6 +6,7 @@ use baton_model::{Duty, LocalTime};
 use baton_wire::{HEARTBEAT, Health, MOST_PATIENCE};
 
 use super::reach::Dosing;
+use super::watch::Watch;
 use super::{Context, Heard, Pair, Stage};
 use crate::Spare;
 use crate::driver::task::Task;
@@ -29,6 +30,11 @@ impl Reason {
             (true, true) => Self::ToSwitch,
         }
     }
+}
+
+/// For how long the writer must have been late, by the spare's last answer.
+fn witnessed_after(spare: &Watch) -> Duration {
+    (spare.last_round_trip * SPARES_ROUND_TRIPS).min(MOST_PATIENCE)
 }
 
 fn dosing(writer: &Heard) -> Dosing {
@@ -150,16 +156,30 @@ impl Pair {
             })
     }
 
+    fn has_failed(&self, now: LocalTime, writer: usize) -> Reason {
+        let is_witnessed = self.silence_counts_from(now, writer).is_some_and(|from| now >= from);
+        let health = self.partners[writer].watch.health(now);
+        Reason::of(health != Health::Up, health == Health::Down && is_witnessed)
+    }
+
     /// Silence says as much about the listener. So the writer's counts only once the spare has been answering
     /// for a while, as after a blackout of the whole network, when either may be heard first.
-    fn has_failed(&self, now: LocalTime, writer: usize) -> Reason {
+    pub(super) fn silence_counts_from(&self, now: LocalTime, writer: usize) -> Option<LocalTime> {
         let (watch, spare) = (&self.partners[writer].watch, &self.partners[1 - writer]);
-        let is_witnessed = watch.late_since().is_some_and(|it| spare.watch.has_answered_since(it))
-            && spare.called_since.is_some_and(|since| now - since >= watch.patience(now) / 4)
-            && watch.lateness(now)
-                >= (spare.watch.last_round_trip * SPARES_ROUND_TRIPS).min(MOST_PATIENCE);
-        let health = watch.health(now);
-        Reason::of(health != Health::Up, health == Health::Down && is_witnessed)
+        let late_since = watch.late_since().filter(|&it| spare.watch.has_answered_since(it))?;
+        Some(
+            (spare.called_since? + watch.patience(now) / 4)
+                .max(late_since + witnessed_after(&spare.watch)),
+        )
+    }
+
+    /// Whether to ask the spare for a receipt, though it may be scanning already: the writer is late, and the spare has
+    /// not answered since, or only slowly. It may just have waited for a core, and then its next answer is quick.
+    pub(super) fn needs_a_witness(&self, now: LocalTime, writer: usize) -> bool {
+        let (watch, spare) = (&self.partners[writer].watch, &self.partners[1 - writer].watch);
+        let Some(late_since) = watch.late_since() else { return false };
+        let would_wait = witnessed_after(spare) > watch.patience(now).max(now - late_since);
+        would_wait || !spare.has_answered_since(late_since)
     }
 
     fn switch(&mut self, now: LocalTime, writer: usize) {

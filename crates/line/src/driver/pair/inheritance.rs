@@ -76,7 +76,7 @@ impl Pair {
             self.reach.await_connections(unread.collect(), now + wait + cx.timing.cycle * 2);
         }
         self.writer = Some(writer);
-        let obeyed_at = least_age.filter(|_| is_exact).map(|it| now - it.min(lived));
+        let obeyed_at = if is_exact { least_age.map(|it| now - it.min(lived)) } else { None };
         task.begin_with(self.partners[writer].id, obeyed_at);
     }
 
@@ -137,9 +137,11 @@ impl Pair {
         let lived = fenced
             .filter(|it| !was_another(it))
             .map_or(Duration::ZERO, |it| it.age + cx.timing.least_on_another_clock(it.lifetime()));
-        match quoted.filter(|_| !may_hide_a_token(cx, gateway, epoch, least_age)) {
-            Some(QuotedSince::Never) => Duration::MAX,
-            Some(QuotedSince::Forgotten | QuotedSince::In(..)) | None => lived,
+        match quoted {
+            Some(QuotedSince::Never) if !may_hide_a_token(cx, gateway, epoch, least_age) => {
+                Duration::MAX
+            }
+            _ => lived,
         }
     }
 }

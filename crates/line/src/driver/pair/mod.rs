@@ -11,6 +11,8 @@
 //! | [`choice`] | when to call the spare, and when to switch |
 //! | [`cache`] | which state the spare keeps |
 //! | [`outputs`] | whether a new writer finds the actuators where its partner put them |
+//!
+//! See `journal/decisions/gateways-in-pairs.md`.
 
 mod cache;
 mod choice;
@@ -24,6 +26,7 @@ use std::time::Duration;
 
 use baton_lease::{Elector, GatewayView, LeaseId, PairReport, Proof, Report, Turn};
 use baton_model::{Action, BootId, Duty, Epoch, GatewayId, Line, LocalTime, Now, Stamp, Timing};
+use baton_wire::Health;
 
 use self::cache::Cache;
 use self::outputs::{Look, Outputs, Stop, Window};
@@ -31,6 +34,7 @@ use self::permits::Permits;
 use self::reach::Reach;
 use self::watch::Watch;
 use super::backing::Backing;
+use super::first_sending::FirstSending;
 use super::task::Task;
 use super::{Driver, DriverEffect};
 use crate::clock_bound::ClockBound;
@@ -47,8 +51,8 @@ pub(super) struct Pair {
     /// The place of the turn's writer among the partners, once the epoch has one.
     writer: Option<usize>,
     stage: Stage,
-    /// The last turn whose writer we have known to write, and since when.
-    written_since: Option<(Turn, LocalTime)>,
+    /// The last turn whose writer we have known to write, since when, and for how long it had been writing by then.
+    written_since: Option<(Turn, LocalTime, Duration)>,
     /// Unless the writer goes on from its own state: any that it holds up to this one is from an earlier turn.
     outdated: Option<StateId>,
     /// Until when we wait for whatever would make the epoch's start exact.
@@ -95,6 +99,7 @@ struct Partner {
     awaits_heartbeat: bool,
     /// Its stamp when it last asked for one. A receipt's would make a deaf holder's next heartbeat pass for an answer.
     asked: Option<Stamp>,
+    first_asked: FirstSending,
     /// Since when it has said that it is called.
     called_since: Option<LocalTime>,
     /// When it last had a command or a heartbeat from any holder, as far as we have heard.
@@ -172,7 +177,9 @@ impl Context<'_> {
         }
         let each = stated.into_iter().flat_map(|it| it.account.iter());
         for (access, device) in each.zip(&self.line.behind(gateway).devices) {
-            device.outputs.iter().for_each(|&(at, _)| stops[at].may_lag = access.may_lag);
+            for &(at, _) in device.outputs.iter() {
+                stops[at].may_lag = access.may_lag;
+            }
         }
         stops
     }
@@ -196,6 +203,7 @@ impl Pair {
             scan: None,
             awaits_heartbeat: false,
             asked: None,
+            first_asked: FirstSending::default(),
             called_since: None,
             served_at: None,
             awaits_recall: false,
@@ -248,6 +256,10 @@ impl Pair {
             self.take_note(cx, writer);
             self.consider_a_switch(cx, writer, task);
         }
+        for (place, partner) in self.partners.iter_mut().enumerate() {
+            partner.watch.is_about_to_be_replaced =
+                self.writer == Some(place) && cx.now.local < self.called_until;
+        }
         let Some(writer) = self.writer else { return };
         self.advance(cx, writer, task);
         let may_step = self.stage != Stage::Waiting && cx.now.local >= self.put_off_until;
@@ -270,7 +282,9 @@ impl Pair {
         self.permits.begin_epoch(self.turn.epoch);
         (self.turn, self.leased_at) = (Turn { epoch: cx.epoch, number: 1 }, cx.now.local);
         (self.unanswered_since, self.unobeyed_since, self.scanned_at) = (None, None, cx.now.local);
-        self.partners.iter_mut().for_each(|partner| partner.watch.forget_questions());
+        for partner in self.partners.iter_mut() {
+            partner.watch.forget_questions();
+        }
     }
 
     fn take_note(&mut self, cx: &Context<'_>, writer: usize) {
@@ -281,14 +295,18 @@ impl Pair {
             let is_dear = pair.is_dosing || devices.iter().any(|it| it.has_one_connection);
             partner.watch.note_role(place == writer, is_dear);
             self.permits.hear(report.quote.stamp.boot(), pair.turn);
-            partner.called_since =
-                partner.called_since.or(Some(cx.now.local)).filter(|_| pair.duty == Duty::Called);
-            let obeyed = pair.obeyed.map(|it| it.state).filter(|_| place == writer);
+            partner.called_since = match pair.duty {
+                Duty::Called => partner.called_since.or(Some(cx.now.local)),
+                _ => None,
+            };
+            let obeyed = if place == writer { pair.obeyed.map(|it| it.state) } else { None };
             self.unobeyed_since.take_if(|&mut (_, first)| obeyed >= Some(first));
             let has_written = obeyed.is_some_and(|it| it.epoch == cx.epoch)
                 && (pair.turn, pair.duty) == (self.turn, Duty::Writer);
-            if has_written && self.written_since.is_none_or(|(turn, _)| turn != self.turn) {
-                self.written_since = Some((self.turn, cx.now.local));
+            if has_written && self.written_since.is_none_or(|(turn, ..)| turn != self.turn) {
+                let before =
+                    Duration::from_millis(pair.obeyed.map_or(0, |it| it.writing_for_ms.into()));
+                self.written_since = Some((self.turn, cx.now.local, before));
             }
         }
     }
@@ -317,7 +335,7 @@ impl Pair {
             return;
         }
         let is_called = scan.report.pair.is_some_and(|it| it.duty == Duty::Called);
-        let statement = cx.elector.accounts().behind(&scan.report).filter(|_| is_called);
+        let statement = if is_called { cx.elector.accounts().behind(&scan.report) } else { None };
         if statement.is_some_and(|it| self.reach.awaits_a_connection(cx.now.local, &it.account)) {
             return;
         }
@@ -337,11 +355,16 @@ impl Pair {
         // A step from the blank state has nothing else to go by.
         let goes_on = is_called && !task.would_begin_afresh(scan.state);
         task.keep_readback(&scan.sample);
-        if !is_called {
-            self.outputs.lost.clone_from(&scan.sample.lost);
+        if is_called {
+            self.outputs.unseen = if goes_on { scan.sample.lost.clone() } else { Vec::new() };
+        } else {
+            self.outputs.note_scan(&scan.sample);
         }
-        if let Some(readback) = scan.sample.readback.as_mut().filter(|_| goes_on) {
-            let last = task.relieved_at(scan.sample.taken.boot());
+        if (goes_on || !self.outputs.unseen.is_empty())
+            && let Some(readback) = &mut scan.sample.readback
+        {
+            let reader = scan.sample.taken.boot();
+            let last = if is_called { task.relieved_at(reader) } else { scan.state };
             let read = scan.sample.taken.earlier_by(scan.input_lag);
             // With no date, any old command would explain a stop. A receipt will date a later scan.
             let by_claim = cx.earliest(self.partners[writer].id, read);
@@ -349,11 +372,14 @@ impl Pair {
             let stops = cx.stops(self.partners[1 - writer].id);
             let heard = self.partners.iter().filter_map(|it| cx.heard(it.id));
             let reports = Vec::from_iter(heard.map(|it| it.report));
-            let look = Look { read_at, last, stops: &stops, reports: &reports };
-            if self.outputs.may_hide_a_stop(cx.now.local, readback, &look, cx.timing) {
+            let look = Look { reader, read_at, last, stops: &stops, reports: &reports };
+            if !is_called {
+                self.outputs.explain_first_sight(cx.now.local, readback, &look, cx.timing);
+            } else if self.outputs.may_hide_a_stop(cx.now.local, readback, &look, cx.timing) {
                 return;
+            } else {
+                self.outputs.explain(cx.now.local, readback, &look, cx.timing);
             }
-            self.outputs.explain(cx.now.local, readback, &look, cx.timing);
         }
         // A heartbeat may have answered it.
         scan.awaits_command |= is_called;
@@ -417,17 +443,14 @@ impl Pair {
         }
         let (now, is_writer) = (cx.now.local, Some(place) == self.writer);
         let is_lossy = cx.elector.network_is_lossy(now);
-        let other_late_since = self.partners[1 - place].watch.late_since();
-        let Partner { id, watch, scan, awaits_heartbeat, awaits_recall, asked, .. } =
-            &mut self.partners[place];
+        let is_writing = is_writer && self.has_begun_to_write(cx, place);
+        let is_wanted_as_witness = self.needs_a_witness(now, 1 - place);
+        let Partner {
+            id, watch, scan, awaits_heartbeat, awaits_recall, asked, first_asked, ..
+        } = &mut self.partners[place];
         let awaits_recall = std::mem::take(awaits_recall);
         let (certificate, heard) = (cx.elector.permit(now, *id)?, cx.heard(*id)?);
-        // A new writer answers no more heartbeats, and a slow device may keep it from showing its turn for a while.
-        let has_begun = self.stage == Stage::Relieving
-            && heard
-                .last_state()
-                .is_some_and(|it| it.epoch == cx.epoch && Some(it) > self.outdated);
-        if self.writer.is_none() || is_writer && (self.stage == Stage::Writing || has_begun) {
+        if self.writer.is_none() || is_writing {
             let is_wanted = self.writer.is_none() || watch.is_idle(now, cx.timing);
             let is_due = awaits_recall || watch.is_due(now, is_wanted, is_lossy);
             return is_due.then(|| Message::Check(cx.stamp())).inspect(|_| watch.ask(now));
@@ -444,19 +467,17 @@ impl Pair {
             scan.as_ref().is_some_and(|&(_, came)| now - came < cx.timing.cycle * 2)
         };
         let wants_scan = is_called && !has_scan;
-        // The writer's silence counts only once the spare has answered, and one that is scanning already owes no answer.
-        let is_witness = is_called
-            && !is_writer
-            && other_late_since.is_some_and(|it| !watch.has_answered_since(it));
+        let is_witness = is_called && !is_writer && is_wanted_as_witness;
         let is_wanted = wants_scan || is_witness || heard.pair.turn != self.turn;
         let is_due = watch.is_due(now, is_wanted, is_lossy);
         if !(std::mem::take(awaits_heartbeat) || is_due) {
             return None;
         }
         let is_tended = heard.report.quote.fence == cx.epoch && heard.pair.turn.epoch == cx.epoch;
-        let timeout = heard.report.response_timeout;
-        let outlook = transfer::outlook(timeout, is_lossy, false);
-        let state = task.committed().filter(|_| is_tended && !is_writer).and_then(|state| {
+        let outlook = transfer::outlook(heard.report.response_timeout, is_lossy, false);
+        let may_cache = is_tended && !is_writer && watch.health(now) != Health::Down;
+        let committed = if may_cache { task.committed() } else { None };
+        let state = committed.and_then(|state| {
             self.cache.refresh(cx, (*id, heard.pair.cached), state, (task, transfers, outlook))
         });
         let wants_receipt = is_wanted || state.is_some() || watch.wants_timing(now);
@@ -472,11 +493,13 @@ impl Pair {
             sending: None,
             aged: cx.elector.aged_stamp(*id),
         });
+        let waited = first_asked.take().and_then(|first| answers.since(first)).unwrap_or_default();
         let heartbeat = Heartbeat {
             turn,
             is_called,
             sent,
             answers,
+            waited,
             wants_receipt,
             wants_scan,
             partner_writes_for: self.partner_writes_for(now, place),
@@ -487,10 +510,24 @@ impl Pair {
         Some(Message::Heartbeat(heartbeat.into()))
     }
 
-    /// For how long the other gateway is known to have been writing in this turn.
+    /// A new writer answers no more heartbeats, and a slow device may keep it from showing its turn for a while.
+    fn has_begun_to_write(&self, cx: &Context<'_>, writer: usize) -> bool {
+        let obeyed = cx.heard(self.partners[writer].id).and_then(|it| it.last_state());
+        match self.stage {
+            Stage::Waiting => false,
+            Stage::Relieving => {
+                obeyed.is_some_and(|it| it.epoch == cx.epoch) && obeyed > self.outdated
+            }
+            Stage::Writing => true,
+        }
+    }
+
+    /// For how long the other gateway is known to have been writing.
     fn partner_writes_for(&self, now: LocalTime, place: usize) -> Duration {
         match self.written_since {
-            Some((turn, since)) if turn == self.turn && self.writer != Some(place) => now - since,
+            Some((turn, since, before)) if turn == self.turn && self.writer != Some(place) => {
+                before + (now - since)
+            }
             _ => Duration::ZERO,
         }
     }
@@ -503,9 +540,10 @@ impl Pair {
         let looks = self.partners.iter().filter_map(|it| it.watch.next_look(now, is_lossy));
         let is_busy =
             self.stage != Stage::Writing || self.writer.is_none() || now < self.called_until;
-        let repeats = self.partners.iter().filter(|_| is_busy);
-        let repeats = repeats.map(|it| it.watch.repeats_at(is_lossy));
-        let looks = looks.chain(self.inherits_until);
+        let repeated = if is_busy { &self.partners[..] } else { &[] };
+        let repeats = repeated.iter().map(|it| it.watch.repeats_at(is_lossy));
+        let witnessed = self.writer.and_then(|writer| self.silence_counts_from(now, writer));
+        let looks = looks.chain(witnessed).chain(self.inherits_until);
         let times =
             looks.chain(repeats).chain(idle).chain(permit_ends).chain(self.reach.deadlines());
         self.deadline = times.filter(|&time| time > now).min();
@@ -522,8 +560,18 @@ impl Driver {
         report: &Report,
         scan: Option<Scan>,
     ) {
-        let Some(pair) = &mut self.pairs[self.line.section_of(gateway).index()] else { return };
+        let section = self.line.section_of(gateway).index();
+        let (Some(pair), task) = (&mut self.pairs[section], &mut self.tasks[section]) else {
+            return;
+        };
+        let is_writing =
+            pair.stage == Stage::Writing && pair.writer.is_some() && task.writer == gateway;
         let (partner, stamp) = (pair.partner(gateway), report.quote.stamp);
+        if !is_writing {
+            partner.first_asked.note(stamp, &self.line.timing);
+        } else if scan.is_some() {
+            task.first_sending.note(stamp, &self.line.timing);
+        }
         if let Some(idle) = report.idle {
             partner.served_at = Some(now - idle);
         }
@@ -572,7 +620,9 @@ impl Driver {
 
     /// Comes after that, so that commands leave first.
     pub(super) fn tend_pairs(&mut self, now: Now, epoch: Option<Epoch>) {
-        self.pairs.iter_mut().flatten().for_each(|pair| pair.deadline = None);
+        for pair in self.pairs.iter_mut().flatten() {
+            pair.deadline = None;
+        }
         let Some(epoch) = epoch else { return };
         self.with_pairs(now, epoch, |pair, cx, task, transfers, effects| {
             for place in 0..2 {
@@ -595,10 +645,14 @@ impl Driver {
             return (self.line.section_of(section) == section).then_some(section);
         };
         let is_current = self.elector.leased_epoch(now.local) == Some(pair.turn.epoch);
-        pair.writer.filter(|_| is_current && pair.stage != Stage::Waiting)?;
+        if pair.writer.is_none() || !is_current || pair.stage == Stage::Waiting {
+            return None;
+        }
         if pair.stage == Stage::Relieving {
             let cached = self.elector.gateway_view(now, task.writer)?.report.pair?.cached;
-            pair.cache.get(cached).into_iter().for_each(|(id, state)| task.build_on(id, state));
+            if let Some((id, state)) = pair.cache.get(cached) {
+                task.build_on(id, state);
+            }
         }
         Some(task.writer)
     }
@@ -618,7 +672,9 @@ impl Driver {
                 backing: &self.backing,
             };
             let id = command.id();
-            command.computed.iter_mut().for_each(|it| it.permit = pair.permit(&cx, id, task));
+            for it in command.computed.iter_mut() {
+                it.permit = pair.permit(&cx, id, task);
+            }
             pair.unanswered_since = None;
         }
         self.effects.push_back(DriverEffect::Send(task.writer.into(), Message::Command(command)));

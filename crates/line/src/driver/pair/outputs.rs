@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_control::Readback;
+use baton_control::{Readback, Sample};
 use baton_lease::{Report, Turn};
-use baton_model::{LocalTime, ROUNDING, SHOWN_WITHIN, Stamp, Timing, stands_safe};
+use baton_model::{BootId, LocalTime, ROUNDING, SHOWN_WITHIN, Stamp, Timing, stands_safe};
 
 use crate::StateId;
 
@@ -28,7 +28,9 @@ pub(super) struct Outputs {
     /// When an earlier holder's last command was written. We know nothing of those before it.
     inherited_at: Option<LocalTime>,
     /// The positions that were out of the writer's reach at its last scan. No earlier holder's command moved those.
-    pub lost: Vec<u16>,
+    lost: Vec<u16>,
+    /// Those that were out of its reach as its turn began, until control has had its first reading of them.
+    pub unseen: Vec<u16>,
 }
 
 #[derive(Debug)]
@@ -51,15 +53,18 @@ pub(super) struct Window {
 
 impl Window {
     /// Whether this is its writer's word, from after its end, that no motor was started by that command or a later one.
-    fn has_started_nothing(&self, since: StateId, report: &Report) -> bool {
+    /// A read-back is such an end for its `reader`, which writes no command that was computed without it.
+    fn has_started_nothing(&self, since: StateId, report: &Report, reader: BootId) -> bool {
         let (stamp, Some(pair)) = (report.quote.stamp, report.pair) else { return false };
-        let is_over = pair.turn > self.turn || self.until.precedes(stamp);
+        let is_over = pair.turn > self.turn || self.until.precedes(stamp) || stamp.boot() == reader;
         stamp.boot() == self.until.boot() && is_over && pair.started < Some(since)
     }
 }
 
 /// What a new writer's read-back is judged by.
 pub(super) struct Look<'a> {
+    /// The life of the gateway that made it.
+    pub reader: BootId,
     /// It is from this time or later.
     pub read_at: LocalTime,
     /// Commands after this one may be dropped, and one that had seen a watchdog's work would explain that.
@@ -112,11 +117,14 @@ impl Outputs {
     pub fn renumber(&mut self, positions: &[Option<usize>]) {
         let moved = |&at: &u16| Some((*positions.get(usize::from(at))?)? as u16);
         self.lost = self.lost.iter().filter_map(moved).collect();
+        self.unseen = self.unseen.iter().filter_map(moved).collect();
         let count = positions.iter().flatten().max().map_or(0, |last| last + 1);
         for Sent { outputs, .. } in &mut self.sent {
             let old = std::mem::replace(outputs, vec![f32::NAN; count]);
             let staying = positions.iter().zip(old).filter_map(|(&at, it)| Some((at?, it)));
-            staying.for_each(|(at, output)| outputs[at] = output);
+            for (at, output) in staying {
+                outputs[at] = output;
+            }
         }
     }
 
@@ -139,17 +147,28 @@ impl Outputs {
     /// One that then reads as off may have run, and been stopped by its device. So it is not started again.
     /// See journal/decisions/a-doubtful-start-is-not-repeated.md.
     fn doubtful_start(&self, position: usize, look: &Look<'_>) -> Option<LocalTime> {
+        let (start, undenied_until) = self.last_start(position, look)?;
+        if self.written >= Some(start) { None } else { undenied_until }
+    }
+
+    /// If a motor is to run: the command that started it, and the end of the last window in which a writer does not deny making that.
+    fn last_start(&self, position: usize, look: &Look<'_>) -> Option<(StateId, Option<LocalTime>)> {
         let stop = look.stops.get(position).filter(|stop| stop.is_a_motors)?;
         let sent = self.sent.iter().rev().skip_while(|it| Some(it.id) > look.last);
         let run = Vec::from_iter(sent.take_while(|it| stop.is_left_by(&it.outputs, position)));
         let start = run.last()?.id;
-        if self.written >= Some(start) {
-            return None;
-        }
         let is_denied = |window: &Window| {
-            look.reports.iter().any(|report| window.has_started_nothing(start, report))
+            look.reports.iter().any(|it| window.has_started_nothing(start, it, look.reader))
         };
-        run.iter().map(|it| it.window).filter(|it| !is_denied(it)).map(|it| it.ends_by).max()
+        let undenied = run.iter().map(|it| it.window).filter(|it| !is_denied(it));
+        Some((start, undenied.map(|it| it.ends_by).max()))
+    }
+
+    /// Whether a motor is to run, and every writer since we had it off says that its device has taken no start.
+    /// That its commands count as written says nothing, if that device was out of reach.
+    fn is_yet_to_start(&self, position: usize, look: &Look<'_>) -> bool {
+        let Some((start, None)) = self.last_start(position, look) else { return false };
+        self.sent.front().is_some_and(|oldest| oldest.id < start)
     }
 
     /// Whether a motor reads as off though its start may have been written, and the reading may be from before that showed.
@@ -203,7 +222,12 @@ impl Outputs {
                 None => read_at - timing.cycle - SHOWN_WITHIN,
             };
             let mut given = possible(since).filter_map(|it| it.outputs.get(position));
-            let is_ours = given.any(|given| (given - *output).abs() <= ROUNDING);
+            let is_ours = if stop.is_some() && self.last_start(position, look).is_some() {
+                // The command before its start explains nothing: the motor may have run since.
+                self.is_yet_to_start(position, look)
+            } else {
+                given.any(|given| (given - *output).abs() <= ROUNDING)
+            };
             let is_an_earlier_holders =
                 stop.is_none() && !is_lost && self.inherited_at.is_some_and(|at| at >= since);
             if is_ours || is_an_earlier_holders {
@@ -219,11 +243,45 @@ impl Outputs {
             found.safe.clear();
         }
     }
+
+    /// A writer that has not had a device since its turn began takes any stop there for a watchdog's work, though its
+    /// partner may have left it so. All else that a writer finds is its own to judge.
+    pub fn explain_first_sight(
+        &self,
+        now: LocalTime,
+        found: &mut Readback,
+        look: &Look<'_>,
+        timing: &Timing,
+    ) {
+        let is_unseen = |at: &u16| self.unseen.contains(at) && !self.lost.contains(at);
+        let mut stops = Readback { outputs: vec![f32::NAN; look.stops.len()], ..found.clone() };
+        stops.safe.retain(is_unseen);
+        let mut stopped = Vec::new();
+        for (at, (&output, stop)) in found.outputs.iter().zip(look.stops).enumerate() {
+            if is_unseen(&(at as u16)) && stands_safe(output, stop.at) {
+                stops.outputs[at] = output;
+                stopped.push(at);
+            }
+        }
+        self.explain(now, &mut stops, look, timing);
+        for at in stopped {
+            found.outputs[at] = stops.outputs[at];
+        }
+        found.safe.retain(|at| !is_unseen(at) || stops.safe.contains(at));
+    }
+
+    /// Takes a scan of the writer, once its turn has begun.
+    pub fn note_scan(&mut self, sample: &Sample) {
+        self.lost.clone_from(&sample.lost);
+        if sample.readback.is_none() {
+            self.unseen.retain(|at| sample.lost.contains(at));
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use baton_model::{BootId, Epoch};
+    use baton_model::Epoch;
 
     use super::*;
 
@@ -241,7 +299,7 @@ mod tests {
     }
 
     fn look(cycle: u64, stops: &[Stop]) -> Look<'_> {
-        Look { read_at: at(cycle), last: Some(id(cycle)), stops, reports: &[] }
+        Look { reader: BootId(2), read_at: at(cycle), last: Some(id(cycle)), stops, reports: &[] }
     }
 
     /// A valve is to stand at 80 in the first cycle, and at `then` in the rest. Each command is written at once.

@@ -19,6 +19,8 @@ const fn ms(millis: u64) -> Duration {
 const ALLOWANCE: (Duration, Duration) = (ms(20), ms(500));
 /// A question is repeated no sooner than the first, or on a network that loses, no later than the second.
 const REPEATS: (Duration, Duration) = (ms(10), ms(50));
+/// One that is down is asked no more often than it would be commanded. It speaks by itself when it is back.
+const REPEAT_WHEN_DOWN: Duration = ms(100);
 /// A link that has been late for so long is asked again only when it speaks.
 const GIVEN_UP_AFTER: Duration = MOST_PATIENCE.saturating_mul(3);
 /// A new holder has yet to time its links, but the gateways have timed the network. Where that is not quiet,
@@ -46,6 +48,8 @@ pub(super) struct Watch {
     punctual_answers: u32,
     /// Whether a needless switch would cut a dose, or have to pass on a device's only connection.
     is_dear_to_replace: bool,
+    /// Whether its spare has been called. It must then have every chance, since the whole network may just have come back.
+    pub is_about_to_be_replaced: bool,
 }
 
 impl Watch {
@@ -170,6 +174,10 @@ impl Watch {
     }
 
     pub fn repeats_at(&self, is_lossy: bool) -> LocalTime {
+        if self.health(self.asked_at) == Health::Down && !is_lossy && !self.is_about_to_be_replaced
+        {
+            return self.asked_at + self.timeout().max(REPEAT_WHEN_DOWN);
+        }
         let is_lossy = is_lossy || self.link.is_lossy(self.asked_at);
         let (least, most) =
             if is_lossy { (LEAST_TIMEOUT, REPEATS.1) } else { (REPEATS.0, MOST_PATIENCE) };

@@ -21,7 +21,9 @@ impl Task {
         (self.writer, self.scan, self.last, self.fetched) = (writer, None, None, None);
         (self.staging, self.arrears) = (Staging::Idle, Arrears::default());
         self.lineage = self.lineage.take().or(self.set_aside.take());
-        self.lineage.iter_mut().for_each(|lineage| lineage.leave_gateway(obeyed, is_last));
+        for lineage in self.lineage.iter_mut() {
+            lineage.leave_gateway(obeyed, is_last);
+        }
     }
 
     /// No state of this epoch or an earlier one has a later name.
@@ -86,7 +88,9 @@ impl Task {
 
     /// The writer issued this stamp no sooner than that time.
     pub fn learn_clock(&mut self, known: Option<(Stamp, LocalTime)>, timing: &Timing) {
-        known.into_iter().for_each(|(stamp, at)| self.clock_bound.learn(stamp, at, timing));
+        if let Some((stamp, at)) = known {
+            self.clock_bound.learn(stamp, at, timing);
+        }
     }
 
     /// The writer had obeyed only so much when it had what we sent at that time. A command from before then

@@ -98,11 +98,9 @@ impl Task {
             *self.successor.take()?;
         (self.line, self.halts) = (transition.new.clone(), halts);
         (self.section, self.settings) = (section, settings);
-        self.lineage
-            .iter_mut()
-            .chain(&mut self.ended)
-            .chain(&mut self.set_aside)
-            .for_each(|it| it.carry(&carry));
+        for it in self.lineage.iter_mut().chain(&mut self.ended).chain(&mut self.set_aside) {
+            it.carry(&carry);
+        }
         (self.scan, self.inputs, self.last) = (None, None, None);
         (self.staging, self.arrears) = (Staging::Idle, Arrears::default());
         self.reporter = Reporter::default();

@@ -27,7 +27,7 @@ impl Actuators {
             let actuator = &mut self.each[position];
             is_news |= actuator.is_lost || is_safe && !actuator.was_safe;
             if !actuator.takes_actions {
-                actuator.commanded = actuator.safe.filter(|_| is_safe).unwrap_or(value);
+                actuator.commanded = if is_safe { actuator.safe.unwrap_or(value) } else { value };
             }
             (actuator.was_safe, actuator.is_lost, actuator.is_untold) = (is_safe, false, false);
         }
@@ -65,16 +65,22 @@ impl Actuators {
     /// The partner has closed none of our doses, and will not before this time.
     pub fn cover_doses(&mut self, until: LocalTime) {
         let covered = self.doses.iter_mut().filter(|dose| dose.given_up.is_none());
-        covered.for_each(|dose| dose.covered_until = dose.covered_until.max(Some(until)));
+        for dose in covered {
+            dose.covered_until = dose.covered_until.max(Some(until));
+        }
     }
 
     /// No permit will cover any more of them. Returns the moves back from those that still run.
     pub fn give_up_doses(&mut self, now: LocalTime, why: Cut) -> Vec<(usize, f32)> {
-        self.doses.iter_mut().for_each(|dose| _ = dose.given_up.get_or_insert(why));
+        for dose in self.doses.iter_mut() {
+            dose.given_up.get_or_insert(why);
+        }
         self.end(now, Some(why), |_| true)
     }
 
     pub fn lose_all_doses(&mut self) {
-        self.doses.iter_mut().for_each(|dose| dose.is_lost = true);
+        for dose in self.doses.iter_mut() {
+            dose.is_lost = true;
+        }
     }
 }

@@ -23,7 +23,9 @@ impl Actuators {
         let rests = Vec::from_iter(line.actuators_of(section).iter().map(|it| it.rest));
         let Self { mut each, safe_state, timing, tells_lateness, .. } =
             Self::new(line, section, &rests, now);
-        each.iter_mut().for_each(|it| (it.is_upset, it.is_added) = (!is_driven, is_driven));
+        for it in each.iter_mut() {
+            (it.is_upset, it.is_added) = (!is_driven, is_driven);
+        }
         for (old, at) in self.each.drain(..).zip(positions).filter_map(|(it, &at)| Some((it, at?)))
         {
             let Actuator { takes_actions, has_interlocks, has_distant_interlocks, safe, .. } =

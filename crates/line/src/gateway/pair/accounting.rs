@@ -19,8 +19,10 @@ const COUNTS_FOR_S: [u64; 7] = [0, 1, 4, 15, 60, 240, 960];
 const UNTRIED_FROM: usize = 3;
 /// A device that has served a writer for so long has not failed for being written.
 const SOUND_AFTER: Duration = Duration::from_secs(2);
-/// For so long after a failure, a device's good answers may be only the better half of a slow one's.
+/// For so long after a brief failure, a device's good answers may be only the better half of a slow one's.
 const LATELY: Duration = Duration::from_secs(15);
+/// No proof before a switch would have outlasted a longer one, so that counts only until the device is sound again.
+const BRIEF: Duration = Duration::from_secs(1);
 /// An account is told when it changes, again with so many scans, and then with every so manyth.
 const REPEATS: u32 = 3;
 const TOLD_EVERY_SCANS: u32 = 10;
@@ -52,9 +54,10 @@ struct Device {
     false_hopes: usize,
     failure: Option<Failure>,
     past: Past,
-    /// Whether it has ever answered control's reads, and when it has last failed since.
+    /// Whether it has ever answered control's reads, when its present failure began, and until when the last ones count.
     has_answered: bool,
-    failed_at: Option<LocalTime>,
+    fails_since: Option<LocalTime>,
+    is_doubted_until: LocalTime,
 }
 
 /// How the last turn ended, and when.
@@ -126,9 +129,12 @@ impl Device {
         // A gateway that has just started calls every device failed, until its first answer.
         self.has_answered |= reads == Proof::Proven;
         if self.has_answered && (writes.has_failed() || reads.has_failed()) {
-            self.failed_at = Some(now);
+            self.fails_since.get_or_insert(now);
+        } else if let Some(since) = self.fails_since.take() {
+            let counts_for = if now - since < BRIEF { LATELY } else { SOUND_AFTER };
+            self.is_doubted_until = self.is_doubted_until.max(now + counts_for);
         }
-        self.past.has_failed_lately = self.failed_at.is_some_and(|at| now - at < LATELY);
+        self.past.has_failed_lately = self.fails_since.is_some() || now < self.is_doubted_until;
         self.past.needs_another_try =
             self.failure.is_some_and(|it| !it.has_answered_since || self.false_hopes > 0);
     }
@@ -285,7 +291,10 @@ impl Gateway {
     /// Call it with each scan.
     pub(in crate::gateway) fn repeat_the_account(&mut self, now: LocalTime) {
         self.share_connections(now);
-        let Some(pair) = self.pair.as_mut().filter(|_| self.gate.report(now).ready) else { return };
+        let Some(pair) = &mut self.pair else { return };
+        if !self.gate.report(now).ready {
+            return;
+        }
         let scans = &mut pair.accounting.scans;
         *scans = scans.wrapping_add(1);
         let every = if self.gate.is_at_rest() { TOLD_AT_REST_EVERY } else { TOLD_EVERY_SCANS };

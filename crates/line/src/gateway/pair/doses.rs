@@ -56,7 +56,7 @@ impl Doses {
         let lead = (timing.cycle * CLOSING_CYCLES).min(timing.lease / 2);
         self.gives_up_at = Some((self.may_close_until - lead).min(now + timing.hold));
         let is_awaited = permit.spare == Spare::Waiting;
-        self.awaited_since = self.awaited_since.or(Some(now)).filter(|_| is_awaited);
+        self.awaited_since = if is_awaited { self.awaited_since.or(Some(now)) } else { None };
         self.has_given_way &= is_awaited;
     }
 

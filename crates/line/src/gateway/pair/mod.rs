@@ -1,5 +1,7 @@
 //! What a gateway with a partner does differently: it writes only under a [permit](crate::Permit), and stands
 //! down when the holder begins another turn.
+//!
+//! See `journal/decisions/gateways-in-pairs.md`.
 
 mod accounting;
 mod doses;
@@ -10,7 +12,7 @@ mod showing;
 
 use std::time::Duration;
 
-use baton_lease::{LeaseId, Obeyed, PairReport, Rejection, Turn};
+use baton_lease::{Expiry, LeaseId, Obeyed, PairReport, Rejection, Turn};
 use baton_model::{
     Account, CopyId, Cut, Duty, Epoch, GatewayId, LocalTime, Move, Now, Stamp, stands_safe,
 };
@@ -110,6 +112,16 @@ impl Pair {
         self.duty == Duty::Writer
     }
 
+    /// An order to switch does not outlast a lease without a holder, since its giver is told that it has failed.
+    fn yields(&self, now: LocalTime, lease: Duration) -> bool {
+        self.is_yielding && (self.is_drained || self.driven_at.is_some_and(|at| now - at < lease))
+    }
+
+    fn note_driven(&mut self, now: LocalTime, lease: Duration) {
+        self.is_yielding = self.yields(now, lease);
+        self.driven_at = Some(now);
+    }
+
     /// If we are a spare that has had a heartbeat, the newest revision for which the holder is ready.
     pub fn holders_revision(&self) -> Option<u64> {
         let is_tended = !self.is_writer() && self.driven_at.is_some();
@@ -201,7 +213,8 @@ impl Gateway {
             too_late: pair.too_late,
             is_dosing: self.actuators.has_doses() || pair.doses.may_close(),
             has_sound_dose: self.has_sound_dose(&pair.accounting.account),
-            is_yielding: pair.is_writer() && (pair.is_yielding || pair.leaving_since.is_some()),
+            is_yielding: pair.is_writer()
+                && (pair.yields(now, self.line.timing.lease) || pair.leaving_since.is_some()),
             has_given_way: pair.doses.has_given_way,
             is_leaving: pair.leaving_since.is_some(),
             is_drained: pair.is_drained,
@@ -229,7 +242,11 @@ impl Gateway {
         self.pair.as_ref().is_none_or(Pair::is_writer)
     }
 
-    pub(super) fn handle_yield(&mut self, now: Now) {
+    /// The request may have waited through a pause or in a queue, and its giver have been told that it failed.
+    pub(super) fn handle_yield(&mut self, now: Now, expiry: Expiry) {
+        if expiry.has_come(self.gate.report(now.local).quote.stamp) {
+            return;
+        }
         if let Some(pair) = self.pair.as_mut().filter(|pair| pair.is_writer()) {
             pair.is_yielding = true;
             self.tell_all_copies(now);
@@ -245,7 +262,10 @@ impl Gateway {
 
     /// Showing a turn ends the holder's wait for our permit, so it waits until no write is in flight.
     pub(super) fn settle_turn(&mut self) {
-        let Some(pair) = self.pair.as_mut().filter(|_| self.is_settled) else { return };
+        if !self.is_settled {
+            return;
+        }
+        let Some(pair) = self.pair.as_mut() else { return };
         pair.shown_turn = pair.turn;
         pair.first_epoch =
             pair.first_epoch.or(Some(pair.turn.epoch).filter(|&it| it != Epoch::NONE));
@@ -277,16 +297,26 @@ impl Gateway {
     }
 
     pub(super) fn handle_heartbeat(&mut self, now: Now, from: CopyId, heartbeat: Heartbeat) {
-        let Heartbeat { turn, is_called, sent, answers, proof, state, .. } = heartbeat;
+        let Heartbeat { turn, is_called, sent, answers, waited, proof, state, .. } = heartbeat;
         let is_admitted = self.pair.is_some()
-            && self.gate.admit_heartbeat(now, (from, turn.epoch), (sent, answers), proof.as_ref());
+            && self.gate.admit_heartbeat(
+                now,
+                (from, turn.epoch),
+                (sent, answers),
+                waited,
+                proof.as_ref(),
+            );
         self.drain_gate(now.local);
-        let Some(pair) = self.pair.as_mut().filter(|_| is_admitted) else { return };
+        if !is_admitted {
+            return;
+        }
+        let Some(pair) = self.pair.as_mut() else { return };
         let is_overtaken = pair.is_writer() || pair.heartbeat.is_some_and(|it| sent.precedes(it));
         if turn < pair.turn || turn == pair.turn && is_overtaken {
             return;
         }
-        (pair.turn, pair.heartbeat, pair.driven_at) = (turn, Some(sent), Some(now.local));
+        (pair.turn, pair.heartbeat) = (turn, Some(sent));
+        pair.note_driven(now.local, self.line.timing.lease);
         pair.holders_revision = heartbeat.revision;
         if let Some(last) = pair.obeyed {
             let now = (now.local, self.gate.report(now.local).quote.stamp);
@@ -302,7 +332,9 @@ impl Gateway {
         self.take_up(if is_called { Duty::Called } else { Duty::Spare });
         // The partner is being driven, so control has a past.
         self.began_with_the_line &= is_called;
-        state.into_iter().for_each(|state| self.states.cache_patch(state));
+        if let Some(state) = state {
+            self.states.cache_patch(state);
+        }
         self.settle_turn();
         self.send_receipt(now.local);
         if heartbeat.wants_scan {
@@ -318,7 +350,10 @@ impl Gateway {
         command: &Command,
     ) -> Result<(), Rejection> {
         let (id, quote) = (command.id(), self.gate.report(now).quote);
-        let Some(pair) = self.pair.as_mut().filter(|_| id.epoch >= quote.fence) else {
+        if id.epoch < quote.fence {
+            return Ok(());
+        }
+        let Some(pair) = self.pair.as_mut() else {
             return Ok(());
         };
         // A hold moves nothing.
@@ -336,7 +371,8 @@ impl Gateway {
             return Ok(());
         }
         let timing = &self.line.timing;
-        let window = self.gate.open_until().filter(|_| id.epoch == quote.fence).map(|it| it - now);
+        let window =
+            if id.epoch == quote.fence { self.gate.open_until().map(|it| it - now) } else { None };
         let leased = timing.usable_lease().saturating_sub(age).max(window.unwrap_or_default());
         let may_switch =
             pair.is_writer() || !pair.lacks_readings && age < oldest_quote_for_a_switch(timing);
@@ -363,9 +399,13 @@ impl Gateway {
         pair.permit_ends = ends.min(window.expect("a command opens a window"));
         pair.turn = Turn { epoch: state.epoch, number: permit.turn };
         let shared_from = if permit.keeps_the_lease { lease.next() } else { lease };
-        (pair.obeyed, pair.spare) =
-            (Some(Obeyed { state, at, shared_from, is_alone }), permit.spare);
-        pair.driven_at = Some(now.local);
+        let writing_for_ms = match pair.obeyed {
+            Some(last) if pair.is_writer() => last.writing_for_ms_at(at),
+            _ => 0,
+        };
+        pair.obeyed = Some(Obeyed { state, at, writing_for_ms, shared_from, is_alone });
+        pair.spare = permit.spare;
+        pair.note_driven(now.local, self.line.timing.lease);
         pair.is_yielding &= permit.spare != Spare::Unable;
         if !pair.is_writer() {
             pair.doses.begin_turn(now, at, &self.line.timing);
@@ -384,7 +424,9 @@ impl Gateway {
 
     pub(super) fn tell_all_copies(&mut self, now: Now) {
         if !self.gate.is_silent(now) {
-            self.gate.roster().copy_ids().for_each(|copy| self.send_beacon(now.local, copy.into()));
+            for copy in self.gate.roster().copy_ids() {
+                self.send_beacon(now.local, copy.into());
+            }
         }
     }
 

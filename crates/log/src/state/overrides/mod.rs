@@ -17,7 +17,7 @@ use crate::{Key, Position, Register, Version};
 /// Overrides for the log to judge in one entry: a holder's, or a survivor's table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
-    /// A table has whole writes. A holder has only what its sections use of them, so its settings are never saved.
+    /// A table has whole writes. A holder has only what its sections use of them, so it saves no part of a survivor's.
     pub(crate) is_table: bool,
     #[serde(with = "stored")]
     pub(crate) values: Vec<Reported>,
@@ -49,6 +49,7 @@ pub(super) type Overridden = BTreeMap<Register, Past>;
 pub(super) struct Past {
     ended: OverrideId,
     replied: OverrideId,
+    last_stop: (OverrideId, Position),
     listed: Option<StoredOverride>,
     /// The override that the saved value came from, if it came from one, and the entry that saved it.
     saved_from: Option<(StoredOverride, Position)>,
@@ -132,6 +133,7 @@ impl State {
             client_entry: None,
             ended: past.ended,
             replied: past.replied,
+            last_stop: (past.last_stop.0, past.last_stop.1.into()),
             listed: None,
         };
         if let Some(id) = self.orders.replied_by(register) {
@@ -245,7 +247,16 @@ impl State {
     ) {
         let (it, before) = (reported.get(), self.override_marks(register));
         let (mut marks, saved) = (before, self.at(register));
-        let is_whole = is_from_table || it.kind != OverrideKind::Setting;
+        // A survivor takes whole writes, so only its table has the rest of a stop's.
+        let is_whole = match it.kind {
+            _ if is_from_table => true,
+            OverrideKind::Setting | OverrideKind::Kept { .. } => false,
+            OverrideKind::Stop => !it.id.epoch.is_token(),
+            OverrideKind::Control { .. } => true,
+        };
+        if it.kind == OverrideKind::Stop && it.id > marks.last_stop.0 {
+            marks.last_stop = (it.id, change.position.into());
+        }
         // The log does not know a point's initial value.
         let is_saved = saved.value == it.value && self.setting(register).is_some();
         let is_needless = is_saved || reported.matched_by == Some(saved.version);
@@ -353,6 +364,7 @@ impl State {
         let past = self.past(register);
         past.ended = marks.ended;
         past.replied = marks.replied;
+        past.last_stop = (marks.last_stop.0, marks.last_stop.1.into());
         past.listed = marks.listed.map(Into::into);
         change.overridden.push(register);
     }

@@ -19,6 +19,7 @@ enum StoredKind {
     Stop,
     Setting,
     Control(OverrideId),
+    Kept(OverrideId),
 }
 
 impl From<Override> for StoredOverride {
@@ -27,6 +28,7 @@ impl From<Override> for StoredOverride {
             OverrideKind::Stop => StoredKind::Stop,
             OverrideKind::Setting => StoredKind::Setting,
             OverrideKind::Control { follows } => StoredKind::Control(follows),
+            OverrideKind::Kept { follows } => StoredKind::Kept(follows),
         };
         Self { id, value, base: base.into(), kind }
     }
@@ -38,6 +40,7 @@ impl From<StoredOverride> for Override {
             StoredKind::Stop => OverrideKind::Stop,
             StoredKind::Setting => OverrideKind::Setting,
             StoredKind::Control(follows) => OverrideKind::Control { follows },
+            StoredKind::Kept(follows) => OverrideKind::Kept { follows },
         };
         Self { id, value, base: base.into(), kind }
     }

@@ -38,7 +38,9 @@ fn only_the_highest_bookmark_is_kept_and_none_that_comes_with_a_refused_line() {
 #[test]
 fn a_full_book_loses_its_oldest_lines() {
     let (mut log, third) = (Log::new(), vec![0; BOOK_BYTES * 3 / 10]);
-    (0..5).for_each(|_| _ = log.apply(append("b", &[(0, &third)], None)));
+    for _ in 0..5 {
+        log.apply(append("b", &[(0, &third)], None));
+    }
     assert_eq!(numbers(&log, "b"), [3, 4, 5]);
 }
 

@@ -33,7 +33,9 @@ fn an_edit_of_a_table_of_forces_that_the_book_has_long_dropped_is_refused() {
         let lines = vec![BookLine { number, unix_ms: 0, body: vec![0; 5_000].into() }];
         Operation::Append(Append { book: book.into(), lines, keep_from: Some(number) })
     };
-    (1..=2).for_each(|number| _ = log.apply(table(number)));
+    for number in 1..=2 {
+        log.apply(table(number));
+    }
     assert_eq!(log.state().book(book).unwrap().lines().count(), 1);
     assert_eq!(log.apply(noted(table(1))).0.refusal, Some(Refusal::Contradicted));
     assert!(lines(&log).is_empty());

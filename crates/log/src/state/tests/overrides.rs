@@ -282,3 +282,21 @@ fn the_record_of_a_write_that_lifts_a_listed_stop_has_the_stop_as_its_old_value(
     }
     assert_eq!(notes::replacements(&log), [(X, Some(STOPPED), 2.0), (X, Some(2.0), 3.0)]);
 }
+
+#[test]
+fn what_a_reseed_keeps_ends_with_a_stop_that_control_never_had_whichever_comes_first() {
+    for (was_heard, is_table_first) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let mut log = running();
+        let stop = log.made(1, 1, STOPPED, OverrideKind::Stop);
+        let follows = if was_heard { stop.id } else { OverrideId::default() };
+        let kept = log.made(2, 0, 2.0, OverrideKind::Kept { follows });
+        if !is_table_first {
+            log.report(of_x(kept));
+        }
+        log.land(&table_of(stop));
+        log.report(of_x(kept));
+        assert_eq!(log.shown(), (STOPPED, was_heard.then_some(2.0)));
+        assert_eq!(kept.stands(&log.state().override_marks(X)), was_heard);
+    }
+}

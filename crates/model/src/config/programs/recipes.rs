@@ -10,7 +10,7 @@ use super::super::scope::Unit;
 use super::bind::own;
 use super::{Programs, fit};
 use crate::fingerprint::fingerprint;
-use crate::{BatchUnit, Binding, Given, Line, Phase, PointId, Recipe, RecipeStep};
+use crate::{ActuatorId, BatchUnit, Binding, Given, Line, Phase, PointId, Recipe, RecipeStep};
 
 const MOST_STEPS: usize = BatchUnit::MOST_STEPS;
 
@@ -269,10 +269,52 @@ impl Resolver<'_> {
                         format!("add {other_name} to its `after`"),
                     ));
                 }
+                self.check_waits(at, step, other)?;
+                self.check_waits(at, other, step)?;
             }
             before.push(waited);
         }
         Ok(())
+    }
+
+    /// A step that has shared equipment must end whatever other batches do, since one of them may be waiting for that.
+    /// If it reads anything, it may be waiting for what the step beside it does, so that one must never have to wait.
+    fn check_waits(&self, at: &Name, step: &RecipeStep, beside: &RecipeStep) -> Checked<()> {
+        let (phase, other) = (&self.phases[step.phase], &self.phases[beside.phase]);
+        let shared = self.line.shared_equipment();
+        let tag = |id: &ActuatorId| &self.line.actuators[id.index()].name;
+        let Some(kept) = phase.equipment.owns.intersection(&shared).next().map(tag) else {
+            return Ok(());
+        };
+        let mut externals = phase.code.externals().iter().zip(&phase.bindings);
+        if !externals.any(|(it, &read)| it.is_read && phase.targets().all(|own| own != read)) {
+            return Ok(());
+        }
+        let (step, beside) = (&step.name, &beside.name);
+        let circle = |awaited: &str, remedy: String| {
+            let problem = format!(
+                "{step} keeps {kept} and may wait for {beside}, which may wait for {awaited}: \
+                 another batch could have that, and wait for {kept}"
+            );
+            Err(Mistake::at(at, problem, remedy))
+        };
+        let in_turn = format!("put one of {step} and {beside} `after` the other");
+        let shared_units = self.line.shared_units(self.unit.gateway);
+        for unit in [&other.unit].into_iter().chain(&other.needs) {
+            let has_it =
+                [&self.unit.name, &phase.unit].contains(&unit) || phase.needs.contains(unit);
+            if shared_units.contains(&**unit) && !has_it {
+                let name = &phase.name;
+                return circle(
+                    unit,
+                    format!("add {unit} to the `needs` of phase {name}, or {in_turn}"),
+                );
+            }
+        }
+        match other.equipment.owns.intersection(&shared).next() {
+            Some(id) => circle(tag(id), in_turn),
+            None => Ok(()),
+        }
     }
 
     fn shared(&self, one: usize, other: usize) -> Option<String> {

@@ -16,9 +16,15 @@ impl Lost {
     pub fn add_all(&mut self, unit: Option<&str>, node: &Node<'_>) {
         match node.get_ref() {
             DeValue::String(name) => self.add(unit, name),
-            DeValue::Array(list) => list.iter().for_each(|entry| self.add_all(unit, entry)),
+            DeValue::Array(list) => {
+                for entry in list.iter() {
+                    self.add_all(unit, entry);
+                }
+            }
             DeValue::Table(table) => {
-                tree::name_of(node).into_iter().for_each(|name| self.add(unit, name));
+                if let Some(name) = tree::name_of(node) {
+                    self.add(unit, name);
+                }
                 let has_entries = |it: &Node<'_>| {
                     it.get_ref().get(0).is_some_and(|first| first.get_ref().is_table())
                 };
@@ -26,7 +32,9 @@ impl Lost {
                     .iter()
                     .filter(|(key, value)| TIES.contains(&&**key.get_ref()) || has_entries(value));
                 let unit = unit.or(tree::name_of(node).filter(|_| table.contains_key("gateways")));
-                inner.for_each(|(_, value)| self.add_all(unit, value));
+                for (_, value) in inner {
+                    self.add_all(unit, value);
+                }
             }
             _ => {}
         }

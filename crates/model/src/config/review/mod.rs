@@ -176,9 +176,11 @@ impl<'a> Review<'a> {
         if matches!(path.last(), Some(Step::Key(_))) || entry.len() > 2 {
             self.damaged.insert(self.start_of(&entry));
             // A block that has lost a key may have lost points with it.
-            let block = tree::get(&self.root, &entry).filter(|_| entry.len() > 2);
+            let block = if entry.len() > 2 { tree::get(&self.root, &entry) } else { None };
             let name = block.and_then(tree::name_of);
-            name.into_iter().for_each(|name| self.lost.add(unit.as_deref(), name));
+            if let Some(name) = name {
+                self.lost.add(unit.as_deref(), name);
+            }
         }
         if !matches!(&path[0], Step::Key(key) if key == "copy") {
             nodes::excuse_gateways(&mut self.root);
@@ -210,7 +212,7 @@ impl<'a> Review<'a> {
     }
 
     fn start_of(&self, entry: &[Step]) -> usize {
-        let node = tree::get(&self.root, entry).filter(|_| !entry.is_empty());
+        let node = if entry.is_empty() { None } else { tree::get(&self.root, entry) };
         node.map_or(usize::MAX, |it| it.span().start)
     }
 

@@ -60,7 +60,9 @@ pub fn fill(root: &mut Node<'_>, stand_ins: &mut StandIns) {
             tree::set(root, key, DeValue::Array(DeArray::new()), NOWHERE);
         }
         if let Some(DeValue::Array(list)) = list_mut(root, key) {
-            (count..least).for_each(|_| list.push(stand_ins.make(None, NOWHERE)));
+            for _ in count..least {
+                list.push(stand_ins.make(None, NOWHERE));
+            }
         }
     }
 }

@@ -85,7 +85,9 @@ impl Remembered {
         since: impl Iterator<Item = &'a BookLine>,
     ) {
         *self = summary.and_then(|it| postcard::from_bytes(&it.body).ok()).unwrap_or_default();
-        since.for_each(|line| self.take(line));
+        for line in since {
+            self.take(line);
+        }
     }
 
     /// The next summary, if it is due.

@@ -127,6 +127,20 @@ impl Archivist {
         self.thread.unpark();
     }
 
+    /// If no other copy has been able to replace such a damaged one.
+    pub fn lost_batches(&self) -> Option<baton_api::Wait> {
+        let (count, oldest) = self.batches.damaged()?;
+        let more = if count > 1 { format!(" and {} more", count - 1) } else { String::new() };
+        (!self.batches.is_in_doubt() && !self.is_fetching()).then(|| baton_api::Wait {
+            reason: format!(
+                "it has only a damaged file of {} batch {}{more}, and can fetch no sound one",
+                oldest.unit, oldest.number
+            ),
+            remedy: "put the file back from a backup, or remove the one that ends in .damaged"
+                .into(),
+        })
+    }
+
     /// Says that the disk has just refused one.
     pub fn note_refused_batch(&self) {
         lock(&self.desk).fails_until = Some(Instant::now() + HUNG_AFTER);

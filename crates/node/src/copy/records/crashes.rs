@@ -190,7 +190,11 @@ fn a_change_of_an_alarm_lasts_or_a_gap_says_that_it_may_not_have() {
             let copy = random.usize(..3);
             match random.u8(..6) {
                 0 => line.set_disk(copy, [Disk::Sound, worst][random.usize(..2)]),
-                1 => COPIES.into_iter().for_each(|copy| line.set_disk(copy, worst)),
+                1 => {
+                    for copy in COPIES {
+                        line.set_disk(copy, worst);
+                    }
+                }
                 2 => {
                     full_blackouts += usize::from(line.disks == [Disk::Full; 3]);
                     blackouts.push(line.now_ms());
@@ -229,7 +233,9 @@ fn each_blackout_on_dead_disks_has_a_gap_that_begins_just_before_they_died() {
     for _ in 0..3 {
         line.pass(100);
         deaths.insert(0, line.now_ms());
-        COPIES.into_iter().for_each(|copy| line.set_disk(copy, Disk::Dead));
+        for copy in COPIES {
+            line.set_disk(copy, Disk::Dead);
+        }
         line.change_alarms(2);
         line.pass(100);
         line.black_out();
@@ -244,7 +250,9 @@ fn each_blackout_on_dead_disks_has_a_gap_that_begins_just_before_they_died() {
 #[test]
 fn the_oldest_give_way_in_a_full_reserve_and_a_gap_begins_before_them() {
     let mut line = Line::running();
-    COPIES.into_iter().for_each(|copy| line.set_disk(copy, Disk::Full));
+    for copy in COPIES {
+        line.set_disk(copy, Disk::Full);
+    }
     for _ in 0..3 {
         line.change_alarms(90);
         line.pass(20);
@@ -258,7 +266,9 @@ fn the_oldest_give_way_in_a_full_reserve_and_a_gap_begins_before_them() {
 #[test]
 fn records_that_outgrow_the_memory_leave_a_gap_with_no_crash() {
     let mut line = Line::running();
-    COPIES.into_iter().for_each(|copy| line.set_disk(copy, Disk::Full));
+    for copy in COPIES {
+        line.set_disk(copy, Disk::Full);
+    }
     for _ in 0..20 {
         line.change_alarms(100);
         line.pass(2);
@@ -271,7 +281,9 @@ fn records_that_outgrow_the_memory_leave_a_gap_with_no_crash() {
 #[test]
 fn an_orderly_stop_leaves_no_gap_even_on_full_disks() {
     let mut line = Line::running();
-    COPIES.into_iter().for_each(|copy| line.set_disk(copy, Disk::Full));
+    for copy in COPIES {
+        line.set_disk(copy, Disk::Full);
+    }
     line.change_alarms(20);
     for copy in COPIES {
         line.turn(copy, Tray { is_closing: true, ..Tray::default() });

@@ -19,7 +19,7 @@ pub fn line_of(record: &Record) -> String {
 pub fn record_in(text: &[u8]) -> Option<Record> {
     let line = str::from_utf8(text.split(|&it| it == b'\n').next()?).ok()?.trim_end();
     let is_sound = line.rsplit_once(CHECK).is_none_or(|(fields, rest)| rest == ending(fields));
-    serde_json::from_str(line).ok().filter(|_| is_sound)
+    if is_sound { serde_json::from_str(line).ok() } else { None }
 }
 
 /// The file's text with a checksum in each line, if a sound one lacks that.

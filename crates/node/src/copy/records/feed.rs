@@ -12,6 +12,7 @@ use super::exchange::unpack;
 use super::keys::Answers;
 use super::marks::Marks;
 use super::render::plain;
+use super::survivors::Survivors;
 use super::{Archivist, Remark, old_journal, record};
 use crate::copy::point_thread::PointThread;
 use crate::copy::report::waits;
@@ -21,6 +22,7 @@ use crate::transport::records::RecordParcel;
 pub struct Feed {
     pub archivist: Archivist,
     pub clocks: Clocks,
+    pub survivors: Survivors,
     pub(super) marks: Marks,
     pub(super) answers: Answers,
     /// When our driver last began to say how it has found the alarms.
@@ -31,8 +33,8 @@ pub struct Feed {
 
 impl Feed {
     pub fn to(archivist: Archivist) -> Self {
-        let (clocks, marks, answers, found_at) = Default::default();
-        Self { archivist, clocks, marks, answers, found_at, is_in_doubt: true }
+        let (clocks, survivors, marks, answers, found_at) = Default::default();
+        Self { archivist, clocks, survivors, marks, answers, found_at, is_in_doubt: true }
     }
 }
 

@@ -28,6 +28,7 @@ mod recent;
 mod render;
 mod reserve;
 pub mod shelves;
+mod survivors;
 #[cfg(test)]
 mod tests;
 mod worker;

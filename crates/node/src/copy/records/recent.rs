@@ -26,6 +26,9 @@ pub enum Keyed {
     EndOfForce,
     #[strum(serialize = "restores")]
     Restore,
+    /// It has the number of the token's epoch.
+    #[strum(serialize = "lost survivors")]
+    LostSurvivor,
 }
 
 #[derive(Default)]
@@ -57,8 +60,9 @@ impl Recent {
     /// The record under this key, while that is honoured.
     pub fn under(&self, series: Keyed, number: u64, now_ms: u64) -> Option<&Record> {
         let record = self.keyed.get(&series)?.get(&number)?;
-        // The number of a force's end is never given to another.
-        (series == Keyed::EndOfForce || !is_forgotten(record, now_ms)).then_some(record)
+        // These numbers are never given to another.
+        (matches!(series, Keyed::EndOfForce | Keyed::LostSurvivor) || !is_forgotten(record, now_ms))
+            .then_some(record)
     }
 
     /// Whether any order is on record after this one.

@@ -53,12 +53,12 @@ impl Shelf {
 /// Not one that says that outputs go uncontrolled, that writes are in doubt, or that something is forced.
 pub fn may_be_shelved(tag: &str, priority: Priority) -> bool {
     use SystemAlarmKind::{
-        Adapter, Away, Drained, LateCycle, Network, Redundancy, Sensor, Spare, Trip,
+        Adapter, Away, Batches, Drained, LateCycle, Network, Redundancy, Sensor, Spare, Trip,
     };
     match SystemAlarmKind::of(tag) {
         // One that many share would hide those that fail later.
         Some(Sensor | Trip) => !["SYS-SENSORS", "SYS-TRIPS"].contains(&tag),
-        Some(Adapter | Away | Drained | LateCycle | Network | Spare) => true,
+        Some(Adapter | Away | Batches | Drained | LateCycle | Network | Spare) => true,
         // At its higher priority it also tells of a lost majority.
         Some(Redundancy) => priority == Priority::Low,
         _ => false,

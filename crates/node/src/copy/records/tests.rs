@@ -30,7 +30,9 @@ fn with(records: impl IntoIterator<Item = Record>) -> (Archive, TempDir) {
     let dir = tempfile::tempdir().unwrap();
     let mut archive = open(&dir);
     for some in Vec::from_iter(records).chunks(100) {
-        some.iter().for_each(|it| archive.add(it));
+        for it in some.iter() {
+            archive.add(it);
+        }
         archive.write().unwrap();
     }
     (archive, dir)

@@ -34,7 +34,10 @@ impl PointThread {
         let of_adapters = troubles(&adapters).map(|(kind, trouble, remedy)| {
             ailment(format!("ADAPTER-{}", kind.name_at(copy)), Priority::Low, &trouble, remedy)
         });
-        impaired.into_iter().chain(of_adapters).collect()
+        let of_batches = self.records.archivist.lost_batches().map(|Wait { reason, remedy }| {
+            ailment(format!("BATCHES-{copy}"), Priority::Low, &reason, &remedy)
+        });
+        impaired.into_iter().chain(of_adapters).chain(of_batches).collect()
     }
 
     /// Those of every copy, in the order of the line's file.

@@ -12,7 +12,10 @@ pub fn troubles_behind(gateway: &Neighbour) -> impl Iterator<Item = (&str, Wait)
     gateway.faulty_devices.iter().map(|(device, &fault)| {
         let (trouble, remedy) = explain(fault);
         // What follows from the fault is not so while the partner writes.
-        let trouble = trouble.split_once(", ").filter(|_| gateway.spare).map_or(trouble, |it| it.0);
+        let trouble = match trouble.split_once(", ") {
+            Some((fault, _)) if gateway.spare => fault,
+            _ => trouble,
+        };
         let reason = format!("device {device} behind {} {trouble}", gateway.name);
         (device.as_str(), Wait { reason, remedy: remedy.into() })
     })

@@ -73,7 +73,7 @@ impl PointThread {
 
     /// A lock-out is no failure, and a trip that the line's file has an alarm for needs no second.
     fn trip(&self, now: Now, motor: &Motor) -> Option<SystemAlarm> {
-        let read = |id| self.replica.read(now, &[id]).ok()?.pop()?.latest();
+        let read = |id| self.read_from_replica(now, &[id]).ok()?.pop()?.latest();
         let code = read(motor.trip)?;
         Trip::of(code).filter(|&it| it != Trip::LockedOut)?;
         let mut conditions = self.line.alarms.iter().map(|it| &it.when);

@@ -6,9 +6,16 @@ use baton_points::{Error, Quality, Reading};
 use crate::copy::point_thread::PointThread;
 
 impl PointThread {
+    /// Reads points, and names no interlock by a number that may be an earlier revision's.
+    pub fn read_from_replica(&self, now: Now, points: &[PointId]) -> Result<Vec<Reading>, Error> {
+        let mut readings = self.replica.read(now, points)?;
+        self.trips.veil(&self.line, points, &mut readings);
+        Ok(readings)
+    }
+
     /// Reads points, actuators and counts of alarms, with the marks of the forces that stand.
     pub fn read(&self, now: Now, points: &[PointId]) -> Result<Vec<Reading>, Error> {
-        let mut readings = self.replica.read(now, points)?;
+        let mut readings = self.read_from_replica(now, points)?;
         for (&id, reading) in points.iter().zip(&mut readings) {
             if let Some(output) = self.outputs.read(&self.line, self.boot, now.local, id) {
                 *reading = output;

@@ -73,7 +73,9 @@ impl History {
             }
         }
         let mut before = None;
-        all.values_mut().for_each(|it| it.follows = before.replace(it.holder.clone()));
+        for it in all.values_mut() {
+            it.follows = before.replace(it.holder.clone());
+        }
         all.into_values().rev().collect()
     }
 
@@ -119,7 +121,8 @@ impl History {
         }
         // One holder may also have left them all without commands, and then gone on.
         let late = Vec::from_iter(self.lateness(now));
-        let ended = late.iter().map(|it| it.ago).max().filter(|_| late.len() == self.0.len());
+        let ended =
+            if late.len() == self.0.len() { late.iter().map(|it| it.ago).max() } else { None };
         let began = late.iter().map(|it| it.ago.saturating_add(it.gap)).min();
         let within = ended.zip(began).map(|(ended, began)| [ended, began.saturating_sub(ended)]);
         let mut gaps = Vec::from_iter(shortest.into_values().chain(within));

@@ -121,8 +121,8 @@ impl Scene<'_> {
         let is_there = |gateway: &GatewayId| line.host_of(*gateway) == host;
         let mut driven =
             line.roster().gateway_ids().filter(|&it| self.thread.is_driven(it, self.now));
-        if let Some(signer) =
-            driven.find(is_there).filter(|_| self.thread.view.lease.epoch.is_token())
+        if let Some(signer) = driven.find(is_there)
+            && self.thread.view.lease.epoch.is_token()
         {
             let why = format!("under a token, {} must sign every lease", line.name_of(signer));
             return Some((MachineLoss::StopsLine, why));

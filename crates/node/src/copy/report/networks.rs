@@ -53,7 +53,11 @@ fn statuses(line: &Line, findings: &[(NodeId, Silences)]) -> Vec<NetworkStatus> 
         let absent = absent.map(|node| line.name_of(node).into()).collect();
         NetworkStatus { network: network.number(), silent, absent }
     };
-    Network::BOTH.into_iter().filter(|_| line.has_two_networks()).map(status).collect()
+    if line.has_two_networks() {
+        Network::BOTH.into_iter().map(status).collect()
+    } else {
+        Vec::new()
+    }
 }
 
 /// The number of each network that is silent somewhere, with where that is and what to do.

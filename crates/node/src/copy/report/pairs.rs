@@ -72,7 +72,9 @@ fn trouble(
     writer: &GatewayView,
     spare: Option<GatewayView>,
 ) -> Option<(String, &'static str)> {
-    writer.report.pair.filter(|_| writer.report.is_controlled)?;
+    if writer.report.pair.is_none() || !writer.report.is_controlled {
+        return None;
+    }
     let Some(report) = spare.filter(|it| it.age < line.timing.lease).map(|it| it.report) else {
         return Some((
             "it is silent".into(),
@@ -105,7 +107,8 @@ fn trouble(
             ),
         };
         let is_named = spares.revision == line.revision;
-        let device = line.behind(report.quote.gateway).devices.get(device).filter(|_| is_named);
+        let device =
+            if is_named { line.behind(report.quote.gateway).devices.get(device) } else { None };
         Some((device.map_or(trouble.into(), |it| format!("{trouble} (see {})", it.name)), remedy))
     }
 }

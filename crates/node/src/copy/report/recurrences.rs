@@ -77,7 +77,10 @@ fn causes(thread: &PointThread, bad: &BadSensors, now: Now) -> BTreeMap<String, 
     let name_of = |point| thread.line.catalog.name(point).to_string();
     let failure = |point, is_zero: bool| {
         let reading = thread.replica.read(now, &[point]).ok()?.pop()?;
-        let version = reading.version.filter(|_| (reading.value == Some(0.0)) == is_zero)?;
+        if (reading.value == Some(0.0)) != is_zero {
+            return None;
+        }
+        let version = reading.version?;
         Some(Cause::Failure(name_of(point), version))
     };
     let version_of = |point| thread.replica.read(now, &[point]).ok()?.pop()?.version;

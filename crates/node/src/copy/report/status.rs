@@ -50,7 +50,7 @@ impl PointThread {
         let (line, points) = (&self.line, self.replica.status(now));
         let view_age = now.local - self.viewed_at;
         let is_stuck = view_age >= line.timing.lease;
-        let holder = self.view.lease.holder.filter(|_| !is_stuck);
+        let holder = if is_stuck { None } else { self.view.lease.holder };
         let driven = line.roster().gateway_ids().filter(|&gateway| self.is_driven(gateway, now));
         let mut status = Status {
             line: line.name.clone(),

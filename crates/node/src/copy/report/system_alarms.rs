@@ -124,7 +124,10 @@ fn out_of_sync(line: &Line, seen: &Overview, points: &baton_points::Status) -> O
 fn away_from_home(line: &Line, Overview { status, .. }: &Overview) -> Option<SystemAlarm> {
     let (holder, homes) = (status.holder.as_ref()?, line.homes());
     let homes = Vec::from_iter(homes.iter().map(|home| line.name_of(home)));
-    let home = homes.first().filter(|_| !homes.contains(&holder.as_str()))?;
+    if homes.contains(&holder.as_str()) {
+        return None;
+    }
+    let home = homes.first()?;
     let text = format!(
         "Copy {holder} drives from a gateway's machine, whose loss would cost over a second"
     );
@@ -197,7 +200,7 @@ fn late_cycle(line: &Line, late: &Lateness) -> SystemAlarm {
 /// The copy that an alarm is about, if the others have only its word. It alone enters that in the records.
 pub fn only_seen_by(alarm: &str) -> Option<&str> {
     let of_adapter = || Some(alarm.strip_prefix("SYS-ADAPTER-")?.rsplit_once('.')?.0);
-    alarm.strip_prefix("SYS-COPY-").or_else(of_adapter)
+    alarm.strip_prefix("SYS-COPY-").or(alarm.strip_prefix("SYS-BATCHES-")).or_else(of_adapter)
 }
 
 pub(super) fn alarm(

@@ -395,7 +395,7 @@ fn for_neighbours(
     });
     let is_driving = status.holder.as_ref() == Some(&status.copy);
     let gateways = status.gateways.iter().zip(&lease.gateways).filter_map(|(gateway, view)| {
-        let view = view.filter(|_| gateway.link == Link::Up);
+        let view = if gateway.link == Link::Up { *view } else { None };
         if view.is_some_and(|view| !view.report.ready) {
             return Some(for_starting_gateway(&gateway.name, status));
         }
@@ -663,6 +663,7 @@ mod tests {
             idle: None,
             reminded: None,
             complaint: None,
+            round: 0,
             is_at_rest: false,
             wants_a_short_lease: false,
             rest: Duration::ZERO,

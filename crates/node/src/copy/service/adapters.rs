@@ -51,7 +51,7 @@ impl Service {
     pub fn relayed_for(&self, header: &str, from: IpAddr) -> Option<IpAddr> {
         let (token, address) = header.split_once(' ')?;
         let adapter = self.access().authenticate(token, from)?;
-        address.parse().ok().filter(|_| self.is_adapter(&adapter, AdapterKind::Opcua))
+        if self.is_adapter(&adapter, AdapterKind::Opcua) { address.parse().ok() } else { None }
     }
 
     pub(super) fn is_adapter(&self, caller: &Caller, kind: AdapterKind) -> bool {

@@ -5,6 +5,9 @@
 //!
 //! A flood of batches shows sooner, in how many are under way, since most of their cost comes after they are read.
 //! They are refused before any queue forms, and so a setpoint or a stop still gets through.
+//!
+//! A thread that is starved of cores may read every request in time, and yet get no write through the log's turns. So
+//! that shows in how long the answers take, and it then has only a few under way.
 
 use std::time::Duration;
 
@@ -36,8 +39,13 @@ const IN_A_FLOOD: usize = 20;
 const FLOOD: usize = 128;
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
+/// With answers this slow, so many writes under way are a jam. A line's usual writes never make that many in their time.
+const SLOW_ANSWER: Duration = Duration::from_millis(300);
+const JAM: usize = 48;
+
 #[derive(Default)]
 pub struct Backlog {
+    last_answer_took: Duration,
     spell: Option<Spell>,
     /// How many batches in a row have met a crowd, and when the last did.
     crowded: (usize, LocalTime),
@@ -58,6 +66,15 @@ impl Spell {
 }
 
 impl Backlog {
+    pub fn note_answer(&mut self, took: Duration) {
+        self.last_answer_took = took;
+    }
+
+    /// Whether one more write would only wait behind those that are `under_way`.
+    pub fn is_jammed(&self, under_way: usize) -> bool {
+        under_way >= JAM && self.last_answer_took >= SLOW_ANSWER
+    }
+
     /// Says whether to refuse a request of this `length`, while so many writes are `under_way`.
     pub fn is_flooded(&mut self, now: LocalTime, length: usize, under_way: usize) -> bool {
         let count = if now - self.crowded.1 > LONGEST_PAUSE { 0 } else { self.crowded.0 };
@@ -121,6 +138,15 @@ mod tests {
         assert!(!(0..MANY_LATE).any(|_| backlog.sheds(at(1_000), ms(400))));
         assert!(backlog.sheds(at(1_400), ms(600)) && backlog.is_shedding(at(1_800)));
         assert!(!backlog.sheds(at(1_800), ms(1)) && !backlog.is_shedding(at(1_800)));
+    }
+
+    #[test]
+    fn a_jam_is_many_writes_with_slow_answers_and_ends_with_either() {
+        let mut backlog = Backlog::default();
+        backlog.note_answer(SLOW_ANSWER);
+        assert!(backlog.is_jammed(JAM) && !backlog.is_jammed(JAM - 1));
+        backlog.note_answer(SLOW_ANSWER / 2);
+        assert!(!backlog.is_jammed(JAM * 10));
     }
 
     #[test]

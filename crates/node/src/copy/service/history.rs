@@ -29,7 +29,7 @@ impl Service {
         self.await_last_look().await;
         let mut last = self.0.fed.lock().expect("a panic ends the process");
         let feed = self.look(|thread, now| {
-            let misnumbered = thread.trips.misnumbered(&thread.line, &thread.replica, now);
+            let misnumbered = Vec::from_iter(thread.trips.in_doubt(&thread.line));
             let (catalog, revision) = (&thread.line.catalog, thread.line.revision);
             open_state(thread, now)?;
             let fed = last.take().filter(|it| Some(it.number) == request.after);
@@ -43,7 +43,7 @@ impl Service {
             let mut ids = thread.replica.changed_since(now, &mut bookmark)?;
             ids.extend(were_marked.iter().chain(&marked));
             let change = |(id, reading): (&PointId, Reading)| {
-                if misnumbered.contains(id) {
+                if misnumbered.contains(id) && reading.quality == baton_points::Quality::Stale {
                     return (id.0, None, Quality::Bad);
                 }
                 change(*id, reading, || thread.replica.hears(now, *id))

@@ -194,14 +194,20 @@ impl Service {
     pub fn is_overloaded(&self, length: usize, waited: Duration) -> bool {
         let mut thread = self.lock();
         let now = thread.clock.now().local;
-        let mut backlog = self.0.backlog.lock().expect("a panic ends the process");
-        backlog.sheds(now, waited) || backlog.is_flooded(now, length, thread.writes.len())
+        let (mut backlog, under_way) = (self.backlog(), thread.writes.len());
+        backlog.sheds(now, waited)
+            || backlog.is_flooded(now, length, under_way)
+            || backlog.is_jammed(under_way) && thread.host.is_starved(now)
+    }
+
+    fn backlog(&self) -> MutexGuard<'_, Backlog> {
+        self.0.backlog.lock().expect("a panic ends the process")
     }
 
     /// A read costs several writes, so none is served while those are refused.
     fn check_room_to_read(&self) -> Result<(), Refusal> {
         let now = self.lock().clock.now().local;
-        if !self.0.backlog.lock().expect("a panic ends the process").is_shedding(now) {
+        if !self.backlog().is_shedding(now) {
             return Ok(());
         }
         self.count_refusal(TurnedAway::Overload);

@@ -31,7 +31,7 @@ pub(super) struct Reads<'a> {
 impl Source for Reader<'_> {
     fn value(&self, id: PointId) -> Option<f64> {
         let forced = self.marks.iter().find(|it| it.0 == id).and_then(|it| it.1);
-        forced.or_else(|| self.thread.replica.read(self.now, &[id]).ok()?.pop()?.latest())
+        forced.or_else(|| self.thread.read_from_replica(self.now, &[id]).ok()?.pop()?.latest())
     }
 
     fn quality(&self, id: PointId) -> &'static str {
@@ -52,6 +52,7 @@ impl Service {
         let (process_alarms, alarm_quality) =
             self.at_panel(|panel, quality| (count_alarms(line, panel), quality())).ok().unzip();
         let latest_raising = self.latest_raising().map(|it| it.to_string());
+        let units = self.units_at_work().ok();
         let mut seen = self.set_aside(self.overview_of_system());
         // The ledger has a trip's alarm only from when its leader noticed that.
         let thread = self.lock();
@@ -61,7 +62,7 @@ impl Service {
                 .raised_unix_ms
                 .map(|noticed| journal.tripped_at(&alarm.name).unwrap_or(noticed));
         }
-        Overview { process_alarms, alarm_quality, latest_raising, ..seen }
+        Overview { process_alarms, alarm_quality, latest_raising, units, ..seen }
     }
 
     fn latest_raising(&self) -> Option<points::Version> {
@@ -110,6 +111,7 @@ impl Service {
                 process_alarms: None,
                 alarm_quality: None,
                 latest_raising: None,
+                units: None,
             };
             overview.system_alarms = system_alarms::all(
                 line,
@@ -132,7 +134,9 @@ impl Service {
         standing.sort_by_key(|alarm| std::cmp::Reverse(alarm.priority));
         if let Ok([book, summaries]) = crate::copy::records::alarms::books(&thread.replica) {
             recorder.alarms.follow(&book, &summaries);
-            standing.iter_mut().for_each(|alarm| recorder.alarms.annotate(alarm));
+            for alarm in standing.iter_mut() {
+                recorder.alarms.annotate(alarm);
+            }
             seen.returned_alarms = recorder.alarms.returned(standing);
         }
     }

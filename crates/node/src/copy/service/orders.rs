@@ -81,7 +81,7 @@ impl Service {
         let timer = &mut new_timer()?;
         let petition = self.order(timer, move |elector, now| elector.petition(now)).await?;
         let applied = self.look(|thread, _| {
-            thread.applied.clone().filter(|_| thread.line.membership.has_changed())
+            if thread.line.membership.has_changed() { thread.applied.clone() } else { None }
         });
         Ok(TokenRequest { petition, applied: applied.map(|it| (&*it).into()) })
     }
@@ -115,10 +115,15 @@ impl Service {
         let timer = &mut new_timer()?;
         let taken =
             self.order(timer, |elector, now| elector.handle_token(now, delivery.token)).await?;
+        if taken == Err(TokenError::Outranked)
+            && self.look(|thread, _| thread.view.lease.token_used == Some(epoch))
+        {
+            return Err(Refusal::Conflict(baton_api::TOKEN_IS_SPENT.into()));
+        }
         taken.map_err(refusal)?;
         let refused = |thread: &PointThread| {
             let lease = &thread.view.lease;
-            lease.token_refusal.filter(|_| lease.token_used != Some(epoch))
+            if lease.token_used != Some(epoch) { lease.token_refusal } else { None }
         };
         let worked = |thread: &PointThread, now| {
             let was_used = thread.view.lease.token_used == Some(epoch);

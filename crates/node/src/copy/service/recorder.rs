@@ -52,7 +52,9 @@ impl Recorder {
     fn news(&mut self, seen: &Overview, of_line: bool) -> Vec<(u64, Remark)> {
         let alarms = self.belated.as_ref().map_or(&self.alarms, |it| &it.alarms);
         let mut standing = seen.system_alarms.clone();
-        standing.iter_mut().for_each(|it| alarms.annotate(it));
+        for it in standing.iter_mut() {
+            alarms.annotate(it);
+        }
         let recurred = standing.iter().filter(|it| self.recurrences.has_recurred(it, &self.ages));
         let anew = recurred.filter_map(|it| Remembered::default().raising(it));
         let is_ours = |it: &Remark| {
@@ -121,7 +123,7 @@ impl Service {
             bad_sensors.look(thread, now);
             recurrences.look(thread, bad_sensors, now);
             let points = thread.replica.status(now);
-            (points.leader.filter(|_| !points.cut_off), thread.me)
+            (if points.cut_off { None } else { points.leader }, thread.me)
         });
         let leads = leader == Some(me);
         let seen = self.overview_of_system();
@@ -167,7 +169,9 @@ impl Service {
         let outages = if leads || !can_save { self.outages() } else { Vec::new() };
         let notes = {
             let mut recorder = self.recorder();
-            recorder.belated.iter_mut().for_each(|it| it.follow(book.lines()));
+            for it in recorder.belated.iter_mut() {
+                it.follow(book.lines());
+            }
             let Recorder { alarms, ages, .. } = &mut *recorder;
             alarms.follow(&book, &summaries);
             ages.follow(alarms.times());
@@ -229,7 +233,12 @@ impl Service {
     fn enter_takeovers(&self) {
         let Some(last) = self.last_in(Ledger::Takeovers) else { return };
         let new = self.holders().into_iter().rev().filter(|it| it.epoch > last);
-        let told = new.take_while(|it| it.began_ms_ago >= TOLD_AFTER_MS);
+        let mut told = Vec::from_iter(new.take_while(|it| it.began_ms_ago >= TOLD_AFTER_MS));
+        if told.is_empty() {
+            return;
+        }
+        told.truncate(self.change(|thread, now| thread.account_for_survivors(now.local, &told)));
+        let told = told.into_iter();
         self.append(numbered(Ledger::Takeovers, told.map(|it| (it.epoch, takeover(it)))));
     }
 

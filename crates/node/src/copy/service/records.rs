@@ -160,7 +160,9 @@ impl Service {
             self.change(|thread, now| match (lines, key.clone()) {
                 (Some(lines), key) => thread.replica.handle_append_once(now, key, lines, deadline),
                 (None, key) => {
-                    key.into_iter().for_each(|it| thread.replica.handle_key(now, it, deadline))
+                    if let Some(it) = key {
+                        thread.replica.handle_key(now, it, deadline);
+                    }
                 }
             });
             tokio::time::sleep(REPEAT_EVERY).await;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use baton_api::State;
+use baton_api::{State, UNSAVED_REFUSAL};
 use baton_points::Key;
 use serde::Serialize;
 
@@ -13,7 +13,7 @@ use super::keys::key_of;
 use super::{Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 
-/// A refusal waits no longer to be saved. Without a majority this copy's table keeps it until one is back.
+/// A refusal waits no longer to be saved.
 const PATIENCE: Duration = Duration::from_millis(800);
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 
@@ -26,11 +26,11 @@ enum Final {
 }
 
 impl Final {
-    fn of(refusal: &Refusal) -> Option<Self> {
+    fn of(refusal: &Refusal) -> Option<(Self, &str)> {
         match refusal {
-            Refusal::Invalid(_) => Some(Self::Invalid),
-            Refusal::Conflict(_) => Some(Self::Conflict),
-            Refusal::Changed(_) => Some(Self::Changed),
+            Refusal::Invalid(reason) => Some((Self::Invalid, reason)),
+            Refusal::Conflict(reason) => Some((Self::Conflict, reason)),
+            Refusal::Changed(reason) => Some((Self::Changed, reason)),
             _ => None,
         }
     }
@@ -72,11 +72,10 @@ impl Service {
         if let Some(refusal) = self.earlier_refusal(&key) {
             return Err(refusal);
         }
-        let answer = work.await;
-        if let Err(refusal) = &answer {
-            self.save_refusal(&key, refusal).await;
+        match work.await {
+            Err(refusal) => Err(self.save_refusal(&key, refusal).await),
+            answer => answer,
         }
-        answer
     }
 
     pub(super) fn earlier_refusal(&self, key: &Key) -> Option<Refusal> {
@@ -90,21 +89,23 @@ impl Service {
             .map(Final::again)
     }
 
-    pub(super) async fn save_refusal(&self, key: &Key, refusal: &Refusal) {
-        let Some(kind) = Final::of(refusal) else { return };
+    /// Gives the answer. A refusal is final only once a majority has it, since any copy may be sent the repeat.
+    pub(super) async fn save_refusal(&self, key: &Key, refusal: Refusal) -> Refusal {
+        let Some((kind, reason)) = Final::of(&refusal) else { return refusal };
         let is_known = || self.lock().replica.first_answer(key).is_some();
-        if is_known() || self.look(|thread, now| thread.state(now)) == State::CatchingUp {
-            return;
+        let state = self.look(|thread, now| thread.state(now));
+        if !is_known() && !matches!(state, State::CatchingUp | State::Survivor) {
+            let deadline = self.change(|thread, now| {
+                thread.replica.handle_saved_key(now, kind.mark(key), now.local + PATIENCE);
+                now.local + PATIENCE
+            });
+            while !is_known() && self.lock().clock.now().local < deadline {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
         }
-        let deadline = self.change(|thread, now| {
-            thread.replica.handle_key(now, kind.mark(key), now.local + PATIENCE);
-            now.local + PATIENCE
-        });
-        while !is_known() && self.lock().clock.now().local < deadline {
-            tokio::time::sleep(LOOK_EVERY).await;
+        if is_known() {
+            return refusal;
         }
-        if !is_known() {
-            self.change(|thread, now| thread.replica.handle_unsaved_key(now, kind.mark(key)));
-        }
+        Refusal::Unavailable(format!("{reason} ({UNSAVED_REFUSAL})"))
     }
 }

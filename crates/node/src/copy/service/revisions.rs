@@ -316,7 +316,8 @@ fn have_voters_changed(thread: &PointThread) -> bool {
 /// The revision that leaves the line to its new voters, once that may be saved.
 fn final_step(thread: &PointThread) -> Option<Signed> {
     let is_joint = thread.line.roster().voters.are_joint();
-    thread.applied.as_ref().filter(|_| is_joint && have_voters_changed(thread))?.finished()
+    let applied = thread.applied.as_ref()?;
+    if is_joint && have_voters_changed(thread) { applied.finished() } else { None }
 }
 
 /// The newest that was ever applied, whether or not this copy runs it.
@@ -340,7 +341,7 @@ fn newest(thread: &PointThread) -> Option<Arc<Signed>> {
 
 fn releases(thread: &PointThread, status: &Status) -> BTreeMap<String, NodeRelease> {
     let others = status.peers.iter().chain(&status.gateways).map(|it| {
-        let node = thread.line.node_named(&it.name).filter(|_| it.link != Link::Silent);
+        let node = if it.link != Link::Silent { thread.line.node_named(&it.name) } else { None };
         (it.name.clone(), node.and_then(|node| thread.transport.release_of(node)))
     });
     let all = others.chain([(status.copy.clone(), Some(Release::THIS))]);
@@ -349,7 +350,7 @@ fn releases(thread: &PointThread, status: &Status) -> BTreeMap<String, NodeRelea
 
 fn nodes(thread: &PointThread, status: &Status) -> BTreeMap<String, Option<u64>> {
     let others = status.peers.iter().chain(&status.gateways).map(|it| {
-        let node = thread.line.node_named(&it.name).filter(|_| it.link == Link::Up);
+        let node = if it.link == Link::Up { thread.line.node_named(&it.name) } else { None };
         (it.name.clone(), node.and_then(|node| thread.files.revision_of(node)))
     });
     others.chain([(status.copy.clone(), Some(status.revision))]).collect()

@@ -86,8 +86,11 @@ impl Service {
             format!("shelved: for {}", humantime::format_duration(span))
         };
         let remark = Remark::new(RecordKind::Shelving, name, text).by(caller);
-        let raising =
-            self.recorder().alarms.raising(&alarm).filter(|_| alarm.raised_unix_ms.is_none());
+        let raising = if alarm.raised_unix_ms.is_none() {
+            self.recorder().alarms.raising(&alarm)
+        } else {
+            None
+        };
         Ok((
             raising.map(|it| it.note(Ledger::Alarms)),
             Shelf::note(&remark, span.as_millis() as u32, alarm.priority),

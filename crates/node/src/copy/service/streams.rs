@@ -85,16 +85,14 @@ impl Service {
             return Err(refusal);
         }
         let has_conditions = !request.conditions.is_empty();
-        let answer = self.write_in_turn(caller, request, terms).await;
         // The log remembers those that it has judged itself: a failed condition, and a conflict.
-        match &answer {
-            Err(refusal @ Refusal::Invalid(_)) => self.save_refusal(&key, refusal).await,
+        match self.write_in_turn(caller, request, terms).await {
+            Err(refusal @ Refusal::Invalid(_)) => Err(self.save_refusal(&key, refusal).await),
             Err(refusal @ Refusal::Changed(_)) if !has_conditions => {
-                self.save_refusal(&key, refusal).await
+                Err(self.save_refusal(&key, refusal).await)
             }
-            _ => {}
+            answer => answer,
         }
-        answer
     }
 
     async fn write_in_turn(

@@ -24,6 +24,8 @@ pub struct Terms {
     pub place: Option<baton_api::PlaceInStream>,
     /// For how long we waited to see whether the client would hang up. It counts against the wait for a majority.
     pub held_back: Duration,
+    /// Whether its client sends each change as soon as the last is answered, so that any wait slows all that follow.
+    pub is_in_lockstep: bool,
     /// The limit that it is beyond, if any.
     pub excess: Option<Excess>,
     /// A book, and a line for it that is saved in a write's own entry. So a batch's start brings its label.
@@ -46,9 +48,10 @@ impl Service {
         terms: &Terms,
         has_stop: impl FnOnce() -> bool,
     ) -> Result<(), Refusal> {
-        let Some(Excess { why, detail }) = terms.excess.filter(|_| !has_stop()) else {
+        let Some(Excess { why, detail }) = terms.excess else { return Ok(()) };
+        if has_stop() {
             return Ok(());
-        };
+        }
         self.count_refusal(why);
         Err(Refusal::Busy(detail.into()))
     }

@@ -13,7 +13,8 @@ const LONGEST_WAIT_FOR_DISK: Duration = Duration::from_millis(500);
 impl Service {
     /// Only an engineer is shown the list itself.
     pub fn tokens_in_force(&self, caller: &Caller) -> TokensInForce {
-        let stock = self.access().lists.stock().filter(|_| caller.role() >= Role::Engineer);
+        let stock =
+            if caller.role() >= Role::Engineer { self.access().lists.stock() } else { None };
         let list = stock.map(|(_, signed)| SignedRevision::from(&*signed));
         let unsaved = !self.access().lists.would_outlast_a_restart();
         TokensInForce { fingerprint: self.access().fingerprint(), list, unsaved }

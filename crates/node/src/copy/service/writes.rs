@@ -135,6 +135,7 @@ impl Service {
         let (began, timeliness, mut deadline) = (Instant::now(), terms.check_deadline(), None);
         let changes = self.changes_in(&batch);
         let ledger = ledger_of(caller, &changes);
+        let is_a_persons = caller.writes_after_a_pause(began) && ledger != Ledger::Bulk;
         let key = terms.key.as_ref().map(|name| key_of(caller, name, request));
         let result = loop {
             self.check_meanings(request)?;
@@ -147,6 +148,7 @@ impl Service {
                 conditions: self.conditions(request)?,
                 key: key.clone(),
                 deadline,
+                is_awaited: is_a_persons || terms.is_in_lockstep,
                 note: Some(note.into()),
                 ..Write::default()
             };
@@ -167,7 +169,9 @@ impl Service {
                 .zip(&meant)
                 .try_for_each(|(it, meant)| self.check_meaning(it.0, it.1, meant))?;
         };
-        self.lock().metrics.count_write(&result, began.elapsed());
+        let took = began.elapsed();
+        self.lock().metrics.count_write(&result, took);
+        self.backlog().note_answer(took);
         if result.is_ok_and(|written| !written.is_repeat) {
             caller.count_change(&changes);
         }

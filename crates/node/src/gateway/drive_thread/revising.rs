@@ -86,7 +86,9 @@ impl DriveThread {
             extras.push_back(more);
         }
         run_courier(courier, now.local, &mut self.transport, |offer| reviser.offer(offer));
-        waiting.drain(..).for_each(|revision| life.gateway.handle_revision(revision));
+        for revision in waiting.drain(..) {
+            life.gateway.handle_revision(revision);
+        }
         if life.gateway.has_revision_waiting() {
             self.try_to_change_over(life, inputs)?;
         }
@@ -143,7 +145,9 @@ impl DriveThread {
     }
 
     pub(super) fn take_duty(&mut self, duty: Duty) {
-        self.revising.doubt.iter_mut().for_each(|it| it.was_called |= duty == Duty::Called);
+        for it in self.revising.doubt.iter_mut() {
+            it.was_called |= duty == Duty::Called;
+        }
         self.io.take_duty(duty);
     }
 

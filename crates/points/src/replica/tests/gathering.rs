@@ -40,3 +40,29 @@ fn one_busy_host_of_three_makes_no_write_wait() {
         trio.run(21);
     }
 }
+
+#[test]
+fn a_write_that_somebody_awaits_goes_at_once_amid_a_stream_that_waits_one_cycle_or_two() {
+    for (is_short_of_cores, longest_ms) in [(false, 147), (true, 252)] {
+        let mut trio = with_points(1);
+        for at in [A, B] {
+            trio.copies[at].replica.set_host_busy(true);
+            trio.copies[at].replica.set_short_of_cores(is_short_of_cores);
+        }
+        let (mut stream, mut gathered) = (Vec::new(), 0);
+        for nth in 0..300 {
+            let (at, is_awaited) = (nth % 3, nth % 25 == 0);
+            let write = Write { is_awaited, ..vec![(POINT, nth as f64)].into() };
+            let ticket = trio.begin(at, write).unwrap();
+            gathered += usize::from(trio.copies[at].replica.is_gathered(ticket));
+            stream.push((at, ticket));
+            trio.run(21);
+            assert!(!is_awaited || trio.answer(at, ticket).is_some(), "{nth} has waited");
+            if let Some(oldest) = stream.len().checked_sub(longest_ms / 21 + 1) {
+                let (at, ticket) = stream[oldest];
+                assert!(trio.answer(at, ticket).is_some_and(|it| it.is_ok()), "{oldest} is late");
+            }
+        }
+        assert!(gathered > 150, "{gathered}");
+    }
+}

@@ -107,14 +107,18 @@ impl Trio {
     }
 
     fn run(&mut self, millis: usize) {
-        [A, B, C].into_iter().cycle().take(millis).for_each(|at| self.step(at));
+        for at in [A, B, C].into_iter().cycle().take(millis) {
+            self.step(at);
+        }
     }
 
     /// Lets a millisecond pass, and one copy do all that it has to.
     fn step(&mut self, at: usize) {
         self.now = self.now + Duration::from_millis(1);
         self.copies[at].replica.handle_timeout(self.now);
-        self.copies[at].saving.take().into_iter().for_each(|save| self.perform(at, save));
+        if let Some(save) = self.copies[at].saving.take() {
+            self.perform(at, save);
+        }
         while let Some(effect) = self.copies[at].replica.poll_effect() {
             self.perform(at, effect);
         }
@@ -136,9 +140,9 @@ impl Trio {
             }
             (Effect::Save { save, then_send }, Health::Sound) => {
                 copy.replica.handle_saved(self.now, copy.store.save(&save));
-                then_send
-                    .into_iter()
-                    .for_each(|(to, message)| self.perform(at, Effect::Send { to, message }));
+                if let Some((to, message)) = then_send {
+                    self.perform(at, Effect::Send { to, message });
+                }
             }
             (Effect::Notice(Notice::Direct(all)), _)
                 if copy.replica.cx.is_surviving() && copy.has_control =>

@@ -79,7 +79,9 @@ fn a_copy_that_wakes_gives_no_good_read_without_a_failed_write_that_can_still_la
     trio.save(leader, 1.0);
     trio.run(300);
     trio.copies[woken].is_cut_off = true;
-    [other, woken].into_iter().for_each(|at| trio.copies[at].disk = Health::Hung);
+    for at in [other, woken] {
+        trio.copies[at].disk = Health::Hung;
+    }
     assert_eq!(trio.write(leader, vec![(POINT, 2.0)]), Err(Error::NoMajority));
     trio.copies[woken].is_cut_off = false;
     for _ in 0..200 {
@@ -87,7 +89,9 @@ fn a_copy_that_wakes_gives_no_good_read_without_a_failed_write_that_can_still_la
         assert_eq!(trio.read(woken, POINT).quality, Quality::Stale);
     }
     assert_eq!(trio.read(woken, OTHER).quality, Quality::Good);
-    [other, woken].into_iter().for_each(|at| trio.copies[at].disk = Health::Sound);
+    for at in [other, woken] {
+        trio.copies[at].disk = Health::Sound;
+    }
     trio.run(600);
     let Reading { value, quality, .. } = trio.read(woken, POINT);
     assert_eq!((value, quality), (Some(2.0), Quality::Good));

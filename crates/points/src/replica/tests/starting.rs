@@ -41,7 +41,9 @@ impl Trio {
 
     fn restart_all_on(&mut self, line: Line) {
         self.line = line.into();
-        [A, B, C].into_iter().for_each(|at| self.restart(at));
+        for at in [A, B, C] {
+            self.restart(at);
+        }
         self.run(5_000);
     }
 }
@@ -97,7 +99,9 @@ fn stragglers_from_a_former_life_keep_no_copy_from_catching_up_or_saving() {
     let mut trio = Trio::serving();
     trio.copies[C].is_cut_off = true;
     trio.run(2_000);
-    (0..300).for_each(|_| trio.save(A, 7.0));
+    for _ in 0..300 {
+        trio.save(A, 7.0);
+    }
     let stragglers = [A, B].map(|at| trio.copies[at].missed.pop().unwrap());
     trio.copies[C].is_cut_off = false;
     trio.restart(C);
@@ -153,6 +157,8 @@ fn writes_go_on_beside_a_disk_that_has_promised_the_highest_view() {
         trio.copies[C] = trio.start(C, disk);
         trio.run(5_000);
         assert_eq!(trio.read(B, POINT).value, Some(1.0));
-        [A, B].into_iter().for_each(|at| trio.save(at, 2.0));
+        for at in [A, B] {
+            trio.save(at, 2.0);
+        }
     }
 }

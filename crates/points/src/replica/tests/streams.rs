@@ -12,7 +12,9 @@ fn what_a_copy_computes_is_shown_only_once_its_era_is_saved() {
     let values = vec![(point, 7.0)];
     trio.request(A, Request::Computed { epoch: Epoch(8), gateway: G1, cycle: 1, values });
     for (health, shown) in [(Health::Hung, None), (Health::Sound, Some(7.0))] {
-        trio.copies.iter_mut().for_each(|it| it.disk = health);
+        for it in trio.copies.iter_mut() {
+            it.disk = health;
+        }
         trio.run(450);
         assert_eq!(trio.read(A, point).value, shown);
     }
@@ -73,7 +75,9 @@ fn a_reader_of_only_the_changed_points_sees_what_a_reader_of_all_does() {
         trio.run(60);
         let changed = trio.copies[B].replica.changed_since(trio.now, &mut bookmark).unwrap();
         let shown = |point| Some(trio.read(B, point)).map(|it| (it.latest(), it.quality));
-        changed.iter().for_each(|&point| seen[point.index()] = shown(point));
+        for &point in changed.iter() {
+            seen[point.index()] = shown(point);
+        }
         assert_eq!(seen, Vec::from_iter(all.iter().map(|&point| shown(point))), "in cycle {cycle}");
         fewest = fewest.min(changed.len());
     }

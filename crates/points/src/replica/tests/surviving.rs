@@ -67,7 +67,9 @@ fn a_survivor_shows_an_uncommitted_write_that_follows_its_saved_table() {
     trio.request(survivor, Request::Survive { number: 1, reseed: false });
     trio.write(survivor, vec![(POINT, 7.0)]).unwrap();
     trio.run(300);
-    trio.copies.iter_mut().for_each(|it| it.disk = Health::Hung);
+    for it in trio.copies.iter_mut() {
+        it.disk = Health::Hung;
+    }
     trio.begin(leader, vec![(POINT, 8.0)]).unwrap();
     trio.run(450);
     let Reading { value, unsaved, .. } = trio.read(survivor, POINT);

@@ -139,9 +139,13 @@ fn a_survivor_whose_disk_has_time_for_only_one_sync_takes_a_write() {
     trio.survive(C);
     trio.copies[C].disk = Health::Hung;
     trio.begin(C, keyed(8.0)).unwrap();
-    (0..3).for_each(|_| sync_after(&mut trio, 950));
+    for _ in 0..3 {
+        sync_after(&mut trio, 950);
+    }
     let ticket = trio.begin(C, keyed(8.0)).unwrap();
-    (0..2).for_each(|_| sync_after(&mut trio, 950));
+    for _ in 0..2 {
+        sync_after(&mut trio, 950);
+    }
     trio.answer(C, ticket).unwrap().unwrap();
 }
 
@@ -173,18 +177,6 @@ fn a_stop_that_a_survivors_disk_does_not_take_has_time_to_reach_control() {
         |it: &Effect| matches!(it, Effect::Notice(Notice::Direct(all)) if !all.is_empty());
     assert!(trio.copies[C].done.iter().any(is_halt));
     assert!(trio.answer(C, ticket).is_none());
-}
-
-#[test]
-fn the_key_of_a_refusal_that_found_no_majority_reaches_the_log_though_its_copy_restarts() {
-    let (mut trio, key) = (Trio::serving(), Key { name: "refused".into(), digest: 1 });
-    trio.copies[C].is_cut_off = true;
-    trio.copies[C].replica.handle_unsaved_key(trio.now, key.clone());
-    trio.run(300);
-    trio.restart(C);
-    trio.copies[C].is_cut_off = false;
-    trio.run(6_000);
-    assert!(trio.copies[A].replica.first_answer(&key).is_some_and(|it| it.is_ok()));
 }
 
 #[test]

@@ -30,7 +30,9 @@ fn a_write_is_saved_by_any_two_disks_and_never_by_one() {
         [(&[A][..], true), (&[B], true), (&[C], true), (&[B, C], false), (&[A, B], false)]
     {
         let mut trio = Trio::serving();
-        hung.iter().for_each(|&at| trio.copies[at].disk = Health::Hung);
+        for &at in hung.iter() {
+            trio.copies[at].disk = Health::Hung;
+        }
         assert_eq!(trio.write(A, vec![(POINT, 7.0)]).is_ok(), is_saved, "{hung:?}");
     }
 }
@@ -52,12 +54,17 @@ fn writes_are_refused_while_too_many_wait_and_each_that_was_taken_is_answered() 
 fn a_write_with_a_nearer_deadline_fails_so_much_sooner_than_those_around_it() {
     for is_dated in [false, true] {
         let mut trio = Trio::serving();
-        trio.copies.iter_mut().for_each(|it| it.disk = Health::Hung);
+        for it in trio.copies.iter_mut() {
+            it.disk = Health::Hung;
+        }
         let writes = [1_500, 300, 1_500].map(|millis| {
             let write = trio.held_up();
             let deadline = Some(trio.now.local + Duration::from_millis(millis));
-            trio.begin(A, Write { deadline, sent: write.sent.filter(|_| is_dated), ..write })
-                .unwrap()
+            trio.begin(
+                A,
+                Write { deadline, sent: if is_dated { write.sent } else { None }, ..write },
+            )
+            .unwrap()
         });
         trio.run(210);
         assert_eq!(
@@ -74,7 +81,9 @@ fn a_write_that_was_held_up_waits_for_no_absent_copy_and_no_write_of_other_point
     let [leader, absent, at] = trio.roles();
     let write = trio.held_up();
     trio.copies[absent].is_cut_off = true;
-    [leader, absent, at].into_iter().for_each(|at| _ = trio.begin(at, vec![(OTHER, 1.0)]).unwrap());
+    for at in [leader, absent, at] {
+        trio.begin(at, vec![(OTHER, 1.0)]).unwrap();
+    }
     assert!(trio.write(at, write).unwrap().saved);
 }
 

@@ -20,7 +20,9 @@ impl Table {
         let staying = new_ids.enumerate().filter_map(|(from, id)| {
             Some(((id.filter(|id| ids.contains(id))? - ids.start) as usize, old.held_at(from)))
         });
-        staying.clone().for_each(|(at, held)| self.adopt(at, held));
+        for (at, held) in staying.clone() {
+            self.adopt(at, held);
+        }
         self.strays.extend(staying.filter(|(at, (entry, source))| {
             entry.tick() > 0 && source.is_surer_than(&self.blocks[at / BLOCK])
         }));

@@ -212,10 +212,9 @@ impl Kettle {
                 Entry::Step { .. } => all.push(0.0),
                 Entry::Phase { state: BatchState::Idle, .. } => _ = all.pop(),
                 Entry::Phase { outputs, .. } | Entry::Report { outputs, .. } => {
-                    outputs
-                        .iter()
-                        .filter(|it| it.0 == "Charged")
-                        .for_each(|it| *all.last_mut().unwrap() = it.1);
+                    for it in outputs.iter().filter(|it| it.0 == "Charged") {
+                        *all.last_mut().unwrap() = it.1;
+                    }
                 }
                 _ => {}
             }

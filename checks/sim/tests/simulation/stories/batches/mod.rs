@@ -1,5 +1,6 @@
 //! The example's resin kettle, through faults. Doses are judged by what its valves did, and not by its record.
 
+mod hidden_amounts;
 mod kettle;
 
 use baton_control::batch::Entry;

@@ -25,7 +25,9 @@ fn conveyor(count: u32) -> Amendments {
 
 impl Story {
     fn start_each(&mut self, motors: impl IntoIterator<Item = impl std::fmt::Display>) {
-        motors.into_iter().for_each(|it| self.save_at(B, &[(&format!("{it}.CMD"), 1.0)]));
+        for it in motors {
+            self.save_at(B, &[(&format!("{it}.CMD"), 1.0)]);
+        }
     }
 
     fn runs(&mut self, motor: &str) -> bool {

@@ -3,7 +3,7 @@
 use super::*;
 
 /// Four pairs and three copies, some time after the last news.
-fn resting_line(seed: u64) -> Story {
+pub(super) fn resting_line(seed: u64) -> Story {
     let setup = Setup { gateways: 4, is_paired: true, ..Setup::default() };
     let mut story = Story::of_pairs(setup, Conditions::HEALTHY, seed);
     story.wait(6_000 + seed * 53 % 600);
@@ -11,7 +11,7 @@ fn resting_line(seed: u64) -> Story {
     story
 }
 
-fn messages_a_second(story: &mut Story) -> usize {
+pub(super) fn messages_a_second(story: &mut Story) -> usize {
     story.world.take_traffic(Plane::Lease);
     story.wait(6_000);
     story.world.take_traffic(Plane::Lease).messages / 6

@@ -57,7 +57,9 @@ fn whatever_the_racks_do(has_one_connection: bool) {
         }
         story.wait(2_000);
         for (at, services) in [story.writer(G1), story.spare(G1)].into_iter().zip(services) {
-            RACKS.into_iter().zip(services).for_each(|(rack, it)| story.serve(at, rack, it));
+            for (rack, it) in RACKS.into_iter().zip(services) {
+                story.serve(at, rack, it);
+            }
         }
         let gaps = story.gaps_at_racks(4_000);
         for rack in (0..2).filter(|&rack| services.iter().all(|it| it[rack] == Service::Sound)) {
@@ -100,7 +102,9 @@ fn whatever_befalls_the_writer_and_another_rack_a_sound_one_is_commanded_within_
             }
             story.wait(1_000);
             story.deal(blow);
-            both.into_iter().for_each(|at| story.serve(at, RACKS[1], service));
+            for at in both {
+                story.serve(at, RACKS[1], service);
+            }
             let gaps = story.gaps_at_racks(6_000);
             assert!(gaps[0] < 2_000, "{blow:?} {case}: {gaps:?}");
         });
@@ -127,7 +131,9 @@ fn a_writer_whose_link_flaps_gives_up_the_only_connection() {
 fn pair_with_a_refusing_rack() -> (Story, [NodeId; 2]) {
     let mut story = doses::one_pair(0);
     let both = [story.writer(G1), story.spare(G1)];
-    both.into_iter().for_each(|at| story.serve(at, Device::Valves, Service::RefusesWrites));
+    for at in both {
+        story.serve(at, Device::Valves, Service::RefusesWrites);
+    }
     story.wait(5_000);
     assert_eq!(story.turns_ended(), 1);
     (story, [both[1], both[0]])
@@ -201,6 +207,22 @@ fn a_rack_that_only_the_writer_loses_during_a_dose_on_another_is_soon_commanded_
 }
 
 #[test]
+fn a_rack_that_each_gateway_loses_in_turn_for_some_seconds_loses_no_cycle() {
+    over_seeds(8, |seed| {
+        let mut story = doses::one_pair(seed);
+        for _ in 0..3 {
+            story.forget();
+            let lost = story.inject(Fault::DeviceLost(gateway(story.writer(G1)), Device::Valves));
+            let [valves, _] = story.gaps_at_racks(1_300 + seed * 400);
+            assert!(valves <= 200, "{seed}: {valves} ms");
+            story.heal(lost);
+            story.wait(3_000);
+        }
+        story.end();
+    });
+}
+
+#[test]
 fn a_rack_that_refuses_both_gateways_puts_off_no_switch_for_another() {
     let (mut story, [writer, _]) = pair_with_a_refusing_rack();
     story.serve(writer, Device::Pump, Service::Silent);
@@ -210,7 +232,9 @@ fn a_rack_that_refuses_both_gateways_puts_off_no_switch_for_another() {
 #[test]
 fn a_refusal_that_the_writer_has_seen_end_no_longer_counts_against_the_spare() {
     let (mut story, both @ [writer, _]) = pair_with_a_refusing_rack();
-    both.into_iter().for_each(|at| story.world.refuse_writes(gateway(at), Device::Valves, false));
+    for at in both {
+        story.world.refuse_writes(gateway(at), Device::Valves, false);
+    }
     story.wait(1_000);
     story.serve(writer, Device::Pump, Service::Silent);
     assert!(story.gaps_at_racks(2_000).iter().all(|&gap| gap <= 300));
@@ -366,15 +390,15 @@ fn a_new_holder_goes_on_from_where_a_spare_finds_a_valve_that_the_writer_had_los
     over_seeds(4, |case| {
         let mut story = doses::one_pair(0);
         let (writer, spare) = (story.writer(G1), story.spare(G1));
-        [writer, spare]
-            .into_iter()
-            .for_each(|it| story.world.fit_watchdogs(gateway(it), ms(60_000)));
+        for it in [writer, spare] {
+            story.world.fit_watchdogs(gateway(it), ms(60_000));
+        }
         let away = story.inject(Fault::DeviceLost(gateway(spare), Device::Valves));
         story.serve(writer, Device::Valves, Service::Silent);
         story.wait(3_000);
-        [writer, spare]
-            .into_iter()
-            .for_each(|it| story.world.move_by_hand(gateway(it), VALVE, 80.0));
+        for it in [writer, spare] {
+            story.world.move_by_hand(gateway(it), VALVE, 80.0);
+        }
         story.world.hand_over(copy(story.holder().unwrap()), None);
         story.wait(150 + 100 * case);
         story.heal(away);

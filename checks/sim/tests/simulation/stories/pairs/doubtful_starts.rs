@@ -147,10 +147,86 @@ fn a_spare_that_once_saw_a_motor_at_rest_does_not_stop_it_while_its_device_is_br
         story.wait(400);
         story.deal(Blow::WriterKilled);
         story.wait(400);
-        away.into_iter().for_each(|it| story.heal(it));
+        for it in away {
+            story.heal(it);
+        }
         story.wait(2_000);
         assert_eq!(story.writer(G1), spare, "{seed}");
         assert_eq!((story.motors_moves(), story.motors_trip()), (vec![100.0], None), "{seed}");
+        story.end();
+    });
+}
+
+/// The motor is at rest, and its device, which takes one connection, is about to fall silent.
+fn at_rest_on_one_connection(seed: u64) -> Story {
+    let mut story = about_to_start(seed % 4);
+    story.wait(1_000);
+    story.order(A, &[("T1-M.CMD", 0.0)]);
+    story.world.allow_one_connection(gateway(story.writer(G1)), Device::Pump);
+    story.wait(3_000 + seed % 100);
+    story.forget();
+    story
+}
+
+#[test]
+fn a_start_while_a_device_with_one_connection_is_briefly_silent_is_made_once_it_is_back() {
+    over_seeds(120, |seed| {
+        let (mut story, mut dice) =
+            (at_rest_on_one_connection(seed), fastrand::Rng::with_seed(seed));
+        let both = [story.writer(G1), story.spare(G1)];
+        let away = both.map(|it| story.inject(Fault::DeviceLost(gateway(it), Device::Pump)));
+        // In every other story the start is computed before anybody knows of the silence.
+        story.wait(dice.u64(..[80, 500][seed as usize % 2]));
+        let command = story.world.point("T1-M.CMD");
+        story.world.write_values(copy(A), &[(command, 1.0)]);
+        story.wait(dice.u64(20..1_200));
+        for fault in away {
+            story.heal(fault);
+        }
+        story.wait(3_000);
+        assert_eq!((story.motors_moves(), story.motors_trip()), (vec![100.0], None), "{seed}");
+        story.end();
+    });
+}
+
+#[test]
+fn a_motor_that_such_a_device_has_started_and_then_stopped_in_its_silence_stays_stopped() {
+    over_seeds(60, |seed| {
+        let (mut story, mut dice) =
+            (at_rest_on_one_connection(seed), fastrand::Rng::with_seed(seed));
+        let command = story.world.point("T1-M.CMD");
+        story.world.write_values(copy(A), &[(command, 1.0)]);
+        story.until_the_motor_runs();
+        story.wait(dice.u64(..[2, 400][seed as usize % 2]));
+        let both = [story.writer(G1), story.spare(G1)];
+        let away = both.map(|it| story.inject(Fault::DeviceLost(gateway(it), Device::Pump)));
+        story.world.trip_watchdog(gateway(both[0]), Device::Pump);
+        story.wait(dice.u64(20..1_200));
+        for fault in away {
+            story.heal(fault);
+        }
+        story.wait(3_000);
+        assert_eq!(story.motors_moves(), [100.0, 0.0], "{seed}");
+        assert!(story.motors_trip().is_some(), "{seed}: nobody is told");
+        story.end();
+    });
+}
+
+/// The new writer's first commands count as written, though they have not reached that device.
+#[test]
+fn a_dying_writers_start_is_not_repeated_by_a_partner_that_reaches_the_device_only_later() {
+    over_seeds(90, |seed| {
+        let mut story = about_to_start(seed % 4);
+        story.until_the_motor_runs();
+        let (writer, spare) = (story.writer(G1), story.spare(G1));
+        let away = story.inject(Fault::DeviceLost(gateway(spare), Device::Pump));
+        story.lose_the_writer(seed);
+        story.world.trip_watchdog(gateway(writer), Device::Pump);
+        story.wait(seed * 15);
+        story.heal(away);
+        story.wait(3_000);
+        assert_eq!(story.motors_moves(), [100.0, 0.0], "{seed}");
+        assert!(story.motors_trip().is_some(), "{seed}: nobody is told");
         story.end();
     });
 }

@@ -204,7 +204,9 @@ fn a_dose_that_one_partner_ran_is_not_run_by_the_other_after_a_reseed_has_forgot
         let first = story.deal(Blow::WriterKilled);
         story.wait(500);
         let lost = story.inject_at(&[A, B], Fault::PowerCut);
-        [A, B].into_iter().for_each(|it| story.world.damage(it, Damage::Empty));
+        for it in [A, B] {
+            story.world.damage(it, Damage::Empty);
+        }
         story.heal([lost, ignorant, if is_first_away { vec![] } else { first }].concat());
         story.survive(C, true);
         story.forget();

@@ -6,10 +6,12 @@ mod doses;
 mod doubtful_starts;
 mod drains;
 mod half_failures;
+mod late_orders;
 mod memory;
 mod paused_writers;
 mod revisions;
 mod several_faults;
+mod short_of_cores;
 mod short_outages;
 mod successors;
 mod switches;
@@ -54,10 +56,9 @@ impl Story {
         let mut story = Self::seeded(setup, seed);
         story.wait(3_000);
         story.within(9_000, |story| story.holder() == Some(A));
-        story
-            .gateways()
-            .into_iter()
-            .for_each(|it| story.world.fit_watchdogs(gateway(it), ms(3_000)));
+        for it in story.gateways() {
+            story.world.fit_watchdogs(gateway(it), ms(3_000));
+        }
         let starts = Vec::from_iter(story.world.line().motors.iter().map(|it| (it.command, 1.0)));
         if !starts.is_empty() {
             story.world.write_values(copy(A), &starts);

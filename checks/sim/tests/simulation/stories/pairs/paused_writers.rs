@@ -100,3 +100,50 @@ fn so_does_one_that_a_racing_clock_has_replaced_too_soon() {
     assert_eq!(after_a_partition(10), CLEANLY);
     assert_eq!(after_a_partition(900), Replaced { wrote_after_its_partner: true, says_so: true });
 }
+
+/// The partner goes on from its own last state, however long after the overlap that is.
+#[test]
+fn the_old_writers_last_command_leaves_no_trace_though_an_outage_follows_it() {
+    let mut story = doses::one_pair(0);
+    let (writer, spare, holder) = (story.writer(G1), story.spare(G1), story.holder().unwrap());
+    let others = Vec::from_iter([A, B, C].into_iter().filter(|&it| it != holder));
+    story.part(&[holder, writer], &[others[0], others[1], spare]);
+    let racing = story.inject_at(&others, |it| Fault::ClockRate(it, 900));
+    story.within(1_000, |story| story.writer(G1) == spare);
+    story.inject_at(&others, |it| Fault::Stall(it, None));
+    story.heal(racing);
+    story.wait(2_700);
+    assert_eq!(story.writer(G1), writer);
+    story.reconnect();
+    story.wait(2_000);
+    assert_eq!(story.writer(G1), spare);
+    assert_eq!(replaced(story, writer), Replaced { wrote_after_its_partner: true, says_so: true });
+}
+
+/// The writer is frozen with a command in its socket, until so long after its partner's first write.
+fn after_a_short_freeze(clock_error_percent: i32, overlap_ms: u64) -> Replaced {
+    let mut story = doses::one_pair(0);
+    let (writer, spare, holder) = (story.writer(G1), story.spare(G1), story.holder().unwrap());
+    let last = story.writes(G1).next_back().unwrap().0;
+    story.world.run_to(last + ms(95), &[]);
+    let on_its_way = story.clog(&[holder], &[writer]);
+    story.wait(6);
+    let mut faults = story.inject(Fault::Stall(writer, None));
+    faults.extend(story.inject(Fault::ClockRate(holder, clock_error_percent)));
+    story.heal(on_its_way);
+    story.within(1_000, |story| story.writer(G1) == spare);
+    story.wait(overlap_ms);
+    story.heal(faults);
+    story.wait(2_000);
+    replaced(story, writer)
+}
+
+/// It may not be able to tell, if it wakes before the holder has heard of its partner's write.
+#[test]
+fn so_does_one_whose_own_holders_clock_races_through_its_permit() {
+    for (overlap_ms, must_say_so) in [(0, false), (4, true), (8, true)] {
+        assert_eq!(after_a_short_freeze(10, overlap_ms), CLEANLY);
+        let Replaced { wrote_after_its_partner, says_so } = after_a_short_freeze(900, overlap_ms);
+        assert!(wrote_after_its_partner && (says_so || !must_say_so), "{overlap_ms} ms");
+    }
+}

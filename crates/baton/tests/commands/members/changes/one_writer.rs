@@ -164,14 +164,20 @@ fn a_skid_that_a_dead_gateway_never_let_go_of_passes_on_only_once_its_line_can_c
     works.supervisor.kill(&ProcessId::new("north", "g1")).unwrap();
     let copies = ["a", "b"].map(|it| ProcessId::new("north", it));
     for (how, edit) in [("plant --isolated", north().with(1, "g2")), ("plant", north())] {
-        copies.iter().for_each(|it| works.supervisor.resume(it).unwrap());
+        for it in copies.iter() {
+            works.supervisor.resume(it).unwrap();
+        }
         eventually(|| works.apply(how, &edit));
-        copies.iter().for_each(|it| works.supervisor.pause(it).unwrap());
+        for it in copies.iter() {
+            works.supervisor.pause(it).unwrap();
+        }
         assert_refused(works.apply("plant --isolated", &south().with(0, "g1")), "has not let go");
     }
     works.apply("plant --isolated", &south().with(1, "g1")).unwrap();
 
-    copies.iter().for_each(|it| works.supervisor.resume(it).unwrap());
+    for it in copies.iter() {
+        works.supervisor.resume(it).unwrap();
+    }
     eventually(|| works.apply("plant --isolated", &south().with(0, "g1").with(1, "g1")));
 }
 

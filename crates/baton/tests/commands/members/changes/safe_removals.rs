@@ -220,6 +220,17 @@ fn a_drain_beside_a_half_removed_line_says_to_finish_the_removal() {
 }
 
 #[test]
+fn up_leaves_the_manifest_alone_while_another_command_is_changing_it() {
+    let works = Works::made(&[north()]);
+    let site = &works.site;
+    let _changing = baton_admin::credentials::Credentials::open(&site.path("plant"), None).unwrap();
+    let before = site.manifest().console;
+    let _up = site.spawn("up");
+    site.wait_for_health("healthy");
+    assert_eq!(site.manifest().console, before);
+}
+
+#[test]
 fn a_removal_counts_on_the_gateways_word() {
     let mut works = Works::start(&[north().with(0, "g1").with(1, "g2")]);
     works.wait_until_open(0);

@@ -7,7 +7,9 @@ use crate::harness::Plant;
 fn under_a_sites_own_authority_nodes_move_and_the_certificate_to_provide_is_named() {
     let plant = Plant::start("--tls --history");
     let (site, mut manifest) = (&plant.site, plant.site.manifest());
-    manifest.processes.iter_mut().flat_map(|it| &mut it.authority).for_each(|it| it.push('\n'));
+    for it in manifest.processes.iter_mut().flat_map(|it| &mut it.authority) {
+        it.push('\n');
+    }
     manifest.save(&site.path("plant")).unwrap();
     fs::remove_file(site.path("plant/authority.key")).unwrap();
     site.fails("check", "run `baton adapters`");
@@ -34,7 +36,9 @@ fn a_new_copys_adapter_gets_the_brokers_authority_and_its_login_is_asked_for() {
     }
     // No adapter is started, so nothing calls that broker.
     let nodes = works.supervisor.manifest().nodes();
-    nodes.for_each(|it| works.supervisor.start(&it.process_id()).unwrap());
+    for it in nodes {
+        works.supervisor.start(&it.process_id()).unwrap();
+    }
     layout.copies.push(("d".into(), 30));
     let said = eventually(|| {
         let output =

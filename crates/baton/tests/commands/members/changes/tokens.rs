@@ -219,12 +219,9 @@ fn a_directory_that_lacks_a_running_line_speaks_for_the_whole_plant_in_nothing()
         );
     }
     works.site.ok("token revoke leaver --line north --plant other");
-    works
-        .site
-        .manifest()
-        .nodes()
-        .filter(|it| it.line == "south")
-        .for_each(|it| works.supervisor.terminate(&it.process_id()).unwrap());
+    for it in works.site.manifest().nodes().filter(|it| it.line == "south") {
+        works.supervisor.terminate(&it.process_id()).unwrap();
+    }
     eventually(|| works.run("line remove south --yes --isolated"));
     works.site.ok("backup all/ --plant other");
 }

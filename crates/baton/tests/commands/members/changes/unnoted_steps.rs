@@ -15,7 +15,9 @@ fn the_arbiter_learns_of_new_nodes_from_a_restarted_survivor_but_only_by_the_pla
     works.copy_the_directory();
     works.apply("plant", &larger.with(0, "g3")).unwrap();
     let [a, b, c] = ["a", "b", "c"].map(|it| ProcessId::new("north", it));
-    [&a, &b, &c].into_iter().for_each(|it| works.supervisor.kill(it).unwrap());
+    for it in [&a, &b, &c] {
+        works.supervisor.kill(it).unwrap();
+    }
     works.supervisor.start(&c).unwrap();
     eventually(|| works.run("arbiter grant other --survivor c --yes"));
     works.take_writers(0);

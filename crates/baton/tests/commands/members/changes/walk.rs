@@ -135,7 +135,9 @@ impl Walk {
             // What was refused in one step is fair in two.
             edits.splice(..0, self.edits(Change::FreeSkid, old.clone(), skid));
         }
-        edits.iter().filter(|_| change != Change::StealSkid).for_each(|it| self.finish(it));
+        for it in edits.iter().filter(|_| change != Change::StealSkid) {
+            self.finish(it);
+        }
         if fault == Fault::IsolatedGateway {
             // Its turn ends only with the safe value that it owes to a skid which nobody has taken.
             self.finish(&self.lines.iter().find(|it| it.name == old.name).unwrap().clone());
@@ -155,7 +157,9 @@ impl Walk {
             Change::RemoveGateway => line = line.without(&line.gateways[gateway].0),
             Change::MoveGateway => line.gateways[gateway].1 = host,
             Change::Reorder => {
-                [&mut line.copies, &mut line.gateways].into_iter().for_each(|it| it.rotate_left(1))
+                for it in [&mut line.copies, &mut line.gateways] {
+                    it.rotate_left(1);
+                }
             }
             Change::StealSkid => return vec![taker],
             Change::StealWithinLine => {
@@ -176,10 +180,14 @@ impl Walk {
                 self.works.supervisor.kill(node).unwrap();
                 // Its last write may be waiting at the rack.
                 thread::sleep(Duration::from_millis(500));
-                racks.iter().for_each(|it| it.state().put(0, 0));
+                for it in racks.iter() {
+                    it.state().put(0, 0);
+                }
             }
             Fault::SlowRack => {
-                racks.iter().for_each(|it| it.reply(|_| Reply::Ignore));
+                for it in racks.iter() {
+                    it.reply(|_| Reply::Ignore);
+                }
                 thread::spawn(move || {
                     (thread::sleep(Duration::from_secs(3)), racks.iter().for_each(Rack::mend))
                 });
@@ -290,7 +298,9 @@ fn through_random_changes_a_skid_has_one_writer_and_is_safe_without_one() {
                 let mut walk =
                     Walk { works: Works::start(&lines), lines, rng, hosts: 30.., partings };
                 walk.works.copy_the_directory();
-                hand.iter().for_each(|&change| walk.step(change));
+                for &change in hand.iter() {
+                    walk.step(change);
+                }
             });
         }
     });

@@ -39,7 +39,10 @@ impl Service {
         } else {
             None
         };
-        Ok(Comparison { batches: rows.into_iter().map(|(_, row)| row).collect(), next, incomplete })
+        let mut missing = self.archive().missing();
+        missing.retain(|it| unit.as_ref().is_none_or(|unit| it.unit == *unit));
+        let batches = rows.into_iter().map(|(_, row)| row).collect();
+        Ok(Comparison { batches, next, incomplete, missing })
     }
 }
 

@@ -100,6 +100,7 @@ impl Service {
         check_text("a formula's name", name, BatchUnit::LONGEST_NAME)?;
         let mut all = self.formulas_of(unit, recipe)?;
         let was = all.named.remove(name);
+        check_version(request, was.as_ref())?;
         all.version += 1;
         let text = if *change == FormulaChange::Remove {
             if !amounts.is_empty() {
@@ -161,6 +162,22 @@ impl Service {
         }
         Ok(())
     }
+}
+
+fn check_version(request: &FormulaRequest, saved: Option<&Formula>) -> Result<(), Refusal> {
+    let name = &request.name;
+    let why = match (request.if_version, saved) {
+        (None, _) | (Some(0), None) => return Ok(()),
+        (Some(seen), Some(saved)) if seen == saved.version => return Ok(()),
+        (Some(0), Some(_)) => {
+            format!("there is a formula {name} already: change that, or give another name")
+        }
+        (Some(_), Some(saved)) => {
+            format!("{} has changed formula {name} meanwhile: look at it again", saved.who)
+        }
+        (Some(_), None) => format!("formula {name} has been removed meanwhile"),
+    };
+    Err(Refusal::Conflict(why))
 }
 
 fn unknown(recipe: &str, name: &str, all: &Formulas) -> Refusal {

@@ -34,6 +34,19 @@ struct Progress {
     kept_through: BTreeMap<String, u64>,
     /// When each of the others was first seen as it is.
     seen_at: BTreeMap<(BatchId, u64), Instant>,
+    /// The archive's, when those books were last read from their beginnings.
+    losses: u64,
+}
+
+impl Progress {
+    /// The log may still have a batch whose file no other copy could replace.
+    fn go_back_after_losses(&mut self, archive: &BatchArchive) {
+        let losses = archive.losses();
+        if losses != self.losses && !archive.is_in_doubt() {
+            self.losses = losses;
+            self.kept_through.clear();
+        }
+    }
 }
 
 impl Default for Keeper {
@@ -46,6 +59,7 @@ impl Service {
     /// Call this once a second. It costs nothing unless a unit's book has new lines.
     pub(in super::super) fn keep_batches_if_due(&self) {
         let Ok(mut progress) = self.0.keeper.progress.clone().try_lock_owned() else { return };
+        progress.go_back_after_losses(&self.archive());
         if !self.units_with_news(&progress).is_empty() {
             let service = self.clone();
             // The next look tries again.
@@ -158,7 +172,7 @@ impl Service {
             has_room
         });
         let next = batches.last().map(|batch| batch.name.clone());
-        Ok(KeptBatches { batches, next, incomplete })
+        Ok(KeptBatches { batches, next, incomplete, missing: self.archive().missing() })
     }
 
     /// Where a page of the archive begins. For the first, it keeps the batches that have only just ended.
@@ -253,6 +267,7 @@ impl Service {
         if !archive.is_open() {
             return Err(slow_disk());
         }
+        progress.go_back_after_losses(&archive);
         for (unit, last_line) in self.units_with_news(progress) {
             let (book, notes) = (self.book_of(&unit)?, self.notes_of(&unit)?);
             // A reseed can take a book back.

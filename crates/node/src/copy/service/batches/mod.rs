@@ -32,20 +32,9 @@ impl Service {
     pub fn batch_units(&self, last: usize) -> Result<Vec<api::BatchUnit>, Refusal> {
         let (line, quality) = (self.line(), self.at_panel(|_, quality| quality())?);
         let unit = |unit: &BatchUnit| {
-            let (book, (_, live)) =
-                (self.book_of(&unit.name)?, self.sample_at_once(&[unit.points.state])?);
-            let saved = record::batches(&book).take(last);
-            let notes = self.notes_of(&unit.name)?;
-            let mut batches =
-                Vec::from_iter(saved.map(|it| it.record(line, &unit.name, &notes).batch));
-            let newest = record::batches(&book).next().and_then(|it| it.number()).unwrap_or(0);
-            if let (State::Survivor, Some(live)) = self.live_batch(unit)?
-                && live.number > newest
-            {
-                batches.insert(0, live);
-                batches.truncate(last);
-            }
-            let next = self.next_number(unit, batches.first().map_or(newest, |it| it.number))?;
+            let (_, live) = self.sample_at_once(&[unit.points.state])?;
+            let (batches, newest) = self.latest_batches(unit, last)?;
+            let next = self.next_number(unit, newest)?;
             Ok(api::BatchUnit {
                 unit: unit.name.clone(),
                 next,
@@ -63,7 +52,36 @@ impl Service {
         Ok(units)
     }
 
-    /// The same for those that have records, and that a revision has renamed or left without recipes.
+    /// What each unit that has recipes is making.
+    pub(super) fn units_at_work(&self) -> Result<Vec<api::UnitAtWork>, Refusal> {
+        let mut all = Vec::new();
+        for unit in &self.line().batch_units {
+            let batch = self.latest_batches(unit, 1)?.0.pop_if(|batch| !batch.has_ended());
+            if batch.is_some() || !unit.recipes.is_empty() {
+                all.push(api::UnitAtWork { unit: unit.name.clone(), batch: batch.map(Into::into) });
+            }
+        }
+        Ok(all)
+    }
+
+    /// A unit's `last` so many, and the number of its newest. At a survivor, control may show one that the record lacks.
+    fn latest_batches(&self, unit: &BatchUnit, last: usize) -> Result<(Vec<Batch>, u32), Refusal> {
+        let (book, notes) = (self.book_of(&unit.name)?, self.notes_of(&unit.name)?);
+        let saved = record::batches(&book).take(last.max(1));
+        let mut batches =
+            Vec::from_iter(saved.map(|it| it.record(self.line(), &unit.name, &notes).batch));
+        let mut newest = batches.first().map_or(0, |it| it.number);
+        if let (State::Survivor, Some(live)) = self.live_batch(unit)?
+            && live.number > newest
+        {
+            newest = live.number;
+            batches.insert(0, live);
+        }
+        batches.truncate(last);
+        Ok((batches, newest))
+    }
+
+    /// The units that have records, and that a revision has renamed or left without recipes.
     pub fn former_batch_units(&self, last: usize) -> Result<Vec<api::BatchUnit>, Refusal> {
         let (line, quality) = (self.line(), self.at_panel(|_, quality| quality())?);
         let books = self.lock().replica.names_of_books();
@@ -174,7 +192,7 @@ impl Service {
             let request =
                 WriteRequest { points: points.collect(), conditions, meanings: meanings.collect() };
             // Any other order names what it is for, but a hold's repeat could undo a restart.
-            let key = terms.key.clone().filter(|_| is_stop);
+            let key = if is_stop { terms.key.clone() } else { None };
             match self.write_now(caller, request, Terms { key, ..terms.clone() }).await {
                 Err(Refusal::Changed(_)) if asked_at.elapsed() < PATIENCE * 2 => {
                     tokio::time::sleep(LOOK_EVERY).await

@@ -11,6 +11,10 @@ use baton_control::batch::{
 use baton_model::{BatchState, BookLine, Line};
 use baton_points::Book;
 
+const GAP: &str = "a reseed has given up earlier lines; those that follow say how the batch stood";
+const LEFTOVERS: &str =
+    "an earlier batch may have left something there, and another has yet to be warned";
+
 /// The lines of one batch.
 pub struct Saved<'a> {
     /// In order.
@@ -171,8 +175,12 @@ fn author(entry: &Entry, signatures: &Book) -> Option<String> {
 }
 
 fn label_of(entry: &Entry, labels: &Book) -> Option<Label> {
-    let Entry::Order { order: Order::Start, index } = *entry else { return None };
-    serde_json::from_slice(note_at(labels, index)?).ok()
+    let json = match entry {
+        Entry::Order { order: Order::Start, index } => note_at(labels, *index)?,
+        Entry::Label(json) => json,
+        _ => return None,
+    };
+    serde_json::from_slice(json).ok()
 }
 
 fn note_at(book: &Book, index: u64) -> Option<&[u8]> {
@@ -238,10 +246,7 @@ fn spell(mut row: RecordLine, entry: Entry) -> Vec<RecordLine> {
         Entry::Gap { number, recipe, parameters } => {
             (row.name, row.value, values) =
                 (recipe, Some(number.into()), ("parameter", parameters));
-            row.text = Some(
-                "a reseed has given up earlier lines; those that follow say how the batch stood"
-                    .into(),
-            );
+            row.text = Some(GAP.into());
         }
         Entry::Found { phase, state, .. } => {
             (row.name, row.text) = (Some(phase), Some(state.to_string()));
@@ -265,6 +270,9 @@ fn spell(mut row: RecordLine, entry: Entry) -> Vec<RecordLine> {
             row.text = Some(format!("to {}: {why}", correction.words()));
         }
         Entry::Inputs { phase, inputs } => (row.name, values) = (Some(phase), ("input", inputs)),
+        Entry::Leftovers { unit } => (row.name, row.text) = (Some(unit), Some(LEFTOVERS.into())),
+        // Its parts have rows of their own.
+        Entry::Label(_) => return Vec::new(),
         Entry::Withdrawn { .. } => {}
     }
     with_values(row, values, units)
@@ -377,6 +385,15 @@ fn add(batch: &mut Batch, row: &RecordLine, entry: &Entry) {
     }
 }
 
+fn enter_state(step: &mut BatchStep, state: BatchState, row: &RecordLine) {
+    step.state = state.to_string();
+    if state == BatchState::Idle {
+        step.began_ms = None;
+    }
+    let has_ended = step.began_ms.is_some() && !state.is_active();
+    step.ended_ms = if has_ended { row.unix_ms } else { None };
+}
+
 /// Returns the name of the step that a line is about. `steps` has the one for which each phase runs.
 fn add_to_step<'a>(
     batch: &mut Batch,
@@ -394,7 +411,9 @@ fn add_to_step<'a>(
             batch.steps.push(named(step, phase));
         }
         let found = batch.steps.iter_mut().filter(|it| it.name == *step);
-        found.for_each(|it| it.state = state.to_string());
+        for it in found {
+            it.state = state.to_string();
+        }
         steps.extend(state.is_active().then_some((&**phase, &**step)));
         return Some(step.clone());
     }
@@ -437,11 +456,7 @@ fn add_to_step<'a>(
         step.outputs.retain(|name, it| it.is_finite() && !name.ends_with(".ET"));
     }
     match *entry {
-        Entry::Phase { state, .. } => {
-            step.state = state.to_string();
-            step.began_ms.take_if(|_| state == BatchState::Idle);
-            step.ended_ms = step.began_ms.and(row.unix_ms).filter(|_| !state.is_active());
-        }
+        Entry::Phase { state, .. } => enter_state(step, state, row),
         Entry::Asked { ref prompt, ref text, span: (min, max), .. } => {
             batch.questions.push(Question {
                 line: row.line,
@@ -450,6 +465,7 @@ fn add_to_step<'a>(
                 min,
                 max,
                 settles_a_dose: settles_a_dose(prompt),
+                asked_ms: row.unix_ms,
             });
         }
         _ => {}

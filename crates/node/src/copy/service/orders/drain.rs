@@ -33,7 +33,9 @@ impl Service {
         let gateways: Gateways =
             line.pairs().flatten().filter(|&it| line.host_of(it) == machine).collect();
         self.order(&mut new_timer()?, move |elector, now| {
-            gateways.iter().for_each(|gateway| elector.ask_to_drain(gateway, is_drained));
+            for gateway in gateways.iter() {
+                elector.ask_to_drain(gateway, is_drained);
+            }
             if is_ours {
                 elector.set_drained(now, is_drained);
             }

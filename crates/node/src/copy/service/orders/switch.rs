@@ -1,7 +1,9 @@
 //! An operator's order to switch a pair of gateways.
 
 use baton_api::Status;
+use baton_lease::Elector;
 use baton_model::{Duty, GatewayId, NodeId, Now};
+use baton_os::clock;
 
 use super::new_timer;
 use super::once::{Move, Window};
@@ -31,7 +33,9 @@ impl Service {
             true => Refusal::Conflict(format!(
                 "a dose is running, and {name} takes over when it has ended; ask again to see"
             )),
-            false => not_taken_over(name),
+            false => Refusal::Conflict(format!(
+                "{name} has not taken over yet, but the order was taken; ask again to see"
+            )),
         })
     }
 
@@ -58,6 +62,9 @@ impl Service {
         let settling = (line.timing.cycle * 2).div_duration_f32(line.timing.retry).ceil() as u32;
         let (mut has_asked, mut stopped_by) = (false, None);
         let mut looks = (line.timing.lease * 2).div_duration_f32(line.timing.retry) as u32;
+        let (began, longest) = (clock::moment(), line.timing.lease * 2);
+        let left = window.terms.deadline.map_or(longest, |it| it.left_at(began).min(longest));
+        let lapses = began.later_by(left);
         while looks > 0 && stopped_by.is_none() {
             if self.look(is_done) {
                 return Ok(());
@@ -65,14 +72,17 @@ impl Service {
             stopped_by = obstacle();
             if stopped_by.is_none() {
                 if window.is_open() {
-                    self.order(timer, move |elector, _| elector.ask_to_yield(from)).await?;
+                    let ask = move |elector: &mut Elector, now: Now| {
+                        elector.ask_to_yield(from, now.local + clock::left_until(lapses));
+                    };
+                    self.order(timer, ask).await?;
                     has_asked = true;
                 }
                 timer.sleep(line.timing.retry).await;
                 looks -= 1;
             }
         }
-        // An order that has left may still be obeyed, so nothing is refused until the writer has gone on without it.
+        // An order that has left may still be obeyed, so nothing is refused until it has lapsed and the writer has gone on without it.
         let mut without_it = 0;
         for _ in 0..looks + settling {
             if !has_asked || without_it >= settling || self.look(is_done) {
@@ -80,7 +90,8 @@ impl Service {
             }
             timer.sleep(line.timing.retry).await;
             let goes_on = self.look(|thread, now| writes_on(thread, from, now));
-            without_it = if goes_on { without_it + 1 } else { 0 };
+            let has_lapsed = clock::left_until(lapses).is_zero();
+            without_it = if goes_on && has_lapsed { without_it + 1 } else { 0 };
         }
         let stands = has_asked || stopped_by.is_none();
         if self.look(|thread, now| is_done(thread, now) || stands && is_yielding(thread, from, now))
