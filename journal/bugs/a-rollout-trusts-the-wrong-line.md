@@ -4,7 +4,7 @@
 
 | Showed | Cause | Fix |
 |---|---|---|
-| One line got a comment, and three others then got a division by zero all at once | Edits were compared as the plan showed them, and it said only "Changed file" or "Added" | A change has the lines that differ, and a digest of what it adds |
+| One line got a comment, and three others then got a division by zero all at once | Edits were compared as the plan showed them, and it said only "Changed file" or "Added" | A change has a digest of the files that it edits, and of what it adds |
 | An idle line passed for sound, though its calculation had no value | A calculation that had none before was excused | Such a line proves nothing, so the next goes alone. What had none is read again just before the change, since a plan that is made at a start finds nothing |
 | Each repeat of the command broke one more line | A line that had the file already was not checked for calculations, since nothing said which it had lost | The plant's directory notes those, until they have a value again |
 

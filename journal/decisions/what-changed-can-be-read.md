@@ -1,6 +1,8 @@
 # What changed can be read
 
-Code: `crates/model/src/revision/editions.rs`, and in `crates/admin/src`, `diff.rs`, `plan/local.rs` and `apply/kept.rs`.
+**This is not in the product.** It was taken out before any release, since the release after 0.4.0 adds no features. Commit 23c7d85a has it whole. The fixes of rollouts that came with it have stayed.
+
+Code, in that commit: `crates/model/src/revision/editions.rs`, and in `crates/admin/src`, `diff.rs`, `plan/local.rs` and `apply/kept.rs`.
 
 ## The problem
 

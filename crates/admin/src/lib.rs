@@ -7,7 +7,6 @@ pub mod apply;
 pub mod arbiter;
 pub mod client;
 pub mod credentials;
-pub mod diff;
 pub mod drain;
 pub mod files;
 pub mod init;

@@ -82,9 +82,9 @@ pub use owner::{Foreign, Identity, Owner};
 pub use precision::as_shown;
 pub use release::Release;
 pub use revision::{
-    Admission, Applied, Declined, Deed, Edition, Editions, Farewell, Fate, Files, Keeping,
-    Meanings, Membership, Refusal, Renewal, Renumbering, Revision, RevisionId, Settlement, Signed,
-    Step, Succession, Terminal, Transition, Whereabouts,
+    Admission, Applied, Declined, Deed, Farewell, Fate, Keeping, Meanings, Membership, Refusal,
+    Renewal, Renumbering, Revision, RevisionId, Settlement, Signed, Step, Succession, Terminal,
+    Transition, Whereabouts,
 };
 pub use roster::{Roster, Voters};
 pub use sanity_limit::SanityLimit;

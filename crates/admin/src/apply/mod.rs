@@ -3,7 +3,6 @@
 //! Nothing here remembers how far it has come. The revision is one entry of the line's log, and the nodes do the
 //! rest by themselves, so a command that was cut short is simply run again.
 
-pub(crate) mod kept;
 mod letting_go;
 mod nodes;
 mod other_lines;
@@ -22,9 +21,7 @@ use baton_api::{SignedRevision, WhatRuns};
 use baton_files::disk::RevisionFile;
 use baton_files::layout::{LineDir, PlantDir};
 use baton_model::modbus::Claim;
-use baton_model::{
-    Applied, Deed, Files, Identity, Line, PointKind, Revision, Settlement, Signed, Step,
-};
+use baton_model::{Applied, Deed, Identity, Line, PointKind, Revision, Settlement, Signed, Step};
 pub use baton_wire::ArbiterKey;
 
 use self::letting_go::{GivenUp, Words, note_finished};
@@ -41,7 +38,7 @@ pub use crate::credentials::plants_key;
 use crate::files;
 use crate::init::LineFile;
 use crate::manifest::Manifest;
-use crate::plan::{Fate, Overwritten, Plan, Present};
+use crate::plan::{Fate, Plan, Present};
 
 /// So many make one request of a reasonable size.
 pub const POINTS_PER_READ: usize = 5_000;
@@ -139,16 +136,6 @@ impl Running {
             newest.context("the line runs its file, so there is no revision to take back")?;
         // To take back a claim is to give it up.
         Ok(if newest.claims.is_empty() { &newest.replaces } else { &newest.revision })
-    }
-
-    /// The [list](baton_model::Edition::list) that has given it its files.
-    pub fn list(&self) -> Option<u64> {
-        self.newest.as_ref()?.editions.list
-    }
-
-    /// Those of the revision of this number, from the line or else from the plant's directory.
-    pub fn files_of(&self, dir: &Path, line: &str, number: u64) -> Result<Files> {
-        kept::files_of((dir, line), &self.revision, self.newest.as_ref(), number)
     }
 
     /// Reads the points that control uses, and works out what `file` would do.
@@ -321,15 +308,6 @@ impl Proposal {
         deed.meanings.clone_from(&plan.meanings);
         let (concerned, valueless) = Default::default();
         Self { plan, deed, drafts, concerned, given_up_before: None, valueless }
-    }
-
-    /// Notes where its files come from, and adds to its plan what they would overwrite of the line's own.
-    pub fn find_local_changes(&mut self, list: Option<u64>) {
-        let running = self.deed.replaces.files();
-        if running != self.deed.revision.files() {
-            self.deed.editions.list = list;
-            self.plan.overwritten = Overwritten::by(&self.deed, &running);
-        }
     }
 
     /// Whether the line had this point, and no value for it, when the plan was made.
@@ -514,5 +492,5 @@ fn write_files(
             .save(signed)
             .context("cannot tell the arbiter of the revision")?;
     }
-    kept::keep(dir, &file.line.name, deed).context("cannot keep the revision's files")
+    Ok(())
 }

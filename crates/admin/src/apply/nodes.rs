@@ -315,7 +315,6 @@ impl<'a> NodeChange<'a> {
         if has_the_text && !had_the_text {
             deed.settled.clone_from(&agreed.settled);
             deed.meanings.clone_from(&agreed.meanings);
-            deed.editions.list = agreed.editions.list;
         }
         Ok(deed)
     }

@@ -145,17 +145,6 @@ impl LineFile {
         Ok(Self { line: Line::parse_with("", &text, &self.line.sources)?, text, ..self })
     }
 
-    /// Checks the files of a revision.
-    pub fn of(baton_model::Files { text, sources }: baton_model::Files) -> Result<Self> {
-        let line = Line::parse_with("the revision's file", &text, &sources)?;
-        Ok(Self { text, line, saved: Vec::new(), books: Vec::new(), batches: Vec::new() })
-    }
-
-    /// It, with all that it names.
-    pub fn files(&self) -> baton_model::Files {
-        baton_model::Files { text: self.text.clone(), sources: self.line.sources.clone() }
-    }
-
     /// Reads and checks the file at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let text = baton_model::read_text(path)?;

@@ -6,7 +6,6 @@
 mod addresses;
 mod changes;
 mod faults;
-mod local;
 mod outputs;
 mod present;
 mod text;
@@ -16,12 +15,11 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use baton_control::Reset;
-use baton_model::{Files, Keeping, Line, Meanings, Refusal, Renumbering, Revision, Step};
+use baton_model::{Keeping, Line, Meanings, Refusal, Renumbering, Revision, Step};
 use serde::Serialize;
 
 pub use self::addresses::Leaving;
-pub use self::changes::{Change, Verb, between as changes};
-pub use self::local::Overwritten;
+pub use self::changes::{Change, Verb};
 pub use self::outputs::{Doubt, Move};
 pub use self::present::Present;
 pub use self::values::{Fate, Value};
@@ -36,9 +34,6 @@ const CYCLES: usize = 3;
 pub struct Plan {
     /// How the files differ.
     pub changes: Vec<Change>,
-    /// What was changed on this line alone, and would be lost.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub overwritten: Option<Overwritten>,
     /// The memory that is not carried.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub resets: Vec<Reset>,
@@ -92,11 +87,7 @@ impl Plan {
 
     /// For any two files of a line, each as its text and what that means.
     pub fn between(old: (&str, &Line), new: (&str, &Line), present: &Present) -> Self {
-        let files = |(text, line): (&str, &Line)| Files {
-            text: text.into(),
-            sources: line.sources.clone(),
-        };
-        let (changes, old, new) = (changes(&files(old), &files(new)), old.1, new.1);
+        let (changes, old, new) = (changes::between(old, new), old.1, new.1);
         let ids = Renumbering::between(old, new);
         let mut twin = Trial::resumed(old, &present.control, |id| present.value(old, id));
         twin.cycle();
@@ -115,7 +106,6 @@ impl Plan {
         let values = values::fates(old, new, present, &settled, &revised);
         Self {
             changes,
-            overwritten: None,
             resets: Reset::all_between(old, new, &ids),
             leaving: addresses::leaving(old, new),
             moves: outputs::moves((old, &twin), (new, &revised)),

@@ -37,7 +37,7 @@ impl Present {
     }
 
     /// Whether a written point has a value of its own, and not just the file's.
-    pub fn is_saved(reading: &Reading) -> bool {
+    fn is_saved(reading: &Reading) -> bool {
         let Some(version) = &reading.version else { return false };
         version.split('-').take(3).any(|part| part.contains(|digit| digit != '0'))
     }

@@ -5,13 +5,10 @@ use std::fmt;
 
 use baton_control::Reset;
 
-use super::changes::printable;
-use super::{Change, Doubt, Fate, Leaving, Move, Overwritten, Plan, Value, Verb};
+use super::{Change, Doubt, Fate, Leaving, Move, Plan, Value, Verb};
 
 /// Any more like tags than this are counted. The JSON has them all.
 const MOST_TAGS: usize = 6;
-/// A plan shows so many lines of one file's difference. `baton diff` shows them all.
-const MOST_LINES: usize = 60;
 const MOST_FAMILIES: usize = 8;
 /// Every revision carries the last hundred summaries, so they need a bound. Only dozens of unlike changes reach it.
 const LONGEST_SUMMARY: usize = 2_000;
@@ -19,8 +16,7 @@ const LONGEST_SUMMARY: usize = 2_000;
 impl fmt::Display for Plan {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let parts = [
-            ("Changes", self.changes.iter().flat_map(|it| it.rows(MOST_LINES)).collect()),
-            ("LOCAL CHANGES THAT WOULD BE LOST", self.overwritten.iter().flat_map(lost).collect()),
+            ("Changes", self.changes.iter().map(change).collect()),
             ("Steps, each a revision", self.steps.clone()),
             ("Memory that is reset", together(self.resets.iter().map(reset))),
             ("Values", together(self.values.iter().map(value))),
@@ -52,28 +48,6 @@ impl Plan {
             _ => all,
         }
     }
-}
-
-impl Change {
-    /// It in words, and then at most so many of the lines that differ.
-    pub fn rows(&self, most_lines: usize) -> Vec<String> {
-        let mut rows = vec![printable(&change(self))];
-        rows.extend(
-            self.lines.iter().take(most_lines).map(|line| format!("  {}", printable(line))),
-        );
-        if self.lines.len() > most_lines {
-            rows.push(format!("  ... and {} more lines", self.lines.len() - most_lines));
-        }
-        rows
-    }
-}
-
-fn lost(Overwritten { changes, .. }: &Overwritten) -> Vec<String> {
-    let mut rows = Vec::from_iter(changes.iter().take(MOST_LINES).cloned());
-    if changes.len() > MOST_LINES {
-        rows.push(format!("... and {} more", changes.len() - MOST_LINES));
-    }
-    rows
 }
 
 fn change(Change { verb, kind, tags, keys, .. }: &Change) -> String {

@@ -11,21 +11,20 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::OnceLock;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use baton_admin::apply::{self, Proposal, Running};
 use baton_admin::client::LineClient;
 use baton_admin::init::{LineFile, check_apart};
 use baton_admin::manifest::Manifest;
-use baton_admin::plan::{Change, Move, Overwritten};
-use baton_model::{Remembering, Revision, fingerprint_of_bytes, read_text};
-use rayon::prelude::*;
+use baton_admin::plan::{Change, Move};
+use baton_model::Remembering;
 use serde_json::json;
 
 use self::rollout::Rollout;
-use super::rollback::{self, Rollbacks};
+use super::rollback::{self, Rollback};
 use crate::print::{self, BOLD, Format, styled};
 use crate::side_by_side::{self, block_on};
-use crate::target::{find_line, find_lines, manifest_in};
+use crate::target::{find_line, manifest_in};
 
 pub const LINES_AT_ONCE: usize = 12;
 const LONGEST_AUTHOR: usize = 64;
@@ -37,9 +36,6 @@ pub struct Args {
     /// Edited line files, or lists that name a template. The first line changes alone, and then the rest
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
-    /// Change only this line of theirs, or those that match a quoted pattern. Run it again without, for the rest
-    #[arg(short, long)]
-    line: Option<String>,
     /// Change lines that are stopped, from their next start. This can change their timing too
     #[arg(long)]
     stopped: bool,
@@ -63,9 +59,7 @@ pub struct Manner {
     #[arg(long)]
     isolated: bool,
     #[arg(skip)]
-    pub rollbacks: Option<Rollbacks>,
-    #[arg(skip)]
-    lists: Lists,
+    pub rollback: OnceLock<Rollback>,
     #[command(flatten)]
     author: Author,
     #[command(flatten)]
@@ -112,13 +106,11 @@ enum Work {
     Finish(Box<Running>),
 }
 
-pub fn run(Args { dir, files: paths, line, stopped, mut manner }: Args) -> Result<ExitCode> {
+pub fn run(Args { dir, files, stopped, manner }: Args) -> Result<ExitCode> {
     let manifest = manifest_in(&dir)?;
     let _remembering = Remembering::up_to(manifest.lines().len());
-    let (files, lists) = load(&paths)?;
-    manner.lists = lists;
+    let files = LineFile::load_all(&files)?;
     check_apart(files.iter().map(|it| &it.line))?;
-    let files = chosen(&manifest, files, line.as_deref())?;
     let name = |it: &LineFile| find_line(&manifest, Some(&it.line.name)).map(String::from);
     let names = files.iter().map(name).collect::<Result<Vec<_>>>()?;
     if stopped {
@@ -128,42 +120,6 @@ pub fn run(Args { dir, files: paths, line, stopped, mut manner }: Args) -> Resul
     block_on(change(&dir, &manifest, &names, (&manner, Pace::FirstAlone), |name, _| {
         Ok(files[&name.to_owned()].clone())
     }))
-}
-
-/// By line, a digest of all the files of the list that has made its own. It tells one rollout from another.
-pub type Lists = BTreeMap<String, u64>;
-
-/// The lines of these files and lists.
-pub fn load(paths: &[PathBuf]) -> Result<(Vec<LineFile>, Lists)> {
-    let load =
-        |path: &PathBuf| Ok((LineFile::load_all(std::slice::from_ref(path))?, read_text(path)?));
-    let (mut files, mut lists) = (Vec::new(), Lists::new());
-    for loaded in paths.par_iter().map(load).collect::<Vec<Result<_>>>() {
-        let (lines, text) = loaded?;
-        let digests =
-            lines.iter().flat_map(|it| Revision::first(&it.text, &it.line).digest().to_le_bytes());
-        let digest = fingerprint_of_bytes(&Vec::from_iter(digests));
-        let made = lines.iter().filter(|file| file.text != text);
-        lists.extend(made.map(|file| (file.line.name.clone(), digest)));
-        files.extend(lines);
-    }
-    Ok((files, lists))
-}
-
-/// The files of the lines that `--line` names, if it is given.
-pub fn chosen(
-    manifest: &Manifest,
-    mut files: Vec<LineFile>,
-    wanted: Option<&str>,
-) -> Result<Vec<LineFile>> {
-    if let Some(wanted) = wanted
-        && !files.is_empty()
-    {
-        let names = find_lines(manifest, Some(wanted))?;
-        files.retain(|file| names.contains(&file.line.name.as_str()));
-        ensure!(!files.is_empty(), "these files have no line that --line {wanted} names");
-    }
-    Ok(files)
 }
 
 /// Gives each of these lines the file that `file_for` chooses.
@@ -189,7 +145,7 @@ pub async fn change(
             Work::Finish(found.into())
         } else {
             let proposal = found.propose(dir, manifest, &file, &author, manner.isolated).await;
-            manner.work_of(name, proposal.context(name.clone())?)
+            Work::Apply(proposal.context(name.clone())?.into())
         };
         anyhow::Ok(Job {
             line,
@@ -206,13 +162,12 @@ pub async fn change(
     if !manner.format.json {
         print::line(plans(&jobs))?;
     }
-    warn_of_local_changes(&jobs);
     if let Some(key) = key {
-        if !manner.isolated {
-            for job in jobs.iter() {
-                if let Work::Apply(proposal) = &job.work {
-                    proposal.check_gateways_are_heard(&job.line).await?;
-                }
+        for job in &jobs {
+            if let Work::Apply(proposal) = &job.work
+                && !manner.isolated
+            {
+                proposal.check_gateways_are_heard(&job.line).await?;
             }
         }
         let is_done = jobs.iter().all(|it| matches!(it.work, Work::Finish(_)));
@@ -225,7 +180,7 @@ pub async fn change(
             let fresh = plan_all()?;
             jobs.iter().zip(&fresh).try_for_each(|(agreed, now)| agreed.check_covers(now))?;
         }
-        names.iter().try_for_each(|it| rollback::note(dir, it, manner.rollbacks.as_ref()))?;
+        names.iter().try_for_each(|it| rollback::note(dir, it, manner.rollback.get()))?;
         Rollout {
             dir,
             manifest,
@@ -234,34 +189,11 @@ pub async fn change(
             waits: !manner.no_wait,
             are_isolated: manner.isolated,
             author: &author,
-            is_a_rollback: manner.rollbacks.is_some(),
         }
         .run(&jobs, pace)
         .await?;
-        // Until then, a repeat must not take the first lines forward again.
-        if jobs.iter().all(Job::is_finished) {
-            names.iter().try_for_each(|it| rollback::note(dir, it, None))?;
-        }
     }
     manner.report(&jobs)
-}
-
-fn warn_of_local_changes(jobs: &[Job]) {
-    for job in jobs {
-        if let Work::Apply(proposal) = &job.work
-            && let Some(Overwritten { revisions, changes }) = &proposal.plan.overwritten
-        {
-            let made =
-                Vec::from_iter(revisions.iter().map(|(number, by)| format!("{number} by {by}")));
-            print::warning(format!(
-                "{}: these files lack {} of the line's own, from revision {}: {}",
-                job.line.name(),
-                print::count(changes.len(), "change", "changes"),
-                print::some_of(&made),
-                print::some_of(changes)
-            ));
-        }
-    }
 }
 
 fn keep_drafts(name: &str, proposal: &Proposal) -> Result<()> {
@@ -285,14 +217,6 @@ impl Author {
 }
 
 impl Manner {
-    /// To undo changes is what a rollback is for.
-    fn work_of(&self, line: &str, mut proposal: Proposal) -> Work {
-        if self.rollbacks.is_none() {
-            proposal.find_local_changes(self.lists.get(line).copied());
-        }
-        Work::Apply(proposal.into())
-    }
-
     fn report(&self, jobs: &[Job]) -> Result<ExitCode> {
         if self.format.json {
             let lines = BTreeMap::from_iter(jobs.iter().map(|it| (it.line.name(), it.report())));
@@ -352,23 +276,20 @@ impl Job {
     }
 }
 
+/// A plan that several lines share is shown once.
 fn plans(jobs: &[Job]) -> String {
-    together(jobs.iter().map(|job| match &job.work {
-        Work::Apply(proposal) => (job.line.name(), proposal.plan.to_string()),
-        Work::Finish(_) => (job.line.name(), "Nothing changes: it runs this file already.".into()),
-    }))
-}
-
-/// Each text under the names of its lines. One that several lines share is shown once.
-pub fn together<'a>(texts: impl Iterator<Item = (&'a str, String)>) -> String {
-    let mut groups = Vec::<(String, Vec<&str>)>::new();
-    for (name, text) in texts {
-        match groups.iter_mut().find(|(known, _)| *known == text) {
-            Some((_, lines)) => lines.push(name),
-            None => groups.push((text, vec![name])),
+    let mut plans = Vec::<(String, Vec<&str>)>::new();
+    for job in jobs {
+        let text = match &job.work {
+            Work::Apply(proposal) => proposal.plan.to_string(),
+            Work::Finish(_) => "Nothing changes: it runs this file already.".into(),
+        };
+        match plans.iter_mut().find(|it| it.0 == text) {
+            Some((_, lines)) => lines.push(job.line.name()),
+            None => plans.push((text, vec![job.line.name()])),
         }
     }
     let each =
-        groups.iter().map(|(text, lines)| format!("{}\n{text}", styled(BOLD, lines.join(", "))));
+        plans.iter().map(|(text, lines)| format!("{}\n{text}", styled(BOLD, lines.join(", "))));
     Vec::from_iter(each).join("\n\n")
 }

@@ -16,7 +16,6 @@ mod completions;
 mod console;
 mod copy;
 mod device;
-mod diff;
 mod drain;
 mod drill;
 mod export;
@@ -70,11 +69,9 @@ pub enum Command {
     Completions(completions::Args),
     /// Change running lines to edited files, after showing what that would do
     Apply(apply::Args),
-    /// Show how running lines differ from files, or from an earlier revision
-    Diff(diff::Args),
     /// List who applied what to a line
     Revisions(revisions::Args),
-    /// Apply again what lines ran before their last revision, or in an earlier one
+    /// Apply again what a line ran before its last revision
     Rollback(rollback::Args),
     /// Move a machine's copies and gateways to another machine, on all its lines, while they run
     Replace(replace::Args),
@@ -163,7 +160,6 @@ impl Command {
             Self::Tags(args) => tags::run(args),
             Self::Apply(args) => apply::run(args),
             Self::Revisions(args) => revisions::run(args),
-            Self::Diff(args) => diff::run(args),
             Self::Rollback(args) => rollback::run(args),
             Self::Replace(args) => replace::run(args),
             Self::Line(args) => line::run(args),

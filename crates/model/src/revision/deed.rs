@@ -9,13 +9,12 @@ use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
 
 use crate::modbus::Claim;
-use crate::{Declined, Editions, Identity, Line, Meanings, Release, Revision, RevisionId, Step};
+use crate::{Declined, Identity, Line, Meanings, Release, Revision, RevisionId, Step};
 
 /// No token of the arbiter's begins with this.
 const PURPOSE: &[u8] = b"baton revision 1\n";
 /// It stands between the signature and the text of a deed that has been [finished](Signed::finished).
 const FINISHED: &[u8] = b"finished\n";
-const SIGNATURE_BYTES: usize = 64;
 const MOST_REMEMBERED: usize = 100;
 const LARGEST_UNPACKED: usize = 64 << 20;
 
@@ -49,9 +48,6 @@ pub struct Deed {
     /// Whether it was given to a stopped line, and so has no entry in the log. That comes last.
     #[serde(skip)]
     pub is_unlogged: bool,
-    /// The files of its earlier revisions. No node needs them.
-    #[serde(skip)]
-    pub editions: Editions,
 }
 
 /// Devices that a line has given up, and that one of its gateways may not know to be safe.
@@ -105,7 +101,6 @@ impl Deed {
         applied: Applied,
     ) -> Self {
         let protocol = last.as_ref().map_or(0, |it| it.protocol);
-        let editions = Editions::after(last.as_ref(), &replaces, &revision);
         let (mut history, mut files, meanings, former_devices) = last
             .map(|it| (it.history, it.files, it.meanings, it.former_devices))
             .unwrap_or_default();
@@ -124,7 +119,6 @@ impl Deed {
             meanings,
             former_devices,
             is_unlogged: false,
-            editions,
         }
     }
 
@@ -224,23 +218,16 @@ impl Deed {
 
     /// Packs it, and has that signed.
     pub fn signed(&self, sign: impl FnOnce(&[u8]) -> [u8; 64]) -> Signed {
-        let mut editions = self.editions.clone();
-        let text = loop {
-            let plain = postcard::to_stdvec(&(
-                (self, &self.revision.nodes, self.protocol),
-                &self.claims,
-                &self.meanings,
-                &self.former_devices,
-                self.is_unlogged,
-                (&self.meanings.readings, &self.meanings.trips),
-                &editions,
-            ));
-            let plain = plain.expect("a deed is plain data");
-            let text = [PURPOSE, &compress_to_vec(&plain, Signed::DEFLATE_LEVEL)].concat();
-            if SIGNATURE_BYTES + text.len() <= Signed::LARGEST || !editions.drop_the_older_half() {
-                break text;
-            }
-        };
+        let plain = postcard::to_stdvec(&(
+            (self, &self.revision.nodes, self.protocol),
+            &self.claims,
+            &self.meanings,
+            &self.former_devices,
+            self.is_unlogged,
+            (&self.meanings.readings, &self.meanings.trips),
+        ));
+        let plain = plain.expect("a deed is plain data");
+        let text = [PURPOSE, &compress_to_vec(&plain, Signed::DEFLATE_LEVEL)].concat();
         Signed([&sign(&text), &*text].concat())
     }
 }
@@ -274,11 +261,11 @@ impl Signed {
         let packed = text.strip_prefix(PURPOSE)?;
         let plain = decompress_to_vec_with_limit(packed, LARGEST_UNPACKED).ok()?;
         // Earlier deeds end sooner, and zeros stand for what they lack.
-        let (stored, claims, meanings, former_devices, is_unlogged, (readings, trips), editions) =
+        let (stored, claims, meanings, former_devices, is_unlogged, (readings, trips)) =
             postcard::from_bytes(&[&*plain, &[0; 32]].concat()).ok()?;
         let (mut deed, nodes, protocol): StoredDeed = stored;
         (deed.revision.nodes, deed.protocol, deed.claims) = (nodes, protocol, claims);
-        let mut deed = Deed { meanings, former_devices, is_unlogged, editions, ..deed };
+        let mut deed = Deed { meanings, former_devices, is_unlogged, ..deed };
         (deed.meanings.readings, deed.meanings.trips) = (readings, trips);
         if is_finished { deed.finished() } else { Some(deed) }
     }

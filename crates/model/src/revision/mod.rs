@@ -6,7 +6,6 @@
 //! See `journal/decisions/applying-a-revision.md`.
 
 mod deed;
-mod editions;
 mod farewell;
 mod keeping;
 mod meanings;
@@ -25,7 +24,6 @@ use serde::{Deserialize, Serialize};
 
 pub use self::deed::{Applied, Deed, Settlement, Signed};
 pub(crate) use self::deed::{FormerDevices, StoredDeed};
-pub use self::editions::{Edition, Editions, Files};
 pub use self::farewell::Farewell;
 pub use self::keeping::Keeping;
 pub use self::meanings::{Meanings, Renewal};

@@ -25,7 +25,6 @@ pub struct Rollout<'a> {
     pub waits: bool,
     pub are_isolated: bool,
     pub author: &'a str,
-    pub is_a_rollback: bool,
 }
 
 impl Rollout<'_> {
@@ -38,7 +37,9 @@ impl Rollout<'_> {
         }
         if let [only] = jobs {
             self.change(only).await?;
-            self.warn_of_harm(only).await;
+            for harm in only.harm(self.dir).await.unwrap_or_default() {
+                print::warning(format!("{}: {harm}", only.line.name()));
+            }
             return Ok(());
         }
         let failure = OnceLock::new();
@@ -49,14 +50,8 @@ impl Rollout<'_> {
                 return Err(job);
             }
             let changed = async {
-                // A rollback must not stop at the fault that it is to mend, which stands until it is reset.
-                let is_mending = self.is_a_rollback && job.was_in_trouble(self.manifest).await;
                 self.change(job).await?;
                 drop(turn);
-                if is_mending {
-                    self.warn_of_harm(job).await;
-                    return Ok(Shown::Sound);
-                }
                 job.watch(self.dir, &Manifest::load(self.dir)?).await
             };
             let shown = changed.await.unwrap_or_else(|error| {
@@ -87,12 +82,6 @@ impl Rollout<'_> {
             Some(error) => {
                 Err(anyhow!("{error:#}. These lines are as they were: {}", untouched.join(", ")))
             }
-        }
-    }
-
-    async fn warn_of_harm(&self, job: &Job) {
-        for harm in job.harm(self.dir).await.unwrap_or_default() {
-            print::warning(format!("{}: {harm}", job.line.name()));
         }
     }
 
@@ -140,6 +129,7 @@ impl Rollout<'_> {
     }
 
     pub(super) fn finish(&self, job: &Job, number: u64) -> Result<()> {
+        crate::commands::rollback::note(self.dir, job.line.name(), None)?;
         _ = job.outcome.set(Outcome { number, is_finished: true });
         if !self.format.json {
             print::line(format!("{} runs revision {number}.", job.line.name()))?;

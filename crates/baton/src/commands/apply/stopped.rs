@@ -10,7 +10,7 @@ use baton_admin::init::{LineFile, is_split};
 use baton_admin::manifest::Manifest;
 use futures_util::future::try_join_all;
 
-use super::{Job, Manner, Outcome, Work, keep_drafts, plans, warn_of_local_changes};
+use super::{Job, Manner, Outcome, Work, keep_drafts, plans};
 use crate::print;
 
 pub async fn change(
@@ -30,12 +30,12 @@ pub async fn change(
                 .await;
         let proposal = proposal.context(file.line.name.clone())?;
         anyhow::Ok(Job {
+            line,
+            file,
             running: proposal.number() - 1,
             outcome: Default::default(),
             lacking: Default::default(),
-            work: manner.work_of(line.name(), proposal),
-            line,
-            file,
+            work: Work::Apply(proposal.into()),
         })
     };
     let jobs = try_join_all(files.into_iter().map(job)).await?;
@@ -43,7 +43,6 @@ pub async fn change(
         true => print::remark(plans(&jobs)),
         false => print::line(plans(&jobs))?,
     }
-    warn_of_local_changes(&jobs);
     print::remark("A stopped line tells no saved value or reading, so this plan knows of none.");
     let Some(key) = key else { return manner.report(&jobs) };
     print::confirm(manner.yes, "Apply this?", "nothing was changed")?;

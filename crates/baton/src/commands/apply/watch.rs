@@ -70,12 +70,6 @@ impl Job {
         Ok(harm)
     }
 
-    /// Call this before it gets its revision.
-    pub(super) async fn was_in_trouble(&self, manifest: &Manifest) -> bool {
-        let has_a_stopped_program = self.stopped_programs().await.is_ok_and(|it| !it.is_empty());
-        has_a_stopped_program || await_health(manifest, self.line.name()).await.is_err()
-    }
-
     async fn stopped_programs(&self) -> Result<Vec<ProgramState>> {
         let mut programs: Vec<ProgramState> =
             self.line.any(async |copy| copy.get("/v1/programs").await).await?;

@@ -1,11 +1,11 @@
 //! A revision does what its plan says, no number changes its meaning unnoticed, and everything follows it.
 
-mod differences;
 mod following;
 mod forecasts;
 mod meanings;
 mod past;
 mod questions;
+mod rollouts_first_line;
 mod usages;
 
 use std::fs;
