@@ -136,7 +136,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [Changing a line's members](decisions/changing-the-members.md): newcomers join without a vote, then both sets of voters count, and no node answers for a set that it knows to be old. *Current.*
 - [Tokens travel signed](decisions/tokens-travel-signed.md): the plant has a key apart from the arbiter's, and copies pass its latest list of tokens on outside the log. *Current.*
 - [Rolling upgrades](decisions/rolling-upgrades.md): one number covers every format, greetings say who speaks which, and a revision raises it. *Current.*
-- [What changed can be read](decisions/what-changed-can-be-read.md): a deed carries its earlier files as differences, and they show what a rollout would overwrite.
+- [What changed can be read](decisions/what-changed-can-be-read.md): a deed carries its earlier files as differences, and they show what a rollout would overwrite. *Taken out.*
 - [A second reading of revisions](decisions/a-second-reading-of-revisions.md): a revision replaces every file that was on disk before it, and an unapplied edit is kept aside. *Partly replaced by [which revision a node trusts](decisions/which-revision-a-node-trusts.md): no edit wins.*
 - [Which revision a node trusts](decisions/which-revision-a-node-trusts.md): the newest that the plant's key has signed, and a gateway writes by it only after asking the copies. *Current.*
 - [Blocks that connect](decisions/blocks-that-connect.md): a loop without an output reads its users' points, so no wire back is ever drawn or forgotten. *Current.*
@@ -220,7 +220,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 
 - [The guides are a manual](decisions/the-guides-are-a-manual.md): each fact is said once, the usual case first, and mechanisms stay in the code and the journal. *Current.*
 - [A console with no server of its own](decisions/a-console-with-no-server.md): the browser calls the copies itself, and a watch sends the present and queues nothing. *Current.*
-- [One desk for many lines](decisions/one-desk-for-many-lines.md): a line's overview has its batches, and neither a page nor a command waits for a silent line. *Current.*
+- [One desk for many lines](decisions/one-desk-for-many-lines.md): a line's overview has its batches, and neither a page nor a command waits for a silent line. *Taken out.*
 - [What the console may claim](decisions/what-the-console-may-claim.md): it parses text itself, follows each write until its fate is known, and moves no control into the place of another. *Current.*
 - [Alarms that nobody configures](decisions/alarms-that-nobody-configures.md): each copy works them out, and the log remembers when each was raised and who acknowledged it. *Current.*
 - [Shelving system alarms](decisions/shelving-system-alarms.md): a shelf is a line of the ledger, for listed kinds only, and adapters get counts. *Current.*

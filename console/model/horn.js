@@ -1,8 +1,6 @@
-// The horn. It sounds while any line has an unacknowledged alarm or a waiting question, or does not answer,
-// until it is silenced, and again for the next.
+// The horn. It sounds while an alarm of any line is unacknowledged, until it is silenced, and again for the next.
 
 import { needsAcknowledging, systemAlarms } from "./alarms.js";
-import { questionsOn } from "./questions.js";
 import { announce } from "./tasks.js";
 
 /** @typedef {import("./line.js").Line} Line */
@@ -21,10 +19,6 @@ let audio = /** @type {AudioContext | undefined} */ (undefined);
 const heard = /** @type {Map<Line, Awaiting>} */ (new Map());
 /** For each line with news, how many alarms awaited somebody then. While as many do, it has at most returned. */
 const calling = /** @type {Map<Line, number>} */ (new Map());
-/** The keys of the questions that have been silenced. */
-const heardQuestions = /** @type {Set<string>} */ (new Set());
-/** The lines whose silence somebody has heard of. */
-const heardSilent = /** @type {Set<Line>} */ (new Set());
 
 export const isHornOn = () => localStorage.getItem("horn") === "on";
 
@@ -60,21 +54,14 @@ function hasNews(line) {
 export function hornState() {
   if (!isHornOn()) return "off";
   if (audio?.state !== "running") return "blocked";
-  const isAsked = questionsOn(plant.lines).some(({ key }) => !heardQuestions.has(key));
-  const isLost = plant.lines.some((line) => line.isSilent && !heardSilent.has(line));
-  return plant.lines.some(hasNews) || isAsked || isLost ? "sounding" : "on";
+  return plant.lines.some(hasNews) ? "sounding" : "on";
 }
 
 /** Silences it if it sounds, and otherwise turns it on or off. */
 export function pressHorn() {
   const state = hornState();
-  if (state === "sounding") {
-    for (const line of plant.lines) heard.set(line, awaiting(line));
-    for (const line of plant.lines) if (line.isSilent) heardSilent.add(line);
-    for (const { key } of questionsOn(plant.lines)) heardQuestions.add(key);
-  } else {
-    localStorage.setItem("horn", state === "on" ? "off" : "on");
-  }
+  if (state === "sounding") plant.lines.forEach((line) => heard.set(line, awaiting(line)));
+  else localStorage.setItem("horn", state === "on" ? "off" : "on");
   calling.clear();
   wake();
   announce();
@@ -86,7 +73,6 @@ export function keepHorn(ours) {
   addEventListener("click", wake);
   wake();
   setInterval(() => {
-    for (const line of heardSilent) if (!line.isSilent) heardSilent.delete(line);
     const known = plant.lines.filter((line) => line.overview?.process_alarms && !hasNews(line));
     known.forEach((line) => heard.set(line, awaiting(line)));
     if (audio && hornState() === "sounding") beep(audio);

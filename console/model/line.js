@@ -2,7 +2,7 @@
 
 import { byName } from "../format.js";
 import { PROMPTLY_MS, call, timeAt } from "./api.js";
-import { announce, repeat, sleep } from "./tasks.js";
+import { announce, repeat } from "./tasks.js";
 
 const FOLLOW_EVERY_MS = 500;
 /** A copy that is being followed has answered within this long, unless it is frozen or cut off. */
@@ -13,8 +13,6 @@ const [NO_VALUES, CUT_OFF, IMPAIRED, PARTLY_STALE, SOUND] = [0, 1, 2, 3, 4];
 export class Line {
   /** What each copy said when it was last asked, if it answered. */
   #answers = new Map();
-  /** The copies that did not answer when they were last asked. */
-  #silent = new Set();
   #source;
   #catalog;
   #trustedForMs = 0;
@@ -29,8 +27,6 @@ export class Line {
   /** Whether the page shows values of which no copy is speaking. */
   isStalled = false;
   hasBeenAsked = false;
-  /** Whether it had units with recipes, when a copy last said. */
-  makesBatches = false;
   /** The holders that the gateways remember, newest first, with their times of day. */
   holders = [];
   /** The revision that the line runs, and those that have been applied. */
@@ -68,11 +64,6 @@ export class Line {
     return this.isTokenRefused && !this.lastStatus;
   }
 
-  /** Whether every copy has failed to answer. One that has only not been asked for a while has not. */
-  get isSilent() {
-    return !this.isForeign && this.copies.every((copy) => this.#silent.has(copy));
-  }
-
   /** The subjects of the forces and bypasses that stand. */
   get forces() {
     return this.overview?.system_alarms.flatMap(({ name }) => /^SYS-FORCE-(.*)/.exec(name)?.[1] ?? []) ?? [];
@@ -104,17 +95,16 @@ export class Line {
   }
 
   /** One call for a line in good order, to each copy in turn. Bad news is believed only once every copy has been asked. */
-  async glance(trustedForMs, patienceMs) {
+  async glance(trustedForMs) {
     this.#trustedForMs = trustedForMs;
     const last = this.overview;
     const running = this.copies.filter((copy) => last?.copies[copy] === "serving");
     const first = running[this.#glances++ % running.length] ?? this.source ?? this.#source;
-    const asked = this.#ask(first);
-    const seen = await Promise.race([asked, sleep(patienceMs)]);
+    const seen = await this.#ask(first);
     const others = this.copies.filter((copy) => copy !== first);
     const isInOrder = seen?.status.holder && standing(seen) === SOUND;
     if (isInOrder) others.forEach((copy) => this.#answers.delete(copy));
-    else await Promise.all([asked, ...others.map((copy) => this.#ask(copy))]);
+    else await Promise.all(others.map((copy) => this.#ask(copy)));
     this.hasBeenAsked = true;
   }
 
@@ -167,15 +157,11 @@ export class Line {
     try {
       const overview = await call(this.roots[copy], "/v1/overview");
       this.#answers.set(copy, { overview, at: performance.now() });
-      this.#silent.clear();
-      if (!this.lastStatus) announce();
       [this.refusal, this.isTokenRefused, this.lastStatus] = [null, false, overview.status];
-      if (overview.units) this.makesBatches = overview.units.length > 0;
       if (copy === this.source) this.noteRevision(overview.status.revision);
       return overview;
     } catch (error) {
       this.#answers.delete(copy);
-      this.#silent.add(copy);
       if (error.status) [this.refusal, this.isTokenRefused] = [this.#explain(error), error.status === 401];
     }
   }

@@ -4,10 +4,11 @@ import { byName } from "../format.js";
 import { call, introduce, learnSecondRoots } from "./api.js";
 import { Line } from "./line.js";
 import { actAs } from "./roles.js";
-import { announce, repeat } from "./tasks.js";
-import { inTurns, shortestRound } from "./turns.js";
+import { announce, repeat, sleep } from "./tasks.js";
 
-const GLANCE_EVERY_MS = 1000;
+const GLANCES_A_SECOND = 200;
+/** Without this bound, calls that queue inside a busy browser time out and pass for dead copies. */
+const AT_ONCE = 24;
 /** A line whose turn has not come for this many rounds is shown as not known. */
 const TRUSTED_ROUNDS = 5;
 /** The copies that are tried in turn, when the one that served the page is dead. */
@@ -73,17 +74,17 @@ async function askWhoWeAre([root, ...others]) {
 
 /** Asks every line in turn, again and again. Gives an object whose `roundMs` says how often. */
 export function survey(lines, signal) {
-  const trustedForMs = TRUSTED_ROUNDS * shortestRound(lines, GLANCE_EVERY_MS);
-  return inTurns(lines, signal, GLANCE_EVERY_MS, (line, patienceMs) => line.glance(trustedForMs, patienceMs));
-}
-
-/** Those whose names have this text, or match it as a pattern with `*` and `?`. A whole name stands for that line alone. */
-export function linesMatching(lines, filter) {
-  const text = filter.trim().toLowerCase();
-  const named = lines.filter(({ name }) => name.toLowerCase() === text);
-  if (named.length) return named;
-  const escaped = text.replace(/[^\w*?]/g, (sign) => `\\${sign}`);
-  const source = escaped.replace(/\*+/g, ".*").replaceAll("?", ".");
-  const pattern = new RegExp(/[*?]/.test(text) ? `^${source}$` : source);
-  return lines.filter(({ name }) => pattern.test(name.toLowerCase()));
+  const progress = { roundMs: Math.max(1000, (1000 * lines.length) / GLANCES_A_SECOND) };
+  const shortestRoundMs = progress.roundMs;
+  const queue = lines.map((line, place) => ({ line, due: performance.now() + (1000 * place) / GLANCES_A_SECOND }));
+  const askNext = async () => {
+    const { line, due, last } = queue.shift();
+    await sleep(due - performance.now());
+    const now = performance.now();
+    if (last) progress.roundMs += (now - last - progress.roundMs) / AT_ONCE;
+    if (!signal.aborted) await line.glance(TRUSTED_ROUNDS * shortestRoundMs);
+    queue.push({ line, due: now + shortestRoundMs, last: now });
+  };
+  lines.slice(0, AT_ONCE).forEach(() => repeat(signal, 0, askNext));
+  return progress;
 }

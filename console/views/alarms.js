@@ -18,7 +18,7 @@ export function alarmsPage(line, signal) {
   return () => h(".alarms", alarmsPanel(allAlarms(line, process), process.quality, places), journal(process));
 }
 
-export function alarmsPanel(standing, quality, places, { showsLines = false, tools = /** @type {unknown[]} */ ([]) } = {}) {
+export function alarmsPanel(standing, quality, places, { showsLines = false } = {}) {
   const alarms = places.arrange(standing, (alarm) => ({ ...alarm, state: "normal", note: undefined, isGone: true }));
   const waiting = alarms.filter(needsAcknowledging);
   const acknowledgeAll = () => Map.groupBy(waiting, ({ line }) => line).forEach((its, line) => acknowledge(line, its));
@@ -26,7 +26,7 @@ export function alarmsPanel(standing, quality, places, { showsLines = false, too
   const headings = ["", "Raised", ...(showsLines ? ["Line"] : []), "Tag", "Alarm", "Value>", "State", ""];
   const rows = alarms.map((alarm) => row(alarm, showsLines));
   const nothing = quality === "good" ? "No alarms." : "The process alarms are not known.";
-  return panel("Alarms", [flag(quality), tools, all], h(".scroll", places.listeners, table(headings, rows, nothing)));
+  return panel("Alarms", [flag(quality), all], h(".scroll", places.listeners, table(headings, rows, nothing)));
 }
 
 function acknowledge(line, alarms) {

@@ -24,7 +24,7 @@ import { choice, disarm, flag, guarded, link, panel, symbol, table, value } from
  * @typedef {import("./formulas.js").Formula} Formula
  * @typedef {{ name: string, phase: string, state: string, began_ms: number | null, inputs: Values, outputs: Values,
  *   waits_for?: string }} Step
- * @typedef {{ line: number, step: string, text: string, min: number, max: number, settles_a_dose: boolean, asked_ms: number | null }} Question
+ * @typedef {{ line: number, step: string, text: string, min: number, max: number, settles_a_dose: boolean }} Question
  * @typedef {{ number: number, recipe: string | null, lot: string | null, formula: string | null, state: string, line: number, why: string | null,
  *   is_stranded: boolean, steps: Step[], questions: Question[], adjustable?: Quantity[] }} Batch
  * @typedef {{ unit: string, recipes: { name: string, parameters: Quantity[] }[], batches: Batch[], next: number,
@@ -255,7 +255,7 @@ function stepRow(step, times, live, buttons) {
  * A question that is asked anew gets a new box, so what was typed for one never answers another.
  * @param {Line} line @param {string} unit @param {number} number @param {Question} question
  */
-export function questionForm(line, unit, number, { line: asked, step, text, min, max, settles_a_dose }) {
+function questionForm(line, unit, number, { line: asked, step, text, min, max, settles_a_dose }) {
   const quantity = { name: step, unit: settles_a_dose ? "s" : "", min, max };
   const onsubmit = (/** @type {Event & { target: HTMLFormElement }} */ event) => {
     event.preventDefault();

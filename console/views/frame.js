@@ -1,11 +1,10 @@
 // What surrounds every page: where we are, what is in alarm, and whether any of it can be believed.
 
 import { h } from "../dom.js";
-import { count, plural, timeOfDay, words } from "../format.js";
+import { count, timeOfDay, words } from "../format.js";
 import { tally } from "../model/alarms.js";
 import { signIn, signOut, timeAt } from "../model/api.js";
 import { hornState, pressHorn } from "../model/horn.js";
-import { questionsOn } from "../model/questions.js";
 import { outage, unwelcome } from "./outage.js";
 import { receipts } from "./receipts.js";
 import { alarmCounts, link } from "./widgets.js";
@@ -21,7 +20,6 @@ export function frame({ plant, line, page, tags }, body) {
     h("nav.tabs", line ? Object.entries(tags).map(tab) : plantTabs(page)),
     line && forced(line),
     summary(line ? [line] : plant.lines.filter((line) => !line.isForeign)),
-    asking(plant.lines),
     horn(),
     line && h("span.source", source(line)),
     h("span", plant.me.name === plant.me.role ? plant.me.name : `${plant.me.name} (${plant.me.role})`),
@@ -41,13 +39,6 @@ const plantTabs = (page) => [
 function forced(line) {
   const forces = line.forces.length;
   return forces > 0 && h("a.flag", { href: link(line.name, "forces") }, `${forces} forced`);
-}
-
-/** It shows on every page what the horn may be sounding for. */
-function asking(lines) {
-  const waiting = questionsOn(lines);
-  const href = lines.length === 1 && waiting.length === 1 ? link(lines[0].name, "batches", waiting[0].unit) : "#/";
-  return waiting.length > 0 && h("a.asks", { href }, plural(waiting.length, "question"));
 }
 
 function horn() {

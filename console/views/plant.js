@@ -4,10 +4,8 @@ import { h } from "../dom.js";
 import { count, gap, plural, sentence, span, words } from "../format.js";
 import { PRIORITIES, isStopped, tally } from "../model/alarms.js";
 import { isTakeover, longestGap } from "../model/line.js";
-import { linesMatching, survey } from "../model/plant.js";
-import { questionsOn } from "../model/questions.js";
+import { survey } from "../model/plant.js";
 import { machinesOfPlant, silenced } from "./machines.js";
-import { batchesInWords, batchesOnTile, makeBatches, questionsPanel } from "./shift.js";
 import { alarmCounts, figure, link, panel, searchBox, symbol } from "./widgets.js";
 
 const MOST_LISTED = 50;
@@ -18,12 +16,10 @@ const CONDITIONS = ["stopped", "unreachable", ...PRIORITIES, "normal", "pending"
 export function plantPage(lines, signal, chosen) {
   const progress = survey(lines, signal);
   const size = lines.length > 150 ? "small" : lines.length > 12 ? "medium-sized" : "large";
-  const questions = questionsPanel(lines);
   return () => {
     const { filter = "" } = chosen;
     const all = lines.map(assess);
-    const [wanted, hasBatches] = [new Set(linesMatching(lines, filter)), makeBatches(lines)];
-    const shown = all.filter(({ line }) => wanted.has(line));
+    const shown = all.filter(({ line }) => line.name.toLowerCase().includes(filter.toLowerCase()));
     const tools = [legend(), searchBox("Find a line", filter, (text) => (chosen.filter = text))];
     return [
       figures(all.filter(({ line }) => !line.isForeign), progress.roundMs),
@@ -34,11 +30,11 @@ export function plantPage(lines, signal, chosen) {
           tools,
           h(
             ".tiles",
-            { class: `${size} ${hasBatches ? "with-batches" : ""}` },
+            { class: size },
             shown.map((one) => tile(one, size)),
           ),
         ),
-        h(".stack", hasBatches && questions(), machinesOfPlant(all.flatMap(statusOf)), attention(shown)),
+        h(".stack", machinesOfPlant(all.flatMap(statusOf)), attention(shown)),
       ),
     ];
   };
@@ -88,7 +84,7 @@ function tile({ line, overview, alarms, worst, condition }, size) {
   const attributes = {
     class: condition,
     href: link(line.name),
-    title: [`${line.name}: ${overview ? brief(overview) : absence}`, ...batchesInWords(line)].join("\n"),
+    title: `${line.name}: ${overview ? brief(overview) : absence}`,
   };
   const chips = h(
     ".chips",
@@ -96,12 +92,8 @@ function tile({ line, overview, alarms, worst, condition }, size) {
   );
   if (size === "small") {
     // Among hundreds, the part of a name that they all share says nothing.
-    const mark = worst ? symbol(worst) : questionsOn([line]).length > 0 && h("span.asks", "?");
-    return h("a.tile", attributes, h("header", h("b", line.name.replace(/^.*-/, "")), mark), chips);
+    return h("a.tile", attributes, h("header", h("b", line.name.replace(/^.*-/, "")), worst && symbol(worst)), chips);
   }
-  const hasBatches = overview?.units?.length > 0;
-  // An operator needs the batches, and the epoch only while something is wrong.
-  const isBriefed = !hasBatches || size === "large" || isStopped(overview) || overview.spare <= 0;
   const latest = overview?.latest;
   const age = latest && span(latest.began_ms_ago);
   const takeover = isTakeover(latest) ? `Takeover ${age} ago, gap ${gap(longestGap(latest))}` : age && `No takeover for ${age}`;
@@ -110,8 +102,7 @@ function tile({ line, overview, alarms, worst, condition }, size) {
     attributes,
     h("header", h("b", line.name), size === "large" ? h("span", alarmCounts(alarms)) : worst && symbol(worst)),
     chips,
-    hasBatches && batchesOnTile(line),
-    isBriefed && h("small", overview ? brief(overview) : condition === "pending" ? "…" : absence),
+    h("small", overview ? brief(overview) : condition === "pending" ? "…" : absence),
     size === "large" &&
       overview &&
       h("small", `${overview.status.driven.length} of ${overview.status.gateways.length} gateways driven`),

@@ -1,6 +1,8 @@
 # One desk for many lines
 
-Code: `console/views/shift.js`, `console/model/turns.js` and `crates/baton/src/many_lines.rs`. `scripts/measure-desk` times them.
+**This is not in the product.** It was taken out before any release, since the release after 0.4.0 adds no features. Commit 23c7d85a has it whole.
+
+Code, in that commit: `console/views/shift.js`, `console/model/turns.js` and `crates/baton/src/many_lines.rs`. `scripts/measure-desk` times them.
 
 ## The problem
 

@@ -181,46 +181,6 @@ pub struct Question {
     /// Whether it asks for how many seconds a timed dose has fed. The batch cannot be resumed until that is answered.
     #[serde(default)]
     pub settles_a_dose: bool,
-    /// When it was asked, since 1970.
-    #[serde(default)]
-    pub asked_ms: Option<u64>,
-}
-
-/// What a unit is making, in few enough bytes to show for a whole plant.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct UnitAtWork {
-    /// Its name.
-    pub unit: String,
-    /// Its batch, unless that has ended.
-    pub batch: Option<BatchGlance>,
-}
-
-/// The part of a [`Batch`] that tells where it stands.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-#[allow(missing_docs, reason = "they are a batch's")]
-pub struct BatchGlance {
-    pub number: u32,
-    pub recipe: Option<String>,
-    pub lot: Option<String>,
-    pub state: String,
-    pub why: Option<String>,
-    /// The names of its active steps, and in words, those that wait for another unit.
-    pub steps: Vec<String>,
-    pub questions: Vec<Question>,
-}
-
-impl From<Batch> for BatchGlance {
-    fn from(Batch { number, recipe, lot, state, why, steps: all, questions, .. }: Batch) -> Self {
-        let mut steps = Vec::new();
-        for BatchStep { name, state, waits_for, .. } in all {
-            if let Some(awaited) = waits_for {
-                steps.push(format!("{name} waits for {awaited}"));
-            } else if ["starting", "running", "held", "restarting"].contains(&&*state) {
-                steps.push(name);
-            }
-        }
-        Self { number, recipe, lot, state, why, steps, questions }
-    }
 }
 
 /// All that is saved of one batch.

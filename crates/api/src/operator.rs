@@ -58,9 +58,6 @@ pub struct Overview {
     /// The newest version of `.ACTIVE` among those that are active and unacknowledged. Each raising brings a higher one.
     #[serde(default)]
     pub latest_raising: Option<String>,
-    /// Each unit that has recipes, with its batch, unless the copy is catching up. They may be old while `alarm_quality` is `stale`.
-    #[serde(default)]
-    pub units: Option<Vec<crate::UnitAtWork>>,
 }
 
 /// One holder's time at the head of the line, as the gateways saw it.

@@ -6,7 +6,6 @@ mod durations;
 mod founding;
 mod help;
 mod last_known;
-mod many_lines;
 mod moment;
 mod plant_flags;
 mod points;

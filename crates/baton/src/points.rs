@@ -82,16 +82,14 @@ pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<Readings, Error> 
 
 /// Says so if a copy in this state may lack saved writes.
 pub fn warn_unless_serving(state: State) {
-    if let Some(doubt) = doubt_of(state) {
-        print::warning(doubt);
-    }
-}
-
-pub fn doubt_of(state: State) -> Option<&'static str> {
     match state {
-        State::Serving | State::CatchingUp => None,
-        State::Provisional => Some("these values are unconfirmed until the absent copies return"),
-        State::Survivor => Some("these values are a survivor's, and may lack saved writes"),
+        State::Serving | State::CatchingUp => {}
+        State::Provisional => {
+            print::warning("these values are unconfirmed until the absent copies return")
+        }
+        State::Survivor => {
+            print::warning("these values are a survivor's, and may lack saved writes")
+        }
     }
 }
 
@@ -121,7 +119,13 @@ pub fn quality(reading: &Reading) -> String {
 }
 
 pub fn age(reading: &Reading) -> String {
-    reading.age_ms.map_or("-".into(), print::age)
+    match reading.age_ms {
+        None => "-".into(),
+        Some(ms @ ..1_000) => format!("{ms} ms"),
+        Some(ms @ ..120_000) => format!("{} s", ms / 1_000),
+        Some(ms @ ..7_200_000) => format!("{} min", ms / 60_000),
+        Some(ms) => format!("{} h", ms / 3_600_000),
+    }
 }
 
 #[cfg(test)]

@@ -2,12 +2,11 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use baton_admin::client::LineClient;
 use baton_admin::credentials::Credentials;
 use baton_admin::manifest::Manifest;
 use baton_admin::unlisted::check_lists_every_line;
-use wildmatch::WildMatch;
 
 /// Where `up` puts a plant unless told otherwise.
 pub const DEFAULT_PLANT: &str = "plant";
@@ -17,7 +16,7 @@ pub struct Target {
     /// The plant's directory [default: ./plant, or this directory if it is a plant]
     #[arg(short, long, value_name = "DIR", env = "BATON_PLANT")]
     pub plant: Option<PathBuf>,
-    /// A line's name or number, or for a command that can cover several, a quoted pattern with * and ?; needless if the plant has one line
+    /// A line's name or number; needless if the plant has one line
     #[arg(short, long, env = "BATON_LINE")]
     pub line: Option<String>,
 }
@@ -27,23 +26,15 @@ impl Target {
         manifest_in(plant_dir(self.plant.as_deref()))
     }
 
-    /// Each line of the plant, or only those that `--line` names.
+    /// Each line of the plant, or only the one that is named.
     pub fn each_line(&self) -> Result<Vec<(String, Self)>> {
         let manifest = self.manifest()?;
-        let lines = find_lines(&manifest, self.line.as_deref())?.into_iter();
+        let named =
+            self.line.as_deref().map(|line| find_line(&manifest, Some(line))).transpose()?;
+        let lines = named.map_or_else(|| manifest.lines(), |line| vec![line]).into_iter();
         Ok(lines
             .map(|name| (name.into(), Self { line: Some(name.into()), ..self.clone() }))
             .collect())
-    }
-
-    /// Whether `--line` is a pattern. The report then names each line, even if only one matches.
-    pub fn has_pattern(&self) -> bool {
-        self.line.as_deref().is_some_and(is_pattern)
-    }
-
-    /// That, or it is left out in a plant of several lines.
-    pub fn means_several(&self) -> Result<bool> {
-        Ok(self.has_pattern() || self.line.is_none() && self.manifest()?.lines().len() > 1)
     }
 
     /// Fails if the whole plant is meant, and the directory is older than one of its lines.
@@ -104,7 +95,7 @@ impl CredentialsTarget {
 pub fn manifest_in(dir: &Path) -> Result<Manifest> {
     let mut manifest = Manifest::load(dir)?;
     manifest.token = std::env::var("BATON_TOKEN").unwrap_or(manifest.token);
-    ensure!(
+    anyhow::ensure!(
         !manifest.is_share(),
         "a host's share holds no token: run this where `baton init` ran, \
              or copy that directory's processes.json here, or set BATON_TOKEN"
@@ -117,44 +108,17 @@ pub fn plant_dir(given: Option<&Path>) -> &Path {
     given.unwrap_or(if Manifest::exists_in(here) { here } else { Path::new(DEFAULT_PLANT) })
 }
 
-/// The lines that `wanted` names, numbers or matches as a pattern, in the plant's order. With none, they are all.
-pub fn find_lines<'a>(manifest: &'a Manifest, wanted: Option<&str>) -> Result<Vec<&'a str>> {
-    let mut lines = manifest.lines();
-    match wanted {
-        None => {}
-        Some(pattern) if is_pattern(pattern) => {
-            let (matcher, choices) = (WildMatch::new(pattern), choices(&lines));
-            lines.retain(|line| matcher.matches(line));
-            ensure!(!lines.is_empty(), "no line matches {pattern}: the plant has {choices}");
-        }
-        Some(_) => lines = vec![find_line(manifest, wanted)?],
-    }
-    Ok(lines)
-}
-
-fn is_pattern(wanted: &str) -> bool {
-    wanted.contains(['*', '?'])
-}
-
-fn choices(lines: &[&str]) -> String {
-    match lines {
-        [first, _, _, _, .., last] => format!("{first} to {last}"),
-        few => few.join(", "),
-    }
-}
-
 /// The line that `wanted` names or numbers, or the only one.
 pub fn find_line<'a>(manifest: &'a Manifest, wanted: Option<&str>) -> Result<&'a str> {
     let lines = manifest.lines();
-    let choices = choices(&lines);
+    let choices = match lines.as_slice() {
+        [first, _, _, _, .., last] => format!("{first} to {last}"),
+        few => few.join(", "),
+    };
     let Some(wanted) = wanted else {
-        let only = if lines.len() == 1 { lines.first().copied() } else { None };
+        let only = lines.first().copied().filter(|_| lines.len() == 1);
         return only.with_context(|| format!("choose a line with --line: the plant has {choices}"));
     };
-    ensure!(
-        !is_pattern(wanted),
-        "this command takes one line, and {wanted} is a pattern: the plant has {choices}"
-    );
     let numbered = wanted.parse::<u16>().map(|number| format!("line-{number:02}"));
     let found = lines.iter().find(|&&line| line == wanted || numbered.as_deref() == Ok(line));
     found.copied().with_context(|| format!("there is no line {wanted}: the plant has {choices}"))

@@ -90,24 +90,12 @@ impl LineClient {
     /// Picks the copy to try first: the quickest to say that all is well, or else a survivor, which
     /// has writes that no other copy does, or else the least troubled.
     pub async fn choose_copy(&self) {
-        _ = self.reach().await;
-    }
-
-    /// The same, which fails if no copy says how it is.
-    pub async fn reach(&self) -> Result<()> {
-        let mut failures = String::new();
         let ask = async |(at, copy)| (at, prompt_status(copy).await);
         let mut answers: FuturesUnordered<_> = self.copies.iter().enumerate().map(ask).collect();
         let (mut best, mut led, began) = (None, 0, Instant::now());
         let mut until = began + STATUS_TIMEOUT * 3;
         while let Ok(Some((at, answer))) = timeout_at(until, answers.next()).await {
-            let Status { state, holder, log, waiting, driven, .. } = match answer {
-                Ok(status) => status,
-                Err(error) => {
-                    failures += &format!("\n  {}: {error}", self.copies[at].id());
-                    continue;
-                }
-            };
+            let Ok(Status { state, holder, log, waiting, driven, .. }) = answer else { continue };
             self.experience.hear(at, state);
             led +=
                 usize::from(state == State::Serving && log.leader.is_some() && !driven.is_empty());
@@ -130,7 +118,6 @@ impl LineClient {
                 break;
             }
         }
-        if best.is_some() { Ok(()) } else { Err(self.none_could_answer(&failures)) }
     }
 
     /// Moves to a copy that now shows every saved write, as a majority has just confirmed. Only if

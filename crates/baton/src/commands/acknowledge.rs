@@ -21,7 +21,7 @@ pub struct Args {
 pub fn run(Args { alarms, target }: Args) -> Result<ExitCode> {
     block_on(async {
         let line = target.connect().await?;
-        let standing = standing_on(&line).await?.alarms;
+        let standing = standing_on(&line).await?;
         for name in &alarms {
             let stands = standing.iter().flatten().any(|it| it.name == *name);
             ensure!(

@@ -5,14 +5,12 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use baton_admin::client::LineClient;
-use baton_api::{Overview, Quality, SystemAlarm, UnitAtWork};
+use baton_api::{Overview, Quality, SystemAlarm};
 use baton_model::Priority;
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 
-use super::batch::shift;
 use crate::block_on;
-use crate::many_lines::{self, Answers};
 use crate::print::{self, BAD, DOUBTFUL, Format, styled};
 use crate::target::Target;
 
@@ -47,42 +45,23 @@ impl Alarm {
     }
 }
 
-/// What awaits an operator on one line.
-pub struct Standing {
-    /// The system's, and the process's.
-    pub alarms: [Vec<Alarm>; 2],
-    units: Vec<UnitAtWork>,
-}
-
 pub fn run(Args { target, format }: Args) -> Result<ExitCode> {
-    let is_one_line = !target.means_several()?;
-    let text = |all: &Answers<Standing>| {
-        let text = match &by_urgency(all)[..] {
-            [] if is_one_line => "No alarms.".into(),
-            [] => format!("No alarms on {}.", many_lines::names(all)),
-            alarms => {
-                print::table("LINE\tPRIORITY\tSTATE\tTAG\tALARM", alarms.iter().copied().map(row))
-            }
-        };
-        shift::with_questions(text, &questions(all))
-    };
-    let object =
-        |all: &Answers<Standing>| json!({ "alarms": by_urgency(all), "questions": questions(all) });
-    block_on(many_lines::report_as(&target, format, standing_on, text, object))
-}
-
-fn by_urgency(all: &Answers<Standing>) -> Vec<&Alarm> {
-    let mut alarms = Vec::from_iter(all.values().flat_map(|it| it.alarms.iter().flatten()));
+    let ask = async |(_, target): (String, Target)| standing_on(&target.connect().await?).await;
+    let answers = block_on(async { Ok(join_all(target.each_line()?.into_iter().map(ask)).await) })?;
+    let errors =
+        Vec::from_iter(answers.iter().filter_map(|it| Some(format!("{:#}", it.as_ref().err()?))));
+    let mut alarms =
+        Vec::from_iter(answers.into_iter().flatten().flat_map(|it| it.into_iter().flatten()));
     alarms.sort_by_key(|it| Reverse((it.awaits_acknowledgement(), it.priority)));
-    alarms
+    let table = print::table("LINE\tPRIORITY\tSTATE\tTAG\tALARM", alarms.iter().map(row));
+    let text = if alarms.is_empty() && errors.is_empty() { "No alarms.".into() } else { table };
+    format.report(&serde_json::json!({ "alarms": alarms }), text)?;
+    errors.iter().for_each(print::error);
+    Ok(if errors.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn questions(all: &Answers<Standing>) -> Vec<shift::Waiting> {
-    shift::questions(all.iter().map(|(name, it)| (name, it.units.clone())))
-}
-
-/// A line without a majority has the most to say, so any copy will do then.
-pub async fn standing_on(line: &LineClient) -> Result<Standing> {
+/// The system's alarms, and the process's. A line without a majority has the most to say, so any copy will do then.
+pub async fn standing_on(line: &LineClient) -> Result<[Vec<Alarm>; 2]> {
     _ = line.current_copy().await;
     let seen: Overview = line.any(async |copy| copy.get("/v1/overview").await).await?;
     let process = line.any(async |copy| copy.get::<OfProcess>("/v1/alarms").await).await.ok();
@@ -98,11 +77,10 @@ pub async fn standing_on(line: &LineClient) -> Result<Standing> {
     let shelved = seen.shelved_alarms.into_iter().map(|it| of_system(it, "shelved"));
     let process =
         process.into_iter().flat_map(|it| it.alarms).filter(|it| it.state != "suppressed");
-    let alarms = [
+    Ok([
         standing.chain(returned).chain(shelved).collect(),
         process.map(|it| Alarm { line: line.name().into(), ..it }).collect(),
-    ];
-    Ok(Standing { alarms, units: seen.units.unwrap_or_default() })
+    ])
 }
 
 fn row(Alarm { line, name, priority, state, text }: &Alarm) -> String {

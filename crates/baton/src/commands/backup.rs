@@ -41,8 +41,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn back_up(Args { file, target, format }: Args) -> Result<ExitCode> {
     let lines = target.each_line()?;
-    let is_one_line = lines.len() == 1 && !target.has_pattern();
-    if is_one_line && !file.is_dir() && !file.to_string_lossy().ends_with('/') {
+    if lines.len() == 1 && !file.is_dir() && !file.to_string_lossy().ends_with('/') {
         take(&target)?.write(&file, format)?;
         return Ok(ExitCode::SUCCESS);
     }

@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::block_on;
 use crate::print::{self, Format, GOOD, styled};
-use crate::target::{Target, find_lines};
+use crate::target::{Target, find_line};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,8 +33,8 @@ pub fn run(Args { machine, undo, wait, target, format }: Args) -> Result<ExitCod
         target.check_misses_no_line()?;
     }
     let manifest = target.manifest()?;
-    let lines = find_lines(&manifest, target.line.as_deref())?;
-    let only = target.line.is_some().then(|| lines.join(", "));
+    let only = target.line.as_deref().map(|line| find_line(&manifest, Some(line))).transpose()?;
+    let lines = only.map_or_else(|| manifest.lines(), |line| vec![line]);
     let obstacles =
         block_on(Drain { manifest: &manifest, machine: &machine, undo }.run(&lines, wait))?;
 

@@ -4,16 +4,12 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use baton_admin::client::LineClient;
 use baton_api::client::CopyClient;
 use baton_api::{ForceRequest, Interlocks, StandingForce};
 
 use crate::block_on;
-use crate::many_lines::{self, Answers};
 use crate::print::{self, Format};
 use crate::target::Target;
-
-const HEADING: &str = "SUBJECT\tIS\tBY\tUNTIL";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -71,32 +67,14 @@ pub fn run(Args { step, format }: Args) -> Result<ExitCode> {
             Step::Set { tag, value, terms } => impose(tag, Some(value), terms).await?,
             Step::Bypass { interlock, terms } => impose(interlock, None, terms).await?,
             Step::Release { subject, target } => current(&target).await?.release(&subject).await?,
-            Step::List(target) if target.means_several()? => {
-                return list_on_many_lines(&target, format).await;
-            }
             Step::List(target) => current(&target).await?.get("/v1/forces").await?,
             Step::Interlocks(target) => return list_interlocks(&target, format).await,
         };
-        let table = print::table(HEADING, forces.iter().map(row));
+        let table = print::table("SUBJECT\tIS\tBY\tUNTIL", forces.iter().map(row));
         let text = if forces.is_empty() { "Nothing is forced or bypassed.".into() } else { table };
         format.report(&serde_json::json!({ "forces": forces }), text)?;
         Ok(ExitCode::SUCCESS)
     })
-}
-
-async fn list_on_many_lines(target: &Target, format: Format) -> Result<ExitCode> {
-    #[derive(serde::Serialize)]
-    struct Standing {
-        forces: Vec<StandingForce>,
-    }
-    let ask = async |line: &LineClient| {
-        Ok(Standing { forces: line.current_copy().await?.get("/v1/forces").await? })
-    };
-    let text = |all: &Answers<Standing>| {
-        let rows = |it: &Standing| Vec::from_iter(it.forces.iter().map(row));
-        many_lines::table(HEADING, all, rows, "Nothing is forced or bypassed")
-    };
-    many_lines::report(target, format, ask, text).await
 }
 
 async fn current(target: &Target) -> Result<CopyClient> {

@@ -3,12 +3,10 @@
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use baton_admin::client::{Catalog, LineClient, Quality, Reading, Readings};
-use serde::Serialize;
 
 use crate::last_known::{self, LastKnown};
-use crate::many_lines::{self, Answers};
 use crate::print::{self, Format};
 use crate::target::Target;
 use crate::{block_on, points};
@@ -27,59 +25,24 @@ pub struct Args {
     format: Format,
 }
 
-/// What one line has answered.
-#[derive(Serialize)]
-struct Found {
-    #[serde(flatten)]
-    readings: Readings,
-    #[serde(skip)]
-    heading: &'static str,
-    #[serde(skip)]
-    rows: Vec<String>,
-}
-
 pub fn run(args: Args) -> Result<ExitCode> {
     block_on(async {
-        if args.target.has_pattern() {
-            ensure!(!args.last_known, "--last-known takes one line: give its name to --line");
-            return report_many_lines(&args).await;
-        }
         let line = args.target.connect().await?;
+        let catalog = points::catalog_of(&line, &args.points).await?;
         if args.last_known {
-            let catalog = points::catalog_of(&line, &args.points).await?;
             let points = last_known::select(&catalog, &args.points)?;
             let known = LastKnown::read(&line, &points).await?;
             args.format.report(&known, known.table(&points))?;
             return Ok(ExitCode::SUCCESS);
         }
-        let Found { readings, heading, rows } = find(&line, &args.points).await?;
-        args.format.report(&readings, print::table(heading, rows))?;
+        let (readings, table) = match args.points.as_slice() {
+            [] => read_loops(&line, &catalog).await?,
+            patterns => read_points(&line, &catalog.with_readables(), patterns).await?,
+        };
+        args.format.report(&readings, table)?;
         points::warn_unless_serving(readings.state);
         Ok(ExitCode::SUCCESS)
     })
-}
-
-async fn report_many_lines(args: &Args) -> Result<ExitCode> {
-    let ask = async |line: &LineClient| {
-        let found = find(line, &args.points).await?;
-        if let Some(doubt) = points::doubt_of(found.readings.state) {
-            print::warning(format!("{}: {doubt}", line.name()));
-        }
-        Ok(found)
-    };
-    let text = |all: &Answers<Found>| {
-        let heading = all.values().map(|found| found.heading).max().unwrap_or_default();
-        many_lines::table(heading, all, |found| found.rows.clone(), "There are no loops")
-    };
-    many_lines::report(&args.target, args.format, ask, text).await
-}
-
-async fn find(line: &LineClient, patterns: &[String]) -> Result<Found> {
-    let catalog = points::catalog_of(line, patterns).await?;
-    match patterns {
-        [] => read_loops(line, &catalog).await,
-        patterns => read_points(line, &catalog.with_readables(), patterns).await,
-    }
 }
 
 /// An operator whose line has no majority still needs to see it, but nothing is then called good.
@@ -92,20 +55,19 @@ async fn read(line: &LineClient, names: &[&str]) -> Result<Readings> {
     let readings = line.any(async |copy| points::read(copy, names).await).await;
     let mut readings = readings
         .map_err(|error| anyhow!("{error:#}\nTo see what their disks hold, add --last-known"))?;
-    print::warning(format!(
-        "{}: no majority has confirmed these values, so they may be old",
-        line.name()
-    ));
+    print::warning("no majority has confirmed these values, so they may be old");
     let is_trusted = |it: &&mut Reading| {
         matches!(it.quality, Quality::Good | Quality::Unconfirmed | Quality::Forced)
     };
-    for it in readings.points.values_mut().filter(is_trusted) {
-        it.quality = Quality::Stale;
-    }
+    readings.points.values_mut().filter(is_trusted).for_each(|it| it.quality = Quality::Stale);
     Ok(readings)
 }
 
-async fn read_points(line: &LineClient, catalog: &Catalog, patterns: &[String]) -> Result<Found> {
+async fn read_points(
+    line: &LineClient,
+    catalog: &Catalog,
+    patterns: &[String],
+) -> Result<(Readings, String)> {
     let selected = points::select(catalog, patterns)?;
     let names: Vec<_> = selected.iter().map(|point| point.name.as_str()).collect();
     let readings = read(line, &names).await?;
@@ -117,12 +79,12 @@ async fn read_points(line: &LineClient, catalog: &Catalog, patterns: &[String]) 
         Some(format!("{}\t{value}\t{kind}\t{quality}\t{age}\t{}", point.name, point.description))
     });
     let is_described = selected.iter().any(|it| !it.description.is_empty());
-    let heading = "POINT\tVALUE\tKIND\tQUALITY\tAGE\tDESCRIPTION";
-    let heading = if is_described { heading } else { heading.trim_end_matches("\tDESCRIPTION") };
-    Ok(Found { heading, rows: rows.collect(), readings })
+    let last = if is_described { "DESCRIPTION" } else { "" };
+    let table = print::table(format!("POINT\tVALUE\tKIND\tQUALITY\tAGE\t{last}").trim_end(), rows);
+    Ok((readings, table))
 }
 
-async fn read_loops(line: &LineClient, catalog: &Catalog) -> Result<Found> {
+async fn read_loops(line: &LineClient, catalog: &Catalog) -> Result<(Readings, String)> {
     let names: Vec<_> = catalog.loops.iter().flat_map(|l| [l.pv.as_str(), l.sp.as_str()]).collect();
     let readings = read(line, &names).await?;
     let by_name: BTreeMap<_, _> = catalog.points.iter().map(|p| (&p.name, p)).collect();
@@ -135,9 +97,6 @@ async fn read_loops(line: &LineClient, catalog: &Catalog) -> Result<Found> {
     let rows = catalog.loops.iter().filter_map(|l| {
         Some(format!("{}\t{}\t{}\t{}", l.name, cells(&l.pv)?, cells(&l.sp)?, l.actuator))
     });
-    Ok(Found {
-        heading: "LOOP\tMEASUREMENT\t\tSETPOINT\t\tACTUATOR",
-        rows: rows.collect(),
-        readings,
-    })
+    let table = print::table("LOOP\tMEASUREMENT\t\tSETPOINT\t\tACTUATOR", rows);
+    Ok((readings, table))
 }

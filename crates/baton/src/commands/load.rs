@@ -9,7 +9,7 @@ use baton_lab::load::Workload;
 use baton_lab::site::visit::Visit;
 
 use crate::print::Format;
-use crate::target::{find_lines, manifest_in, plant_dir};
+use crate::target::{find_line, manifest_in, plant_dir};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,7 +27,7 @@ pub struct Args {
     /// Also send one-shot actions and writes of several points
     #[arg(long)]
     actions: bool,
-    /// Leave out the large write of 2,400 points that each line gets once a minute
+    /// Leave out the recipe of 2,400 points that each line gets once a minute
     #[arg(long)]
     no_recipe: bool,
     /// Decides the requests [default: a new one]
@@ -40,10 +40,8 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let plant = plant_dir(args.plant.as_deref());
     let mut manifest = manifest_in(plant)?;
-    let mut chosen = Vec::new();
-    for wanted in &args.lines {
-        chosen.extend(find_lines(&manifest, Some(wanted))?.into_iter().map(String::from));
-    }
+    let named = args.lines.iter().map(|line| find_line(&manifest, Some(line)).map(String::from));
+    let chosen = named.collect::<Result<Vec<_>>>()?;
     manifest.processes.retain(|process| chosen.is_empty() || chosen.contains(&process.line));
 
     let standard = Workload::standard().with_recipe(!args.no_recipe);

@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use baton_admin::client::LineClient;
 use baton_api::{AppliedRevision, Revisions};
 use futures_util::future::join_all;
 
 use crate::block_on;
-use crate::many_lines::{self, Answers};
 use crate::print::{self, BOLD, Format, styled};
 use crate::target::Target;
 
@@ -22,22 +20,16 @@ pub struct Args {
 }
 
 pub fn run(Args { target, format }: Args) -> Result<ExitCode> {
-    let texts = |lines: &Answers<Revisions>| {
-        Vec::from_iter(lines.iter().map(|(name, it)| text(name, it))).join("\n\n")
-    };
-    block_on(many_lines::report(&target, format, of_line, texts))
-}
-
-async fn of_line(line: &LineClient) -> Result<Revisions> {
-    line.any(async |copy| copy.revisions().await).await
+    let (lines, code) = block_on(of_each_line(&target))?;
+    let texts = Vec::from_iter(lines.iter().map(|(name, it)| text(name, it)));
+    format.report(&serde_json::json!({ "lines": lines }), texts.join("\n\n"))?;
+    Ok(code)
 }
 
 /// What each line says of its revisions. One that does not answer is reported, and makes the code a failure.
 pub async fn of_each_line(target: &Target) -> Result<(BTreeMap<String, Revisions>, ExitCode)> {
     let ask = async |(name, target): (String, Target)| {
-        let line = LineClient::new(&target.manifest()?, &name);
-        line.reach().await?;
-        anyhow::Ok((name, of_line(&line).await?))
+        anyhow::Ok((name, target.connect().await?.any(async |copy| copy.revisions().await).await?))
     };
     let answers = join_all(target.each_line()?.into_iter().map(ask)).await;
     let (mut lines, mut code) = (BTreeMap::new(), ExitCode::SUCCESS);

@@ -15,7 +15,7 @@ use serde_json::json;
 
 use crate::block_on;
 use crate::print::{self, BAD, BOLD, DOUBTFUL, Format, GOOD, styled};
-use crate::target::{Target, find_lines, plant_dir};
+use crate::target::{Target, find_line, plant_dir};
 
 /// When a whole plant is in trouble, more advice than this would bury the table.
 const LINES_ADVISED: usize = 3;
@@ -39,7 +39,10 @@ pub struct Args {
 pub fn run(Args { dir, wait, mut target, format }: Args) -> Result<ExitCode> {
     target.plant = dir.or(target.plant);
     let manifest = target.manifest()?;
-    let names = find_lines(&manifest, target.line.as_deref())?;
+    let names = match target.line.as_deref() {
+        None => manifest.lines(),
+        line => vec![find_line(&manifest, line)?],
+    };
     let (lines, is_steady) =
         block_on(async { Ok(survey_until_steady(&manifest, &names, wait).await) })?;
 

@@ -49,7 +49,6 @@ mod linearizability;
 mod linking;
 mod lots;
 mod made_once;
-mod many_lines;
 mod members;
 mod modbus;
 mod monitoring;

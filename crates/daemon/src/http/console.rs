@@ -27,7 +27,6 @@ const FILES: &[(&str, &str)] = &embedded! {
     "model/polls.js" "model/shown.js" "model/typing.js"
     "style/batches.css" "views/batch-record.js" "views/batches.js" "views/formulas.js" "views/amounts.js" "views/corrections.js" "views/comparison.js"
     "style/graphics.css" "views/drawing.js" "views/graphics.js"
-    "model/questions.js" "model/turns.js" "views/shift.js"
     "model/horn.js" "views/forces.js" "views/plant-alarms.js" "views/records.js"
     "views/alarms.js" "views/faceplates.js" "views/frame.js" "views/holders.js"
     "views/line.js" "views/loops.js" "views/machines.js" "views/outage.js" "views/plant.js"

@@ -2,7 +2,6 @@
 
 mod compare;
 pub mod formulas;
-pub mod shift;
 pub mod text;
 
 use std::collections::BTreeMap;
@@ -40,7 +39,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Show where each unit's batch stands, and what it asks
+    /// Show where each unit's batch stands
     Status,
     /// Start a batch
     Start {
@@ -129,9 +128,6 @@ pub fn number(text: &str) -> Result<f64, &'static str> {
 
 pub fn run(Args { unit, target, format, command }: Args) -> Result<ExitCode> {
     block_on(async {
-        if matches!(command, Command::Status | Command::List) && target.means_several()? {
-            return shift::run(&target, unit.as_deref(), &command, format).await;
-        }
         let line = target.connect().await?;
         let mut units = units_for(&line, &command).await?;
         // The only unit that makes batches need not be named, whichever once did.
@@ -168,9 +164,7 @@ pub fn run(Args { unit, target, format, command }: Args) -> Result<ExitCode> {
                 let owners = line.any(async |copy| copy.owners().await).await?;
                 format.report(&owners, text::owners(&owners))?;
             }
-            (Command::List, [_, ..]) => {
-                format.report(&units, print::table(text::LIST_HEADING, text::list_rows(&units)))?;
-            }
+            (Command::List, [_, ..]) => format.report(&units, text::list(&units))?,
             (command, [unit]) => Session { line: &line, unit, format }.run(command).await?,
             _ => bail!("choose a unit with --unit: {names}"),
         }

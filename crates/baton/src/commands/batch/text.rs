@@ -79,9 +79,7 @@ pub fn status(it @ BatchUnit { unit, recipes, batches, quality, .. }: &BatchUnit
     format!("{}{doubt}\n{}", heading(unit, batch), steps(batch))
 }
 
-pub const LIST_HEADING: &str = "UNIT\tBATCH\tRECIPE\tSTATE\tBEGAN\tENDED\tFORMULA\tLOT";
-
-pub fn list_rows(units: &[BatchUnit]) -> Vec<String> {
+pub fn list(units: &[BatchUnit]) -> String {
     let rows = units.iter().flat_map(|unit| {
         unit.batches.iter().map(|batch| {
             let Batch { number, recipe, state, began_ms, ended_ms, .. } = batch;
@@ -95,7 +93,7 @@ pub fn list_rows(units: &[BatchUnit]) -> Vec<String> {
             )
         })
     });
-    rows.collect()
+    table("UNIT\tBATCH\tRECIPE\tSTATE\tBEGAN\tENDED\tFORMULA\tLOT", rows)
 }
 
 pub fn owners(all: &[Ownership]) -> String {

@@ -52,7 +52,6 @@ impl Service {
         let (process_alarms, alarm_quality) =
             self.at_panel(|panel, quality| (count_alarms(line, panel), quality())).ok().unzip();
         let latest_raising = self.latest_raising().map(|it| it.to_string());
-        let units = self.units_at_work().ok();
         let mut seen = self.set_aside(self.overview_of_system());
         // The ledger has a trip's alarm only from when its leader noticed that.
         let thread = self.lock();
@@ -62,7 +61,7 @@ impl Service {
                 .raised_unix_ms
                 .map(|noticed| journal.tripped_at(&alarm.name).unwrap_or(noticed));
         }
-        Overview { process_alarms, alarm_quality, latest_raising, units, ..seen }
+        Overview { process_alarms, alarm_quality, latest_raising, ..seen }
     }
 
     fn latest_raising(&self) -> Option<points::Version> {
@@ -111,7 +110,6 @@ impl Service {
                 process_alarms: None,
                 alarm_quality: None,
                 latest_raising: None,
-                units: None,
             };
             overview.system_alarms = system_alarms::all(
                 line,

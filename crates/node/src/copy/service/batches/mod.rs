@@ -52,18 +52,6 @@ impl Service {
         Ok(units)
     }
 
-    /// What each unit that has recipes is making.
-    pub(super) fn units_at_work(&self) -> Result<Vec<api::UnitAtWork>, Refusal> {
-        let mut all = Vec::new();
-        for unit in &self.line().batch_units {
-            let batch = self.latest_batches(unit, 1)?.0.pop_if(|batch| !batch.has_ended());
-            if batch.is_some() || !unit.recipes.is_empty() {
-                all.push(api::UnitAtWork { unit: unit.name.clone(), batch: batch.map(Into::into) });
-            }
-        }
-        Ok(all)
-    }
-
     /// A unit's `last` so many, and the number of its newest. At a survivor, control may show one that the record lacks.
     fn latest_batches(&self, unit: &BatchUnit, last: usize) -> Result<(Vec<Batch>, u32), Refusal> {
         let (book, notes) = (self.book_of(&unit.name)?, self.notes_of(&unit.name)?);

@@ -465,7 +465,6 @@ fn add_to_step<'a>(
                 min,
                 max,
                 settles_a_dose: settles_a_dose(prompt),
-                asked_ms: row.unix_ms,
             });
         }
         _ => {}
