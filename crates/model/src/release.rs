@@ -27,8 +27,8 @@ impl Release {
             number(env!("CARGO_PKG_VERSION_MINOR")),
             number(env!("CARGO_PKG_VERSION_PATCH")),
         ],
-        oldest: 16,
-        newest: 16,
+        oldest: 17,
+        newest: 17,
     };
 
     /// Whether it can be on a line that uses this protocol.

@@ -1,0 +1,19 @@
+# A second stop, for release 0.5.0
+
+**The problem.** Release 0.4.0 promised that its successor would run beside it. The commit after it changed formats under the same number, 16, and the record of formats
+let that pass, since nobody had closed the record at the release. So two programs that could not understand each other both said "protocol 16", and one could not read
+the other's disks: `Past`, in a log's snapshot, had gained a field in its middle. The fixes of this round change more messages still.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Speak 16 and 17, as the rule was | No stop | Until `upgrade finish` every node would have to keep the faults that the round removes: the short lease, and stops with two identities. [The last time](one-stop-for-one-protocol.md), 12 of 84 known issues lived on the old side |
+| Keep the number 16 | Nothing to do | Nodes of two releases would greet each other, and then misread each other's messages |
+| **Speak only 17** | Each fix has one behaviour. A node of 0.4.0 is told apart at the greeting | Each line stops once more |
+
+## What it costs
+
+Each line is brought to rest between batches, stopped, migrated and started: seconds for the tools, and whatever the process needs. The promise of a rolling upgrade moves on by one release.
+
+The record of protocol 16 is closed exactly as release 0.4.0 had it.
