@@ -25,7 +25,7 @@ A second test ran the gateway as process 1 of a container. Linux drops a timer's
 | For ARP in the host of a container, where the question cannot see | The recall. If the gateway dies too, the sysctls on that host |
 
 **The recall.** A write is sent by `sendfile` from a page of memory, so a queued packet only points to it. When the connection is given up, the gateway changes the function code in that page to a read's. The checksum is made only as the packet leaves, so the device gets a valid segment.
-A second step zeroes the values, since some servers go by the function and not by the stated length, and would take them for a request.
+A second step zeroes the values, since some servers go by the function and not by the stated length, and would take them for a request. That [shut a valve](../bugs/a-recalled-write-shuts-a-valve.md), and is gone.
 
 ## Options
 

@@ -30,8 +30,8 @@ impl Outbox {
         Ok(())
     }
 
-    /// Changes the last message, wherever in this host it waits.
-    pub fn overwrite(&self, offset: usize, bytes: &[u8]) {
-        self.0.write_all_at(bytes, offset as u64).expect("its page is in memory");
+    /// Changes one byte of the last message, wherever in this host it waits. A reader could see only some of several.
+    pub fn overwrite(&self, offset: usize, byte: u8) {
+        self.0.write_all_at(&[byte], offset as u64).expect("its page is in memory");
     }
 }

@@ -60,6 +60,8 @@ pub struct State {
     pub held: Vec<u16>,
     /// Every request so far, whatever became of it.
     pub requests: Vec<Request>,
+    /// The function of each other, which made no sense.
+    pub senseless: Vec<u8>,
     /// It never trips until it is given a time.
     pub watchdog: Watchdog,
     /// The register that feeds the watchdog. With none, any request that is served does.
@@ -108,6 +110,7 @@ impl Rack {
             units: [(UNIT, Registers::default())].into(),
             held: Vec::new(),
             requests: Vec::new(),
+            senseless: Vec::new(),
             watchdog: Watchdog::new(Duration::MAX),
             heartbeat: None,
             guarded: Vec::new(),
@@ -230,6 +233,10 @@ impl State {
 }
 
 impl Device for State {
+    fn note_senseless(&mut self, function: u8) {
+        self.senseless.push(function);
+    }
+
     fn answer(&mut self, request: &Request) -> io::Result<Answer> {
         self.catch_up();
         self.requests.push(request.clone());

@@ -26,6 +26,9 @@ const REQUESTS: usize = 1 << 12;
 pub trait Device: Send + 'static {
     /// An error ends the connection.
     fn answer(&mut self, request: &Request) -> io::Result<Answer>;
+
+    /// A request with this function made no sense, and has been refused.
+    fn note_senseless(&mut self, _function: u8) {}
 }
 
 /// What becomes of a request.
@@ -138,7 +141,10 @@ impl Client {
         let origin = Origin { from: self.from, unit, answers: self.answers, idle };
         let answer = match Request::parse(body, origin) {
             Ok(request) => lock(device).answer(&request)?,
-            Err(code) => Answer::Now(refusal(body[0], code)),
+            Err(code) => {
+                lock(device).note_senseless(body[0]);
+                Answer::Now(refusal(body[0], code))
+            }
         };
         let (Answer::Now(text) | Answer::After(_, text) | Answer::Last(text)) = &answer else {
             return Ok(());

@@ -16,9 +16,10 @@ use super::stream::Shared;
 
 /// A transaction id, a protocol id, a length and a unit id.
 const HEADER: usize = 7;
+const PROTOCOL_AT: usize = 2;
 /// Where a request has its function, and after the first address its count or value.
-pub const FUNCTION_AT: usize = HEADER;
-pub const COUNT_AT: usize = FUNCTION_AT + 3;
+const FUNCTION_AT: usize = HEADER;
+const COUNT_AT: usize = FUNCTION_AT + 3;
 const READ_FRAME: usize = COUNT_AT + 2;
 const LONGEST_FRAME: usize = 260;
 const EXCEPTION: u8 = 0x80;
@@ -153,16 +154,80 @@ fn add_frame(frames: &mut Vec<u8>, (unit, id): (u8, u16), request: &Request<'_>)
     }
 }
 
-/// The function that reads what this frame writes, if it is a write.
-pub fn read_in_place_of(frame: &[u8]) -> Option<u8> {
+/// One byte that turns a write into a request which changes nothing, and its place in the frame.
+#[derive(Clone, Copy, Debug)]
+pub struct Recall {
+    pub at: usize,
+    pub byte: u8,
+}
+
+/// There is none for a read.
+///
+/// A device may have taken any part of the frame already. So no address or value changes, and it gets the write
+/// as that was commanded, or none.
+pub fn recall_of(frame: &[u8]) -> Option<Recall> {
     use FunctionCode::*;
-    match FunctionCode::new(*frame.get(FUNCTION_AT)?) {
-        WriteSingleCoil | WriteMultipleCoils => Some(ReadCoils.value()),
-        WriteSingleRegister | WriteMultipleRegisters => Some(ReadHoldingRegisters.value()),
-        _ => None,
+    let read = match FunctionCode::new(*frame.get(FUNCTION_AT)?) {
+        WriteSingleCoil | WriteMultipleCoils => ReadCoils,
+        WriteSingleRegister | WriteMultipleRegisters => ReadHoldingRegisters,
+        _ => return None,
+    };
+    // A device that finds a frame's end by its function takes what follows a read for its next request.
+    if frame.len() - READ_FRAME < READ_FRAME {
+        return Some(Recall { at: FUNCTION_AT, byte: read.value() });
     }
+    // The standard has a device drop a frame of another protocol, though not all do.
+    Some(Recall { at: PROTOCOL_AT, byte: 0xFF })
 }
 
 fn unasked() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "an answer is to none of the requests")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The writes of a device that goes by functions and counts alone, as libmodbus does.
+    fn writes_in(mut stream: &[u8]) -> Vec<&[u8]> {
+        let mut writes = Vec::new();
+        while stream.len() >= READ_FRAME {
+            let function = stream[FUNCTION_AT];
+            let counted = match (function, stream.get(READ_FRAME)) {
+                (15 | 16, Some(&bytes)) => 1 + usize::from(bytes),
+                _ => 0,
+            };
+            let Some((frame, rest)) = stream.split_at_checked(READ_FRAME + counted) else { break };
+            if matches!(function, 5 | 6 | 15 | 16) {
+                writes.push(&frame[FUNCTION_AT..]);
+            }
+            stream = rest;
+        }
+        writes
+    }
+
+    #[test]
+    fn a_device_that_has_taken_any_part_of_a_recalled_write_gets_its_values_or_none() {
+        // Out of step, these values read as writes.
+        let registers =
+            (1..=123).map(|n| Request::WriteMultipleRegisters(3, vec![0x0606; n].into()));
+        let others = [
+            Request::WriteSingleCoil(3, true),
+            Request::WriteSingleRegister(3, 8000),
+            Request::WriteMultipleCoils(3, vec![true; 80].into()),
+        ];
+        for write in registers.chain(others) {
+            let mut sent = Vec::new();
+            add_frame(&mut sent, (1, 77), &write);
+            let Recall { at, byte } = recall_of(&sent).unwrap();
+            let mut recalled = sent.clone();
+            recalled[at] = byte;
+            assert!(writes_in(&recalled).is_empty() || recalled[PROTOCOL_AT] != 0, "{write:?}");
+            for taken in 0..sent.len() {
+                let got = [&sent[..taken], &recalled[taken..]].concat();
+                let writes = writes_in(&got);
+                assert!(writes.is_empty() || writes == writes_in(&sent), "{write:?} at {taken}");
+            }
+        }
+    }
 }

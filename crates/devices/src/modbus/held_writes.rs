@@ -4,7 +4,7 @@
 //! |---|---|
 //! | In the gateway, or in TCP until its repeat | A reset at the timeout, or the [`Tripwire`] if the gateway is frozen. One that no timer could kill [does not start](check_the_freezer) |
 //! | For an answer to ARP | The [`Guard`] sends none that would |
-//! | In any queue of the host, once it has been sent | [`Recallable`] turns it into a read at the timeout |
+//! | In any queue of the host, once it has been sent | [`Recallable`] makes it a request that changes nothing, at the timeout |
 //!
 //! journal/decisions/a-host-holds-no-write.md has the reasons, and what is left.
 
@@ -25,7 +25,7 @@ use baton_os::tripwire::Tripwire;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use super::frames::{self, COUNT_AT, FUNCTION_AT};
+use super::frames::{self, Recall};
 use super::stream::is_local;
 
 /// Refuses a paired gateway that could be frozen beyond the [`Tripwire`]'s reach, if TCP could then repeat a write to a device that would take it.
@@ -102,38 +102,27 @@ impl Guard {
     }
 }
 
-/// A connection whose last write, if it is still in this host when the connection is dropped, leaves as a read.
+/// A connection whose last write, if it is still in this host when the connection is dropped, leaves as one that changes nothing.
 #[derive(Debug)]
 pub struct Recallable {
     stream: TcpStream,
     outbox: Outbox,
-    /// The last request, if that was a write.
-    last_write: Option<SentWrite>,
-}
-
-#[derive(Debug)]
-struct SentWrite {
-    length: usize,
-    /// The function that reads the same table.
-    read: u8,
+    /// That of the last request, if it was a write.
+    recall: Option<Recall>,
 }
 
 impl Recallable {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
-        Ok(Self { stream, outbox: Outbox::new()?, last_write: None })
+        Ok(Self { stream, outbox: Outbox::new()?, recall: None })
     }
 }
 
 impl Drop for Recallable {
     fn drop(&mut self) {
-        let Some(SentWrite { length, read }) = self.last_write else { return };
         // Nothing tells whether it has left. A container's packet no longer counts as its own while the host holds it.
-        // This one byte makes it harmless, so it goes first and alone.
-        self.outbox.overwrite(FUNCTION_AT, &[read]);
-        // A device that ignores a frame's stated length would take the values for its next request.
-        let mut count_of_one = vec![0; length - COUNT_AT];
-        count_of_one[1] = 1;
-        self.outbox.overwrite(COUNT_AT, &count_of_one);
+        if let Some(Recall { at, byte }) = self.recall {
+            self.outbox.overwrite(at, byte);
+        }
     }
 }
 
@@ -144,12 +133,11 @@ impl AsyncWrite for Recallable {
         context: &mut Context<'_>,
         frame: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let length = frame.len();
-        self.last_write = frames::read_in_place_of(frame).map(|read| SentWrite { length, read });
-        if self.last_write.is_none() {
+        self.recall = frames::recall_of(frame);
+        if self.recall.is_none() {
             return Pin::new(&mut self.stream).poll_write(context, frame);
         }
-        Poll::Ready(self.outbox.send(self.stream.as_fd(), frame).map(|()| length))
+        Poll::Ready(self.outbox.send(self.stream.as_fd(), frame).map(|()| frame.len()))
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -6,16 +6,17 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use baton_devices::Modbus;
-use baton_model::modbus::Table;
 use baton_model::{Duty, GatewayId, Io, Line};
 use baton_os::clock::deadline_in;
 use baton_os::threads::Waker;
 use baton_rack::Request;
 use baton_rack::scripted::Rack;
 
+use super::paired_line;
 use super::wiring::{RACK, Way, Wiring, run};
-use super::{HEARTBEAT, paired_line};
 use crate::harness::{PATIENCE, Site, eventually};
+
+const READ_REGISTERS: u8 = 3;
 
 struct Writer {
     io: Modbus,
@@ -62,6 +63,13 @@ impl Writer {
         self.rack.state().requests.clone()
     }
 
+    /// Those of the same requests, and of any that it has refused as senseless.
+    fn functions(&self) -> Vec<u8> {
+        let mut functions = Vec::from_iter(self.requests().iter().map(|it| it.function));
+        functions.extend(&self.rack.state().senseless);
+        functions
+    }
+
     /// Makes the interface's queue keep the next write for two seconds.
     fn clog_the_interface(&self) {
         run("tc qdisc add dev nic0 root tbf rate 320bit burst 200 limit 10000");
@@ -84,8 +92,7 @@ fn assert_that_nothing_is_sent(way: Way, set_link: impl Fn(&Wiring, bool)) {
     wait_until_the_host_has_no_neighbour();
     writer.command(80.0);
     set_link(&writer.wiring, true);
-    let requests = writer.requests();
-    assert!(requests.is_empty(), "{requests:?}");
+    assert_eq!(writer.functions(), [0; 0]);
 }
 
 fn set_carrier(wiring: &Wiring, is_on: bool) {
@@ -126,8 +133,7 @@ fn a_write_that_waits_in_the_interfaces_queue_arrives_as_a_read() {
         let mut writer = Writer::start(Way::Direct, "single_writes = true");
         writer.clog_the_interface();
         writer.command(80.0);
-        let [request] = &writer.requests()[..] else { panic!("{:?}", writer.requests()) };
-        assert!(request.reads(Table::Holding, HEARTBEAT), "{request:?}");
+        assert_eq!(writer.functions(), [READ_REGISTERS]);
     });
 }
 
@@ -139,8 +145,7 @@ fn a_write_that_waits_for_arp_in_a_containers_host_arrives_as_a_read() {
         writer.wiring.next_hop().run("ip neighbour flush dev far0");
         writer.command(80.0);
         writer.wiring.rack.run("echo 0 > /proc/sys/net/ipv4/conf/port0/arp_ignore");
-        let [request] = &writer.requests()[..] else { panic!("{:?}", writer.requests()) };
-        assert!(request.reads(Table::Holding, HEARTBEAT), "{request:?}");
+        assert_eq!(writer.functions(), [READ_REGISTERS]);
     });
 }
 
