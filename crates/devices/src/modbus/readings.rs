@@ -188,11 +188,10 @@ impl Readings {
     }
 
     /// Adds the sensors that have `changed` since it last did. A reading is bad once it is older than `good_for`.
-    /// While it `is_catching_up`, one that control does not use is not bad for having to wait.
     pub fn tell(
         &mut self,
         inputs: &[Inputs],
-        (good_for, is_catching_up): (Duration, bool),
+        good_for: Duration,
         changed: &mut Vec<(PointId, f32)>,
     ) -> Freshness {
         let (now, mut freshness) = (moment(), Freshness::default());
@@ -207,9 +206,6 @@ impl Readings {
                 }
                 _ => {
                     freshness.is_any_late |= latest.is_some();
-                    if is_catching_up && !block.is_used {
-                        continue;
-                    }
                     Values::Bad
                 }
             };
@@ -276,6 +272,21 @@ mod tests {
     }
 
     #[test]
+    fn a_displayed_sensor_that_a_new_writer_has_yet_to_read_is_bad() {
+        let any = any_inputs(&mut fastrand::Rng::with_seed(0), Table::Discrete);
+        let inputs = [Inputs { is_used: false, ..any }];
+        let (link, polled) = channel();
+        let mut readings = Readings::new(&inputs, polled);
+        let data = vec![0; channels::data_length(Table::Discrete, inputs[0].count)];
+        link.send(Polled::Answers(moment(), vec![(0, Some(data.into()))])).unwrap();
+        readings.forget();
+        let mut changed = Vec::new();
+        readings.tell(&inputs, Duration::MAX, &mut changed);
+        assert_eq!(changed.len(), inputs[0].sensors.count());
+        assert!(changed.iter().all(|(_, value)| value.is_nan()));
+    }
+
+    #[test]
     fn the_scans_tell_of_just_the_sensors_whose_readings_have_changed() {
         for seed in 0..300 {
             let mut random = fastrand::Rng::with_seed(seed);
@@ -295,7 +306,7 @@ mod tests {
                 link.send(Polled::Answers(moment(), vec![(0, answer)])).unwrap();
                 readings.catch_up();
                 let mut changed = Vec::new();
-                readings.tell(&inputs, (Duration::MAX, false), &mut changed);
+                readings.tell(&inputs, Duration::MAX, &mut changed);
                 for (point, value) in changed {
                     let before = told[point.index()].replace(value.to_bits());
                     assert_ne!(before, Some(value.to_bits()), "seed {seed}");

@@ -34,8 +34,6 @@ pub struct Remote {
     pub oldest_reading: Option<Deadline>,
     /// How many scans have lately found a reading too old, with nothing else amiss, and when the last did.
     late_scans: Option<(u32, Deadline)>,
-    /// When a paired gateway last ceased to be an uncalled spare.
-    called_at: Option<Deadline>,
 }
 
 impl Remote {
@@ -52,7 +50,6 @@ impl Remote {
             untold_since: None,
             oldest_reading: None,
             late_scans: None,
-            called_at: None,
             config,
             mailbox,
             orders,
@@ -62,7 +59,7 @@ impl Remote {
     /// What was last published is the partner's, so the next scans tell of every sensor.
     pub fn note_call(&mut self) {
         self.readings.forget();
-        (self.called_at, self.late_scans) = (Some(moment()), None);
+        self.late_scans = None;
     }
 
     /// Whether control writes it, or reads any of its sensors.
@@ -119,8 +116,7 @@ impl Remote {
         let warrant = self.orders.warrant.clone();
         self.orders = Orders { command: None, retreats, warrant, ..old.orders.clone() };
         self.mailbox.order(&self.orders);
-        (self.oldest_reading, self.late_scans, self.called_at) =
-            (old.oldest_reading, old.late_scans, old.called_at);
+        (self.oldest_reading, self.late_scans) = (old.oldest_reading, old.late_scans);
     }
 
     /// Its link is to take no more orders, and to give way to its heir or else end.
@@ -157,10 +153,8 @@ impl Remote {
 
     pub fn read(&mut self, max_input_age: Duration, changed: &mut Vec<(PointId, f32)>) {
         let good_for = self.config.good_for(max_input_age);
-        // A spare that is called reads what control uses first.
-        let is_catching_up = self.called_at.is_some_and(|at| since(at) <= good_for);
         let Freshness { oldest_used, is_any_late } =
-            self.readings.tell(&self.mailbox.inputs, (good_for, is_catching_up), changed);
+            self.readings.tell(&self.mailbox.inputs, good_for, changed);
         self.oldest_reading = oldest_used;
         self.late_scans
             .take_if(|(_, last)| self.report.fault.is_some() || since(*last) > LATE_SCANS_APART);
