@@ -28,6 +28,11 @@ impl Actuators {
             is_news |= actuator.is_lost || is_safe && !actuator.was_safe;
             if !actuator.takes_actions {
                 actuator.commanded = if is_safe { actuator.safe.unwrap_or(value) } else { value };
+            } else if let Some(safe) = actuator.safe.filter(|&safe| stands_safe(value, safe)) {
+                (actuator.commanded, actuator.is_upset) = (safe, true);
+            } else {
+                // A force or the partner's dose may hold it there. The first command keeps the one, and ends the other.
+                actuator.is_upset = false;
             }
             (actuator.was_safe, actuator.is_lost, actuator.is_untold) = (is_safe, false, false);
         }

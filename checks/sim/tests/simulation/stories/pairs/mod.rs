@@ -5,6 +5,7 @@ mod devices;
 mod doses;
 mod doubtful_starts;
 mod drains;
+mod forces;
 mod half_failures;
 mod late_orders;
 mod memory;
