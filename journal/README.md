@@ -35,7 +35,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [One watch, and a line at rest](decisions/one-watch.md): one rule notices a dead holder on any network and any host, and a line on which all is well sends half as many periodic messages. *Current.*
 - [A second path for a late scan](decisions/a-second-path.md): real lines fill the congested network's queue themselves. A detour by a standby took lost cycles from 9% to 5%, but three stories fail. A standby that skips its probes broke G4. *Built and not kept.*
 - [A wait for a core is neither a death nor a loss](decisions/a-wait-for-a-core.md): pairs took a late holder for a lossy network, a dead gateway cost more than a live one, and each gap has its floor. *Current.*
-- [A short lease beside the holder](decisions/a-short-lease-beside-the-holder.md): the holder quotes earlier stamps for the gateways on its own machine, so that machine's loss costs the others under 400 ms. *Current.*
+- [A short lease beside the holder](decisions/a-short-lease-beside-the-holder.md): the holder quotes earlier stamps for the gateways on its own machine, so that machine's loss costs the others under 400 ms. *Deleted: [it left a write no time](bugs/a-gateway-beside-the-holder-drives-nothing.md).*
 - [Every gateway takes a floor](decisions/floors.md): a gateway starts on any disk once it reaches a majority, and tokens stay in an era that a majority has won. *Partly replaced by [a gateway obeys a token only with an epoch of its own](decisions/a-token-needs-an-own-epoch.md).*
 - [Floors, reviewed](decisions/floors-reviewed.md): floors stay; of five faults, three are mended, one in part, and one is a stated cost. *Current.*
 - [Evidence for an exact state](decisions/evidence-for-an-exact-state.md): only a node that ran throughout can rule out a token, and no disk can. It replaces rule 10 of floors. *Current.*

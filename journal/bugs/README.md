@@ -39,6 +39,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A gateway that keeps crashing, and loses its log each time, never stops its pumps](a-crash-loop-without-a-log-feeds-the-watchdog.md)
 - [An adapter's echo passes for inputs](an-echo-passes-for-inputs.md)
 - [A takeover brings back a revision](a-takeover-brings-back-a-revision.md)
+- [A gateway on its holder's machine drives nothing](a-gateway-beside-the-holder-drives-nothing.md)
 
 ### An epoch falls, or output is late
 
@@ -152,6 +153,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A slow rack keeps a pair switching](a-slow-rack-keeps-a-pair-switching.md)
 - [A sound new rack spoils a planned switch](a-sound-new-rack-spoils-a-planned-switch.md)
 - [A spare remembers an old rest](a-spare-remembers-an-old-rest.md)
+- [A pair's switch ends a force](a-pairs-switch-ends-a-force.md)
 
 ### An epoch falls, or output is late
 
@@ -179,6 +181,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A pair forgets needlessly](a-pair-forgets-needlessly.md)
 - [A slow rack made a new writer seem dead](a-slow-rack-makes-a-new-writer-seem-dead.md)
 - [A switch undoes a move at a slow rack](a-switch-undoes-a-move-at-a-slow-rack.md)
+- [A switch shows an old reading as new](a-switch-shows-an-old-reading-as-new.md)
 
 ### Security, crashes and hangs
 
@@ -413,6 +416,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [An early start trips on a rack with one connection](an-early-start-trips-on-a-one-connection-rack.md)
 - [A cached heartbeat hides a successor](a-cached-heartbeat-hides-a-successor.md)
 - [A second read-back drops a saved move](a-second-read-back-drops-a-move.md)
+- [A recalled write shuts a valve](a-recalled-write-shuts-a-valve.md)
 
 ### An epoch falls, or output is late
 

@@ -1,5 +1,7 @@
 # A short lease beside the holder
 
+**Deleted.** It left a write no time, and [such a gateway drove nothing](../bugs/a-gateway-beside-the-holder-drives-nothing.md). Commit 4b37983d has the code.
+
 ## The problem
 
 When one machine has both the holder and a gateway, its loss leaves a gateway that cannot be fenced. The successor must wait out that gateway's lease, and the others go 1.3 to 1.5 s without a command.

@@ -8,9 +8,6 @@
 //! The holder has no clock here, since it may freeze. A voter may hand what is left of its promise
 //! to a claimant, who counts on from when it gets it. That needs no step of its own: the rate is
 //! drawn afresh in each tick, so from any tick on the voter's clock can stand for the claimant's.
-//!
-//! A holder makes a short lease by quoting a reading that the gateway's clock has already passed. Here that is a stamp which is
-//! signed long after it was issued.
 
 use crate::specification::require;
 use crate::{Guarantee, Observer, Specification};
@@ -78,7 +75,6 @@ pub struct State {
 const ACCEPTED: &str = "a command is accepted";
 const FREE: &str = "the voter becomes free";
 const SHORTENED: &str = "hearing the gateway shortens a promise";
-const BRIEF: &str = "a lease that can still be used binds its voter for a quarter of the time";
 
 impl Drift {
     fn keeps(&self, rule: Rule) -> bool {
@@ -135,8 +131,6 @@ impl Specification for Drift {
             Step::Sign => {
                 require(state.usable.is_none_or(|left| left <= self.usable_lease()))?;
                 state.bound = Some(state.bound.map_or(self.lease(), |left| left.min(self.lease())));
-                let is_brief = state.bound <= Some(self.lease() / 4) && state.usable > Some(0);
-                seen.reach(BRIEF, is_brief && !state.is_signed);
                 state.is_signed = true;
             }
             Step::Restart => {
@@ -155,6 +149,6 @@ impl Specification for Drift {
     }
 
     fn milestones(&self) -> Vec<&'static str> {
-        vec![ACCEPTED, FREE, SHORTENED, BRIEF]
+        vec![ACCEPTED, FREE, SHORTENED]
     }
 }

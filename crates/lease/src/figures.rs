@@ -109,29 +109,6 @@ pub fn spares_cycles(timing: &Timing) -> u32 {
     (longest.div_duration_f64(timing.cycle) as u32).clamp(1, 3)
 }
 
-// A short lease, for a gateway on its holder's machine.
-
-/// It is renewed this often...
-pub fn short_renewal(timing: &Timing) -> Duration {
-    timing.cycle.max(Timing::default().cycle)
-}
-
-/// ...and comes with the command after that. So it lasts for two such spans, and for as long again as a holder may be late.
-/// It is of use only if that is far less than a whole one.
-pub fn short_lease(timing: &Timing) -> Option<Duration> {
-    let short = short_renewal(timing) * 2 + ms(70);
-    (short * 2 <= timing.usable_lease()).then_some(short)
-}
-
-/// A majority elsewhere must not lately have taken this long to vote...
-pub const PROMPT_VOTE: Duration = ms(50);
-/// ...and the gateway's patience must be within this, which is three times half of what the holder may be late.
-pub const PATIENCE_FOR_A_SHORT_LEASE: Duration = ms(105);
-/// Such a gateway is down once it has missed a report.
-pub fn missed_beside_the_holder(cycle: Duration) -> Duration {
-    cycle + cycle.max(Timing::default().cycle) / 2
-}
-
 // When the holder is down.
 
 /// A gateway complains, though its commands come, when less of its lease is left than this: half the

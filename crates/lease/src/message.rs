@@ -334,8 +334,6 @@ pub struct Report {
     pub round: u8,
     /// Whether all has been well for a while, so that the standbys may be getting no reports.
     pub is_at_rest: bool,
-    /// Whether it would fail with its holder's machine, and all is so calm that a short lease will do.
-    pub wants_a_short_lease: bool,
     /// For how much longer than a cycle this may be its last report, unless it is asked.
     #[serde(with = "baton_model::bounded::nanos")]
     pub rest: Duration,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_model::{
-    BootId, Copies, Epoch, GatewayId, Line, LocalTime, NodeId, Roster, Stamp, Takeover, Timing,
+    BootId, Epoch, GatewayId, Line, LocalTime, NodeId, Roster, Stamp, Takeover, Timing,
 };
 use baton_wire::{Heartbeat, LinkTable, Spacer};
 
@@ -20,8 +20,6 @@ pub(crate) struct Outbox {
     pub timing: Timing,
     pub takeover: Takeover,
     pub has_pairs: bool,
-    /// Those on our machine, if it has not all of the line's gateways.
-    pub copies_beside_us: Copies,
     pub boot: BootId,
     pub notary: Box<dyn Notary>,
     /// When the machine next has something to do.
@@ -41,13 +39,6 @@ pub(crate) struct Outbox {
     to_self: VecDeque<Message>,
 }
 
-/// The copies on a node's machine. Its loss costs a line that has all its gateways there nothing more, so then there are none.
-pub(crate) fn copies_beside(line: &Line, me: NodeId) -> Copies {
-    let is_beside = |node: NodeId| line.host_of(node) == line.host_of(me);
-    let has_all = line.roster().gateway_ids().all(|it| is_beside(it.into()));
-    line.roster().copy_ids().filter(|&it| !has_all && is_beside(it.into())).collect()
-}
-
 impl Outbox {
     pub fn new(line: &Line, me: NodeId, boot: BootId, notary: Box<dyn Notary>) -> Self {
         Self {
@@ -56,7 +47,6 @@ impl Outbox {
             timing: line.timing,
             takeover: line.takeover,
             has_pairs: line.pairs().next().is_some(),
-            copies_beside_us: copies_beside(line, me),
             boot,
             notary,
             deadline: LocalTime::default(),

@@ -102,7 +102,7 @@ pub enum Hazard {
     BusyHosts,
     /// With that, they are short of cores, and gather for twice as long.
     FewCores,
-    /// Gateways share the copies' machines, and whole machines fail. The storm finds a calm line, with a short lease.
+    /// Gateways share the copies' machines, and whole machines fail. The storm finds a calm line.
     SharedMachines,
     /// The seed draws any of [`Self::MIXED`], most of them in one seed of three.
     Mixed,

@@ -48,7 +48,7 @@ fn storms_pass_where_hosts_that_are_short_of_cores_gather_for_longer() {
 }
 
 #[test]
-fn short_leases_keep_every_promise_through_any_storm() {
+fn shared_machines_keep_every_promise_through_any_storm() {
     run_all(0..100, &[Hazard::SharedMachines, Hazard::Logic, Hazard::NamedNetworks]);
 }
 

@@ -326,10 +326,7 @@ impl Detector {
     /// The gateways heard lately, those that are still starting included.
     pub fn audible(&self, now: LocalTime) -> impl Iterator<Item = &Heard> + Clone {
         let lately = self.timing.cycle * figures::DOWN_CYCLES;
-        let missed = figures::missed_beside_the_holder(self.timing.cycle);
-        self.gateways.iter().flatten().filter(move |heard| {
-            heard.silence(now) < if heard.report.wants_a_short_lease { missed } else { lately }
-        })
+        self.gateways.iter().flatten().filter(move |heard| heard.silence(now) < lately)
     }
 
     /// The gateways heard lately that are ready for commands.
@@ -348,12 +345,6 @@ impl Detector {
         let heard = self.those(now, |it| it.silence(now) < self.timing.cycle * cycles);
         let pairs = unserved.iter().filter_map(|it| Some([it, (*self.partners.get(it.index())?)?]));
         Gateways::from_iter(pairs.filter(|it| !heard.contains(it[1])).flatten()).without(heard)
-    }
-
-    /// The gateways on the holder's machine that have fallen silent.
-    pub fn missed_beside_the_holder(&self, now: LocalTime) -> Gateways {
-        let beside = self.gateways.iter().flatten().filter(|it| it.report.wants_a_short_lease);
-        Gateways::from_iter(beside.map(|it| it.report.quote.gateway)).without(self.reach(now))
     }
 
     /// Whether we hear gateways, and none of them is ready.
@@ -566,7 +557,7 @@ impl Detector {
         heard.iter().filter_map(|it| self.partners[it.index()]).any(|it| !heard.contains(it))
     }
 
-    pub fn those(&self, now: LocalTime, test: impl Fn(&Heard) -> bool) -> Gateways {
+    fn those(&self, now: LocalTime, test: impl Fn(&Heard) -> bool) -> Gateways {
         self.ready(now).filter(|heard| test(heard)).map(|h| h.report.quote.gateway).collect()
     }
 }

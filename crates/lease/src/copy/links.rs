@@ -110,7 +110,6 @@ mod tests {
             complaint: None,
             round: (now.local - LocalTime::default()).as_millis().div_ceil(100) as u8,
             is_at_rest: false,
-            wants_a_short_lease: false,
             rest: Duration::ZERO,
             response_timeout: Duration::ZERO,
             pair: None,

@@ -10,7 +10,6 @@ impl Elector {
     /// Goes on with the nodes of a later revision.
     pub fn handle_revision(&mut self, now: Now, Transition { old, new, .. }: &Transition) {
         self.home.revise(new.homes());
-        self.out.copies_beside_us = crate::outbox::copies_beside(new, self.me.into());
         if old.membership == new.membership {
             return;
         }

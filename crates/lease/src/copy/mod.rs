@@ -2,7 +2,6 @@
 
 mod accounts;
 mod aging;
-mod brevity;
 mod campaign;
 mod ceiling;
 mod claimant;
@@ -171,9 +170,7 @@ impl Elector {
         self.out.advance(now.local);
         // It comes in every cycle and changes nothing, so it is worth no step.
         if let Message::Look(asked) = message {
-            let is_failing =
-                self.role.term().is_some_and(|it| it.short_lease_is_failing(now.local));
-            if self.leased_epoch(now.local).is_some() && !is_failing {
+            if self.leased_epoch(now.local).is_some() {
                 self.out.send(from, Message::Present(asked));
             }
             return;

@@ -20,8 +20,6 @@ pub(super) struct Request {
     inherited: Vec<(NodeId, Grants)>,
     /// The voters that knew of the newest set when they signed.
     pub informed: baton_model::Copies,
-    /// The gateways for which it is [short](super::brevity).
-    pub shortened: Gateways,
 }
 
 impl Request {
@@ -32,7 +30,6 @@ impl Request {
             tenures,
             inherited: Vec::new(),
             informed: Default::default(),
-            shortened: Gateways::default(),
         }
     }
 

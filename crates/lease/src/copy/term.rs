@@ -3,9 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use baton_model::{Copies, CopyId, Epoch, GatewayId, Gateways, LocalTime, NodeId, Now, Stamp};
+use baton_model::{Copies, CopyId, Epoch, GatewayId, LocalTime, NodeId, Now, Stamp};
 
-use super::brevity::{self, Brevity};
 use super::detector::Detector;
 use super::quoting::Quoting;
 use super::request::Request;
@@ -47,7 +46,6 @@ pub(super) struct Term {
     pub has_changed_voters: bool,
     next_retry: LocalTime,
     quoting: Quoting,
-    brevity: Brevity,
     /// When each copy last voted.
     votes_at: Vec<Option<LocalTime>>,
 }
@@ -73,7 +71,6 @@ impl Term {
             has_changed_voters: false,
             next_retry: now,
             quoting: Quoting::new(now, pre_voted, out),
-            brevity: Brevity::default(),
             votes_at: vec![None; baton_model::Roster::MOST_COPIES],
         }
     }
@@ -110,18 +107,11 @@ impl Term {
         report: &Report,
         out: &Outbox,
     ) -> Option<&Certificate<Lease>> {
-        let newest = &self.granted.as_ref()?.certificate;
-        let certificate = self.brevity.lasting_for(&report.quote).unwrap_or(newest);
+        let certificate = &self.granted.as_ref()?.certificate;
         let floor =
             if self.token.is_some() { Epoch::default() } else { report.floor.unwrap_or_default() };
         let may = self.is_leased(now, out) && report.quote.fence.max(floor) <= self.epoch;
         (may && certificate.body.quote_of_life(&report.quote).is_some()).then_some(certificate)
-    }
-
-    /// Whether a short lease will soon lapse. Its gateways alone could not have us replaced in time, so we then answer no look.
-    pub fn short_lease_is_failing(&self, now: LocalTime) -> bool {
-        self.granted.as_ref().is_some_and(|it| !it.shortened.is_empty())
-            && self.unanswered_for(now) >= Some(figures::PROMPT_VOTE)
     }
 
     /// The copies that have voted lately.
@@ -243,14 +233,6 @@ impl Term {
         if wait.is_zero() {
             self.granted = self.requests.drain(..=position).next_back();
             self.granted_at = now.local;
-            if let Some(Request { certificate, at, shortened, .. }) = &self.granted {
-                self.brevity.note(
-                    certificate,
-                    *at,
-                    *shortened,
-                    detector.renewal_interval(now.local) * 5 / 6,
-                );
-            }
         }
         Some(wait)
     }
@@ -281,12 +263,7 @@ impl Term {
         out: &mut Outbox,
     ) {
         let is_starting = detector.newest_obeyed() < self.epoch || !self.is_leased(now, out);
-        let Some(mut quotes) = self.quotes(now, is_starting, detector, out) else { return };
-        let mut shortened = Gateways::default();
-        if !is_starting && self.token.is_none() && detector.newest_fence() == self.epoch {
-            shortened = self.brevity.gateways(now, detector, out);
-            brevity::shorten(now, &mut quotes, shortened, detector, out);
-        }
+        let Some(quotes) = self.quotes(now, is_starting, detector, out) else { return };
         let is_due = !self.is_unanswered(now, figures::UNANSWERED_TIMEOUTS, detector, out)
             && std::mem::take(&mut self.renewal_is_due)
             || self.cannot_wait(now, is_starting, &quotes, detector, out);
@@ -296,11 +273,6 @@ impl Term {
             let interval = detector.renewal_interval(now);
             let early = out.timing.cycle.min(interval).mul_f64(rng.f64());
             self.next_renewal = now + (interval - early);
-            if !shortened.is_empty() {
-                self.next_renewal =
-                    now + (figures::short_renewal(&out.timing) - out.timing.cycle / 2);
-                self.requests.back_mut().expect("it has just been made").shortened = shortened;
-            }
         }
         let retry = if is_starting { detector.retry(now) } else { out.timing.retry };
         if !self.requests.is_empty() && out.fires(now, &mut self.next_retry, retry) {
@@ -376,9 +348,6 @@ impl Term {
     }
 
     fn begin_request(&mut self, now: LocalTime, quotes: Vec<Quote>, out: &Outbox) {
-        if let Some(asked_at) = self.newest_request().map(|it| it.at) {
-            self.brevity.note_votes(now, asked_at, &self.votes_at, out);
-        }
         let lease = Lease { epoch: self.epoch, asked: self.unused_stamp(now, out), quotes };
         let request = Request::new(now, lease, out.lives.heard.clone());
         if self.requests.len() == MOST_REQUESTS {

@@ -139,12 +139,8 @@ impl Voter {
         let we_reach_more = detector.worth(detector.reach(now.local).without(missed)) > its_worth
             && !anyone_will_do;
         let holder_does_as_well = self.last_renewal(now.local, out).is_some_and(|renewal| {
-            let age = now.local - renewal.at;
-            let mut lost = pre_vote.unserved.with(missed);
-            if age >= figures::short_renewal(&out.timing) {
-                lost = lost.with(detector.missed_beside_the_holder(now.local));
-            }
-            age < figures::renewal_is_believed_for(&out.timing)
+            let lost = pre_vote.unserved.with(missed);
+            now.local - renewal.at < figures::renewal_is_believed_for(&out.timing)
                 && detector.worth(renewal.case.serving.without(lost)) >= its_worth
         });
         let is_taken =

@@ -151,7 +151,6 @@ impl Gate {
     /// Takes the nodes of a later revision, which the rest of the gateway need not run yet.
     pub fn handle_nodes(&mut self, line: &Line) {
         let roster = line.roster();
-        self.out.copies_beside_us = crate::outbox::copies_beside(line, self.me.into());
         self.out.has_pairs = line.pairs().next().is_some();
         self.out.roster = roster;
         self.watch.patience.gateways = roster.gateways.len() as u32;
@@ -373,7 +372,6 @@ impl Gate {
             },
             round: self.round,
             is_at_rest: self.is_at_rest(),
-            wants_a_short_lease: self.wants_a_short_lease(),
             rest: self.spares_rest(now),
             response_timeout: self.watch.patience.timeout(),
         }
@@ -451,9 +449,7 @@ impl Gate {
     /// cut off from its voters still answers every scan, so this is the only warning there is.
     fn lease_is_failing(&self, now: LocalTime) -> bool {
         let least = figures::failing_lease(&self.out.timing);
-        let warns = self.out.takeover == Takeover::Fence
-            && !self.fence.is_token()
-            && !self.may_have_a_short_lease(now);
+        let warns = self.out.takeover == Takeover::Fence && !self.fence.is_token();
         self.window.is_none_or(|window| warns && window.until - now < least)
     }
 

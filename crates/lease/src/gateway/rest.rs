@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{CopyId, LocalTime, NodeId, Takeover};
+use baton_model::{CopyId, LocalTime, NodeId};
 use baton_wire::Heartbeat;
 
 use super::Gate;
@@ -25,8 +25,6 @@ pub(super) struct Rest {
     /// Whether a spare's last report has said so, and for how many scans it has been silent since.
     is_announced: bool,
     skipped: u32,
-    /// When a scan last asked for a short lease.
-    shortened_at: Option<LocalTime>,
     /// For how long a spare has asked for no heartbeat since its last.
     pub unasked_for: Duration,
 }
@@ -49,24 +47,6 @@ impl Gate {
         self.rest.has_begun
     }
 
-    /// A pair's holder has a home where it needs none.
-    pub(super) fn wants_a_short_lease(&self) -> bool {
-        let out = &self.out;
-        self.is_at_rest()
-            && out.copies_beside_us.contains(self.fence.owner())
-            && out.takeover == Takeover::Fence
-            && !(out.has_pairs || self.network_is_narrow())
-            && figures::short_lease(&out.timing).is_some()
-            && self.watch.patience.alone() <= figures::PATIENCE_FOR_A_SHORT_LEASE
-    }
-
-    /// Whether our lease may be short because we have asked for that.
-    pub(super) fn may_have_a_short_lease(&self, now: LocalTime) -> bool {
-        self.rest
-            .shortened_at
-            .is_some_and(|at| now - at < figures::short_renewal(&self.out.timing) * 4)
-    }
-
     /// For how much longer than a cycle a spare may be silent after a report.
     pub(super) fn spares_rest(&self, now: LocalTime) -> Duration {
         if !(self.is_spare(now) && self.is_at_rest()) {
@@ -85,10 +65,6 @@ impl Gate {
             self.stir(now);
         }
         self.rest.has_begun = now >= self.rest.awake_until;
-        if self.wants_a_short_lease() {
-            self.rest.told.clear();
-            self.rest.shortened_at = Some(now);
-        }
         let (every, may_rest) =
             (figures::spares_cycles(&self.out.timing), !self.spares_rest(now).is_zero());
         let rest = &mut self.rest;
@@ -104,9 +80,7 @@ impl Gate {
 
     pub(super) fn answer_ping(&mut self, now: LocalTime, from: NodeId, heartbeat: Heartbeat) {
         self.out.links.hear_heartbeat(heartbeat);
-        // A voter's grant for a short lease ends the sooner, the more lately it has heard our clock.
         let may_rest = self.is_at_rest()
-            && !self.wants_a_short_lease()
             && figures::allows_rest(&self.out.timing)
             && heartbeat.padding.is_none();
         match from {

@@ -23,7 +23,7 @@ impl Gateway {
         report.quote.stamp = report.quote.stamp.earlier_by(Duration::MAX);
         (report.idle, report.reminded) = (report.idle.map(|_| Duration::ZERO), None);
         (report.is_at_rest, report.rest, report.response_timeout) = Default::default();
-        (report.wants_a_short_lease, report.round) = (false, 0);
+        report.round = 0;
         report.pair = report.pair.map(|it| PairReport {
             obeyed: None,
             written: None,

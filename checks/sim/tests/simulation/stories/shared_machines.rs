@@ -1,4 +1,4 @@
-//! A holder that shares its machine with gateways, which then have a short lease.
+//! A holder that shares its machine with gateways.
 
 use baton_lease::Closure;
 use baton_line::Record;
@@ -34,7 +34,7 @@ fn lapses(story: &Story) -> usize {
 }
 
 #[test]
-fn the_other_gateways_are_driven_within_400_ms_of_the_machines_loss() {
+fn the_other_gateways_are_driven_within_2_s_of_the_machines_loss() {
     over_seeds(90, |seed| {
         let (mut story, machine) = line(seed);
         match seed / 6 % 3 {
@@ -45,28 +45,14 @@ fn the_other_gateways_are_driven_within_400_ms_of_the_machines_loss() {
                 &Vec::from_iter(story.nodes().into_iter().filter(|it| !machine.contains(it))),
             ),
         };
-        story.wait(2_000);
-        assert!(story.gap_at(G4) < ms(400), "{seed}: {:?}", story.gap_at(G4));
+        story.wait(3_000);
+        assert!(story.gap_at(G4) < ms(2_000), "{seed}: {:?}", story.gap_at(G4));
         story.end();
     });
 }
 
 #[test]
-fn the_lease_is_short_again_a_few_seconds_after_a_standby_has_restarted() {
-    over_seeds(12, |seed| {
-        let (mut story, machine) = line(seed);
-        story.restart(&[B]);
-        story.wait(5_000);
-        story.forget();
-        story.inject_at(&machine, Fault::PowerCut);
-        story.wait(2_000);
-        assert!(story.gap_at(G4) < ms(400), "{seed}: {:?}", story.gap_at(G4));
-        story.end();
-    });
-}
-
-#[test]
-fn the_slowest_gateway_stops_before_the_fastest_voters_are_free_of_a_short_lease() {
+fn the_slowest_gateway_stops_before_the_fastest_voters_are_free_of_its_lease() {
     over_seeds(30, |seed| {
         let (mut story, machine) = line(seed);
         let others = Vec::from_iter(story.nodes().into_iter().filter(|it| !machine.contains(it)));
@@ -74,14 +60,14 @@ fn the_slowest_gateway_stops_before_the_fastest_voters_are_free_of_a_short_lease
         story.inject_at(&others, |node| Fault::ClockRate(node, 10));
         story.wait(2_000);
         story.part(&machine, &others);
-        story.wait(2_000);
+        story.wait(3_000);
         assert!(story.holder_at(G4).is_some_and(|holder| holder != A));
         story.end();
     });
 }
 
 #[test]
-fn a_short_lease_does_not_lapse_while_all_is_well_or_a_standby_dies() {
+fn a_lease_does_not_lapse_while_all_is_well_or_a_standby_dies() {
     over_seeds(12, |seed| {
         let (mut story, _) = line(seed);
         story.wait(5_000);
@@ -94,7 +80,7 @@ fn a_short_lease_does_not_lapse_while_all_is_well_or_a_standby_dies() {
 }
 
 #[test]
-fn a_holder_that_is_cut_from_its_voters_is_replaced_before_its_short_lease_lapses() {
+fn a_holder_that_is_cut_from_its_voters_is_replaced_before_its_lease_lapses() {
     over_seeds(30, |seed| {
         let (mut story, _) = line(seed);
         story.part(&[A], &story.copies());
@@ -105,15 +91,30 @@ fn a_holder_that_is_cut_from_its_voters_is_replaced_before_its_short_lease_lapse
 }
 
 #[test]
-fn the_lease_is_long_again_soon_after_a_network_turns_bad() {
+fn no_lease_lapses_when_a_network_turns_bad() {
     over_seeds(90, |seed| {
         let (mut story, _) = line(seed);
         story.turn([Busy, Lossy, Congested][seed as usize / 6 % 3]);
         story.wait(1_500);
         assert!(story.gap() < ms(1_000), "{seed}: {:?}", story.gap());
-        story.forget();
         story.wait(5_000);
         assert_eq!(lapses(&story), 0, "{seed}");
+        story.end();
+    });
+}
+
+/// A write leaves only if its whole timeout fits in the lease, and a file may give a device four cycles.
+#[test]
+fn every_command_leaves_a_gateway_beside_its_holder_the_time_for_any_write() {
+    over_seeds(6, |seed| {
+        let (mut story, _) = line(seed);
+        let longest_timeout = story.world.line().timing.cycle * 4;
+        for _ in 0..100 {
+            story.wait(70);
+            let until = story.world.permit(gateway(G1)).expect("it is commanded");
+            let left = until - story.world.time_at(gateway(G1)).expect("it runs");
+            assert!(left > longest_timeout, "{seed}: {left:?}");
+        }
         story.end();
     });
 }

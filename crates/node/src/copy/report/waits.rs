@@ -665,7 +665,6 @@ mod tests {
             complaint: None,
             round: 0,
             is_at_rest: false,
-            wants_a_short_lease: false,
             rest: Duration::ZERO,
             response_timeout: Duration::ZERO,
             pair: None,
