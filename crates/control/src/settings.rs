@@ -130,11 +130,17 @@ impl Settings {
             self.note_repeat(index, setting);
             self.note_each(section, index, setting);
             self.saved[index as usize] = Some(setting.into());
-            self.fleeting.extend(writes.halts.get(&point).map(|it| (index, it.clone())));
+            match writes.halts.get(&point) {
+                Some(halts) => self.fleeting.insert(index, halts.clone()),
+                None => self.fleeting.remove(&index),
+            };
             match writes.at_orders.get(&point) {
                 Some(values) => self.at_orders.insert(index, values.clone()),
                 None => self.at_orders.remove(&index),
             };
+        }
+        if writes.has_all_marks {
+            self.marks.clear();
         }
         self.marks.extend(marks_in(section, catalog, writes));
         if let Some(alone) = &mut self.alone {

@@ -81,6 +81,8 @@ pub struct Writes {
     pub halts: BTreeMap<PointId, Vec<Setting>>,
     /// What the log now says of each point that has ever had an override, if these entries write it or change that.
     pub marks: BTreeMap<PointId, OverrideMarks>,
+    /// Whether these are the marks of every point, as after a snapshot. A reseed may have given up those of any other.
+    pub has_all_marks: bool,
 }
 
 /// Values in use that control wants saved, as one batch.

@@ -52,6 +52,7 @@ impl Renumbering {
             through: writes.through,
             settings: self.keys(writes.settings.iter().copied()),
             marks: self.keys(writes.marks.clone()),
+            has_all_marks: writes.has_all_marks,
             halts: self.keys(writes.halts.clone()),
             at_orders: self.keys(writes.at_orders.clone()),
         }

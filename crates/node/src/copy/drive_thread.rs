@@ -66,7 +66,11 @@ impl Merge for Writes {
     fn merge(&mut self, next: Self) -> Option<Self> {
         self.through = next.through;
         self.at_orders.extend(next.at_orders);
-        self.marks.extend(next.marks);
+        if next.has_all_marks {
+            (self.marks, self.has_all_marks) = (next.marks, true);
+        } else {
+            self.marks.extend(next.marks);
+        }
         self.halts.extend(next.halts);
         queue::merge_by_key(&mut self.settings, next.settings, |it| it.0);
         self.settings.sort_by_key(|it| it.1.position);
@@ -195,5 +199,10 @@ mod tests {
         let mut waiting = writes(1, [0, 1]);
         assert_eq!(waiting.merge(writes(2, [1, 2])), None);
         assert_eq!(Vec::from_iter(waiting.marks.into_values()), [1, 2, 2].map(marks));
+
+        let (mut waiting, snapshot) =
+            (writes(1, [0, 1]), Writes { has_all_marks: true, ..writes(2, [1, 2]) });
+        assert_eq!(waiting.merge(snapshot.clone()), None);
+        assert_eq!(waiting, snapshot);
     }
 }

@@ -69,7 +69,7 @@ impl Control {
             self.through = through;
             self.forces.follow(cx);
             let marks = if is_replaced { all_marks(cx) } else { changed_marks(cx, effects) };
-            let writes = Writes { marks, ..self.writes(cx, settings) };
+            let writes = Writes { marks, has_all_marks: is_replaced, ..self.writes(cx, settings) };
             cx.effects.notify(Notice::Settings(writes));
         }
     }
