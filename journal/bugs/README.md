@@ -222,6 +222,8 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A reseed reopened a shut valve](a-reseed-reopens-a-shut-valve.md)
 - [A survivor shows a beaten write](a-survivor-shows-a-beaten-write.md)
 - [What a reseed kept outranked a stop that control had never had](a-reseed-outranks-an-unheard-stop.md)
+- [An override that a reseed had given up opened a shut valve](a-given-up-override-opens-a-shut-valve.md)
+- [A survivor's saved stop was made twice](a-survivors-saved-stop-is-made-twice.md)
 
 ### An epoch falls, or output is late
 
@@ -506,6 +508,11 @@ Each is listed once, under the part in which a user would have met it, and then 
 ### Machinery moves when it should not
 
 - [`baton set` gives an order twice, and restarts a stopped pump](a-command-gives-an-order-twice.md)
+- [A stop landed after its deadline](a-stop-lands-after-its-deadline.md)
+- [A busy point kept an emergency stop out](a-busy-point-keeps-an-emergency-stop-out.md)
+- [A burst of stops got 429](a-burst-of-stops-gets-429.md)
+- [A burst of unsaved stops left pumps running](a-burst-of-unsaved-stops-leaves-pumps-running.md)
+- [A saved stop outlasted a later saved write](a-saved-stop-outlasts-a-later-saved-write.md)
 - [Late orders count at an approximate start](late-orders-count-at-an-approximate-start.md)
 - [A loop with derivative but no integral action loses its bias](a-loop-with-derivative-action-loses-its-bias.md)
 - [Retuning bumps a paused loop](retuning-bumps-a-paused-loop.md)
@@ -629,6 +636,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A pulsing pressure raised no alarm](a-pulsing-pressure-raises-no-alarm.md)
 - [A missed start passes an unsaved interlock](a-missed-start-passes-an-unsaved-interlock.md) (open)
 - [A holder that is cut off repeats a stop](a-cut-off-holder-repeats-a-stop.md)
+- [A saved stop's repeat was refused](a-saved-stops-repeat-is-refused.md)
 - [A force that a token had ended returned](a-force-that-a-token-ended-returns.md)
 - [A refused release ends a later force](a-refused-release-ends-a-later-force.md)
 - [A trip is given the wrong cause](a-trip-is-given-the-wrong-cause.md)

@@ -12,6 +12,12 @@ const RESEED: Overrides = Overrides { reseeds: true, ..LOGIC };
 const ABSENCES: Overrides =
     Overrides { has_absences: true, writes: 2, tokens: 2, losses: 1, ..CLIENTS };
 const ABSENT_AT_A_RESEED: Overrides = Overrides { reseeds: true, ..ABSENCES };
+const TWO_ROADS: Overrides = Overrides { has_two_roads: true, tokens: 0, ..CLIENTS };
+
+#[test]
+fn a_stop_that_takes_both_roads_outlasts_no_write_that_follows_its_entry() {
+    common::holds(TWO_ROADS);
+}
 
 #[test]
 fn clients_writes_keep_their_order_through_two_tokens() {
@@ -55,4 +61,7 @@ common::each_rule_is_needed! {
     without_control_following_the_client: ControlFollowsTheClient keeps LaterWriteWins in LOGIC;
     without_controls_later_write_winning: ControlsLaterWriteWins keeps HaltStands in LOSS;
     without_telling_an_override_from_an_order: OverrideIsNoOrder keeps OrderStartsOnce in LOSS;
+    without_ending_a_stop_at_its_own_entry: OwnEntryEndsAStop keeps LaterWriteWins in TWO_ROADS;
+    without_waiting_for_the_stops_that_it_replaced: ReplacedStopsEndFirst keeps HaltStands in TWO_ROADS;
+    without_telling_the_log_of_that_end: HolderTellsOfTheEnd keeps ControlUsesWhatIsShown in TWO_ROADS;
 }

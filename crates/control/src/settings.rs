@@ -35,6 +35,8 @@ pub struct Offer {
     pub setting: Setting,
     /// How it has come.
     pub route: Route,
+    /// Whether it ends a stop's override, since that stop has been saved in the ordinary way.
+    pub(crate) saves_stop: bool,
     /// Whether the state has had this write, and learns only what has become of it.
     pub(crate) is_echo: bool,
     /// The first write that it only repeats, if the section has missed that one too.
@@ -74,6 +76,8 @@ pub struct Settings {
     at_orders: BTreeMap<u32, Vec<ValueAtOrder>>,
     /// For the points that have ever had an override.
     marks: BTreeMap<u32, OverrideMarks>,
+    /// The last override of each point that has ended at its stop's own entry. The log is told of that later.
+    saved_stops: BTreeMap<u32, OverrideId>,
     /// Those of this copy's table, and of the writes that have just come straight to it, oldest first.
     overrides: BTreeMap<u32, Vec<Dated>>,
     alone: Option<Alone>,
@@ -96,6 +100,7 @@ impl Offer {
             index: slot.index,
             setting,
             route,
+            saves_stop: false,
             is_echo: false,
             repeats: None,
             hidden: Vec::new(),
@@ -116,6 +121,7 @@ impl Settings {
             fleeting: BTreeMap::new(),
             at_orders: BTreeMap::new(),
             marks: BTreeMap::new(),
+            saved_stops: BTreeMap::new(),
             overrides: BTreeMap::new(),
             alone: None,
             is_surviving: false,

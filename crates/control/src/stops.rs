@@ -41,6 +41,18 @@ impl UnsavedStops {
         }
     }
 
+    /// This step takes the entry of that stop. So the log has refused the orders from before it, and the others count.
+    pub fn forget(&self, scan: &mut Scan<'_>, point: PointId) {
+        let stopped_at = self.date(&scan.next.state, point);
+        for voided in self.halts.ever_halted_by(point) {
+            if let Some(&date) = self.dates.get(&voided)
+                && scan.get(date) == stopped_at
+            {
+                scan.set(date, 0);
+            }
+        }
+    }
+
     /// The time before which this point's orders are void, or zero.
     pub fn date(&self, state: &State, point: PointId) -> Millis {
         self.dates.get(&point).map_or(0, |&date| state.get(date))

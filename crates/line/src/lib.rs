@@ -25,7 +25,7 @@ pub use gateway::{
     Gateway, GatewayEffect, GatewayRevision, HolderHistory, Inputs, LONGEST_LEAVE, LoggedAction,
     LoggedActions, MapDoubt, Reach, RecentActions, Record, Rescans, Standing, Tenure,
 };
-pub use message::{Command, Computed, DirectAnswer, Message, Scan};
+pub use message::{Command, Computed, Direct, Message, Scan, Stop, Stopped};
 pub use turns::{CachePatch, Heartbeat, Permit, Spare};
 
 /// What this crate decodes, for `checks/formats` to describe.

@@ -5,10 +5,10 @@ use std::time::Duration;
 use baton_control::{Patch, Sample};
 use baton_lease::{Cause, Proof, Report};
 use baton_model::{
-    Action, ActionId, BootId, Epoch, GatewayId, LogPosition, Loops, Outcome, OverrideId,
-    RevisionId, Stamp,
+    Action, ActionId, BootId, Epoch, GatewayId, KeyId, LogPosition, Loops, Outcome, OverrideId,
+    PointId, RevisionId, Stamp,
 };
-use baton_points::{DirectWrite, Refill};
+use baton_points::Refill;
 use baton_wire::Packet;
 use serde::{Deserialize, Serialize};
 
@@ -68,10 +68,8 @@ pub enum Message {
     /// From the copy that claims this epoch to a last holder that may not hear the restarted gateways:
     /// the life of each gateway that has obeyed nobody.
     WantStates(Epoch, Vec<(GatewayId, BootId)>),
-    /// From a copy that cannot save a stop, and whose client still waits, to every other. It echoes the holder's stamp.
-    Direct(DirectWrite, Option<Stamp>),
-    /// The holder's answer for the write that has this stamp.
-    Answer(Stamp, DirectAnswer),
+    /// Between a copy that cannot save a stop, and the holder.
+    Direct(Direct),
     /// From the holder to a paired gateway that is not to write.
     Heartbeat(Box<Heartbeat>),
     /// From the holder, with its own stamp, to a pair's writer that is late.
@@ -86,13 +84,49 @@ pub enum Message {
     Hearsay(Hearsay),
 }
 
-/// How far the holder has got with a write that has come straight to it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DirectAnswer {
-    /// It acts, or goes on acting, if this comes back.
-    Echo(Stamp),
-    /// Every gateway that it concerns has obeyed a command that has it. Its overrides have this id and base.
-    Done(OverrideId, LogPosition),
+/// How stops go round the log. The holder answers the first and the third.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Direct {
+    /// From a copy whose clients wait, to every other.
+    WantStamp,
+    /// The holder's.
+    Stamp(Stamp),
+    /// Those whose clients still waited when the stamp came.
+    Stops {
+        /// That stamp.
+        echo: Stamp,
+        /// The revision that their ids are of.
+        revision: RevisionId,
+        /// Oldest first.
+        stops: Vec<Stop>,
+    },
+    /// Every gateway that these concern has obeyed a command that has them.
+    Stopped(RevisionId, Vec<Stopped>),
+}
+
+/// Some of the stops of one write.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stop {
+    /// The write's, which its entry has too.
+    pub key: KeyId,
+    /// The time from the stamp's arrival to its deadline.
+    #[serde(deserialize_with = "baton_model::bounded::span")]
+    pub left: Duration,
+    /// Its points, and their marks.
+    pub values: Vec<(PointId, f64)>,
+}
+
+/// Those that have been carried out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stopped {
+    /// The write's.
+    pub key: KeyId,
+    /// Their points.
+    pub points: Vec<PointId>,
+    /// The id of their overrides.
+    pub id: OverrideId,
+    /// And their base.
+    pub base: LogPosition,
 }
 
 /// One reading of a gateway's inputs. It is sent again until its command comes.

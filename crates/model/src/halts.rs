@@ -34,7 +34,9 @@ enum Role {
         command: PointId,
     },
     Fault,
-    Mark,
+    Mark {
+        of: PointId,
+    },
     Mode {
         manual: PointId,
     },
@@ -65,14 +67,17 @@ impl Halts {
     /// The same, for one who has its schedule.
     pub fn with_schedule(line: &Line, schedule: &Schedule) -> Self {
         let motors = line.motors.iter().flat_map(|it| {
-            let marks = [it.held, it.locked].map(|mark| (mark, Role::Mark));
+            let marks = [(it.held, it.command), (it.locked, it.trip)]
+                .map(|(mark, of)| (mark, Role::Mark { of }));
             let trip = Role::Trip { command: it.command };
             [(it.command, Role::Command), (it.trip, trip)].into_iter().chain(marks)
         });
         let loops =
             line.loops.iter().map(|it| (it.points.mode, Role::Mode { manual: it.points.manual }));
-        let programs =
-            line.programs.iter().flat_map(|it| [(it.fault, Role::Fault), (it.locked, Role::Mark)]);
+        let programs = line
+            .programs
+            .iter()
+            .flat_map(|it| [(it.fault, Role::Fault), (it.locked, Role::Mark { of: it.fault })]);
         let alarms = (line.alarms.iter())
             .flat_map(|it| [(it.acknowledged, Role::Acknowledged), (it.shelve, Role::Shelve)]);
         let batches = line.batch_units.iter().map(|it| it.points).flat_map(|it| {
@@ -104,7 +109,12 @@ impl Halts {
 
     /// Whether this point is one of the [marks](Line::marks) that a stop leaves.
     pub fn is_mark(&self, point: PointId) -> bool {
-        matches!(self.roles.get(&point), Some(Role::Mark))
+        matches!(self.roles.get(&point), Some(Role::Mark { .. }))
+    }
+
+    /// The point whose stop leaves this mark, or else this point itself.
+    pub fn without_mark(&self, point: PointId) -> PointId {
+        if let Some(&Role::Mark { of }) = self.roles.get(&point) { of } else { point }
     }
 
     /// The points whose values an order to this one goes by, as they stand when it is saved. It is among them itself.
@@ -166,7 +176,7 @@ impl Halts {
                 | Role::Batch { restart: other }),
             ) => [Some(point), Some(other)],
             Some(Role::Command | Role::Fault) => [Some(point), None],
-            Some(Role::Mark | Role::Acknowledged | Role::Shelve) | None => {
+            Some(Role::Mark { .. } | Role::Acknowledged | Role::Shelve) | None => {
                 [self.readers_of(point).next().and(Some(point)), None]
             }
         };
@@ -178,7 +188,7 @@ impl Halts {
     pub fn stops(&self, point: PointId, value: f64) -> bool {
         match self.roles.get(&point) {
             Some(Role::Command) => Command::of(value) == Command::Stop,
-            Some(Role::Trip { .. } | Role::Fault | Role::Mark) => value != 0.0,
+            Some(Role::Trip { .. } | Role::Fault | Role::Mark { .. }) => value != 0.0,
             Some(Role::Mode { .. }) => Mode::of(value) == Mode::Manual,
             Some(Role::Batch { .. }) => value != 0.0,
             Some(Role::Acknowledged | Role::Shelve) => false,
@@ -235,7 +245,7 @@ impl Halts {
             Some(Role::Command | Role::Fault) => [own, None],
             Some(Role::Acknowledged) => [(value < 0.5).then_some(point), None],
             Some(Role::Shelve) => [(value == 0.0).then_some(point), None],
-            Some(Role::Mark) | None => [None; 2],
+            Some(Role::Mark { .. }) | None => [None; 2],
         };
         voided.into_iter().flatten()
     }

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use baton_model::{
     Action, ActionId, AlarmChange, Append, Copies, Epoch, ForcePhase, Forces, GatewayId, Issued,
-    KeyId, LogPosition, LoggedCeiling, OpenBooks, Outcome, Override, OverrideId, PointId, Reply,
-    RevisionId, Stamp, Transition, Writes,
+    KeyId, LocalTime, LogPosition, LoggedCeiling, OpenBooks, Outcome, Override, OverrideId,
+    PointId, Reply, RevisionId, Stamp, Transition, Writes,
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,14 +24,18 @@ pub enum Standing {
 
 /// A client's write that goes straight to the holder, to become an [`Override`]: any write at a survivor, and
 /// elsewhere the stops of one that has not been saved in time.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct DirectWrite {
     /// A stamp of the copy that took it, which no other has.
     pub asked: Stamp,
     /// The revision that its ids are of.
     pub revision: RevisionId,
-    /// That of its client's write, if that has one and its copy is no survivor. The holder passes over a repeat.
-    pub key: Option<KeyId>,
+    /// What a stop is known by on both of its roads: the key of its entry.
+    pub key: KeyId,
+    /// No stop is taken after this.
+    pub deadline: LocalTime,
+    /// Whether a survivor has taken it, so that its table will keep it.
+    pub is_survivors: bool,
     /// A survivor's write is later than the entries up to here, though control may not have them.
     pub after: LogPosition,
     /// With their [marks](baton_model::Line::marks).
@@ -39,7 +43,7 @@ pub struct DirectWrite {
 }
 
 /// One point of a [`DirectWrite`].
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct DirectValue {
     /// The point.
     pub point: PointId,
@@ -58,6 +62,8 @@ pub struct SavedKeys {
     pub kept: Range<u64>,
     /// Those of later entries that may be stops, oldest first.
     pub new: Vec<(u64, KeyId)>,
+    /// The same, for those that their copies have made up.
+    pub made_up: Vec<KeyId>,
 }
 
 /// From the point plane to the side of the copy that drives.
@@ -157,8 +163,10 @@ pub enum Request {
         /// Their base.
         base: LogPosition,
     },
-    /// Control has carried out the stops of these points under this key. See to it that the log hears of that.
-    Spent(KeyId, Vec<PointId>),
+    /// Control has carried out the stops of these points under these keys. See to it that the log hears of that.
+    Spent(Vec<(PointId, KeyId)>),
+    /// These overrides have ended at their stops' own entries. The log must hear of that too, or it might list them.
+    Saved(Vec<(PointId, OverrideId)>),
     /// What the network can spare has changed.
     Room(baton_wire::Room),
     /// A gateway has said how an action ended.
@@ -195,6 +203,8 @@ impl Request {
             }
             Self::InUse(writes) => *writes = ids.writes(writes),
             Self::Overrides(_, all) => *all = ids.keys(std::mem::take(all)),
+            Self::Spent(all) => *all = ids.keys(std::mem::take(all)),
+            Self::Saved(all) => *all = ids.keys(std::mem::take(all)),
             _ => {}
         }
         self

@@ -58,7 +58,7 @@ impl Judge {
         self.over.insert(value.write);
     }
 
-    fn precedes(&self, first: u8, second: u8) -> bool {
+    pub fn precedes(&self, first: u8, second: u8) -> bool {
         self.earlier[usize::from(second)].contains(first)
     }
 
@@ -76,6 +76,11 @@ impl Judge {
     /// Control has not had this write. If it is a stop, it is as one that was lost with a state.
     pub fn note_unheard(&mut self, value: Value) {
         self.has_forgotten |= value.is_stop;
+    }
+
+    /// This stop has an entry of its own, which the log was free to order before a write that overlapped it.
+    pub fn note_saved(&mut self, stop: u8) {
+        self.owed.take_if(|owed| owed.write == stop);
     }
 
     /// The log has taken an entry that is no client's write.
@@ -101,7 +106,10 @@ impl Judge {
                 Some(held) if held.is_kept() => {}
                 Some(held) => {
                     let binds_logic = held.is_clients_stop();
-                    self.owed = Some(Owed { write: value.write, binds_logic });
+                    // The repeat of an earlier stop does not make up for a later one.
+                    let owed = self.owed.filter(|it| it.binds_logic && binds_logic);
+                    let write = owed.map_or(value.write, |it| it.write.max(value.write));
+                    self.owed = Some(Owed { write, binds_logic });
                 }
                 None => self.owed = self.owed.map(|stop| Owed { binds_logic: false, ..stop }),
             }

@@ -7,9 +7,11 @@
 
 mod judge;
 mod register;
+mod two_roads;
 
 use self::judge::Judge;
 use self::register::{Author, Id, Override, Register, Value};
+use self::two_roads::TwoRoads;
 use crate::specification::require;
 use crate::{Guarantee, Observer, Specification};
 
@@ -33,6 +35,8 @@ pub struct Overrides {
     pub has_logic: bool,
     /// Whether a survivor takes writes while its gateway is away, and keeps what it finds in control's state.
     pub has_absences: bool,
+    /// Whether a stop that has come to a majority may go round the log too, under one holder.
+    pub has_two_roads: bool,
     /// The rule to leave out.
     pub without: Option<Rule>,
 }
@@ -70,6 +74,12 @@ pub enum Rule {
     ControlsLaterWriteWins,
     /// Only a client's own entry, or a write as it is made, starts the motor.
     OverrideIsNoOrder,
+    /// A stop's own entry ends its override.
+    OwnEntryEndsAStop,
+    /// That waits until the stops which the override has replaced are over too.
+    ReplacedStopsEndFirst,
+    /// The holder tells the log of that end, since its report may be on its way.
+    HolderTellsOfTheEnd,
 }
 
 /// What can happen.
@@ -91,6 +101,10 @@ pub enum Step {
         /// Whether it reaches the survivor's disk.
         is_synced: bool,
     },
+    /// The stop of this number goes round the log too. It is slow, or is repeated under its key.
+    Overdue(usize),
+    /// The log hears that its own entry has ended that.
+    LandEnd,
     /// A survivor takes a client's write while its gateway is away, so only its table has that.
     WriteUnheard {
         /// Whether it is a stop.
@@ -182,6 +196,7 @@ pub struct State {
     report: Option<Override>,
     tokens: u8,
     losses: u8,
+    two_roads: TwoRoads,
     judge: Judge,
 }
 
@@ -214,6 +229,7 @@ impl Overrides {
         reseeds: false,
         has_logic: false,
         has_absences: false,
+        has_two_roads: false,
         without: None,
     };
 
@@ -227,6 +243,7 @@ impl Overrides {
         state.judge.finish(value);
         if let Some(after) = self.after_write(state.newest(), state.tip + 1, value, seen) {
             state.append(after);
+            self.note_entry(state, write);
         }
         Some(())
     }
@@ -286,8 +303,9 @@ impl Overrides {
         let mut is_order = false;
         if through >= section.position {
             self.keep_what_is_given_up(state, &mut section, seen);
-            let standing = section.held.filter(|&held| self.stands(held, log));
-            section.held = self.foremost(standing, log.listed);
+            let ended = self.end_at_own_entries(state, through);
+            let standing = section.held.filter(|&held| self.stands(held, log) && held.id > ended);
+            section.held = self.foremost(standing, log.listed.filter(|it| it.id > ended));
             if section.held.is_none() && log.is_clients && log.client_at > section.position {
                 is_order = log.value.write > section.born_after;
             }
@@ -420,7 +438,7 @@ impl Overrides {
         let value = state.judge.begin(is_stop, author != Author::Client);
         state.judge.finish(value);
         let it = Override {
-            id: Id { epoch: state.epoch, count: value.write },
+            id: self.next_id(state, value),
             value,
             base,
             author,
@@ -476,6 +494,7 @@ impl Overrides {
         {
             require(self.after_report(log, state.tip + 1, held, false) == log)?;
         }
+        self.check_saved_stops(&state, seen)?;
         let shown = log.listed.map_or(log.value, |listed| listed.value);
         seen.check(Guarantee::ControlUsesWhatIsShown, section.value() == shown);
 
@@ -508,6 +527,7 @@ impl Specification for Overrides {
             report: None,
             tokens: 0,
             losses: 0,
+            two_roads: TwoRoads::default(),
             judge: Judge::new(),
         }
     }
@@ -520,6 +540,7 @@ impl Specification for Overrides {
             steps.extend([false, true].map(|is_synced| GoRound { is_stop, is_synced }));
         }
         steps.extend((1..=usize::from(self.writes)).map(Judge));
+        steps.extend((1..=usize::from(self.writes)).map(Overdue).chain([LandEnd]));
         steps.extend((0..MOST_ENTRIES as u8).map(Take));
         for copy in 0..SURVIVORS {
             steps.extend([Grant(copy), LandTable(copy), TakeWithTable(copy)]);
@@ -535,8 +556,11 @@ impl Specification for Overrides {
                 require(state.judge.writes < self.writes)?;
                 let value = state.judge.begin(is_stop, false);
                 state.asked[usize::from(value.write)] = Some(Asked { is_stop, seen: state.tip });
+                self.note_asked(state, value);
             }
             Step::Judge(write) => self.judge_write(state, write)?,
+            Step::Overdue(write) => self.go_round_too(state, write, seen)?,
+            Step::LandEnd => self.land_end(state)?,
             Step::Take(through) => self.take_entries(state, through, None, seen)?,
             Step::TakeWithTable(copy) => {
                 require(self.has_absences && state.survivor.is_none())?;
@@ -592,7 +616,10 @@ impl Specification for Overrides {
     }
 
     fn milestones(&self) -> Vec<&'static str> {
-        let mut milestones = vec![LISTED, RESTARTED, TABLE_SAVED];
+        let mut milestones = vec![LISTED, RESTARTED];
+        if self.tokens > 0 {
+            milestones.push(TABLE_SAVED);
+        }
         if self.reseeds {
             milestones.push(KEPT);
         }

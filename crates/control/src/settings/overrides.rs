@@ -8,8 +8,8 @@ use baton_model::{
 };
 
 use super::{MOST_HIDDEN, Offer, Reader, Route, Settings};
-use crate::Section;
 use crate::layout::{Author, Held, Slot};
+use crate::{Section, State};
 
 /// An override, with the date of its order while its write is new. One from a table or a list starts nothing.
 pub type Dated = (Override, Option<Issued>);
@@ -29,6 +29,25 @@ impl Settings {
                 self.overrides.entry(index).or_default().push((it, issued));
             }
         }
+    }
+
+    /// The entries that it has just been given have this stop, and all those that its override replaced.
+    pub fn end_stop(&mut self, section: &Section, point: PointId, id: OverrideId) {
+        if let Some(index) = section.index_of(point) {
+            self.saved_stops.insert(index, id);
+        }
+    }
+
+    /// The client's stop that `state` holds of this point, unless that is over.
+    pub fn standing_stop(
+        &self,
+        section: &Section,
+        state: &State,
+        point: PointId,
+    ) -> Option<OverrideId> {
+        let slot = section.settings[section.index_of(point)? as usize].1;
+        let held = slot.get(state).clients_override()?;
+        (held.kind == OverrideKind::Stop && held.stands(&self.marks_of(slot))).then_some(held.id)
     }
 
     /// Whether the log, or else a survivor's table, has this reply of control's.
@@ -59,15 +78,17 @@ impl Settings {
     }
 
     fn marks_of(&self, slot: Slot) -> OverrideMarks {
-        if let Some(&marks) = self.told_marks(slot) {
-            return marks;
+        let mut marks = self.told_marks(slot).copied().unwrap_or_else(|| {
+            let entry = self.latest(slot);
+            let is_clients =
+                entry.writer != Writer::Control && entry.origin == OverrideId::default();
+            let client_entry = is_clients.then_some(entry.position);
+            OverrideMarks { client_entry, ..OverrideMarks::default() }
+        });
+        if let Some(&saved) = self.saved_stops.get(&slot.index) {
+            marks.ended = marks.ended.max(saved);
         }
-        let entry = self.latest(slot);
-        let is_clients = entry.writer != Writer::Control && entry.origin == OverrideId::default();
-        OverrideMarks {
-            client_entry: is_clients.then_some(entry.position),
-            ..OverrideMarks::default()
-        }
+        marks
     }
 }
 
@@ -158,6 +179,7 @@ impl Reader<'_> {
             return Some(Offer { is_echo, ..Offer::new(slot, entry.undated(), Route::Log) });
         }
         let mut offer = self.with_earlier(slot, entry);
+        offer.saves_stop = self.settings.saved_stops.get(&slot.index) >= Some(&it.id);
         // The stop has stood until this entry, so an earlier start that the same step takes has met it.
         if it.kind == OverrideKind::Stop && slot.shows_each && entry.value != it.value {
             let index = entry.position.index.saturating_sub(1);

@@ -45,7 +45,7 @@ use self::pending_actions::PendingActions;
 pub use self::revision::DriverRevision;
 use self::task::{Context, Followed, Task};
 use crate::transfer::Transfers;
-use crate::{DirectAnswer, HolderHistory, Message, Scan, StateId};
+use crate::{HolderHistory, Message, Scan, StateId};
 
 /// Something that a driver needs done.
 #[derive(Clone, Debug, PartialEq)]
@@ -251,15 +251,7 @@ impl Driver {
                 self.handle_bequests(now.local, (copy, life), packet);
             }
             (NodeId::Copy(copy), Message::Hearsay(it)) => self.handle_hearsay(now, copy, it),
-            (NodeId::Copy(copy), Message::Direct(write, echo)) => {
-                if let Some(answer) = self.take_direct_write(now, copy, &write, echo) {
-                    self.tell_copy(now, copy, Message::Answer(write.asked, answer));
-                }
-            }
-            (NodeId::Copy(copy), Message::Answer(asked, answer)) => match answer {
-                DirectAnswer::Echo(stamp) => self.asking.note_stamp(asked, copy, stamp),
-                DirectAnswer::Done(id, base) => self.request(Request::Taken { asked, id, base }),
-            },
+            (NodeId::Copy(copy), Message::Direct(it)) => self.handle_direct(now, copy, it),
             (NodeId::Gateway(_), Message::Outcome(id, outcome))
                 if self.pending_actions.hear(&id, outcome) =>
             {
@@ -302,7 +294,7 @@ impl Driver {
                 for task in self.tasks.iter_mut() {
                     task.update(&writes, Settings::update);
                 }
-                self.note_writes(&writes);
+                self.note_writes(now.local, &writes);
             }
             Notice::Alone(writes) => {
                 for task in self.tasks.iter_mut() {
@@ -320,8 +312,8 @@ impl Driver {
                     }
                 }
             }
-            Notice::Keys(keys) => self.taking.note_keys(keys),
-            Notice::Spent(keys) => self.taking.spent = keys,
+            Notice::Keys(keys) => self.taking.keys.note(keys),
+            Notice::Spent(keys) => self.taking.keys.spent = keys,
             Notice::Table(table) => self.taking.set_table(table),
             Notice::Direct(writes) => {
                 self.asking.replace(writes);
@@ -422,9 +414,9 @@ impl Driver {
         interlocks.iter().flat_map(|it| it.points()).any(|&it| !is_measured(&self.line, it))
     }
 
-    fn note_writes(&mut self, writes: &Writes) {
+    fn note_writes(&mut self, now: LocalTime, writes: &Writes) {
         self.chains.note_writes(writes);
-        self.taking.note_writes(writes);
+        self.judge_stops_by(now, writes);
     }
 
     /// That may be this one.
@@ -534,9 +526,8 @@ impl Driver {
                     self.elector.handle_obeyed(writer, epoch, made_at);
                 }
                 for state in &states {
+                    self.note_direct_commit(gateway, state);
                     let task = &self.tasks[gateway.index()];
-                    let spent = self.taking.note_commit(gateway, task, state);
-                    self.effects.extend(spent.into_iter().map(DriverEffect::Points));
                     if task.successor.is_some() {
                         self.chains.note_step(gateway, now);
                     } else {
@@ -664,7 +655,7 @@ impl Driver {
             moment: self.chains.moment,
             remote: remote.map(tell).collect(),
             unsettled,
-            stop_keys: self.taking.keys_beyond(task),
+            stop_keys: self.taking.keys.beyond(task),
             lacks_settings: self.lacks_settings(now, epoch, task),
             is_newest_backed: self.backing.backs(epoch, self.line.revision),
             is_refreshed: self.currency.refreshed >= epoch,
@@ -711,12 +702,12 @@ impl Driver {
                 self.refresh(epoch);
             }
             Event::Surviving { epoch, number, reseed } => {
-                self.taking.token = Some(epoch);
+                self.taking.surviving.token = Some(epoch);
                 self.request(Request::Survive { number, reseed });
                 self.refresh(epoch);
             }
             Event::Lost(epoch, _) if epoch.is_token() => {
-                self.taking.token = None;
+                self.taking.surviving.token = None;
                 self.request(Request::StopSurviving);
             }
             _ => {}

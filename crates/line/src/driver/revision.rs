@@ -90,9 +90,9 @@ impl Driver {
         (self.chains, self.journal) = (next.chains, next.journal);
         // The point plane tells of the actions again.
         self.pending_actions.revise();
-        self.taking.revise();
+        self.taking.revise(&next.transition);
         self.chains.stand_by(now);
-        self.note_writes(writes);
+        self.note_writes(now, writes);
         self.request(Request::Revised);
     }
 

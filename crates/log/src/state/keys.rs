@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use baton_model::KeyId;
+use baton_model::{KeyId, Stamp};
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,10 @@ impl Keys {
         self.0.insert(time, digest_of(key), first);
     }
 
+    fn oldest_first(&self) -> impl DoubleEndedIterator<Item = (KeyId, Verdict)> {
+        self.0.oldest_first().map(|(name, &(asked, first))| (id_of(name, asked), first))
+    }
+
     pub fn expire(&mut self, time: u64) {
         expire_as_keys(&mut self.0, time);
     }
@@ -55,8 +59,14 @@ pub(super) fn expire_as_keys<K: Clone + Ord, V>(recent: &mut Recent<K, V>, time:
 }
 
 impl Key {
-    /// Whether an earlier release made it up for a stop, and so kept it apart from clients' keys.
-    pub(crate) fn is_made_up(&self) -> bool {
+    /// For a stop that its client has given no key, from a stamp that no other has.
+    pub fn made_up(stamp: Stamp) -> Self {
+        let name = digest_of(postcard::to_extend(&stamp, Vec::new()).expect("our types encode"));
+        Self { name: format!("~{:x}", id_of(&name, 0).0), digest: 0 }
+    }
+
+    /// Whether it is one of those. They are kept apart, so that they push out no client's.
+    pub fn is_made_up(&self) -> bool {
         self.name.starts_with('~')
     }
 
@@ -94,7 +104,12 @@ impl State {
 
     /// The clients' keys that are honoured: oldest first, each with its first verdict.
     pub fn keys(&self) -> impl DoubleEndedIterator<Item = (KeyId, Verdict)> {
-        self.keys.0.oldest_first().map(|(name, &(asked, first))| (id_of(name, asked), first))
+        self.keys.oldest_first()
+    }
+
+    /// The same, for those that were [made up](Key::made_up).
+    pub fn made_up_keys(&self) -> impl DoubleEndedIterator<Item = (KeyId, Verdict)> {
+        self.annex.made_up_keys.oldest_first()
     }
 }
 
@@ -102,6 +117,6 @@ fn id_of(name: &[u8; 12], asked: u32) -> KeyId {
     KeyId(u64::from_le_bytes(*name.first_chunk().expect("it has 12 bytes")) ^ u64::from(asked))
 }
 
-fn digest_of(key: &str) -> [u8; 12] {
-    *digest(&SHA256, key.as_bytes()).as_ref().first_chunk().expect("it has 32 bytes")
+fn digest_of(key: impl AsRef<[u8]>) -> [u8; 12] {
+    *digest(&SHA256, key.as_ref()).as_ref().first_chunk().expect("it has 32 bytes")
 }

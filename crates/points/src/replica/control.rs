@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use baton_log::{Effect, LONGEST_WAIT, Operation, Register, Replied, State, Versions};
+use baton_log::{
+    Change, Effect, LONGEST_WAIT, Operation, Refusal, Register, Replied, State, Verdict, Versions,
+};
 use baton_model::{
-    Copies, Epoch, LocalTime, LogPosition, OverrideId, OverrideMarks, PointId, Reply, Setting,
-    Writer, Writes,
+    Copies, Epoch, KeyId, LocalTime, LogPosition, OverrideId, OverrideMarks, PointId, Reply,
+    Setting, Writer, Writes,
 };
 
 use super::books::Told;
@@ -64,7 +66,7 @@ impl Control {
         let view = if has_all { log.open.max(log.committed.view) } else { log.committed.view };
         let through = LogPosition::from(Position { view, ..log.committed });
         if !settings.is_empty() || through != self.through {
-            self.tell_keys(cx, &settings, is_replaced);
+            self.tell_keys(cx, &settings, effects, is_replaced);
             spent::tell(cx, is_replaced);
             self.through = through;
             self.forces.follow(cx);
@@ -74,23 +76,30 @@ impl Control {
         }
     }
 
-    /// A snapshot does not say what each key has written, so all of its keys go.
-    fn tell_keys(&mut self, cx: &mut Context, settings: &[(PointId, Setting)], is_replaced: bool) {
+    /// Neither a snapshot nor a table says what each key has written, so all of their keys go.
+    fn tell_keys(
+        &mut self,
+        cx: &mut Context,
+        settings: &[(PointId, Setting)],
+        effects: &[Effect],
+        is_replaced: bool,
+    ) {
         let special = settings.iter().filter(|it| !cx.halts.is_plain(it.0));
         let halting = special.filter(|it| cx.halts.halts(it.0, it.1.value, it.1.value));
-        let halting = BTreeSet::from_iter(halting.map(|it| it.1.position.index));
+        let mut halting = BTreeSet::from_iter(halting.map(|it| it.1.position.index));
+        halting.extend(changes(effects).filter(|it| it.is_merge).map(|it| it.position.index));
         let (state, untold) =
             (cx.log.state(), if is_replaced { 0 } else { self.through.index + 1 });
         let kept = state.keys().next().map_or(untold, |it| it.1.position.index)..untold;
-        let new = state.keys().rev().take_while(|it| it.1.position.index >= untold);
-        let new = new.filter(|it| it.1.refusal.is_none()).map(|it| (it.1.position.index, it.0));
-        let mut new = Vec::from_iter(new.filter(|it| is_replaced || halting.contains(&it.0)));
-        new.reverse();
+        let mut new = carried_out_since(state.keys(), untold);
+        new.retain(|it| is_replaced || halting.contains(&it.0));
+        let made_up = carried_out_since(state.made_up_keys(), untold);
+        let made_up = Vec::from_iter(made_up.into_iter().map(|it| it.1));
         let expired = self.keyed.partition_point(|it| !kept.contains(it));
-        if expired > 0 || !new.is_empty() {
+        if expired > 0 || !new.is_empty() || !made_up.is_empty() {
             self.keyed.drain(..expired);
             self.keyed.extend(new.iter().map(|it| it.0));
-            cx.effects.notify(Notice::Keys(SavedKeys { kept, new }));
+            cx.effects.notify(Notice::Keys(SavedKeys { kept, new, made_up }));
         }
     }
 
@@ -168,6 +177,22 @@ impl Control {
     }
 }
 
+/// The keys of the entries from this index on, with their indexes. A survivor has carried out even a write that is beaten.
+fn carried_out_since(
+    keys: impl DoubleEndedIterator<Item = (KeyId, Verdict)>,
+    first: u64,
+) -> Vec<(u64, KeyId)> {
+    let new = keys.rev().take_while(|it| it.1.position.index >= first);
+    let new = new.filter(|it| matches!(it.1.refusal, None | Some(Refusal::Beaten(_))));
+    let mut new = Vec::from_iter(new.map(|it| (it.1.position.index, it.0)));
+    new.reverse();
+    new
+}
+
+fn changes(effects: &[Effect]) -> impl Iterator<Item = &Change> + Clone {
+    effects.iter().filter_map(|it| if let Effect::Applied(it) = it { Some(it) } else { None })
+}
+
 pub(super) fn marks_of(
     cx: &Context,
     state: &State,
@@ -182,20 +207,17 @@ fn all_marks(cx: &Context) -> BTreeMap<PointId, OverrideMarks> {
 
 fn changed_marks(cx: &Context, effects: &[Effect]) -> BTreeMap<PointId, OverrideMarks> {
     let (state, mut registers) = (cx.log.state(), Vec::new());
-    for effect in effects {
-        if let Effect::Applied(change) = effect {
-            registers
-                .extend(change.values.iter().map(|it| it.0).filter(|&it| state.was_overridden(it)));
-            registers.extend(&change.overridden);
-        }
+    for change in changes(effects) {
+        registers
+            .extend(change.values.iter().map(|it| it.0).filter(|&it| state.was_overridden(it)));
+        registers.extend(&change.overridden);
     }
     marks_of(cx, state, registers.into_iter())
 }
 
 /// The log keeps the writer only of a point's last write. An earlier one matters only if that repeats it.
 fn applied(cx: &Context, effects: &[Effect]) -> Vec<(PointId, Setting)> {
-    let changes =
-        effects.iter().filter_map(|it| if let Effect::Applied(it) = it { Some(it) } else { None });
+    let changes = changes(effects);
     let mut settings = Vec::with_capacity(changes.clone().map(|it| it.values.len()).sum());
     for change in changes {
         let points = change.values.iter().filter_map(|it| cx.registers.point(it.0));

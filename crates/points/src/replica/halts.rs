@@ -1,23 +1,20 @@
 //! Clients' stops that are not saved in time. The driving side takes those straight to the holder, as overrides.
+//! Each has one key on both of those roads, and is followed until its deadline, however many there are.
+//!
+//! See `journal/decisions/a-stop-has-one-identity.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_log::Refusal;
+use baton_log::{LONGEST_WAIT, Refusal};
 use baton_model::{KeyId, LocalTime, LogPosition, PointId, Stamp, Transition};
 
 use super::context::Context;
 use super::{spent, writes};
 use crate::{DirectValue, DirectWrite, Effect, Error, Key, Note, Ticket, Unsaved, Write};
 
-/// Sooner, it might race a stop that is only slow, and outlast an order that follows that.
+/// Until then the log has the stop to itself, which keeps its write whole.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
-
-/// One that this copy cannot even try to save waits so long for the holder.
-const PATIENCE: Duration = Duration::from_secs(1);
-
-/// Each is sent again and again on the leases' sockets, so only so many go at a time, the oldest first.
-const MOST_AT_ONCE: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Halts {
@@ -32,6 +29,7 @@ struct Open {
     due: LocalTime,
     /// Why the log has not taken the write, if it has not.
     refusal: Option<Error>,
+    has_clients_key: bool,
     is_sent: bool,
     is_taken: bool,
 }
@@ -39,7 +37,9 @@ struct Open {
 /// The stops of a write, with what their record needs.
 pub(super) struct Found {
     stops: Vec<(PointId, f64)>,
-    key: Option<KeyId>,
+    asked: Stamp,
+    key: KeyId,
+    has_clients_key: bool,
     unrecorded: Option<(Box<Note>, Option<Key>)>,
 }
 
@@ -55,8 +55,8 @@ pub(super) fn stops_among(cx: &Context, values: &[(PointId, f64)]) -> Vec<(Point
     values.into_iter().collect()
 }
 
-/// Those of a write that is meant for the log, unless it has conditions or is a repeat.
-pub(super) fn find(cx: &Context, write: &Write) -> Option<Found> {
+/// Those of a write that is meant for the log, unless it has conditions or is a repeat. It gets a key if it has none.
+pub(super) fn find(cx: &mut Context, write: &mut Write) -> Option<Found> {
     let stops = stops_among(cx, &write.values);
     if stops.is_empty() || cx.is_surviving() || !write.conditions.is_empty() {
         return None;
@@ -68,11 +68,15 @@ pub(super) fn find(cx: &Context, write: &Write) -> Option<Found> {
     {
         return None;
     }
-    Some(Found {
-        stops,
-        key: write.key.as_ref().map(Key::id),
-        unrecorded: write.note.clone().map(|note| (note, write.key.clone())),
-    })
+    let (asked, has_clients_key) = (cx.stamp(), write.key.is_some());
+    let unrecorded = write.note.clone().map(|note| (note, write.key.clone()));
+    let key = write.key.get_or_insert_with(|| Key::made_up(asked)).id();
+    Some(Found { stops, asked, key, has_clients_key, unrecorded })
+}
+
+/// Whether an error says only that this copy cannot try to save a write now.
+fn is_obstacle(error: Error) -> bool {
+    matches!(error, Error::CatchingUp | Error::Busy | Error::Swamped)
 }
 
 fn as_direct(cx: &Context, stops: Vec<(PointId, f64)>) -> Vec<DirectValue> {
@@ -84,6 +88,11 @@ fn as_direct(cx: &Context, stops: Vec<(PointId, f64)>) -> Vec<DirectValue> {
 pub(super) fn overdue_at(cx: &Context, deadline: Option<LocalTime>) -> LocalTime {
     let left = deadline.map_or(Duration::MAX, |it| it - cx.now.local);
     cx.now.local + OVERDUE_AFTER.min(left / 2)
+}
+
+/// When they cease to count.
+pub(super) fn last_moment(cx: &Context, deadline: Option<LocalTime>) -> LocalTime {
+    deadline.into_iter().fold(cx.now.local + LONGEST_WAIT, LocalTime::min)
 }
 
 /// The same write under a later revision's ids.
@@ -115,29 +124,28 @@ impl Halts {
         deadline: Option<LocalTime>,
         begun: Result<Ticket, Error>,
     ) -> Result<Ticket, Error> {
-        let Some(Found { stops, key, unrecorded }) = found else { return begun };
+        let Some(Found { stops, asked, key, has_clients_key, unrecorded }) = found else {
+            return begun;
+        };
         if deadline.is_some_and(|it| it <= cx.now.local) {
             return begun;
         }
         let (ticket, due) = match begun {
             Ok(ticket) => (ticket, overdue_at(cx, deadline)),
-            Err(Error::CatchingUp | Error::Busy | Error::Swamped)
-                if self.open.len() < MOST_AT_ONCE =>
-            {
-                (cx.ticket(), cx.now.local)
-            }
+            Err(error) if is_obstacle(error) => (cx.ticket(), cx.now.local),
             Err(_) => return begun,
         };
-        let values = as_direct(cx, stops);
         let write = DirectWrite {
-            asked: cx.stamp(),
+            asked,
             revision: cx.line.revision,
             key,
+            deadline: last_moment(cx, deadline),
+            is_survivors: false,
             after: LogPosition::default(),
-            values,
+            values: as_direct(cx, stops),
         };
-        let refusal = begun.err();
-        let open = Open { write, unrecorded, due, refusal, is_sent: false, is_taken: false };
+        let (refusal, is_sent, is_taken) = (begun.err(), false, false);
+        let open = Open { write, unrecorded, due, refusal, has_clients_key, is_sent, is_taken };
         self.open.insert(ticket, open);
         Ok(ticket)
     }
@@ -160,19 +168,18 @@ impl Halts {
         }
     }
 
-    /// The log refuses a write whole if one of its stops is spent, or if it has no room for the key. Any other stop
+    /// The log refuses a write whole if one of its stops is spent, or if it has no room for it. Any other stop
     /// has yet to get through.
     fn keep_unspent(&mut self, cx: &mut Context) {
         let errors = cx.effects.answers().filter_map(|it| Some((it.0, it.1.err()?)));
         for (ticket, error) in
-            Vec::from_iter(errors.filter(|it| matches!(it.1, Error::Spent(_) | Error::Busy)))
+            Vec::from_iter(errors.filter(|it| matches!(it.1, Error::Spent(_)) || is_obstacle(it.1)))
         {
             let Some(Open { write, due, refusal: refusal @ None, .. }) = self.open.get_mut(&ticket)
             else {
                 continue;
             };
-            let is_spent =
-                |point| write.key.is_some_and(|key| spent::logged(cx, key, point).is_some());
+            let is_spent = |point| spent::logged(cx, write.key, point).is_some();
             let stops =
                 write.values.iter().filter(|it| !cx.halts.is_mark(it.point) && !is_spent(it.point));
             write.values = as_direct(cx, stops.map(|it| (it.point, it.value)).collect());
@@ -191,7 +198,7 @@ impl Halts {
         self.keep_unspent(cx);
         for (&ticket, open) in &self.open {
             if let Some(error) = open.refusal
-                && (open.is_taken || now - open.due >= PATIENCE)
+                && (open.is_taken || now >= open.write.deadline)
             {
                 cx.effects.push(Effect::Written(ticket, Err(error)));
             }
@@ -201,11 +208,12 @@ impl Halts {
                 (Some(open), Err(error)) if open.is_taken => *error = Error::HaltedUnsaved,
                 // It can no longer be said that nothing has changed.
                 (Some(open), Err(error)) if open.is_sent => *error = Error::NoMajority,
+                // Its entry has met the stop that control had saved, but its client has asked only once.
+                (Some(open), Ok(written)) if !open.has_clients_key => written.is_repeat = false,
                 _ => {}
             }
         }
-        let overdue = self.open.values_mut().filter(|open| open.due <= now && !open.is_taken);
-        for open in overdue.take(MOST_AT_ONCE) {
+        for open in self.open.values_mut().filter(|open| open.due <= now && !open.is_sent) {
             open.is_sent = true;
             // It may act though no answer comes back, so it is recorded as it is sent.
             if let Some((note, key)) = open.unrecorded.take() {
@@ -215,6 +223,14 @@ impl Halts {
                 cx.effects.push(Effect::Unsaved(Unsaved { note, key, values, version: None }));
             }
         }
+    }
+
+    pub fn deadline(&self) -> Option<LocalTime> {
+        let next = |open: &Open| match open.is_sent {
+            false => Some(open.due),
+            true => open.refusal.and(Some(open.write.deadline)),
+        };
+        self.open.values().filter_map(next).min()
     }
 
     /// Those that the holder has yet to take.

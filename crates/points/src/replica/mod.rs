@@ -185,9 +185,9 @@ impl Replica {
         if cx.is_surviving() && cx.log.status().loss.is_some() {
             survivor.follow(disk.remembered()[cx.me.index()].into());
         }
-        let write = write.into();
+        let mut write = write.into();
         writes::check(&cx.line, &write.values)?;
-        let (halt, deadline) = (halts::find(cx, &write), write.deadline);
+        let (halt, deadline) = (halts::find(cx, &mut write), write.deadline);
         let begun = self
             .opening
             .check_answering(cx)
@@ -211,10 +211,10 @@ impl Replica {
     }
 
     /// Refuses a write because the rest of the copy is still catching up, but passes its stops on.
-    pub fn handle_early_write(&mut self, now: Now, write: Write) -> Result<Ticket, Error> {
+    pub fn handle_early_write(&mut self, now: Now, mut write: Write) -> Result<Ticket, Error> {
         self.take_input(now);
         writes::check(&self.cx.line, &write.values)?;
-        let halt = halts::find(&self.cx, &write);
+        let halt = halts::find(&mut self.cx, &mut write);
         self.halts.follow(&mut self.cx, halt, write.deadline, Err(Error::CatchingUp))
     }
 
@@ -313,6 +313,7 @@ impl Replica {
         log.into_iter()
             .chain(start)
             .chain(self.writes.dated.deadline())
+            .chain(self.halts.deadline())
             .chain(self.survivor.deadline())
             .chain(self.cx.link.deadline())
             .chain(self.cx.log.pacer().deadline())

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_log::{Change, LONGEST_WAIT, Operation, Report, Reported};
+use baton_log::{Change, LONGEST_WAIT, Operation, Reply, Report, Reported};
 use baton_model::{
     Epoch, GatewayId, LocalTime, Override, OverrideId, OverrideKind, PointId, Renumbering, Setting,
     Writes,
@@ -11,7 +11,8 @@ use baton_model::{
 
 use super::context::Context;
 use super::{Replica, control, spent};
-use crate::{DirectValue, Notice, Position};
+use crate::registers::Purpose;
+use crate::{DirectValue, MAX_BATCH, Notice, Position};
 
 /// The driving side repeats what its states hold sooner than this, for as long as it drives.
 const HELD_LASTS: Duration = Duration::from_secs(5);
@@ -29,6 +30,11 @@ pub(super) struct Overrides {
     /// Since when the log has had to be told of those.
     owed_since: Option<LocalTime>,
     in_flight: Option<baton_log::Ticket>,
+    /// Whether the log has had no room for a report since the last tick. A large one is costly to make at every input.
+    was_refused: bool,
+    /// The overrides that have ended at their stops' own entries, until the log says that they are over.
+    saved: BTreeMap<PointId, OverrideId>,
+    ending: Option<baton_log::Ticket>,
     /// That of our last token.
     pub token_epoch: Epoch,
     /// What a survivor's sections have from entries that it lacks.
@@ -124,6 +130,11 @@ impl Overrides {
         self.current_to = None;
     }
 
+    pub fn note_saved(&mut self, stops: Vec<(PointId, OverrideId)>) {
+        self.saved.extend(stops);
+        self.current_to = None;
+    }
+
     /// Each lasts until our log has its entry.
     pub fn note_missed(&mut self, cx: &mut Context, writes: Writes) {
         if !cx.is_surviving() {
@@ -192,6 +203,7 @@ impl Overrides {
         for (_, all) in self.held.values_mut() {
             *all = ids.keys(std::mem::take(all));
         }
+        self.saved = ids.keys(std::mem::take(&mut self.saved));
         self.missed = ids.keys(std::mem::take(&mut self.missed));
         self.sent = ids.keys(std::mem::take(&mut self.sent));
         self.unsaved = ids.keys(std::mem::take(&mut self.unsaved));
@@ -201,6 +213,7 @@ impl Overrides {
     }
 
     pub fn tick(&mut self, cx: &Context) {
+        self.was_refused = false;
         if self
             .held
             .extract_if(.., |_, (heard_at, _)| cx.now.local - *heard_at >= HELD_LASTS)
@@ -215,7 +228,7 @@ impl Overrides {
     fn standing(&self, cx: &Context) -> BTreeMap<PointId, Override> {
         let mut standing = BTreeMap::new();
         for &(point, held) in self.held.values().flat_map(|(_, all)| all) {
-            if held.stands(&cx.marks(point)) {
+            if held.stands(&cx.marks(point)) && self.saved.get(&point) < Some(&held.id) {
                 keep_foremost(&mut standing, point, held);
             }
         }
@@ -224,9 +237,10 @@ impl Overrides {
 
     /// Tells the log of those that it does not list, or could now end.
     pub fn report(&mut self, cx: &mut Context) {
+        self.report_saved(cx);
         let Some(since) = self.owed_since else { return };
         let awaits_table = is_table_pending(cx) && cx.now.local - since < WAITS_FOR_TABLE;
-        if self.in_flight.is_some() || cx.is_surviving() || awaits_table {
+        if self.in_flight.is_some() || self.was_refused || cx.is_surviving() || awaits_table {
             return;
         }
         let mut owed = Vec::new();
@@ -242,6 +256,7 @@ impl Overrides {
             let request =
                 Operation::Override(Report::of_holder(owed, spent::unlogged(cx)).into()).into();
             let Ok(ticket) = cx.log.submit(cx.now, request, cx.now.local + LONGEST_WAIT) else {
+                self.was_refused = true;
                 return;
             };
             self.in_flight = Some(ticket);
@@ -251,7 +266,24 @@ impl Overrides {
         }
     }
 
+    /// A report of those may be on its way, and would list them.
+    fn report_saved(&mut self, cx: &mut Context) {
+        if self.ending.is_some() || cx.is_surviving() {
+            return;
+        }
+        self.saved.retain(|&point, id| cx.marks(point).ended < *id);
+        let register = |(&point, &id)| Some((cx.registers.of(Purpose::Point(point))?, id));
+        let saved = Vec::from_iter(self.saved.iter().filter_map(register).take(MAX_BATCH));
+        if !saved.is_empty() {
+            let nothing =
+                Reply { seen: Position::default(), number: Default::default(), values: Vec::new() };
+            let request = Operation::ReplyOver(nothing.into(), saved).into();
+            self.ending = cx.log.submit(cx.now, request, cx.now.local + LONGEST_WAIT).ok();
+        }
+    }
+
     pub fn take_answer(&mut self, cx: &Context, ticket: baton_log::Ticket, is_saved: bool) {
+        self.ending.take_if(|ours| *ours == ticket);
         if self.in_flight.take_if(|ours| *ours == ticket).is_some() && !is_saved {
             self.owed_since.get_or_insert(cx.now.local);
         }

@@ -139,10 +139,11 @@ impl Replica {
             Request::Computed { epoch, gateway, cycle, values } => {
                 self.streams.take_computed(cx, epoch, gateway, cycle, &values);
             }
-            Request::Spent(key, points) => {
-                cx.spent.note(&cx.halts, key, points);
+            Request::Spent(stops) => {
+                cx.spent.note(&cx.halts, stops);
                 spent::tell(cx, false);
             }
+            Request::Saved(stops) => self.overrides.note_saved(stops),
             Request::Save(reply) => control::save(cx, survivor, reply),
             Request::Append(lines) => super::books::append(cx, lines),
             Request::Journal(changes) => super::raisings::pass_on(cx, changes),

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use baton_log::{Register, Spent, Verdict};
+use baton_log::{Refusal, Register, Spent, Verdict};
 use baton_model::{Halts, KeyId, PointId, Renumbering};
 
 use super::context::Context;
@@ -26,9 +26,8 @@ type Ends = ([Option<(KeyId, Register)>; 2], Option<(PointId, KeyId)>);
 
 impl SpentKeys {
     /// Control clears a mark by itself, and that lifts nothing.
-    pub fn note(&mut self, halts: &Halts, key: KeyId, points: Vec<PointId>) {
-        self.unlogged
-            .extend(points.into_iter().filter(|&it| !halts.is_mark(it)).map(|it| (it, key)));
+    pub fn note(&mut self, halts: &Halts, stops: Vec<(PointId, KeyId)>) {
+        self.unlogged.extend(stops.into_iter().filter(|it| !halts.is_mark(it.0)));
         self.unlogged.drain(..self.unlogged.len().saturating_sub(MOST_UNLOGGED));
     }
 
@@ -82,14 +81,17 @@ pub(super) fn check_at_survivor(cx: &Context, write: &Write) -> Result<(), Error
     Ok(())
 }
 
-/// If all of this write has been saved as such stops, and it would now undo a later one. Until then it may land, with its note.
+/// If all of this write has been saved as such stops, and it would now undo a later one, or the log has refused it
+/// for that. Until then it may land, with its note.
 pub(super) fn verdict(cx: &Context, write: &Write) -> Option<Verdict> {
-    let key = cx.log.state().spent_keys().next().and(write.key.as_ref())?.id();
+    let key = cx.log.state().spent_keys().next().and(write.key.as_ref())?;
+    let refusal = cx.log.state().verdict_under(key).and_then(|it| it.refusal);
+    let (key, was_lifted) = (key.id(), matches!(refusal, Some(Refusal::Spent(_))));
     let saved_at = |&(point, value): &(_, _)| {
         logged(cx, key, point)?.saved.filter(|it| it.0 == value).map(|it| it.1)
     };
     let positions: Vec<_> = write.values.iter().map(saved_at).collect::<Option<_>>()?;
     let position = positions.into_iter().max_by_key(|it| it.index)?;
     let is_lifted = write.values.iter().any(|&(point, value)| cx.cell(point).value != value);
-    is_lifted.then_some(Verdict { position, refusal: None, is_repeat: true })
+    (is_lifted || was_lifted).then_some(Verdict { position, refusal: None, is_repeat: true })
 }

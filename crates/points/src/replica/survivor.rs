@@ -106,6 +106,7 @@ impl Survivor {
         let (ticket, stage) = (cx.ticket(), Stage::Probing { saves: cx.log.saves(), until });
         let mut pending = Pending::new(cx, values, key, stage);
         pending.write.after = pending.write.after.max(self.follows);
+        pending.write.deadline = halts::last_moment(cx, deadline);
         self.pending.push(Pending { note, tickets: vec![ticket], ..pending });
         Ok(ticket)
     }
@@ -274,11 +275,14 @@ impl Survivor {
 
 impl Pending {
     fn new(cx: &mut Context, values: Vec<DirectValue>, key: Option<Key>, stage: Stage) -> Self {
+        let asked = cx.stamp();
         Self {
             write: DirectWrite {
-                asked: cx.stamp(),
+                asked,
                 revision: cx.line.revision,
-                key: None,
+                key: Key::made_up(asked).id(),
+                deadline: cx.now.local + LONGEST_WAIT,
+                is_survivors: true,
                 after: cx.log.status().tip.into(),
                 values,
             },

@@ -74,6 +74,7 @@ mod overrides;
 mod overtaking;
 mod reseeded_batches;
 mod reseeded_orders;
+mod stops_on_two_roads;
 mod stops_through_tokens;
 mod undelivered_orders;
 mod undone_halts;

@@ -350,7 +350,9 @@ fn a_repeat_carries_out_just_the_stop_that_had_not_reached_its_gateway() {
     story.within(600, |story| !runs(story));
     story.world.hang_up(copy(C), first);
     story.wait(300);
-    start_again(&mut story);
+    // The holder offers each stop until its own point is written.
+    assert!(answer_to(&mut story, B, &[START, ("T2-M.CMD", 1.0)]).saved().is_some());
+    story.within(500, runs);
     story.heal(cut);
     story.wait(2_000);
     assert_eq!(story.outputs(G2)[MOTOR], 100.0);

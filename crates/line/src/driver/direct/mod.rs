@@ -1,36 +1,35 @@
-//! The one path round the log. A survivor's write, or a stop that cannot be saved, goes straight to the holder, which
-//! makes an [`Override`] of each value and answers once its gateways have obeyed a command that has them.
+//! The paths round the log. A survivor's write, or a stop that cannot be saved, goes straight to the holder, which
+//! makes an [`Override`](baton_model::Override) of each value and answers once its gateways have obeyed a command that has them.
 //!
-//! A stop that the network has held up must not undo what its client has written since. So the holder first answers
-//! another copy with a stamp, which that echoes only while its client still waits. The stamp lapses when a client's
-//! write of those points reaches the holder. Nor does the holder carry out a stop again whose key its copy or
-//! its sections know.
+//! | Part | |
+//! |---|---|
+//! | [`asking`] | The copy whose clients wait |
+//! | [`stops`] | The holder's side, for any copy's stops |
+//! | [`keys`] | Which of those it must not carry out again |
+//! | [`surviving`] | The holder's side, for its own clients' writes under a token |
 //!
-//! See `journal/decisions/whatever-goes-round-the-log-is-an-override.md`.
+//! See `journal/decisions/whatever-goes-round-the-log-is-an-override.md` and `a-stop-has-one-identity.md`.
 
 mod asking;
-
-use std::collections::{BTreeSet, VecDeque};
-use std::time::Duration;
+mod keys;
+mod stops;
+mod surviving;
 
 use baton_control::Dated;
 use baton_model::{
-    CopyId, Epoch, GatewayId, KeyId, Line, LocalTime, LogPosition, Now, Override, OverrideId,
-    OverrideKind, PointId, Stamp, Writer, Writes,
+    CopyId, Epoch, GatewayId, LocalTime, LogPosition, Now, OverrideId, PointId, RevisionId, Stamp,
+    Transition,
 };
-use baton_points::{DirectValue, DirectWrite, Request, SavedKeys};
+use baton_points::{DirectWrite, Request};
 
 pub(super) use self::asking::Asking;
+use self::keys::Keys;
+use self::stops::Stops;
+use self::surviving::Surviving;
 use super::Driver;
 use super::lineage::Named;
 use super::task::Task;
-use crate::DirectAnswer;
-
-/// The holder forgets a write this long after its client was last known to wait.
-const KEPT_FOR: Duration = Duration::from_secs(2);
-
-/// A survivor waits no longer for a gateway that it hears and does not drive. That gets the write from the table.
-const SURVIVORS_PATIENCE: Duration = Duration::from_secs(1);
+use crate::{Direct, Message, Stopped};
 
 fn has_only_stops(write: &DirectWrite) -> bool {
     write.values.iter().all(|it| it.is_stop)
@@ -39,52 +38,13 @@ fn has_only_stops(write: &DirectWrite) -> bool {
 /// The holder's side.
 #[derive(Debug, Default)]
 pub(super) struct Taking {
-    /// Oldest first.
-    open: Vec<Asked>,
-    table: Vec<(PointId, Override)>,
+    stops: Stops,
+    pub keys: Keys,
+    pub surviving: Surviving,
     /// Whether the sections have yet to be told of a change in those.
     has_changed: bool,
     /// How many ids we have given out.
     count: u64,
-    /// The epoch of our token. A survivor takes writes whether or not any gateway has given it a lease.
-    pub token: Option<Epoch>,
-    /// The stops that the log has, each with the index of its entry, oldest first.
-    saved: VecDeque<(u64, KeyId)>,
-    /// Those that have been carried out without it.
-    pub spent: BTreeSet<(PointId, KeyId)>,
-}
-
-#[derive(Debug)]
-struct Asked {
-    from: (CopyId, Stamp),
-    key: Option<KeyId>,
-    after: LogPosition,
-    values: Vec<DirectValue>,
-    /// Whether it is our own client's under a token, so that our table will keep it.
-    is_survivors: bool,
-    /// It was drawn when the write first came, and this is when.
-    stamp: (Stamp, LocalTime),
-    heard_at: LocalTime,
-    given: Option<Given>,
-}
-
-/// A write that has become overrides.
-#[derive(Debug)]
-struct Given {
-    id: OverrideId,
-    base: LogPosition,
-    at: LocalTime,
-    /// The gateways that have yet to commit it.
-    awaited: Vec<GatewayId>,
-    /// The points that have had it before, under its key, and do not get it again.
-    repeated: Vec<PointId>,
-}
-
-impl Asked {
-    /// A survivor's write keeps its id whatever happens. With a later one it might lift a stop that has followed it.
-    fn is_final(&self) -> bool {
-        self.is_survivors && self.given.is_some()
-    }
 }
 
 impl Taking {
@@ -94,128 +54,22 @@ impl Taking {
         OverrideId { epoch, count: self.count }
     }
 
-    pub fn set_table(&mut self, table: Vec<(PointId, Override)>) {
-        (self.table, self.has_changed) = (table, true);
+    pub fn set_table(&mut self, table: Vec<(PointId, baton_model::Override)>) {
+        (self.surviving.table, self.has_changed) = (table, true);
     }
 
     /// The point plane tells of the table and the writes again, under the new ids.
-    pub fn revise(&mut self) {
+    pub fn revise(&mut self, transition: &Transition) {
         self.set_table(Vec::new());
-        self.open.retain(Asked::is_final);
-        for asked in &mut self.open {
-            asked.values.clear();
-        }
+        self.surviving.revise();
+        self.stops.revise(&transition.ids);
     }
 
-    /// A client's entry makes the stamps of its points lapse. It may be the stop's own, which then needs no override.
-    pub fn note_writes(&mut self, writes: &Writes) {
-        let is_clients = |point| {
-            let mut settings = writes.settings.iter().filter(|it| it.0 == point);
-            settings
-                .any(|(_, it)| it.writer != Writer::Control && it.origin == OverrideId::default())
-        };
-        self.retain(|asked| {
-            asked.is_final() || !asked.values.iter().any(|it| is_clients(it.point))
-        });
-    }
-
-    /// A survivor's write has no entry, so this is how it makes the stamps of other copies' stops lapse.
-    fn renew_stamps(&mut self, at: usize, stamp: Stamp) {
-        let written = BTreeSet::from_iter(self.open[at].values.iter().map(|it| it.point));
-        for asked in self.open.iter_mut().filter(|it| !it.is_survivors && it.given.is_none()) {
-            if asked.values.iter().any(|it| written.contains(&it.point)) {
-                asked.stamp.0 = stamp.next();
-            }
-        }
-    }
-
-    pub fn note_keys(&mut self, SavedKeys { kept, new }: SavedKeys) {
-        self.saved.drain(..self.saved.partition_point(|it| !kept.contains(&it.0)));
-        self.saved.extend(new);
-    }
-
-    /// The keys of the saved stops that a section has yet to pass.
-    pub fn keys_beyond(&self, task: &Task) -> Vec<(u64, KeyId)> {
-        let passed = task.parent().and_then(|state| task.section.position(state));
-        let first = self.saved.partition_point(|it| it.0 <= passed.unwrap_or_default().index);
-        self.saved.range(first..).copied().collect()
-    }
-
-    /// Returns the news of the keys that this has spent.
-    pub fn note_commit(
-        &mut self,
-        gateway: GatewayId,
-        task: &Task,
-        committed: &Named,
-    ) -> Vec<Request> {
-        let mut news = Vec::new();
-        let (section, state) = (&task.section, &committed.state);
-        for Asked { key, values, given, .. } in &mut self.open {
-            let Some(given) = given.as_mut().filter(|it| it.awaited.contains(&gateway)) else {
-                continue;
-            };
-            let is_taken = |it: &DirectValue| {
-                let Some(point) = task.own_id(it.point) else { return true };
-                // Another gateway may have had the stop saved, so that this one takes it from the log.
-                let is_stopped = it.is_stop
-                    && committed.made_at > Some(given.at)
-                    && section.read(state, point) == Some(it.value);
-                section.has_taken(state, point, given.id) || is_stopped
-            };
-            if !values.iter().all(is_taken) {
-                continue;
-            }
-            given.awaited.retain(|&it| it != gateway);
-            let points = values.iter().map(|it| it.point);
-            let points =
-                Vec::from_iter(points.filter(|it| task.uses(*it) && !given.repeated.contains(it)));
-            if let Some(key) = *key
-                && !points.is_empty()
-            {
-                news.push(Request::Spent(key, points));
-            }
-        }
-        news
-    }
-
-    /// The points of a write that have had it before, with their marks.
-    fn repeated(&self, line: &Line, tasks: &[Task], asked: &Asked) -> Vec<PointId> {
-        let Some(key) = asked.key else { return Vec::new() };
-        let is_saved = self.saved.iter().any(|it| it.1 == key);
-        // One section may have passed the entry, and another still need the stop.
-        let is_passed = |point| {
-            let mut users = tasks.iter().filter(|task| task.uses(point)).peekable();
-            users.peek().is_some() && users.all(|task| task.has_passed_unknown_stop(key))
-        };
-        let mut repeated = asked.values.clone();
-        repeated
-            .retain(|it| is_saved || self.spent.contains(&(it.point, key)) || is_passed(it.point));
-        let marks = line.marks(|point| Some(repeated.iter().find(|it| it.point == point)?.value));
-        repeated.iter().map(|it| it.point).chain(marks.into_iter().map(|it| it.0)).collect()
-    }
-
-    fn retain(&mut self, is_kept: impl Fn(&Asked) -> bool) {
-        let before = self.open.len();
-        self.open.retain(is_kept);
-        self.has_changed |= self.open.len() != before;
-    }
-
-    /// The table's values, and then those of the open writes, which alone have dates.
+    /// Oldest first.
     fn overrides(&self) -> Vec<(PointId, Dated)> {
-        let mut all = Vec::new();
-        for Asked { values, given, is_survivors, .. } in &self.open {
-            let Some(Given { id, base, ref repeated, .. }) = *given else { continue };
-            for &DirectValue { point, value, is_stop, issued } in values {
-                if repeated.contains(&point) {
-                    continue;
-                }
-                let kind = if is_stop { OverrideKind::Stop } else { OverrideKind::Setting };
-                // Its own entry may have been carried out, so a stop that could not be saved is no new order.
-                let issued = if *is_survivors { issued } else { None };
-                all.push((point, (Override { id, value, base, kind }, issued)));
-            }
-        }
-        all.extend(self.table.iter().map(|&(point, it)| (point, (it, None))));
+        let mut all = self.surviving.overrides();
+        // Its own entry may have been carried out, so a stop that could not be saved is no new order.
+        all.extend(self.stops.offered().map(|(point, it)| (point, (it, None))));
         all.sort_by_key(|&(point, (it, _))| (it.id, point));
         all.dedup_by_key(|&mut (point, (it, _))| (it.id, point));
         all
@@ -226,28 +80,35 @@ impl Driver {
     /// Has our own clients' writes carried out, and tells the sections of every override that we have for them.
     pub(super) fn tend_direct_writes(&mut self, now: Now) {
         let epoch = self.elector.leased_epoch(now.local);
-        self.taking.retain(|asked| {
-            let is_current = asked.given.as_ref().is_none_or(|it| Some(it.id.epoch) == epoch);
-            now.local - asked.heard_at < KEPT_FOR && (is_current || asked.is_final())
-        });
+        self.taking.has_changed |= self.taking.stops.expire(now.local, epoch);
+        self.taking.has_changed |= self.taking.surviving.expire(now.local);
+
         let mut open = std::mem::take(&mut self.asking.open);
         // A survivor gives out versions as it hears from us, and those must be in the order of the ids.
-        let mut is_in_turn = true;
-        open.retain(|write| match self.take_direct_write(now, self.me, write, None) {
-            Some(DirectAnswer::Done(id, base)) if is_in_turn || !id.epoch.is_token() => {
-                self.request(Request::Taken { asked: write.asked, id, base });
-                false
+        let (mut is_in_turn, mut stopped) = (true, Vec::new());
+        open.retain(|write| {
+            if !self.taking.surviving.is_for(write) {
+                stopped.extend(self.take_own_stop(now.local, write));
+                return true;
             }
-            Some(_) => {
+            let Some((id, base)) =
+                self.take_survivors_write(now.local, write).filter(|_| is_in_turn)
+            else {
                 is_in_turn = false;
-                true
-            }
-            None => true,
+                return true;
+            };
+            self.request(Request::Taken { asked: write.asked, id, base });
+            false
         });
         self.asking.open = open;
-        let others = Vec::from_iter(self.line.roster().copy_ids().filter(|&it| it != self.me));
-        for (copy, message) in self.asking.poll(now.local, &others) {
-            self.tell_copy(now, copy, message);
+        self.note_stopped(self.line.revision, &stopped);
+
+        if self.asking.poll(now.local) {
+            for copy in self.line.roster().copy_ids() {
+                if copy != self.me {
+                    self.tell_copy(now, copy, Message::Direct(Direct::WantStamp));
+                }
+            }
         }
         if std::mem::take(&mut self.taking.has_changed) {
             let all = self.taking.overrides();
@@ -257,98 +118,68 @@ impl Driver {
         }
     }
 
-    /// How far a write has got, if we may take it.
-    pub(super) fn take_direct_write(
-        &mut self,
-        Now { local: now, .. }: Now,
-        from: CopyId,
-        write: &DirectWrite,
-        echo: Option<Stamp>,
-    ) -> Option<DirectAnswer> {
-        let is_own = from == self.me;
-        let at = match self.taking.open.iter().position(|it| it.from == (from, write.asked)) {
-            Some(at) => at,
-            None => {
-                let is_survivors = is_own && self.taking.token.is_some();
-                if !is_survivors {
-                    self.elector.leased_epoch(now)?;
-                }
-                if !self.fits(write) || !is_survivors && !has_only_stops(write) {
-                    return None;
-                }
-                self.taking.open.push(Asked {
-                    from: (from, write.asked),
-                    key: write.key,
-                    after: write.after,
-                    values: write.values.clone(),
-                    is_survivors,
-                    stamp: (Stamp::new(self.boot, now), now),
-                    heard_at: now,
-                    given: None,
-                });
-                self.taking.open.len() - 1
+    pub(super) fn handle_direct(&mut self, now: Now, from: CopyId, message: Direct) {
+        let answers = match message {
+            Direct::WantStamp if self.elector.leased_epoch(now.local).is_some() => {
+                self.taking.stops.note_stamp(now.local);
+                vec![Direct::Stamp(Stamp::new(self.boot, now.local))]
             }
+            Direct::Stamp(echo) => self.asking.round(now.local, from, echo, self.line.revision),
+            Direct::Stops { echo, revision, stops } if revision == self.line.revision => {
+                let Some(age) = echo.age(self.boot, now.local) else { return };
+                let stopped = stops.iter().filter_map(|stop| self.take_stop(now.local, stop, age));
+                match Vec::from_iter(stopped) {
+                    stopped if stopped.is_empty() => return,
+                    stopped => vec![Direct::Stopped(revision, stopped)],
+                }
+            }
+            Direct::Stopped(revision, stopped) => return self.note_stopped(revision, &stopped),
+            Direct::WantStamp | Direct::Stops { .. } => return,
         };
-        let (stamp, _) = self.taking.open[at].stamp;
-        if is_own || echo == Some(stamp) {
-            self.taking.open[at].heard_at = now;
-            self.give(now, at);
+        for answer in answers {
+            self.tell_copy(now, from, Message::Direct(answer));
         }
-        Some(self.done(now, &self.taking.open[at]).unwrap_or(DirectAnswer::Echo(stamp)))
     }
 
-    /// The last answer to a write, once no gateway is to be waited for.
-    fn done(&self, now: LocalTime, asked: &Asked) -> Option<DirectAnswer> {
-        let given = asked.given.as_ref()?;
-        let is_over = self.taking.token != Some(given.id.epoch)
-            || now - asked.stamp.1 >= SURVIVORS_PATIENCE + self.line.timing.cycle * 2;
-        let is_excused = |&gateway: &GatewayId| match asked.is_survivors {
-            true => is_over || !self.is_heard(now, gateway),
-            false => self.tasks[gateway.index()].is_spared_by(&asked.values),
-        };
-        given.awaited.iter().all(is_excused).then_some(DirectAnswer::Done(given.id, given.base))
+    fn note_stopped(&mut self, revision: RevisionId, stopped: &[Stopped]) {
+        for taken in self.asking.note_stopped(revision, stopped) {
+            self.request(taken);
+        }
     }
 
-    fn fits(&self, write: &DirectWrite) -> bool {
+    /// A gateway has obeyed the command that left this state.
+    pub(super) fn note_direct_commit(&mut self, gateway: GatewayId, committed: &Named) {
+        let task = &self.tasks[gateway.index()];
+        self.taking.surviving.note_commit(task, committed);
+        let spent = self.taking.stops.note_commit(task, committed);
+        if !spent.is_empty() {
+            self.request(Request::Spent(spent));
+        }
+    }
+
+    /// The base of an override that is made now, for a write that follows the entries up to `after`.
+    fn base_after(&self, after: LogPosition) -> LogPosition {
+        self.tasks.iter().map(Task::furthest).fold(after, Ord::max)
+    }
+
+    /// Whether the point is one of this line's, and takes the value.
+    fn fits(&self, point: PointId, value: f64) -> bool {
         let catalog = &self.line.catalog;
-        let fits = |it: &DirectValue| {
-            it.point.index() < catalog.len() && catalog.as_used(it.point, it.value) == it.value
-        };
-        write.revision == self.line.revision && write.values.iter().all(fits)
+        point.index() < catalog.len() && catalog.as_used(point, value) == value
     }
+}
 
-    fn is_heard(&self, now: LocalTime, gateway: GatewayId) -> bool {
-        self.tasks[gateway.index()].in_flight_for(now, &self.line.timing).is_some()
-    }
-
-    /// Makes overrides of the open write at this position, if that is due.
-    fn give(&mut self, now: LocalTime, at: usize) {
-        let asked = &self.taking.open[at];
-        let epoch =
-            if asked.is_survivors { self.taking.token } else { self.elector.leased_epoch(now) };
-        let (Some(epoch), None) = (epoch, &asked.given) else { return };
-        // The base must cover what the gateways' states have taken, and a new survivor has yet to fetch those.
-        let is_fetching = |gateway: GatewayId| {
-            self.is_heard(now, gateway) && !self.tasks[gateway.index()].is_followed_in(epoch)
-        };
-        let is_patient = asked.is_survivors && now - asked.stamp.1 < SURVIVORS_PATIENCE;
-        if is_patient && self.line.roster().gateway_ids().any(is_fetching) {
-            return;
-        }
-        let id = self.taking.next_id(epoch);
-        let base = self.tasks.iter().map(Task::furthest).fold(self.taking.open[at].after, Ord::max);
-        let repeated = self.taking.repeated(&self.line, &self.tasks, &self.taking.open[at]);
-        let asked = &mut self.taking.open[at];
-        let uses = |gateway: &GatewayId| {
-            asked.values.iter().any(|it| self.tasks[gateway.index()].uses(it.point))
-        };
-        let awaited = self.line.roster().gateway_ids().filter(uses).collect();
-        let new = asked.values.iter().filter(|it| !repeated.contains(&it.point));
-        self.chains.note_write(new.map(|it| (it.point, it.value)));
-        asked.given = Some(Given { id, base, at: now, awaited, repeated });
-        self.taking.has_changed = true;
-        if asked.is_survivors {
-            self.taking.renew_stamps(at, Stamp::new(self.boot, now));
-        }
-    }
+/// Whether a committed state has this value of an override that was made at that time.
+fn has_taken(
+    task: &Task,
+    committed: &Named,
+    (point, value, is_stop): (PointId, f64, bool),
+    (id, given_at): (OverrideId, LocalTime),
+) -> bool {
+    let Some(point) = task.own_id(point) else { return true };
+    // Another gateway may have had the stop saved, so that this one takes it from the log.
+    let is_stopped = is_stop
+        && committed.made_at > Some(given_at)
+        && task.section.read(&committed.state, point) == Some(value);
+    task.section.has_taken(&committed.state, point, id) || is_stopped
 }

@@ -1,8 +1,7 @@
 //! What a section has to do with the writes that go round the log. Points have the newest revision's ids.
 
-use baton_control::Dated;
-use baton_model::{Epoch, KeyId, LogPosition, PointId};
-use baton_points::DirectValue;
+use baton_control::{Dated, State};
+use baton_model::{Epoch, GatewayId, Halts, KeyId, LogPosition, OverrideId, PointId};
 
 use super::Task;
 
@@ -17,15 +16,38 @@ impl Task {
         }
     }
 
+    pub fn gateway(&self) -> GatewayId {
+        self.gateway
+    }
+
     pub fn uses(&self, point: PointId) -> bool {
         self.own_id(point).is_some_and(|point| self.section.uses(point))
     }
 
-    /// Whether these values stop nothing here. The gateway is offered them all the same, but may be away.
-    pub fn is_spared_by(&self, values: &[DirectValue]) -> bool {
-        let own = values.iter().filter_map(|it| Some((self.own_id(it.point)?, it.value)));
-        let mut used = own.filter(|it| self.section.uses(it.0));
-        used.all(|(point, value)| self.halts.spares(self.gateway, point, value))
+    /// These overrides, and those that they replaced, are over: the sections have just been given their own entries.
+    pub fn end_stops(&mut self, saved: &[(PointId, OverrideId)]) {
+        for &(point, id) in saved {
+            if let Some(own) = self.own_id(point) {
+                self.settings.end_stop(&self.section, own, id);
+            }
+            if let Some(next) = &mut self.successor {
+                next.settings.end_stop(&next.section, point, id);
+            }
+        }
+    }
+
+    /// The client's stop that a state holds of this point, unless that is over.
+    pub fn standing_stop(&self, state: &State, point: PointId) -> Option<OverrideId> {
+        self.settings.standing_stop(&self.section, state, self.own_id(point)?)
+    }
+
+    pub fn newest_halts(&self) -> &Halts {
+        self.successor.as_ref().map_or(&self.halts, |it| &it.halts)
+    }
+
+    /// Whether this value stops nothing here. The gateway is offered it all the same, but may be away.
+    pub fn is_spared_by(&self, point: PointId, value: f64) -> bool {
+        self.own_id(point).is_none_or(|point| self.halts.spares(self.gateway, point, value))
     }
 
     /// Whether the state has passed a stop with this key, in an entry that this copy lacks.

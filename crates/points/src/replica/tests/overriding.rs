@@ -98,7 +98,7 @@ fn the_repeat_of_an_unsaved_stop_undoes_no_later_start() {
         with_unit("actuators = [{ name = 'M', safe = 0 }]\nmotors = [{ actuator = 'M' }]");
     let command = trio.line.catalog.find("U-M.CMD").unwrap();
     let stop = Write { values: vec![(command, 0.0)], ..super::tables::keyed(0.0) };
-    trio.request(A, Request::Spent(stop.key.as_ref().unwrap().id(), vec![command]));
+    trio.request(A, Request::Spent(vec![(command, stop.key.as_ref().unwrap().id())]));
     trio.hold(A, command, 0.0, OverrideKind::Stop);
     trio.run(300);
     trio.write(B, vec![(command, 1.0)]).unwrap();
