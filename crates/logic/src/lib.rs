@@ -37,5 +37,5 @@ pub use machine::{Cause, Fault, Moment};
 pub use program::{External, Origin, OwnVariable, Program, Run};
 pub use scalar::Scalar;
 pub use source::{Mistake, Source};
-pub use syntax::{enumerations_in, milliseconds_of};
+pub use syntax::{Declared, declared_in, enumerations_in, milliseconds_of};
 pub use variable::{Enumeration, Kind, Role, Variable};

@@ -5,9 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail};
-use baton_model::{Entries, Sources, entries};
-use toml::{Table, Value};
+use anyhow::{Result, ensure};
+use baton_log::{State, Version};
+use baton_model::{Entries, Line, Sources, Usage, entries};
+use toml::Value;
+
+use crate::variables::{self, Dropped};
 
 /// This release asks for their logic to be moved or deleted.
 const REWRITTEN_KINDS: [&str; 2] = ["phase", "recipe"];
@@ -15,13 +18,58 @@ const REWRITTEN_KINDS: [&str; 2] = ["phase", "recipe"];
 /// A line's file, and its programs.
 pub type Files<'a> = (&'a str, &'a Sources);
 
-/// For a person, one to a line.
-pub fn differences((old_text, old_sources): Files, (text, sources): Files) -> Result<Vec<String>> {
+/// The keys of one entry, each with its value as TOML.
+pub type Keys = BTreeMap<String, String>;
+
+/// An edit that the texts allow.
+#[derive(Debug, Default)]
+pub struct Differences {
+    /// For a person, one to a line.
+    pub shown: Vec<String>,
+    dropped: Vec<Dropped>,
+}
+
+impl Differences {
+    /// Refuses it if the edited `line` would not go by a value that is saved in `state`. Returns what more there is to show.
+    pub fn against(&self, line: &Line, state: &State) -> Result<Vec<String>> {
+        let (mut shown, mut refused) = (Vec::new(), Vec::new());
+        for (name, register) in state.names().filter(|_| !self.shown.is_empty()) {
+            let saved = state.cell(register).filter(|it| it.version != Version::INITIAL);
+            let Some(value) = saved.map(|it| it.value) else { continue };
+            let point = line.catalog.find(name);
+            if let Some(it) = self.dropped.iter().find(|it| it.has_input(name, point.is_some())) {
+                let words = format!("drops the saved value {name} = {value}");
+                if it.is_of_a_phase { &mut shown } else { &mut refused }.push(words);
+            } else if let Some(point) = point.filter(|&it| line.catalog.usage(it) == Usage::Setting)
+                && let Err(misfit) = line.catalog.domain(point).admit(value)
+            {
+                refused.push(format!("has no room for the saved {name} = {value}, which {misfit}"));
+            }
+        }
+        refused.extend(self.dropped.iter().filter_map(|it| it.loses_retained(line, state)));
+        refuse(&refused).map(|()| shown)
+    }
+}
+
+pub fn differences(
+    (old_text, old_sources): Files,
+    (text, sources): Files,
+) -> Result<Differences> {
     let (old, new) = (with_parameters(entries(old_text)), with_parameters(entries(text)));
-    let (mut shown, mut refused) = (Vec::new(), Vec::new());
+    let (mut shown, mut refused, mut dropped) = (Vec::new(), Vec::new(), Vec::new());
     for (entry @ (kind, tag), was) in &old {
         let (name, is_rewritten) = (format!("{kind} {tag}"), REWRITTEN_KINDS.contains(&&**kind));
         let name = name.trim_end();
+        let source_of = |keys, all: &Sources| {
+            let texts = files_of(keys).into_iter().filter_map(|file| all.get(&file).cloned());
+            Vec::from_iter(texts).join("\n")
+        };
+        let source = source_of(was, old_sources);
+        let edited = new.get(entry).map(|now| source_of(now, sources)).unwrap_or_default();
+        if source != edited {
+            refused.extend(variables::renumbered(&source, &edited));
+            dropped.push(Dropped::between(tag, kind == "phase", &source, &edited));
+        }
         let Some(now) = new.get(entry) else {
             if kind == "phase" { &mut shown } else { &mut refused }.push(format!("removes {name}"));
             continue;
@@ -31,6 +79,9 @@ pub fn differences((old_text, old_sources): Files, (text, sources): Files) -> Re
                 Some(after) if after == before => {}
                 Some(after) if key == "unit" && before != "\"\"" => {
                     refused.push(format!("changes the unit of {name} from {before} to {after}"));
+                }
+                Some(after) if key == "interlocks" && has_moved(before, after) => {
+                    refused.push(format!("reorders or shortens the interlocks of {name}"));
                 }
                 Some(after) => shown.push(format!("changes {name}: {key} {before} -> {after}")),
                 None if is_rewritten => shown.push(format!("removes `{key}` from {name}")),
@@ -47,17 +98,43 @@ pub fn differences((old_text, old_sources): Files, (text, sources): Files) -> Re
     for (file, source) in sources {
         if old_sources.get(file).is_some_and(|was| was != source) {
             shown.push(format!("changes {file}"));
-            refused.extend(renumbered(&old_sources[file], source));
         }
     }
-    if !refused.is_empty() {
-        bail!(
-            "it {}. Nothing was changed. Begin from the file that the line runs, and make only the \
-             edits that this release asks for. Apply any other before or after the migration",
-            refused.join(", and ")
-        );
-    }
-    Ok(shown)
+    refused.dedup();
+    refuse(&refused).map(|()| Differences { shown, dropped })
+}
+
+fn refuse(reasons: &[String]) -> Result<()> {
+    ensure!(
+        reasons.is_empty(),
+        "the edit {}. Nothing was changed. Begin from the file that the line runs, and make only the \
+         edits that this release asks for. Apply any other after the migration, or before it with \
+         the old release",
+        reasons.join(", and ")
+    );
+    Ok(())
+}
+
+/// The files of all the programs and phases in a line's file.
+pub fn sources_named_in(text: &str) -> impl Iterator<Item = String> {
+    entries(text).into_values().flat_map(|keys| files_of(&keys))
+}
+
+/// A program's own file, and then its libraries.
+fn files_of(keys: &Keys) -> Vec<String> {
+    let own = keys.get("file").map(|file| format!("[{file}]"));
+    let all = own.iter().chain(keys.get("libraries")).flat_map(|list| items(list));
+    all.filter_map(|it| it.as_str().map(String::from)).collect()
+}
+
+fn items(list: &str) -> Vec<Value> {
+    list.parse::<Value>().ok().and_then(|it| it.as_array().cloned()).unwrap_or_default()
+}
+
+/// A standing trip names its interlock by its place.
+fn has_moved(old: &str, new: &str) -> bool {
+    let (old, new) = (items(old), items(new));
+    new.len() < old.len() || old.iter().zip(&new).any(|(was, now)| was != now && new.contains(was))
 }
 
 /// Makes each parameter of a recipe an entry of its own, since it is a point.
@@ -65,9 +142,7 @@ fn with_parameters(mut all: Entries) -> Entries {
     let mut parameters = Entries::new();
     for ((_, recipe), keys) in all.iter_mut().filter(|((kind, _), _)| kind == "recipe") {
         let Some(list) = std::rc::Rc::make_mut(keys).remove("parameters") else { continue };
-        let table = format!("list = {list}").parse::<Table>().unwrap_or_default();
-        let list = table.get("list").and_then(Value::as_array).into_iter().flatten();
-        for parameter in list.filter_map(Value::as_table) {
+        for parameter in items(&list).iter().filter_map(Value::as_table) {
             let name = parameter.get("name").and_then(Value::as_str).unwrap_or_default();
             let keys = parameter.iter().map(|(key, value)| (key.clone(), value.to_string()));
             let entry = ("parameter".into(), format!("{recipe}.{name}"));
@@ -76,22 +151,6 @@ fn with_parameters(mut all: Entries) -> Entries {
     }
     all.extend(parameters);
     all
-}
-
-/// A saved choice is a number. Of two members that shared one, this release asks for one to move.
-fn renumbered(old: &str, new: &str) -> Vec<String> {
-    let (old, new) = (baton_logic::enumerations_in(old), baton_logic::enumerations_in(new));
-    let mut changes = Vec::new();
-    for (name, was) in &old {
-        let Some(now) = new.get(name) else { continue };
-        for (member, &number) in was {
-            let is_shared = was.values().filter(|&&other| other == number).count() > 1;
-            if now.get(member) != Some(&number) && !is_shared {
-                changes.push(format!("takes the number {number} from {name}#{member}"));
-            }
-        }
-    }
-    changes
 }
 
 #[cfg(test)]
@@ -112,7 +171,7 @@ mod tests {
     fn after(from: &str, to: &str) -> Result<Vec<String>> {
         let sources = |text: &str| Sources::from([("p.st".into(), text.into())]);
         let edited = (FILE.replace(from, to), sources(&PROGRAM.replace(from, to)));
-        differences((FILE, &sources(PROGRAM)), (&edited.0, &edited.1))
+        differences((FILE, &sources(PROGRAM)), (&edited.0, &edited.1)).map(|it| it.shown)
     }
 
     #[test]
@@ -123,6 +182,7 @@ mod tests {
             ("'kg'", "'t'", "the unit of parameter T1-GLUE.Water"),
             ("'Water'", "'Aqua'", "removes parameter T1-GLUE.Water"),
             (", interlocks = ['PT > 8']", "", "removes `interlocks` from motor T1-PUMP"),
+            ("'PT > 8'", "'PT < 1', 'PT > 8'", "reorders or shortens the interlocks"),
             ("[history]", "", "removes `history` from line"),
             ("{1..2}", "1", "removes unit T2"),
             ("(Water, Acid)", "(Acid, Water)", "takes the number 1 from FEED#ACID"),

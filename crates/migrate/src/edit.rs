@@ -12,7 +12,7 @@ use baton_files::load;
 use baton_model::{Applied, Deed, Line, Release, Revision, Signed, Sources};
 use baton_wire::PublicKeys;
 
-use crate::differences::differences;
+use crate::differences::{Differences, differences, sources_named_in};
 use crate::simulate_key;
 use crate::step::{Step, contents, kept};
 
@@ -21,8 +21,8 @@ use crate::step::{Step, contents, kept};
 pub struct Edit {
     /// The line.
     pub line: Line,
-    /// What the edited file changes, for a person.
-    pub differences: Vec<String>,
+    /// What the edited file changes.
+    pub(crate) differences: Differences,
     /// Its files, unless they are to stay as they are.
     files: Option<Revision>,
     /// The number of the revision that its directory has.
@@ -51,7 +51,7 @@ impl Edit {
             let (text, line) = read_first_file(dir, &path)?;
             let differences = match edited {
                 Some(_) => differences_from_dir(dir, &text, &line).with_context(unusable)?,
-                None => Vec::new(),
+                None => Differences::default(),
             };
             let files = Some(Revision::first(&text, &line));
             let line = load::with_identity(dir, line)?;
@@ -73,7 +73,7 @@ impl Edit {
             let (files, signed) = is_ours.then_some((last.revision, signed)).unzip();
             return Ok(Self {
                 line: load::line(dir)?,
-                differences: Vec::new(),
+                differences: Differences::default(),
                 files,
                 revision,
                 signed,
@@ -147,14 +147,17 @@ impl Edit {
 }
 
 /// For a line that runs the files in its directory.
-fn differences_from_dir(dir: &LineDir, text: &str, line: &Line) -> Result<Vec<String>> {
+fn differences_from_dir(dir: &LineDir, text: &str, line: &Line) -> Result<Differences> {
+    // An attempt that was cut short may have replaced some of them.
+    let read = |path: PathBuf| {
+        baton_model::read_text(&Some(kept(&path)).filter(|it| it.exists()).unwrap_or(path))
+    };
+    let old = read(dir.config())?;
     let mut sources = Sources::new();
-    for name in line.sources.keys() {
-        if let Ok(source) = baton_model::read_text(&dir.path().join(name)) {
-            sources.insert(name.clone(), source);
-        }
+    for name in sources_named_in(&old).chain(line.sources.keys().cloned()) {
+        sources.extend(read(dir.path().join(&name)).map(|source| (name, source)));
     }
-    differences((&baton_model::read_text(&dir.config())?, &sources), (text, &line.sources))
+    differences((&old, &sources), (text, &line.sources))
 }
 
 fn read_file(path: &Path) -> Result<(String, Line)> {

@@ -1,6 +1,6 @@
 //! Converts the data directories of earlier releases, while their line is stopped. Nothing else reads those formats.
 //!
-//! A log of format 8 keeps its entries, once it is known to be at rest (`logs`). The line's file may need an edit
+//! A log of format 8 or 9 keeps its entries, once it is known to be at rest (`logs`). The line's file may need an edit
 //! (`edit`). Until the line has run, all of that can be undone (`undo`). The reasons are in
 //! `journal/decisions/one-stop-for-one-protocol.md`.
 //!
@@ -24,6 +24,7 @@ mod step;
 #[cfg(test)]
 mod tests;
 mod undo;
+mod variables;
 mod verdicts;
 
 pub use edit::{Edit, Signer};

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_files::disk::{EpochFile, PositionsFile, RevisionFile, checked};
 use baton_files::layout::LineDir;
 use baton_log::disk::{Disk, MemoryDisk, frames};
-use baton_log::earlier::{convert_format_7, is_format_7, is_format_8};
+use baton_log::earlier::{convert_format_7, earlier_format, is_format_7};
 use baton_log::{Loss, Recovered, State, Store};
 use baton_model::{CopyId, Epoch, GatewayId, Line, NodeId, Owner};
 use baton_os::retry::once_released;
@@ -161,7 +161,7 @@ impl Planner<'_> {
         running.iter().find(|&&it| self.changes(it)).map_or(Ok(()), |&it| Err(self.is_running(it)))
     }
 
-    fn is_running(&self, node: NodeId) -> anyhow::Error {
+    pub fn is_running(&self, node: NodeId) -> anyhow::Error {
         let (line, node) = (&self.line.name, self.line.name_of(node));
         anyhow!("{line}/{node} is running; stop every copy and gateway of {line} first")
     }
@@ -184,7 +184,7 @@ impl Planner<'_> {
         let steps = self.request.edit.steps(self.request.dirs, &disks)?;
         let replaced = steps.iter().map(Step::path).filter(|it| !is_kept(it));
         self.plan.summary.edited = replaced.map(Path::to_owned).collect();
-        self.plan.summary.differences.clone_from(&self.request.edit.differences);
+        self.plan.summary.differences.splice(..0, self.request.edit.differences.shown.clone());
         self.plan.steps.splice(..0, steps);
         Ok(())
     }
@@ -284,7 +284,7 @@ impl Planner<'_> {
     }
 
     /// From memory, since a file that was brought here would be taken for a backup.
-    fn open(&self, copy: CopyId, log: &[u8]) -> Result<Recovered> {
+    pub fn open(&self, copy: CopyId, log: &[u8]) -> Result<Recovered> {
         let owner = Owner::of(self.line, copy);
         let opened = Store::open(MemoryDisk::holding(log), owner, self.line.roster());
         Ok(opened.with_context(|| cannot_use(&self.log_path(copy)))?.1)
@@ -302,7 +302,7 @@ impl Planner<'_> {
         let logs = copies.iter().map(|&copy| contents(&self.log_path(copy)));
         let mut logs = logs.collect::<Result<Vec<_>>>()?;
         self.add_ceilings(&mut logs)?;
-        self.convert_logs(&mut logs)?;
+        self.convert_logs(&mut logs, running)?;
         let read = copies.iter().zip(logs).map(|(&it, log)| self.read_copy(it, log, running));
         let (disks, files): (Vec<_>, Vec<_>) = read.collect::<Result<_>>()?;
         self.check_gathered(&disks)?;
@@ -312,6 +312,8 @@ impl Planner<'_> {
             let summary = &mut self.plan.summary;
             summary.keeps_logs = !summary.has_moved_on;
             summary.needs_reseed = summary.keeps_logs && 2 * sound < disks.len();
+            let newest = disks.iter().flat_map(|it| &it.log).max_by_key(|it| it.position());
+            newest.map_or(Ok(()), |log| self.check_keeps(&log.latest_state()))?;
             return copies.iter().zip(&disks).try_for_each(|(&it, disk)| self.pass_over(it, disk));
         }
         let verdicts = judge(&files, memories, |at| own.contains(&copies[at].into()))
@@ -324,6 +326,7 @@ impl Planner<'_> {
         let first = first::state(line, &merged).with_ceiling(ceiling);
         let has_moved_on = has_moved_on(&disks, &first);
         self.summarise(&merged, &first, has_moved_on, &verdicts);
+        self.check_keeps(&first)?;
         let mut each = Vec::from_iter(copies.into_iter().zip(&disks).zip(&verdicts));
         each.sort_by_key(|((_, disk), _)| disk.is_old);
         for ((copy, disk), &verdict) in each {
@@ -341,6 +344,16 @@ impl Planner<'_> {
         Ok(())
     }
 
+    /// Refuses an edit that would lose one of these saved values.
+    fn check_keeps(&mut self, state: &State) -> Result<()> {
+        let summary = &mut self.plan.summary;
+        let is_due = !self.plan.steps.is_empty() || !summary.keeps_logs;
+        if is_due && !summary.has_moved_on {
+            summary.differences = self.request.edit.differences.against(self.line, state)?;
+        }
+        Ok(())
+    }
+
     fn read_copy(
         &self,
         copy: CopyId,
@@ -353,7 +366,7 @@ impl Planner<'_> {
         if !is_old && frames::Reader::new(&bytes).frame().is_some() {
             log = Some(self.open(copy, &bytes)?);
             bytes = Some(contents(&kept(&path))?)
-                .filter(|it| !is_format_7(it) && !is_format_8(it))
+                .filter(|it| !is_format_7(it) && earlier_format(it).is_none())
                 .unwrap_or_default();
         }
         let file = PointFile::read(&bytes, self.line, copy).with_context(|| cannot_use(&path))?;

@@ -20,7 +20,7 @@ pub enum Step {
 }
 
 /// Ends the name of a kept file. It is this release's own, so that none of an earlier migration is put back.
-pub const KEPT: &str = ".before-0.4";
+pub const KEPT: &str = ".before-0.5";
 
 /// Where a file's old contents are kept.
 pub fn kept(path: &Path) -> PathBuf {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_files::disk::checked;
-use baton_log::earlier::{Progress, is_format_8, without_birth};
+use baton_log::earlier::{Progress, earlier_format, without_birth};
 
 use crate::plan::{POINTS, Plan, try_lock};
 use crate::step::{KEPT, Step, contents, kept};
@@ -28,6 +28,14 @@ impl Plan {
         let mut changed = Vec::new();
         for dir in disks.iter().chain(dirs) {
             find_changed(dir, &mut changed)?;
+        }
+        let absent = disks.iter().find(|it| !it.exists());
+        if let Some(disk) = absent.filter(|_| !changed.is_empty()) {
+            bail!(
+                "there is no {}, so nothing shows that {line} has not run; nothing was changed: stop \
+                 its nodes, bring their data directories to this machine, and give --disks",
+                disk.display()
+            );
         }
         // Logs go first, so that this release cannot run on what is half undone.
         changed.sort_by_key(|path| (!path.ends_with(POINTS), path.clone()));
@@ -51,8 +59,8 @@ impl Plan {
 
 /// What is to replace a copy's `present` log.
 fn old_log(line: &str, old: Vec<u8>, present: &[u8]) -> Result<Vec<u8>> {
-    ensure!(is_format_8(&old), "{line} came from too early a release; {FROM_A_BACKUP}");
-    if is_format_8(present) {
+    ensure!(earlier_format(&old).is_some(), "{line} came from too early a release; {FROM_A_BACKUP}");
+    if earlier_format(present).is_some() {
         return Ok(present.into());
     }
     let (Some(before), Some(now)) = (Progress::of(&old), Progress::of(present)) else {

@@ -172,7 +172,7 @@ fn the_first_ceiling_is_above_every_old_epoch_and_the_fence_is_at_the_last_token
         let old_epochs = line.roster().node_ids().map(|node| {
             let name =
                 if matches!(node, baton_model::NodeId::Copy(_)) { "ceiling" } else { "fence" };
-            let path = plant.data(line.name_of(node)).join(format!("{name}.before-0.4"));
+            let path = plant.data(line.name_of(node)).join(format!("{name}.before-0.5"));
             let text = baton_files::disk::checked::read(&path).unwrap();
             text.rsplit_once(' ').unwrap().1.parse().unwrap()
         });
@@ -192,7 +192,7 @@ fn every_old_file_is_still_there_and_a_second_migration_has_nothing_to_do() {
         plant.migrate();
         let files = plant.files();
         for (path, bytes) in written_by(release) {
-            let kept = PathBuf::from(format!("{}.before-0.4", path.display()));
+            let kept = PathBuf::from(format!("{}.before-0.5", path.display()));
             assert_eq!(files.get(&kept).or(files.get(&path)), Some(&bytes), "{path:?}");
         }
         assert_eq!(plant.plan().unwrap().steps, []);
@@ -300,7 +300,7 @@ fn another_plants_disk_is_refused_whether_or_not_either_plant_has_an_identity() 
 fn an_old_backup_of_one_disk_is_set_aside_and_takes_nothing_from_the_migrated_ones() {
     let plant = Plant::of("format-6");
     plant.migrate();
-    fs::remove_file(plant.data("a").join("points.log.before-0.4")).unwrap();
+    fs::remove_file(plant.data("a").join("points.log.before-0.5")).unwrap();
     let before = ["a", "b"].map(|copy| files_in(&plant.data(copy)));
     plant.put_back("format-6", "lines/bar/c");
     assert!(plant.migrate().has_moved_on);
@@ -351,7 +351,7 @@ fn a_late_log_of_format_7_gets_no_higher_ceiling_than_the_others_have() {
     let plant = Plant::of("format-7");
     plant.migrate();
     for it in COPIES.iter() {
-        fs::remove_file(plant.data(it).join("ceiling.before-0.4")).unwrap();
+        fs::remove_file(plant.data(it).join("ceiling.before-0.5")).unwrap();
     }
     plant.put_back("format-7", "lines/bar/c");
     plant.migrate();

@@ -16,7 +16,8 @@ use super::receipt::Receipt;
 
 /// An extended attribute's name is this, and then how much of the file was synced. A number in its value
 /// would be overwritten by `cp -a`. Earlier formats had another name, so a migrated file may be copied over theirs.
-const SYNCED: &str = "user.baton.kept.";
+const SYNCED: &str = "user.baton.held.";
+const SYNCED_IN_FORMAT_9: &str = "user.baton.kept.";
 const SYNCED_IN_FORMAT_8: &str = "user.baton.saved.";
 
 /// How drives, and file systems with checksums, report damage.
@@ -127,9 +128,9 @@ impl FileDisk {
         Self { receipt: Receipt::open(receipt, boot), ..self }
     }
 
-    /// For reading a file of that format.
-    pub fn of_format_8(self) -> Self {
-        Self { prefix: SYNCED_IN_FORMAT_8, ..self }
+    /// For reading a file of format 8 or 9.
+    pub fn of_earlier_format(self, format: u32) -> Self {
+        Self { prefix: if format == 8 { SYNCED_IN_FORMAT_8 } else { SYNCED_IN_FORMAT_9 }, ..self }
     }
 
     /// A lost file is written anew only in our own directory, and never over another that has been put there.

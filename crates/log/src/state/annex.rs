@@ -1,6 +1,7 @@
 //! The end of the state, where a format can grow. The first disks of format 7 end in an optional revision, whose tag
 //! is 0 or 1. A higher tag is followed by a list of parts, and a part that is empty is left out.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_model::{KeyId, Signed};
@@ -12,7 +13,7 @@ use super::keys::Keys;
 use super::lost_merges::LostMerges;
 use super::merges::EnteredSlips;
 use super::operands::Operands;
-use super::overrides::Overridden;
+use super::overrides::{Overridden, PastInFormat9};
 use super::renewals::Renewals;
 use super::spent::SpentKeys;
 use crate::{Position, Register};
@@ -55,8 +56,10 @@ enum Part {
     Halts(LastHalts),
     MadeUpKeys(Keys),
     Fitted(u64),
-    Overridden(Overridden),
+    /// Only read.
+    OverriddenInFormat9(BTreeMap<Register, PastInFormat9>),
     Operands(Operands),
+    Overridden(Overridden),
 }
 
 impl From<Annex> for Stored {
@@ -111,6 +114,9 @@ impl From<Stored> for Annex {
                 Part::Halts(halts) => annex.halts = halts,
                 Part::MadeUpKeys(keys) => annex.made_up_keys = keys,
                 Part::Fitted(revision) => annex.fitted = revision,
+                Part::OverriddenInFormat9(all) => {
+                    annex.overridden = all.into_iter().map(|(at, it)| (at, it.into())).collect();
+                }
                 Part::Overridden(overridden) => annex.overridden = overridden,
                 Part::Operands(operands) => annex.operands = operands,
                 Part::Slips(slips) => annex.slips = slips,

@@ -16,7 +16,7 @@ use crate::disk::MemoryDisk;
 use crate::entry::{Content, RequestId};
 use crate::*;
 
-const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/store/format-9.bin");
+const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/store/format-10.bin");
 
 const X: Register = Register(0);
 const Y: Register = Register(1);
@@ -135,7 +135,7 @@ fn format_7_is_refused_until_it_is_converted_and_then_has_all_that_it_had() {
 }
 
 #[test]
-fn format_9_is_written_and_read_as_it_always_was() {
+fn format_10_is_written_and_read_as_it_always_was() {
     let (image, (mut store, _)) = (image(), open(MemoryDisk::default()));
     store.save(&image).unwrap();
     store.save(&Save { snapshot: None, merges: None, ..image.clone() }).unwrap();
@@ -152,23 +152,46 @@ fn format_9_is_written_and_read_as_it_always_was() {
     assert_eq!(found.position().index, 2 * image.committed);
 }
 
+fn read_old(old: &[u8]) -> Recovered {
+    read_earlier(MemoryDisk::holding(old), earlier_format(old).unwrap(), &owner(), ROSTER).unwrap()
+}
+
+fn converted_beside(old: &[u8], states: &[State]) -> Recovered {
+    open(MemoryDisk::holding(&convert_earlier(read_old(old), states, &owner(), false).unwrap())).1
+}
+
 fn converted(old: &[u8]) -> Recovered {
-    let log = read_format_8(MemoryDisk::holding(old), &owner(), ROSTER).unwrap();
-    open(MemoryDisk::holding(&convert_format_8(log, &owner(), false).unwrap())).1
+    converted_beside(old, &[])
 }
 
 #[test]
-fn format_8_is_refused_until_it_is_converted_and_then_has_all_that_it_had() {
-    let old = include_bytes!("format-8.bin");
-    let refusal = Store::open(MemoryDisk::holding(old), owner(), ROSTER).unwrap_err();
-    assert!(matches!(refusal, OpenError::Foreign(Foreign::Earlier)) && is_format_8(old));
-    for found in [converted(old), converted(&without_birth(old).unwrap())] {
-        let state = found.state();
-        assert_eq!((found.label.promised, found.loss()), (image().label.promised, Some(Loss::Old)));
-        assert_eq!(found.position().index, 2 * state.mark().index());
-        assert_eq!((state.cell(Y).unwrap().value, state.revision().unwrap().0), (19.0, 2));
+fn formats_8_and_9_are_refused_until_they_are_converted_and_then_have_all_that_they_had() {
+    for old in [&include_bytes!("format-8.bin")[..], include_bytes!("format-9.bin")] {
+        let refusal = Store::open(MemoryDisk::holding(old), owner(), ROSTER).unwrap_err();
+        assert!(matches!(refusal, OpenError::Foreign(Foreign::Earlier)));
+        for found in [converted(old), converted(&without_birth(old).unwrap())] {
+            let (state, label) = (found.state(), found.label);
+            assert_eq!((label.promised, label.loss), (image().label.promised, Some(Loss::Old)));
+            assert_eq!(found.position().index, 2 * state.mark().index());
+            assert_eq!((state.cell(Y).unwrap().value, state.revision().unwrap().0), (19.0, 2));
+        }
+        assert_eq!(converted(&old[..old.len() / 2]).loss(), Some(Loss::Corrupt));
     }
-    assert_eq!(converted(&old[..old.len() / 2]).loss(), Some(Loss::Corrupt));
+}
+
+#[test]
+fn a_converted_log_takes_the_furthest_state_that_it_passes_through_and_keeps_its_later_entries() {
+    let old = include_bytes!("format-9.bin");
+    let log = read_old(old);
+    // The ceiling stands for whatever another copy's snapshot has made of the same entries.
+    let theirs = |more| {
+        State::clone(&log.history.state_at(log.state().mark().index() + more))
+            .with_ceiling(Epoch(99))
+    };
+    let unrelated = State::first(ROSTER, []);
+    let found = converted_beside(old, &[theirs(3), theirs(1), unrelated]);
+    assert_eq!(found.state(), &theirs(3));
+    assert_eq!(found.extent(), log.extent());
 }
 
 #[test]
@@ -182,7 +205,7 @@ fn format_8_from_before_spent_keys_still_opens() {
 
 /// One more variant changes no byte of the sample, and is still more than an earlier release can read.
 #[test]
-fn format_9_has_no_operation_that_its_sample_lacks() {
+fn format_10_has_no_operation_that_its_sample_lacks() {
     let decodes = |&variant: &u8| {
         postcard::from_bytes::<Operation>(&[&[variant][..], &[0; 64]].concat()).is_ok()
     };

@@ -2,9 +2,9 @@
 //! That is what makes joining a view atomic.
 
 mod format_7;
-mod format_8;
 #[cfg(test)]
 mod format_tests;
+mod formats_8_and_9;
 #[cfg(test)]
 mod provenance_tests;
 #[cfg(test)]
@@ -27,13 +27,13 @@ use crate::{Mark, Merge, Position, State, Table, View};
 /// What the migration needs of earlier formats.
 pub mod earlier {
     pub use super::format_7::{convert_format_7, is_format_7};
-    pub use super::format_8::{
-        Progress, convert_format_8, has_been_opened, is_format_8, read_format_8, without_birth,
+    pub use super::formats_8_and_9::{
+        Progress, convert_earlier, earlier_format, has_been_opened, read_earlier, without_birth,
     };
 }
 
-/// Formats 1 to 6 are those of the points before they had a log. Format 7 had no ceiling, and 8 has only some of today's entries.
-const FORMAT: u32 = 9;
+/// Formats 1 to 6 are those of the points before they had a log. Format 7 had no ceiling, and 8 and 9 have only some of today's entries.
+const FORMAT: u32 = 10;
 
 /// How a disk came to lose data. It stays marked until its copy joins a view that does not rest on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! From text to a tree. A mistake costs the statement or declaration that it is in, and no more.
 
 mod declarations;
+mod declared;
 mod enumerations;
 mod expressions;
 mod lexer;
@@ -10,6 +11,7 @@ mod pragmas;
 mod statements;
 mod tree;
 
+pub use declared::{Declared, declared_in};
 pub use enumerations::enumerations_in;
 pub use lexer::Literal;
 pub use literals::{UNITS_MS, days_of_months, leading_literal, milliseconds_of};

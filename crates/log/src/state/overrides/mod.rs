@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use baton_model::{KeyId, Override, OverrideId, OverrideKind, OverrideMarks};
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::stored::PastInFormat9;
 use self::stored::StoredOverride;
 use super::orders::Halt;
 use super::{Cell, Change, Refusal, Reply, State, Terms, Verdict};

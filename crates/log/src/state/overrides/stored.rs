@@ -3,7 +3,7 @@
 use baton_model::{Override, OverrideId, OverrideKind};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::Reported;
+use super::{Halt, Past, Reported};
 use crate::{Position, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,6 +43,22 @@ impl From<StoredOverride> for Override {
             StoredKind::Kept(follows) => OverrideKind::Kept { follows },
         };
         Self { id, value, base: base.into(), kind }
+    }
+}
+
+/// A [`Past`] in a snapshot of release 0.4.0.
+#[derive(Serialize, Deserialize)]
+pub(in crate::state) struct PastInFormat9 {
+    ended: OverrideId,
+    replied: OverrideId,
+    listed: Option<StoredOverride>,
+    saved_from: Option<(StoredOverride, Position)>,
+    stop: Option<Halt>,
+}
+
+impl From<PastInFormat9> for Past {
+    fn from(PastInFormat9 { ended, replied, listed, saved_from, stop }: PastInFormat9) -> Self {
+        Self { ended, replied, listed, saved_from, stop, ..Self::default() }
     }
 }
 
