@@ -182,7 +182,11 @@ impl Manifest {
     pub fn as_written(&self, dir: &Path) -> Result<Vec<Process>> {
         let plant = PlantDir::new(dir);
         let of = |name| {
-            Ok(Process::all_of(&Line::load(plant.line(name).config())?, &plant, Path::new("")))
+            Ok(Process::all_of(
+                &Line::load_as_applied(&plant.line(name).config())?,
+                &plant,
+                Path::new(""),
+            ))
         };
         Ok(self.lines().into_par_iter().map(of).collect::<Result<Vec<_>>>()?.concat())
     }

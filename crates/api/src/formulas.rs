@@ -30,9 +30,10 @@ pub struct Formula {
     /// When, since 1970.
     pub unix_ms: u64,
     /// By parameter. One that is left out has its recipe's amount.
+    #[serde(deserialize_with = "baton_model::strict::distinct_keys")]
     pub amounts: BTreeMap<String, f64>,
     /// The unit of each of those, or the name of its choice.
-    #[serde(rename = "as")]
+    #[serde(rename = "as", deserialize_with = "baton_model::strict::distinct_keys")]
     pub meanings: BTreeMap<String, String>,
     /// Why no batch can start with it, if a revision has changed its recipe so.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -61,6 +61,7 @@ pub struct RetainedByProgram {
     /// Its own clock, by which its timers count.
     pub time_ms: u64,
     /// Each value as exact text, such as `TRUE`, `12.5`, `T#90000ms`, `Stirring` or `'lot 7'`.
+    #[serde(deserialize_with = "baton_model::strict::distinct_keys")]
     pub variables: BTreeMap<String, String>,
 }
 
@@ -75,4 +76,8 @@ pub struct RestoreRequest {
     /// Only check that it can take them.
     #[serde(default)]
     pub dry_run: bool,
+    /// Points are about to be restored too, so the program skips its scans until this is repeated without `wait`.
+    /// If that takes over two seconds, it stops.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub wait: bool,
 }

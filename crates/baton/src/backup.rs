@@ -10,9 +10,12 @@ use baton_admin::client::{
     Catalog, CatalogPoint, CopyClient, Kind, LineClient, Reading, Readings, State,
 };
 use baton_admin::files;
-use baton_api::RetainedByProgram;
+use baton_api::{Formula, KeptBatch, RetainedByProgram};
+use baton_files::batch_archive::BatchId;
 use baton_model::Usage;
-use serde::{Deserialize, Serialize};
+use baton_model::strict::distinct_keys;
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::points;
 use crate::print::{Format, count};
@@ -28,26 +31,50 @@ pub struct Backup {
     /// It is only an export, which no majority has confirmed. So is an earlier release's backup of a survivor.
     #[serde(default, alias = "from_survivor", skip_serializing_if = "std::ops::Not::not")]
     pub last_known: bool,
-    #[serde(deserialize_with = "baton_model::strict::distinct_keys")]
+    #[serde(deserialize_with = "distinct_keys")]
     pub points: BTreeMap<String, f64>,
     /// The unit of each value that has one, or its name.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(
+        default,
+        skip_serializing_if = "BTreeMap::is_empty",
+        deserialize_with = "distinct_keys"
+    )]
     pub meanings: BTreeMap<String, String>,
     /// The units that surely had no batch. In any other, a value that phases assign to may be a batch's.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub idle_units: BTreeSet<String>,
     /// The number of each unit's last batch. A line that is made from this goes on from there.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(
+        default,
+        skip_serializing_if = "BTreeMap::is_empty",
+        deserialize_with = "distinct_keys"
+    )]
     pub last_batches: BTreeMap<String, u32>,
     /// By program: its `RETAIN` and `PERSISTENT` variables.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(
+        default,
+        skip_serializing_if = "BTreeMap::is_empty",
+        deserialize_with = "distinct_keys"
+    )]
     pub retained: BTreeMap<String, RetainedByProgram>,
     /// Those of every recipe.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub formulas: Vec<baton_api::Formula>,
+    #[serde(
+        default,
+        skip_serializing_if = "Vec::is_empty",
+        deserialize_with = "distinct_formulas"
+    )]
+    pub formulas: Vec<Formula>,
     /// The record of every batch that has ended.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub batches: Vec<baton_api::KeptBatch>,
+    pub batches: Vec<KeptBatch>,
+}
+
+fn distinct_formulas<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Formula>, D::Error> {
+    let (all, mut seen) = (Vec::<Formula>::deserialize(from)?, BTreeSet::new());
+    if let Some(it) = all.iter().find(|it| !seen.insert((&it.unit, &it.recipe, &it.name))) {
+        return Err(D::Error::custom(format!("give formula {:.80} only once", it.name)));
+    }
+    Ok(all)
 }
 
 impl Backup {
@@ -110,6 +137,28 @@ impl Backup {
         }
     }
 
+    /// Takes over the ended batches that the line has lost, from the backup in the `file` that this one is to replace.
+    pub fn inheriting_from(mut self, file: &Path) -> Self {
+        let earlier = file.is_file().then(|| files::read_json::<Self>(file, "a backup").ok());
+        let Some(earlier) = earlier.flatten().filter(|it| it.line == self.line) else {
+            return self;
+        };
+        let lost = Vec::from_iter(lacked_by(&self.batches, &earlier.batches));
+        if !lost.is_empty() {
+            let batches = count(lost.len(), "ended batch", "ended batches");
+            crate::print::warning(format!(
+                "{} has lost {batches}, which this backup takes over from the last",
+                self.line
+            ));
+        }
+        for (BatchId { unit, number, .. }, batch) in lost {
+            let last = self.last_batches.entry(unit).or_default();
+            *last = number.max(*last);
+            self.batches.push(batch.clone());
+        }
+        self
+    }
+
     /// Writes it to a file, and says so.
     pub fn write(&self, file: &Path, format: Format) -> Result<()> {
         let (report, text) = self.save(file)?;
@@ -124,6 +173,16 @@ impl Backup {
             format!("Wrote {} of {line} to {}.", count(points, "point", "points"), file.display());
         Ok((serde_json::json!({ "line": line, "points": points, "file": file }), text))
     }
+}
+
+/// Those of `all` of which `present` has no edition.
+pub fn lacked_by<'a>(
+    present: &[KeptBatch],
+    all: &'a [KeptBatch],
+) -> impl Iterator<Item = (BatchId, &'a KeptBatch)> + use<'a> {
+    let id = |batch: &KeptBatch| Some(BatchId::parse(&batch.name)?.0);
+    let present = BTreeSet::from_iter(present.iter().filter_map(id));
+    all.iter().filter_map(move |it| Some((id(it).filter(|id| !present.contains(id))?, it)))
 }
 
 /// A backup's amount was written for one batch, which may have been made since.
@@ -176,7 +235,7 @@ fn usage_in_0_2(point: &CatalogPoint) -> Usage {
 pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<(State, BTreeMap<String, f64>)> {
     let read = async || Ok(points::read(copy, names).await?);
     let readings =
-        if names.len() > points::POINTS_PER_READ { at_rest(read).await? } else { read().await? };
+        if points::parts_of(names).len() > 1 { at_rest(read).await? } else { read().await? };
     let used = |(name, it): (_, Reading)| Some((name, it.beyond_saved().or(it.value)?));
     Ok((readings.state, readings.points.into_iter().filter_map(used).collect()))
 }

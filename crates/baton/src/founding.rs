@@ -8,8 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use baton_admin::files;
 use baton_admin::init::LineFile;
 use baton_api::{KeptBatch, RetainedByProgram};
-use baton_control::RetainedValues;
 use baton_control::batch::{Formula, Formulas};
+use baton_control::{Origin, RetainedValues};
 use baton_files::batch_archive::{BatchId, unpack};
 use baton_model::{Append, Command, Line, PointId, PointKind, Stop, Usage};
 
@@ -75,7 +75,8 @@ fn retained_by(line: &Line, backup: &Backup) -> Result<Vec<Append>> {
         let Some(program) = line.programs.iter().find(|it| it.name == *tag) else {
             bail!("{name} has no program {tag}; correct `retained` in its backup");
         };
-        match RetainedValues::default().restored(program, *time_ms, variables, 0) {
+        match RetainedValues::default().restored(program, (*time_ms, Origin::Backup), variables, 0)
+        {
             Ok(append) => books.push(append),
             Err(why) => bail!("{why}; correct `retained` in the backup of {name}"),
         }

@@ -7,7 +7,7 @@ use baton_admin::client::{Catalog, CatalogPoint, CopyClient, Error, Kind, LineCl
 use futures_util::future::join_all;
 use serde::Serialize;
 
-use crate::points::{self, POINTS_PER_READ};
+use crate::points;
 use crate::print;
 
 /// More rows than this would push the arbiter's warnings off the screen.
@@ -51,7 +51,7 @@ pub async fn read_at(
     names: &[&str],
 ) -> Result<BTreeMap<String, Reading>, Error> {
     let mut all = BTreeMap::new();
-    for names in names.chunks(POINTS_PER_READ) {
+    for names in points::parts_of(names) {
         all.extend(copy.last_known(names).await?.points);
     }
     Ok(all)

@@ -10,8 +10,8 @@ use wildmatch::WildMatch;
 
 use crate::print::{self, DOUBTFUL, styled};
 
-/// This many of the longest names fit in a request, and one request is answered at one moment.
-pub const POINTS_PER_READ: usize = 75_000;
+/// So many bytes of names fit in a request, and one request is answered at one moment.
+const BYTES_PER_READ: usize = 4_000_000;
 
 /// So many of the longest names fit in an address.
 const POINTS_PER_QUERY: usize = 100;
@@ -69,7 +69,7 @@ pub fn no_such_point(catalog: &Catalog, wanted: &str) -> anyhow::Error {
 /// Reads from one copy, since what another shows has not been confirmed with it.
 pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<Readings, Error> {
     let mut all = Readings { state: State::Serving, points: Default::default(), revision: 0 };
-    for names in names.chunks(POINTS_PER_READ) {
+    for names in parts_of(names) {
         let Readings { state, points, revision } = copy.read(names).await?;
         all.revision = revision;
         all.points.extend(points);
@@ -78,6 +78,22 @@ pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<Readings, Error> 
         }
     }
     Ok(all)
+}
+
+/// Each fits in one request.
+pub fn parts_of<'a>(mut names: &'a [&'a str]) -> Vec<&'a [&'a str]> {
+    let mut parts = Vec::new();
+    while !names.is_empty() {
+        let mut bytes = 0;
+        let count = names.iter().take_while(|name| {
+            bytes += name.len() + r#""","#.len();
+            bytes <= BYTES_PER_READ
+        });
+        let (part, rest) = names.split_at(count.count().max(1));
+        parts.push(part);
+        names = rest;
+    }
+    parts
 }
 
 /// Says so if a copy in this state may lack saved writes.
@@ -131,6 +147,15 @@ pub fn age(reading: &Reading) -> String {
 #[cfg(test)]
 mod tests {
     use serde_json::{from_value, json};
+
+    #[test]
+    fn names_of_any_length_are_read_in_parts_that_fit_in_a_request() {
+        let name = "N".repeat(58);
+        let names = vec![&*name; 80_000];
+        let parts = super::parts_of(&names);
+        assert_eq!((parts.len(), parts.concat().len()), (2, names.len()));
+        assert!(parts.iter().all(|part| json!({ "points": part }).to_string().len() < 4 << 20));
+    }
 
     #[test]
     fn a_small_value_keeps_four_digits() {

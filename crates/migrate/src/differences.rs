@@ -51,10 +51,7 @@ impl Differences {
     }
 }
 
-pub fn differences(
-    (old_text, old_sources): Files,
-    (text, sources): Files,
-) -> Result<Differences> {
+pub fn differences((old_text, old_sources): Files, (text, sources): Files) -> Result<Differences> {
     let (old, new) = (with_parameters(entries(old_text)), with_parameters(entries(text)));
     let (mut shown, mut refused, mut dropped) = (Vec::new(), Vec::new(), Vec::new());
     for (entry @ (kind, tag), was) in &old {
@@ -190,6 +187,54 @@ mod tests {
             let error = after(from, to).unwrap_err().to_string();
             assert!(error.contains(words), "{words}: {error}");
         }
+    }
+
+    const RUNNING: &str = "name = 'bar'
+        copy = [{ name = 'a', address = '127.0.0.1' }, { name = 'b', address = '127.0.0.2' }, { name = 'c', address = '127.0.0.3' }]
+        gateway = [{ name = 'g1', address = '127.0.0.4', simulate = true }]
+        [[unit]]
+        name = 'T'
+        gateways = ['g1']
+        points = [{ name = 'SP', span = [0, 100] }]
+        actuators = [{ name = 'V', safe = 0 }]
+        programs = [{ name = 'P', file = 'p.st' }]";
+    const SOURCE: &str = "TYPE Feed : (Water, Acid); END_TYPE PROGRAM P
+        VAR_INPUT Steam : REAL; Unwritten : REAL; Choice : Feed; END_VAR
+        VAR RETAIN Count : DINT; END_VAR VAR Plain : DINT; END_VAR END_PROGRAM";
+
+    /// `T-P.Gone` left the line by an earlier edit.
+    fn with_saved_values(edits: &[(&str, &str)]) -> Result<Vec<String>> {
+        let edit =
+            |text: &str| edits.iter().fold(text.to_owned(), |all, it| all.replace(it.0, it.1));
+        let (text, sources) = (edit(RUNNING), [(edit("p.st"), edit(SOURCE))].into());
+        let line = Line::parse_with("", &text, &sources).unwrap();
+        let cell = baton_log::Cell { version: Version(0, 0, 0, 1), value: 20.0 };
+        let saved = ["T-SP", "T-P.Steam", "T-P.Gone"].map(|name| (name.into(), cell));
+        let origin = (0, baton_control::Origin::Own);
+        let retained = baton_control::RetainedValues::default();
+        let retained = retained.restored(&line.programs[0], origin, &BTreeMap::new(), 0).unwrap();
+        let state = State::first(line.roster(), saved).with_books(&[retained]);
+        let old = [("p.st".into(), SOURCE.into())].into();
+        differences((RUNNING, &old), (&text, &sources))?.against(&line, &state)
+    }
+
+    #[test]
+    fn an_edit_that_would_not_go_by_a_saved_value_is_refused_under_any_files_name() {
+        for (edit, words) in [
+            (("Steam", "Opening"), "drops the saved value T-P.Steam = 20"),
+            (("Steam", "STEAM"), "drops the saved value T-P.Steam = 20"),
+            (("Steam : REAL", "Steam : TIME"), "drops the saved value T-P.Steam = 20"),
+            (("Count", "Total"), "drops the retained value of T-P.COUNT"),
+            (("(Water, Acid)", "(Acid, Water)"), "takes the number 1 from FEED#ACID"),
+            (("[0, 100]", "[0, 10]"), "has no room for the saved T-SP = 20"),
+        ] {
+            for edits in [&[edit][..], &[edit, ("p.st", "q.st")]] {
+                let error = with_saved_values(edits).unwrap_err().to_string();
+                assert!(error.contains(words), "{words}: {error}");
+            }
+        }
+        with_saved_values(&[("Unwritten", "Other"), ("Plain", "Simple"), ("p.st", "q.st")])
+            .unwrap();
     }
 
     #[test]

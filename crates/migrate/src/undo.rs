@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_files::disk::checked;
-use baton_log::earlier::{Progress, earlier_format, without_birth};
+use baton_log::earlier::{Progress, earlier_format, has_been_opened, without_birth};
 
 use crate::plan::{POINTS, Plan, try_lock};
 use crate::step::{KEPT, Step, contents, kept};
@@ -15,9 +15,13 @@ use crate::step::{KEPT, Step, contents, kept};
 const FROM_A_BACKUP: &str = "to go back, make the line afresh from a backup, with the old release";
 
 impl Plan {
-    /// Undoes the migration of `line`, whose copies' and gateways' data directories are `disks`, and whose files are in `dirs`.
-    pub fn undoing(line: &str, disks: &[PathBuf], dirs: &[PathBuf]) -> Result<Self> {
-        let mut plan = Self::default();
+    /// Undoes the migration of `line`, whose nodes have these data directories, and whose files are in `dirs`.
+    pub fn undoing(
+        line: &str,
+        [copies, gateways]: [&[PathBuf]; 2],
+        dirs: &[PathBuf],
+    ) -> Result<Self> {
+        let (mut plan, disks) = (Self::default(), [copies, gateways].concat());
         plan.summary.line = line.into();
         for disk in disks.iter().filter(|it| it.exists()) {
             let Some(lock) = try_lock(disk, true)? else {
@@ -29,13 +33,8 @@ impl Plan {
         for dir in disks.iter().chain(dirs) {
             find_changed(dir, &mut changed)?;
         }
-        let absent = disks.iter().find(|it| !it.exists());
-        if let Some(disk) = absent.filter(|_| !changed.is_empty()) {
-            bail!(
-                "there is no {}, so nothing shows that {line} has not run; nothing was changed: stop \
-                 its nodes, bring their data directories to this machine, and give --disks",
-                disk.display()
-            );
+        if !changed.is_empty() {
+            check_seen(line, copies)?;
         }
         // Logs go first, so that this release cannot run on what is half undone.
         changed.sort_by_key(|path| (!path.ends_with(POINTS), path.clone()));
@@ -57,9 +56,32 @@ impl Plan {
     }
 }
 
+/// Only the copies' logs show whether the line has run, and only with the old ones beside them.
+fn check_seen(line: &str, copies: &[PathBuf]) -> Result<()> {
+    let mut seen = 0;
+    for path in copies.iter().map(|disk| disk.join(POINTS)) {
+        let log = contents(&path)?;
+        seen += usize::from(!log.is_empty());
+        ensure!(
+            !has_been_opened(&log) || kept(&path).exists(),
+            "{line} has run since it was migrated, and there is no {}; {FROM_A_BACKUP}",
+            kept(&path).display()
+        );
+    }
+    ensure!(
+        2 * seen > copies.len() && copies.iter().all(|disk| disk.exists()),
+        "the copies' disks are not all here, so nothing shows that {line} has not run; nothing was \
+         changed: stop its nodes, bring their data directories to this machine, and give --disks"
+    );
+    Ok(())
+}
+
 /// What is to replace a copy's `present` log.
 fn old_log(line: &str, old: Vec<u8>, present: &[u8]) -> Result<Vec<u8>> {
-    ensure!(earlier_format(&old).is_some(), "{line} came from too early a release; {FROM_A_BACKUP}");
+    ensure!(
+        earlier_format(&old).is_some(),
+        "{line} came from too early a release; {FROM_A_BACKUP}"
+    );
     if earlier_format(present).is_some() {
         return Ok(present.into());
     }

@@ -20,7 +20,7 @@ use tempfile::TempDir;
 
 const RELEASES: [&str; 3] = ["format-3", "format-3-with-orders", "format-6"];
 /// These ended once the 44 had been saved.
-const WITH_LOGS: [&str; 2] = ["format-8-protocol-14", "format-8"];
+const WITH_LOGS: [&str; 3] = ["format-8-protocol-14", "format-8", "format-9"];
 const COPIES: [&str; 3] = ["a", "b", "c"];
 
 type Files = BTreeMap<PathBuf, Vec<u8>>;
@@ -97,8 +97,8 @@ impl Plant {
     }
 
     fn undoing(&self) -> Result<Plan> {
-        let disks = ["a", "b", "c", "g1"].map(|node| self.data(node));
-        Plan::undoing("bar", &disks, &[self.dir().path().into()])
+        let disks = [&COPIES.map(|copy| self.data(copy))[..], &[self.data("g1")]];
+        Plan::undoing("bar", disks, &[self.dir().path().into()])
     }
 
     #[track_caller]
@@ -202,7 +202,7 @@ fn every_old_file_is_still_there_and_a_second_migration_has_nothing_to_do() {
 #[test]
 fn a_migration_that_is_killed_within_any_step_and_repeated_leaves_the_same_files() {
     let releases = RELEASES.into_iter().chain(["format-7"]).chain(WITH_LOGS);
-    for (release, wiped) in releases.zip([&[][..], &["c"], &["b", "c"], &["b"], &["a"], &[]]) {
+    for (release, wiped) in releases.zip([&[][..], &["c"], &["b", "c"], &["b"], &["a"], &[], &[]]) {
         let whole = Plant::of(release);
         for copy in wiped.iter() {
             whole.wipe(copy);
@@ -376,10 +376,10 @@ fn two_foreign_disks_are_refused_beside_the_plants_own_even_if_that_is_vouched_f
 }
 
 #[test]
-fn each_log_of_format_8_is_refused_until_it_is_migrated_and_then_has_every_value_and_action() {
+fn each_log_of_format_8_or_9_is_refused_until_it_is_migrated_and_then_has_every_value_and_action() {
     for plant in WITH_LOGS.map(Plant::of) {
         let line = load::line(&plant.dir()).unwrap();
-        for node in line.roster().node_ids() {
+        for node in line.roster().copy_ids().map(Into::into) {
             let refusal = DataDir::check(&plant.data(line.name_of(node)), &line, node).unwrap_err();
             assert!(format!("{refusal:#}").contains("baton upgrade migrate"), "{refusal:#}");
         }
@@ -418,19 +418,53 @@ fn a_log_of_format_8_that_alone_was_put_back_from_a_backup_stays_marked_as_old()
 
 #[test]
 fn an_undoing_that_is_killed_at_any_step_and_repeated_gives_back_every_file() {
-    let mut before = written_by("format-8");
-    for (path, bytes) in &mut before {
-        if path.ends_with("points.log") {
-            *bytes = without_birth(bytes).unwrap();
+    for release in WITH_LOGS {
+        let mut before = written_by(release);
+        for (path, bytes) in &mut before {
+            if path.ends_with("points.log") {
+                *bytes = without_birth(bytes).unwrap();
+            }
+        }
+        for done in 0.. {
+            let plant = Plant::of(release);
+            plant.migrate();
+            let steps = plant.undoing().unwrap().steps;
+            let Some(first) = steps.get(..done) else { break };
+            first.iter().try_for_each(Step::perform).unwrap();
+            plant.undoing().unwrap().steps.iter().try_for_each(Step::perform).unwrap();
+            assert!(plant.files() == before, "{release}, after {done} steps");
         }
     }
-    for done in 0.. {
-        let plant = Plant::of("format-8");
+}
+
+#[test]
+fn an_undoing_is_refused_unless_it_sees_the_copies_logs() {
+    let faults: [fn(&Plant); 2] = [
+        |plant| fs::remove_dir_all(plant.data("a")).unwrap(),
+        |plant| ["a", "b"].into_iter().for_each(|copy| plant.wipe(copy)),
+    ];
+    for fault in faults {
+        let plant = Plant::of("format-9");
         plant.migrate();
-        let steps = plant.undoing().unwrap().steps;
-        let Some(first) = steps.get(..done) else { break };
-        first.iter().try_for_each(Step::perform).unwrap();
-        plant.undoing().unwrap().steps.iter().try_for_each(Step::perform).unwrap();
-        assert!(plant.files() == before, "after {done} steps");
+        fault(&plant);
+        assert!(plant.undoing().unwrap_err().to_string().contains("give --disks"));
     }
+}
+
+#[test]
+fn a_running_gateway_is_refused_though_its_own_files_need_nothing() {
+    let plant = Plant::of("format-9");
+    let running = File::open(plant.data("g1")).unwrap();
+    running.lock().unwrap();
+    plant.assert_refused("bar/g1 is running");
+}
+
+/// Their snapshots were taken at different entries, and lack a part that today's rules make of later ones.
+#[test]
+fn copies_of_format_9_agree_on_what_their_entries_add_up_to() {
+    let plant = Plant::of("format-9");
+    plant.migrate();
+    let [a, b, c] = COPIES.map(|copy| plant.log(copy).latest_state());
+    assert!(a == b && b == c);
+    assert_ne!(a.overridden().count(), 0);
 }

@@ -273,13 +273,7 @@ impl Running {
 
     /// The same for the files alone.
     fn write_text(&self, dir: &Path) -> Result<LineFile> {
-        let file = LineFile {
-            text: self.revision.text().into(),
-            line: self.revision.line()?,
-            saved: Vec::new(),
-            books: Vec::new(),
-            batches: Vec::new(),
-        };
+        let file = LineFile::of(self.revision.line()?, self.revision.text().into());
         self.write_files(dir, &Manifest::load(dir)?, &file).map(|()| file)
     }
 
@@ -292,8 +286,9 @@ impl Running {
 impl Proposal {
     /// It is to replace whatever files these directories have.
     fn in_place_of(dirs: Vec<LineDir>, plan: Plan, mut deed: Deed) -> Self {
-        let found =
-            dirs.into_iter().filter_map(|it| Some((LineFile::load(&it.config()).ok()?, it)));
+        let found = dirs
+            .into_iter()
+            .filter_map(|it| Some((LineFile::load_as_applied(&it.config()).ok()?, it)));
         let (mut drafts, mut stale) = (Vec::new(), Vec::new());
         for (found, line_dir) in found {
             let revision = Revision::first(&found.text, &found.line);
@@ -477,8 +472,8 @@ fn write_files(
         RevisionFile::new(path)
             .save(signed)
             .with_context(|| format!("cannot write in {}", path.display()))?;
-        let found =
-            LineFile::load(&line_dir.config()).map(|it| Revision::first(&it.text, &it.line));
+        let found = LineFile::load_as_applied(&line_dir.config())
+            .map(|it| Revision::first(&it.text, &it.line));
         if found
             .is_ok_and(|it| deed.supersedes(it.digest()) && !it.has_files(&file.text, &file.line))
         {

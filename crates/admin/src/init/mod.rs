@@ -148,13 +148,17 @@ impl LineFile {
     /// Reads and checks the file at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let text = baton_model::read_text(path)?;
-        Ok(Self {
-            line: Line::parse_at(path, &text)?,
-            text,
-            saved: Vec::new(),
-            books: Vec::new(),
-            batches: Vec::new(),
-        })
+        Ok(Self::of(Line::parse_at(path, &text)?, text))
+    }
+
+    /// Reads one in a plant's directory, which [may predate a check](Line::load_as_applied).
+    pub fn load_as_applied(path: &Path) -> Result<Self, ConfigError> {
+        Ok(Self::of(Line::load_as_applied(path)?, baton_model::read_text(path)?))
+    }
+
+    /// `line` is what `text` was read as.
+    pub(crate) fn of(line: Line, text: String) -> Self {
+        Self { line, text, saved: Vec::new(), books: Vec::new(), batches: Vec::new() }
     }
 
     /// The lines of these files, each of which is a line's or a list that names a template.

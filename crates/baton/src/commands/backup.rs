@@ -42,7 +42,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 fn back_up(Args { file, target, format }: Args) -> Result<ExitCode> {
     let lines = target.each_line()?;
     if lines.len() == 1 && !file.is_dir() && !file.to_string_lossy().ends_with('/') {
-        take(&target)?.write(&file, format)?;
+        take(&target)?.inheriting_from(&file).write(&file, format)?;
         return Ok(ExitCode::SUCCESS);
     }
     ensure!(
@@ -51,8 +51,10 @@ fn back_up(Args { file, target, format }: Args) -> Result<ExitCode> {
     );
     // A line that is down must not cost the others their backups.
     let (mut written, mut failed) = (Vec::new(), Vec::new());
-    let save =
-        |(name, target): &(String, Target)| take(target)?.save(&backup::file_in(&file, name));
+    let save = |(name, target): &(String, Target)| {
+        let file = backup::file_in(&file, name);
+        take(target)?.inheriting_from(&file).save(&file)
+    };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(LINES_AT_ONCE).build()?;
     let outcomes: Vec<_> = pool.install(|| lines.par_iter().map(save).collect());
     for ((name, _), outcome) in lines.iter().zip(outcomes) {
@@ -134,7 +136,7 @@ fn take(target: &Target) -> Result<Backup> {
 }
 
 /// All from one copy, which has all that the others do.
-async fn ended_batches(line: &LineClient) -> Result<Vec<KeptBatch>> {
+pub async fn ended_batches(line: &LineClient) -> Result<Vec<KeptBatch>> {
     let fetch = async |copy: &CopyClient| {
         let (mut batches, mut before) = (Vec::new(), None);
         loop {

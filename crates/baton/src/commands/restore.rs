@@ -1,5 +1,6 @@
 //! `baton restore`.
 
+mod batches;
 mod formulas;
 mod plant;
 mod retained;
@@ -14,7 +15,6 @@ use baton_admin::files;
 use baton_control::Trip;
 use baton_model::{Command, Usage};
 use serde::Serialize;
-use serde_json::json;
 
 use crate::backup::{self, Backup};
 use crate::block_on;
@@ -50,6 +50,32 @@ pub struct Args {
     target: Target,
     #[command(flatten)]
     format: Format,
+    /// Only refuse what would be refused, and say nothing else.
+    #[arg(skip)]
+    only_checks: bool,
+}
+
+impl Args {
+    fn warn(&self, text: impl std::fmt::Display) {
+        if !self.only_checks {
+            print::warning(text);
+        }
+    }
+}
+
+/// What has been restored, or would be.
+#[derive(Default, Serialize)]
+struct Restored<'a> {
+    changes: Vec<Change<'a>>,
+    left_out: Vec<Change<'a>>,
+    saved: bool,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    formulas: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    retained: Vec<String>,
+    /// The ended batches that the backup has, and the line lacks.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    lacking_batches: Vec<String>,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -81,77 +107,93 @@ fn read(args: &Args) -> Result<Backup> {
 
 /// Returns what to say of it, to a program and to a person.
 fn restore(args: &Args) -> Result<(serde_json::Value, String)> {
-    let mut file = read(args)?;
-    let (backup, changes, left_out, saved, programs, formulas) = block_on(async {
+    let mut backup = read(args)?;
+    block_on(async {
         let line = args.target.connect().await?;
-        let (ours, theirs) = (line.name(), &file.line);
+        let (ours, theirs) = (line.name(), &backup.line);
         ensure!(
             ours == theirs,
             "this backup is of {theirs}; to give it to {ours}, edit its `line`"
         );
         let copy = line.current_copy().await?;
         let catalog = copy.catalog().await?;
-        file.add_recipes_amounts(&catalog);
-        let backup = &file;
-        let names = choose(args, backup, &catalog)?;
-        let (state, present) = backup::read(copy, &names).await?;
+        backup.add_recipes_amounts(&catalog);
+        let restored = give(args, &backup, (&line, copy), &catalog).await?;
+        Ok((serde_json::to_value(&restored)?, describe(&backup, &restored, args.dry_run)))
+    })
+}
+
+/// Whatever can be refused is refused before the first write.
+async fn give<'a>(
+    args: &Args,
+    backup: &'a Backup,
+    (line, copy): (&LineClient, &CopyClient),
+    catalog: &Catalog,
+) -> Result<Restored<'a>> {
+    let names = choose(args, backup, catalog)?;
+    let (state, present) = backup::read(copy, &names).await?;
+    if !args.only_checks {
         crate::points::warn_unless_serving(state);
-        let programs = retained::choose(args, backup, copy).await?;
-        let mut formulas = formulas::choose(args, backup, (copy, &catalog)).await?;
-        if state == State::Survivor {
-            allow_for_a_survivor(args, !programs.is_empty(), &mut formulas)?;
+    }
+    let programs = retained::choose(args, backup, copy).await?;
+    let mut formulas = formulas::choose(args, backup, (copy, catalog)).await?;
+    if state == State::Survivor {
+        allow_for_a_survivor(args, !programs.is_empty(), &mut formulas)?;
+    }
+    let change =
+        |point| Change { point, from: present.get(point).copied(), to: backup.points[point] };
+    let (same, differing): (Vec<_>, Vec<_>) =
+        names.into_iter().map(change).partition(|it| it.from == Some(it.to));
+    let running = motors_not_stopped(copy, &only(Usage::Trip, catalog, &differing)).await?;
+    let effects = effects(catalog);
+    let (changes, left_out): (Vec<_>, Vec<_>) = differing.into_iter().partition(|change| {
+        args.with_modes
+            || !would_move_machinery(args, &effects, change)
+                && !would_stop_a_motor(args, &running, change)
+    });
+    let used = retained::points_of(copy, &programs).await?;
+    if let Some(Change { point, .. }) = left_out.iter().find(|it| used.contains_key(it.point)) {
+        bail!(
+            "{} would run on the backup's retained values and on today's {point}; nothing was \
+             changed: add --with-modes, or first give that point the backup's value",
+            used[*point]
+        );
+    }
+    if args.only_checks {
+        return Ok(Restored::default());
+    }
+    if args.with_modes {
+        warn_of_outputs_that_stay(copy, backup, &only(Usage::Mode, catalog, &same)).await?;
+    }
+    let lacking_batches = batches::lacking(line, backup).await;
+    let mut saved = false;
+    if !args.dry_run {
+        // Until it waits, a program may yet change a point that was found to be the same.
+        let mut values = only(Usage::Setting, catalog, &same);
+        values.retain(|it| args.with_modes && used.contains_key(it.point));
+        values.extend(&changes);
+        // Those that move machinery are in the first write, and so in one.
+        values.sort_by_key(|it| !effects.contains_key(it.point));
+        // These need the highest role, so a token that lacks it has changed nothing.
+        formulas::write(line, &formulas).await?;
+        if !values.is_empty() || programs.len() > 1 {
+            retained::write(copy, &programs, true).await?;
         }
-        let change =
-            |point| Change { point, from: present.get(point).copied(), to: backup.points[point] };
-        let (same, differing): (Vec<_>, Vec<_>) =
-            names.into_iter().map(change).partition(|it| it.from == Some(it.to));
-        if args.with_modes {
-            warn_of_outputs_that_stay(copy, backup, &only(Usage::Mode, &catalog, &same)).await?;
-        }
-        let running = motors_not_stopped(copy, &only(Usage::Trip, &catalog, &differing)).await?;
-        let effects = effects(&catalog);
-        let (changes, left_out): (Vec<_>, Vec<_>) = differing.into_iter().partition(|change| {
-            args.with_modes
-                || !would_move_machinery(&effects, change) && !would_stop_a_motor(&running, change)
-        });
+        let (first, rest) = values.split_at(values.len().min(MAX_BATCH));
+        saved = write(line, first).await?;
+        retained::write(copy, &programs, false).await?;
+        saved &= write(line, rest).await?;
         // What a survivor has already may be on its disk alone.
-        let is_settled = !changes.is_empty() || state != State::Survivor;
-        // A lock-out must be back before any order is.
-        if !args.dry_run {
-            retained::write(copy, &programs).await?;
-        }
-        let saved = !args.dry_run && write(&line, &changes).await? && is_settled;
+        saved &= !changes.is_empty() || state != State::Survivor;
         ensure!(
-            saved || args.unsaved || args.dry_run,
+            saved || args.unsaved,
             "the line lost its majority, so the restore is NOT SAVED: run it again when one is back"
         );
-        if !args.dry_run {
-            formulas::write(&line, &formulas).await?;
-        }
-        Ok((
-            backup,
-            changes,
-            left_out,
-            saved,
-            Vec::from_iter(programs.into_iter().map(|it| it.program)),
-            Vec::from_iter(
-                formulas.iter().map(|it| format!("{} of {}-{}", it.name, it.unit, it.recipe)),
-            ),
-        ))
-    })?;
-
-    let mut text = describe(backup, &changes, &left_out, args.dry_run, saved);
-    let mut report = json!({ "changes": changes, "left_out": left_out, "saved": saved });
-    let verb = if args.dry_run { "would be" } else { "are" };
-    if !formulas.is_empty() {
-        text += &format!("\nThese formulas {verb} restored: {}.", formulas.join(", "));
-        report["formulas"] = json!(formulas);
     }
-    if !programs.is_empty() {
-        text += &format!("\nThe retained values of {} {verb} restored.", programs.join(", "));
-        report["retained"] = json!(programs);
-    }
-    Ok((report, text))
+    let formulas = formulas.iter().map(|it| format!("{} of {}-{}", it.name, it.unit, it.recipe));
+    let (formulas, retained) = (formulas.collect(), programs.into_iter().map(|it| it.program));
+    let retained = retained.collect();
+    Ok(Restored { changes, left_out, saved, formulas, retained, lacking_batches })
 }
 
 /// It can save nothing.
@@ -161,7 +203,7 @@ fn allow_for_a_survivor(
     formulas: &mut Vec<baton_api::FormulaRequest>,
 ) -> Result<()> {
     if !std::mem::take(formulas).is_empty() {
-        print::warning("leaving out the formulas, which a survivor cannot save");
+        args.warn("leaving out the formulas, which a survivor cannot save");
     }
     ensure!(
         !has_programs || args.dry_run,
@@ -173,20 +215,15 @@ fn allow_for_a_survivor(
                  nothing was changed: bring back a majority, or add --unsaved to drive on these \
                  values until then"
     );
-    print::warning(
+    args.warn(
         "a saved write that this survivor missed will return, whatever is written here: \
                  restore again when a majority is back",
     );
     Ok(())
 }
 
-fn describe(
-    backup: &Backup,
-    changes: &[Change],
-    left_out: &[Change],
-    dry_run: bool,
-    saved: bool,
-) -> String {
+fn describe(backup: &Backup, restored: &Restored, dry_run: bool) -> String {
+    let Restored { changes, left_out, saved, formulas, retained, lacking_batches } = restored;
     let outcome = match (dry_run, saved) {
         (true, _) => "would change",
         (false, true) => "restored and saved",
@@ -198,7 +235,9 @@ fn describe(
     let (table, points) =
         (print::table("POINT\tFROM\tTO", rows), count(changes.len(), "point", "points"));
     let mut text = match (changes.len(), left_out.len()) {
-        (0, 0) if backup.retained.is_empty() => {
+        (0, 0)
+            if backup.retained.is_empty() && formulas.is_empty() && lacking_batches.is_empty() =>
+        {
             format!("Nothing differs from the backup of {}.", backup.taken)
         }
         (0, 0) => format!("No point differs from the backup of {}.", backup.taken),
@@ -208,6 +247,20 @@ fn describe(
     if !left_out.is_empty() {
         let points = count(left_out.len(), "point that differs is", "points that differ are");
         text += &format!("\n{points} left out, since actuators would move: see --with-modes.");
+    }
+    let verb = if dry_run { "would be" } else { "are" };
+    if !formulas.is_empty() {
+        text += &format!("\nThese formulas {verb} restored: {}.", formulas.join(", "));
+    }
+    if !retained.is_empty() {
+        text += &format!("\nThe retained values of {} {verb} restored.", retained.join(", "));
+    }
+    if let Some(newest) = lacking_batches.first() {
+        text += &format!(
+            "\nThe line lacks {} of the backup, up to {newest}, and a restore puts none back. \
+             Keep this file: a backup that replaces it takes them over.",
+            count(lacking_batches.len(), "ended batch", "ended batches")
+        );
     }
     text
 }
@@ -221,13 +274,13 @@ fn choose<'a>(args: &Args, backup: &'a Backup, catalog: &Catalog) -> Result<Vec<
             // Any other cause of a trip would be a lie. It left its motor's command at stop.
             Ok(Usage::Trip) if Trip::of(*value) != Some(Trip::LockedOut) => {}
             Ok(_) => {
-                if let Some(in_recipe) = known[name].in_recipe {
+                if let Some(in_recipe) = known[name].in_recipe.filter(|_| !args.only_checks) {
                     backup::warn_of_amount(name, *value, in_recipe);
                 }
                 names.push(name.as_str());
             }
             Err(why) if args.skip_unfit => {
-                print::warning(format!("leaving out {name} = {value}: {why}"));
+                args.warn(format!("leaving out {name} = {value}: {why}"));
             }
             Err(why) => bail!(
                 "the line cannot be given {name} = {value}: {why}; correct the file, or add --skip-unfit"
@@ -269,10 +322,14 @@ async fn motors_not_stopped(copy: &CopyClient, changes: &[Change<'_>]) -> Result
 }
 
 /// The lock-out may have been released since the backup, for a good reason. Warns if so.
-fn would_stop_a_motor(running: &BTreeSet<String>, Change { point, to, .. }: &Change) -> bool {
+fn would_stop_a_motor(
+    args: &Args,
+    running: &BTreeSet<String>,
+    Change { point, to, .. }: &Change,
+) -> bool {
     let motor = point.strip_suffix(".TRIP").filter(|&motor| running.contains(motor));
     if let Some(motor) = motor {
-        print::warning(format!(
+        args.warn(format!(
             "leaving out the lock-out of {motor}, which would stop it: add --with-modes, or `baton set {point}={to}`"
         ));
     }
@@ -294,12 +351,13 @@ fn effects(catalog: &Catalog) -> BTreeMap<&str, String> {
 
 /// Warns if so.
 fn would_move_machinery(
+    args: &Args,
     effects: &BTreeMap<&str, String>,
     Change { point, to, .. }: &Change,
 ) -> bool {
     let effect = effects.get(point);
     if let Some(effect) = effect {
-        print::warning(format!(
+        args.warn(format!(
             "leaving out {point} = {to}, which {effect}: add --with-modes, or `baton set {point}={to}`"
         ));
     }

@@ -1,4 +1,4 @@
-//! Plants that the last release has really made and run are migrated as the runbook says, and lose nothing.
+//! Plants that the last two releases have really made and run are migrated as the runbook says, and lose nothing.
 
 use std::fs;
 use std::path::Path;
@@ -11,14 +11,15 @@ use serde_json::Value;
 use crate::guide;
 use crate::harness::{Plant, Site, copy_tree, eventually, text};
 
-const KEPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/peers/8d373c71");
+const RELEASE_0_3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/peers/8d373c71");
+const RELEASE_0_4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/peers/4b37983d");
 const NEW_KETTLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/resin-kettle");
 
 /// This release refuses the program, until it has brackets.
 const PROGRAM: &str = "PROGRAM P VAR_INPUT A, B, C : BOOL; END_VAR VAR_OUTPUT Q : BOOL; END_VAR Q := A OR B XOR C; END_PROGRAM";
 
 fn is_built() -> bool {
-    let is_built = Path::new(KEPT).join("built").exists();
+    let is_built = [RELEASE_0_3, RELEASE_0_4].iter().all(|it| Path::new(it).join("built").exists());
     if !is_built {
         eprintln!("This checks nothing until `scripts/build-last-release` has run.");
     }
@@ -26,12 +27,13 @@ fn is_built() -> bool {
 }
 
 fn old(site: &Site, arguments: &str) -> Result<String, String> {
-    let mut command = Command::new(format!("{KEPT}/baton"));
+    let mut command = Command::new(site.path("old-baton"));
     let ended = command.args(arguments.split(' ')).current_dir(site.path("")).output().unwrap();
     if ended.status.success() { Ok(text(ended.stdout)) } else { Err(text(ended.stderr)) }
 }
 
-fn run_by_the_last_release(site: Site, file: &str) -> Plant {
+fn run_by(release: &str, site: Site, file: &str) -> Plant {
+    std::os::unix::fs::symlink(format!("{release}/baton"), site.path("old-baton")).unwrap();
     old(&site, &format!("init plant --from {file}")).unwrap();
     let supervisor = Supervisor::new(site.manifest(), &site.path("plant/output"));
     let plant = Plant { supervisor, site };
@@ -84,9 +86,9 @@ fn a_finished_batch_a_force_records_and_history_outlast_the_migration() {
         return;
     }
     let site = Site::new();
-    copy_kettle(&site, &Path::new(KEPT).join("resin-kettle"), "old");
+    copy_kettle(&site, &Path::new(RELEASE_0_3).join("resin-kettle"), "old");
     copy_kettle(&site, Path::new(NEW_KETTLE), "new");
-    let plant = run_by_the_last_release(site, "old/kettle.toml");
+    let plant = run_by(RELEASE_0_3, site, "old/kettle.toml");
     let (site, migrate) = (&plant.site, "upgrade migrate plant --from new/kettle.toml --yes");
     site.fails(migrate, "is running");
     old(site, "batch start UF Formalin=900 Urea=333").unwrap();
@@ -137,6 +139,74 @@ fn a_finished_batch_a_force_records_and_history_outlast_the_migration() {
     plant.assert_audit_is_clean();
 }
 
+/// A unit beside the kettle, whose program retains the highest of its inputs.
+const PEAK: [&str; 2] = [
+    "[[unit]]\nname = 'T'\ngateways = ['g1']\nactuators = [{ name = 'M', safe = 0 }]\n\
+     motors = [{ actuator = 'M' }]\nprograms = [{ name = 'P', file = 'peak.st' }]\n",
+    "PROGRAM P VAR_INPUT Now : REAL; END_VAR VAR RETAIN Most : REAL; END_VAR Most := MAX(Most, Now); END_PROGRAM",
+];
+
+fn old_shows(site: &Site, command: &str, words: &str) {
+    eventually(|| {
+        let shown = old(site, command)?;
+        shown.contains(words).then_some(()).ok_or(shown)
+    });
+}
+
+#[test]
+fn a_plant_of_0_4_that_was_stopped_in_a_batch_has_all_that_it_had() {
+    if !is_built() {
+        return;
+    }
+    let site = Site::new();
+    copy_kettle(&site, &Path::new(RELEASE_0_4).join("resin-kettle"), "old");
+    let kettle = fs::read_to_string(site.path("old/kettle.toml")).unwrap();
+    fs::write(site.path("old/kettle.toml"), kettle + PEAK[0]).unwrap();
+    fs::write(site.path("old/peak.st"), PEAK[1]).unwrap();
+    let plant = run_by(RELEASE_0_4, site, "old/kettle.toml");
+    let site = &plant.site;
+    let backup_in = |file: &str| -> Value {
+        serde_json::from_slice(&fs::read(site.path(file)).unwrap()).unwrap()
+    };
+    old(site, "set T-P.Now=70 T-M.TRIP=1").unwrap();
+    old(site, "batch formula set UF THIN Urea=333").unwrap();
+    old(site, "batch start UF --lot L-1").unwrap();
+    eventually(|| old(site, "batch abort --yes").or_else(|_| old(site, "batch abort")));
+    old_shows(site, "batch status", "is aborted");
+    old(site, "set K1-AGITATOR.TRIP=0").unwrap();
+    eventually(|| old(site, "batch start UF --lot L-2"));
+    old_shows(site, "batch status", "is running");
+    old_shows(site, "get T-P.Most", "70");
+    old(site, "set T-P.Now=20").unwrap();
+    eventually(|| {
+        old(site, "backup old.json")?;
+        let most = backup_in("old.json")["retained"]["T-P"]["variables"]["Most"].take();
+        if most == "70" || most == "70.0" { Ok(()) } else { Err(most.to_string()) }
+    });
+    let history = "history K1-WEIGHT --since 1h --json";
+    let sample = eventually(|| first_good_sample(old(site, history)?));
+    let records = old(site, "records").unwrap();
+    stop(&plant);
+
+    site.fails("copy plant/lines/kettle/a", "baton upgrade migrate");
+    site.ok("upgrade migrate plant --yes");
+    assert!(old(site, "copy plant/lines/kettle/a").is_err());
+    start_new(&plant);
+    assert_has_every_line_of(&records, &site.ok("records"));
+    assert_eq!(eventually(|| first_good_sample(text(site.output(history).stdout))), sample);
+    assert_eq!(["T-P.Now", "T-M.TRIP"].map(|it| site.value(it)), [20.0, 1.0]);
+    site.wait_for_row("get T-P.Most", &["70"]);
+    site.wait_for_row("batch status", &["L-2", "held"]);
+    eventually(|| site.output("backup new.json").status.success().then_some(()).ok_or("no".into()));
+    let [before, after] = ["old.json", "new.json"].map(backup_in);
+    for key in ["formulas", "last_batches"] {
+        assert!(!before[key].is_null() && before[key] == after[key], "{key}: {after}");
+    }
+    assert_eq!([&before, &after].map(|it| &it["batches"][0]["lot"]), ["L-1"; 2]);
+    site.ok("restore old.json --dry-run");
+    plant.assert_audit_is_clean();
+}
+
 /// A line whose second revision this release refuses. `new/bar.toml` is its edited file.
 fn revised_line() -> Plant {
     let site = Site::new();
@@ -162,7 +232,7 @@ fn revised_line() -> Plant {
         fs::write(site.path(&format!("{dir}/bar.toml")), &second).unwrap();
         fs::write(site.path(&format!("{dir}/p.st")), program).unwrap();
     }
-    let plant = run_by_the_last_release(site, "first.toml");
+    let plant = run_by(RELEASE_0_3, site, "first.toml");
     old(&plant.site, "apply plant old/bar.toml --yes --author earlier").unwrap();
     old(&plant.site, "set T-SP=42").unwrap();
     stop(&plant);
@@ -219,4 +289,42 @@ fn a_migration_is_undone_and_the_last_release_runs_on_with_sound_disks() {
     site.ok("upgrade migrate plant --from new/bar.toml --yes");
     start_new(&plant);
     assert_eq!(site.value("T-SP"), 43.0);
+}
+
+#[test]
+fn a_plants_file_that_only_a_new_check_refuses_follows_the_next_revision() {
+    if !is_built() {
+        return;
+    }
+    let site = Site::new();
+    let node = |name, host| format!("{{ name = '{name}', address = '{}' }}", site.address(host));
+    let first = format!(
+        "name = 'bar'
+         copy = [{}, {}, {}]
+         gateway = [{{ name = 'g1', address = '{}', simulate = true }}]
+         [[unit]]
+         name = 'T'
+         gateways = ['g1']
+         sensors = [{{ name = 'FT', span = [0, 100] }}]
+         actuators = [{{ name = 'M', safe = 0 }}]
+         motors = [{{ actuator = 'M', interlocks = ['FT > LIMIT'] }}]
+         points = [{{ name = 'LIMIT', span = [0, 100] }}]\n",
+        node("a", 1),
+        node("b", 2),
+        node("c", 3),
+        site.address(4)
+    );
+    let edited = first.replace("'LIMIT',", "'LIMIT', stops = false,");
+    fs::write(site.path("second.toml"), format!("{first}# Revised.\n")).unwrap();
+    fs::write(site.path("first.toml"), first).unwrap();
+    fs::write(site.path("third.toml"), &edited).unwrap();
+    let plant = run_by(RELEASE_0_3, site, "first.toml");
+    let site = &plant.site;
+    old(site, "apply plant second.toml --yes --author earlier").unwrap();
+    stop(&plant);
+    site.ok("upgrade migrate plant --yes");
+    start_new(&plant);
+    site.ok("apply plant third.toml --yes");
+    assert_eq!(fs::read_to_string(site.path("plant/lines/bar/line.toml")).unwrap(), edited);
+    site.ok("check plant");
 }

@@ -65,6 +65,7 @@ fn a_plant_of_each_earlier_release_runs_once_it_is_migrated_and_takes_its_old_ba
         "format-7",
         "format-8-protocol-14",
         "format-8",
+        "format-9",
     ] {
         let Plant { site, .. } = &migrated(release);
         assert_is_whole(site);

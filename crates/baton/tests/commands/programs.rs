@@ -223,8 +223,11 @@ fn retained_values_come_back_from_a_backup_in_a_running_line_and_in_a_new_one() 
         assert!(error.contains("M1-MIX.Most cannot hold TRUE"), "{error}");
     }
     site.ok("restore first.json --with-retained --dry-run");
+    site.ok("set M1-MIX.Full=75");
+    site.fails("restore first.json --with-retained", "today's M1-MIX.Full");
     backs_up(site, "second.json", "80.5");
-    site.ok("restore first.json --with-retained");
+    // On today's input, the backup's value would rise to 75.
+    site.ok("restore first.json --with-retained --with-modes");
     site.wait_for_row("records", &["M1-MIX", "2 retained values from a backup"]);
     site.wait_for_row("alarms", &["M1-MIX", "its memory was lost"]);
     // A program's variables reach the displays later than an alarm does.

@@ -19,7 +19,7 @@ use self::clock::Clock;
 pub use self::link::Link;
 pub use self::memory::{Memory, Variable};
 pub use self::order::{Kind, Order, kind_of};
-pub use self::retained::RetainedValues;
+pub use self::retained::{Origin, RetainedValues};
 use self::retained::{Recalled, Retained};
 pub use self::routine::{Finished, Routine};
 use crate::carry::Scope;
@@ -164,16 +164,20 @@ impl ProgramBlock {
                 scan.reply(slot, rest);
             }
         }
+        let is_lacking = matches!(standing, Some(Stop::BadInput(_))) && !self.latches;
+        let awaits_points = self.retained.awaits_points(scan, standing.is_some() && !is_lacking);
         let outcome = match standing {
-            Some(Stop::BadInput(_)) if !self.latches => self.scan(scan, moment),
+            _ if awaits_points => Err(Stop::MemoryLost),
+            _ if is_lacking => self.scan(scan, moment),
             Some(stop) => Err(stop),
             None if self.latches && is_restart => Err(Stop::MemoryLost),
             None if self.latches && was_safe => Err(Stop::SafeState),
             None => self.scan(scan, moment),
         };
         scan.set(self.routine.memory.has_run, outcome.is_ok());
-        // A device that misses an answer and reconnects must not stop a program.
-        let is_skipped = matches!(outcome, Err(Stop::BadInput(_)));
+        // A device that misses an answer and reconnects must not stop a program. Nor must a restore that is finished.
+        let is_skipped =
+            matches!(outcome, Err(Stop::BadInput(_))) || awaits_points && !self.latches;
         let is_given_up =
             self.bad_input.has_lasted(scan, is_skipped, GRACE_S) || standing.is_some();
         match outcome {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use baton_logic::{Kind, Scalar};
-use baton_model::{Append, BookLine, Program};
+use baton_model::{Append, BookLine, LogPosition, Program};
 use serde::{Deserialize, Serialize};
 
 use super::clock::Clock;
@@ -35,8 +35,21 @@ pub struct RetainedValues {
     /// The program's own time, by which its timers count.
     time: Millis,
     variables: Packed,
-    /// Whether it comes from a backup, and not from this program's own past.
-    is_restored: bool,
+    origin: Origin,
+}
+
+/// Where retained values come from. Books hold these by number, so a new one goes last.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// The program's own past.
+    #[default]
+    Own,
+    /// A backup.
+    Backup,
+    /// A backup whose points have yet to be written. The program waits for the next bookmark.
+    HalfOfBackup,
+    /// A backup whose points were written by this entry. The program waits until it has them.
+    BackupAfter(LogPosition),
 }
 
 /// What a step has taken from the bookmark.
@@ -63,6 +76,8 @@ pub struct Retained {
     were_changing: Box<[Cell<u64>]>,
     /// That of the last bookmark which this state has issued or taken, or 0.
     number: Cell<u64>,
+    /// Whether the program has a backup's values, and not yet the points that go with them.
+    is_half_restored: Cell<bool>,
     is_unsaved: Cell<bool>,
     is_urgent: Cell<bool>,
     compared_at: Cell<Millis>,
@@ -86,6 +101,7 @@ impl Retained {
             were_changing: (0..whole_words).map(|_| layout.cell()).collect(),
             packing,
             number: layout.cell(),
+            is_half_restored: layout.cell(),
             is_unsaved: layout.cell(),
             is_urgent: layout.cell(),
             compared_at: layout.cell(),
@@ -105,8 +121,9 @@ impl Retained {
         if self.packing.is_empty() {
             return Recalled::Nothing;
         }
+        scan.set(self.is_half_restored, saved.origin != Origin::Own);
         // Such a state has another clock, by which none of its timers may go on. Nor did its counts begin from the saved ones.
-        let is_afresh = number == 0 || saved.is_restored;
+        let is_afresh = number == 0 || saved.origin != Origin::Own;
         let mut kept = if is_afresh { memory.code.initial() } else { running.clone() };
         self.packing.unpack(&mut kept, &saved.variables);
         let mut has_taken_a_number = false;
@@ -131,6 +148,20 @@ impl Retained {
         } else {
             Recalled::Nothing
         }
+    }
+
+    /// Whether the program must not scan, since a restore is under way. One that `has_stopped` waits for its reset instead.
+    pub fn awaits_points(&self, scan: &mut Scan<'_>, has_stopped: bool) -> bool {
+        if !scan.get(self.is_half_restored) {
+            return false;
+        }
+        let awaits = match self.saved(scan).map(RetainedValues::of).unwrap_or_default().origin {
+            Origin::Own | Origin::Backup => false,
+            Origin::HalfOfBackup => true,
+            Origin::BackupAfter(written) => scan.step.through < Some(written),
+        };
+        scan.set(self.is_half_restored, awaits && !has_stopped);
+        awaits && !has_stopped
     }
 
     /// Call this with the variables as the program found them, once it has run.
@@ -170,7 +201,7 @@ impl Retained {
     /// Call this at the end of each step. It issues a bookmark if the variables differ from the last, which must be saved first.
     pub fn note(&self, scan: &mut Scan<'_>, memory: &Memory) {
         let (mark, number) = (self.saved(scan), scan.get(self.number));
-        if self.packing.is_empty() && mark.is_none() {
+        if self.packing.is_empty() && mark.is_none() || scan.get(self.is_half_restored) {
             return;
         }
         if is_vouched_for(scan) {
@@ -200,7 +231,8 @@ impl Retained {
         let variables = self.packing.pack_all(&memory.load(&scan.next.state));
         // A reading of the clock ages though it does not change.
         let may_age = memory.code.reads_the_clock() && self.flags.len() < variables.len();
-        if may_age || variables != mark.map(RetainedValues::of).unwrap_or_default().variables {
+        let saved = mark.map(RetainedValues::of).unwrap_or_default();
+        if may_age || variables != saved.variables || saved.origin == Origin::HalfOfBackup {
             scan.set(self.number, number.saturating_add(1).max(BookLine::FIRST_BOOKMARK));
             scan.set(self.is_unsaved, true);
         }
@@ -212,7 +244,7 @@ impl Retained {
             return None;
         }
         let variables = self.packing.pack_all(&memory.load(state));
-        let saved = RetainedValues { time, variables, is_restored: false };
+        let saved = RetainedValues { time, variables, origin: Origin::Own };
         Some(saved.under(self.book.clone(), state.get(self.number)))
     }
 
@@ -249,7 +281,7 @@ impl RetainedValues {
     pub fn restored(
         mut self,
         program: &Program,
-        time: u64,
+        (time, origin): (u64, Origin),
         values: &BTreeMap<String, String>,
         last: u64,
     ) -> Result<Append, String> {
@@ -270,7 +302,7 @@ impl RetainedValues {
             self.variables.insert(key(&variable.identity()), value);
         }
         let number = last.max(BookLine::FIRST_BOOKMARK).saturating_add(RESTORE_SKIPS);
-        Ok(Self { time, is_restored: true, ..self }.under(book_of(program), number))
+        Ok(Self { time, origin, ..self }.under(book_of(program), number))
     }
 
     fn under(&self, book: String, number: u64) -> Append {

@@ -1,8 +1,8 @@
 //! `RETAIN` and `PERSISTENT` variables, through blackouts, outages of the log and revisions.
 
-use baton_control::RetainedValues;
+use baton_control::{Origin, RetainedValues};
 use baton_known::still_fails;
-use baton_model::{Line, OpenBooks};
+use baton_model::{Line, LogPosition, OpenBooks, Stop};
 
 use crate::rig::{Rig, seeds};
 
@@ -205,7 +205,7 @@ fn a_restore_starts_the_program_again_from_the_values_that_were_spelt() {
     pulse(&mut rig, "U-RESET");
     rig.run(30.0);
 
-    let (time, last) = (backup.time_ms(), mark(&rig).number);
+    let (time, last) = ((backup.time_ms(), Origin::Backup), mark(&rig).number);
     let restored = |values| RetainedValues::default().restored(&program, time, &values, last);
     for (name, text) in [("Plain", "1"), ("Scans", "TRUE"), ("Scans", "3000000000")] {
         restored([(name.into(), text.into())].into()).unwrap_err();
@@ -215,6 +215,55 @@ fn a_restore_starts_the_program_again_from_the_values_that_were_spelt() {
     let shown = ["U-P.Locked", "U-P.Plain", "U-P.Service.Q"].map(|it| rig.get(it));
     assert_eq!(shown, [1.0, 70.0, 0.0]);
     assert!((6_000.0..=7_000.0).contains(&(rig.get("U-P.Service.ET") - counted)));
+}
+
+/// It is locked out while `HIGH` is 1. The backup has neither, so its values and today's input would lock it again.
+fn half_restored() -> Rig {
+    let mut rig = rig();
+    rig.set("U-HIGH", 1.0);
+    rig.run(1.0);
+    restore_unlocked(&mut rig, Origin::HalfOfBackup);
+    rig.run(0.5);
+    rig
+}
+
+fn restore_unlocked(rig: &mut Rig, origin: Origin) {
+    let program = rig.line.programs[0].clone();
+    let last = rig.books[&RetainedValues::bookmark_of(&program)][0].number;
+    let values = [("Locked".into(), "FALSE".into())].into();
+    let restored = RetainedValues::default().restored(&program, (0, origin), &values, last);
+    restored.unwrap().add_to(&mut rig.books);
+}
+
+#[test]
+fn a_program_never_scans_between_a_backups_values_and_its_points() {
+    let mut rig = half_restored();
+    // Control hears of the last bookmark before it hears of the write.
+    let written = LogPosition { index: rig.position().index + 1, ..rig.position() };
+    restore_unlocked(&mut rig, Origin::BackupAfter(written));
+    rig.run(0.5);
+    rig.set("U-HIGH", 0.0);
+    rig.run(0.5);
+    assert_eq!(["U-P.Locked", "U-P-FAULT.CODE"].map(|it| rig.get(it)), [0.0, 0.0]);
+    assert!(rig.get("U-P.Plain") > 0.0);
+}
+
+#[test]
+fn a_restore_that_is_cut_short_stops_the_program_until_it_is_reset_and_then_no_more() {
+    for has_a_blackout in [false, true] {
+        let mut rig = half_restored();
+        if has_a_blackout {
+            black_out(&mut rig);
+        }
+        rig.run(3.0);
+        let shown = ["U-P.Locked", "U-P-FAULT.CODE"].map(|it| rig.get(it));
+        assert_eq!(shown, [0.0, Stop::MemoryLost.value()]);
+        rig.set("U-P-FAULT.CODE", 0.0);
+        rig.run(2.0);
+        black_out(&mut rig);
+        rig.run(3.0);
+        assert_eq!(["U-P.Locked", "U-P-FAULT.CODE"].map(|it| rig.get(it)), [1.0, 0.0]);
+    }
 }
 
 #[test]

@@ -396,7 +396,7 @@ impl Rig {
         Stamp::new(BootId(self.gateways[gateway.index()].life), time)
     }
 
-    fn position(&self) -> LogPosition {
+    pub fn position(&self) -> LogPosition {
         LogPosition { view: self.view, index: self.counter }
     }
 

@@ -20,9 +20,10 @@ pub struct Declared {
 pub fn declared_in(text: &str) -> Vec<Declared> {
     let mut tree = Tree::default();
     parse(0, text, &mut tree, &mut Mistakes::default());
-    let in_units = tree.units.iter().flat_map(|unit| {
-        unit.variables.iter().map(|it| (it, unit.kind == UnitKind::Program))
-    });
+    let in_units = tree
+        .units
+        .iter()
+        .flat_map(|unit| unit.variables.iter().map(|it| (it, unit.kind == UnitKind::Program)));
     let mut all = Vec::new();
     for (declaration, is_a_programs) in in_units.chain(tree.globals.iter().map(|it| (it, false))) {
         let is_input = is_a_programs && declaration.class == Class::Input;

@@ -59,7 +59,13 @@ impl Line {
         Self::parse_at(path.as_ref(), &read_text(path.as_ref())?)
     }
 
-    /// The same, for a file that has been read.
+    /// The same without the checks that only a new text must pass, since an earlier release may have applied this one.
+    pub fn load_as_applied(path: &Path) -> Result<Self, ConfigError> {
+        let read = |name: &str| read_text(&path.with_file_name(name));
+        parse(&path.display().to_string(), &read_text(path)?, (|_| None, None), &read)
+    }
+
+    /// [`Self::load`], for a file that has been read.
     pub fn parse_at(path: &Path, text: &str) -> Result<Self, ConfigError> {
         let read = |name: &str| read_text(&path.with_file_name(name));
         parse_or_review(&path.display().to_string(), text, &read)

@@ -7,7 +7,6 @@ use baton_api::{Formula, FormulaChange, FormulaRequest};
 use super::Args;
 use crate::backup::{self, Backup};
 use crate::commands::batch::formulas::save;
-use crate::print;
 
 /// A request for each that differs from the line's.
 pub async fn choose(
@@ -27,7 +26,7 @@ pub async fn choose(
         match check(&request, catalog) {
             Ok(()) => requests.push(request),
             Err(why) if args.skip_unfit => {
-                print::warning(format!("leaving out formula {}: {why}", request.name));
+                args.warn(format!("leaving out formula {}: {why}", request.name));
             }
             Err(why) => bail!(
                 "formula {} no longer fits: {why}; correct `formulas` in the file, or add --skip-unfit",

@@ -3,12 +3,10 @@
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
-use baton_admin::client::State;
+use anyhow::{Context, Result};
 
-use super::{Args, choose, read, restore, retained};
+use super::{Args, restore};
 use crate::backup::file_in;
-use crate::block_on;
 use crate::print::{BOLD, styled};
 use crate::target::Target;
 
@@ -22,7 +20,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     for (name, args) in &all {
         let context =
             || format!("nothing was restored, because of {name}; --line restores one line");
-        block_on(check(name, args)).with_context(context)?;
+        restore(&Args { only_checks: true, ..args.clone() }).with_context(context)?;
     }
     let (mut reports, mut texts) = (BTreeMap::new(), Vec::new());
     let outcome = all.iter().try_for_each(|(name, args)| {
@@ -33,19 +31,4 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     });
     args.format.report(&serde_json::json!({ "lines": reports }), texts.join("\n\n"))?;
     outcome.map(|()| ExitCode::SUCCESS)
-}
-
-async fn check(name: &str, args: &Args) -> Result<()> {
-    let (backup, line) = (read(args)?, args.target.connect().await?);
-    ensure!(backup.line == name, "{} is a backup of {}", args.file.display(), backup.line);
-    let copy = line.current_copy().await?;
-    let can_save = args.unsaved || args.dry_run || copy.status().await?.state != State::Survivor;
-    ensure!(can_save, "a survivor cannot save a restore: bring back a majority, or add --unsaved");
-    if !args.skip_unfit {
-        choose(args, &backup, &copy.catalog().await?)?;
-        if args.with_retained {
-            retained::choose(args, &backup, copy).await?;
-        }
-    }
-    Ok(())
 }

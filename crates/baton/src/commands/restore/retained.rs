@@ -1,12 +1,16 @@
 //! The programs' `RETAIN` variables. To restore them starts their program again, and puts its counts back.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail};
 use baton_admin::client::{CopyClient, Error};
-use baton_api::RestoreRequest;
+use baton_api::{Listing, RestoreRequest};
 
 use super::Args;
 use crate::backup::Backup;
-use crate::print;
+
+/// So many programs' requests are under way together.
+const AT_ONCE: usize = 16;
 
 /// A request for each program that is to be restored, which the copy has checked. Warns of any other that differs.
 pub async fn choose(
@@ -25,17 +29,18 @@ pub async fn choose(
             continue;
         }
         if !args.with_retained {
-            print::warning(format!(
+            args.warn(format!(
                 "leaving out the retained values of {program}, which differ: add --with-retained"
             ));
             continue;
         }
+        let values = values.clone();
         let request =
-            RestoreRequest { program: program.clone(), values: values.clone(), dry_run: true };
+            RestoreRequest { program: program.clone(), values, dry_run: true, wait: false };
         match copy.restore_retained(&request, &new_key()).await {
             Ok(_) => requests.push(RestoreRequest { dry_run: false, ..request }),
             Err(Error::Refused { status: 400 | 422, detail }) if args.skip_unfit => {
-                print::warning(format!("leaving out the retained values of {program}: {detail}"));
+                args.warn(format!("leaving out the retained values of {program}: {detail}"));
             }
             Err(Error::Refused { status: 400 | 422, detail }) => {
                 bail!("{detail}; correct `retained` in the file, or add --skip-unfit");
@@ -46,10 +51,30 @@ pub async fn choose(
     Ok(requests)
 }
 
-pub async fn write(copy: &CopyClient, requests: &[RestoreRequest]) -> Result<()> {
-    for request in requests {
-        let answer = copy.restore_retained(request, &new_key()).await;
-        answer.with_context(|| format!("{} may not be restored: run it again", request.program))?;
+/// The points that these programs use, each with one of them.
+pub async fn points_of(
+    copy: &CopyClient,
+    requests: &[RestoreRequest],
+) -> Result<BTreeMap<String, String>> {
+    let mut points = BTreeMap::new();
+    for RestoreRequest { program, .. } in requests {
+        let listing: Listing = copy.get(&format!("/v1/programs/{program}")).await?;
+        points.extend(listing.variables.into_iter().map(|it| (it.point, program.clone())));
+    }
+    Ok(points)
+}
+
+/// If they are to `wait`, none scans until this is repeated without. They go side by side, since a program does not wait long.
+pub async fn write(copy: &CopyClient, requests: &[RestoreRequest], wait: bool) -> Result<()> {
+    let write = async |request: &RestoreRequest| {
+        let request = RestoreRequest { wait, ..request.clone() };
+        let answer = copy.restore_retained(&request, &new_key()).await;
+        answer.with_context(|| {
+            format!("{} may not be restored, and may have stopped: run it again", request.program)
+        })
+    };
+    for some in requests.chunks(AT_ONCE) {
+        futures_util::future::try_join_all(some.iter().map(write)).await?;
     }
     Ok(())
 }

@@ -103,12 +103,14 @@ impl Migrate {
     fn undo(&self, manifest: &Manifest, lines: &[&str]) -> Result<ExitCode> {
         let mut due = Vec::new();
         for &line in lines {
-            let mut disks = Vec::new();
+            let (mut copies, mut gateways) = (Vec::new(), Vec::new());
             for node in manifest.nodes().filter(|it| it.line == line) {
-                disks.push(self.data(manifest, line, &node.id)?);
+                let is_a_copy = manifest.copies(line).any(|it| it.id == node.id);
+                let disk = self.data(manifest, line, &node.id)?;
+                if is_a_copy { &mut copies } else { &mut gateways }.push(disk);
             }
             let dirs = Vec::from_iter(self.dirs(manifest, line).iter().map(|it| it.path().into()));
-            let plan = Plan::undoing(line, &disks, &dirs)?;
+            let plan = Plan::undoing(line, [&copies, &gateways], &dirs)?;
             if !plan.steps.is_empty() {
                 self.check_stopped(manifest, line)?;
                 due.push(plan);
@@ -230,8 +232,12 @@ impl Migrate {
         if self.dry_run {
             return "Nothing was changed.".into();
         }
+        let way_back = match due.iter().all(|it| it.keeps_logs) {
+            true => " Until you do, `--undo` puts the old files back.",
+            false => "",
+        };
         format!(
-            "Migrated {}. {}Start the nodes with this release. Until you do, `--undo` puts the old files back.",
+            "Migrated {}. {}Start the nodes with this release.{way_back}",
             count(due.len(), "line", "lines"),
             self.copying(due.iter().any(|it| !it.edited.is_empty())),
         )

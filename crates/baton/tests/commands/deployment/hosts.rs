@@ -13,6 +13,7 @@ use crate::harness::{Running, Site, eventually, peer, text};
 use crate::modbus::start_device;
 
 const GUIDE: &str = include_str!("../../../../../docs/deployment.md");
+const AS_THE_NODES_USER: &str = " -og --chown=baton:baton";
 /// Each node's unit, in the order of their hosts' numbers.
 pub const UNITS: [&str; 4] = [
     "baton-copy@line-01.a",
@@ -99,11 +100,22 @@ impl Hosts {
     fn run(&mut self, command: &str) -> String {
         match command.split(' ').collect::<Vec<_>>()[..] {
             ["ssh", host, ref remote @ ..] => self.run_on(&self.site.path(host), remote),
-            // HOST:/path becomes a path under the host's directory.
-            ["rsync", ..] => return succeed(&mut self.shell(&command.replace(":/", "/"))),
+            ["rsync", .., to] => {
+                self.assert_gives_files_to_their_node(command, to);
+                // HOST:/path becomes a path under the host's directory. These hosts have only one user.
+                let command = command.replace(":/", "/").replace(AS_THE_NODES_USER, "");
+                return succeed(&mut self.shell(&command));
+            }
             _ => return succeed(&mut self.shell(command)),
         }
         String::new()
+    }
+
+    /// `rsync` writes as root, and systemd gives a unit's directory to its user only at its first start.
+    fn assert_gives_files_to_their_node(&self, command: &str, to: &str) {
+        let Some(host) = to.strip_suffix(":/var/lib/baton") else { return };
+        let has_run = self.site.path(host).join("var/log/baton").exists();
+        assert!(!has_run || command.contains(AS_THE_NODES_USER), "no node can read: {command}");
     }
 
     fn run_on(&mut self, root: &Path, command: &[&str]) {

@@ -1,8 +1,8 @@
 //! What programs retain, for a backup and from one.
 
 use baton_api::{RecordKind, RestoreRequest, Retained, RetainedByProgram, State};
-use baton_control::RetainedValues;
-use baton_model::{Append, BookLine, Program};
+use baton_control::{Origin, RetainedValues};
+use baton_model::{Append, BookLine, PointKind, Program};
 use baton_points::Key;
 
 use super::{Refusal, Service, Terms};
@@ -45,7 +45,10 @@ impl Service {
                 self.save_restore(request, terms, key.clone()).await?;
             }
             let count = request.values.variables.len();
-            let text = format!("started again, with {count} retained values from a backup");
+            let text = match request.wait {
+                true => "waits for the rest of a restore".into(),
+                false => format!("started again, with {count} retained values from a backup"),
+            };
             let remark = Remark::new(RecordKind::Order, &request.program, text).by(caller);
             self.record_once(Keyed::Restore, number_of(key.as_ref(), &""), remark);
             Ok(())
@@ -66,6 +69,8 @@ impl Service {
             let words = "a survivor cannot restore retained values; bring back a majority";
             return Err(Refusal::Conflict(words.into()));
         }
+        // Another copy may have taken the points.
+        self.latest().confirm(&[]).await?;
         let (program, append) = self.latest().restoring(request)?;
         self.append_until_saved(terms, key, || {
             let saved = self.bookmark_of(&program)?.map_or(0, |mark| mark.number);
@@ -84,8 +89,21 @@ impl Service {
         };
         let mark = self.bookmark_of(program)?;
         let last = mark.as_ref().map_or(0, |mark| mark.number);
-        let append = values_in(mark.as_ref()).restored(program, *time_ms, variables, last);
+        let origin =
+            if request.wait { Origin::HalfOfBackup } else { self.after_writes_to(program) };
+        let append =
+            values_in(mark.as_ref()).restored(program, (*time_ms, origin), variables, last);
         Ok((program.clone(), append.map_err(Refusal::Invalid)?))
+    }
+
+    /// Control may be told of a book before it is told of earlier writes.
+    fn after_writes_to(&self, program: &Program) -> Origin {
+        let externals = program.bindings.iter().filter_map(|binding| binding.point());
+        let points = program.variables().map(|(_, point)| point).chain(externals);
+        let written = points.filter(|&it| self.line().catalog.kind(it) == PointKind::Written);
+        let replica = &self.lock().replica;
+        let last = written.filter_map(|it| replica.saved_version(it).position()).max();
+        last.map_or(Origin::Backup, |position| Origin::BackupAfter(position.into()))
     }
 
     fn bookmark_of(&self, program: &Program) -> Result<Option<BookLine>, Refusal> {
