@@ -17,3 +17,11 @@ the other's disks: `Past`, in a log's snapshot, had gained a field in its middle
 Each line is brought to rest between batches, stopped, migrated and started: seconds for the tools, and whatever the process needs. The promise of a rolling upgrade moves on by one release.
 
 The record of protocol 16 is closed exactly as release 0.4.0 had it.
+
+## What is converted
+
+- **The log's number rises to 10,** though today's types extend 0.4.0's. So a copy refuses a disk until the migration has looked at the whole line, and 0.4.0 refuses a migrated one. A gateway's files stay as they are.
+- **`Past` had changed in its middle.** Its old form keeps its variant of the snapshot's parts, and is only read. The new form is a new last variant.
+- **Copies could have disagreed.** A log is a snapshot and the entries after it, and the migration applies those under today's rules. Each copy took its snapshot at another entry, so one would know of a stop that another did not, and later judge a write differently.
+  So each log takes the furthest committed state that it passes through. One that ends earlier is sent that state as a snapshot, since no converted log keeps committed entries. To give every copy the best log whole would have been an election written a second time.
+- **A batch of 0.4.0 need not have ended.** It is held, as after a blackout. With an edited file it is still refused.

@@ -6,9 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Result, bail};
-use baton_admin::client::{
-    Catalog, CatalogPoint, CopyClient, Kind, LineClient, Reading, Readings, State,
-};
+use baton_admin::client::{Catalog, CatalogPoint, CopyClient, Kind, LineClient, Reading, Readings};
 use baton_admin::files;
 use baton_api::{Formula, KeptBatch, RetainedByProgram};
 use baton_files::batch_archive::BatchId;
@@ -230,14 +228,15 @@ fn usage_in_0_2(point: &CatalogPoint) -> Usage {
     }
 }
 
-/// The copy's state, and the settings that control uses, leaving out any that are only last known. `copy` is the line's
-/// [current one](baton_admin::client::LineClient::current_copy).
-pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<(State, BTreeMap<String, f64>)> {
+/// These points at one moment. `copy` is the line's [current one](baton_admin::client::LineClient::current_copy).
+pub async fn read(copy: &CopyClient, names: &[&str]) -> Result<Readings> {
     let read = async || Ok(points::read(copy, names).await?);
-    let readings =
-        if points::parts_of(names).len() > 1 { at_rest(read).await? } else { read().await? };
-    let used = |(name, it): (_, Reading)| Some((name, it.beyond_saved().or(it.value)?));
-    Ok((readings.state, readings.points.into_iter().filter_map(used).collect()))
+    if points::parts_of(names).len() > 1 { at_rest(read).await } else { read().await }
+}
+
+/// The setting that control uses, unless that is only last known.
+pub fn in_use(reading: &Reading) -> Option<f64> {
+    reading.beyond_saved().or(reading.value)
 }
 
 /// A batch that is written between two parts of a reading is caught in part. Versions never go back, so
@@ -272,6 +271,43 @@ mod tests {
         });
         let taken = crate::block_on(at_rest(async || Ok(readings.next().unwrap())))?;
         Ok(taken.points["A"].value)
+    }
+
+    fn backup_with(more: &str) -> serde_json::Result<Backup> {
+        serde_json::from_str(&format!(r#"{{"line": "bar", "taken": "", "points": {{}}, {more}}}"#))
+    }
+
+    #[test]
+    fn a_backup_with_anything_twice_is_refused() {
+        let formula = serde_json::to_string(&Formula::default()).unwrap();
+        let program = r#""P": {"time_ms": 0, "variables": {"A": "1"}}"#;
+        backup_with(&format!(r#""formulas": [{formula}], "retained": {{{program}}}"#)).unwrap();
+        for twice in [
+            format!(r#""formulas": [{formula}, {formula}]"#),
+            format!(r#""formulas": [{}]"#, formula.replacen("{}", r#"{"A": 1, "A": 2}"#, 1)),
+            format!(r#""retained": {{{program}, {program}}}"#),
+            format!(r#""retained": {{{}}}"#, program.replace(r#""A""#, r#""A": "2", "A""#)),
+            r#""last_batches": {"T": 1, "T": 2}"#.into(),
+        ] {
+            let error = backup_with(&twice).err().expect(&twice).to_string();
+            assert!(error.contains("only on"), "{twice}: {error}");
+        }
+    }
+
+    #[test]
+    fn a_backup_takes_over_the_batches_that_its_line_has_lost() {
+        let with = |names: &[&str]| {
+            let batches = names.iter().map(|name| json!({ "name": name, "packed": "" }));
+            backup_with(&format!(r#""batches": {}"#, json!(Vec::from_iter(batches)))).unwrap()
+        };
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("nightly.json");
+        with(&["T.2.20.9.final", "T.1.10.5.draft"]).save(&file).unwrap();
+        let next = with(&["T.1.10.6.final"]).inheriting_from(&file);
+        let names = Vec::from_iter(next.batches.iter().map(|it| &*it.name));
+        assert_eq!((names, next.last_batches["T"]), (vec!["T.1.10.6.final", "T.2.20.9.final"], 2));
+        let others = Backup { line: "other".into(), ..with(&[]) }.inheriting_from(&file);
+        assert!(others.batches.is_empty());
     }
 
     #[test]

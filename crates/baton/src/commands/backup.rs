@@ -1,11 +1,11 @@
 //! `baton backup`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Result, bail, ensure};
-use baton_admin::client::{CopyClient, Error, LineClient, State};
+use baton_admin::client::{CopyClient, Error, LineClient, Readings, State};
 use baton_api::{Batch, KeptBatch};
 
 use super::batch::text::unsaved_state;
@@ -78,7 +78,9 @@ fn take(target: &Target) -> Result<Backup> {
         let catalog = copy.get("/v1/catalog?written=true").await?;
         let names = backup::names_in(&catalog);
         let idle_before = idle_units(copy).await?;
-        let (state, points) = backup::read(copy, &names).await?;
+        let Readings { state, points, .. } = backup::read(copy, &names).await?;
+        let used = points.into_iter().filter_map(|(name, it)| Some((name, backup::in_use(&it)?)));
+        let points = BTreeMap::from_iter(used);
         ensure!(
             state == State::Serving,
             "copy {} is {}, so it may lack a saved write: bring back the absent copies, or keep its \

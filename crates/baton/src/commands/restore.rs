@@ -10,7 +10,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_admin::client::{Catalog, CatalogPoint, CopyClient, LineClient, MAX_BATCH, State, Write};
+use baton_admin::client::{
+    Catalog, CatalogPoint, CopyClient, LineClient, MAX_BATCH, Reading, Readings, State, Write,
+};
 use baton_admin::files;
 use baton_control::Trip;
 use baton_model::{Command, Usage};
@@ -131,7 +133,7 @@ async fn give<'a>(
     catalog: &Catalog,
 ) -> Result<Restored<'a>> {
     let names = choose(args, backup, catalog)?;
-    let (state, present) = backup::read(copy, &names).await?;
+    let Readings { state, points: present, .. } = backup::read(copy, &names).await?;
     if !args.only_checks {
         crate::points::warn_unless_serving(state);
     }
@@ -140,8 +142,10 @@ async fn give<'a>(
     if state == State::Survivor {
         allow_for_a_survivor(args, !programs.is_empty(), &mut formulas)?;
     }
-    let change =
-        |point| Change { point, from: present.get(point).copied(), to: backup.points[point] };
+    let change = |point: &'a str| {
+        let to = backup.points[point];
+        Change { point, from: present.get(point).and_then(|it| replaced_by(to, it, state)), to }
+    };
     let (same, differing): (Vec<_>, Vec<_>) =
         names.into_iter().map(change).partition(|it| it.from == Some(it.to));
     let running = motors_not_stopped(copy, &only(Usage::Trip, catalog, &differing)).await?;
@@ -194,6 +198,12 @@ async fn give<'a>(
     let (formulas, retained) = (formulas.collect(), programs.into_iter().map(|it| it.program));
     let retained = retained.collect();
     Ok(Restored { changes, left_out, saved, formulas, retained, lacking_batches })
+}
+
+/// The value in use, unless that is `value` already and only an override, which a majority can save.
+fn replaced_by(value: f64, reading: &Reading, state: State) -> Option<f64> {
+    let used = backup::in_use(reading);
+    if used == Some(value) && state != State::Survivor { reading.value } else { used }
 }
 
 /// It can save nothing.
@@ -400,4 +410,18 @@ async fn write(line: &LineClient, changes: &[Change<'_>]) -> Result<bool> {
         saved &= written.context("the restore may be incomplete: run it again")?.saved;
     }
     Ok(saved)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_override_that_has_the_backups_value_is_saved_unless_by_a_survivor() {
+        let reading = serde_json::json!({ "value": 0.0, "in_use": 80.0, "quality": "good" });
+        let reading = serde_json::from_value(reading).unwrap();
+        assert_eq!(replaced_by(80.0, &reading, State::Serving), Some(0.0));
+        assert_eq!(replaced_by(80.0, &reading, State::Survivor), Some(80.0));
+        assert_eq!(replaced_by(0.0, &reading, State::Serving), Some(80.0));
+    }
 }

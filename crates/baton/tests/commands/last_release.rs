@@ -141,8 +141,7 @@ fn a_finished_batch_a_force_records_and_history_outlast_the_migration() {
 
 /// A unit beside the kettle, whose program retains the highest of its inputs.
 const PEAK: [&str; 2] = [
-    "[[unit]]\nname = 'T'\ngateways = ['g1']\nactuators = [{ name = 'M', safe = 0 }]\n\
-     motors = [{ actuator = 'M' }]\nprograms = [{ name = 'P', file = 'peak.st' }]\n",
+    "[[unit]]\nname = 'T'\ngateways = ['g1']\nprograms = [{ name = 'P', file = 'peak.st' }]\n",
     "PROGRAM P VAR_INPUT Now : REAL; END_VAR VAR RETAIN Most : REAL; END_VAR Most := MAX(Most, Now); END_PROGRAM",
 ];
 
@@ -168,7 +167,7 @@ fn a_plant_of_0_4_that_was_stopped_in_a_batch_has_all_that_it_had() {
     let backup_in = |file: &str| -> Value {
         serde_json::from_slice(&fs::read(site.path(file)).unwrap()).unwrap()
     };
-    old(site, "set T-P.Now=70 T-M.TRIP=1").unwrap();
+    old(site, "set T-P.Now=70").unwrap();
     old(site, "batch formula set UF THIN Urea=333").unwrap();
     old(site, "batch start UF --lot L-1").unwrap();
     eventually(|| old(site, "batch abort --yes").or_else(|_| old(site, "batch abort")));
@@ -194,7 +193,7 @@ fn a_plant_of_0_4_that_was_stopped_in_a_batch_has_all_that_it_had() {
     start_new(&plant);
     assert_has_every_line_of(&records, &site.ok("records"));
     assert_eq!(eventually(|| first_good_sample(text(site.output(history).stdout))), sample);
-    assert_eq!(["T-P.Now", "T-M.TRIP"].map(|it| site.value(it)), [20.0, 1.0]);
+    assert_eq!(site.value("T-P.Now"), 20.0);
     site.wait_for_row("get T-P.Most", &["70"]);
     site.wait_for_row("batch status", &["L-2", "held"]);
     eventually(|| site.output("backup new.json").status.success().then_some(()).ok_or("no".into()));

@@ -173,6 +173,10 @@ fn a_whole_plant_is_backed_up_and_one_bad_file_restores_no_line() {
     let good = fs::read_to_string(site.path("nightly/t2.json")).unwrap();
     fs::write(site.path("nightly/t2.json"), good.replace("44.0", "444.0")).unwrap();
     site.fails("restore nightly", "nothing was restored, because of t2");
+    let mut with_a_formula: Value = serde_json::from_str(&good).unwrap();
+    with_a_formula["formulas"] = json!([baton_api::Formula::default()]);
+    fs::write(site.path("nightly/t2.json"), with_a_formula.to_string()).unwrap();
+    site.fails("restore nightly", "no longer fits");
     fs::write(site.path("nightly/t2.json"), good).unwrap();
     site.ok("restore nightly --dry-run");
     assert_eq!(setpoints(), [10.0, 20.0]);

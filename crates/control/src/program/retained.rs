@@ -122,6 +122,7 @@ impl Retained {
             return Recalled::Nothing;
         }
         scan.set(self.is_half_restored, saved.origin != Origin::Own);
+        scan.set(self.is_unsaved, false);
         // Such a state has another clock, by which none of its timers may go on. Nor did its counts begin from the saved ones.
         let is_afresh = number == 0 || saved.origin != Origin::Own;
         let mut kept = if is_afresh { memory.code.initial() } else { running.clone() };

@@ -238,8 +238,8 @@ fn restore_unlocked(rig: &mut Rig, origin: Origin) {
 #[test]
 fn a_program_never_scans_between_a_backups_values_and_its_points() {
     let mut rig = half_restored();
-    // Control hears of the last bookmark before it hears of the write.
-    let written = LogPosition { index: rig.position().index + 1, ..rig.position() };
+    // Control hears of the last bookmark five scans before it hears of the write. Each of those is an entry too.
+    let written = LogPosition { index: rig.position().index + 6, ..rig.position() };
     restore_unlocked(&mut rig, Origin::BackupAfter(written));
     rig.run(0.5);
     rig.set("U-HIGH", 0.0);
