@@ -183,10 +183,12 @@ fn formats_8_and_9_are_refused_until_they_are_converted_and_then_have_all_that_t
 fn a_converted_log_takes_the_furthest_state_that_it_passes_through_and_keeps_its_later_entries() {
     let old = include_bytes!("format-9.bin");
     let log = read_old(old);
-    // The ceiling stands for whatever another copy's snapshot has made of the same entries.
-    let theirs = |more| {
-        State::clone(&log.history.state_at(log.state().mark().index() + more))
-            .with_ceiling(Epoch(99))
+    // Another copy's rules have made something else of its last entry.
+    let theirs = |more: u64| {
+        let index = log.state().mark().index() + more;
+        let mut state = State::clone(&log.history.state_at(index - 1));
+        state.apply(log.history.mark_at(index).unwrap(), image().entries.last().unwrap());
+        state
     };
     let unrelated = State::first(ROSTER, []);
     let found = converted_beside(old, &[theirs(3), theirs(1), unrelated]);
