@@ -1,12 +1,12 @@
 //! Connections that cost a copy much time, and make no request, keep nobody's write from being saved.
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::thread;
 
 use tokio_rustls::rustls::{ClientConnection, StreamOwned};
 
-use crate::harness::{Plant, RECIPE, Site, allow_many_files, block_on};
+use crate::harness::{PATIENCE, Plant, RECIPE, Site, allow_many_files, block_on, id};
 
 /// Nearly as many as a viewer may have.
 const CONNECTIONS_EACH: usize = 250;
@@ -90,4 +90,27 @@ fn viewers_who_send_key_updates_keep_no_write_from_its_majority() {
     let plant = Plant::start_at(Site::alone(), "--tls");
     let tokens = [1, 2, 3].map(|n| plant.site.ok(&format!("token add greedy{n} --role viewer")));
     assert_writes_are_saved_beside(&plant, &tokens.each_ref().map(|token| Some(token.trim())));
+}
+
+#[test]
+fn a_copy_that_was_held_up_shakes_hands_only_with_the_clients_that_still_wait() {
+    let plant = Plant::start("--tls");
+    let to: SocketAddr = plant.socket("a").parse().unwrap();
+    let greet = || {
+        let config = baton_files::tls::client(plant.process("a").authority.as_ref().unwrap());
+        let mut stream = TcpStream::connect(to).unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        let mut tls = ClientConnection::new(config.into(), to.ip().into()).unwrap();
+        tls.write_tls(&mut stream).unwrap();
+        stream
+    };
+    plant.freeze("a");
+    let (waiting, gone) = (greet(), Vec::from_iter((0..50).map(|_| greet())));
+    for stream in &gone {
+        stream.shutdown(Shutdown::Write).unwrap();
+    }
+    plant.supervisor.resume(&id("a")).unwrap();
+    let is_answered = |mut stream: &TcpStream| stream.read_exact(&mut [0]).is_ok();
+    assert!(is_answered(&waiting));
+    assert_eq!(gone.iter().filter(|stream| is_answered(stream)).count(), 0);
 }

@@ -10,7 +10,7 @@ use std::io::{self, IoSlice};
 use std::net::IpAddr;
 use std::os::fd::RawFd;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
@@ -71,6 +71,8 @@ pub struct Connection {
     /// Only what we send counts as activity, so a request that trickles in buys no time.
     quiet_sweeps: AtomicU32,
     prompt_changes: AtomicU32,
+    /// It speaks TLS, and we have sent it nothing yet.
+    is_owed_a_handshake: AtomicBool,
     longest_wait: Mutex<Duration>,
     accepted: Instant,
     last_answer: Mutex<Option<Instant>>,
@@ -87,11 +89,21 @@ impl Connection {
             owner,
             quiet_sweeps,
             prompt_changes: AtomicU32::new(0),
+            is_owed_a_handshake: AtomicBool::new(false),
             longest_wait,
             accepted,
             last_answer,
             effort,
         })
+    }
+
+    pub fn note_handshake_owed(&self) {
+        self.is_owed_a_handshake.store(true, Ordering::Relaxed);
+    }
+
+    /// When we took it, if we have yet to begin its handshake.
+    pub fn handshake_owed_since(&self) -> Option<Instant> {
+        self.is_owed_a_handshake.load(Ordering::Relaxed).then_some(self.accepted)
     }
 
     pub fn has_answered(&self) -> bool {
@@ -339,6 +351,7 @@ impl AsyncWrite for TrackedStream {
         let written = Pin::new(&mut self.0).poll_write_vectored(context, pieces);
         if written.is_ready() {
             self.1.quiet_sweeps.store(0, Ordering::Relaxed);
+            self.1.is_owed_a_handshake.store(false, Ordering::Relaxed);
         }
         written
     }

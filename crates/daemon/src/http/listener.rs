@@ -23,6 +23,7 @@ use baton_model::{Sockets, read_text};
 use baton_node::copy::{Service, TurnedAway};
 use baton_node::{Live, Node};
 use baton_os::ports::Listeners;
+use baton_os::tcp;
 use baton_os::threads::Timer;
 use futures_util::{FutureExt, StreamExt};
 use hyper::body::Incoming;
@@ -104,10 +105,11 @@ impl Listener {
             }
             // It fails only on a connection that has already ended.
             drop(stream.set_nodelay(true));
-            let (connection, tls) = (
-                Connection::new(from.ip(), stream.as_raw_fd()),
-                self.tls.as_ref().map(|tls| tls.load_full()),
-            );
+            let tls = self.tls.as_ref().map(|tls| tls.load_full());
+            let connection = Connection::new(from.ip(), stream.as_raw_fd());
+            if tls.is_some() {
+                connection.note_handshake_owed();
+            }
             let visit = visit(
                 TrackedStream(stream, connection.clone()),
                 tls,
@@ -161,6 +163,10 @@ async fn visit(
         service.count_refusal(TurnedAway::NoTls);
         // A client that has gone needs no answer.
         return drop(refuse_plain_text(stream.0).await);
+    }
+    if tcp::silence_of_peer(connection.socket).is_none() {
+        // The client has given up. Handshakes for such would keep the next ones waiting until they gave up too.
+        return service.count_refusal(TurnedAway::Stale);
     }
     // Boxed, or every plain connection would carry the memory of a TLS session.
     Box::pin(async {

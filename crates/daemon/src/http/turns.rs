@@ -4,7 +4,12 @@
 //! one: in TLS key updates, say. So each connection works in short turns, and those of a [`Lane`]
 //! together get one slice of time. Then they wait until every other task, the replica's above all,
 //! has run. The wait for the replica thus does not grow with the number of connections.
+//!
+//! Handshakes begin last, and the newest first. In the order of their coming, a queue that had once outgrown its
+//! clients' patience would spend the thread on clients that were about to leave, and so never end.
+//! See `journal/bugs/tls-keeps-an-overload-going.md`.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::hash::Hash;
@@ -32,7 +37,13 @@ struct Lane(Arc<Mutex<Slice>>);
 struct Slice {
     spent: Duration,
     /// For the next slice, in the order in which they came.
-    waiting: Vec<(Party, Waker)>,
+    waiting: Vec<Waiting>,
+}
+
+struct Waiting {
+    party: Party,
+    handshake_owed_since: Option<Instant>,
+    waker: Waker,
 }
 
 impl Turns {
@@ -68,7 +79,11 @@ impl Lane {
         let mut slice = self.lock();
         let is_spent = slice.spent >= SLICE;
         if is_spent {
-            slice.waiting.push((connection.party(), context.waker().clone()));
+            slice.waiting.push(Waiting {
+                party: connection.party(),
+                handshake_owed_since: connection.handshake_owed_since(),
+                waker: context.waker().clone(),
+            });
         }
         is_spent
     }
@@ -84,8 +99,9 @@ impl Lane {
     async fn begin_next_slice(self) {
         // The runtime looks at its sockets and timers before it comes back to a task that has yielded.
         tokio::task::yield_now().await;
-        let Slice { waiting, .. } = std::mem::take(&mut *self.lock());
-        round_robin(waiting).for_each(Waker::wake);
+        let Slice { mut waiting, .. } = std::mem::take(&mut *self.lock());
+        waiting.sort_by_key(|one| one.handshake_owed_since.map(Reverse));
+        round_robin(waiting.into_iter().map(|one| (one.party, one.waker))).for_each(Waker::wake);
     }
 
     fn lock(&self) -> MutexGuard<'_, Slice> {
@@ -94,11 +110,11 @@ impl Lane {
 }
 
 /// The first of each party, then the second of each, and so on.
-fn round_robin<P: Eq + Hash, T>(waiting: Vec<(P, T)>) -> impl Iterator<Item = T> {
+fn round_robin<P: Eq + Hash, T>(waiting: impl Iterator<Item = (P, T)>) -> impl Iterator<Item = T> {
     let mut seen = HashMap::<P, usize>::new();
     let rank =
         |(party, one)| (*seen.entry(party).and_modify(|count| *count += 1).or_default(), one);
-    let mut ranked: Vec<_> = waiting.into_iter().map(rank).collect();
+    let mut ranked: Vec<_> = waiting.map(rank).collect();
     ranked.sort_by_key(|&(rank, _)| rank);
     ranked.into_iter().map(|(_, one)| one)
 }
@@ -133,5 +149,29 @@ mod tests {
         tokio::spawn(newcomer).await.unwrap();
         let taken = taken.load(Ordering::Relaxed);
         assert!(taken < GREEDY / 20, "it waited for {taken} turns");
+    }
+
+    #[tokio::test]
+    async fn handshakes_begin_after_the_work_that_is_under_way_and_the_newest_first() {
+        let (turns, served) = (Turns::default(), Arc::new(Mutex::new(Vec::new())));
+        let tasks =
+            [true, true, false, true, false, true].into_iter().zip(0..).map(|(is_owed, number)| {
+                // No two are taken at one reading of the clock.
+                std::thread::sleep(Duration::from_millis(1));
+                let (connection, served) =
+                    (Connection::new([127, 0, 0, 1].into(), -1), served.clone());
+                if is_owed {
+                    connection.note_handshake_owed();
+                }
+                tokio::spawn(turns.clone().take(connection, async move {
+                    std::thread::sleep(SLICE);
+                    served.lock().unwrap().push(number);
+                }))
+            });
+        for task in Vec::from_iter(tasks) {
+            task.await.unwrap();
+        }
+        // The first finds nobody waiting.
+        assert_eq!(*served.lock().unwrap(), [0, 2, 4, 5, 3, 1]);
     }
 }
