@@ -105,15 +105,18 @@ fn close_the_loop_through_a_takeover(plant: Plant, device: Running) {
     site.ok("set T1-TIC.SP=75");
     wait_for_writes(&device, 5);
     let before = heater(&device).len();
-    let holder = site.status()["holder"].as_str().unwrap().to_owned();
+    let (_, holder) = plant.cycles("g1").pop().unwrap();
     plant.kill(&[&holder]);
+    eventually(|| match plant.cycles("g1").pop().unwrap() {
+        (_, sender) if sender == holder => Err(format!("a successor to {holder}")),
+        _ => Ok(()),
+    });
     wait_for_value(site, "T1-TEMP", 75.0);
 
     let written = heater(&device);
     let steps = written[before..].windows(2).map(|pair| (pair[1] - pair[0]).abs());
     assert!(steps.fold(0.0, f64::max) < 10.0, "a bump at the takeover: {written:?}");
     assert!(writes(&device, "pump").iter().all(|is_on| is_on == true));
-    assert_ne!(plant.cycles("g1").last().unwrap().1, holder);
     let mut accepted = plant.log("g1").into_iter().filter_map(|event| match event {
         LogEvent::Cycle { values, .. } | LogEvent::Hold { values, .. } => {
             Some(f64::from(values[0]))
