@@ -5,7 +5,7 @@ use std::io;
 use std::thread;
 use std::time::Duration;
 
-use crate::threads::Timer;
+use crate::threads::{Timer, spawn_urgent};
 
 const RELEASE_EVERY: Duration = Duration::from_secs(5);
 
@@ -18,13 +18,21 @@ pub async fn keep_releasing() -> io::Result<()> {
     }
 }
 
-/// Does that once.
+/// Does that once, and waits for it.
+///
+/// It locks each thread's heap in turn, the drive thread's too. So it must get a core as soon as that thread would.
 #[allow(unsafe_code)]
 pub fn release_free_pages() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: it takes no pointer, touches nothing that is in use, and any thread may call it.
-    unsafe {
-        libc::malloc_trim(0);
+    let trim = || {
+        #[cfg(target_env = "gnu")]
+        // SAFETY: it takes no pointer, touches nothing that is in use, and any thread may call it.
+        unsafe {
+            libc::malloc_trim(0);
+        }
+    };
+    // If the system has no thread to spare, the pages can wait.
+    if let Ok(thread) = spawn_urgent("trim", None, trim) {
+        thread.join().expect("trimming does not panic");
     }
 }
 
