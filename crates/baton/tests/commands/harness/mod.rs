@@ -4,6 +4,7 @@ mod plant;
 mod relay;
 mod remote;
 mod site;
+mod witness;
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};

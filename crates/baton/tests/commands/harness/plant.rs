@@ -9,6 +9,7 @@ use baton_admin::supervisor::Supervisor;
 use baton_audit::{LogEvent, LogRecord};
 use baton_lab::load::{Fate, Load, Workload};
 
+use super::witness::Witness;
 use super::{SMALL, Site, block_on, eventually, files_under, text};
 
 /// A running plant whose processes the test starts and stops. Names mean nodes of its first line.
@@ -171,10 +172,11 @@ impl Plant {
     }
 
     /// Runs `during` under twice the standard load, and checks that it costs no cycle, no takeover,
-    /// no write and no promise.
+    /// no write and no promise. Only a stall of the host itself excuses a cycle or a takeover.
     pub fn assert_undisturbed_by(&self, during: impl FnOnce()) {
         let (dir, workload) = (self.site.path("plant"), Workload::standard().with_actions());
         let manifest = self.supervisor.manifest();
+        let witness = Witness::start();
         let load =
             Load::start(manifest, &dir, &Default::default(), workload.times(2.0), 1).unwrap();
         let from = baton_lab::clock::now();
@@ -194,10 +196,7 @@ impl Plant {
         let report = baton_audit::audit_paths(&[dir], &Default::default()).unwrap();
         assert!(report.is_clean(), "{report}");
         for line in &report.lines {
-            let gaps = line.gaps.iter().filter(|gap| gap.until > from && gap.from < until);
-            let gaps: Vec<_> = gaps.collect();
-            assert!(gaps.is_empty(), "cycles were lost: {gaps:?}");
-            assert_eq!(line.needless_takeovers, []);
+            witness.stalls().assert_explain_all_trouble(line, &(from..until));
         }
     }
 
