@@ -21,6 +21,10 @@ pub const PATIENCE_HEADER: &str = "baton-patience-ms";
 /// An adapter sends it, since its own clients may give up at any time. The write then replaces nothing newer.
 pub const SENT_HEADER: &str = "baton-sent-us";
 
+/// The header in which a repeat says for how many milliseconds its write has been on its way. The write then starts
+/// nothing that has been stopped meanwhile, and replaces nothing that has been written, unless it has a stop.
+pub const AGE_HEADER: &str = "baton-age-ms";
+
 /// The header that gives a [dated](SENT_HEADER) write its [place](PlaceInStream) among its client's others.
 pub const STREAM_HEADER: &str = "baton-stream";
 

@@ -1,8 +1,8 @@
 //! On a busy host, writes that may wait share one round of messages and syncs in each cycle.
 //!
-//! The *beat* falls on each whole cycle of the log's clock, or on every other where cores are short. A follower keeps such writes until just before it, and sends
-//! them together without waking the leader. The leader appends all at the beat. To the rest of the log that is only
-//! a slow network, so no promise rests on any of this.
+//! The *beat* falls on each whole cycle of the log's clock, or on every other where cores are short. A copy proposes such a
+//! write at once, without waking the leader, which keeps it until the beat. It bears the sequence number that its
+//! copy had seen before, so it grows no younger meanwhile.
 //!
 //! See `journal/decisions/writes-keep-a-beat.md`.
 
@@ -14,9 +14,6 @@ use baton_model::LocalTime;
 use crate::node::CYCLE;
 use crate::timer::Timer;
 use crate::writes::Moment;
-
-/// A follower's beat is so much ahead of its leader's.
-pub(crate) const LEAD: Duration = Duration::from_millis(10);
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -62,9 +59,9 @@ impl Gathering {
         self.is_host_busy && RATES.contains(&self.rate) && now >= self.respite_until
     }
 
-    /// Whether a write that has just come, and may wait, is to wait for the beat.
-    pub fn keeps_write(&mut self, now: LocalTime) -> bool {
-        let Some(beat) = self.beat else { return false };
+    /// If a write that has just come, and may wait, is to wait for the beat: the longest that this can take.
+    pub fn keeps_write(&mut self, now: LocalTime) -> Option<Duration> {
+        let beat = self.beat?;
         if beat - now < self.period() - JUST_AFTER {
             self.prompt = (0, beat);
         } else if self.prompt.1 != beat {
@@ -73,22 +70,17 @@ impl Gathering {
         if self.prompt.0 > PROMPT_BEATS {
             (self.prompt.0, self.respite_until) = (0, now + RESPITE);
         }
-        self.is_worthwhile(now)
+        self.is_worthwhile(now).then_some(self.period() + CYCLE / 2)
     }
 
-    /// The same at the leader, for those that a follower has sent ahead of the beat. If they have missed it, they go at once.
+    /// The same at the leader, for those that a follower has sent ahead of the beat.
     pub fn keeps_forwarded(&mut self, now: LocalTime) -> bool {
         self.asked_until = now + SECOND;
-        self.beat.is_some_and(|beat| beat <= now + LEAD * 2)
+        self.beat.is_some()
     }
 
-    /// Returns whether all that was kept goes now. `leader` is its last word, with how far our beat is ahead of its own.
-    pub fn advance(
-        &mut self,
-        timer: &Timer,
-        committed: u64,
-        leader: Option<(Moment, Duration)>,
-    ) -> bool {
+    /// Returns whether all that was kept goes now. `leader` is its last word.
+    pub fn advance(&mut self, timer: &Timer, committed: u64, leader: Option<Moment>) -> bool {
         let now = timer.now.local;
         let counted_for = now - self.count_from.1;
         if counted_for >= SECOND {
@@ -100,10 +92,10 @@ impl Gathering {
             return false;
         }
         self.beat = None;
-        if let Some((moment, lead)) = leader
+        if let Some(moment) = leader
             && (self.is_worthwhile(now) || now < self.asked_until)
         {
-            let beat = next_beat(now, moment, lead, self.period());
+            let beat = next_beat(now, moment, self.period());
             timer.has_come(beat);
             self.beat = Some(beat);
         }
@@ -112,9 +104,9 @@ impl Gathering {
 }
 
 /// It is at least half a cycle away, so that a beat which came a little early is not kept twice.
-fn next_beat(now: LocalTime, moment: Moment, lead: Duration, period: Duration) -> LocalTime {
+fn next_beat(now: LocalTime, moment: Moment, period: Duration) -> LocalTime {
     let soonest = now + CYCLE / 2;
-    let log_time = Duration::from_millis(moment.time) + (soonest - moment.heard_at) + lead;
+    let log_time = Duration::from_millis(moment.time) + (soonest - moment.heard_at);
     let past_a_beat = Duration::from_nanos((log_time.as_nanos() % period.as_nanos()) as u64);
     soonest + (period - past_a_beat)
 }

@@ -143,7 +143,7 @@ pub(crate) enum Body {
     /// The rest of a log.
     Entries(Entries),
 
-    /// Requests for the leader of this view. They may wait for its [beat](crate::gathering), if they have for ours.
+    /// Requests for the leader of this view. They may wait for its [beat](crate::gathering).
     Forward { view: View, serials: Serials, proposals: Vec<Proposal>, may_wait: bool },
     /// These requests may have been overtaken. If their clients still wait, forward each with its number.
     Retry { view: View, numbers: Vec<(RequestId, u64)> },
@@ -273,7 +273,8 @@ pub(crate) struct Proposal {
     pub request: Option<Arc<Request>>,
     /// The latest number that its copy had heard before it last saw the client waiting.
     pub seen: u64,
-
+    /// The serial of the request before it in its stream, unless that has its entry or has ended.
+    pub after: Option<u64>,
     /// On the leader's clock.
     pub deadline: Stamp,
 }

@@ -39,7 +39,7 @@ pub const BRIEF_WRITE: usize = 4 << 10;
 /// About what one takes of the thread.
 const TIME_OF_A_WRITE: Duration = Duration::from_micros(100);
 /// So many are taken, whatever room their user's other requests hold.
-const SPARE_WRITES: usize = 32;
+const SPARE_WRITES: usize = 1_024;
 
 /// The bytes that a waiting request takes beside its own.
 const BYTES_OF_A_WAIT: usize = 256;

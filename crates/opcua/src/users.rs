@@ -36,6 +36,7 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Of one token, at the copy. Each takes a connection, of which a token may have only so many.
 const CALLS_AT_ONCE: usize = 16;
+const WRITES_AT_ONCE: usize = 64;
 
 pub struct Users {
     adapter: Arc<Adapter>,
@@ -50,7 +51,7 @@ pub struct User {
     pub role: Role,
     pub copy: CopyClient,
     calls: Semaphore,
-    /// Apart from the other calls, so that no stop waits behind reads.
+    /// Apart from the other calls, so that no stop waits behind reads. A write that finds no place soon goes without.
     pub writes: Semaphore,
     pub share: Arc<Share>,
     is_revoked: AtomicBool,
@@ -81,7 +82,7 @@ pub fn are_same(one: &Option<Arc<User>>, other: &Option<Arc<User>>) -> bool {
 
 impl User {
     pub fn new(role: Role, copy: CopyClient, share: Arc<Share>) -> Self {
-        let [calls, writes] = [CALLS_AT_ONCE; 2].map(Semaphore::new);
+        let [calls, writes] = [CALLS_AT_ONCE, WRITES_AT_ONCE].map(Semaphore::new);
         Self { role, copy, calls, writes, share, is_revoked: AtomicBool::new(false) }
     }
 

@@ -159,7 +159,8 @@ async fn save(
 ) -> Option<StatusCode> {
     let Sent { earliest, likeliest, .. } = since?;
     let deadline = earliest + patience;
-    let _turn = timeout_at(deadline.into(), user.writes.acquire()).await.ok()?;
+    // Only the copy can tell a stop, and it takes one beyond any limit.
+    let _place = timeout_at((earliest + patience / 3).into(), user.writes.acquire()).await;
     let [sent, deadline] = [likeliest, deadline].map(|moment| adapter.on_copys_clock(moment));
     let timing = ClientTiming { sent: sent?, deadline: deadline?, place: Some(number.place()) };
     let copy = adapter.relay(user.copy.clone(), from).with_timing(timing);

@@ -1,18 +1,12 @@
-//! What Linux counts of the competition for cores and disks. A count that it does not keep, or hides, stays zero.
+//! What Linux counts of the competition for cores. A count that it does not keep, or hides, stays zero.
 
 use std::fs::File;
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-const SECTOR: u64 = 512;
-
-/// The open files that hold the counts. Reading them waits for no disk.
+/// The open file that holds the counts. Reading it waits for no disk.
 #[derive(Default)]
-pub struct Gauges {
-    thread: Option<File>,
-    disk: Option<File>,
-}
+pub struct Gauges(Option<File>);
 
 /// Counts that only rise.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,28 +15,18 @@ pub struct Load {
     pub turns: u64,
     /// For how long it has waited for one.
     pub queued: Duration,
-    /// The bytes that anybody has written to the disk.
-    pub written: u64,
 }
 
 impl Gauges {
-    /// For the calling thread, and the disk that holds `path`.
-    pub fn open(path: &Path) -> Self {
-        let open_disk = |device| {
-            let (major, minor) = (libc::major(device), libc::minor(device));
-            File::open(format!("/sys/dev/block/{major}:{minor}/stat")).ok()
-        };
-        Self {
-            thread: File::open("/proc/thread-self/schedstat").ok(),
-            disk: path.metadata().ok().and_then(|it| open_disk(it.dev())),
-        }
+    /// For the calling thread.
+    pub fn open() -> Self {
+        Self(File::open("/proc/thread-self/schedstat").ok())
     }
 
     /// Their present values.
     pub fn read(&self) -> Load {
-        let [_, queued, turns] = numbers_in(&self.thread);
-        let [_, _, _, _, _, _, sectors] = numbers_in(&self.disk);
-        Load { turns, queued: Duration::from_nanos(queued), written: sectors * SECTOR }
+        let [_, queued, turns] = numbers_in(&self.0);
+        Load { turns, queued: Duration::from_nanos(queued) }
     }
 }
 

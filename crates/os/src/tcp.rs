@@ -12,6 +12,17 @@ pub fn silence_of_peer(socket: RawFd) -> Option<Duration> {
     established(socket).map(|info| Duration::from_millis(info.tcpi_last_data_recv.into()))
 }
 
+/// For each of these, whether anything lies unread in it, be it only its end. That is one call of the kernel for all.
+#[allow(unsafe_code)]
+pub fn have_news(sockets: impl Iterator<Item = RawFd>) -> impl Iterator<Item = bool> {
+    let mut all =
+        Vec::from_iter(sockets.map(|fd| libc::pollfd { fd, events: libc::POLLIN, revents: 0 }));
+    // SAFETY: the kernel writes only to the `all.len()` members of `all`.
+    let has_failed =
+        !all.is_empty() && unsafe { libc::poll(all.as_mut_ptr(), all.len() as _, 0) } < 0;
+    all.into_iter().map(move |it| has_failed || it.revents != 0)
+}
+
 /// How much longer its round trips have lately been than its shortest, unless the peer has hung up.
 pub(crate) fn time_in_queues(socket: RawFd) -> Option<Duration> {
     let info = established(socket)?;

@@ -29,6 +29,9 @@ pub struct Write {
     pub deadline: Option<LocalTime>,
     /// When its client sent it, if that may give up without hanging up. It then replaces nothing that began later.
     pub sent: Option<LocalTime>,
+    /// When its client gave it, if that is a while ago. Its orders undo no halt that has come since. Without
+    /// [`sent`](Self::sent) it is a repeat, which replaces nothing that has been written since, unless it has a stop.
+    pub given: Option<LocalTime>,
     /// If it is [dated](Self::sent), it takes effect after the writes of this stream that were handed in before it.
     pub stream: Option<u64>,
     /// Whether somebody waits for it before going on, so that it is never [gathered](crate::Replica::is_gathered).

@@ -91,6 +91,8 @@ struct Errand<'a> {
     line: &'a LineClient,
     write: &'a Write<'a>,
     began: Instant,
+    /// Whether its repeats say when that was.
+    is_dated: bool,
     is_open: bool,
     /// That news must not wait for more rounds, nor be lost in them.
     has_stopped: bool,
@@ -100,18 +102,24 @@ struct Errand<'a> {
 }
 
 impl LineClient {
-    /// Has a write made once at most, through whichever copies answer.
+    /// Has a write made once at most, through whichever copies answer. No repeat undoes what was saved after it began.
     pub async fn write(&self, write: &Write<'_>) -> Result<Written> {
-        self.deliver(self.current.load(Ordering::Relaxed), write).await.written
+        self.send(self.current.load(Ordering::Relaxed), write, true).await.written
     }
 
-    /// The same, beginning with the copy in this place unless that is silent.
+    /// The same for a load, whose writes of one point may overlap in any order. It begins with the copy in this place
+    /// unless that is silent.
     pub async fn deliver(&self, first: usize, write: &Write<'_>) -> Delivery {
+        self.send(first, write, false).await
+    }
+
+    async fn send(&self, first: usize, write: &Write<'_>, is_dated: bool) -> Delivery {
         self.experience.earn();
         let mut errand = Errand {
             line: self,
             write,
             began: Instant::now(),
+            is_dated,
             is_open: false,
             has_stopped: false,
             has_cost: false,
@@ -126,13 +134,18 @@ impl LineClient {
         &self,
         at: usize,
         write: &Write<'_>,
+        first_tried: Option<Instant>,
         repeat_until: Option<Instant>,
     ) -> (usize, Result<Written, Error>) {
         let asked = async {
             if let Some(until) = repeat_until {
                 self.check_that_key_is_known(at, until).await?;
             }
-            let written = self.copies()[at].submit(write).await?;
+            let copy = &self.copies()[at];
+            let written = match first_tried {
+                Some(first_tried) => copy.clone().repeating(first_tried).submit(write).await?,
+                None => copy.submit(write).await?,
+            };
             self.experience.hear(at, if written.saved { State::Serving } else { State::Survivor });
             Ok(written)
         };
@@ -224,7 +237,7 @@ impl Errand<'_> {
     /// Asks each copy once at most: the next when the last has failed, or has fallen silent.
     async fn round(&mut self, first: usize) -> Result<Written> {
         let (line, write, until) = (self.line, self.write, self.began + REPEAT_FOR);
-        let copies = line.copies();
+        let (copies, first_tried) = (line.copies(), self.is_dated.then_some(self.began));
         let mut unasked = Vec::from_iter((first..copies.len()).chain(0..first));
         unasked.sort_by_key(|&at| copies[at].way().is_silent());
         let (mut pending, mut failures) = (FuturesUnordered::new(), String::new());
@@ -233,7 +246,9 @@ impl Errand<'_> {
             if latest.is_none() && !unasked.is_empty() && self.may_ask_again() {
                 let (at, is_repeat) = (unasked.remove(0), self.is_open || !pending.is_empty());
                 latest = Some((at, copies[at].way()));
-                pending.push(line.attempt(at, write, is_repeat.then_some(until)));
+                let is_first = self.attempts.is_empty() && pending.is_empty();
+                let first_tried = if is_first { None } else { first_tried };
+                pending.push(line.attempt(at, write, first_tried, is_repeat.then_some(until)));
             }
             let relief = async {
                 match latest {
@@ -249,7 +264,7 @@ impl Errand<'_> {
                 at = relief => {
                     unasked.retain(|&it| it != at);
                     latest = Some((at, copies[at].way()));
-                    pending.push(line.attempt(at, write, None));
+                    pending.push(line.attempt(at, write, first_tried, None));
                     continue;
                 }
             };

@@ -4,7 +4,7 @@ pub(super) mod sending;
 
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_lease::Token;
 use reqwest::Method;
@@ -117,6 +117,7 @@ pub struct CopyClient {
     timeout: Duration,
     relayed: Option<String>,
     timing: Option<ClientTiming>,
+    first_tried: Option<Instant>,
     clock: Arc<Mutex<Option<ClockReading>>>,
 }
 
@@ -144,7 +145,16 @@ impl CopyClient {
             |root, from| Route::new(root, tls::client_since(&authority, certified_since), from);
         let routes = Routes::new(route(root, from), second.map(|(root, from)| route(root, from)));
         let (bearer, timeout) = (Bearer::new(token, audience).into(), DEFAULT_TIMEOUT);
-        Self { routes, id, bearer, timeout, relayed: None, timing: None, clock: Arc::default() }
+        Self {
+            routes,
+            id,
+            bearer,
+            timeout,
+            relayed: None,
+            timing: None,
+            first_tried: None,
+            clock: Arc::default(),
+        }
     }
 
     /// The root of its API, on the network on which it last answered.
@@ -173,6 +183,12 @@ impl CopyClient {
     #[must_use]
     pub fn with_timing(self, timing: ClientTiming) -> Self {
         Self { timing: Some(timing), ..self }
+    }
+
+    /// The same client, whose changes are [repeats](crate::AGE_HEADER) of one that was first tried then.
+    #[must_use]
+    pub fn repeating(self, first_tried: Instant) -> Self {
+        Self { first_tried: Some(first_tried), ..self }
     }
 
     /// The copy's name on its line.

@@ -79,14 +79,23 @@ fn a_formula_that_a_revision_has_outdated_starts_nothing_and_a_backup_has_the_re
     assert_eq!(completed(&plant, 2).batch.parameters["Kg"], 8.0);
 }
 
-#[test]
-fn a_start_over_opc_ua_brings_its_lot_and_formula_or_starts_nothing() {
+fn plant_with_opc_ua() -> Plant {
     let site = Site::new();
     put_line(&site);
     let file = fs::read_to_string(site.path("line.toml")).unwrap();
     fs::write(site.path("line.toml"), file + "[opcua]\n").unwrap();
     site.ok("init plant --from line.toml");
-    let plant = Plant::run(site);
+    Plant::run(site)
+}
+
+#[test]
+fn a_start_with_a_lot_has_the_amount_that_was_written_just_before_it() {
+    plant_with_opc_ua().play("opc_ua_lots.py", "amount_and_start");
+}
+
+#[test]
+fn a_start_over_opc_ua_brings_its_lot_and_formula_or_starts_nothing() {
+    let plant = plant_with_opc_ua();
     plant.site.ok("batch formula set R A Kg=310");
     plant.play("opc_ua_lots.py", "start");
     let batch = completed(&plant, 1).batch;

@@ -26,6 +26,16 @@ fn a_stop_that_a_later_write_has_passed_is_still_carried_out_and_the_rest_of_its
 }
 
 #[test]
+fn a_late_stop_does_not_undo_the_write_that_has_passed_it() {
+    play("passed_stop");
+}
+
+#[test]
+fn every_stop_of_a_long_row_reaches_the_copy_while_none_is_answered() {
+    play("row_of_stops");
+}
+
+#[test]
 fn a_buttons_press_is_saved_though_its_release_follows() {
     play("button");
 }

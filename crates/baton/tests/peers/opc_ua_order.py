@@ -26,6 +26,7 @@ class Link:
 
     def __init__(self):
         self.is_free = asyncio.Event()
+        self.held: list[bytes] = []
 
     async def session(self):
         file = plant.adapter_dir("a", "opcua") / "adapter.json"
@@ -51,6 +52,7 @@ class Link:
         with contextlib.closing(writer), contextlib.suppress(OSError):
             while data := await reader.read(1 << 16):
                 if held and held.encode() in data:
+                    self.held.append(data)
                     await self.is_free.wait()
                 writer.write(data)
 
@@ -126,6 +128,41 @@ async def late_stop():
         return plant.value("a", TRIP) == 1.0
 
     await eventually(trips)
+
+
+async def passed_stop() -> None:
+    link = Link()
+    session = await link.session()
+
+    async def is_passed() -> bool:
+        async with link.holding(session, {TRIP: 1.0}):
+            release = await send(session, {TRIP: 0.0})
+        if release != {"Good"}:
+            return False
+        assert plant.value("a", TRIP) == 0.0, "the earlier value came last"
+        return True
+
+    for _ in range(3):
+        await eventually(is_passed)
+
+
+async def row_of_stops() -> None:
+    link = Link()
+    session = await link.session()
+    count = 100
+
+    async def all_arrive() -> bool:
+        link.is_free.clear()
+        link.held.clear()
+        row = [send(session, {TRIP: 1.0, SLOW: float(nth)}) for nth in range(count)]
+        while len(link.held) < count and not any(it.done() for it in row):
+            await asyncio.sleep(0.02)
+        have_arrived = len(link.held) >= count
+        link.is_free.set()
+        await asyncio.gather(*row)
+        return have_arrived
+
+    await eventually(all_arrive)
 
 
 async def is_saved_between(first, then):

@@ -11,17 +11,20 @@ use std::net::IpAddr;
 use std::os::fd::RawFd;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use baton_node::access::Caller;
+use baton_node::copy::Client;
+use baton_os::tcp;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinHandle;
 
 use super::fresh::{STALE_AFTER, count_unread, wait_of_unread};
+use super::goodbye::Session;
 
 /// Age is counted in sweeps, which no step of a clock can hurry.
 pub const SWEEP_EVERY: Duration = Duration::from_secs(5);
@@ -66,6 +69,8 @@ pub struct Connection {
     pub from: IpAddr,
     /// Open for as long as one of its requests is being answered.
     pub socket: RawFd,
+    /// Its TLS, if it has that.
+    pub session: OnceLock<Weak<Session>>,
     /// Its latest caller, whose answer it carries. A proxy or a browser may use it for several in turn.
     owner: Mutex<Option<(Caller, OwnedSemaphorePermit)>>,
     /// Only what we send counts as activity, so a request that trickles in buys no time.
@@ -79,13 +84,33 @@ pub struct Connection {
     effort: Mutex<Effort>,
 }
 
+impl Client for Connection {
+    fn socket(&self) -> RawFd {
+        self.socket
+    }
+
+    fn has_hung_up(&self, has_news: bool) -> bool {
+        has_news && tcp::silence_of_peer(self.socket).is_none() || self.has_said_goodbye(has_news)
+    }
+}
+
 impl Connection {
+    /// Whether its client has ended its TLS. If nothing lies in the socket, there is no need to `look_ahead`.
+    pub fn has_said_goodbye(&self, look_ahead: bool) -> bool {
+        let Some(session) = self.session.get().and_then(Weak::upgrade) else { return false };
+        if look_ahead {
+            session.look_ahead();
+        }
+        session.has_ended()
+    }
+
     pub fn new(from: IpAddr, socket: RawFd) -> Arc<Self> {
         let (owner, quiet_sweeps, longest_wait, last_answer, effort) = Default::default();
         let accepted = Instant::now();
         Arc::new(Self {
             from,
             socket,
+            session: OnceLock::new(),
             owner,
             quiet_sweeps,
             prompt_changes: AtomicU32::new(0),
@@ -141,7 +166,7 @@ impl Connection {
         is_late
     }
 
-    fn note_wait(&self, wait: Duration) {
+    pub fn note_wait(&self, wait: Duration) {
         let mut longest = lock(&self.longest_wait);
         *longest = wait.max(*longest);
     }
@@ -183,7 +208,7 @@ impl Connection {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the process")
 }
 

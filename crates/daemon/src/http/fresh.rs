@@ -56,11 +56,12 @@ impl<T: DeserializeOwned> FreshBody<T> {
     pub async fn read(
         request: Request,
         service: &Service,
-        connection: &Connection,
+        connection: &Arc<Connection>,
     ) -> Result<Self, Problem> {
         let patience = number_in(&request, PATIENCE_HEADER).map(Duration::from_millis);
         let patience = patience.map(|patience| patience.min(STALE_AFTER));
         let mut terms = super::terms::read(request.headers())?;
+        terms.client = Some(connection.clone());
         terms.excess = request.extensions().get().copied();
         let began = request.extensions().get().map_or_else(Instant::now, |&Began(at)| at);
         let may_be_a_stop = super::guard::may_serve_a_stop(&request);
@@ -71,7 +72,9 @@ impl<T: DeserializeOwned> FreshBody<T> {
             waited.max(connection.longest_wait()).max(upload)
         };
         let fresh_wait = || {
-            let is_fresh = |&waited: &Duration| age(waited) < patience.unwrap_or(STALE_AFTER);
+            let is_fresh = |&waited: &Duration| {
+                !connection.has_said_goodbye(true) && age(waited) < patience.unwrap_or(STALE_AFTER)
+            };
             tcp::silence_of_peer(connection.socket).filter(is_fresh).ok_or_else(|| {
                 service.count_refusal(TurnedAway::Stale);
                 let detail = "this copy saw the request too late; nothing has changed";
@@ -79,6 +82,9 @@ impl<T: DeserializeOwned> FreshBody<T> {
             })
         };
         let mut waited = fresh_wait()?;
+        if terms.sent.is_none() {
+            terms.given = terms.given.map(|it| it.earlier_by(age(waited)));
+        }
         terms.is_in_lockstep = connection.note_change(waited);
         if service.is_overloaded(bytes.len(), waited) {
             let detail = "more changes are coming than this copy can take; nothing has changed";

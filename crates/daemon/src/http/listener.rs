@@ -37,6 +37,7 @@ use tower_service::Service as _;
 
 use super::connections::{Connection, Connections, SWEEP_EVERY, TrackedStream};
 use super::console::allow_other_origins;
+use super::goodbye::SharedTls;
 use super::patience::Patience;
 use super::problem::PROBLEM_JSON;
 use super::turns::Turns;
@@ -171,7 +172,7 @@ async fn visit(
     // Boxed, or every plain connection would carry the memory of a TLS session.
     Box::pin(async {
         if let Ok(stream) = TlsAcceptor::from(tls).accept(stream).await {
-            converse(stream, connection, router, service).await;
+            converse(SharedTls::new(stream), connection, router, service).await;
         }
     })
     .await;

@@ -8,6 +8,7 @@ mod clock;
 mod connections;
 mod console;
 mod fresh;
+mod goodbye;
 mod graphics;
 mod guard;
 mod history;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::http::{HeaderMap, StatusCode};
 use baton_api::{
-    CLOCK_HEADER, DEADLINE_HEADER, FURTHEST_DEADLINE, KEY_HEADER, Problem, SENT_HEADER,
+    AGE_HEADER, CLOCK_HEADER, DEADLINE_HEADER, FURTHEST_DEADLINE, KEY_HEADER, Problem, SENT_HEADER,
     STREAM_HEADER, parse_key,
 };
 use baton_model::Deadline;
@@ -36,10 +36,14 @@ pub struct KeyHeader(
 );
 
 pub fn read(headers: &HeaderMap) -> Result<Terms, Problem> {
+    let sent = moment_in(headers, SENT_HEADER, Duration::from_micros)?;
+    let age =
+        number_in(headers, AGE_HEADER)?.map(|it| Duration::from_millis(it).min(FURTHEST_DEADLINE));
     Ok(Terms {
         key: only(headers, KEY_HEADER, parse_key)?,
         deadline: moment_in(headers, DEADLINE_HEADER, Duration::from_millis)?,
-        sent: moment_in(headers, SENT_HEADER, Duration::from_micros)?,
+        sent,
+        given: sent.or(age.map(|age| baton_os::clock::moment().earlier_by(age))),
         place: only(headers, STREAM_HEADER, str::parse)?,
         ..Terms::default()
     })
@@ -58,9 +62,12 @@ fn moment_in(
         );
         Problem::new(StatusCode::REQUEST_TIMEOUT, detail)
     };
-    let reading =
-        only(headers, name, |text| text.parse().map_err(|_| "use a whole number".into()))?;
+    let reading = number_in(headers, name)?;
     reading.map(|it| clock::moment_of(unit(it)).ok_or_else(of_another_clock)).transpose()
+}
+
+fn number_in(headers: &HeaderMap, name: &str) -> Result<Option<u64>, Problem> {
+    only(headers, name, |text| text.parse().map_err(|_| "use a whole number".into()))
 }
 
 fn only<T>(

@@ -1,6 +1,8 @@
 //! Most requests are small writes, and the router's layers would cost one more than its handler does.
 //! So they go round the router, through the same guard and the same checks.
 
+use std::sync::Arc;
+
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
@@ -26,7 +28,7 @@ pub fn is_small_write(request: &Request) -> bool {
 
 pub fn answer(
     service: &Service,
-    connection: &Connection,
+    connection: &Arc<Connection>,
     request: Request,
 ) -> impl Future<Output = Response> {
     guard::admit(service, connection, request, |caller, request| {
@@ -36,7 +38,7 @@ pub fn answer(
 
 async fn write(
     service: &Service,
-    connection: &Connection,
+    connection: &Arc<Connection>,
     caller: Caller,
     request: Request,
 ) -> Result<Response, Problem> {

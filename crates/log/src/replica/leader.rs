@@ -1,24 +1,26 @@
 //! The copy that appends entries, and alone counts their acknowledgements.
 
+use std::collections::BTreeMap;
+
 use baton_model::{Copies, CopyId, LocalTime, PatientTime, Stamp};
 
 use super::candidate::Mandate;
 use super::fanout::Fanout;
 use super::progress::{Progress, Urgency};
 use super::sequencer::{Admission, Arrival, Sequencer};
-use crate::entry::{Content, Entry, size_of};
-use crate::message::{
-    Ack, Body, Ending, Invitation, LARGE, Membership, Proposal, Serials, WIDE_ROOM,
-};
+use crate::entry::{Content, Entry, RequestId, size_of};
+use crate::message::{Ack, Body, Ending, Invitation, LARGE, Membership, Proposal, WIDE_ROOM};
 use crate::node::{CYCLE, Node, TERM_OF_GRACE};
 use crate::peers::Life;
-use crate::writes::{LONG, Moment};
+use crate::writes::{Forwarded, LONG, Moment};
 use crate::{Event, InSync, View};
 
 /// While so many bytes are uncommitted, requests are ignored. Their copies send them again.
 const MOST_UNCOMMITTED: usize = 1 << 20;
 /// So many datagrams of requests wait for the beat, at most.
 const MOST_KEPT: usize = 64;
+/// So many numbers fit in any datagram.
+const MOST_SENT_BACK: usize = 32;
 /// A view lasts for so many timeouts, or for a second, before it is ended for a restarted copy. An election takes four.
 const LEAST_TERM_TIMEOUTS: u32 = 25;
 
@@ -38,8 +40,12 @@ pub(super) struct Leader {
     /// While the voters change, an index that is not before the entry which began that.
     change_committed_by: Option<u64>,
     fanout: Fanout,
-    /// What followers have sent ahead of the [beat](crate::gathering).
-    kept: Vec<(CopyId, Serials, Vec<Proposal>)>,
+    /// What waits for the [beat](crate::gathering).
+    kept: Vec<Forwarded>,
+    /// Requests of streams, each by the one before it, whose entry it waits for.
+    successors: BTreeMap<RequestId, Arrival>,
+    /// The requests that are to be sent back, with their numbers.
+    sent_back: Vec<(RequestId, u64)>,
     /// The lives that cannot join this view and want another, with what they have promised.
     petitions: Vec<(Life, View)>,
 }
@@ -76,6 +82,8 @@ impl Leader {
             change_committed_by: None,
             fanout: Fanout::default(),
             kept: Vec::new(),
+            successors: BTreeMap::new(),
+            sent_back: Vec::new(),
             petitions: Vec::new(),
         }
     }
@@ -138,47 +146,35 @@ impl Leader {
         }
     }
 
-    /// Takes requests that a copy has forwarded. If they cannot wait, those that were kept go first.
-    pub fn take_forward(
-        &mut self,
-        node: &mut Node,
-        forward: (CopyId, Serials, Vec<Proposal>),
-        may_wait: bool,
-    ) {
-        self.kept.push(forward);
+    /// Takes a copy's requests, or our own. If they cannot wait, those that were kept go first.
+    pub fn take_forward(&mut self, node: &mut Node, forwarded: Forwarded) {
+        let may_wait = forwarded.may_wait;
+        self.kept.push(forwarded);
         if !may_wait || self.kept.len() > MOST_KEPT {
             self.propose_kept(node);
         }
     }
 
     pub fn propose_kept(&mut self, node: &mut Node) {
-        for (from, serials, proposals) in std::mem::take(&mut self.kept) {
-            self.propose(node, from, serials, proposals);
+        for forwarded in std::mem::take(&mut self.kept) {
+            self.propose(node, forwarded);
         }
     }
 
-    /// Appends a copy's requests, or our own, unless they must be sent again.
-    pub fn propose(
-        &mut self,
-        node: &mut Node,
-        from: CopyId,
-        serials: Serials,
-        proposals: Vec<Proposal>,
-    ) {
+    /// Appends requests, unless they must be sent again.
+    fn propose(&mut self, node: &mut Node, Forwarded { from, serials, proposals, .. }: Forwarded) {
         if node.open != self.view {
             return;
         }
         let is_full =
             node.history.uncommitted().map(|it| it.size).sum::<usize>() >= MOST_UNCOMMITTED;
-        let mut numbers = Vec::new();
-        for Proposal { id, request, seen, deadline } in proposals {
+        for Proposal { id, request, seen, after, deadline } in proposals {
             let size = request.as_ref().map(size_of);
             if size > Some(LONG) {
                 node.large.note_long_datagram();
             }
-            let is_known = node.history.state().is_over(id) || self.sequencer.has_appended(id);
             // A copy errs early with a deadline, and less so with a fresh stamp.
-            if is_known || !Stamp::new(node.me.boot, node.now()).precedes(deadline) {
+            if !self.is_wanted(node, id, deadline) {
                 self.remind(from);
                 continue;
             }
@@ -189,20 +185,72 @@ impl Leader {
             if id.copy != from || is_full {
                 continue;
             }
-            // Our own clients were seen waiting after every number that has been drawn.
-            let seen = if from == node.me.copy { self.sequencer.number() } else { seen };
-            match self.sequencer.admit(node, Arrival { id, serials, request, seen, deadline }) {
-                Admission::Append(arrival) => self.append_request(node, arrival),
-                Admission::Retry(number) => numbers.push((id, number)),
+            let arrival = Arrival { id, serials, request, seen, deadline };
+            match after.map(|serial| RequestId { serial, ..id }) {
+                Some(before) if !self.is_settled(node, before) => {
+                    self.successors.insert(before, arrival);
+                }
+                _ => self.admit(node, arrival),
+            }
+        }
+        self.send_back(node);
+    }
+
+    /// Whether a request has its entry, or will never get one.
+    fn is_settled(&self, node: &Node, id: RequestId) -> bool {
+        node.history.state().is_over(id) || self.sequencer.has_appended(id)
+    }
+
+    fn is_wanted(&self, node: &Node, id: RequestId, deadline: Stamp) -> bool {
+        !self.is_settled(node, id) && Stamp::new(node.me.boot, node.now()).precedes(deadline)
+    }
+
+    /// Appends a request and those that have waited for it, as far as each may be.
+    fn admit(&mut self, node: &mut Node, first: Arrival) {
+        let mut next = Some(first);
+        while let Some(arrival) = next.take() {
+            let id = arrival.id;
+            match self.sequencer.admit(node, arrival) {
+                Admission::Append(arrival) => next = self.append_request(node, arrival),
+                Admission::Retry(number) => self.sent_back.push((id, number)),
                 Admission::Held => {}
             }
         }
-        if !numbers.is_empty() {
-            node.peers.send(from, Body::Retry { view: self.view, numbers });
+    }
+
+    /// Tells the other copies. Ours [asks](Self::take_sent_back).
+    fn send_back(&mut self, node: &mut Node) {
+        for copy in node.peers.others() {
+            let numbers = Vec::from_iter(self.sent_back.extract_if(.., |it| it.0.copy == copy));
+            for numbers in numbers.chunks(MOST_SENT_BACK) {
+                node.peers.send(copy, Body::Retry { view: self.view, numbers: numbers.into() });
+            }
         }
     }
 
-    fn append_request(&mut self, node: &mut Node, Arrival { id, serials, request, .. }: Arrival) {
+    /// Those of our own requests that must be proposed again, with their numbers.
+    pub fn take_sent_back(&mut self) -> Vec<(RequestId, u64)> {
+        std::mem::take(&mut self.sent_back)
+    }
+
+    /// Appends the requests whose turns have come.
+    pub fn append_held(&mut self, node: &mut Node) {
+        while let Some(arrival) = self.sequencer.next_in_turn(node) {
+            if let Some(successor) = self.append_request(node, arrival) {
+                self.admit(node, successor);
+            }
+        }
+        self.send_back(node);
+        let now = Stamp::new(node.me.boot, node.now());
+        self.successors.retain(|_, it| now.precedes(it.deadline));
+    }
+
+    /// Returns the request that has waited for this one.
+    fn append_request(
+        &mut self,
+        node: &mut Node,
+        Arrival { id, serials, request, .. }: Arrival,
+    ) -> Option<Arrival> {
         let size =
             self.append(node, Content::Request { id, oldest_open: serials.oldest_open, request });
         if let Some(origin) = self.follower(id.copy) {
@@ -214,6 +262,7 @@ impl Leader {
             // Only its copy knows who has it.
             self.fanout.spread(node);
         }
+        self.successors.remove(&id).filter(|it| self.is_wanted(node, it.id, it.deadline))
     }
 
     fn append(&mut self, node: &mut Node, content: Content) -> usize {
@@ -282,9 +331,6 @@ impl Leader {
             || !node.may_lead()
         {
             return Some(End::Unfit);
-        }
-        while let Some(arrival) = self.sequencer.next_in_turn(node) {
-            self.append_request(node, arrival);
         }
         if let Some(in_sync) = self.next_in_sync(node) {
             self.append(node, Content::InSync(in_sync));

@@ -28,14 +28,14 @@ use self::follower::Follower;
 use self::leader::{End, Leader};
 use crate::belief::Belief;
 use crate::fetch::{self, Fetcher, Need};
-use crate::gathering::{Gathering, LEAD};
+use crate::gathering::Gathering;
 use crate::message::{Body, Entries, Fetch, News, Question};
 use crate::node::Node;
 use crate::peers::{Life, Peers};
 use crate::saver::{Contents, Saver};
 use crate::survey::Surveys;
 use crate::timer::Timer;
-use crate::writes::{LONGEST_WAIT, Large, Moment, Requests, Unsaved};
+use crate::writes::{Forwarded, LONGEST_WAIT, Large, Moment, Requests, Unsaved};
 use crate::{
     Effect, Error, Event, InSync, Key, LogTime, Loss, Mark, Message, Options, Position, Recovered,
     Reported, Request, State, Table, Ticket, Trust, Version, View,
@@ -150,14 +150,16 @@ impl Replica {
     }
 
     /// Lets a request that has just been submitted wait for others, two cycles at most, if that saves work on a busy host.
-    /// Returns whether it does. It then needs no poll before the [beat](Self::beat).
+    /// Returns whether it does.
     pub fn gather(&mut self, ticket: Ticket) -> bool {
         let now = self.node.now();
-        let is_kept = self.requests.can_keep(now, ticket) && self.gathering.keeps_write(now);
-        if is_kept {
-            self.requests.keep(ticket);
+        if self.requests.can_wait(now, ticket)
+            && let Some(longest) = self.gathering.keeps_write(now)
+        {
+            self.requests.let_wait(ticket, longest);
+            return true;
         }
-        is_kept
+        false
     }
 
     /// Says whether the copies' hosts are short of cores, or their disks have much to do.
@@ -263,7 +265,7 @@ impl Replica {
                 if view == it.view =>
             {
                 let may_wait = may_wait && self.gathering.keeps_forwarded(node.now());
-                it.take_forward(node, (from.copy, serials, proposals), may_wait);
+                it.take_forward(node, Forwarded { from: from.copy, serials, proposals, may_wait });
             }
             (Body::Forward { .. }, Role::Leader(it)) => it.remind(from.copy),
             (Body::Retry { view, numbers }, _) => self.requests.retry(view, &numbers),
@@ -698,39 +700,32 @@ impl Replica {
             Role::Candidate(_) => None,
             Role::Leader(leader) => leader.moment(node),
         };
-        let lead = match role {
-            Role::Leader(_) => Duration::ZERO,
-            _ => LEAD + node.peers.pace.round_trip(),
-        };
         let committed = node.history.committed().index();
-        let is_beat = gathering.advance(&node.timer, committed, moment.map(|it| (it, lead)));
-        let Some(moment) = moment else {
-            requests.release(is_beat);
-            return;
-        };
+        let is_beat = gathering.advance(&node.timer, committed, moment);
+        let Some(moment) = moment else { return };
         node.last_moment = Some(moment);
         if node.is_in(moment.view) {
             node.trust = Trust::Strict;
         }
         unsaved.submit(node, requests);
-        let gathered = requests.release(is_beat);
-        if let Role::Leader(leader) = role
-            && is_beat
-        {
-            leader.propose_kept(node);
-        }
-        let held = if let Role::Leader(leader) = role { leader.held() } else { u64::MAX };
+        let Role::Leader(leader) = role else {
+            requests.forward(node, moment, u64::MAX);
+            return;
+        };
         loop {
-            let (serials, own) = requests.forward(node, moment, held, gathered.as_ref());
-            let Role::Leader(leader) = role else { return };
-            if own.is_empty() {
+            let moment = leader.moment(node).expect("the view is open");
+            if let Some(own) = requests.forward(node, moment, leader.held()) {
+                leader.take_forward(node, own);
+            }
+            if is_beat {
+                leader.propose_kept(node);
+            }
+            leader.append_held(node);
+            let sent_back = leader.take_sent_back();
+            if sent_back.is_empty() {
                 return;
             }
-            leader.propose(node, node.me.copy, serials, own);
-            // Those that waited for these are now due.
-            if !requests.has_queue {
-                return;
-            }
+            requests.retry(moment.view, &sent_back);
         }
     }
 

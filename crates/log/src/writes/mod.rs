@@ -5,7 +5,6 @@ mod table;
 mod unsaved;
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +15,6 @@ pub(crate) use self::large::Large;
 pub use self::table::{MOST_TABLE_KEYS, MOST_TABLE_POINTS, Table};
 pub(crate) use self::unsaved::Unsaved;
 use crate::entry::{RequestId, size_of};
-use crate::gathering::LEAD;
 use crate::message::{Body, LARGE, Proposal, ROOM, Serials, count_fitting};
 use crate::node::Node;
 use crate::timer::Repeat;
@@ -89,6 +87,16 @@ impl Moment {
     }
 }
 
+/// Proposals that have reached the leader together.
+#[derive(Clone, Debug)]
+pub(crate) struct Forwarded {
+    pub from: CopyId,
+    pub serials: Serials,
+    pub proposals: Vec<Proposal>,
+    /// For the [beat](crate::gathering).
+    pub may_wait: bool,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Requests {
     serial: u64,
@@ -96,18 +104,16 @@ pub(crate) struct Requests {
     bytes: usize,
     /// When the first and the last of them were saved, since the last [outage](OUTAGE).
     flow: Option<(LocalTime, LocalTime)>,
-    /// Whether some request, when it last tried, had to wait for an earlier one of its stream.
-    pub has_queue: bool,
-    /// The serials of those that wait for the [beat](crate::gathering). Any later request takes them along.
-    kept: Option<RangeInclusive<u64>>,
 }
 
 #[derive(Clone, Debug)]
 struct Open {
     id: RequestId,
     request: Arc<Request>,
-    /// It is proposed only once the earlier requests of this stream are in the log, or have ended.
+    /// It gets its entry only once the earlier requests of this stream have theirs, or have ended.
     stream: Option<u64>,
+    /// For how long the leader may keep its first proposal for the [beat](crate::gathering).
+    may_wait: Duration,
     size: usize,
     /// Whether it travels [ahead](large) of its entry.
     goes_ahead: bool,
@@ -142,8 +148,6 @@ struct Attempt {
     begun: LocalTime,
     flight: Flight,
     only_asks: bool,
-    /// Whether it was last sent to wait for the leader's beat.
-    awaits_beat: bool,
     is_in_our_log: bool,
 }
 
@@ -195,6 +199,7 @@ impl Requests {
             id: RequestId { copy: node.me.copy, life, serial: ticket.0 },
             request: Arc::new(request),
             stream: None,
+            may_wait: Duration::ZERO,
             size,
             goes_ahead: large::must_go_ahead(node, size),
             begun: node.now(),
@@ -216,26 +221,16 @@ impl Requests {
     }
 
     /// Whether a request that has just begun could wait for the beat. It must be small, with time to spare.
-    pub fn can_keep(&self, now: LocalTime, Ticket(serial): Ticket) -> bool {
+    pub fn can_wait(&self, now: LocalTime, Ticket(serial): Ticket) -> bool {
         let open = &self.open[&serial];
         open.size <= LARGE
             && open.stream.is_none()
             && !open.was_forwarded
             && open.deadline - now >= LONGEST_WAIT / 2
-            && self.kept.as_ref().is_none_or(|kept| kept.end() + 1 == serial)
     }
 
-    pub fn keep(&mut self, Ticket(serial): Ticket) {
-        let first = self.kept.as_ref().map_or(serial, |kept| *kept.start());
-        self.kept = Some(first..=serial);
-    }
-
-    /// Lets those go that were kept, at the beat or for a later request. Returns them if they may wait for the leader's.
-    pub fn release(&mut self, is_beat: bool) -> Option<RangeInclusive<u64>> {
-        if self.kept.as_ref()?.end() < &self.serial {
-            self.kept = None;
-        }
-        self.kept.take_if(|_| is_beat)
+    pub fn let_wait(&mut self, ticket: Ticket, longest: Duration) {
+        self.open.get_mut(&ticket.0).expect("it has just begun").may_wait = longest;
     }
 
     pub fn is_open(&self, ticket: Ticket) -> bool {
@@ -298,30 +293,30 @@ impl Requests {
     }
 
     /// Sends the leader what is due. If that is ourselves, returns it instead.
-    /// Some follower has so many entries of the view's log as are `held`. Those that were `gathered` need not wake it.
-    pub fn forward(
-        &mut self,
-        node: &mut Node,
-        moment: Moment,
-        held: u64,
-        gathered: Option<&RangeInclusive<u64>>,
-    ) -> (Serials, Vec<Proposal>) {
+    /// Some follower has so many entries of the view's log as are `held`.
+    pub fn forward(&mut self, node: &mut Node, moment: Moment, held: u64) -> Option<Forwarded> {
         let (leader, view) = (moment.view.leader(), moment.view);
-        let Some(&oldest_open) = self.open.keys().next() else { return Default::default() };
-        let serials = Serials { oldest_open, newest: self.serial };
+        let serials = Serials { oldest_open: *self.open.keys().next()?, newest: self.serial };
         if node.is_in(view) {
             self.find_in_log(node, leader, held);
         }
-        let due = self.take_due(node, moment);
-        if leader == node.me.copy {
-            return (serials, due.into_iter().map(|it| it.0).collect());
-        }
-        let may_wait =
-            gathered.is_some_and(|it| due.iter().all(|due| it.contains(&due.0.id.serial)));
-        for (proposal, _) in &due {
-            if let Some((attempt, _)) = self.attempt(proposal.id) {
-                attempt.awaits_beat = may_wait;
+        // One that cannot wait takes the earlier ones along, or it could pass those that lie unread at the leader.
+        let newest = self.open.values().rev();
+        if newest.take_while(|it| !it.was_forwarded).any(|it| it.may_wait.is_zero()) {
+            for open in self.open.values_mut() {
+                if !std::mem::take(&mut open.may_wait).is_zero() && !open.is_in_log(view) {
+                    open.repeat = Repeat::default();
+                }
             }
+        }
+        let due = self.take_due(node, moment);
+        if due.is_empty() {
+            return None;
+        }
+        let may_wait = due.iter().all(|it| !self.open[&it.0.id.serial].may_wait.is_zero());
+        if leader == node.me.copy {
+            let proposals = due.into_iter().map(|it| it.0).collect();
+            return Some(Forwarded { from: leader, serials, proposals, may_wait });
         }
         let mut due = due.into_iter();
         while let count @ 1.. = count_fitting(due.as_slice().iter().map(|it| it.1)) {
@@ -333,7 +328,7 @@ impl Requests {
                 node.peers.ask(leader, forward)
             }
         }
-        Default::default()
+        None
     }
 
     fn find_in_log(&mut self, node: &mut Node, leader: CopyId, held: u64) {
@@ -367,24 +362,18 @@ impl Requests {
         for open in self.open.values().filter(|it| it.goes_ahead && it.has_set_out(view)) {
             convoy.add(open.size, open.flight(view));
         }
-        let mut blocked_streams = Vec::new();
-        self.has_queue = false;
-        let first_kept = self.kept.as_ref().map_or(u64::MAX, |kept| *kept.start());
+        let mut streams = BTreeMap::<u64, Before>::new();
         let mut asks_for_commits = false;
-        for (_, open) in self.open.range_mut(..first_kept) {
+        for open in self.open.values_mut() {
             // The repeat of a request that is in our log only asks what is committed, and one answer serves them all.
             if open.awaits_commit(view) && std::mem::replace(&mut asks_for_commits, true) {
                 open.is_held = false;
                 continue;
             }
-            if let Some(stream) = open.stream
-                && !open.is_in_log(view)
-            {
-                if blocked_streams.contains(&stream) {
-                    self.has_queue = true;
-                    continue;
-                }
-                blocked_streams.push(stream);
+            let stream = open.stream.filter(|_| !open.is_in_log(view));
+            let before = stream.and_then(|it| streams.insert(it, Before::Held));
+            if before == Some(Before::Held) {
+                continue;
             }
             let is_new = open.flight(view) == Flight::Waiting;
             let joins = is_new && open.goes_ahead && !open.has_set_out(view);
@@ -400,7 +389,13 @@ impl Requests {
             if !open.has_set_out(view) {
                 open.set_out = Some((view, node.now()));
             }
-            due.extend(open.propose(node, moment));
+            due.extend(open.propose(node, moment, before));
+            if let Some(stream) = stream {
+                let is_sent = open.flight(view) != Flight::Waiting;
+                let this =
+                    if is_sent { Before::Proposed(open.id.serial) } else { Before::Spreading };
+                streams.insert(stream, this);
+            }
             if is_new && open.flight(view) == Flight::OnItsWay {
                 in_flight = in_flight.with(open);
             }
@@ -410,6 +405,21 @@ impl Requests {
         }
         due
     }
+}
+
+/// How far the request has come that precedes another in its stream, and has no entry yet. The later one goes no further,
+/// or it could take the room that the earlier needs.
+#[derive(Clone, Copy, PartialEq)]
+enum Before {
+    /// It waits for room.
+    Held,
+    /// It may be going [ahead](large), and has yet to be proposed.
+    Spreading,
+    Proposed(u64),
+}
+
+fn timeout_of(node: &Node, leader: CopyId) -> Duration {
+    if leader == node.me.copy { node.peers.least_timeout() } else { node.peers.timeout(leader) }
 }
 
 fn longest_wait(request: &Request, size: usize) -> Duration {
@@ -496,22 +506,40 @@ impl Open {
         (is_given_up || node.timer.has_come(self.deadline)).then_some(Err(error))
     }
 
+    /// Dates an order on the clock of a leader that has come since it was given.
+    fn recount(&mut self, moment: Moment) {
+        // Others may hold a large request already, and every copy of it must be the same.
+        if self.size + RECOUNT_BYTES <= LARGE
+            && let Operation::Order { terms, .. } | Operation::Halting { terms, .. } =
+                &mut Arc::make_mut(&mut self.request).operation
+            && terms.given.0 < moment.view
+        {
+            terms.recounted = terms.recounted.max(moment.log_time_back_at(self.begun));
+        }
+    }
+
+    /// Whether it is an order that has no date on that leader's clock.
+    fn is_undated(request: &Request, view: View) -> bool {
+        matches!(&request.operation, Operation::Order { terms, .. } | Operation::Halting { terms, .. }
+            if terms.given.0 < view && !terms.orders.is_empty())
+    }
+
     /// Its proposal and that one's size, if it is due.
-    fn propose(&mut self, node: &mut Node, moment: Moment) -> Option<(Proposal, usize)> {
+    fn propose(
+        &mut self,
+        node: &mut Node,
+        moment: Moment,
+        before: Option<Before>,
+    ) -> Option<(Proposal, usize)> {
         let Stage::Proposing(attempt) = &mut self.stage else { return None };
         let leader = moment.view.leader();
         if attempt.view != moment.view {
             *attempt = Attempt { view: moment.view, begun: node.now(), ..Attempt::default() };
             // A new leader's first word may have stood in a queue, and would date an order too early.
-            let is_undated = matches!(&self.request.operation,
-                Operation::Order { terms, .. } | Operation::Halting { terms, .. } if terms.given.0 < moment.view && !terms.orders.is_empty());
+            let is_undated = Self::is_undated(&self.request, moment.view);
             self.repeat = if is_undated { Repeat::begun(&node.timer) } else { Repeat::default() };
         }
-        let timeout = if leader == node.me.copy {
-            node.peers.least_timeout()
-        } else {
-            node.peers.timeout(leader)
-        };
+        let timeout = timeout_of(node, leader);
         // That way finds a detour, and sends only the lost pieces again.
         self.goes_ahead |= self.size > LARGE
             && attempt.flight == Flight::OnItsWay
@@ -523,7 +551,9 @@ impl Open {
             false if is_large && attempt.flight == Flight::Waiting => {
                 self.repeat.poll_patiently(&node.timer, timeout)?
             }
-            false if attempt.awaits_beat => self.repeat.poll(&node.timer, timeout + LEAD * 2)?,
+            false if !self.may_wait.is_zero() => {
+                self.repeat.poll(&node.timer, timeout + self.may_wait)?
+            }
             // Its entry may be waiting for the leader's window.
             false if node.peers.pace.is_limiting(leader) => {
                 self.repeat.poll(&node.timer, timeout * 2)?
@@ -542,6 +572,14 @@ impl Open {
         {
             return None;
         }
+        let after = if let Some(Before::Proposed(serial)) = before { Some(serial) } else { None };
+        if before == Some(Before::Spreading) {
+            self.repeat = Repeat::default();
+            return None;
+        }
+        if self.was_forwarded {
+            self.may_wait = Duration::ZERO;
+        }
         // So a leader that gets no long datagrams finds that out. This must not share a datagram with the request.
         let is_missing = attempt.flight == Flight::OnItsWay
             && !attempt.is_in_our_log
@@ -556,19 +594,14 @@ impl Open {
             return None;
         }
         (self.was_forwarded, attempt.flight) = (true, attempt.flight.max(Flight::OnItsWay));
-        // Others may hold a large request already, and every copy of it must be the same.
-        if self.size + RECOUNT_BYTES <= LARGE
-            && let Operation::Order { terms, .. } | Operation::Halting { terms, .. } =
-                &mut Arc::make_mut(&mut self.request).operation
-            && terms.given.0 < moment.view
-        {
-            terms.recounted = terms.recounted.max(moment.log_time_back_at(self.begun));
-        }
+        let (seen, is_in_our_log) =
+            (moment.number.max(attempt.own.unwrap_or(0)), attempt.is_in_our_log);
+        self.recount(moment);
         let proposal = Proposal {
             id: self.id,
-            request: (!is_large && !attempt.is_in_our_log).then(|| self.request.clone()),
-            seen: moment.number.max(attempt.own.unwrap_or(0)),
-
+            request: (!is_large && !is_in_our_log).then(|| self.request.clone()),
+            seen,
+            after,
             deadline: moment.stamp_before(self.deadline),
         };
         Some((proposal, self.size_as_sent()))

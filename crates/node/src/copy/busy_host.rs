@@ -2,7 +2,6 @@
 //!
 //! See `journal/decisions/writes-keep-a-beat.md`.
 
-use std::path::Path;
 use std::time::Duration;
 
 use baton_model::LocalTime;
@@ -17,11 +16,6 @@ const LONG_QUEUE: Duration = Duration::from_micros(500);
 const LONG_SYNC: Duration = Duration::from_millis(4);
 /// Many short waits count too, once they add up to so much between two looks.
 const LONG_QUEUES: Duration = Duration::from_millis(100);
-
-/// A disk is crowded if it takes 48 pages for each of our own syncs. Gathering lowers both, and so does not end itself.
-const CROWDED_DISK: u64 = 48 * 4096;
-/// Fewer syncs count as so many, or any disk would seem crowded to an idle copy.
-const FEWEST_SYNCS: f64 = 20.0;
 
 /// One slow second is a hiccup. A host that has been busy is calm only after this many, at half the limits.
 const LOOKS_TO_BUSY: u32 = 2;
@@ -64,9 +58,9 @@ impl Verdict {
 }
 
 impl BusyHost {
-    /// As the calling thread finds it, whose log is at `path`.
-    pub fn watch(path: &Path) -> Self {
-        Self { gauges: Gauges::open(path), ..Self::default() }
+    /// As the calling thread finds it.
+    pub fn watch() -> Self {
+        Self { gauges: Gauges::open(), ..Self::default() }
     }
 
     pub fn is_busy(&mut self, now: LocalTime, log: &PointLog) -> bool {
@@ -104,13 +98,11 @@ impl BusyHost {
         let turns = load.turns.saturating_sub(last_load.turns).max(1) as f64;
         let count = (syncs.count - last_syncs.count).max(1) as f64;
         let queued = load.queued.saturating_sub(last_load.queued);
-        let written = load.written.saturating_sub(last_load.written) as f64;
         let per_turn = queued.div_duration_f64(LONG_QUEUE) / turns;
         let in_all = queued.div_duration_f64(LONG_QUEUES);
         let slowness = (syncs.took - last_syncs.took).div_duration_f64(LONG_SYNC) / count;
-        let crowding = written / CROWDED_DISK as f64 / count.max(FEWEST_SYNCS);
         self.short_of_cores.look(&[in_all]);
-        self.busy.look(&[per_turn, in_all, slowness, crowding])
+        self.busy.look(&[per_turn, in_all, slowness])
     }
 }
 
@@ -118,18 +110,17 @@ impl BusyHost {
 mod tests {
     use super::*;
 
-    /// A second's mean wait for a core and mean sync, in microseconds, and the pages written for each sync.
-    type Second = [u64; 3];
+    /// A second's mean wait for a core and mean sync, in microseconds.
+    type Second = [u64; 2];
 
-    const QUIET: Second = [50, 400, 6];
+    const QUIET: Second = [50, 400];
 
     fn verdicts(seconds: &[Second]) -> Vec<bool> {
         let (mut host, mut load, mut syncs) = <(BusyHost, Load, Syncs)>::default();
         host.look(load, syncs);
-        let look = |&[queued, took, pages]: &Second| {
+        let look = |&[queued, took]: &Second| {
             load.turns += 150;
             load.queued += Duration::from_micros(queued) * 150;
-            load.written += pages * 4096 * 40;
             syncs.count += 40;
             syncs.took += Duration::from_micros(took) * 40;
             host.look(load, syncs)
@@ -138,9 +129,8 @@ mod tests {
     }
 
     #[test]
-    fn a_queue_for_cores_or_a_slow_or_crowded_disk_counts_once_it_lasts_and_until_it_is_long_over()
-    {
-        for busy in [[600, 400, 6], [50, 5_000, 6], [50, 400, 60]] {
+    fn a_queue_for_cores_or_a_slow_disk_counts_once_it_lasts_and_until_it_is_long_over() {
+        for busy in [[600, 400], [50, 5_000]] {
             assert_eq!(verdicts(&[QUIET, busy, QUIET, busy, QUIET]), [false; 5]);
             let eased = busy.map(|it| it * 2 / 3);
             let spell = [[busy; 2].as_slice(), &[eased; 6], &[QUIET; 5]].concat();
@@ -170,16 +160,6 @@ mod tests {
             load.queued += GLANCE_EVERY.mul_f64(share);
             host.glance(now, load);
             assert_eq!(host.is_starved(now), is_starved);
-        }
-    }
-
-    #[test]
-    fn a_little_writing_by_others_does_not_crowd_the_disk_of_an_idle_copy() {
-        let (mut host, mut load, mut syncs) = <(BusyHost, Load, Syncs)>::default();
-        for _ in 0..10 {
-            load.written += 1 << 20;
-            syncs.count += 1;
-            assert!(!host.look(load, syncs));
         }
     }
 }

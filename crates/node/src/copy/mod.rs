@@ -39,7 +39,7 @@ use self::records::{Archivist, Feed};
 pub(crate) use self::records::{Gloss, Remark, alarms::Remembered};
 pub use self::report::TurnedAway;
 use self::report::{Adapters, Files, Metrics};
-pub use self::service::{Excess, Refusal, Service, Terms};
+pub use self::service::{Client, Excess, Refusal, Service, Terms};
 use crate::access::Access;
 use crate::node::{Node, NodeOptions};
 use crate::queue;
@@ -116,7 +116,7 @@ fn start_planes(
         read_at: now.local,
         clock,
         log: PointLog::start(store, waker.clone())?,
-        host: busy_host::BusyHost::watch(&path),
+        host: busy_host::BusyHost::watch(),
         waker,
         to_drive,
         from_drive,

@@ -8,6 +8,7 @@ use baton_api::State;
 use baton_lease::Status;
 use baton_model::{BootId, CopyId, Line, LocalTime, NodeId, Now, Revision, Signed};
 use baton_os::clock::SystemClock;
+use baton_os::tcp;
 use baton_os::threads::Waker;
 use baton_points::{Acted, Effect, Error, Notice, Replica, Request, Ticket, Written};
 use tokio::sync::oneshot;
@@ -21,6 +22,7 @@ use super::point_log::PointLog;
 use super::records::clock::hosts_ms;
 use super::report::{Adapters, Ailments, Files, History, Impairment, Metrics, events};
 use super::revising::Prepared;
+use super::service::Client;
 use super::start::Start;
 use crate::queue;
 use crate::revisions::{Offer, Reviser};
@@ -30,7 +32,13 @@ use crate::transport::{Payload, Transport};
 const LONGEST_IN_SOCKET: Duration = Duration::from_millis(400);
 
 /// The clients that wait for an answer. The replica bounds their number.
-pub type Waiters<T> = BTreeMap<Ticket, oneshot::Sender<Result<T, Error>>>;
+pub type Waiters<T> = BTreeMap<Ticket, Waiter<T>>;
+
+pub struct Waiter<T> {
+    pub answer: oneshot::Sender<Result<T, Error>>,
+    /// That of a write, which must not outlive it.
+    pub client: Option<Arc<dyn Client>>,
+}
 
 pub struct PointThread {
     pub line: Arc<Line>,
@@ -179,9 +187,21 @@ impl PointThread {
     }
 
     /// A client that has gone may be writing a newer value elsewhere. This comes after the last message and
-    /// before the first poll, so that its old write cannot replace that value.
+    /// before the first poll, so that its old write cannot replace that value. Its task may not have run since it hung up.
     fn drop_abandoned_writes(&mut self, now: Now) {
-        for (ticket, _) in self.writes.extract_if(.., |_, waiter| waiter.is_closed()) {
+        let mut gone = Vec::from_iter(
+            self.writes.extract_if(.., |_, it| it.answer.is_closed()).map(|(ticket, _)| ticket),
+        );
+        let clients =
+            self.writes.iter().filter_map(|(&ticket, it)| Some((ticket, it.client.as_ref()?)));
+        let news = tcp::have_news(clients.clone().map(|(_, client)| client.socket()));
+        for ((ticket, client), has_news) in clients.zip(news) {
+            if client.has_hung_up(has_news) {
+                gone.push(ticket);
+            }
+        }
+        for ticket in gone {
+            answer(&mut self.writes, ticket, Err(Error::NoMajority));
             self.replica.handle_hang_up(now, ticket);
         }
     }
@@ -296,5 +316,5 @@ impl PointThread {
 
 fn answer<T>(waiters: &mut Waiters<T>, ticket: Ticket, result: Result<T, Error>) {
     // A client that has hung up is no concern of ours.
-    drop(waiters.remove(&ticket).map(|waiter| waiter.send(result)));
+    drop(waiters.remove(&ticket).map(|waiter| waiter.answer.send(result)));
 }

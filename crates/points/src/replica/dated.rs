@@ -25,7 +25,7 @@ pub(super) struct Dated {
     open: BTreeMap<Ticket, (LocalTime, Vec<PointId>)>,
     /// Those that have yet to go to the log, with their deadlines.
     held: BTreeMap<Ticket, (Request, LocalTime)>,
-    /// The [stream](crate::Write::stream) of each open write that has one, until it goes to the log.
+    /// The [stream](crate::Write::stream) of each open write that has one.
     streams: BTreeMap<Ticket, u64>,
 }
 
@@ -69,14 +69,16 @@ impl Dated {
         self.streams.insert(ticket, stream);
     }
 
-    /// The stream of a write that goes to the log now.
-    pub fn take_stream(&mut self, ticket: Ticket) -> Option<u64> {
-        self.streams.remove(&ticket)
+    pub fn stream_of(&self, ticket: Ticket) -> Option<u64> {
+        self.streams.get(&ticket).copied()
     }
 
-    fn is_first_of_its_stream(&self, ticket: Ticket) -> bool {
-        let Some(ours) = self.streams.get(&ticket) else { return true };
-        self.streams.range(..ticket).all(|(_, theirs)| theirs != ours)
+    /// The log keeps the order of its own stream, so it waits only for those of that which are held too.
+    fn must_wait(&self, ticket: Ticket) -> bool {
+        let (stream, (sent, points)) = (self.stream_of(ticket), &self.open[&ticket]);
+        let is_of_its_stream = |other| stream.is_some() && self.stream_of(other) == stream;
+        self.held.range(..ticket).any(|(&other, _)| is_of_its_stream(other))
+            || !self.older_than(*sent, points).into_iter().all(is_of_its_stream)
     }
 
     pub fn hold(
@@ -102,11 +104,7 @@ impl Dated {
 
     /// One that has no older write left to wait for, or no time: the log then refuses it.
     pub fn release(&mut self, now: LocalTime) -> Option<(Ticket, (Request, LocalTime))> {
-        let is_free = |it: &&Ticket| {
-            self.held[it].1 <= now
-                || self.is_first_of_its_stream(**it)
-                    && self.older_than(self.open[it].0, &self.open[it].1).is_empty()
-        };
+        let is_free = |it: &&Ticket| self.held[it].1 <= now || !self.must_wait(**it);
         let ticket = *self.held.keys().find(is_free)?;
         self.held.remove_entry(&ticket)
     }

@@ -4,7 +4,7 @@
 //!
 //! | Role | Owns |
 //! |---|---|
-//! | [`writes`], [`dated`], [`actions`] | the clients that wait for the log |
+//! | [`writes`], [`dated`], [`timeline`], [`actions`] | the clients that wait for the log |
 //! | [`halts`] | their stops, which get through even if the log fails them |
 //! | [`spent`] | the keys of those, so that no repeat undoes a later write |
 //! | [`overrides`] | what control uses in place of the log's values, for readers and for the log |
@@ -56,6 +56,7 @@ mod streams;
 mod survivor;
 #[cfg(test)]
 mod tests;
+mod timeline;
 mod writes;
 
 use std::sync::Arc;
@@ -195,7 +196,7 @@ impl Replica {
         self.halts.follow(cx, halt, deadline, begun)
     }
 
-    /// Whether the write that was handed in last waits for the next tick, with others, and so calls for no poll.
+    /// Whether the write that was handed in last waits at the leader, to be saved with others.
     pub fn is_gathered(&self, ticket: Ticket) -> bool {
         self.writes.gathered == Some(ticket)
     }
@@ -216,6 +217,11 @@ impl Replica {
         writes::check(&self.cx.line, &write.values)?;
         let halt = halts::find(&mut self.cx, &mut write);
         self.halts.follow(&mut self.cx, halt, write.deadline, Err(Error::CatchingUp))
+    }
+
+    /// Whether this point may have been written by something that began after a write which was [sent](Write::sent) then.
+    pub fn is_overtaken(&self, sent: LocalTime, point: PointId) -> bool {
+        self.writes.dated.is_overtaken(sent, &[point])
     }
 
     /// Whether this write's key has been used, so that it will change nothing.
@@ -302,6 +308,7 @@ impl Replica {
         }
         if now.local >= self.next_tick {
             self.next_tick = now.local + TICK;
+            self.writes.timeline.tick(&self.cx);
             self.tick();
         }
     }

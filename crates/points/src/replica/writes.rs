@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_log::{
-    Halting, Key, LONGEST_WAIT, Operation, Refusal, Register, Request, Terms, Verdict,
+    Halting, Key, LONGEST_WAIT, LogTime, Operation, Refusal, Register, Request, Terms, Verdict,
 };
 use baton_model::{Issued, Line, LocalTime, PointId, PointKind, Stamp};
 
 use super::context::Context;
 use super::dated::Dated;
-use super::spent;
 use super::survivor::Survivor;
+use super::timeline::Timeline;
+use super::{halts, spent};
 use crate::registers::Purpose;
 use crate::{Effect, Error, MAX_BATCH, Ticket, Version, Write, Written};
 
@@ -30,6 +31,7 @@ pub(super) struct Writes {
     /// The keys of all that have one.
     keys: BTreeMap<Ticket, Key>,
     pub dated: Dated,
+    pub timeline: Timeline,
     /// The last that the log keeps for its beat.
     pub gathered: Option<Ticket>,
 }
@@ -56,7 +58,7 @@ impl Writes {
         }
         // A repeat changes nothing, however late it is.
         if first.is_some() {
-            return self.start(cx, survivor, Write { sent: None, ..write }, heard);
+            return self.start(cx, survivor, Write { sent: None, given: None, ..write }, heard);
         }
         if write.deadline.is_some_and(|deadline| deadline <= cx.now.local) {
             return Err(Error::TooLate);
@@ -93,7 +95,7 @@ impl Writes {
             match cx.log.submit(cx.now, request, deadline) {
                 Ok(theirs) => {
                     self.tickets.insert(theirs, ticket);
-                    if let Some(stream) = self.dated.take_stream(ticket) {
+                    if let Some(stream) = self.dated.stream_of(ticket) {
                         cx.log.put_in_stream(theirs, stream);
                     }
                 }
@@ -133,7 +135,11 @@ impl Writes {
         let may_be_stops =
             write.key.is_some() && !write.values.iter().any(|it| cx.halts.is_plain(it.0));
         let kept = may_be_stops.then(|| write.clone());
-        let Write { values, key, conditions, deadline, sent, stream, is_awaited, note } = write;
+        let Write { values, key, conditions, deadline, sent, given, stream, is_awaited, note } =
+            write;
+        let then = given.map(|it| self.timeline.at(it).ok_or(Error::CatchingUp)).transpose()?;
+        let is_repeat =
+            then.is_some() && sent.is_none() && halts::stops_among(cx, &values).is_empty();
         let values = with_marks(cx, values);
         let is_outdated = |it: &&(PointId, _)| super::renewals::owed(cx, it.0).is_some();
         conditions.iter().find(is_outdated).map_or(Ok(()), |it| Err(Error::Condition(it.0)))?;
@@ -141,7 +147,19 @@ impl Writes {
         cx.link.check_for_queue()?;
         let conditions =
             conditions.into_iter().map(|(point, seen)| Ok((register_of(cx, point)?, seen)));
-        let operation = operation(cx, &values, conditions.collect::<Result<_, Error>>()?, heard)?;
+        let mut conditions = conditions.collect::<Result<Vec<_>, Error>>()?;
+        if let Some(then) = then
+            && is_repeat
+        {
+            for &point in values.keys() {
+                // That fails if the point has been written since. It is for the log to say so, as the first try may be in it.
+                let register = register_of(cx, point)?;
+                conditions
+                    .push((register, cx.log.state().as_read(register).version.min(then.version)));
+            }
+        }
+        let given = then.map_or_else(|| cx.log.time(cx.now), |it| it.time);
+        let operation = operation(cx, &values, conditions, given, heard)?;
         let may_wait = !is_awaited && sent.is_none() && stream.is_none() && are_plain(cx, &values);
         let since = sent.map(|_| cx.log.state().mark().index());
         let request = Request {
@@ -313,6 +331,7 @@ fn operation(
     cx: &Context,
     batch: &BTreeMap<PointId, f64>,
     conditions: Vec<(Register, Version)>,
+    given: LogTime,
     heard: &Stamps,
 ) -> Result<Operation, Error> {
     let values = batch.iter().map(|(&point, &value)| Ok((register_of(cx, point)?, value)));
@@ -339,7 +358,7 @@ fn operation(
     let voids =
         dated.flat_map(|(&point, &value)| cx.halts.voids(point, value)).filter_map(register);
     let terms = Box::new(Terms {
-        given: cx.log.time(cx.now),
+        given,
         recounted: None,
         overlap_ms: (cx.line.timing.cycle * OVERLAP_CYCLES).as_millis() as u32,
         orders: orders.filter_map(|it| register(*it.0)).collect(),

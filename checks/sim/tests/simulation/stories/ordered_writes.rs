@@ -47,6 +47,26 @@ fn a_row_of_writes_shares_one_wait_for_the_disks() {
 }
 
 #[test]
+fn a_long_row_on_a_slow_and_lossy_network_is_saved_whole_and_in_order() {
+    over_seeds(6, |seed| {
+        let mut story = Story::steady(Setup { recipe_points: 8, ..Setup::default() }, seed);
+        story.inject(Fault::Network(Conditions {
+            loss: 0.02,
+            latency: ms(35),
+            ..Conditions::HEALTHY
+        }));
+        story.wait(3_000);
+        let at = [A, B, C][seed as usize % 3];
+        let calls = Vec::from_iter((0..40).map(|nth| {
+            story.wait(nth as u64 % 3 * 30);
+            send(&mut story, at, nth % 2..nth % 2 + 1)
+        }));
+        let versions = Vec::from_iter(calls.into_iter().map(|it| story.await_answer(it).saved()));
+        assert!(versions[0].is_some() && versions.is_sorted(), "{versions:?}");
+    });
+}
+
+#[test]
 fn a_later_halt_does_not_cost_an_earlier_write_of_its_stream_its_stop() {
     for at in [A, B, C] {
         let mut story = unsaved_halts::running_on(Setup::default());

@@ -25,6 +25,7 @@ enum Conduct {
 struct StandIn {
     conduct: Conduct,
     keys: Mutex<Vec<String>>,
+    ages: Mutex<Vec<u64>>,
     probes: std::sync::atomic::AtomicUsize,
 }
 
@@ -42,6 +43,10 @@ impl StandIn {
             let length = header("content-length: ").map_or(0, |it| it.parse().unwrap());
             reader.read_exact(&mut vec![0; length]).ok()?;
             self.keys.lock().unwrap().extend(header("idempotency-key: ").map(String::from));
+            self.ages
+                .lock()
+                .unwrap()
+                .extend(header("baton-age-ms: ").map(|it| it.parse::<u64>().unwrap()));
             if let Some((status, body)) = self.answer(head.first()?) {
                 let length = body.len();
                 let head =
@@ -82,7 +87,12 @@ impl StandIn {
 fn line<const N: usize>(conducts: [Conduct; N]) -> (LineClient, [Arc<StandIn>; N]) {
     let mut copies = Vec::new();
     let stand_ins = conducts.map(|conduct| {
-        let stand_in = Arc::new(StandIn { conduct, keys: Mutex::default(), probes: 0.into() });
+        let stand_in = Arc::new(StandIn {
+            conduct,
+            keys: Mutex::default(),
+            ages: Mutex::default(),
+            probes: 0.into(),
+        });
         let (listener, theirs) = (TcpListener::bind("127.0.0.1:0").unwrap(), stand_in.clone());
         let endpoint = Endpoint {
             id: copies.len().to_string(),
@@ -125,6 +135,16 @@ async fn a_write_leaves_a_silent_copy_under_its_key_and_later_ones_shun_that() {
     assert_eq!(dead.keys(), other.keys());
     assert!(line.deliver(0, &Write::new(&VALUES)).await.written.unwrap().saved);
     assert_eq!((dead.keys().len(), other.keys().len()), (1, 2));
+}
+
+#[tokio::test]
+async fn a_repeat_says_how_old_its_write_is() {
+    let (line, [first, second]) = line([Conduct::Refuses, Conduct::Saves]);
+    let began = Instant::now();
+    line.write(&Write::new(&VALUES)).await.unwrap();
+    assert!(first.ages.lock().unwrap().is_empty());
+    let ages = second.ages.lock().unwrap();
+    assert!(matches!(ages[..], [age] if u128::from(age) <= began.elapsed().as_millis()));
 }
 
 #[tokio::test]

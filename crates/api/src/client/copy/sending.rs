@@ -12,7 +12,8 @@ use super::{CopyClient, Error, encode, parse};
 use crate::client::deadline::ClockReading;
 use crate::client::routes::{Repeat, Route};
 use crate::{
-    CLOCK_HEADER, DEADLINE_HEADER, KEY_HEADER, Problem, RELAYED_HEADER, SENT_HEADER, STREAM_HEADER,
+    AGE_HEADER, CLOCK_HEADER, DEADLINE_HEADER, KEY_HEADER, Problem, RELAYED_HEADER, SENT_HEADER,
+    STREAM_HEADER,
 };
 
 /// A copy refuses a change that has waited for longer, so it must not be made to look new.
@@ -57,6 +58,8 @@ impl CopyClient {
         if let Some(place) = self.timing.and_then(|timing| timing.place) {
             headers.push((STREAM_HEADER, place.to_string()));
         }
+        headers
+            .extend(self.first_tried.map(|it| (AGE_HEADER, it.elapsed().as_millis().to_string())));
         headers.extend(key.map(|key| (KEY_HEADER, key.into())));
         self.send(method, path, Some(body), &headers).await
     }

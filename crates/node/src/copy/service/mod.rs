@@ -41,7 +41,7 @@ use tokio::sync::Notify;
 use self::backlog::Backlog;
 use self::recorder::Recorder;
 use self::revisions::Edition;
-pub use self::terms::{Excess, Terms};
+pub use self::terms::{Client, Excess, Terms};
 use self::watch::Watchers;
 use super::TurnedAway;
 use super::change_log::ChangeLog;
@@ -63,7 +63,7 @@ pub enum Refusal {
     Changed(String),
     /// Its deadline had passed. Nothing has changed.
     Late,
-    /// A later write of its client's has gone ahead. Nothing has changed.
+    /// A later write has gone ahead of it. Nothing has changed.
     Passed,
     /// The caller's role does not allow it. Nothing has changed.
     Forbidden(String),
@@ -85,7 +85,7 @@ impl From<Refusal> for Problem {
                 Self::new(StatusCode::REQUEST_TIMEOUT, detail)
             }
             Refusal::Passed => {
-                let detail = "a later write of this client has gone ahead; nothing has changed";
+                let detail = "a later write has gone ahead of this one; nothing has changed. Look at its points, and write again if you still want to";
                 Self::new(StatusCode::CONFLICT, detail)
             }
             Refusal::Forbidden(detail) => Self::new(StatusCode::FORBIDDEN, detail),

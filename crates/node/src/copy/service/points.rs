@@ -1,5 +1,6 @@
 //! Reads and actions.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use baton_api::{
@@ -9,10 +10,10 @@ use baton_model::{ActionId, ActuatorId, Now, Outcome, PointId};
 use baton_points::{self as points, Acted, Command, Error, Heard, MAX_ACTION_ID, Ticket};
 use tokio::sync::oneshot;
 
-use super::{Refusal, Service, Terms};
+use super::{Client, Refusal, Service, Terms};
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{self, Change};
-use crate::copy::point_thread::{PointThread, Waiters};
+use crate::copy::point_thread::{PointThread, Waiter, Waiters};
 use crate::copy::records::{Remark, ledger_of};
 
 /// After this long a reader is given the older value, which by then reads as stale.
@@ -264,9 +265,18 @@ pub(super) fn open_state(thread: &PointThread, now: Now) -> Result<State, Error>
 pub(super) type Answer<T> = oneshot::Receiver<Result<T, Error>>;
 
 pub(super) fn enlist<T>(ticket: Ticket, waiters: &mut Waiters<T>) -> Answer<T> {
-    let (waiter, answer) = oneshot::channel();
-    waiters.insert(ticket, waiter);
-    answer
+    enlist_for(None, ticket, waiters)
+}
+
+/// The same, until this client hangs up.
+pub(super) fn enlist_for<T>(
+    client: Option<Arc<dyn Client>>,
+    ticket: Ticket,
+    waiters: &mut Waiters<T>,
+) -> Answer<T> {
+    let (answer, awaited) = oneshot::channel();
+    waiters.insert(ticket, Waiter { answer, client });
+    awaited
 }
 
 pub(super) async fn wait_for<T>(answer: Result<Answer<T>, Error>) -> Result<T, Error> {

@@ -3,154 +3,203 @@
 //!
 //! See `journal/decisions/a-clients-writes-keep-their-order.md`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use baton_api::{FURTHEST_DEADLINE, PlaceInStream, WriteAnswer, WriteRequest};
+use baton_api::{FURTHEST_DEADLINE, PlaceInStream};
 use baton_os::clock;
 use tokio::sync::Notify;
+use tokio::time::timeout;
 
-use super::{Refusal, Service, Terms, refusals};
-use crate::access::Caller;
+use super::Terms;
 
-/// A write waits no longer for an earlier one that has yet to arrive, since it may be a stop.
+/// A write waits no longer for an earlier one that has yet to arrive, nor a stop for a batch's order.
 const LONGEST_GAP: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct Streams {
-    progress: Mutex<Progress>,
+    all: Mutex<HashMap<u64, Stream>>,
     has_advanced: Notify,
 }
 
-/// By stream, the highest number that has had its turn. A stream that falls silent is forgotten with its generation.
-#[derive(Default)]
-struct Progress {
-    recent: HashMap<u64, u64>,
-    older: HashMap<u64, u64>,
-    recent_since: Option<Instant>,
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    /// It is handed in as soon as its turn has come.
+    Write,
+    /// The same, and it must not wait long.
+    Stop,
+    /// A batch's order, which first reads the line.
+    Order,
+}
+
+struct Stream {
+    /// The highest number that has had its turn.
+    highest: u64,
+    /// Those up to this number have ceased to wait for missing writes, and for orders.
+    hurried: u64,
+    /// Those that have arrived, and have no answer yet.
+    open: BTreeMap<u64, Kind>,
+    /// By point, the last write of it that has left while an earlier one had no answer.
+    last_writes: HashMap<String, u64>,
+    heard_at: Instant,
+}
+
+impl Stream {
+    /// The earlier ones that have arrived, and have yet to have their turns.
+    fn ahead_of(&self, number: u64) -> impl Iterator<Item = Kind> {
+        let earlier = self.open.range(..number).rev();
+        earlier.take_while(|&(&it, _)| it > self.highest).map(|(_, &kind)| kind)
+    }
+
+    fn may_go(&self, PlaceInStream { number, after, .. }: PlaceInStream) -> bool {
+        self.highest >= after
+            || number <= self.hurried && self.ahead_of(number).all(|it| it == Kind::Order)
+    }
+}
+
+/// A write's turn, and then its wait for an answer.
+pub(super) struct Turn<'a>(&'a Streams, PlaceInStream);
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let Self(streams, place) = *self;
+        streams.change(place, |stream| {
+            stream.open.remove(&place.number);
+            if stream.highest >= place.after {
+                stream.highest = stream.highest.max(place.number);
+            }
+        });
+    }
 }
 
 impl Streams {
-    fn progress(&self) -> MutexGuard<'_, Progress> {
-        self.progress.lock().expect("nothing panics under this lock")
+    fn all(&self) -> MutexGuard<'_, HashMap<u64, Stream>> {
+        self.all.lock().expect("nothing panics under this lock")
     }
 
-    fn highest(&self, stream: u64) -> u64 {
-        let progress = self.progress();
-        let highest = progress.recent.get(&stream).or(progress.older.get(&stream));
-        highest.copied().unwrap_or(0)
+    fn look(&self, place: PlaceInStream, holds: impl FnOnce(&Stream) -> bool) -> bool {
+        holds(&self.all()[&place.stream])
     }
 
-    /// Whether a later write of its stream has gone ahead.
-    pub fn is_passed(&self, place: PlaceInStream) -> bool {
-        self.highest(place.stream) > place.number
-    }
-
-    /// Lets the writes that follow this one go.
-    pub fn end_turn(&self, place: PlaceInStream) {
-        let highest = self.highest(place.stream).max(place.number);
-        let mut progress = self.progress();
-        // By then the deadline of every write that was passed has come.
-        if progress.recent_since.is_none_or(|since| since.elapsed() > FURTHEST_DEADLINE) {
-            progress.older = std::mem::take(&mut progress.recent);
-            progress.recent_since = Some(Instant::now());
+    fn change(&self, place: PlaceInStream, change: impl FnOnce(&mut Stream)) {
+        let (mut all, heard_at) = (self.all(), Instant::now());
+        if !all.contains_key(&place.stream) {
+            // By then the deadline of every write that was passed has come.
+            all.retain(|_, it| !it.open.is_empty() || heard_at - it.heard_at <= FURTHEST_DEADLINE);
         }
-        progress.recent.insert(place.stream, highest);
+        let stream = all.entry(place.stream).or_insert_with(|| {
+            let (highest, hurried, open, last_writes) = Default::default();
+            Stream { highest, hurried, open, last_writes, heard_at }
+        });
+        stream.heard_at = heard_at;
+        change(stream);
         self.has_advanced.notify_waiters();
     }
 
-    async fn await_turn(&self, place: PlaceInStream) {
+    async fn until(&self, place: PlaceInStream, holds: impl Fn(&Stream) -> bool) {
         loop {
             let has_advanced = self.has_advanced.notified();
-            if self.highest(place.stream) >= place.after {
+            if self.look(place, &holds) {
                 return;
             }
             has_advanced.await;
         }
     }
+
+    /// Waits until the earlier writes of its stream have had their turns, if it is in one.
+    pub async fn await_turn(&self, terms: &Terms, kind: Kind) -> Option<Turn<'_>> {
+        let (place, number) = terms.place.map(|it| (it, it.number))?;
+        self.change(place, |stream| _ = stream.open.insert(number, kind));
+        let turn = Turn(self, place);
+        let left = || terms.deadline.map_or(FURTHEST_DEADLINE, clock::left_until);
+        let has_come = || self.until(place, |stream| stream.may_go(place));
+        if timeout(LONGEST_GAP.min(left() / 3), has_come()).await.is_err() {
+            let is_free = |it: &Stream| {
+                number <= it.hurried || it.ahead_of(number).all(|it| it != Kind::Order)
+            };
+            if kind != Kind::Stop {
+                _ = timeout(left() * 2 / 3, self.until(place, is_free)).await;
+            }
+            self.change(place, |stream| stream.hurried = stream.hurried.max(number));
+            has_come().await;
+        }
+        Some(turn)
+    }
+
+    /// Waits until the earlier writes of its stream have their answers, so that what they wrote can be read.
+    pub async fn await_answers(&self, terms: &Terms) {
+        let Some(place) = terms.place else { return };
+        self.until(place, |stream| stream.open.range(..place.number).next().is_none()).await;
+    }
+
+    /// Whether a later write of its stream has gone ahead.
+    pub fn is_passed(&self, place: PlaceInStream) -> bool {
+        self.look(place, |stream| stream.highest > place.number)
+    }
+
+    /// Whether one of those has written this point.
+    pub fn is_replaced(&self, place: PlaceInStream, point: &str) -> bool {
+        self.look(place, |stream| stream.last_writes.get(point) > Some(&place.number))
+    }
+
+    /// Lets the writes that follow this one go. It writes these points.
+    pub fn end_turn<'a>(&self, place: PlaceInStream, points: impl Iterator<Item = &'a str>) {
+        self.change(place, |stream| {
+            stream.highest = stream.highest.max(place.number);
+            if place.after > 0 {
+                stream.last_writes.extend(points.map(|it| (it.into(), place.number)));
+            }
+        });
+    }
 }
 
-impl Service {
-    /// Writes a batch, and waits until it is saved.
-    pub async fn write(
-        &self,
-        caller: &Caller,
-        request: WriteRequest,
-        terms: Terms,
-    ) -> Result<WriteAnswer, Refusal> {
-        let key = refusals::key_with_body(caller, &terms, &request);
-        let Some(key) = key else { return self.write_in_turn(caller, request, terms).await };
-        if let Some(refusal) = self.earlier_refusal(&key) {
-            return Err(refusal);
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::task::JoinSet;
+    use tokio::time::sleep;
+
+    use super::Kind::{Order, Stop, Write};
+    use super::*;
+
+    /// Each write has its number, when it arrives, and for how long it then keeps its turn. Gives those that were not
+    /// passed, in the order in which they were handed in.
+    async fn handed_in(writes: &[(u64, Kind, u64, u64)]) -> Vec<u64> {
+        let (shared, mut tasks) = (Arc::<(Streams, Mutex<Vec<u64>>)>::default(), JoinSet::new());
+        for &(number, kind, arrives, takes) in writes {
+            let (shared, ms) = (shared.clone(), Duration::from_millis);
+            tasks.spawn(async move {
+                let (streams, order) = &*shared;
+                let place = PlaceInStream { stream: 1, number, after: number - 1 };
+                sleep(ms(arrives)).await;
+                let terms = Terms { place: Some(place), ..Terms::default() };
+                let _turn = streams.await_turn(&terms, kind).await;
+                sleep(ms(takes)).await;
+                if !streams.is_passed(place) {
+                    order.lock().unwrap().push(number);
+                    streams.end_turn(place, [].into_iter());
+                }
+                sleep(ms(100)).await;
+            });
         }
-        let has_conditions = !request.conditions.is_empty();
-        // The log remembers those that it has judged itself: a failed condition, and a conflict.
-        match self.write_in_turn(caller, request, terms).await {
-            Err(refusal @ Refusal::Invalid(_)) => Err(self.save_refusal(&key, refusal).await),
-            Err(refusal @ Refusal::Changed(_)) if !has_conditions => {
-                Err(self.save_refusal(&key, refusal).await)
-            }
-            answer => answer,
+        tasks.join_all().await;
+        shared.1.lock().unwrap().clone()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn those_behind_a_missing_write_keep_their_order_whichever_came_first() {
+        for (late, order) in [(190, &[1, 2, 3, 4][..]), (290, &[2, 3, 4])] {
+            let row = [(1, Write, late, 0), (2, Stop, 20, 5), (3, Write, 10, 5), (4, Stop, 0, 0)];
+            assert_eq!(handed_in(&row).await, order);
         }
     }
 
-    async fn write_in_turn(
-        &self,
-        caller: &Caller,
-        request: WriteRequest,
-        terms: Terms,
-    ) -> Result<WriteAnswer, Refusal> {
-        if terms.place.is_none() {
-            return self.write_now(caller, request, terms).await;
-        }
-        match self.in_turn(&terms, self.write_now(caller, request.clone(), terms.clone())).await {
-            Err(Refusal::Passed) => self.carry_out_late_stops(caller, request, terms).await,
-            answer => answer,
-        }
-    }
-
-    /// Begins some work once the earlier writes of its stream have had their turns, if it is in one.
-    pub(super) async fn in_turn<T>(&self, terms: &Terms, work: impl Future<Output = T>) -> T {
-        let Some(place) = terms.place else { return work.await };
-        let streams = &self.0.streams;
-        let left = terms.deadline.map_or(Duration::MAX, clock::left_until);
-        _ = tokio::time::timeout(LONGEST_GAP.min(left / 3), streams.await_turn(place)).await;
-        let answer = work.await;
-        streams.end_turn(place);
-        answer
-    }
-
-    /// A stop is never refused for coming after its turn. At worst it stops what its client has since started.
-    async fn carry_out_late_stops(
-        &self,
-        caller: &Caller,
-        request: WriteRequest,
-        terms: Terms,
-    ) -> Result<WriteAnswer, Refusal> {
-        let service = self.latest();
-        let (batch, _) = service.batch_of(&request)?;
-        let stops = service.lock().replica.halts_among(&batch);
-        if stops.is_empty() || !request.conditions.is_empty() {
-            return Err(Refusal::Passed);
-        }
-        let terms = Terms { place: None, sent: None, ..terms };
-        if stops.len() == batch.len() {
-            return service.write_now(caller, request, terms).await;
-        }
-        let catalog = &service.line().catalog;
-        let points = stops.into_iter().map(|(point, value)| (catalog.name(point), value));
-        let only_stops = WriteRequest {
-            points: points.collect(),
-            conditions: Default::default(),
-            meanings: Default::default(),
-        };
-        // No client's key has a space.
-        let key = terms.key.as_ref().map(|key| format!("{key} stops"));
-        service.write_now(caller, only_stops, Terms { key, ..terms }).await?;
-        Err(Refusal::Unavailable(
-            "a later write of this client has gone ahead, so only the stops of this one were saved"
-                .into(),
-        ))
+    #[tokio::test(start_paused = true)]
+    async fn only_a_stop_passes_an_order_that_is_slow() {
+        let row = |last| [(1, Order, 0, 500), (2, Write, 10, 0), (3, last, 20, 0)];
+        assert_eq!(handed_in(&row(Write)).await, [1, 2, 3]);
+        assert_eq!(handed_in(&row(Stop)).await, [2, 3]);
     }
 }

@@ -1,5 +1,7 @@
 //! What a client asks for beside a change itself: that it be made once, and in time.
 
+use std::os::fd::RawFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::{Deadline, LocalTime};
@@ -9,9 +11,19 @@ use baton_points::LONGEST_WAIT;
 use super::{Refusal, Service};
 use crate::copy::TurnedAway;
 
+/// The connection on which somebody waits for an answer.
+pub trait Client: Send + Sync {
+    /// It is open for as long as the answer is awaited.
+    fn socket(&self) -> RawFd;
+    /// As of now, however long ago its task last ran. `has_news` says whether anything lies unread in its socket.
+    fn has_hung_up(&self, has_news: bool) -> bool;
+}
+
 /// The headers of a change. Its times are moments of this process.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct Terms {
+    /// Who waits for it.
+    pub client: Option<Arc<dyn Client>>,
     /// The client's name for a write.
     pub key: Option<String>,
     /// By when it must be begun.
@@ -20,6 +32,8 @@ pub struct Terms {
     pub patience: Option<Deadline>,
     /// From when its client may have given it up, and written something newer.
     pub sent: Option<Deadline>,
+    /// When its client gave it, if that was before it sent this request.
+    pub given: Option<Deadline>,
     /// Where a write stands among its client's others.
     pub place: Option<baton_api::PlaceInStream>,
     /// For how long we waited to see whether the client would hang up. It counts against the wait for a majority.

@@ -7,8 +7,9 @@ use baton_model::{Now, PointId, PointKind, Stamp};
 use baton_points::{self as points, Error, LONGEST_WAIT, Ledger, Version, Write};
 
 use super::keys::key_of;
-use super::points::{enlist, open_state, wait_for};
-use super::{Refusal, Service, Terms};
+use super::points::{enlist_for, open_state, wait_for};
+use super::streams::Kind;
+use super::{Refusal, Service, Terms, refusals};
 use crate::access::{Caller, Role};
 use crate::copy::change_log::{Change, Outcome};
 use crate::copy::point_thread::PointThread;
@@ -50,6 +51,83 @@ pub(super) fn check_meant(
 }
 
 impl Service {
+    /// Writes a batch, and waits until it is saved.
+    pub async fn write(
+        &self,
+        caller: &Caller,
+        request: WriteRequest,
+        terms: Terms,
+    ) -> Result<WriteAnswer, Refusal> {
+        let key = refusals::key_with_body(caller, &terms, &request);
+        let Some(key) = key else { return self.write_in_turn(caller, request, terms).await };
+        if let Some(refusal) = self.earlier_refusal(&key) {
+            return Err(refusal);
+        }
+        let has_conditions = !request.conditions.is_empty();
+        // The log remembers those that it has judged itself: a failed condition, and a conflict.
+        match self.write_in_turn(caller, request, terms).await {
+            Err(refusal @ Refusal::Invalid(_)) => Err(self.save_refusal(&key, refusal).await),
+            Err(refusal @ Refusal::Changed(_)) if !has_conditions => {
+                Err(self.save_refusal(&key, refusal).await)
+            }
+            answer => answer,
+        }
+    }
+
+    async fn write_in_turn(
+        &self,
+        caller: &Caller,
+        request: WriteRequest,
+        terms: Terms,
+    ) -> Result<WriteAnswer, Refusal> {
+        if terms.place.is_none() {
+            return self.write_now(caller, request, terms).await;
+        }
+        let has_stop = self.latest().batch_of(&request).is_ok_and(|(it, _)| self.has_stop(&it));
+        let kind = if has_stop { Kind::Stop } else { Kind::Write };
+        let _turn = self.0.streams.await_turn(&terms, kind).await;
+        match self.write_now(caller, request.clone(), terms.clone()).await {
+            Err(Refusal::Passed) if has_stop => self.save_late_stops(caller, request, terms).await,
+            answer => answer,
+        }
+    }
+
+    /// A write that has lost its place is refused, but that must not cost it those of its stops that replace nothing later.
+    async fn save_late_stops(
+        &self,
+        caller: &Caller,
+        request: WriteRequest,
+        terms: Terms,
+    ) -> Result<WriteAnswer, Refusal> {
+        let service = self.latest();
+        let ((batch, _), catalog) = (service.batch_of(&request)?, &service.line().catalog);
+        let stops = service.peek(|PointThread { replica, clock, .. }, _| {
+            let mut stops = replica.halts_among(&batch);
+            stops.retain(|&(point, _)| {
+                let is_replaced =
+                    |place| self.0.streams.is_replaced(place, catalog.point(point).name);
+                !terms.place.is_some_and(is_replaced)
+                    && !terms.sent.is_some_and(|it| replica.is_overtaken(clock.time_of(it), point))
+            });
+            stops
+        });
+        if stops.is_empty() || !request.conditions.is_empty() {
+            return Err(Refusal::Passed);
+        }
+        let only_stops = WriteRequest {
+            points: stops.into_iter().map(|(point, value)| (catalog.name(point), value)).collect(),
+            conditions: Default::default(),
+            meanings: Default::default(),
+        };
+        // No client's key has a space.
+        let key = terms.key.as_ref().map(|key| format!("{key} stops"));
+        let terms = Terms { key, place: None, sent: None, given: None, ..terms };
+        service.write_now(caller, only_stops, terms).await?;
+        Err(Refusal::Unavailable(
+            "a later write has gone ahead of this one, so only its stops were saved".into(),
+        ))
+    }
+
     /// Writes a batch that has no earlier write left to wait for.
     pub(super) async fn write_now(
         &self,
@@ -177,11 +255,16 @@ impl Service {
         }
         if result == Err(Error::TooLate) {
             timeliness?;
-            if terms.place.is_some_and(|place| self.0.streams.is_passed(place)) {
-                return Err(Refusal::Passed);
-            }
         }
-        result.map_err(|error| self.refusal(error))
+        match result {
+            Err(Error::TooLate) if terms.place.is_some_and(|it| self.0.streams.is_passed(it)) => {
+                Err(Refusal::Passed)
+            }
+            Err(Error::Overtaken) => Err(Refusal::Passed),
+            // It was the condition of a repeat.
+            Err(Error::Condition(_)) if request.conditions.is_empty() => Err(Refusal::Passed),
+            result => result.map_err(|error| self.refusal(error)),
+        }
     }
 
     /// The registers to which a batch would give other values, as far as its record could list those.
@@ -298,21 +381,28 @@ impl Service {
                 let now = thread.hear_drive_thread();
                 write.deadline.get_or_insert_with(|| terms.last_moment(&thread.clock, now.local));
                 write.sent = terms.sent.map(|sent| thread.clock.time_of(sent).min(now.local));
+                let is_only_stops =
+                    || thread.replica.halts_among(&write.values).len() == write.values.len();
+                let given = terms.given.map(|it| thread.clock.time_of(it));
+                write.given = given
+                    .filter(|&it| now.local - it > self.line().timing.cycle && !is_only_stops());
                 if let Some(place) = terms.place {
-                    // Only a repeat is still answered.
-                    if self.0.streams.is_passed(place) {
-                        write.deadline = Some(now.local);
-                    }
                     write.stream = Some(place.stream);
-                    self.0.streams.end_turn(place);
+                    if self.0.streams.is_passed(place) {
+                        // Only a repeat is still answered.
+                        write.deadline = Some(now.local);
+                    } else {
+                        let names =
+                            write.values.iter().map(|it| self.line().catalog.point(it.0).name);
+                        self.0.streams.end_turn(place, names);
+                    }
                 }
                 let ticket = self.hand_in(thread, now, write.clone());
                 if ticket.is_ok_and(|it| thread.replica.is_gathered(it)) {
                     thread.metrics.gathered_writes.inc();
-                } else {
-                    self.0.has_input.notify_one();
                 }
-                ticket.map(|it| enlist(it, &mut thread.writes))
+                self.0.has_input.notify_one();
+                ticket.map(|it| enlist_for(terms.client.clone(), it, &mut thread.writes))
             };
             match wait_for(Ok(begun?)).await {
                 // The replica has now seen the rival, and so can tell whether that is really newer.
@@ -336,7 +426,11 @@ impl Service {
         }
         let line = self.line();
         let deadline = line.timing.on_another_clock(line.timing.action_deadline);
-        let heard = |gateway| thread.writer(gateway, now).map(|it| (it.report.quote.stamp, it.age));
+        let waited = write.given.map_or(Duration::ZERO, |it| now.local - it);
+        let heard = |gateway| {
+            let writer = thread.writer(gateway, now)?;
+            Some((writer.report.quote.stamp.earlier_by(waited), writer.age + waited))
+        };
         let heard: Vec<_> = line.roster().gateway_seats().map(heard).collect();
         let is_silent = |it: &Option<(Stamp, Duration)>| it.is_none_or(|(_, age)| age >= deadline);
         // Control would take these back. Anything else in the batch may be a stop, and must be saved.

@@ -4,6 +4,7 @@ mod gathering;
 mod overriding;
 mod reading;
 mod recording;
+mod repeats;
 mod slow_disks;
 mod starting;
 mod streams;

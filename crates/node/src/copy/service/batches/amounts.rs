@@ -51,8 +51,8 @@ impl Service {
         if let Some(lot) = lot {
             check_text("a lot number", lot, LONGEST_LOT)?;
         }
-        // An amount or a formula may just have been written at another copy.
-        if parameters.len() < recipe.parameters.len() || formula.is_some() {
+        // An amount may just have been written at another copy. A start with a formula has asked already.
+        if parameters.len() < recipe.parameters.len() && formula.is_none() {
             self.confirm(&[]).await?;
         }
         let mut label = Label { lot: lot.clone(), ..Label::default() };
@@ -79,6 +79,42 @@ impl Service {
             parameters.insert(name, amount);
         }
         Ok((order, label))
+    }
+
+    /// The conditions that the points still have the amounts which a start has taken from them, since it writes those again.
+    pub(super) fn versions_of_amounts(
+        &self,
+        unit: &BatchUnit,
+        asked: &BatchOrder,
+        whole: &BatchOrder,
+    ) -> Result<BTreeMap<String, Option<String>>, Refusal> {
+        let mut conditions = BTreeMap::new();
+        let (
+            BatchOrder::Start { recipe, formula: None, parameters: given, .. },
+            BatchOrder::Start { parameters: amounts, .. },
+        ) = (asked, whole)
+        else {
+            return Ok(conditions);
+        };
+        let recipe = recipe_named(unit, recipe)?;
+        let points = Vec::from_iter(recipe.parameters.iter().map(|&(_, point)| point));
+        let (_, readings) = self.sample_at_once(&points)?;
+        let listed = self.listed(recipe)?.parameters;
+        for ((point, reading), RecipeParameter { name, initial: next, .. }) in
+            points.into_iter().zip(readings).zip(listed)
+        {
+            if given.contains_key(&name) {
+                continue;
+            }
+            if amounts[&name] != next {
+                return Err(Refusal::Conflict(format!(
+                    "{name} was set to {next} while this start waited; nothing was changed, give it again"
+                )));
+            }
+            let version = reading.version.map(|it| it.to_string());
+            conditions.insert(self.line().catalog.name(point), version);
+        }
+        Ok(conditions)
     }
 }
 

@@ -20,6 +20,7 @@ use baton_points::Book;
 
 pub(super) use self::kept::Keeper;
 use super::points::open_state;
+use super::streams::Kind;
 use super::{Refusal, Service, Terms, refusals};
 use crate::access::{Caller, Role};
 
@@ -111,8 +112,12 @@ impl Service {
         order: &BatchOrder,
         terms: Terms,
     ) -> Result<BatchReceipt, Refusal> {
+        let kind = if is_a_stop(order) { Kind::Stop } else { Kind::Order };
+        let _turn = self.0.streams.await_turn(&terms, kind).await;
+        if kind == Kind::Order {
+            self.0.streams.await_answers(&terms).await;
+        }
         let work = self.give_order(caller, (unit, number), order, terms.clone());
-        let work = self.in_turn(&terms, work);
         let key = refusals::key_with_body(caller, &terms, &(unit, number, order));
         self.remembering_refusal(key, work).await
     }
@@ -127,8 +132,7 @@ impl Service {
         if let Some(correction) = corrections::correction_in(order) {
             return self.correct_batch(caller, (unit, number), correction, &terms).await;
         }
-        let is_stop =
-            matches!(order, BatchOrder::Hold {} | BatchOrder::Stop {} | BatchOrder::Abort {});
+        let (asked, is_stop) = (order, is_a_stop(order));
         self.check_limits(&terms, || is_stop)?;
         self.require(caller, Role::Operator)?;
         let line = self.line();
@@ -168,11 +172,12 @@ impl Service {
         // A batch that is shown held may have been restarted this instant.
         while !receipt()?.is_taken || *order == (BatchOrder::Hold {}) {
             verdict()?;
-            let conditions = self.await_turn(config, number, order).await?;
+            let mut conditions = self.await_turn(config, number, order).await?;
             if !is_stop && receipt()?.is_taken {
                 break;
             }
             verdict()?;
+            conditions.extend(self.versions_of_amounts(config, asked, order)?);
             let points = values.iter().map(|&(id, it)| (line.catalog.point(id).name.into(), it));
             // A revision may have come while it waited for its turn.
             let meanings =
@@ -326,6 +331,10 @@ fn unit_named<'a>(line: &'a Line, name: &str) -> Result<&'a BatchUnit, Refusal> 
     line.batch_units.iter().find(|it| it.name == name).ok_or_else(|| {
         Refusal::Invalid(format!("this line has no unit {name:.80} that makes batches"))
     })
+}
+
+fn is_a_stop(order: &BatchOrder) -> bool {
+    matches!(order, BatchOrder::Hold {} | BatchOrder::Stop {} | BatchOrder::Abort {})
 }
 
 /// Someone else's batch of the same number, or their answer to the same question, is not ours.
