@@ -153,6 +153,9 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [The file defines a stop](decisions/the-file-defines-a-stop.md): a written point that an interlock reads is one. *Current.*
 - [A batch keeps its recipe](decisions/a-batch-keeps-its-recipe.md): the record has a copy of the recipe, and steps' states go by position in that. *Current.*
 - [Correcting a held batch](decisions/correcting-a-held-batch.md): a correction is a bookmark that names its hold, and only an order that lapses starts anything. *Current.*
+- [A request ends with its step](decisions/a-request-ends-with-its-step.md): only the record's loans restore anything, a skip leaves rest in them, and a phase by hand only borrows. *Current.*
+- [A batch keeps its footing](decisions/a-batch-keeps-its-footing.md): no revision changes more of its phases than their statements, and control compares one digest. *Current.*
+- [A batch leaves the log when it is archived](decisions/a-batch-leaves-the-log-when-archived.md): each copy saves a mark, and nothing is dropped to make room. *Current.*
 - [Ended batches are kept](decisions/ended-batches-are-kept.md): each copy writes a file for each, and fetches those that it lacks. *Current.*
 - [Lots and formulas](decisions/lots-and-formulas.md): a lot rides in its start's entry, and a recipe's formulas are one bookmark. Control reads neither. *Current.*
 - [A start uses up its amounts](decisions/a-start-uses-up-its-amounts.md): a batch gets its amounts once, by any route. *Current.*
@@ -215,6 +218,7 @@ Below, each decision is marked *current* if its choice still holds, or *replaced
 - [A write has witnesses](decisions/a-write-has-witnesses.md): a write that could lift a stop first asks where control stands. *Replaced by [overrides](decisions/whatever-goes-round-the-log-is-an-override.md).*
 - [Doubt what is not proven](decisions/doubt-what-is-not-proven.md)
 - [One stop, for a release that speaks one protocol](decisions/one-stop-for-one-protocol.md): a line stops once for 0.4.0, which imitates no earlier release. *Current.*
+- [A second stop, for release 0.5.0](decisions/a-second-stop-for-0-5.md): why it runs beside no earlier release either, and how 0.4.0's logs are converted. *Current.*
 
 ## What operators see
 

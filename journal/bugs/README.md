@@ -774,6 +774,23 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A hold stalls on a shared limit](a-hold-stalls-on-a-shared-limit.md)
 - [Two batches could wait for each other over a header](two-batches-wait-over-a-header.md)
 - [A revision stranded a batch that had just started, or made two wait for each other](a-revision-meets-a-batch.md)
+- [A resume started a skipped step's pump](a-resume-starts-a-skipped-steps-pump.md)
+- [A cooling step got a skipped step's full steam](a-cooling-step-gets-a-skipped-steps-full-steam.md)
+- [Steam that was opened by hand stayed open in the next batch](steam-opened-by-hand-stays-open-in-the-next-batch.md)
+- [A phase by hand jogged a withheld pump](a-phase-by-hand-jogs-a-withheld-pump.md)
+- [A dose counted a phase by hand, through a net weight](a-dose-counts-a-phase-by-hand-through-a-net-weight.md)
+- [A feed ran uncounted beside a phase by hand](a-feed-runs-uncounted-beside-a-phase-by-hand.md)
+- [A rebound phase left its old pump running](a-rebound-phase-leaves-its-old-pump-running.md)
+- [A revision gave two steps one header, or sent one into another batch's tank](a-revision-gives-two-steps-one-header.md)
+- [A revised step that was skipped recorded nothing charged](a-revised-step-that-is-skipped-records-nothing-charged.md)
+- [The record lacked the outputs of a hold's phase](a-holds-phase-records-no-outputs.md)
+- [A pump ran on in a tank that was given back](a-pump-runs-on-in-a-tank-that-was-given-back.md)
+- [An abort passed over a tank that a phase needed](an-abort-passes-over-a-tank-that-a-phase-needs.md)
+- [A record omitted a dose into its second vessel](a-record-omits-a-dose-into-its-second-vessel.md)
+- [Many units with phases stopped the line](many-units-with-phases-stop-the-line.md)
+- [Many kettles lost an ended batch, and their lots](many-kettles-lose-an-ended-batch.md)
+- [Many holds erased a batch's beginning](many-holds-erase-a-batchs-beginning.md)
+- [Repeated holds erased a survivor's record](repeated-holds-erase-a-survivors-record.md)
 
 ### An answer is wrong
 

@@ -209,7 +209,7 @@ fn a_revision_is_refused_unless_a_majority_serves_before_and_after_it() {
 }
 
 #[test]
-fn it_names_a_changed_phase_and_a_batch_that_would_be_held() {
+fn it_names_a_changed_phase_and_refuses_one_that_a_batch_stands_on() {
     let kettle = |from, to| {
         let text = include_str!("../../../examples/resin-kettle/kettle.toml").replace(from, to);
         let phases = include_str!("../../../examples/resin-kettle/phases.st").replace(from, to);
@@ -220,16 +220,13 @@ fn it_names_a_changed_phase_and_a_batch_that_would_be_held() {
     };
     let old = kettle("", "");
     let present = present(&old.line, &running(&old.line, &[("K1-UF.START", 1.0)]));
-    for (new, is_held) in [(kettle("120.0", "125.0"), false), (kettle("Tare", "Zero"), true)] {
-        let first = Revision::first(&old.text, &old.line);
-        let plan = Plan::of_revision(&first, &new, &present, &ALL).unwrap().1.to_string();
-        let says = ["its batch will be held", "may act otherwise on [K1-UREA]"]
-            .map(|it| plan.contains(it));
-        assert_eq!(says, [is_held, true], "{plan}");
-
-        // A copy that has just started shows no batch, which does not say that there is none.
-        let plan = Plan::of_revision(&first, &new, &Present::default(), &ALL).unwrap().1;
-        assert_eq!(plan.to_string().contains("its batch will be held"), is_held, "{plan}");
+    let first = Revision::first(&old.text, &old.line);
+    // A copy that has just started shows no batch, which does not say that there is none.
+    for present in [&present, &Present::default()] {
+        let plan = |new| Plan::of_revision(&first, &new, present, &ALL).map(|it| it.1.to_string());
+        assert!(plan(kettle("120.0", "125.0")).unwrap().contains("may act otherwise on [K1-UREA]"));
+        let refusal = plan(kettle("Tare", "Zero")).unwrap_err().to_string();
+        assert!(refusal.contains("K1 may be making a batch"), "{refusal}");
     }
     let (first, new) =
         (Revision::first(&old.text, &old.line), kettle("Target = 38", "Target = 39"));

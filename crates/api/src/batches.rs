@@ -132,7 +132,7 @@ pub struct Batch {
 
 impl Batch {
     /// What to tell the operator of one that is stranded.
-    pub const WHEN_STRANDED: &str = "its unit no longer fits what its record shows. Roll back the revision that changed it, or stop or abort the batch";
+    pub const WHEN_STRANDED: &str = "a revision has changed what it stands on, or its record has lost lines or is full. Stop or abort the batch";
 
     /// The state of one that is over, though its record does not say how.
     pub const UNKNOWN_END: &str = "ended";

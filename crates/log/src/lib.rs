@@ -58,9 +58,9 @@ pub use position::{Mark, Position, Version, View};
 pub use quorum::{InSync, Trust};
 pub use replica::{Replica, Status};
 pub use state::{
-    ALL_BOOKS_BYTES, Adoption, BOOK_BYTES, Book, Bounds, Cell, Change, Halting, KEY_HONOURED,
-    Ledger, LogTime, MOST_ACTIONS, MOST_KEYS, Note, RETENTION, Refusal, Replacement, Replied,
-    Reply, Report, Reported, Revise, Spent, State, Terms, UsedIds, Verdict, Winners,
+    Adoption, BOOK_BYTES, Book, Bounds, Cell, Change, Halting, KEY_HONOURED, Ledger, LogTime,
+    MOST_ACTIONS, MOST_KEYS, Note, RETENTION, Refusal, Replacement, Replied, Reply, Report,
+    Reported, Revise, Spent, State, Terms, UsedIds, Verdict, Winners,
 };
 pub use store::{Encodings, Loss, OpenError, Recovered, Save, Store, earlier};
 pub use versions::Versions;

@@ -32,7 +32,7 @@ pub struct Append {
     pub book: String,
     /// In order.
     pub lines: Vec<BookLine>,
-    /// Lines from this number on are still in use, and make room for no other book's. With `None`, none is.
+    /// Lines from this number on are still in use. With `None`, none is.
     pub keep_from: Option<u64>,
 }
 
@@ -48,6 +48,11 @@ impl BookLine {
 }
 
 impl Append {
+    /// One with no lines has a book drop those before this number, unless they are in use.
+    pub fn giving_up(book: String, first_to_keep: u64) -> Self {
+        Self { book, lines: Vec::new(), keep_from: Some(first_to_keep) }
+    }
+
     /// The name of the book that has this one's bookmark.
     pub fn bookmark_of(book: &str) -> String {
         format!("bookmark/{book}")

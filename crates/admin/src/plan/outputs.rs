@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use baton_control::Trip;
 use baton_model::{
-    ActuatorId, BatchState, BatchUnit, Binding, Command, Keeping, Line, Motor, Phase, Program,
-    ROUNDING, Recipe, Whereabouts,
+    ActuatorId, BatchUnit, Binding, Command, Keeping, Line, Motor, Phase, Program, ROUNDING,
+    Recipe, Whereabouts,
 };
 use serde::Serialize;
 
@@ -53,9 +53,7 @@ pub enum Doubt {
     Unstarted(String),
     /// This unit is making a batch whose recipe changes or goes, and which finishes on the old one.
     OldRecipe(String),
-    /// This unit is making a batch, one of whose phases goes, or gets other inputs or outputs.
-    Batch(String),
-    /// It is not known whether this unit is making a batch with such a phase.
+    /// It is not known whether this unit is making a batch, and what that would stand on changes.
     UnknownBatch(String),
     /// This actuator is new to an address that the line has not written, and goes on from whatever is found there.
     Unfound(String),
@@ -169,23 +167,15 @@ fn changed_phases<'a>(old: &'a Line, new: &'a Line) -> impl Iterator<Item = (Str
 
 fn of_batch((old, was): (&Line, &BatchUnit), new: &Line, present: &Present) -> Option<Doubt> {
     let now = new.batch_units.iter().find(|it| it.name == was.name);
-    let stays = |phase: &Phase| {
-        let mut phases = now.iter().flat_map(|unit| &unit.phases);
-        phases.any(|it| (&it.name, it.shape(), &it.on) == (&phase.name, phase.shape(), &phase.on))
-    };
     if let Some(running) = was.recipe_in_use(|point| present.value(old, point)) {
-        if !running.steps.iter().all(|step| stays(&was.phases[step.phase])) {
-            return Some(Doubt::Batch(was.name.clone()));
-        }
         let mut recipes = now.iter().flat_map(|unit| &unit.recipes);
         let is_same = |it: &Recipe| (&it.name, it.digest) == (&running.name, running.digest);
         return (!recipes.any(is_same)).then(|| Doubt::OldRecipe(was.name.clone()));
     }
-    // Soon after a start, a copy may have yet to hear how the batch and its steps stand.
-    let state = present.value(old, was.points.state).map(BatchState::of);
-    let may_be_active = state.is_none_or(BatchState::is_active);
-    let all_stay = was.phases.iter().filter(|phase| phase.on.is_empty()).all(stays);
-    (may_be_active && !all_stay).then(|| Doubt::UnknownBatch(was.name.clone()))
+    // A running line refuses this, unless it knows that there is no batch.
+    let is_unknown = present.value(old, was.points.state).is_none() && !was.recipes.is_empty();
+    let is_at_risk = is_unknown && Keeping(old, new).moved_footing(was).is_some();
+    is_at_risk.then(|| Doubt::UnknownBatch(was.name.clone()))
 }
 
 fn of_trip(was: &Motor, new: &Line, trip: Trip) -> Option<Doubt> {

@@ -104,13 +104,9 @@ fn doubt(doubt: &Doubt) -> (&String, String) {
         Doubt::OldRecipe(tag) => {
             (tag, "its batch finishes on the recipe that it began with, and the next gets the new one".into())
         }
-        Doubt::Batch(tag) => (
-            tag,
-            "its batch will be held until a rollback, if it still needs a phase as that was".into(),
-        ),
         Doubt::UnknownBatch(tag) => (
             tag,
-            "what it is making is not known; if that needs a phase as it was, its batch will be held".into(),
+            "what it is making is not known; if a batch needs its phases as they were, it can then only be stopped or aborted".into(),
         ),
         Doubt::Unfound(tag) => (tag, "goes on from what is found at its new address".into()),
         Doubt::NoState(gateway) => {

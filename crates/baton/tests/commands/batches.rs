@@ -105,7 +105,7 @@ fn shows(plant: &Plant, command: &str, words: &str) {
 }
 
 #[test]
-fn a_batch_is_resumed_to_its_weight_after_a_blackout_and_after_a_revision_that_is_rolled_back() {
+fn a_batch_is_resumed_to_its_weight_after_a_blackout_and_no_revision_changes_its_phase() {
     let plant = charging();
     let (site, nodes) = (&plant.site, ["a", "b", "c", "g1", "g1b"]);
     site.fails("batch start UF", "batch 1 is running");
@@ -123,11 +123,7 @@ fn a_batch_is_resumed_to_its_weight_after_a_blackout_and_after_a_revision_that_i
     site.wait_for_health("healthy");
 
     edit(site, PHASES, "Tare", "Zero");
-    assert!(site.ok(&format!("apply plant {KETTLE} --yes")).contains("its batch will be held"));
-    shows(&plant, "batch status", "is held: a revision changed phase METER");
-    site.fails("batch resume", "Roll back the revision");
-    site.ok("rollback --yes");
-    shows(&plant, "batch status", "is held: a revision has made it fit again");
+    site.fails(&format!("apply plant {KETTLE} --yes"), "K1 may be making a batch");
     site.ok("batch resume");
     site.ok("batch follow");
     site.ok("batch answer 10");

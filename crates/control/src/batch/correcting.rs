@@ -46,7 +46,7 @@ impl BatchBlock {
         };
         if mark.number == scan.get(self.correcting.judged)
             || !self.outbox.has_room(&scan.next.state)
-            || !self.can_judge_fit(scan)
+            || !self.has_whole_book(scan) && self.plan(scan).is_none()
         {
             return;
         }
@@ -72,8 +72,10 @@ impl BatchBlock {
             }
             Correction::Skip(step) | Correction::Repeat(step) => {
                 if let Some(position) = self.phase_running(scan, step) {
-                    withheld = self.batchs_equipment_among(scan, &self.interfaces[position].moves);
+                    let moves = &self.interfaces[position].moves;
+                    withheld = self.batchs_equipment_among(scan, moves);
                     self.enter_phase(scan, &self.phases[position], Stopped);
+                    self.rest_loans(scan, moves);
                 }
             }
             Correction::Run { .. } => {}
@@ -82,10 +84,6 @@ impl BatchBlock {
             Entry::Corrected { serial, by, correction, replaced: replaced.clone(), withheld };
         let line = self.enter(scan, &entry);
         self.give_new_amounts(scan, &plan, &replaced);
-        if scan.get(self.is_stranded) {
-            let why = self.misfit(scan).unwrap_or("what no longer fitted has been skipped".into());
-            self.enter_cause(scan, HoldCause::Revised, &why);
-        }
         self.enter_state(scan, Held);
         if let Entry::Corrected { correction: Correction::Run { .. }, .. } = entry {
             scan.set(self.correcting.readied_at, line);
@@ -137,6 +135,7 @@ impl BatchBlock {
                     let why = format!("{warning}, and run {phase} again");
                     return self.hold(scan, HoldCause::Failed, &why);
                 }
+                self.lend_by_hand(scan, &self.interfaces[position].moves);
                 self.restart(scan, Order::Run, Some(turn));
                 let step = self.course.next_step_by_hand(scan, &phase);
                 self.begin_step(scan, step, &self.phases[position], inputs);
@@ -144,6 +143,13 @@ impl BatchBlock {
             }
             Err(why) => self.hold(scan, HoldCause::Ordered, &format!("{phase} was not run: {why}")),
         }
+    }
+
+    /// The position of the phase that is in the middle of a step by hand.
+    pub(super) fn phase_by_hand(&self, scan: &Scan<'_>) -> Option<usize> {
+        self.course.state_by_hand(scan)?;
+        let mut active = self.active_phases(scan).into_iter();
+        active.find(|&at| self.course.is_by_hand(scan, scan.get(self.phases[at].step)))
     }
 
     /// A phase that is run by hand leaves its batch held.
@@ -212,11 +218,8 @@ impl BatchBlock {
         if scan.get(self.ending) != Idle {
             return Err("it is being stopped or aborted".into());
         }
-        let is_a_skip = matches!(correction, Correction::Skip(_));
-        if let Some(why) = self.misfit(scan)
-            && (!is_a_skip || scan.get(self.has_a_hole))
-        {
-            return Err(why);
+        if scan.get(self.is_stranded) {
+            return Err("it can only be stopped or aborted".into());
         }
         let plan = self.plan(scan).ok_or("its record lacks its recipe")?.into_owned();
         plan.check(correction)?;
@@ -234,11 +237,6 @@ impl BatchBlock {
             return Ok(());
         }
         let position = plan.position_of(step)?;
-        if self.phase_named(&plan.steps[position].phase).is_none() {
-            return Err(format!(
-                "a revision has removed the phase of {step}: roll that back first"
-            ));
-        }
         match self.course.state_at(scan, position) {
             Stopped => Err(format!("{step} has been skipped already")),
             state if is_done(state) => Err(format!("{step} is complete")),
@@ -253,9 +251,6 @@ impl BatchBlock {
         }
         let name = &plan.steps[position].phase;
         let phase = self.phase_named(name).ok_or(format!("there is no phase {name}"))?;
-        if !self.interfaces[phase].takes(&plan.steps[position]) {
-            return Err(format!("a revision has changed the inputs of {name}"));
-        }
         if let Some((vessel, unit)) = self.would_wait_for_ever(scan, &self.phases[phase]) {
             return Err(format!("{unit} has {vessel}, and waits for what this batch has"));
         }

@@ -39,7 +39,7 @@ pub struct Wanted {
 }
 
 /// What an operator can give to one input of a phase that is run by hand.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug)]
 pub struct HandInput {
     /// Its name.
     pub name: String,
@@ -54,8 +54,8 @@ pub struct HandInput {
 }
 
 impl Wanted {
-    /// A batch whose record has this many bytes takes no more corrections, so that its book keeps its first lines.
-    pub const MOST_RECORD_BYTES: u64 = 128 << 10;
+    /// A batch whose record has this many bytes takes no more corrections, and once held can only be ended.
+    pub const MOST_RECORD_BYTES: u64 = 512 << 10;
 
     /// The name of the book whose last line has a unit's latest.
     pub fn bookmark_of(unit: &str) -> String {

@@ -5,10 +5,10 @@
 use std::borrow::Cow;
 
 use baton_model::BatchState::{self, *};
-use baton_model::{BatchUnit, fingerprint_of_bytes};
+use baton_model::{BatchUnit, HoldCause, fingerprint_of_bytes};
 
 use super::phase::PhaseBlock;
-use super::plan::{Plan, PlannedStep};
+use super::plan::{Plan, PlannedStep, digest_of};
 use super::{BatchBlock, Entry, Values};
 use crate::layout::Layout;
 use crate::scan::Scan;
@@ -34,6 +34,9 @@ pub struct Course {
     steps_by_hand: Cell<u64>,
     /// No step can begin until the record has a line after this.
     pub settled_at: Cell<u64>,
+    /// What its record says that it stands on, and the unit's make when that was last found to stand.
+    pub footing: Cell<u64>,
+    pub judged_for: Cell<u64>,
 }
 
 impl Course {
@@ -49,12 +52,23 @@ impl Course {
             by_hand: layout.cell(),
             steps_by_hand: layout.cell(),
             settled_at: layout.cell(),
+            footing: layout.cell(),
+            judged_for: layout.cell(),
         }
     }
 
     pub fn forget(&self, scan: &mut Scan<'_>) {
         let Self { recipe, plan, recorded, by_hand, steps_by_hand, settled_at, .. } = *self;
-        let singles = [recipe, plan, recorded, by_hand, steps_by_hand, settled_at];
+        let singles = [
+            recipe,
+            plan,
+            recorded,
+            by_hand,
+            steps_by_hand,
+            settled_at,
+            self.footing,
+            self.judged_for,
+        ];
         for cell in singles.iter().chain(&self.steps).chain(&self.phases) {
             scan.set(*cell, 0);
         }
@@ -123,11 +137,16 @@ impl Course {
 
     pub fn set_state(&self, scan: &mut Scan<'_>, name: u64, state: BatchState) {
         let word = name & !STATE_BITS | state.to_word();
-        if (scan.get(self.by_hand) ^ name) & !STATE_BITS == 0 {
+        if self.is_by_hand(scan, name) {
             scan.set(self.by_hand, word);
         } else if let Some(position) = self.position_of(scan, name, 0) {
             scan.set(self.steps[position], word);
         }
+    }
+
+    /// Whether the step whose name has this digest is that in which a phase is run by hand.
+    pub fn is_by_hand(&self, scan: &Scan<'_>, name: u64) -> bool {
+        (scan.get(self.by_hand) ^ name) & !STATE_BITS == 0
     }
 
     /// The name of the next step in which a phase is run by hand.
@@ -195,7 +214,7 @@ impl BatchBlock {
     /// No step begins until the record has all of it. All but the longest are entered with the start, so no revision comes between.
     pub(super) fn record_plan(&self, scan: &mut Scan<'_>) {
         let has_room = |scan: &Scan<'_>| match scan.get(self.steps_begun) {
-            0 => self.outbox.has_room_for_a_plan(&scan.next.state),
+            0 => self.outbox.has_room_for_more(&scan.next.state),
             _ => self.outbox.has_room(&scan.next.state),
         };
         while scan.get(self.state).is_active()
@@ -248,61 +267,45 @@ impl BatchBlock {
         one == other || self.interfaces[one].clashes_with(&self.interfaces[other])
     }
 
-    /// Whether [`Self::misfit`] can have seen all that it needs.
-    pub(super) fn can_judge_fit(&self, scan: &Scan<'_>) -> bool {
-        self.has_whole_book(scan) || self.plan(scan).is_some()
+    /// Holds the batch for good if a revision has changed what it stands on. `baton apply` refuses that unless the line is stopped.
+    pub(super) fn hold_if_revised(&self, scan: &mut Scan<'_>) {
+        let is_open = scan.get(self.state).is_active() && scan.get(self.ending) == Idle;
+        if !is_open || scan.get(self.is_stranded) || scan.get(self.course.judged_for) == self.make {
+            return;
+        }
+        if let Some(why) = self.misfit(scan) {
+            self.hold(scan, HoldCause::Revised, why);
+        } else if self.course.is_recorded(scan) {
+            if scan.get(self.course.footing) == 0
+                && let Some(footing) = self.footing(scan)
+            {
+                self.enter(scan, &Entry::Footing(footing));
+            }
+            scan.set(self.course.judged_for, self.make);
+        }
     }
 
-    /// Why the batch cannot go on under the present revision, if it cannot.
-    pub(super) fn misfit(&self, scan: &Scan<'_>) -> Option<String> {
-        if scan.get(self.has_a_hole) {
-            return Some("its record has lost lines".into());
-        }
+    fn misfit(&self, scan: &Scan<'_>) -> Option<&'static str> {
         let active = self.active_phases(scan);
-        for (nth, &position) in active.iter().enumerate() {
-            let name = &self.phases[position].name;
-            if self.phases[position].is_reshaped(scan) {
-                return Some(format!("a revision changed phase {name} in the middle of its step"));
-            }
-            if let Some(&other) = active[..nth].iter().find(|&&it| self.clashes(position, it)) {
-                let other = &self.phases[other].name;
-                return Some(format!("a revision made {name} and {other} move the same thing"));
-            }
-        }
         let states = self.course.states(scan).chain(self.course.state_by_hand(scan));
-        if states.filter(|state| state.is_active()).count() != active.len() {
-            return Some("a revision removed a phase in the middle of its step".into());
+        if states.filter(|state| state.is_active()).count() != active.len()
+            || active.iter().any(|&position| self.phases[position].is_reshaped(scan))
+        {
+            return Some("a revision changed a phase in the middle of its step");
         }
-        let Some(plan) = self.plan(scan) else {
-            let why = "a revision changed its recipe, which its record lacks";
-            return self.has_whole_book(scan).then(|| why.into());
-        };
-        for (position, step) in plan.steps.iter().enumerate() {
-            let PlannedStep { name, phase, .. } = step;
-            let state = self.course.state_at(scan, position);
-            // Even a complete step's phase may have left equipment to the batch.
-            let Some(found) = self.phase_named(phase) else {
-                return Some(format!("a revision removed phase {phase}, which step {name} runs"));
-            };
-            if !is_done(state) && !self.interfaces[found].takes(step) {
-                return Some(format!(
-                    "a revision changed the inputs of {phase}, which step {name} runs"
-                ));
-            }
-            // It has been repeated, and would wait for a step that waits for it.
-            let is_in_the_way = |later: &PlannedStep| {
-                let clashes = |&it: &usize| {
-                    self.phases[it].runs_for(scan, &later.name) && self.clashes(found, it)
-                };
-                later.follows(position) && active.iter().any(clashes)
-            };
-            if state == Idle && plan.steps.iter().any(is_in_the_way) {
-                return Some(format!(
-                    "a revision made {phase} move the same thing as a later step"
-                ));
-            }
+        let recorded = scan.get(self.course.footing);
+        let fits = self.footing(scan).is_some_and(|now| recorded == 0 || recorded == now);
+        (!fits).then_some("a revision changed its units, or a phase that it runs")
+    }
+
+    /// That of its unit and of its steps' phases, unless one of those has gone.
+    fn footing(&self, scan: &Scan<'_>) -> Option<u64> {
+        let mut all = vec![self.unit_footing];
+        for (_, &name) in self.course.states(scan).zip(&self.course.phases) {
+            let position = self.interfaces.iter().position(|it| it.name == scan.get(name))?;
+            all.push(self.phases[position].footing);
         }
-        None
+        Some(digest_of(&all))
     }
 }
 

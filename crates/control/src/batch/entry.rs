@@ -21,9 +21,9 @@ pub enum Entry {
     Order { order: Order, index: u64 },
     /// The batch of this number entered a state.
     State { number: u32, state: BatchState },
-    /// It is to be held, or a phase cannot help to end it, and `why` says so in words. If it `is_stranded`, it cannot go on while its unit's phases have this digest.
+    /// It is to be held, or a phase cannot help to end it, and `why` says so in words. If it `is_stranded`, it can only be stopped or aborted. `digest` is unused.
     Cause { cause: HoldCause, why: String, digest: u64, is_stranded: bool },
-    /// A step began, and its phase, of this [shape](baton_model::Phase::shape), is `Starting`.
+    /// A step began, and its phase, whose [footing](baton_model::Line::footing_of_phase) is this `shape`, is `Starting`.
     Step { step: String, phase: String, shape: u64, inputs: Values },
     /// A phase, and so its step, entered another state. One that a hold, a stop or an abort calls begins so, as `Starting`.
     Phase { phase: String, state: BatchState, outputs: Values },
@@ -76,6 +76,8 @@ pub enum Entry {
     Leftovers { unit: String },
     /// After a gap: the JSON of its start's [label](super::Label).
     Label(Vec<u8>),
+    /// A digest of the [footings](baton_model::Line::footing_of_unit) of its unit and of its steps' phases.
+    Footing(u64),
 }
 
 /// What an operator can tell a batch. Disks hold these by number.

@@ -1,12 +1,16 @@
 //! What a batch and its phases own at each moment, and how equipment passes from one owner to the next.
 
+use std::collections::BTreeMap;
+
 use baton_model::BatchState::{self, *};
-use baton_model::{ActuatorId, Actuators, BatchUnit, Binding, Command, Line, Mode, PointKind};
+use baton_model::{
+    ActuatorId, Actuators, BatchUnit, Binding, Command, Line, Mode, PointId, PointKind,
+};
 
 use super::phase::PhaseBlock;
 use super::{BatchBlock, vessels};
 use crate::carry::Scope;
-use crate::last_stage::{Claim, Work};
+use crate::last_stage::{Claim, Work, cascade_of};
 use crate::layout::{Layout, Slot};
 use crate::owners::{Output, value_at_rest};
 use crate::program::Kind;
@@ -19,16 +23,14 @@ use crate::watch::GRACE_S;
 pub struct Item {
     pub id: ActuatorId,
     pub name: String,
-    /// The position of the vessel that it comes with.
-    vessel: usize,
+    /// The positions of the vessels that the batch must have for it: that which declares it, and that which owns it.
+    vessels: [usize; 2],
     /// Whether the file gives it to the whole batch, while that has the vessel.
     is_the_units: bool,
     /// Whether another unit's phases own it too.
     pub is_shared: bool,
     /// Whether a complete step has left it to the batch.
     is_left_to_batch: Cell<bool>,
-    /// Whether it was the batch's after the last step.
-    was_the_batchs: Cell<bool>,
     /// Whether a step that could move it has been cut short. It stays safe until another that can is at work.
     is_withheld: Cell<bool>,
     /// Until when it goes on between a complete step and the next.
@@ -38,17 +40,23 @@ pub struct Item {
 /// A written point by which phases ask something of owned equipment.
 #[derive(Debug)]
 pub struct RequestedPoint {
+    point: PointId,
     slot: Slot,
     rest: f64,
     /// The position of the loop whose mode it is.
     of_loop: Option<usize>,
+    /// Whether any phase assigns to it. A loop's mode decides what its other requests do, even if none does.
+    is_assigned: bool,
     moves: Actuators,
 }
 
 impl Item {
-    pub fn all(layout: &mut Layout<'_>, config: &BatchUnit) -> Box<[Self]> {
-        let (line, shared) = (layout.line, layout.line.shared_equipment());
+    pub fn all(layout: &mut Layout<'_>, config: &BatchUnit, shared: &Actuators) -> Box<[Self]> {
+        let line = layout.line;
         let mut all: Vec<Self> = Vec::new();
+        let names = vessels::names(line, config);
+        let position =
+            |unit: &str| names.iter().position(|&it| it == unit).unwrap_or(vessels::HOME);
         for unit in line.train(config) {
             for id in unit.equipment() {
                 if all.iter().any(|item| item.id == id) {
@@ -59,21 +67,22 @@ impl Item {
                 let is_shared = shared.contains(&id);
                 all.push(Self {
                     id,
-                    vessel: if is_shared {
-                        vessels::HOME
+                    vessels: if is_shared {
+                        [vessels::HOME; 2]
                     } else {
-                        vessels::position(line, config, &unit.name)
+                        let declarer = line.vessel_of(&name);
+                        [declarer.unwrap_or(&unit.name), &unit.name].map(position)
                     },
                     is_the_units: unit.owns.contains(&id),
                     is_shared,
                     is_left_to_batch: layout.cell(),
-                    was_the_batchs: layout.cell(),
                     is_withheld: layout.cell(),
                     handed_on_until: layout.cell(),
                     name,
                 });
             }
         }
+        all.sort_by_key(|item| item.id);
         all.into()
     }
 
@@ -83,51 +92,76 @@ impl Item {
 }
 
 impl RequestedPoint {
-    /// Those of any unit that can move this equipment.
+    /// Those of any unit that can move this equipment, and the modes of its loops.
     pub fn all(layout: &mut Layout<'_>, equipment: &Actuators) -> Box<[Self]> {
         let line = layout.line;
-        let mut all = Vec::new();
+        let mut points = BTreeMap::new();
+        for at in equipment.iter().flat_map(|&id| cascade_of(line, id)) {
+            points.insert(line.loops[at].points.mode, (line.actuators_below(at), false));
+        }
         for request in line.batch_units.iter().flat_map(|unit| &unit.requests) {
             let is_written = line.catalog.kind(request.point) == PointKind::Written;
-            // Nothing would keep such an actuator still while the point was put back.
-            let any_holds =
-                request.moves.iter().any(|id| line.actuators[id.index()].safe.is_none());
-            if !is_written || any_holds || request.moves.is_disjoint(equipment) {
-                continue;
+            if is_written && !request.moves.is_disjoint(equipment) {
+                points.insert(request.point, (request.moves.clone(), true));
             }
-            if let Some(rest) = request_at_rest(line, request.point) {
-                let of_loop = line.loops.iter().position(|it| it.points.mode == request.point);
-                let (slot, moves) = (layout.slot(request.point), request.moves.clone());
-                all.push(Self { slot, rest, of_loop, moves });
+        }
+        let mut all = Vec::new();
+        for (point, (moves, is_assigned)) in points {
+            // Nothing would keep such an actuator still while the point was put back.
+            let any_holds = moves.iter().any(|id| line.actuators[id.index()].safe.is_none());
+            if !any_holds && let Some(rest) = request_at_rest(line, point) {
+                let of_loop = line.loops.iter().position(|it| it.points.mode == point);
+                all.push(Self {
+                    point,
+                    slot: layout.slot(point),
+                    rest,
+                    of_loop,
+                    is_assigned,
+                    moves,
+                });
             }
         }
         all.into()
     }
 
+    /// Ends whatever has been asked by it, even earlier in this step.
     fn put_back(&self, scan: &mut Scan<'_>) {
-        scan.reply(self.slot, self.rest);
-        scan.rested_loops.extend(self.of_loop);
+        scan.asked.remove(&self.slot.index);
+        let Some(number) = self.of_loop else { return scan.reply(self.slot, self.rest) };
+        let (mode, rest) = (Mode::of(scan.setting(self.slot)), Mode::of(self.rest));
+        // A loop that only a person can take out of manual would otherwise never control.
+        let stays = mode == rest || rest == Mode::Manual && !self.is_assigned;
+        if mode != Mode::Manual && stays {
+            return;
+        }
+        scan.rested_loops.push(number);
+        if !scan.section.is_latched(scan, self.point) {
+            scan.reply(self.slot, self.rest);
+        }
     }
 }
 
-/// The value to which a request goes back. That starts no motor, and takes no loop out of manual.
-pub fn request_at_rest(line: &Line, point: baton_model::PointId) -> Option<f64> {
+/// The value to which a request goes back. A loop's output has none: it goes to the safe state with its mode.
+pub fn request_at_rest(line: &Line, point: PointId) -> Option<f64> {
     match Output::of(line, Binding::Point(point)) {
         Some(Output::Motor(_)) => Some(Command::Stop.value()),
         Some(Output::Loop(at)) if point == line.loops[at].points.manual => None,
-        Some(Output::Loop(at)) if point == line.loops[at].points.mode => {
-            let initial = line.catalog.initial(point);
-            (Mode::of(initial) == Mode::Manual).then_some(initial)
-        }
         _ => Some(value_at_rest(line, point)),
     }
 }
 
 impl BatchBlock {
-    /// What this unit says of an actuator, as far as the step has gone.
-    pub fn claim(&self, scan: &Scan<'_>, id: ActuatorId) -> Claim {
-        let Some(item) = self.item(id) else { return Claim::default() };
-        if !self.has_vessel(scan, item.vessel) {
+    /// Each actuator that it can own or move, with the position of its item if it can own that.
+    pub fn reach(&self) -> BTreeMap<ActuatorId, Option<usize>> {
+        let left = self.phases.iter().flat_map(|phase| &phase.equipment.leaves);
+        let owned = self.equipment.iter().enumerate().map(|(at, item)| (item.id, Some(at)));
+        left.map(|&id| (id, None)).chain(owned).collect()
+    }
+
+    /// What this unit says of the item at this position, as far as the step has gone.
+    pub fn claim(&self, scan: &Scan<'_>, position: usize) -> Claim {
+        let item @ &Item { id, .. } = &self.equipment[position];
+        if !self.has_vessels_for(scan, item) {
             return Claim::default();
         }
         let state = scan.get(self.state);
@@ -136,68 +170,49 @@ impl BatchBlock {
         let owns = |phase: &PhaseBlock| phase.equipment.owns.contains(&id);
         let has_begun = |phase: &PhaseBlock| owns(phase) && phase.has_begun(&scan.next.state);
         let is_at_work = |phase: &PhaseBlock| owns(phase) && scan.get(phase.work) != Work::None;
+        let by_hand =
+            self.phase_by_hand(scan).filter(|&at| self.interfaces[at].moves.contains(&id));
         Claim {
             work: self.work_on(scan, item),
             // What the batch is about to have anyway need not stop meanwhile.
             is_ordered: has_taken_an_order && !(is_to_run && self.is_a_batchs(scan, item)),
-            will_go_on: state.is_active() && self.is_a_batchs(scan, item)
+            will_go_on: state.is_active()
+                && self.is_a_batchs(scan, item)
+                && !scan.get(item.is_withheld)
                 || self.steps().any(has_begun),
-            is_lent: self.called_phases().any(is_at_work),
+            is_lent: self.called_phases().any(is_at_work)
+                || by_hand.is_some_and(|at| scan.get(self.phases[at].work) != Work::None)
+                    && self.is_a_batchs(scan, item),
         }
     }
 
     fn item(&self, id: ActuatorId) -> Option<&Item> {
-        self.equipment.iter().find(|item| item.id == id)
+        Some(&self.equipment[self.equipment.binary_search_by_key(&id, |item| item.id).ok()?])
+    }
+
+    fn has_vessels_for(&self, scan: &Scan<'_>, item: &Item) -> bool {
+        item.vessels.iter().all(|&vessel| self.has_vessel(scan, vessel))
     }
 
     fn is_a_batchs(&self, scan: &Scan<'_>, item: &Item) -> bool {
-        item.is_the_units && self.has_vessel(scan, item.vessel) || scan.get(item.is_left_to_batch)
-    }
-
-    /// Call this after its steps have run.
-    pub(super) fn count_equipment(&self, scan: &mut Scan<'_>) {
-        let (has_begun, mut count) = (scan.get(self.steps_begun) != 0, 0);
-        for item in &self.equipment {
-            let is_the_batchs = has_begun && self.is_a_batchs(scan, item);
-            scan.set(item.was_the_batchs, is_the_batchs);
-            count += u64::from(is_the_batchs);
-        }
-        scan.set(self.equipment_count, count);
-    }
-
-    /// Why the batch cannot run on, if a revision has put to rest what it had going, such as its jacket's loop.
-    pub(super) fn missing_equipment(&self, scan: &Scan<'_>) -> Option<String> {
-        let left = self.equipment.iter().filter(|item| scan.get(item.was_the_batchs)).count();
-        ((left as u64) < scan.get(self.equipment_count) && scan.get(self.ending) == Idle)
-            .then(|| "a revision has taken equipment from it, and put that to rest".into())
+        item.is_the_units && self.has_vessels_for(scan, item) || scan.get(item.is_left_to_batch)
     }
 
     /// Whether the batch has the vessel of each of these that it can own.
     pub(super) fn has_vessels_of(&self, scan: &Scan<'_>, actuators: &Actuators) -> bool {
         let mut items = actuators.iter().filter_map(|&id| self.item(id));
-        items.all(|item| self.has_vessel(scan, item.vessel))
+        items.all(|item| self.has_vessels_for(scan, item))
     }
 
-    /// Whether the batch or one of its steps has an actuator, if the file lets either.
-    pub(super) fn is_in_use(&self, scan: &Scan<'_>, id: ActuatorId) -> Option<bool> {
-        let item = self.item(id)?;
-        Some(
-            self.is_a_batchs(scan, item) && !scan.get(item.is_withheld)
-                || self.is_a_steps(scan, id),
-        )
+    /// Whether the batch or one of its steps has an actuator.
+    pub(super) fn is_in_use(&self, scan: &Scan<'_>, id: ActuatorId) -> bool {
+        self.item(id)
+            .is_some_and(|item| self.is_a_batchs(scan, item) && !scan.get(item.is_withheld))
+            || self.is_a_steps(scan, id)
     }
 
     pub(super) fn is_a_steps(&self, scan: &Scan<'_>, id: ActuatorId) -> bool {
         self.steps().any(|it| scan.get(it.state).is_active() && it.equipment.owns.contains(&id))
-    }
-
-    /// The batch has again what a revision had taken from it, if a step can still leave that to it.
-    pub(super) fn take_back(&self, scan: &mut Scan<'_>, id: ActuatorId) -> bool {
-        let Some(item) = self.item(id) else { return false };
-        if self.steps().any(|phase| phase.equipment.leaves_to_batch.contains(&id)) {
-            scan.set(item.is_left_to_batch, true);
-        }
-        self.is_a_batchs(scan, item)
     }
 
     fn work_on(&self, scan: &Scan<'_>, item: &Item) -> Work {
@@ -231,7 +246,11 @@ impl BatchBlock {
     fn acquire_vessel(&self, scan: &mut Scan<'_>, vessel: usize) {
         for request in &self.requests {
             let is_ours = |&id: &ActuatorId| {
-                self.item(id).is_some_and(|item| !item.is_shared && item.vessel == vessel)
+                self.item(id).is_some_and(|item| {
+                    !item.is_shared
+                        && item.vessels.contains(&vessel)
+                        && self.has_vessels_for(scan, item)
+                })
             };
             if request.moves.iter().all(is_ours) {
                 request.put_back(scan);
@@ -261,6 +280,7 @@ impl BatchBlock {
             };
             if request.moves.is_disjoint(&phase.equipment.owns)
                 || !request.moves.iter().all(is_idle)
+                || !request.is_assigned && !phase.on.is_empty()
             {
                 continue;
             }
@@ -282,7 +302,7 @@ impl BatchBlock {
         items.map(|item| item.name.clone()).collect()
     }
 
-    /// A step that is cut short does not take back what it has asked of the batch's equipment.
+    /// What a step that is cut short could move stays safe, even a loop that would control to its setpoint at rest.
     pub(super) fn withhold(&self, scan: &mut Scan<'_>, names: &[String]) {
         for item in self.equipment.iter().filter(|item| names.contains(&item.name)) {
             scan.set(item.is_withheld, true);
@@ -364,7 +384,7 @@ impl BatchBlock {
 
     /// The batch has given this vessel back.
     pub(super) fn release_equipment_of(&self, scan: &mut Scan<'_>, vessel: usize) {
-        for item in self.equipment.iter().filter(|item| item.vessel == vessel) {
+        for item in self.equipment.iter().filter(|item| item.vessels.contains(&vessel)) {
             scan.set(item.handed_on_until, 0);
             scan.set(item.is_left_to_batch, false);
             scan.set(item.is_withheld, false);
@@ -396,16 +416,6 @@ impl BatchBlock {
             }
         }
         None
-    }
-
-    /// Another unit may have taken a step's equipment while a revision had taken that step away.
-    pub(super) fn is_in_use_elsewhere(&self, scan: &Scan<'_>, phase: &PhaseBlock) -> bool {
-        let others = scan.section.batches().filter(|other| other.unit != self.unit);
-        others.flat_map(BatchBlock::steps).any(|theirs| {
-            let is_using = matches!(scan.get(theirs.state), Starting | Running)
-                || scan.get(theirs.work) != Work::None;
-            is_using && !theirs.equipment.owns.is_disjoint(&phase.equipment.owns)
-        })
     }
 
     /// A step keeps its equipment through a hold, and until its end is saved. So no blackout recalls two owners.

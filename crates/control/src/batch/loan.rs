@@ -1,6 +1,7 @@
-//! A hold, a stop or an abort changes no value. So a phase that it calls only borrows the points by which the batch moves
-//! its equipment: the record says how it found them, and the resume or the batch's end puts them back. A resume does so
-//! for the batch's own motors too, which no step is there to start again after a trip.
+//! What a resume puts back, and nothing else restores a request. A hold, a stop or an abort changes no value, so a phase
+//! that it calls only borrows the points by which the batch moves its equipment, and so does one that is run by hand.
+//! The record says how they were found. It has the batch's own motors too, which no step is there to start again after a trip.
+//! A step that is cut short leaves rest in the place of all that it could ask.
 
 use baton_model::{
     Actuators, BatchState, BatchUnit, Binding, Command, Phase, PointId, PointKind, Writer, as_shown,
@@ -8,7 +9,7 @@ use baton_model::{
 
 use super::phase::PhaseBlock;
 use super::stops::is_stopped_by_force;
-use super::{BatchBlock, Entry, Values};
+use super::{BatchBlock, Entry, Values, request_at_rest};
 use crate::Offer;
 use crate::carry::Scope;
 use crate::last_stage::Work;
@@ -29,18 +30,20 @@ pub struct Loan {
     /// Whether a hold's phase can change it.
     is_borrowed: bool,
     is_a_batchs_motor: bool,
+    rest: f64,
     is_lent: Cell<bool>,
     found: Cell<f64>,
 }
 
 impl Loan {
-    pub fn all(layout: &mut Layout<'_>, config: &BatchUnit) -> Box<[Self]> {
+    /// There is none for `shared` equipment, which another unit may have by the resume.
+    pub fn all(layout: &mut Layout<'_>, config: &BatchUnit, shared: &Actuators) -> Box<[Self]> {
         let line = layout.line;
         let mut of_the_batch =
             Actuators::from_iter(line.train(config).flat_map(|it| &it.owns).copied());
         of_the_batch.extend(config.phases.iter().flat_map(|it| &it.equipment.leaves_to_batch));
         let mut all = Vec::new();
-        for request in &config.requests {
+        for request in config.requests.iter().filter(|it| it.moves.is_disjoint(shared)) {
             let (point, target) = (request.point, Binding::Point(request.point));
             let borrows = |phase: &Phase| {
                 let can_change = !request.moves.is_disjoint(&phase.equipment.owns)
@@ -51,8 +54,10 @@ impl Loan {
             let kind = Output::of(line, target).map(|output| kind_of(line, point, output));
             let is_a_batchs_motor =
                 kind == Some(Kind::Command) && !request.moves.is_disjoint(&of_the_batch);
-            // Each has its words, since a revision may take a hold's phase away in the hold. The last stage keeps a `.MAN`.
-            if line.catalog.kind(point) == PointKind::Written && kind != Some(Kind::Manual) {
+            // The last stage keeps a `.MAN`.
+            if line.catalog.kind(point) == PointKind::Written
+                && let Some(rest) = request_at_rest(line, point)
+            {
                 let name = line.catalog.name(point).to_string();
                 let (slot, _named) = (layout.slot(point), layout.name(Scope::Item(&name)));
                 let (is_lent, found) = (layout.cell(), layout.cell());
@@ -64,6 +69,7 @@ impl Loan {
                     kind,
                     is_borrowed,
                     is_a_batchs_motor,
+                    rest,
                     is_lent,
                     found,
                 });
@@ -95,17 +101,42 @@ impl Loan {
 impl BatchBlock {
     /// Call this as a batch ceases to run.
     pub(super) fn lend(&self, scan: &mut Scan<'_>, is_a_hold: bool) {
+        self.lend_some(scan, |loan, value| {
+            let is_running = loan.is_a_batchs_motor && value != Command::Stop.value();
+            (loan.is_borrowed || is_running) && (is_a_hold || loan.kind == Some(Kind::Mode))
+        });
+    }
+
+    /// Call this before a phase that can move these is run by hand.
+    pub(super) fn lend_by_hand(&self, scan: &mut Scan<'_>, moves: &Actuators) {
+        self.lend_some(scan, |loan, _| !loan.moves.is_disjoint(moves));
+        // The rest are in a vessel that the batch is about to take.
+        let rest =
+            self.loans.iter().filter(|it| !it.moves.is_disjoint(moves) && !scan.get(it.is_lent));
+        self.enter_loans(scan, rest.map(|loan| (loan.name.clone(), loan.rest)).collect());
+    }
+
+    fn lend_some(&self, scan: &mut Scan<'_>, is_chosen: impl Fn(&Loan, f64) -> bool) {
         let mut values = Values::new();
         for loan in self.loans.iter().filter(|loan| self.has_vessels_of(scan, &loan.moves)) {
             // A resume may have given it back in this very step.
             let value = loan.set_by_hand(scan).or(scan.asked(loan.slot));
             let value = value.or(self.wanted_command(scan, loan.point));
             let value = value.unwrap_or(scan.setting(loan.slot));
-            let is_running = loan.is_a_batchs_motor && value != Command::Stop.value();
-            if (loan.is_borrowed || is_running) && (is_a_hold || loan.kind == Some(Kind::Mode)) {
+            if !scan.get(loan.is_lent) && is_chosen(loan, value) {
                 values.push((loan.name.clone(), value));
             }
         }
+        self.enter_loans(scan, values);
+    }
+
+    /// A step that can move these is cut short, and what it has asked ends with it.
+    pub(super) fn rest_loans(&self, scan: &mut Scan<'_>, moves: &Actuators) {
+        let loans = self.loans.iter().filter(|loan| !loan.moves.is_disjoint(moves));
+        self.enter_loans(scan, loans.map(|loan| (loan.name.clone(), loan.rest)).collect());
+    }
+
+    fn enter_loans(&self, scan: &mut Scan<'_>, values: Values) {
         if !values.is_empty() {
             self.enter(scan, &Entry::Kept { values });
         }
@@ -154,9 +185,6 @@ impl BatchBlock {
     /// Call this just before the batch is resumed, or has ended. Its steps give their own orders again after a resume.
     pub(super) fn return_loans(&self, scan: &mut Scan<'_>) {
         let has_ended = scan.get(self.ending) != BatchState::Idle;
-        if !has_ended {
-            self.restart_motors(scan);
-        }
         for loan in &self.loans {
             let found = scan.get(loan.found);
             let has_worked_on_it = |phase: &PhaseBlock| {
@@ -164,16 +192,13 @@ impl BatchBlock {
             };
             match loan.kind {
                 _ if !scan.get(loan.is_lent) || self.steps().any(has_worked_on_it) => {}
+                _ if !self.has_vessels_of(scan, &loan.moves) => {}
                 // The next batch puts all else back itself.
                 kind if has_ended && kind != Some(Kind::Mode) => {}
                 Some(Kind::Command | Kind::Mode) => scan.ask(loan.slot, found),
                 _ => scan.reply(loan.slot, found),
             }
         }
-    }
-
-    pub(super) fn is_lent(&self, scan: &Scan<'_>, point: PointId) -> bool {
-        self.loans.iter().any(|loan| loan.point == point && scan.get(loan.is_lent))
     }
 
     pub(super) fn forget_loans(&self, scan: &mut Scan<'_>) {

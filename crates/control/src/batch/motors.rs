@@ -1,6 +1,6 @@
 //! A batch does not run on without a motor that its steps have left running. Only a person or a step may stop one.
 
-use baton_model::{ActuatorId, BatchState, Command, PointId};
+use baton_model::{ActuatorId, Actuators, BatchState, Command, PointId};
 
 use super::BatchBlock;
 use super::stops::is_stopped_by_force;
@@ -20,11 +20,11 @@ pub struct WatchedMotor {
 }
 
 impl WatchedMotor {
-    /// Every one behind the gateway, since a revision may take from the batch what a rollback gives back.
-    pub fn all(layout: &mut Layout<'_>) -> Box<[Self]> {
+    /// Those among this equipment.
+    pub fn all(layout: &mut Layout<'_>, equipment: &Actuators) -> Box<[Self]> {
         let mut all = Vec::new();
         for motor in &layout.line.motors {
-            if layout.has(motor.actuator) {
+            if equipment.contains(&motor.actuator) {
                 let (id, name, point) = (motor.actuator, motor.name.clone(), motor.command);
                 let (command, _named) = (layout.slot(point), layout.name(Scope::Item(&name)));
                 all.push(Self { id, name, point, command, wanted: layout.cell() });
@@ -55,17 +55,12 @@ impl BatchBlock {
 
     /// Call this after its steps have run.
     pub(super) fn note_wanted_motors(&self, scan: &mut Scan<'_>) {
-        let state = scan.get(self.state);
-        for motor in &self.motors {
-            if !state.is_active() {
-                scan.set(motor.wanted, 0.0);
-            } else if matches!(state, BatchState::Running | BatchState::Restarting)
-                && let Some(is_in_use) = self.is_in_use(scan, motor.id)
-            {
+        if matches!(scan.get(self.state), BatchState::Running | BatchState::Restarting) {
+            for motor in &self.motors {
                 // A start by hand counts once the motor has taken it.
                 let is_going = !motor.is_stopped(scan) && !scan.is_written(motor.command);
                 let wanted = match scan.asked(motor.command) {
-                    _ if !is_in_use => 0.0,
+                    _ if !self.is_in_use(scan, motor.id) => 0.0,
                     Some(asked) => asked,
                     None if is_going => scan.setting(motor.command),
                     None => scan.get(motor.wanted),
@@ -89,15 +84,9 @@ impl BatchBlock {
         (!self.is_a_steps(scan, motor.id)).then(|| scan.get(motor.wanted))
     }
 
-    /// Call this just before a resume. What the hold has noted comes back as a loan, and the rest was revised away then.
-    pub(super) fn restart_motors(&self, scan: &mut Scan<'_>) {
+    /// Call this as the batch ceases to run. Only its loans start a motor again.
+    pub(super) fn forget_wanted_motors(&self, scan: &mut Scan<'_>) {
         for motor in &self.motors {
-            if let Some(command) = self.wanted_command(scan, motor.point)
-                && !self.is_lent(scan, motor.point)
-                && self.take_back(scan, motor.id)
-            {
-                scan.ask(motor.command, command);
-            }
             scan.set(motor.wanted, 0.0);
         }
     }

@@ -12,8 +12,8 @@ use crate::state::Cell;
 /// With more unsaved bytes than this, nothing happens that could wait.
 const MOST_WITH_ROOM: u64 = 1 << 10;
 
-/// Before a batch's first step, its plan may take the room that steps would need, up to this.
-const MOST_WITH_ROOM_FOR_A_PLAN: u64 = 10 << 10;
+/// A plan before the batch's first step, or a halt that is repeated, may take the room that steps would need, up to this.
+const MOST_WITH_ROOM_FOR_MORE: u64 = 10 << 10;
 
 /// What cannot wait has a bound: each of six steps runs, is held and is aborted. That is three lines with twelve values
 /// under the longest names and a dose's interval, of 610 bytes each, and some of 50. Orders and causes take the rest.
@@ -54,8 +54,8 @@ impl Outbox {
         self.bytes.length(state) <= MOST_WITH_ROOM
     }
 
-    pub fn has_room_for_a_plan(self, state: &State) -> bool {
-        self.bytes.length(state) <= MOST_WITH_ROOM_FOR_A_PLAN
+    pub fn has_room_for_more(self, state: &State) -> bool {
+        self.bytes.length(state) <= MOST_WITH_ROOM_FOR_MORE
     }
 
     /// `date` gives the time of day for a time of the section's.

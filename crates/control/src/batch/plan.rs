@@ -1,7 +1,7 @@
 //! A recipe as one batch runs it: ISA-88's *control recipe*. It has names and no ids, and goes into the batch's record,
 //! so that no revision changes it. See `journal/decisions/a-batch-keeps-its-recipe.md`.
 
-use baton_logic::{Kind, Role, Variable};
+use baton_logic::{External, Kind, Role, Scalar, Variable};
 use baton_model::{
     Actuators, BatchUnit, Binding, Given, Line, Phase, PointId, PointKind, Recipe, RecipeStep,
     fingerprint_of_bytes,
@@ -66,27 +66,17 @@ enum Source {
 }
 
 /// What a step needs to know of a phase, as the present revision has that.
-#[derive(Debug, Serialize)]
+#[derive(Debug)]
 pub struct Interface {
     /// A digest of its name.
     pub name: u64,
-    inputs: Vec<Input>,
-    /// The digests of the tags that it assigns to.
-    targets: Vec<u64>,
+    /// What it assigns to.
+    targets: Vec<Binding>,
     /// The owned actuators that it can move, be they its own or its batch's.
-    #[serde(skip)]
     pub moves: Actuators,
     pub by_hand: Vec<HandInput>,
-    /// The tag of a measured or computed point whose value it uses, if there is any.
+    /// The tag of a point whose value it uses, and that another phase's work could change, if there is any.
     pub reading: Option<String>,
-}
-
-#[derive(Debug, Serialize)]
-struct Input {
-    name: String,
-    /// The digest of its type comes last. An enumeration first has those that it had with fewer members.
-    kinds: Vec<u32>,
-    initial: f64,
 }
 
 impl Plan {
@@ -212,44 +202,29 @@ impl PlannedStep {
 
 impl Interface {
     pub fn of(line: &Line, unit: &BatchUnit, phase: &Phase) -> Self {
-        let input = |(variable, _): (&Variable, PointId)| Input {
-            name: variable.name.to_string(),
-            kinds: kinds_of(variable),
-            initial: initial_of(phase, variable),
+        // A flag that only a person sets is no measure of what has gone into a vessel.
+        let is_a_persons_flag = |external: &External, point| {
+            external.scalar == Scalar::Bool
+                && line.catalog.kind(point) == PointKind::Written
+                && !line.programs.iter().any(|it| it.assigned_points().any(|it| it == point))
         };
-        let mut moves = phase.equipment.owns.clone();
-        moves.extend(phase.targets().filter_map(Binding::actuator));
-        for request in line.train(unit).flat_map(|unit| &unit.requests) {
-            let is_an_output = phase.variables(Role::Output).any(|(_, it)| it == request.point);
-            if is_an_output || phase.targets().any(|it| it == Binding::Point(request.point)) {
-                moves.extend(&request.moves);
+        let mut reading = None;
+        for (external, binding) in phase.code.externals().iter().zip(&phase.bindings) {
+            if external.is_read
+                && !external.is_assigned
+                && let Some(point) = binding.point()
+                && !is_a_persons_flag(external, point)
+            {
+                reading.get_or_insert_with(|| line.catalog.name(point));
             }
         }
-        let tag = |target| match target {
-            Binding::Actuator(id) => line.actuators[id.index()].name.clone(),
-            Binding::Point(id) => line.catalog.name(id),
-        };
-        let read = phase.code.externals().iter().zip(&phase.bindings).filter(|(it, _)| it.is_read);
-        let mut read = read.filter_map(|(_, binding)| binding.point());
-        let reading = read.find(|&point| line.catalog.kind(point) != PointKind::Written);
         Self {
-            reading: reading.map(|point| line.catalog.name(point)),
+            reading,
             name: fingerprint_of_bytes(phase.name.as_bytes()),
-            inputs: phase.variables(Role::Input).map(input).collect(),
-            targets: phase.targets().map(|it| fingerprint_of_bytes(tag(it).as_bytes())).collect(),
-            moves,
+            targets: phase.targets().collect(),
+            moves: line.moved_by(unit, phase),
             by_hand: HandInput::all(line, unit, phase),
         }
-    }
-
-    /// Whether it takes a step's inputs in the sense that they had. An amount that the step lacks must not be zero.
-    pub fn takes(&self, step: &PlannedStep) -> bool {
-        let is_taken = |given: &PlannedInput| {
-            self.inputs.iter().any(|it| it.name == given.name && it.kinds.contains(&given.kind))
-        };
-        let has_a_value =
-            |it: &Input| it.initial != 0.0 || step.inputs.iter().any(|given| given.name == it.name);
-        step.inputs.iter().all(is_taken) && self.inputs.iter().all(has_a_value)
     }
 
     /// Whether both assign to one point or actuator, and so must not be at work at once.
@@ -281,7 +256,7 @@ fn inputs_of(recipe: &Recipe, step: &RecipeStep, phase: &Phase) -> Vec<PlannedIn
                 Source::Time { parameter: position(parameter), unit_ms }
             }
         };
-        let kind = kinds_of(variable).pop().unwrap_or_default();
+        let kind = kind_of(variable);
         inputs.push(PlannedInput { name: variable.name.to_string(), kind, source });
     }
     inputs
@@ -292,8 +267,9 @@ pub fn initial_of(phase: &Phase, input: &Variable) -> f64 {
     baton_model::value_of(scalar, input.number(&phase.code.initial()).unwrap_or_default())
 }
 
-fn kinds_of(input: &Variable) -> Vec<u32> {
-    let scalar = input.kind.scalar().map(|scalar| scalar.to_string());
-    let Kind::Enumeration(members) = &input.kind else { return vec![digest_of(&scalar) as u32] };
-    (1..=members.0.len()).map(|count| digest_of(&members.0[..count].to_vec()) as u32).collect()
+fn kind_of(input: &Variable) -> u32 {
+    match &input.kind {
+        Kind::Enumeration(members) => digest_of(&members.0.to_vec()) as u32,
+        kind => digest_of(&kind.scalar().map(|scalar| scalar.to_string())) as u32,
+    }
 }

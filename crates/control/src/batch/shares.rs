@@ -48,14 +48,6 @@ pub struct Share {
     earlier_claim: Cell<Millis>,
 }
 
-/// What a share was, before its phase went back to a checkpoint.
-#[derive(Clone, Copy, Debug)]
-pub struct ShareSoFar {
-    counted: Millis,
-    doubt: Millis,
-    to_repeat: Millis,
-}
-
 impl Share {
     pub fn new(layout: &mut Layout<'_>) -> Self {
         Self {
@@ -111,24 +103,6 @@ impl Share {
             self.was_shut,
         ] {
             scan.set(flag, false);
-        }
-    }
-
-    pub fn so_far(&self, scan: &Scan<'_>) -> ShareSoFar {
-        ShareSoFar {
-            counted: scan.get(self.counted),
-            doubt: scan.get(self.doubt),
-            to_repeat: scan.get(self.to_repeat),
-        }
-    }
-
-    /// Its phase has gone back to a checkpoint, and must count again what it had counted since.
-    pub fn catch_up(&self, scan: &mut Scan<'_>, so_far: ShareSoFar) {
-        let forgotten = so_far.counted.saturating_sub(scan.get(self.counted));
-        scan.set(self.to_repeat, so_far.to_repeat.saturating_add(forgotten));
-        scan.set(self.doubt, so_far.doubt);
-        if so_far.to_repeat == 0 {
-            scan.set(self.is_settled, true);
         }
     }
 

@@ -89,7 +89,12 @@ impl LoopBlock {
         let stays = scan.get(self.is_resting) && (moved.is_none() || mode == Mode::Tracking);
         let is_resting = (is_sent || stays) && self.target(scan) == Mode::Manual;
         scan.set(self.is_resting, is_resting);
-        if is_resting || scan.rested_loops.contains(&self.number) || self.masters_word(scan).rests {
+        let is_rested = scan.rested_loops.contains(&self.number);
+        if is_rested {
+            // It may be in automatic from now on, and must start from its safe output.
+            self.controller.forget(scan);
+        }
+        if is_resting || is_rested || self.masters_word(scan).rests {
             self.rest(scan);
         }
 

@@ -26,11 +26,6 @@ impl Packing {
         Self { variables, initial: code.initial().into() }
     }
 
-    /// It changes if a revision adds or removes any.
-    pub fn digest(&self) -> u64 {
-        fingerprint_of_bytes(&Vec::from_iter(self.variables.keys().flatten().copied()))
-    }
-
     pub fn is_empty(&self) -> bool {
         self.variables.is_empty()
     }

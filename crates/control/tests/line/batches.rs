@@ -463,10 +463,15 @@ fn a_long_recipe_gets_into_the_record_whole_and_outlasts_its_removal_and_a_black
 }
 
 #[test]
-fn a_batch_whose_phase_no_longer_fits_it_goes_on_only_once_that_is_rolled_back() {
+fn a_revision_of_what_a_batch_stands_on_is_refused_and_on_a_stopped_line_leaves_it_only_to_be_ended()
+ {
     let more = ("VAR_INPUT Amount", "VAR_INPUT More : REAL; Amount");
-    let edits: [(f64, &[(&str, &str)]); 6] = [
+    let edits: [(f64, &[(&str, &str)]); 10] = [
         (0.0, &[("Tare", "Zero")]),
+        (0.0, &[("Was", "Earlier")]),
+        (0.0, &[("FEED : BOOL", "FEED AT \"PUMP.CMD\" : BOOL"), ("FEED := TRUE;", "")]),
+        (0.0, &[("KG, MISCHIEF : REAL", "KG AT \"MISCHIEF\" : REAL; MISCHIEF : REAL")]),
+        (5.0, &[("on = [\"stop\"]", "on = ['stop'], through_hold = true")]),
         (5.0, &[("Amount", "Mass")]),
         (5.0, &[("Amount : REAL", "Amount : DINT")]),
         (
@@ -490,18 +495,44 @@ fn a_batch_whose_phase_no_longer_fits_it_goes_on_only_once_that_is_rolled_back()
     for (seconds, edit) in edits {
         let mut rig = charging();
         rig.run(seconds);
-        rig.revise_kettle(edit);
-        rig.restart_batch(2.0);
-        let (cause, _, is_stranded) = rig.cause();
-        assert_eq!(
-            (rig.valves(), cause, is_stranded),
-            ((Held, 0.0, 0.0), HoldCause::Revised, true),
-            "{edit:?}"
-        );
-        rig.revise_kettle(&[]);
-        rig.restart_batch(2.0);
-        rig.finish();
+        let refusal = rig.refusal_of(&line(edit).unwrap());
+        assert!(refusal.is_some_and(|it| it.contains("batch")), "{edit:?}");
+        for edit in [edit, &[]] {
+            rig.revise(line(edit).unwrap());
+            rig.restart();
+            rig.run(2.0);
+            rig.restart_batch(2.0);
+            assert_eq!((rig.valves(), rig.cause().2), ((Held, 0.0, 0.0), true), "{edit:?}");
+        }
+        rig.order("K-BATCH.ABORT", 1.0, 3.0);
+        assert_eq!((rig.batch_state(), rig.refusal_of(&line(edit).unwrap())), (Aborted, None));
     }
+}
+
+#[test]
+fn statements_private_variables_and_phases_can_be_added_under_a_batch() {
+    let edits = [
+        ("VAR Was", "VAR More : INT; Was"),
+        ("Was := State;", "Was := State; More := 1; Report := FALSE;"),
+        ("phases = [", "phases = [{ name = 'SPARE', file = 'k.st', program = 'Charge' },"),
+    ];
+    let mut rig = charging();
+    assert_eq!(rig.refusal_of(&line(&edits).unwrap()), None);
+    rig.revise_kettle(&edits);
+    rig.finish();
+}
+
+#[test]
+fn the_record_has_the_outputs_of_a_phase_that_a_hold_calls() {
+    let edit = (
+        "END_VAR Wait(MISCHIEF); FLUSH := 10.0;",
+        "END_VAR VAR_OUTPUT Used : REAL; END_VAR Wait(MISCHIEF); FLUSH := 10.0; Used := 7.0;",
+    );
+    let mut rig = Rig::of(line(&[edit]).unwrap());
+    rig.order("K-R.START", 1.0, 2.0);
+    rig.order("K-BATCH.HOLD", 1.0, 3.0);
+    let Entry::Phase { outputs, .. } = rig.last_line("phase").1 else { panic!() };
+    assert!(outputs.contains(&("Used".into(), 7.0)), "{outputs:?}");
 }
 
 /// Its first charge also runs the pump, by this statement.
@@ -771,4 +802,38 @@ fn a_recipe_that_cannot_work_is_refused() {
         let refusal = line(&[(from, to)]).err().unwrap_or_default();
         assert!(refusal.contains(words), "{to}: {refusal}");
     }
+}
+
+#[test]
+fn holds_that_are_repeated_while_nothing_is_saved_cost_the_record_no_line() {
+    let mut rig = charging();
+    rig.loses_saves = true;
+    rig.order("K-MISCHIEF", 3.0, 5.0);
+    for _ in 0..600 {
+        rig.order("K-BATCH.HOLD", 1.0, 0.3);
+    }
+    rig.loses_saves = false;
+    rig.order("K-MISCHIEF", 0.0, 2.0);
+    let record = rig.record();
+    assert!(record.iter().map(|(line, _)| *line).eq(1..=record.len() as u64));
+    let ends_the_charge = |entry: &Entry| matches!(entry, Entry::Phase { phase, state: Complete, .. } if phase == "CHARGE");
+    assert!(record.iter().any(|(_, entry)| ends_the_charge(entry)));
+    rig.order("K-BATCH.HOLD", 1.0, 2.0);
+    rig.restart_batch(1.0);
+    rig.finish();
+}
+
+#[test]
+fn a_batch_whose_record_is_full_can_only_be_ended() {
+    let outputs = String::from_iter((0..10).map(|at| format!("O{at:031}, ")));
+    let mut rig = Rig::of(line(&[("Said : REAL", &format!("{outputs}Said : REAL"))]).unwrap());
+    rig.order("K-R.START", 1.0, 9.0);
+    while rig.batch_state() == Running {
+        rig.order("K-BATCH.HOLD", 1.0, 1.8);
+        rig.restart_batch(0.4);
+    }
+    let bytes: usize = rig.books["batch/K"].iter().map(|line| line.body.len()).sum();
+    assert!((512 << 10..516 << 10).contains(&bytes) && rig.cause().2, "{bytes} bytes");
+    rig.order("K-BATCH.ABORT", 1.0, 3.0);
+    assert_eq!(rig.batch_state(), Aborted);
 }

@@ -374,3 +374,125 @@ recipes = [{ name = "R", steps = [{ name = "TAKE" }] }]"#;
     kettle.finish();
     assert_eq!(kettle.acid, 60);
 }
+
+#[test]
+fn a_resume_does_not_start_the_tripped_pump_of_a_skipped_step() {
+    let text = LINE.replace("owns = [\"PUMP\"]\n", "").replace(", owns = []", "");
+    let text =
+        text.replace("{ actuator = \"PUMP\" }", "{ actuator = 'PUMP', interlocks = ['KG > 900'] }");
+    let mut kettle = Kettle::of(&text, PHASES, "DRAIN");
+    kettle.resume(1.0);
+    kettle.rig.force("K-KG", 950.0);
+    kettle.run(1.0);
+    kettle.hold();
+    kettle.rig.force("K-KG", 150.0);
+    kettle.rig.set("K-PUMP.TRIP", 0.0);
+    kettle.take(skip("DRAIN"));
+    kettle.pump = 0;
+    kettle.resume(4.0);
+    assert_eq!((kettle.step("REST"), kettle.pump), (Running, 0));
+}
+
+/// HEAT gives full steam in manual, AIM only a setpoint, and WASH starts the pump after a second, and leaves it running.
+fn steamed(step: &str) -> Kettle {
+    let text = LINE.replace("owns = [\"PUMP\"]", "owns = ['PUMP', 'STEAM']
+        loops = [{ name = 'TIC', pv = 'KG', actuator = 'STEAM', setpoint = 20, gain = 8, integral_s = 2 }]");
+    let text = text.replace("actuators = [", "actuators = [{ name = 'STEAM', safe = 0 },").replace(
+        "phases = [",
+        "phases = [{ name = 'HEAT', file = 'k.st', owns = [] }, { name = 'AIM', file = 'k.st' }, { name = 'WASH', file = 'k.st', clock = [] },",
+    );
+    let text = text
+        + "[[unit.recipes]]\nname = 'COOL'\nsteps = [{ name = 'AIM', with = { Target = 40 } }, { name = 'REST' }]";
+    let text = text.replace(
+        "{ name = \"STIR\" }, ",
+        "{ name = 'STIR' }, { name = 'HEAT' }, { name = 'AIM', with = { Target = 40 } },",
+    );
+    let phases = PHASES.to_owned()
+        + r#"
+        PROGRAM Heat VAR_EXTERNAL KG : REAL; Mode AT "TIC.MODE" : INT; Man AT "TIC.MAN" : REAL; END_VAR VAR T : TON; END_VAR
+            IF State = Running THEN T(TRUE, T#3s); Done := T.Q; Man := 100.0; IF Done THEN Mode := 1; ELSE Mode := 0; END_IF; END_IF;
+        END_PROGRAM
+        PROGRAM Aim VAR_EXTERNAL Sp AT "TIC.SP" : REAL; END_VAR VAR_INPUT Target : REAL; END_VAR
+            IF State = Running THEN Sp := Target; Done := TRUE; END_IF;
+        END_PROGRAM
+        PROGRAM Wash VAR_EXTERNAL Pump AT "PUMP.CMD" : BOOL; END_VAR VAR T, U : TON; END_VAR
+            IF State = Running THEN T(TRUE, T#1s); U(TRUE, T#2s); Done := U.Q; IF T.Q THEN Pump := TRUE; END_IF; END_IF;
+        END_PROGRAM"#;
+    Kettle::of(
+        &text.replace(
+            "'k.st', owns = [] }, { name = 'AIM'",
+            "'k.st', owns = [], clock = [] }, { name = 'AIM'",
+        ),
+        &phases,
+        step,
+    )
+}
+
+#[test]
+fn the_next_step_finds_the_loop_of_a_skipped_one_in_its_files_mode_and_shut() {
+    for fault in FAULTS {
+        let mut kettle = steamed("HEAT");
+        kettle.take(skip("HEAT"));
+        fault(&mut kettle.rig);
+        kettle.resume(0.0);
+        for _ in 0..30 {
+            kettle.run(0.1);
+            // The new setpoint gives it a kick of 16%.
+            assert!(kettle.rig.output("K-STEAM") <= 16.0);
+        }
+        assert_eq!(["K-TIC.MODE", "K-TIC.SP"].map(|it| kettle.rig.get(it)), [1.0, 40.0]);
+    }
+}
+
+#[test]
+fn a_start_ends_the_steam_that_a_person_has_left_open() {
+    let mut kettle = steamed("HEAT");
+    kettle.rig.set("K-BATCH.ABORT", 1.0);
+    kettle.run(1.0);
+    kettle.rig.set("K-TIC.MAN", 80.0);
+    kettle.run(1.0);
+    assert_eq!(kettle.rig.output("K-STEAM"), 80.0);
+    kettle.rig.set("K-COOL.START", 2.0);
+    kettle.run(1.0);
+    assert!(kettle.rig.output("K-STEAM") <= 16.0 && kettle.rig.get("K-TIC.MODE") == 1.0);
+}
+
+#[test]
+fn a_phase_by_hand_finds_nothing_of_a_skipped_step_and_leaves_nothing_of_its_own() {
+    for fault in FAULTS {
+        let mut kettle = steamed("DRAIN");
+        kettle.take(skip("DRAIN"));
+        kettle.pump = 0;
+        for (phase, inputs) in [("WASH", vec![]), ("AIM", vec![("Target".into(), 30.0)])] {
+            kettle.take(Correction::Run { phase: phase.into(), inputs });
+            kettle.rig.order_the_run("K");
+            kettle.run(4.0);
+        }
+        assert_eq!(kettle.rig.get("K-TIC.SP"), 30.0);
+        fault(&mut kettle.rig);
+        kettle.resume(4.0);
+        assert_eq!((kettle.step("REST"), kettle.rig.get("K-TIC.SP")), (Running, 40.0));
+        assert!((9..=11).contains(&kettle.pump), "it ran for {} cycles", kettle.pump);
+        assert_eq!(kettle.rig.output("K-STIRRER"), 100.0);
+    }
+}
+
+#[test]
+fn no_phase_is_run_by_hand_beside_a_dose_that_goes_by_a_written_weight() {
+    let text = LINE.replace("points = [", "points = [{ name = 'NET', span = [0, 1000] },");
+    let phases = PHASES.replace("KG : REAL;", "KG AT \"NET\" : REAL;");
+    let why = Kettle::of(&text, &phases, "CHARGE").correct(run("DOSE", "Span", 2.0));
+    assert!(why.contains("goes by K-NET"), "{why}");
+}
+
+#[test]
+fn a_feed_that_a_waiting_step_only_times_stays_off_beside_a_phase_by_hand() {
+    let text = LINE.replace("clock = []", "clock = ['PUMP']");
+    let phases = PHASES.replace("Done := EMPTY; Pump := NOT Done;", "Done := TRUE; Pump := TRUE;");
+    let mut kettle = Kettle::of(&text, &phases, "REST");
+    kettle.take(run("DOSE", "Span", 2.0));
+    (kettle.pump, kettle.acid) = (0, 0);
+    kettle.rig.order_the_run("K");
+    kettle.run(4.0);
+    assert_eq!((kettle.acid, kettle.pump), (20, 0));
+}

@@ -6,16 +6,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use baton_model::{Append, BookLine};
+use baton_model::{Append, BatchUnit, BookLine};
 use serde::{Deserialize, Serialize};
 
 use super::{Change, Ledger, Refusal, State};
 
-/// One book may weigh so many bytes. Beyond that, its oldest lines go.
+/// One book may weigh so many bytes. Beyond that, its oldest lines go, unless it is the record of a unit's batches.
+/// That loses only what is [given up](Append::giving_up), and those who add to it keep it within bounds.
 pub const BOOK_BYTES: usize = 256 << 10;
-
-/// All books together may weigh so many. Beyond that, the heaviest loses its oldest lines, unless they are in use.
-pub const ALL_BOOKS_BYTES: usize = 1 << 20;
 
 /// What a line's number, time and length add to its body, roughly.
 const LINE_BYTES: usize = 10;
@@ -45,6 +43,12 @@ impl Book {
         self.after(self.keep_from.map_or(self.last, |first| first.saturating_sub(1)))
     }
 
+    /// What the lines weigh that are no longer in use, in bytes.
+    pub fn spare_weight(&self) -> usize {
+        let spare = self.lines.iter().take_while(|line| self.is_spare(line));
+        spare.map(|line| line.body.len() + LINE_BYTES).sum()
+    }
+
     /// The highest number that it has ever had.
     pub fn last(&self) -> u64 {
         self.last
@@ -66,8 +70,14 @@ impl Book {
         line
     }
 
-    fn has_spare_lines(&self) -> bool {
-        self.lines.front().is_some_and(|it| self.keep_from.is_none_or(|first| it.number < first))
+    fn is_spare(&self, line: &BookLine) -> bool {
+        self.keep_from.is_none_or(|first| line.number < first)
+    }
+
+    fn give_up_before(&mut self, first: u64) {
+        while self.lines.front().is_some_and(|line| line.number < first && self.is_spare(line)) {
+            self.drop_oldest();
+        }
     }
 
     fn drop_oldest(&mut self) -> bool {
@@ -92,8 +102,15 @@ impl Books {
         if append.lines.iter().any(|line| book.contradicts(line)) {
             return Err(Refusal::Contradicted);
         }
-        let (mut added, most_bytes) =
-            (Vec::new(), Ledger::named(&append.book).map_or(BOOK_BYTES, Ledger::bytes));
+        if let ([], Some(first)) = (&*append.lines, append.keep_from) {
+            book.give_up_before(first);
+        }
+        let most_bytes = match Ledger::named(&append.book) {
+            Some(ledger) => ledger.bytes(),
+            None if BatchUnit::owner_of(&append.book).is_some() => usize::MAX,
+            None => BOOK_BYTES,
+        };
+        let mut added = Vec::new();
         for line in append.lines.iter().filter(|it| !it.is_bookmark()) {
             if line.number == 0 || line.number > book.last {
                 added.push(book.add(line.clone(), most_bytes));
@@ -110,9 +127,6 @@ impl Books {
                 book.keep_from = Some(mark.number);
             }
         }
-        if !added.is_empty() {
-            self.make_room();
-        }
         Ok(added)
     }
 
@@ -121,16 +135,6 @@ impl Books {
         let book = Arc::make_mut(self.0.entry(ledger.name().into()).or_default());
         change.entered.push((ledger, book.add(line, ledger.bytes())));
         book.keep_from = None;
-        self.make_room();
-    }
-
-    fn make_room(&mut self) {
-        while self.weight() > ALL_BOOKS_BYTES
-            && let Some(book) =
-                self.0.values_mut().filter(|it| it.has_spare_lines()).max_by_key(|it| it.weight)
-        {
-            Arc::make_mut(book).drop_oldest();
-        }
     }
 }
 

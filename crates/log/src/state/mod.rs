@@ -30,7 +30,7 @@ use baton_model::{ActionId, BookLine, CopyId, Epoch, Outcome, Roster};
 use serde::{Deserialize, Serialize};
 
 use self::annex::Annex;
-pub use self::books::{ALL_BOOKS_BYTES, BOOK_BYTES, Book};
+pub use self::books::{BOOK_BYTES, Book};
 use self::cells::Cells;
 use self::gap::Gap;
 pub use self::gap::UsedIds;

@@ -183,6 +183,26 @@ impl Line {
         [unit].into_iter().chain(used)
     }
 
+    /// The name of the unit that declares the actuator or alarm which has this tag, if a batch can have that unit.
+    pub fn vessel_of(&self, tag: &str) -> Option<&str> {
+        let units = self.batch_units.iter().flat_map(|unit| unit.uses.iter().chain([&unit.name]));
+        let declares = |unit: &&str| tag.strip_prefix(unit).is_some_and(|it| it.starts_with('-'));
+        units.map(String::as_str).filter(declares).max_by_key(|unit| unit.len())
+    }
+
+    /// The owned actuators that a phase of this unit can move or times, be they its own or its batch's.
+    pub fn moved_by(&self, unit: &BatchUnit, phase: &Phase) -> Actuators {
+        let mut moved = &phase.equipment.owns | &phase.equipment.clock;
+        moved.extend(phase.targets().filter_map(Binding::actuator));
+        for request in &unit.requests {
+            let is_its_own = phase.points.iter().any(|&(_, point)| point == request.point);
+            if is_its_own || phase.targets().any(|it| it == Binding::Point(request.point)) {
+                moved.extend(&request.moves);
+            }
+        }
+        moved
+    }
+
     /// The names of the units behind a gateway that another unit's batch can have.
     pub fn shared_units(&self, gateway: GatewayId) -> BTreeSet<&str> {
         let mut shared = BTreeSet::new();
@@ -247,7 +267,11 @@ impl Line {
             _ => ["goes on"; 3].map(String::from),
         };
         let is_lent = |unit: &BatchUnit| {
-            unit.equipment().contains(&id) && self.shared_units(unit.gateway).contains(&*unit.name)
+            unit.equipment().contains(&id) && {
+                let shared = self.shared_units(unit.gateway);
+                shared.contains(&*unit.name)
+                    || self.vessel_of(&actuator.name).is_some_and(|it| shared.contains(it))
+            }
         };
         if at_a_steps_end == GOES_ON_WITH_THE_BATCH && self.batch_units.iter().any(is_lent) {
             at_a_steps_end = "goes on while the batch has its unit".into();

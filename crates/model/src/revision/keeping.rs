@@ -39,6 +39,14 @@ impl Keeping<'_> {
             if let Some(vessel) = self.lost_vessel(unit) {
                 return Err(Refusal::Vessel { unit: unit.name.clone(), vessel });
             }
+            // No batch is left to go on behind a gateway that is given up.
+            let gateway = self.0.name_of(unit.gateway);
+            let stays = self.1.gateways.iter().any(|it| it.name == gateway);
+            if (state.is_some() || stays && !unit.recipes.is_empty())
+                && let Some(what) = self.moved_footing(unit)
+            {
+                return Err(Refusal::Footing { unit: unit.name.clone(), what });
+            }
         }
         let is_used = |&(unit, recipe): &(&BatchUnit, &Recipe)| {
             let next = value(unit.points.number).map(|last| last + 1.0);
@@ -56,6 +64,7 @@ impl Keeping<'_> {
             self.check_parameters(unit, recipe).is_err()
                 || self.rescaled_tag(unit).is_some()
                 || self.lost_vessel(unit).is_some()
+                || self.moved_footing(unit).is_some()
         });
         choices.map(|it| it.0).chain(recipes.map(|it| it.1.start)).collect()
     }
@@ -167,26 +176,46 @@ impl Keeping<'_> {
         None
     }
 
+    /// In words, the first thing that a batch of this unit may stand on, and that would change.
+    pub fn moved_footing(self, unit: &BatchUnit) -> Option<String> {
+        let Some(now) = self.successor_of(unit) else { return Some("the unit itself".into()) };
+        for phase in &unit.phases {
+            let successor = now.phases.iter().find(|it| it.name == phase.name);
+            if !successor.is_some_and(|successor| {
+                successor.keeps_the_variables_of(phase)
+                    && self.1.footing_of_phase(now, successor)
+                        == self.0.footing_of_phase(unit, phase)
+            }) {
+                let name = &phase.name;
+                return Some(format!("the variables, bindings or equipment of phase {name}"));
+            }
+        }
+        (self.0.footing_of_unit(unit) != self.1.footing_of_unit(now))
+            .then(|| "its units, their `owns`, or its phases with `on`".into())
+    }
+
+    /// The unit of the same name behind the same gateway.
+    fn successor_of(&self, was: &BatchUnit) -> Option<&BatchUnit> {
+        let gateway = self.0.name_of(was.gateway);
+        let mut units = self.1.batch_units.iter();
+        units.find(|it| it.name == was.name && self.1.name_of(it.gateway) == gateway)
+    }
+
     /// A shared unit that a batch could forget it has, or come to need unawares. It knows its vessels by the phases of its steps.
     fn lost_vessel(self, unit: &BatchUnit) -> Option<String> {
         let shared = self.0.shared_units(unit.gateway);
-        let successor_of = |was: &BatchUnit| {
-            let gateway = self.0.name_of(was.gateway);
-            let mut units = self.1.batch_units.iter();
-            units.find(|it| it.name == was.name && self.1.name_of(it.gateway) == gateway)
-        };
         // Only the unit whose batch has left something in a vessel remembers that.
         let can_have = |unit: &BatchUnit, name: &str| self.0.train(unit).any(|it| it.name == name);
         for other in &self.0.batch_units {
             if !other.recipes.is_empty()
-                && successor_of(other).is_none()
+                && self.successor_of(other).is_none()
                 && let Some(&vessel) =
                     shared.iter().find(|it| can_have(other, it) && can_have(unit, it))
             {
                 return Some(vessel.into());
             }
         }
-        let now = successor_of(unit);
+        let now = self.successor_of(unit);
         for phase in unit.phases.iter().filter(|phase| phase.on.is_empty()) {
             let successor = now.and_then(|now| now.phases.iter().find(|it| it.name == phase.name));
             let mut needs = successor.iter().flat_map(|successor| &successor.needs);

@@ -7,6 +7,7 @@
 
 mod deed;
 mod farewell;
+mod footing;
 mod keeping;
 mod meanings;
 mod nodes;

@@ -64,6 +64,11 @@ pub enum Refusal {
     )]
     Vessel { unit: String, vessel: String },
     #[error(
+        "{unit} may be making a batch, and the file changes {what}; nothing was changed: let the batch finish, and apply \
+         again while its gateway runs; or add a phase under a new name, and run that by hand"
+    )]
+    Footing { unit: String, what: String },
+    #[error(
         "an unfinished batch may have been started with {0}, which would be removed, renamed or given another \
          unit; nothing was changed: start the line, and make that change then"
     )]

@@ -68,33 +68,15 @@ fn a_batch_runs_on_without_a_motor_that_a_person_has_stopped() {
 }
 
 #[test]
-fn a_batch_does_not_run_without_its_motor_after_a_rollback() {
-    for is_rolled_back in [true, false] {
-        let mut rig = stirring();
-        rig.revise(stirred_by(""));
-        rig.run(3.0);
-        assert!(state(&rig) == Held && has_held_for(&rig, "taken equipment from it"));
-        if is_rolled_back {
-            rig.revise(stirred_by(STIR));
+fn a_batch_never_runs_without_the_motor_or_loop_that_a_revision_has_taken_from_it() {
+    for body in [STIR, "Mode := 1;"] {
+        let mut rig = start(stirred_by(body));
+        assert!(rig.refusal_of(&stirred_by("")).is_some());
+        for body in ["", body] {
+            rig.revise(stirred_by(body));
             rig.run(3.0);
+            assert_eq!((after_a_resume(&mut rig), rig.output("K-FV")), ((false, Held), 0.0));
         }
-        assert_eq!(after_a_resume(&mut rig), (is_rolled_back, Running));
-    }
-}
-
-#[test]
-fn a_batch_is_held_when_a_revision_takes_the_loop_that_a_complete_step_left_it() {
-    for is_held_first in [false, true] {
-        let mut rig = start(stirred_by("Mode := 1;"));
-        rig.revise(stirred_by("Mode := 1; Pump := TRUE;"));
-        rig.run(1.0);
-        assert!(rig.output("K-FV") > 0.0 && state(&rig) == Running);
-        if is_held_first {
-            give(&mut rig, "K-BATCH.HOLD", 1.0, 1.0);
-        }
-        rig.revise(stirred_by(""));
-        rig.run(1.0);
-        assert!(state(&rig) == Held && has_held_for(&rig, "taken equipment from it"));
-        assert_eq!(after_a_resume(&mut rig).1, Running);
+        assert!(has_held_for(&rig, "a revision changed"));
     }
 }

@@ -164,14 +164,13 @@ impl Story {
         }
     }
 
-    /// If the batch cannot be resumed under these edits, they are rolled back.
-    fn revise(&mut self, edits: &[(&str, &str)]) {
+    /// `baton apply` refuses these edits, so an operator can only hold the batch.
+    fn try_to_revise(&mut self, edits: &[(&str, &str)]) {
         let edited = |it: &String| edits.iter().fold(it.clone(), |it, to| it.replace(to.0, to.1));
-        self.rig.revise(parse(&edited(&self.files[0]), edited(&self.files[1])));
-        self.run(50);
-        resume(&mut self.rig);
-        self.run(10);
-        self.rig.revise(parse(&self.files[0], self.files[1].clone()));
+        let line = parse(&edited(&self.files[0]), edited(&self.files[1]));
+        assert!(self.rig.refusal_of(&line).is_some(), "{}", self.log);
+        self.rig.set("K-BATCH.HOLD", 1.0);
+        self.run(60);
     }
 
     fn silence_the_rack(&mut self, cycles: u32) {
@@ -238,7 +237,7 @@ impl Story {
                 self.rig.force("K-TEMP", 50.0);
             }
             Upset::RenamedVariable => {
-                self.revise(&[("Acid1", "Acid2"), ("Sum1", "Sum2"), ("Once1", "Once2")]);
+                self.try_to_revise(&[("Acid1", "Acid2"), ("Sum1", "Sum2"), ("Once1", "Once2")]);
             }
             // That holds nothing, so an operator does. It is not rolled back, and Q would give the dose again.
             Upset::InsertedStep => {

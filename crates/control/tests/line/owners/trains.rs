@@ -222,7 +222,8 @@ fn whatever_is_wider_or_could_mix_two_batches_is_refused_with_its_edit() {
         ("[\"F\", \"T\"]", "['F', 'T', 'X']", "there is no unit `X`"),
         ("[\"F\", \"T\"]", "['F', 'T', 'A']", "always has A"),
         ("[\"F\", \"T\"]", "['F', 'T', 'F']", "uses F twice"),
-        ("[\"F\", \"T\"]", "['F']", "have [\"T\"] in A's `uses`"),
+        ("[\"F\", \"T\"]", "['T']", "A's `uses`"),
+        ("name = \"F\"\n", "name = 'F'\nowns = ['T-INLET']\n", "T-INLET"),
         ("\"T.MIX\"", "'T-MIX'", "write \"T.MIX\""),
         ("\"T.MIX\"", "'T.COOL'", "has `on`"),
         (", needs = [\"T\"]", "", "write needs = [\"T\"]"),
@@ -325,17 +326,17 @@ fn a_revision_is_refused_that_could_make_an_unfinished_batch_forget_a_vessel() {
     }
 }
 
-/// `baton apply` refuses this revision, so the story stands for any loss of the lines that say who has a vessel.
+/// The lines that say who has a vessel land only after a blackout.
 #[test]
 fn neither_of_two_batches_that_are_found_in_one_vessel_runs_until_the_other_has_ended() {
     let mut rig = starting(&["A"]);
     run_until(&mut rig, "A-R-THIN", Running);
     give(&mut rig, "A-BATCH.HOLD", 1.0, 3.0);
-    rig.revise(try_plant(&WITHOUT_T).unwrap());
+    let record = std::sync::Arc::make_mut(&mut rig.books).remove("batch/A").unwrap();
     rig.restart();
     rig.run(2.0);
     give(&mut rig, "T-R.START", 1.0, 1.0);
-    rig.revise(try_plant(&[]).unwrap());
+    std::sync::Arc::make_mut(&mut rig.books).insert("batch/A".into(), record);
     rig.run(1.0);
     for (unit, other) in [("A", "T"), ("T", "A")] {
         answer_the_least(&mut rig, unit);
@@ -394,15 +395,7 @@ fn a_phase_is_run_by_hand_onto_another_batchs_leftovers_only_after_a_warning() {
 #[test]
 fn the_hold_for_leftovers_outlasts_a_revision_that_is_rolled_back() {
     let mut rig = held_before_leftovers();
-    let renamed = [
-        (
-            "phases = [{ name = \"FILL\", file = \"k.st\" }]\nrecipes",
-            "phases = [{ name = 'POUR', program = 'Fill', file = 'k.st' }]\nrecipes",
-        ),
-        ("{ name = \"FILL\", with = { Span = \"T#1s\" } }, ", ""),
-        ("\"LAST\", phase = \"FILL\"", "'LAST', phase = 'POUR'"),
-    ];
-    for edits in [&renamed[..], &[]] {
+    for edits in [&[("{ name = \"FILL\", with = { Span = \"T#1s\" } }, ", "")][..], &[]] {
         rig.revise(try_plant(edits).unwrap());
         rig.run(1.0);
     }
@@ -483,4 +476,55 @@ fn a_step_that_keeps_a_header_may_wait_for_no_step_that_another_batch_can_keep_w
     assert_eq!(verdict(&[flush, RINSE_BESIDE], &[]), Ok(()), "it ends by its own timer");
     assert_eq!(verdict(&[flush], &[SEND_WAITS]), Ok(()), "they run in turn");
     assert_eq!(verdict(&[RINSE_BESIDE], &[SEND_WAITS]), Ok(()), "nobody else needs the header");
+}
+
+/// A starts the mixer of T by a phase of its own, and then goes back to F.
+const MIXED_BY_A: [(&str, &str); 3] = [
+    ("{ name = \"MIX\", file = \"k.st\" }, ", ""),
+    (
+        "needs = [\"T\"] }",
+        "needs = ['T'] }, { name = 'MIX', file = 'k.st', bind = { Run = 'T-MIXER.CMD' }, needs = ['T'] }",
+    ),
+    ("phase = \"T.MIX\"", "phase = 'MIX'"),
+];
+
+#[test]
+fn a_motor_stops_with_the_release_of_the_unit_that_declares_it_whoever_owns_it() {
+    let by_the_unit = [("name = \"A\"\n", "name = 'A'\nowns = ['T-MIXER']\n")];
+    for more in [&[][..], &by_the_unit] {
+        let mut rig = Rig::of(try_plant(&[&MIXED_BY_A, more].concat()).unwrap());
+        rig.set("A-R.START", 1.0);
+        run_until(&mut rig, "A-R-THIN", Running);
+        assert_eq!(rig.output("T-MIXER"), 100.0);
+        run_until(&mut rig, "A-R-RINSE", Running);
+        assert_eq!(rig.output("T-MIXER"), 0.0);
+    }
+    let unneeded = [by_the_unit[0], ("CMD' }, needs = ['T']", "CMD' }, owns = []")];
+    let refusal = try_plant(&[&MIXED_BY_A[..], &unneeded].concat()).map(drop).unwrap_err();
+    assert!(refusal.contains("can move T-MIXER"), "{refusal}");
+}
+
+#[test]
+fn a_unit_that_a_phase_needs_is_all_the_batchs_without_uses() {
+    let mut rig = Rig::of(try_plant(&WITHOUT_T[1..3]).unwrap());
+    rig.set("A-R.START", 1.0);
+    run_until(&mut rig, "A-R-SEND", Running);
+    rig.set("A-BATCH.HOLD", 1.0);
+    assert_eq!(seconds_on(&mut rig, "T-COLD", 3), 1.0);
+}
+
+#[test]
+fn a_tank_with_no_phases_has_its_alarm_recorded_and_its_motor_stopped_at_its_release() {
+    let tank = "[[unit]]\nname = 'P'\ngateways = ['g1']\nactuators = [{ name = 'MIXER', safe = 0 }]\nmotors = [{ actuator = 'MIXER' }]
+        alarms = [{ name = 'ON', when = 'MIXER.CMD = 1', text = 'on', on_delay_s = 0 }]
+        [[unit]]\nname = 'C'\ngateways = ['g1']\nactuators = [{ name = 'FEED', safe = 0 }]
+        phases = [{ name = 'MIX', file = 'k.st', bind = { Run = 'P-MIXER.CMD' }, needs = ['P'] }, { name = 'FILL', file = 'k.st' },
+                  { name = 'THIN', file = 'k.st', program = 'Fill', needs = ['P'] }]
+        recipes = [{ name = 'R', steps = [{ name = 'MIX' }, { name = 'THIN', with = { Span = 'T#2s' } }, { name = 'FILL', with = { Span = 'T#9s' } }] }]";
+    let mut rig = Rig::of(try_parse(&[PLANT, tank].concat(), &[("k.st", PHASES)]).unwrap());
+    give(&mut rig, "C-R.START", 1.0, 1.5);
+    assert_eq!(rig.output("P-MIXER"), 100.0);
+    run_until(&mut rig, "C-FILL", Running);
+    assert_eq!(rig.output("P-MIXER"), 0.0);
+    assert!(record_of(&rig, "C").iter().any(|(_, it)| matches!(it, Entry::Alarm { .. })));
 }

@@ -1,12 +1,18 @@
 //! A rig that changes its line between two cycles.
 
 use baton_control::{Carry, Section};
-use baton_model::{Halts, Io, Line, Renumbering};
+use baton_model::{Halts, Io, Keeping, Line, Renumbering};
 use baton_plant::Simulator;
 
 use super::Rig;
 
 impl Rig {
+    /// Why `baton apply` would refuse this line now, if it would.
+    pub fn refusal_of(&self, line: &Line) -> Option<String> {
+        let verdict = Keeping(&self.line, line).check(|id| Some(self.value(id)), &[]);
+        verdict.err().map(|refusal| refusal.to_string())
+    }
+
     /// The gateways must be the same. The simulated process starts afresh, so [feed](Self::run_beside) the sensors.
     pub fn revise(&mut self, line: Line) {
         let ids = Renumbering::between(&self.line, &line);

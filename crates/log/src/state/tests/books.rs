@@ -1,4 +1,4 @@
-use baton_model::{Append, BookLine};
+use baton_model::{Append, BatchUnit, BookLine};
 
 use super::*;
 
@@ -45,13 +45,19 @@ fn a_full_book_loses_its_oldest_lines() {
 }
 
 #[test]
-fn when_all_books_are_full_the_heaviest_loses_lines_that_are_not_in_use() {
+fn a_record_of_batches_loses_only_the_spare_lines_that_are_given_up() {
     let (mut log, third) = (Log::new(), vec![0; BOOK_BYTES * 3 / 10]);
-    log.apply(append("light", &[(0, b"a")], None));
-    let whole = [(0, &third[..]); 3];
-    for (name, keep_from) in [("a", 1), ("b", 3), ("c", 1), ("d", 1), ("e", 1)] {
-        log.apply(append(name, &whole, Some(keep_from)));
+    let books = Vec::from_iter((0..8).map(|unit| BatchUnit::book_of(&format!("K{unit}"))));
+    log.apply(append("labels/K0", &[(0, b"lot"), (0, b"next")], Some(2)));
+    for book in &books {
+        log.apply(append(book, &[(0, &third[..]); 5], Some(4)));
     }
-    assert_eq!(["light", "a", "b", "e"].map(|it| numbers(&log, it).len()), [1, 3, 1, 3]);
-    assert!(log.state().annex.books.weight() <= ALL_BOOKS_BYTES);
+    assert!(books.iter().all(|book| numbers(&log, book) == [1, 2, 3, 4, 5]));
+    assert_eq!(numbers(&log, "labels/K0"), [1, 2]);
+    for (first, left) in [(2, 4), (1, 4), (9, 2)] {
+        log.apply(Operation::Append(Append::giving_up(books[0].clone(), first)));
+        assert_eq!(numbers(&log, &books[0]).len(), left);
+    }
+    let book = log.state().book(&books[0]).unwrap();
+    assert_eq!((book.in_use().count(), book.spare_weight()), (2, 0));
 }

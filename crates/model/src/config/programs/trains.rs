@@ -16,14 +16,21 @@ pub fn resolve(units: &[Unit<'_>], line: &mut Line) -> Checked<()> {
     }
     let makers = Vec::from_iter(units.iter().filter(|unit| unit.table.makes_batches()));
     for (position, unit) in makers.iter().enumerate() {
-        let uses = Vec::from_iter(unit.table.uses.iter().map(|name| name.get_ref().clone()));
-        line.batch_units[position].uses = uses;
-        for name in &unit.table.uses {
+        let mut uses = Vec::from_iter(&unit.table.uses);
+        // A batch has all of a unit that one of its phases needs.
+        for needed in unit.table.phases.iter().flat_map(|phase| &phase.needs) {
+            if !unit.table.recipes.is_empty() && !uses.contains(&needed) {
+                uses.push(needed);
+            }
+        }
+        line.batch_units[position].uses = uses.iter().map(|it| it.get_ref().clone()).collect();
+        for name in uses {
             borrow(position, name, line)?;
             check_size(name, unit.gateway, line)?;
         }
     }
     for (unit, batch) in makers.iter().zip(&line.batch_units) {
+        check_owns(&unit.table.name, batch, line)?;
         for (table, phase) in unit.table.phases.iter().zip(&batch.phases) {
             check_needs(&table.name, phase, batch, line)?;
         }
@@ -113,6 +120,23 @@ fn borrow(position: usize, name: &Name, line: &mut Line) -> Checked<()> {
     Ok(())
 }
 
+/// An actuator comes with the unit that declares it.
+fn check_owns(at: &Name, batch: &BatchUnit, line: &Line) -> Checked<()> {
+    for &id in &batch.owns {
+        let tag = &line.actuators[id.index()].name;
+        let Some(name) = line.vessel_of(tag) else { continue };
+        require!(
+            batch.name == name
+                || batch.uses.iter().any(|used| used == name)
+                || !line.shared_units(batch.gateway).contains(name),
+            at,
+            "unit {at} owns {tag}, though another batch may have {name}",
+            "add {name} to `uses`, or move it to the `owns` of {name}"
+        );
+    }
+    Ok(())
+}
+
 /// A phase must not fill or drain a unit that another batch may have.
 fn check_needs(at: &Name, phase: &Phase, batch: &BatchUnit, line: &Line) -> Checked<()> {
     require!(
@@ -121,17 +145,17 @@ fn check_needs(at: &Name, phase: &Phase, batch: &BatchUnit, line: &Line) -> Chec
         "phase {at} has `on`, so it cannot wait for another unit",
         "remove `needs`"
     );
-    let shared = line.shared_units(batch.gateway);
+    let (shared, moved) = (line.shared_units(batch.gateway), line.moved_by(batch, phase));
     for other in line.batch_units.iter().filter(|it| shared.contains(&*it.name)) {
         let name = &other.name;
-        let Some(id) = other.actuators.iter().find(|id| phase.equipment.owns.contains(id)) else {
+        let Some(id) = other.actuators.iter().find(|id| moved.contains(id)) else {
             continue;
         };
         let tag = &line.actuators[id.index()].name;
         require!(
             *name == phase.unit || phase.needs.contains(name),
             at,
-            "phase {at} owns {tag}, though another batch may have {name}",
+            "phase {at} can move {tag}, though another batch may have {name}",
             "write needs = [\"{name}\"], or declare that actuator in a unit of its own, as a header's are"
         );
     }

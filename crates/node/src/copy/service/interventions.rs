@@ -1,7 +1,7 @@
-//! What people did to a unit while it made a batch. Control does not know who asked, so this comes from the records.
+//! What people did to a batch's units while it had them. Control does not know who asked, so this comes from the records.
 
 use baton_api::{Batch, BatchRecord, Record, RecordKind, RecordLine, RecordQuery};
-use baton_model::Force;
+use baton_model::{Force, Line};
 
 use super::{Refusal, Service};
 use crate::access::Caller;
@@ -9,6 +9,20 @@ use crate::copy::report::forces::FIRST_NAME;
 
 /// The points of `UNIT-BATCH` that clients write.
 const ORDERS: [&str; 6] = ["HOLD", "STOP", "ABORT", "RESTART", "PROMPT", "ANSWER"];
+
+/// When a batch had a unit, since 1970.
+struct Stay {
+    unit: String,
+    began: u64,
+    ended: u64,
+}
+
+struct Found {
+    rows: Vec<RecordLine>,
+    /// Whether this copy had all the records of that time, and whether they were too many to list.
+    is_complete: bool,
+    is_truncated: bool,
+}
 
 impl Service {
     /// Adds them to the record of a batch that has ended. Returns whether this copy had all the records of that time.
@@ -20,7 +34,38 @@ impl Service {
         let Some((began, ended)) = record.batch.began_ms.zip(record.batch.ended_ms) else {
             return Ok(true);
         };
-        let prefix = format!("{}-", record.unit);
+        let (mut rows, mut is_complete, mut may_lack_some) = (Vec::new(), true, false);
+        for stay in stays(self.line(), record, (began, ended)) {
+            let found = self.interventions_in(caller, &stay, record).await?;
+            rows.extend(found.rows);
+            is_complete &= found.is_complete;
+            may_lack_some |= !found.is_complete || found.is_truncated;
+        }
+        rows.sort_by_key(|row| row.unix_ms);
+        if may_lack_some {
+            let text = Some("some forces, writes or actions may be missing".into());
+            rows.push(RecordLine {
+                kind: "doubt".into(),
+                unix_ms: Some(ended),
+                text,
+                ..RecordLine::default()
+            });
+        }
+        // They come with the batch's end, since all above that has been shown already.
+        let end =
+            record.lines.iter().rposition(|it| it.kind == "state").unwrap_or(record.lines.len());
+        let line = record.lines[..end].last().map(|it| it.line).unwrap_or_default();
+        record.lines.splice(end..end, rows.into_iter().map(|row| RecordLine { line, ..row }));
+        Ok(is_complete)
+    }
+
+    async fn interventions_in(
+        &self,
+        caller: Option<&Caller>,
+        &Stay { ref unit, began, ended }: &Stay,
+        record: &BatchRecord,
+    ) -> Result<Found, Refusal> {
+        let prefix = format!("{unit}-");
         let query = |kinds: &[_], from: u64, to: u64| RecordQuery {
             prefix: prefix.clone(),
             kinds: kinds.into(),
@@ -41,7 +86,8 @@ impl Service {
         let Batch { recipe, parameters, .. } = &record.batch;
         let is_told = |(block, point): (&str, &str)| {
             block == "BATCH" && ORDERS.contains(&point)
-                || recipe.as_deref() == Some(block)
+                || *unit == record.unit
+                    && recipe.as_deref() == Some(block)
                     && (point == "START" || parameters.contains_key(point))
         };
         rows.retain(|it| {
@@ -62,22 +108,32 @@ impl Service {
             }
         }
         let is_complete = !before.incomplete && !during.incomplete;
-        if [before, during].iter().any(|it| it.incomplete || it.truncated) {
-            let text = Some("some forces, writes or actions may be missing".into());
-            rows.push(RecordLine {
-                kind: "doubt".into(),
-                unix_ms: Some(ended),
-                text,
-                ..RecordLine::default()
-            });
-        }
-        // They come with the batch's end, since all above that has been shown already.
-        let end =
-            record.lines.iter().rposition(|it| it.kind == "state").unwrap_or(record.lines.len());
-        let line = record.lines[..end].last().map(|it| it.line).unwrap_or_default();
-        record.lines.splice(end..end, rows.into_iter().map(|row| RecordLine { line, ..row }));
-        Ok(is_complete)
+        Ok(Found { rows, is_complete, is_truncated: before.truncated || during.truncated })
     }
+}
+
+/// That in the batch's own unit, and each in another: from the first step that needed it until it was given back.
+fn stays(line: &Line, record: &BatchRecord, (began, ended): (u64, u64)) -> Vec<Stay> {
+    let mut all = vec![Stay { unit: record.unit.clone(), began, ended }];
+    let maker = line.batch_units.iter().find(|unit| unit.name == record.unit);
+    for row in &record.lines {
+        let (Some(name), Some(at)) = (&row.name, row.unix_ms) else { continue };
+        if row.kind == "released" {
+            if let Some(stay) = all.iter_mut().rfind(|stay| stay.unit == *name) {
+                stay.ended = at;
+            }
+        } else if row.kind == "phase" && row.text.as_deref() == Some("starting") {
+            // A revision may have taken the phase away since the batch's end.
+            let phase = maker.and_then(|unit| unit.phases.iter().find(|it| it.name == *name));
+            let needs = phase.iter().flat_map(|phase| &phase.needs).map(String::as_str);
+            for unit in name.split_once('.').map(|(unit, _)| unit).into_iter().chain(needs) {
+                if !all.iter().any(|stay| stay.unit == unit && stay.ended == ended) {
+                    all.push(Stay { unit: unit.into(), began: at, ended });
+                }
+            }
+        }
+    }
+    all
 }
 
 /// The records of the forces that no later one of these ends. They come oldest first.
@@ -141,5 +197,34 @@ fn rows(record: &Record) -> Vec<RecordLine> {
             })
             .collect(),
         _ => vec![row(&record.subject, None, Some(record.text.clone()))],
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_stays_in_another_unit_from_the_step_that_needs_it_to_its_release() {
+        let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/resin-kettle/kettle.toml");
+        let row = |(at, kind, name): (u64, &str, &str)| RecordLine {
+            unix_ms: Some(at),
+            kind: kind.into(),
+            name: Some(name.into()),
+            text: Some("starting".into()),
+            ..RecordLine::default()
+        };
+        let rows = [
+            (2, "phase", "FILL"),
+            (3, "phase", "T.FILL"),
+            (4, "phase", "T.MIX"),
+            (5, "released", "T"),
+            (7, "phase", "T.FILL"),
+        ];
+        let (line_name, batch, lines) = (String::new(), Batch::default(), rows.map(row).into());
+        let record = BatchRecord { line_name, unit: "R".into(), is_whole: true, batch, lines };
+        let stays = stays(&Line::load(file).unwrap(), &record, (1, 9));
+        let stays = Vec::from_iter(stays.iter().map(|it| (&*it.unit, it.began, it.ended)));
+        assert_eq!(stays, [("R", 1, 9), ("T", 3, 5), ("T", 7, 9)]);
     }
 }

@@ -219,6 +219,7 @@ impl Service {
             self.check_meanings(request)?;
             let values = batch.iter().map(|&(point, value)| Ok((point, self.fit(point, value)?)));
             let values = values.collect::<Result<Vec<_>, Refusal>>()?;
+            self.check_room_for_starts(&values, key.as_ref())?;
             let mut note = self.note_of(caller, request, &values, ledger);
             note.signatures.extend(terms.enclosure.clone());
             let mut write = Write {

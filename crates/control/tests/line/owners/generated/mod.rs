@@ -315,6 +315,10 @@ impl Story {
         }
         let number = self.rig.get("K-BATCH.NUMBER");
         match state(&self.rig) {
+            Held if self.is_stranded() => {
+                self.rig.set("K-BATCH.ABORT", number);
+                return self.may_quench = true;
+            }
             Held => {
                 self.say_what_was_fed();
                 resume(&mut self.rig);
@@ -326,6 +330,14 @@ impl Story {
             _ => return,
         }
         (self.may_feed, self.may_quench) = (true, true);
+    }
+
+    fn is_stranded(&self) -> bool {
+        let last = record(&self.rig).into_iter().rev().find_map(|(_, entry)| match entry {
+            Entry::Cause { is_stranded, .. } => Some(is_stranded),
+            _ => None,
+        });
+        last == Some(true)
     }
 
     /// The operator looks into the vessel. What the rack has counted must be in the interval.
@@ -421,11 +433,15 @@ impl Story {
         }
     }
 
-    /// And rolls that back.
+    /// And rolls that back. `baton apply` refuses it under a batch, but here one in four slips by.
     fn take_a_phase_away(&mut self, cycles: u32) {
         let phase = self.plant.any_phase(&mut self.dice);
+        let line = self.plant.line_without(&phase);
+        if self.rig.refusal_of(&line).is_some() && !cycles.is_multiple_of(4) {
+            return;
+        }
         writeln!(self.log, "{phase} is taken away").unwrap();
-        self.rig.revise(self.plant.line_without(&phase));
+        self.rig.revise(line);
         self.is_revised = true;
         self.was_revised |= phase.starts_with('P');
         // What loses its last owner is put to rest, and a rollback does not start it again.

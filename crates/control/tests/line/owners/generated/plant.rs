@@ -87,6 +87,7 @@ pub enum Wish {
 
 pub type Wishes = Vec<(&'static str, Wish)>;
 
+#[derive(Clone)]
 pub struct Plant {
     /// Those of the phases that dose.
     pub feeds: Vec<&'static str>,
@@ -178,6 +179,27 @@ impl Plant {
     /// A step that reads a sensor cannot be kept waiting for a correction.
     pub fn blind_the_doses(&mut self) {
         self.source = self.source.replace("(KG + Far)", "100.0");
+    }
+
+    /// Each dose that stops its pump itself leaves that to its batch, as a phase without `owns` does.
+    pub fn leave_owns_unsaid(&mut self) {
+        for (name, keys) in &mut self.phases {
+            let mut programs = self.source.split("PROGRAM ");
+            let program = programs.find(|it| it.starts_with(&**name)).unwrap_or_default();
+            if name.starts_with('P') && program.contains(WAYS[1].2) && !self.is_shared {
+                *keys = keys.replace("owns = ['K-PUMP'], clock = ['K-PUMP'], ", "");
+            }
+        }
+    }
+
+    /// The same, but that one dose has been written anew, with any way to feed and to count.
+    pub fn with_a_dose_rewritten(&self, dice: &mut Rng) -> Self {
+        let (mut plant, number) = (self.clone(), dice.usize(..PHASES));
+        let name = format!("P{number}");
+        plant.phases.retain(|(ours, _)| *ours != name);
+        plant.source = plant.source.replace(&format!("PROGRAM {name} "), "PROGRAM Unused ");
+        plant.add_doser(dice, number);
+        plant
     }
 
     /// One that a revision can take away.

@@ -16,6 +16,11 @@ pub struct Recipes {
     edited: f64,
     completed: u32,
     operator: Option<Rng>,
+    /// Whether the operator also runs by hand the phases that set the services.
+    is_bold: bool,
+    /// Those of an engineer who rewrites doses, and how many of those edits were taken and refused under a batch.
+    author: Option<Rng>,
+    rewrites: [u32; 2],
     /// The present batch's amount, and the phase that it runs by hand.
     grade: f64,
     by_hand: Option<(String, String)>,
@@ -26,6 +31,7 @@ pub struct Recipes {
 impl Story {
     /// The recipe is put back before the next start, so that the judges of the services know it.
     pub(super) fn meddle(&mut self) {
+        self.rewrite_a_dose();
         let Some(dice) = &mut self.recipes.dice else { return };
         if dice.u8(..5) != 0 || self.is_revised || self.is_silent {
             return;
@@ -64,6 +70,29 @@ impl Story {
         self.check(!lines.iter().skip(revised_at).any(is_held_for_it), || "an edit held it".into());
     }
 
+    /// Any edit is refused, or the batch goes on as its judges expect of the phases that it began with.
+    fn rewrite_a_dose(&mut self) {
+        let Some(dice) = &mut self.recipes.author else { return };
+        if dice.u8(..3) != 0 || self.is_revised || self.is_silent {
+            return;
+        }
+        let (line, cycles) =
+            (self.plant.with_a_dose_rewritten(dice).line_without(""), dice.u32(1..60));
+        self.run(2);
+        if !state(&self.rig).is_active() || self.is_stranded() {
+            return;
+        }
+        let is_refused = self.rig.refusal_of(&line).is_some();
+        self.recipes.rewrites[usize::from(is_refused)] += 1;
+        if !is_refused {
+            writeln!(self.log, "a dose is rewritten for {cycles}").unwrap();
+            self.rig.revise(line);
+            self.run(cycles);
+            self.check(!self.is_stranded(), || "an edit that was taken has held it".into());
+            self.rig.revise(self.plant.line_without(""));
+        }
+    }
+
     /// The steps that set the services are left alone, so that the judges of those know what to expect.
     pub(super) fn correct(&mut self) {
         let Some(dice) = &mut self.recipes.operator else { return };
@@ -74,6 +103,9 @@ impl Story {
             1 => Correction::Skip(self.recipes.by_hand.clone().map_or(step, |(step, _)| step)),
             2 => Correction::Repeat(step),
             3 => Correction::Run { phase: format!("P{}", dice.usize(..PHASES)), inputs: grade },
+            4 if self.recipes.is_bold => {
+                Correction::Run { phase: format!("SET{}", dice.u8(..2)), inputs: Vec::new() }
+            }
             _ => return,
         };
         let sets_services = !self.plant.steps[position].starts_with('P')
@@ -164,11 +196,38 @@ impl Story {
 
 #[test]
 fn a_batch_that_is_corrected_runs_what_its_record_says_and_nothing_beside_it() {
+    tell_with_corrections(false);
+}
+
+#[test]
+fn nothing_moves_on_the_word_of_a_step_that_was_skipped_or_run_by_hand() {
+    tell_with_corrections(true);
+}
+
+#[test]
+fn an_edit_of_a_phase_is_refused_or_leaves_its_batch_as_it_was() {
+    let (seeds, mut totals) = (crate::rig::seeds(30), [0; 2]);
+    for seed in seeds.clone() {
+        let mut story = Story::new(seed);
+        story.recipes.author = Some(Rng::with_seed(!seed));
+        tell_story(&mut story);
+        totals = std::array::from_fn(|at| totals[at] + story.recipes.rewrites[at]);
+    }
+    println!("{totals:?} edits were taken and refused");
+    assert!(seeds.count() < 30 || totals.iter().all(|&count| count >= 20), "hardly any was judged");
+}
+
+/// If the operator `is_bold`, some doses have no `owns` either.
+fn tell_with_corrections(is_bold: bool) {
     let (seeds, mut totals, mut failed) = (crate::rig::seeds(60), [0; 4], Vec::new());
     for seed in seeds.clone() {
         let told = std::panic::catch_unwind(|| {
             let mut story = Story::new(seed);
-            if seed % 4 != 0 {
+            if is_bold {
+                story.plant.leave_owns_unsaid();
+                story.recipes.is_bold = true;
+            }
+            if seed % 4 != 0 || is_bold {
                 story.plant.blind_the_doses();
                 story.rig.revise(story.plant.line_without(""));
             }

@@ -11,6 +11,7 @@ use baton_model::BatchUnit;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::timeout;
 
+use super::marks::Mark;
 use super::{Refusal, Service, record};
 use crate::access::Caller;
 
@@ -32,6 +33,8 @@ pub struct Keeper {
 struct Progress {
     /// By unit: every batch that had ended by this line of its book is kept.
     kept_through: BTreeMap<String, u64>,
+    /// By unit: its first batch that is not.
+    marks: BTreeMap<String, Mark>,
     /// When each of the others was first seen as it is.
     seen_at: BTreeMap<(BatchId, u64), Instant>,
     /// The archive's, when those books were last read from their beginnings.
@@ -45,6 +48,7 @@ impl Progress {
         if losses != self.losses && !archive.is_in_doubt() {
             self.losses = losses;
             self.kept_through.clear();
+            self.marks.clear();
         }
     }
 }
@@ -56,10 +60,14 @@ impl Default for Keeper {
 }
 
 impl Service {
-    /// Call this once a second. It costs nothing unless a unit's book has new lines.
+    /// Call this once a second. It costs little unless a unit's book has new lines.
     pub(in super::super) fn keep_batches_if_due(&self) {
         let Ok(mut progress) = self.0.keeper.progress.clone().try_lock_owned() else { return };
         progress.go_back_after_losses(&self.archive());
+        for (unit, &mark) in &progress.marks {
+            // The next look tries again.
+            _ = self.give_up_kept_batches(unit, mark);
+        }
         if !self.units_with_news(&progress).is_empty() {
             let service = self.clone();
             // The next look tries again.
@@ -244,10 +252,10 @@ impl Service {
 
     /// Each with the number of its book's last line.
     fn units_with_news(&self, progress: &Progress) -> Vec<(String, u64)> {
-        let (replica, prefix) = (&self.lock().replica, BatchUnit::book_of(""));
+        let replica = &self.lock().replica;
         let mut all = Vec::new();
         for name in replica.names_of_books() {
-            if let Some(unit) = name.strip_prefix(&prefix)
+            if let Some(unit) = BatchUnit::owner_of(&name)
                 && let Ok(book) = replica.book(&name)
                 && progress.kept_through.get(unit) != Some(&book.last())
             {
@@ -272,15 +280,18 @@ impl Service {
             let (book, notes) = (self.book_of(&unit)?, self.notes_of(&unit)?);
             // A reseed can take a book back.
             let through = progress.kept_through.get(&unit).copied().filter(|&it| it < last_line);
-            let mut records = Vec::new();
+            let (mut records, mut mark) = (Vec::new(), None);
             for saved in record::batches(&book) {
-                if Some(saved.last_line()) < through || saved.is_cut_off() {
+                mark.get_or_insert(saved.mark());
+                if Some(saved.last_line()) < through {
                     break;
                 }
-                records.push(saved.record(self.line(), &unit, &notes));
+                if !saved.is_cut_off() {
+                    records.push((saved.mark(), saved.record(self.line(), &unit, &notes)));
+                }
             }
             let mut has_all = true;
-            for record in records.into_iter().filter(|record| record.batch.has_ended()) {
+            for (its_mark, record) in records.into_iter().filter(|(_, it)| it.batch.has_ended()) {
                 let (id, edition) = (BatchId::of(&record), final_edition(&record));
                 if !archive.lacks(&id, edition) {
                     continue;
@@ -288,9 +299,11 @@ impl Service {
                 let seen_at =
                     progress.seen_at.entry((id, edition.last_line)).or_insert_with(Instant::now);
                 let is_settled = seen_at.elapsed() >= SETTLED_AFTER;
-                has_all &=
-                    (is_settled || is_wanted_now) && self.keep_batch(record, is_settled).await?;
+                if !((is_settled || is_wanted_now) && self.keep_batch(record, is_settled).await?) {
+                    (has_all, mark) = (false, Some(its_mark));
+                }
             }
+            progress.marks.extend(mark.map(|mark| (unit.clone(), mark)));
             if has_all {
                 progress.seen_at.retain(|(id, _), _| id.unit != unit);
                 progress.kept_through.insert(unit, last_line);

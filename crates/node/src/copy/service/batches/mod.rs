@@ -6,6 +6,7 @@ mod comparison;
 mod corrections;
 mod formulas;
 mod kept;
+mod marks;
 mod owners;
 mod record;
 mod rivals;
@@ -74,7 +75,7 @@ impl Service {
     pub fn former_batch_units(&self, last: usize) -> Result<Vec<api::BatchUnit>, Refusal> {
         let (line, quality) = (self.line(), self.at_panel(|_, quality| quality())?);
         let books = self.lock().replica.names_of_books();
-        let units = books.iter().filter_map(|it| it.strip_prefix(&BatchUnit::book_of("")));
+        let units = books.iter().filter_map(|it| BatchUnit::owner_of(it));
         let unit = |name: &str| {
             let (book, notes) = (self.book_of(name)?, self.notes_of(name)?);
             let batches =

@@ -11,6 +11,8 @@ struct Active<'a> {
     batch: Batch,
     /// The units that it has now.
     vessels: Vec<&'a BatchUnit>,
+    /// The names of those that its steps have taken, even if they have no phases.
+    taken: Vec<&'a str>,
 }
 
 impl Service {
@@ -29,7 +31,7 @@ impl Service {
                 let phases = unit.own_phases().filter(|phase| phase.equipment.owns.contains(&id));
                 owners.extend(phases.map(|it| BatchUnit::tag_of_phase(&unit.name, &it.name)));
             }
-            let now = active.iter().find_map(|active| active.owner_of(id));
+            let now = active.iter().find_map(|active| active.owner_of(line, id));
             all.push(Ownership { actuator: line.actuators[id.index()].name.clone(), owners, now });
         }
         Ok(all)
@@ -42,11 +44,13 @@ impl<'a> Active<'a> {
         let taken = saved.vessels_taken(unit);
         let has = |it: &&BatchUnit| !shared.contains(&*it.name) || taken.contains(&&*it.name);
         let vessels = line.train(unit).filter(has).collect();
-        (!batch.has_ended()).then_some(Self { unit, batch, vessels })
+        (!batch.has_ended()).then_some(Self { unit, batch, vessels, taken })
     }
 
-    fn owner_of(&self, id: ActuatorId) -> Option<String> {
-        let Self { unit, batch, vessels } = self;
+    fn owner_of(&self, line: &Line, id: ActuatorId) -> Option<String> {
+        let Self { unit, batch, vessels, taken } = self;
+        let home = line.vessel_of(&line.actuators[id.index()].name);
+        let home = home.filter(|&home| unit.uses.iter().any(|used| used == home));
         let whose = format!("{} batch {}", unit.name, batch.number);
         let (mut is_left, mut owner) = (false, None);
         for step in &batch.steps {
@@ -66,7 +70,8 @@ impl<'a> Active<'a> {
             // One that a hold has called comes later, and has borrowed it.
             owner = Some(format!("step {} of {whose}, which {state}", step.name));
         }
-        let is_the_batchs = is_left || vessels.iter().any(|vessel| vessel.owns.contains(&id));
+        let is_the_batchs = (is_left || vessels.iter().any(|vessel| vessel.owns.contains(&id)))
+            && home.is_none_or(|home| taken.contains(&home));
         owner.or_else(|| is_the_batchs.then(|| format!("{whose}, which is {}", batch.state)))
     }
 }

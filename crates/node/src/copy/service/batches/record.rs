@@ -11,6 +11,8 @@ use baton_control::batch::{
 use baton_model::{BatchState, BookLine, Line};
 use baton_points::Book;
 
+use super::marks::Mark;
+
 const GAP: &str = "a reseed has given up earlier lines; those that follow say how the batch stood";
 const LEFTOVERS: &str =
     "an earlier batch may have left something there, and another has yet to be warned";
@@ -79,6 +81,15 @@ impl Saved<'_> {
             }
         }
         taken
+    }
+
+    pub fn mark(&self) -> Mark {
+        let start = self.lines.iter().find_map(|(_, entry)| match *entry {
+            Entry::Order { order: Order::Start, index } => Some(index),
+            _ => None,
+        });
+        let line = self.lines.first().map_or(0, |(line, _)| line.number);
+        Mark { line, start: start.unwrap_or(0) }
     }
 
     pub fn last_line(&self) -> u64 {
@@ -273,6 +284,7 @@ fn spell(mut row: RecordLine, entry: Entry) -> Vec<RecordLine> {
         Entry::Leftovers { unit } => (row.name, row.text) = (Some(unit), Some(LEFTOVERS.into())),
         // Its parts have rows of their own.
         Entry::Label(_) => return Vec::new(),
+        Entry::Footing(_) => row.text = Some("the batch relies on its phases as they are".into()),
         Entry::Withdrawn { .. } => {}
     }
     with_values(row, values, units)
