@@ -84,9 +84,9 @@ class Plant:
         binary = self.nodes["a"]["argv"][0]
         return subprocess.run([binary, *words], cwd=self.directory.parent, check=True, stdout=subprocess.PIPE).stdout
 
-    def call(self, path, body=None):
+    def call(self, path, body=None, copy=None):
         """Asks a copy that runs, without the console."""
-        copy = next(name for name in self.copies if name in self.running)
+        copy = copy or next(name for name in self.copies if name in self.running)
         headers = {"Authorization": f"Bearer {self.manifest['token']}"}
         request = urllib.request.Request(self.nodes[copy]["http"] + path, body and json.dumps(body).encode(), headers)
         return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=5))

@@ -202,18 +202,18 @@ def steady_export(plant, page):
 
 
 def set_flow(plant, value):
-    """Returns once the history has it."""
+    """Returns once every history has it. Each samples for itself, and the page may ask any."""
     plant.baton("set", f"T-FLOW={value}")
 
-    def is_kept():
+    def is_kept(copy):
         now = int(time.time() * 1000)
         try:
-            answer = plant.call("/v1/history", {"points": ["T-FLOW"], "from_ms": now - 60_000, "to_ms": now})
+            answer = plant.call("/v1/history", {"points": ["T-FLOW"], "from_ms": now - 60_000, "to_ms": now}, copy)
         except OSError:
             return False
         return [kept for _, kept, quality in answer["points"]["T-FLOW"] if quality == "good"][-1:] == [value]
 
-    eventually(is_kept, f"{value} in the history")
+    eventually(lambda: all(map(is_kept, plant.copies)), f"{value} in every history")
 
 
 def slow_clock(plant, page):
