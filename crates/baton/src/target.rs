@@ -86,7 +86,7 @@ impl CredentialsTarget {
             None => credentials.manifest().lines(),
         };
         let lines = Vec::from_iter(lines.into_iter().map(String::from));
-        crate::block_on(credentials.catch_up_with_tokens(self.line.map(|_| &*lines[0])))?;
+        crate::block_on(credentials.catch_up(self.line.map(|_| &*lines[0])))?;
         Ok((credentials, lines))
     }
 }

@@ -206,6 +206,18 @@ pub struct Editions {
     pub also: Option<u32>,
 }
 
+impl Editions {
+    /// How many steps of rotations have led to these. Each has three: to trust, to switch and to retire.
+    pub fn steps(self) -> u64 {
+        let settled = 3 * u64::from(self.used);
+        match self.also {
+            None => settled,
+            Some(next) if next > self.used => settled + 1,
+            Some(_) => settled.saturating_sub(1),
+        }
+    }
+}
+
 impl PublicKeys {
     /// The keys of a new line.
     pub fn first(arbiter: PublicKey, nodes: BTreeMap<String, NodePublic>) -> Self {

@@ -53,6 +53,13 @@ enum Progress {
     Awaits(Vec<String>),
 }
 
+impl Running {
+    /// [Writes its nodes](Self::write_nodes), starting from its own tokens. It fails if the line has later keys than `dir`.
+    pub async fn follow(&self, dir: &Path, line: &str) -> Result<Vec<String>> {
+        Credentials::change_line(dir, (line, &self.serving), || self.write_nodes(dir)).await
+    }
+}
+
 impl<'a> NodeChange<'a> {
     /// Begins nothing yet.
     pub fn new(
@@ -89,7 +96,7 @@ impl<'a> NodeChange<'a> {
                     .await
                 {
                     Ok(()) => {
-                        self.catch_up_with(&running)?;
+                        self.catch_up_with(&running).await?;
                         self.take_step(running).await
                     }
                     Err(error) => Err(error),
@@ -123,7 +130,7 @@ impl<'a> NodeChange<'a> {
         }
     }
 
-    fn catch_up_with(&mut self, running: &Running) -> Result<()> {
+    async fn catch_up_with(&mut self, running: &Running) -> Result<()> {
         // The copies may have taken the final step before us.
         let leads_there = |it: &Revision| {
             *it == running.revision || it.finished().as_ref() == Some(&running.revision)
@@ -137,7 +144,7 @@ impl<'a> NodeChange<'a> {
         );
         self.sent.take_if(|_| running.revision.number() != self.number);
         (self.number, self.seen) = (running.revision.number(), running.revision.clone());
-        self.starting.extend(running.write_nodes(self.dir)?);
+        self.starting.extend(running.follow(self.dir, self.line.name()).await?);
         self.line = LineClient::new(&Manifest::load(self.dir)?, self.line.name());
         Ok(())
     }

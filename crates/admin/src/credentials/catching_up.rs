@@ -1,6 +1,8 @@
-//! Brings the tokens here up to date with the copies', since this directory may be a backup, or one of several.
+//! What every change of keys, tokens or nodes begins with: it takes over the copies' tokens, and is refused if this directory is behind in more.
 //!
 //! Revocations do not rest on this: a copy refuses a list that was made without knowing of its own.
+
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use baton_files::disk::RevisionFile;
@@ -8,27 +10,45 @@ use baton_files::tokens::{ApiTokens, TokenList};
 use baton_model::Signed;
 use futures_util::future::{join_all, try_join_all};
 
+use super::asking::Answers;
 use super::{Credentials, Grant};
-use crate::client::{CopyClient, Error, STATUS_TIMEOUT, TokensInForce};
-use crate::manifest::Process;
+use crate::client::TokensInForce;
+use crate::manifest::{Manifest, Process};
 
 impl Credentials {
-    /// Takes over whatever has been done from elsewhere to the tokens of every line, or of `only` one.
+    /// Takes over whatever has been done from elsewhere to the tokens of every line, or of `only` one. It fails,
+    /// and changes nothing, if a line has later keys or other nodes than this directory.
     ///
-    /// If that has revoked the manifest's own token, it stays revoked, and the manifest gets another.
-    pub async fn catch_up_with_tokens(&mut self, only: Option<&str>) -> Result<()> {
-        let manifest = self.manifest.clone();
+    /// If the manifest's own token has been revoked, it stays revoked, and the manifest gets another.
+    pub async fn catch_up(&mut self, only: Option<&str>) -> Result<()> {
+        let (manifest, bearers) = (self.manifest.clone(), self.bearers()?);
         let all = manifest.lines();
+        // A share lists all of its host's nodes, whatever their lines.
+        let only = only.filter(|_| self.distribute.is_none());
         let lines = only.map_or_else(|| all.clone(), |it| vec![it]);
-        let held = try_join_all(lines.iter().map(|it| self.lists_of(it))).await?;
-        let mut revoked = None;
-        for (line, held) in lines.iter().zip(&held) {
-            revoked = revoked.or(self.our_name_if_revoked(line, held)?);
-        }
-        let Some(name) = revoked else {
-            return lines.iter().zip(&held).try_for_each(|it| self.take_over(it.0, it.1, true));
+        let ask = async |line: &&str| {
+            let said = Answers::of(manifest.copies(line), &bearers).await;
+            self.check_keys(line, &said)?;
+            self.check_nodes(line, &said).await?;
+            let held = self.lists_of(line, &said);
+            let revoked = self.our_name_if_revoked(line, &held)?;
+            if revoked.is_none() {
+                said.check_admitted(line)?;
+            }
+            anyhow::Ok((said, held, revoked))
         };
-        let held = try_join_all(all.iter().map(|it| self.lists_of(it))).await?;
+        let found = try_join_all(lines.iter().map(ask)).await?;
+        let Some(name) = found.iter().find_map(|it| it.2.as_ref()) else {
+            let agree = async |(line, (said, held, _)): (&&str, &(Answers, Vec<_>, _))| {
+                self.take_over(line, held, true)?;
+                // Copies that have lost their disks have only the list of their shares.
+                said.offer(&self.token_list(line)?).await;
+                anyhow::Ok(())
+            };
+            return join_all(lines.iter().zip(&found).map(agree)).await.into_iter().collect();
+        };
+        let held = try_join_all(all.iter().map(ask)).await?;
+        let held = Vec::from_iter(held.into_iter().map(|it| it.1));
         // Whoever has that name now keeps it.
         let is_free =
             |name: &String| held.iter().flatten().all(|it| !it.tokens.0.contains_key(name));
@@ -40,12 +60,35 @@ impl Credentials {
         self.renew_console_link().await
     }
 
+    /// The same for a `change` that has its nodes from the line's own revision. The copies that are `serving` then get
+    /// the tokens that it has made, and lose those of the nodes that have left.
+    ///
+    /// The credentials are not kept open while a copy is awaited, since other lines need them.
+    pub(crate) async fn change_line<T>(
+        dir: &Path,
+        (line, serving): (&str, &[String]),
+        change: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let (manifest, bearers) = (Manifest::load(dir)?, Self::open_in_turn(dir)?.bearers()?);
+        let copies = manifest.copies(line).filter(|it| serving.contains(&it.id));
+        let said = Answers::of(copies, &bearers).await;
+        {
+            let ours = Self::open_in_turn(dir)?;
+            ours.check_keys(line, &said)?;
+            said.check_admitted(line)?;
+            ours.take_over(line, &ours.lists_of(line, &said), true)?;
+        }
+        let changed = change()?;
+        let list = Self::open_in_turn(dir)?.token_list(line)?;
+        said.offer(&list).await;
+        Ok(changed)
+    }
+
     /// What the copies show, and what their disks here have: one may be stopped, or refuse our token.
-    async fn lists_of(&self, line: &str) -> Result<Vec<TokenList>> {
-        let bearers = &self.bearers()?;
-        let shown = join_all(self.manifest.copies(line).map(|it| self.list_at(it, bearers))).await;
+    fn lists_of(&self, line: &str, said: &Answers) -> Vec<TokenList> {
+        let shown = said.tokens().map(|it| self.verified(line, it));
         let kept = self.manifest.copies(line).map(|it| self.list_kept_by(it));
-        Ok(shown.into_iter().chain(kept).flatten().collect())
+        shown.chain(kept).flatten().collect()
     }
 
     /// The list on a copy's disk, if that is on this machine.
@@ -75,17 +118,6 @@ impl Credentials {
         let list =
             TokenList::from_signed(signed).filter(|it| it.line == Some(keys.line_identity()))?;
         Some(self.with_reach(list))
-    }
-
-    async fn list_at(&self, copy: &Process, bearers: &[String]) -> Option<TokenList> {
-        for bearer in bearers {
-            match CopyClient::new(copy, bearer).with_timeout(STATUS_TIMEOUT).get("/v1/tokens").await
-            {
-                Err(Error::Refused { status: 401, .. }) => {}
-                answer => return self.verified(&copy.line, &answer.ok()?),
-            }
-        }
-        None
     }
 
     /// Where the copies have lists that know nothing of each other, only what all of those admit is kept.

@@ -160,7 +160,7 @@ fn is_stopped(copy: &Process) -> bool {
 }
 
 /// Gives each copy its list once, and does not wait for those that are away. They fetch it from the others.
-pub(crate) async fn offer_tokens(dir: &Path, manifest: &Manifest, lines: &[&str]) -> Result<()> {
+pub async fn offer_tokens(dir: &Path, manifest: &Manifest, lines: &[&str]) -> Result<()> {
     let offer = async |line: &&str| {
         let list = read_text(&PlantDir::new(dir).line(line).api_tokens(), TokenList::from_text)?;
         let Some(signed) = &list.signed else { return Ok(()) };

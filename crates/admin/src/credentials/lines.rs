@@ -37,7 +37,7 @@ impl Credentials {
                 "files of an earlier {name} are left in the plant: run `baton line remove {name}` first"
             );
         }
-        self.catch_up_with_tokens(None).await?;
+        self.catch_up(None).await?;
         let before = self.manifest.clone();
         // No list names them yet, so none of their disks has been used.
         self.write_lines(lines, &std::path::absolute(binary)?).inspect_err(|_| {
@@ -59,7 +59,7 @@ impl Credentials {
         &mut self,
         changes: impl Fn(&mut BTreeSet<String>) -> bool,
     ) -> Result<()> {
-        self.catch_up_with_tokens(None).await?;
+        self.catch_up(None).await?;
         let mut changed = Vec::new();
         for line in self.manifest.lines() {
             let mut list = self.token_list(line)?;

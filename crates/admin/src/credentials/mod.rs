@@ -4,6 +4,7 @@
 //! network, under the signature of the plant's key, so a stolen token cannot be used to make another.
 
 mod adapters;
+mod asking;
 mod catching_up;
 mod certificates;
 mod console_link;
@@ -30,7 +31,7 @@ pub use baton_files::tls::{CERTIFICATE_LIFE, PREDECESSORS};
 pub use baton_files::tokens::{Grant, Role};
 pub use certificates::Succession;
 pub(crate) use certificates::certify;
-pub(crate) use delivery::offer_tokens;
+pub use delivery::offer_tokens;
 pub use reissue::Reissued;
 pub(crate) use removal::REMOVED;
 pub use rotation::{Extent, Step, plants_key};

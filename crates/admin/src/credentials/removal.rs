@@ -36,6 +36,7 @@ impl Credentials {
     /// Unless its devices `are_isolated`, it fails where they have not been seen to take the safe state.
     pub async fn remove_line(&mut self, name: &str, are_isolated: bool) -> Result<PathBuf> {
         self.check_removable(name)?;
+        self.catch_up(None).await?;
         let statuses = LineClient::new(&self.manifest, name).statuses().await;
         ensure!(
             !statuses.iter().any(Result::is_ok) || !is_split(&self.dir) && is_locked(&self.dir),

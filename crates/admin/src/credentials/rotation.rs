@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use baton_files::layout::{LineDir, PlantDir};
 use baton_files::provision;
+use baton_model::Signed;
 use baton_wire::{ArbiterKey, Editions, NodeKey, PublicKey, PublicKeys};
 use futures_util::future::join_all;
 use tokio::time::sleep;
@@ -204,7 +205,13 @@ impl Credentials {
     }
 
     fn retire(&self, line: &str) -> Result<()> {
-        let new = PublicKeys { also: None, ..self.public_keys(line)? };
+        let (new, list) =
+            (PublicKeys { also: None, ..self.public_keys(line)? }, self.token_list(line)?);
+        // A copy forgets a list with the key that signed it, and would then take any share's.
+        let is_good = |it: &Signed| it.is_signed(|text, by| new.plants_key().verify(text, by));
+        if list.signed.as_ref().is_some_and(|it| !is_good(it)) {
+            self.publish_list(line, list, &[])?;
+        }
         self.publish_keys(line, &new)?;
         self.nodes(line).try_for_each(|node| self.keep_keys(node, &new, ""))
     }

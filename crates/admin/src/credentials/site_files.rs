@@ -39,8 +39,11 @@ pub fn mistrustful_adapters<'a>(
         let path = folder(dir, adapter).join(CREDENTIALS_FILE);
         files::read_json(&path, "an adapter's credentials").is_ok_and(|it: AdapterCredentials| {
             let mut copies = manifest.copies(&adapter.line);
-            copies
-                .any(|copy| copy.http.as_ref() == Some(&it.http) && copy.authority != it.authority)
+            let is_trusted = |copy: &Process| match (&it.authority, &copy.authority) {
+                (Some(all), Some(one)) => all.contains(one),
+                (all, one) => all == one,
+            };
+            copies.any(|copy| copy.http.as_ref() == Some(&it.http) && !is_trusted(copy))
         })
     })
 }

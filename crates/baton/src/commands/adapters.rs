@@ -27,7 +27,7 @@ pub struct Args {
 pub fn run(Args { dir, distribute, format }: Args) -> Result<ExitCode> {
     let mut credentials = Credentials::open(&dir, distribute)?;
     crate::block_on(baton_admin::unlisted::check_lists_every_line(credentials.manifest(), &dir))?;
-    crate::block_on(credentials.catch_up_with_tokens(None))?;
+    crate::block_on(credentials.catch_up(None))?;
     credentials.provide_adapters(&env::current_exe()?)?;
     let adapters: Vec<_> = credentials.manifest().adapters().collect();
     let row = |adapter: &&Process| format!("{}\t{}", adapter.process_id(), adapter.argv.join(" "));

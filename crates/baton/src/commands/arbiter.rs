@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use baton_admin::arbiter::{self, Arbiter, Proposal, Request, Risk, Token};
 use baton_admin::client::LineClient;
+use baton_admin::credentials::offer_tokens;
 use baton_admin::files;
 use baton_model::Epoch;
 use humantime::format_duration;
@@ -233,6 +234,10 @@ fn explain(risk: Risk) -> String {
 fn deliver(dir: &Path, token: &Token, format: Format) -> Result<()> {
     let line = client(dir, Some(&token.terms.line))?;
     let status = block_on(arbiter::deliver(&line, token))?;
+    if token.terms.reseed || status.lost_disk {
+        // Those disks took the revocations with them. The arbiter's directory may have no list.
+        _ = block_on(offer_tokens(dir, &target::manifest_in(dir)?, &[line.name()]));
+    }
     let holder = status.holder.as_deref().unwrap_or_default();
     let text = format!(
         "{holder} is driving {}, in epoch {}. The line returns to its majority unaided.",

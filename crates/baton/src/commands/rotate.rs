@@ -11,6 +11,9 @@ use crate::block_on;
 use crate::print::{self, Format, count};
 use crate::target::CredentialsTarget;
 
+const NOT_OURS: &str = "There is no authority.key here, so every tls.pem is as it was, a stolen one too: \
+                        replace each, and have its authority revoke the old one.\n";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// How long to wait for every node to take each step
@@ -65,7 +68,11 @@ pub fn run(Args { patience, after_theft, target, format }: Args) -> Result<ExitC
     };
     let lines = count(lines.len(), "line", "lines");
     let has_tls = credentials.manifest().processes.iter().any(|it| it.authority.is_some());
-    let authority = if has_tls { of_authority(succession) } else { String::new() };
+    let authority = match (has_tls, succession, extent) {
+        (false, ..) => String::new(),
+        (true, Succession::None, Extent::AfterTheft) => NOT_OURS.into(),
+        (true, ..) => of_authority(succession),
+    };
     let tokens = of_tokens(reissued.as_deref());
     let plant = if extent == Extent::Lines {
         ""

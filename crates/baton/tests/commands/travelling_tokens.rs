@@ -5,10 +5,11 @@ use std::fs;
 use baton_admin::apply::plants_key;
 use baton_admin::client::{CopyClient, Error};
 use baton_api::SignedRevision;
+use baton_files::disk::checked;
 use baton_files::tokens::{Grant, Role, TokenList};
 use nix::sys::signal::Signal;
 
-use crate::harness::{Plant, Remote, Site, block_on, eventually};
+use crate::harness::{Plant, Remote, Site, block_on, copy_tree, eventually, files_under};
 
 /// The word before the number, in hexadecimal.
 const LIST: &str = "6c69737420";
@@ -120,4 +121,44 @@ fn an_old_share_does_not_undo_a_revocation_that_came_in_a_share() {
     fs::write(file, old).unwrap();
     plant.restart(&copies);
     eventually(|| (accepted(site, &ann) == [false; 3]).then_some(()).ok_or("refusals".into()));
+}
+
+impl Remote {
+    /// Copies a file of the line from these shares to every host.
+    fn put_back(&self, shares: &str, file: &str) {
+        for host in [1, 2, 3].map(|it| self.site.address(it)) {
+            let [from, to] = [shares, "far"]
+                .map(|it| self.site.path(&format!("{it}/{host}/lines/line-01/{file}")));
+            fs::copy(from, to).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_share_from_before_a_rotation_brings_back_neither_keys_nor_tokens() {
+    let mut remote = Remote::start("");
+    let ann = remote.site.ok("token add ann --role operator");
+    copy_tree(&remote.site.path("plant/hosts"), &remote.site.path("old"));
+    remote.site.ok("token revoke ann");
+    remote.site.ok(&format!("rotate {}", remote.carrying_to(&[1, 2, 3])));
+    let node = format!("{}/lines/line-01/a", remote.site.address(1));
+    let mark = remote.site.path(&format!("far/{node}/data/rotations"));
+    let is_noted = || checked::read(&mark).is_some_and(|it| it.ends_with(" 3"));
+    eventually(|| is_noted().then_some(()).ok_or("a to note the rotation".into()));
+
+    remote.put_back("old", "api-tokens.toml");
+    let [from, to] = ["old", "far"].map(|it| remote.site.path(&format!("{it}/{node}/node.key")));
+    fs::copy(from, to).unwrap();
+    remote.put_back("old", "public-keys.toml");
+    let output = remote.site.path(&format!("far/{}", remote.site.address(1)));
+    let has_refused = || {
+        let mut texts = files_under(&output).into_iter().flat_map(fs::read_to_string);
+        let said = |it: String| it.contains("from before a rotation");
+        said(remote.hosts[0].printed()) || texts.any(said)
+    };
+    eventually(|| has_refused().then_some(()).ok_or("a to refuse the keys".into()));
+    assert_eq!(accepted(&remote.site, &ann), [false; 3]);
+
+    remote.hosts[0].stop(Signal::SIGTERM);
+    remote.site.fails(&format!("copy far/{node}"), "from before a rotation");
 }

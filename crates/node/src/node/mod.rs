@@ -118,7 +118,7 @@ impl Node {
             line.keep_only_the_part_of(me);
         }
         let line = Arc::new(line);
-        let key_watch = KeyWatch::start(&housekeeping, &line_dir, line.clone(), id)?;
+        let key_watch = KeyWatch::start(&housekeeping, (&line_dir, &data), line.clone(), id)?;
         let fate = watch::Sender::new(Fate::Stays);
         let departure = Departure::new((&line, id), &data, key_watch.live.clone(), fate.clone());
         anyhow::ensure!(

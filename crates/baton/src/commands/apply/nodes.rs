@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use baton_admin::apply::{NodeChange, Proposal};
 use baton_admin::init::{is_split, share_dir};
-use baton_admin::manifest::{Manifest, ProcessId};
+use baton_admin::manifest::{Manifest, Process, ProcessId};
 
 use super::rollout::Rollout;
 use super::{Job, Outcome, keep_drafts};
@@ -67,9 +67,26 @@ impl Rollout<'_> {
             &manifest,
             awaited.iter().filter_map(|it| manifest.process(it)),
         );
-        let hosts = awaited.iter().filter_map(|it| Some(manifest.process(it)?.address));
+        let newcomers = || awaited.iter().filter_map(|it| manifest.process(it));
+        // The authority's certificate names the addresses, so a new one brings another, which the line's adapters need.
+        let is_new_to_clients =
+            |new: &&Process| manifest.copies(&new.line).any(|it| it.authority != new.authority);
+        let certified = Vec::from_iter(
+            newcomers().filter(|it| it.authority.is_some()).filter(is_new_to_clients),
+        );
+        let adapters =
+            manifest.adapters().filter(|it| certified.iter().any(|new| new.line == it.line));
+        let hosts = newcomers().chain(adapters).map(|it| it.address);
         for host in BTreeSet::from_iter(hosts.filter(|_| is_split(self.dir))) {
-            print::remark(format!("Copy {} to {host}.", share_dir(self.dir, host).display()));
+            print::remark(format!(
+                "Copy the share {} to {host}.",
+                share_dir(self.dir, host).display()
+            ));
+        }
+        if !certified.is_empty() {
+            print::remark(
+                "Give clients the new authority.pem, or they cannot connect to a new address.",
+            );
         }
         if !awaited.is_empty() {
             let names = Vec::from_iter(awaited.iter().map(ProcessId::to_string)).join(", ");

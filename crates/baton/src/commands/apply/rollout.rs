@@ -101,9 +101,10 @@ impl Rollout<'_> {
             }
             Work::Finish(running) => {
                 running.check_lists_may_follow(self.dir, line, self.are_isolated).await?;
-                running
-                    .write_files(self.dir, self.manifest, file)
-                    .and_then(|()| running.write_nodes(self.dir).map(drop))
+                match running.write_files(self.dir, self.manifest, file) {
+                    Ok(()) => running.follow(self.dir, name).await.map(drop),
+                    failed => failed,
+                }
             }
         };
         if let Err(error) = written {

@@ -1,7 +1,8 @@
 //! A revocation is for good, and a token reaches only the lines that it was made for.
 
-use baton_admin::client::{CopyClient, Error};
+use baton_admin::client::{AdapterCredentials, CopyClient, Error};
 use baton_admin::credentials::{Credentials, Reach, Role};
+use baton_admin::files::read_json;
 use baton_files::disk::RevisionFile;
 use baton_files::tokens::TokenList;
 
@@ -224,4 +225,68 @@ fn a_directory_that_lacks_a_running_line_speaks_for_the_whole_plant_in_nothing()
     }
     eventually(|| works.run("line remove south --yes --isolated"));
     works.site.ok("backup all/ --plant other");
+}
+
+/// The first line with a history beside each copy, and these further copies.
+fn north_with(copies: &[(&str, u8)]) -> Layout {
+    let mut layout = Layout { more: "[history]", ..north() };
+    layout.copies.extend(copies.iter().map(|&(name, host)| (name.into(), host)));
+    layout
+}
+
+#[test]
+fn a_directory_from_before_a_rotation_changes_no_credentials_and_no_nodes() {
+    let mut works = Works::start(&[north()]);
+    works.copy_the_directory();
+    works.site.ok("rotate --line north");
+    let larger = works.file(&north_with(&[("d", 6)]));
+    let commands =
+        ["token add ann --role viewer", "rotate"].map(|it| format!("{it} --plant other"));
+    for command in commands.into_iter().chain([format!("apply other {larger} --yes --no-wait")]) {
+        let refusal = works.run(&command).unwrap_err();
+        assert!(refusal.contains("keys of north have been rotated since"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_directory_from_before_a_change_of_nodes_changes_no_credentials() {
+    let mut works = Works::start(&[north()]);
+    works.site.ok("token add leaver --role viewer");
+    works.copy_the_directory();
+    let mut larger = north();
+    larger.gateways.push(("g3".into(), 6));
+    works.apply("plant", &larger).unwrap();
+    for command in ["token revoke leaver", "rotate", "rotate --after-theft"] {
+        works.site.fails(&format!("{command} --plant other"), "added, moved or removed g3,");
+    }
+    works.site.ok("token revoke leaver");
+}
+
+#[test]
+fn a_copy_that_an_old_directory_adds_gets_no_revoked_token() {
+    let works = Works::start(&[north_with(&[])]);
+    works.site.ok("token add leaver --role operator");
+    works.copy_the_directory();
+    works.site.ok("token revoke leaver");
+    let larger = works.file(&north_with(&[("d", 6)]));
+    works.site.ok(&format!("apply other {larger} --yes --no-wait"));
+    let text = fs::read_to_string(works.site.path("other/lines/north/api-tokens.toml")).unwrap();
+    assert!(text.contains("adapter.d.history") && !text.contains("leaver"), "{text}");
+}
+
+#[test]
+fn a_copy_that_leaves_takes_its_adapters_token_with_it() {
+    let mut works = Works::start(&[north_with(&[("d", 6)])]);
+    let path = works.site.path("plant/adapters/north.d.history/adapter.json");
+    let token = read_json::<AdapterCredentials>(&path, "credentials").unwrap().token;
+    works.copy_the_directory();
+    // No copy reads the files of this directory.
+    works.apply("other", &north_with(&[])).unwrap();
+    let copies = works.supervisor.manifest().copies("north").take(3);
+    for copy in copies {
+        eventually(|| match block_on(CopyClient::new(copy, &token).status()) {
+            Err(Error::Refused { status: 401, .. }) => Ok(()),
+            _ => Err(format!("{} to refuse the token", copy.id)),
+        });
+    }
 }
