@@ -9,7 +9,7 @@ use baton_files::disk::checked;
 use baton_files::tokens::{Grant, Role, TokenList};
 use nix::sys::signal::Signal;
 
-use crate::harness::{Plant, Remote, Site, block_on, copy_tree, eventually, files_under};
+use crate::harness::{Plant, Remote, Site, block_on, copy_tree, eventually, files_under, text};
 
 /// The word before the number, in hexadecimal.
 const LIST: &str = "6c69737420";
@@ -161,4 +161,25 @@ fn a_share_from_before_a_rotation_brings_back_neither_keys_nor_tokens() {
 
     remote.hosts[0].stop(Signal::SIGTERM);
     remote.site.fails(&format!("copy far/{node}"), "from before a rotation");
+}
+
+#[test]
+fn a_revocation_outlasts_the_loss_of_every_disk() {
+    let mut remote = Remote::start("");
+    let ann = remote.site.ok("token add ann --role operator");
+    remote.put_back("plant/hosts", "api-tokens.toml");
+    remote.site.ok("token revoke ann");
+    for (at, copy) in ["a", "b", "c"].into_iter().enumerate() {
+        remote.hosts[at].stop(Signal::SIGTERM);
+        let host = remote.site.address(at as u8 + 1);
+        fs::remove_dir_all(remote.site.path(&format!("far/{host}/lines/line-01/{copy}/data")))
+            .unwrap();
+    }
+    (0..3).for_each(|at| remote.start_host(at));
+    remote.await_answers(&ann, &[true; 3]);
+    eventually(|| {
+        let output = remote.site.output("arbiter grant plant --survivor c --reseed --yes");
+        output.status.success().then_some(()).ok_or_else(|| text(output.stderr))
+    });
+    remote.await_answers(&ann, &[false; 3]);
 }

@@ -1,7 +1,7 @@
 //! What only the site can provide is carried to a new machine, or asked for.
 
 use super::*;
-use crate::harness::Plant;
+use crate::harness::{Plant, Remote};
 
 #[test]
 fn under_a_sites_own_authority_nodes_move_and_the_certificate_to_provide_is_named() {
@@ -47,4 +47,26 @@ fn a_new_copys_adapter_gets_the_brokers_authority_and_its_login_is_asked_for() {
     });
     assert!(said.contains("north.d.sparkplug/mqtt-login"), "{said}");
     assert!(file("d", "mqtt-authority.pem").exists());
+}
+
+#[test]
+fn a_new_address_under_tls_has_every_share_that_changed_named_and_leaves_the_check_content() {
+    let remote = Remote::start("--history");
+    let site = &remote.site;
+    let (old, new) = (site.address(3), site.address(30));
+    let output = site.output(&format!("replace plant {old} {new} --yes --no-wait"));
+    let said = text(output.stderr);
+    assert!(output.status.success() && said.contains("the new authority.pem"), "{said}");
+    for host in [1, 2, 30].map(|it| site.address(it)) {
+        assert!(said.contains(&format!("hosts/{host} to {host}.")), "{said}");
+    }
+    site.ok("check");
+}
+
+#[test]
+fn after_a_theft_the_certificates_that_only_the_site_can_replace_are_named() {
+    let plant = Plant::start("--tls");
+    fs::remove_file(plant.site.path("plant/authority.key")).unwrap();
+    let said = plant.site.ok("rotate --after-theft");
+    assert!(said.contains("every tls.pem is as it was"), "{said}");
 }
