@@ -61,6 +61,8 @@ pub(crate) struct Registers {
     declared: usize,
     orders: Vec<(PointId, GatewayId)>,
     pub undeclared: Vec<String>,
+    /// The purpose of each of those.
+    awaited: Vec<Purpose>,
 }
 
 /// Points that follow each other, and whose registers do. Until a revision adds any, a line's are one run.
@@ -90,21 +92,55 @@ fn last_that(runs: &[Run], has_begun: impl Fn(&Run) -> bool) -> Option<&Run> {
 
 impl Registers {
     pub fn new(line: &Line, state: &State) -> Self {
-        let (mut numbers, mut undeclared) = (Vec::<Run>::new(), Vec::new());
-        for (first, name) in named(line) {
-            match (state.register(&name), numbers.last_mut()) {
-                (Some(Register(it)), Some(run))
-                    if it == run.register + run.count && first == run.purpose_at(run.count) =>
-                {
-                    run.count += 1
+        let (numbers, purposes, undeclared, awaited) = Default::default();
+        let (declared, orders) = (state.registers(), line.orders());
+        let mut all = Self { numbers, purposes, declared, orders, undeclared, awaited };
+        for (purpose, name) in named(line) {
+            match state.register(&name) {
+                Some(register) => all.add(purpose, register),
+                None => {
+                    all.undeclared.push(name);
+                    all.awaited.push(purpose);
                 }
-                (Some(Register(register)), _) => numbers.push(Run { first, register, count: 1 }),
-                (None, _) => undeclared.push(name),
             }
         }
-        let mut purposes = numbers.clone();
-        purposes.sort_by_key(|run| run.register);
-        Self { numbers, purposes, declared: state.registers(), orders: line.orders(), undeclared }
+        all.sort();
+        all
+    }
+
+    /// Takes the registers that `state` has gained, at a cost that goes by their number and not by the line's.
+    /// It does nothing, and returns false, unless they are the next of the undeclared and leave some.
+    pub fn take_next(&mut self, state: &State) -> bool {
+        let count = state.registers().saturating_sub(self.declared);
+        let next = self.undeclared.iter().take(count).map_while(|name| state.register(name));
+        let next = Vec::from_iter(next);
+        if count == 0 || next.len() < count || count == self.undeclared.len() {
+            return false;
+        }
+        self.undeclared.drain(..count);
+        for (purpose, register) in Vec::from_iter(self.awaited.drain(..count).zip(next)) {
+            self.add(purpose, register);
+        }
+        self.declared = state.registers();
+        self.sort();
+        true
+    }
+
+    fn add(&mut self, first: Purpose, Register(register): Register) {
+        match self.numbers.last_mut() {
+            Some(run)
+                if register == run.register + run.count && first == run.purpose_at(run.count) =>
+            {
+                run.count += 1;
+            }
+            _ => self.numbers.push(Run { first, register, count: 1 }),
+        }
+    }
+
+    fn sort(&mut self) {
+        self.numbers.sort_by_key(|run| run.first);
+        self.purposes.clone_from(&self.numbers);
+        self.purposes.sort_by_key(|run| run.register);
     }
 
     pub fn are_all_of(&self, state: &State) -> bool {
@@ -155,6 +191,30 @@ mod tests {
         for register in (0..=state.registers() as u32).map(Register) {
             let its = named(&line).find(|it| state.register(&it.1) == Some(register));
             assert_eq!(registers.purpose(register), its.map(|it| it.0));
+        }
+    }
+
+    #[test]
+    fn registers_that_are_declared_in_parts_are_taken_without_a_look_at_the_rest() {
+        let line = baton_model::example(3);
+        let names = Vec::from_iter(named(&line).map(|it| it.1));
+        let state_with = |places: &[usize]| {
+            State::first(
+                line.roster(),
+                places.iter().map(|&at| (names[at].clone(), Cell::default())),
+            )
+        };
+        let mut registers = Registers::new(&line, &state_with(&[2, 7]));
+        assert!(!registers.take_next(&state_with(&[2, 7, 1])), "that is not the next");
+        for places in [&[2, 7, 0, 1, 3][..], &[2, 7, 0, 1, 3, 4, 5]] {
+            let state = state_with(places);
+            assert!(registers.take_next(&state) && registers.are_all_of(&state));
+            assert_eq!(registers.undeclared, Registers::new(&line, &state).undeclared);
+            for (purpose, name) in named(&line) {
+                let register = state.register(&name);
+                assert_eq!(registers.of(purpose), register, "{name}");
+                assert!(register.is_none_or(|it| registers.purpose(it) == Some(purpose)));
+            }
         }
     }
 }

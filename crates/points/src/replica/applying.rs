@@ -4,6 +4,7 @@ use std::iter;
 
 use baton_log::{Cell, Change, Operation};
 
+use super::context::Context;
 use super::{Replica, writes};
 use crate::message::Part;
 use crate::registers::{Purpose, Registers};
@@ -82,7 +83,11 @@ impl Replica {
         let cx = &mut self.cx;
         let log = cx.log.status();
         if !cx.registers.undeclared.is_empty() && !cx.registers.are_all_of(cx.log.state()) {
-            self.renumber();
+            if cx.registers.take_next(cx.log.state()) {
+                declare_next(cx);
+            } else {
+                self.renumber();
+            }
         }
         self.control.follow(&mut self.cx, &effects);
         for effect in effects {
@@ -228,12 +233,16 @@ impl Replica {
     /// Asks for the registers and renewals that our configuration needs and the log lacks.
     pub(super) fn declare(&mut self) {
         let cx = &mut self.cx;
-        cx.chores.retain(|it| !matches!(it, Operation::Declare(_)));
-        if let Some(names) = cx.registers.undeclared.chunks(MOST_DECLARED).next() {
-            cx.chores.add(Operation::Declare(names.into()));
-        }
+        declare_next(cx);
         super::renewals::ask(cx);
         super::fits::ask(cx);
         self.follow_eras();
+    }
+}
+
+fn declare_next(cx: &mut Context) {
+    cx.chores.retain(|it| !matches!(it, Operation::Declare(_)));
+    if let Some(names) = cx.registers.undeclared.chunks(MOST_DECLARED).next() {
+        cx.chores.add(Operation::Declare(names.into()));
     }
 }
