@@ -5,6 +5,9 @@
 use baton_log::{Cell, Register, State};
 use baton_model::{ActuatorId, GatewayId, Line, PointId, PointKind};
 
+/// One entry declares so many bytes of names, which keeps it far below the largest request.
+const MOST_BYTES_DECLARED: usize = 64 << 10;
+
 /// The register with the era of a gateway's sensors. An era is kept as the bits of the value.
 pub fn incarnation(gateway: &str) -> String {
     format!("incarnation {gateway}")
@@ -124,6 +127,16 @@ impl Registers {
         self.declared = state.registers();
         self.sort();
         true
+    }
+
+    /// The first of the undeclared names, for one entry.
+    pub fn next_to_declare(&self) -> Vec<String> {
+        let mut bytes = 0;
+        let has_room = |name: &&String| {
+            bytes += name.len() + 1;
+            bytes <= MOST_BYTES_DECLARED
+        };
+        self.undeclared.iter().take_while(has_room).cloned().collect()
     }
 
     fn add(&mut self, first: Purpose, Register(register): Register) {

@@ -10,9 +10,6 @@ use crate::message::Part;
 use crate::registers::{Purpose, Registers};
 use crate::{Effect, Event, Notice, Standing, Version};
 
-/// So many names are declared by one entry, which keeps that far below the largest request.
-pub(super) const MOST_DECLARED: usize = 2_000;
-
 impl Replica {
     /// Every role looks at its work, once all waiting inputs are in.
     pub(super) fn advance(&mut self) {
@@ -242,7 +239,8 @@ impl Replica {
 
 fn declare_next(cx: &mut Context) {
     cx.chores.retain(|it| !matches!(it, Operation::Declare(_)));
-    if let Some(names) = cx.registers.undeclared.chunks(MOST_DECLARED).next() {
-        cx.chores.add(Operation::Declare(names.into()));
+    let names = cx.registers.next_to_declare();
+    if !names.is_empty() {
+        cx.chores.add(Operation::Declare(names));
     }
 }

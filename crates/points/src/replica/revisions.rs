@@ -9,7 +9,6 @@ use baton_log::{Bounds, Operation, Register, Revise};
 use baton_model::{Keeping, Line, Now, PointId, PointKind, Settlement, Signed, Transition};
 
 use super::Replica;
-use super::applying::MOST_DECLARED;
 use super::context::Context;
 use crate::registers::{Purpose, Registers};
 use crate::{Effect, Error, Notice, Request, Ticket, Version};
@@ -199,7 +198,7 @@ fn entry_for(
     Ok(Revise {
         number: line.revision.number,
         signed,
-        names: registers.undeclared.iter().take(MOST_DECLARED).cloned().collect(),
+        names: registers.next_to_declare(),
         bounds: grouped(&Vec::from_iter(bounds)),
         values: values.iter().filter_map(|(&it, &value)| Some((register(it)?, value))).collect(),
         conditions,
