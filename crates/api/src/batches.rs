@@ -20,7 +20,7 @@ pub struct BatchUnit {
     /// The number that a start must name. It goes on from the backup's, in a line that was made from one.
     #[serde(default)]
     pub next: u32,
-    /// The number of the next batch, if its start is saved and the record has yet to show it. It can be held, stopped or aborted.
+    /// The number of the next batch, if the last has ended, and its start is saved but not yet on the record. It can be held, stopped or aborted.
     pub starting: Option<u32>,
     /// The state of its batch as control last showed it, which may be ahead of what is saved.
     pub live_state: Option<String>,
@@ -295,6 +295,16 @@ pub enum BatchOrder {
 }
 
 impl BatchOrder {
+    /// What it is called, if it sets a batch going. Such an order is void once a later one has halted that batch.
+    pub fn name_if_it_sets_going(&self) -> Option<&'static str> {
+        match self {
+            Self::Start { .. } => Some("start"),
+            Self::Restart { .. } => Some("resume"),
+            Self::Run { .. } => Some("order to run a phase"),
+            _ => None,
+        }
+    }
+
     /// A start with these amounts, and no lot or formula.
     pub fn start(recipe: &str, parameters: BTreeMap<String, f64>) -> Self {
         let (lot, formula, units) = Default::default();

@@ -36,6 +36,7 @@ mod founding;
 mod gathering;
 mod graphics;
 mod guide;
+mod halts;
 mod harness;
 mod health;
 mod held_up_changes;

@@ -6,10 +6,9 @@ pub mod text;
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
-use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_admin::client::LineClient;
 use baton_api::client::{CopyClient, Error};
 use baton_api::{Batch, BatchOrder, BatchRecord, BatchUnit, State};
@@ -289,33 +288,33 @@ impl Session<'_> {
     }
 
     async fn order(&self, number: u32, order: BatchOrder) -> Result<()> {
-        let can_lapse = matches!(
-            order,
-            BatchOrder::Start { .. }
-                | BatchOrder::Restart { .. }
-                | BatchOrder::Answer { .. }
-                | BatchOrder::Run { .. }
-        );
+        let name = order.name_if_it_sets_going();
+        let can_lapse = name.is_some() || matches!(order, BatchOrder::Answer { .. });
+        let unit = &self.unit.unit;
+        let mut earlier_halt = None;
+        if name.is_some() {
+            earlier_halt = self.line.any(async |copy| last_halt(copy, unit, number).await).await?;
+        }
         if can_lapse {
             self.line.prefer_hearing_copy().await;
         }
-        let (unit, began) = (&self.unit.unit, Instant::now());
-        let earlier_halt = OnceLock::new();
+        let began = Instant::now();
         while began.elapsed() < PATIENCE {
             let give = async |copy: &CopyClient| {
-                if let BatchOrder::Start { .. } = order {
-                    let halt = last_halt(copy, unit, number).await?;
-                    if halt > *earlier_halt.get_or_init(|| halt.clone())
-                        && copy.batch_record(unit, number).await.is_err()
-                    {
-                        return Ok(None);
+                if let Some(name) = name
+                    && last_halt(copy, unit, number).await? > earlier_halt
+                {
+                    // To repeat the start of a batch that has begun only fetches the answer.
+                    let is_a_start = matches!(order, BatchOrder::Start { .. });
+                    if !is_a_start || copy.batch_record(unit, number).await.is_err() {
+                        return Ok(Err(anyhow!(
+                            "batch {number} was held, stopped or aborted while its {name} waited, so that is not repeated"
+                        )));
                     }
                 }
-                copy.order_batch(unit, number, &order).await.map(Some)
+                copy.order_batch(unit, number, &order).await.map(Ok)
             };
-            let receipt = self.line.any(give).await?.with_context(|| {
-                format!("batch {number} was held, stopped or aborted while its start waited, so that is not repeated")
-            })?;
+            let receipt = self.line.any(give).await??;
             if let Some(batch) = receipt.batch
                 && receipt.is_taken
             {

@@ -27,6 +27,10 @@ struct Case<'a> {
     wanted: Wanted,
 }
 
+fn is_a_repeat(saved: &Wanted, wanted: &Wanted) -> bool {
+    (saved.line, &saved.by, &saved.correction) == (wanted.line, &wanted.by, &wanted.correction)
+}
+
 /// The line that it names, if the order is a correction.
 pub(super) fn correction_in(order: &BatchOrder) -> Option<(u64, Correction)> {
     Some(match order.clone() {
@@ -85,10 +89,25 @@ impl Service {
     ) -> Result<BatchReceipt, Refusal> {
         // Its caller may have seen later lines at another copy, or have asked there first.
         self.confirm(&[]).await?;
-        case.wanted.serial = self.serial_of_an_open_repeat(&case)?;
+        let unit = unit_named(self.line(), case.unit)?;
+        let (number, earlier_halt) = (case.number, self.last_halt(unit, case.number)?);
+        let is_halted = || Ok(self.last_halt(unit, number)? > earlier_halt);
+        let earlier_try = self.open_correction(&case)?.filter(|it| is_a_repeat(it, &case.wanted));
+        case.wanted.serial = earlier_try.map_or(0, |it| it.serial);
         if case.wanted.serial == 0 && matches!(self.verdict(&case)?, Verdict::Open) {
             let saved = self.save_bookmark(terms, None, |service| {
                 service.check_case(&case)?;
+                // The unit has one bookmark, so this would take the other's place.
+                if let Some(open) = service.open_correction(&case)?
+                    && !is_a_repeat(&open, &case.wanted)
+                {
+                    return Err(Refusal::Conflict(format!(
+                        "{} has asked batch {} to {}, and control has yet to judge that: try again when it has",
+                        open.by,
+                        case.number,
+                        open.correction.words()
+                    )));
+                }
                 let Case { unit, number, wanted } = &mut case;
                 let last = service.bookmark(&Wanted::bookmark_of(unit))?;
                 wanted.serial = last.as_ref().and_then(Wanted::of).map_or(0, |it| it.serial) + 1;
@@ -106,7 +125,7 @@ impl Service {
         let is_taken =
             match (self.await_verdict(|| self.verdict(&case)).await?, &case.wanted.correction) {
                 (Some(line), Correction::Run { .. }) => {
-                    self.start_run(caller, &case, line, terms).await?
+                    self.start_run(caller, &case, line, is_halted, terms).await?
                 }
                 (line, _) => line.is_some(),
             };
@@ -136,6 +155,7 @@ impl Service {
         caller: &Caller,
         case: &Case<'_>,
         readied_at: u64,
+        is_halted: impl Fn() -> Result<bool, Refusal>,
         terms: &Terms,
     ) -> Result<bool, Refusal> {
         let verdict = || {
@@ -154,23 +174,29 @@ impl Service {
             Ok(Verdict::Open)
         };
         if matches!(verdict()?, Verdict::Open) {
-            let line = self.line();
-            let restart = line.catalog.name(unit_named(line, case.unit)?.points.restart);
+            let unit = unit_named(self.line(), case.unit)?;
+            let resume = BatchOrder::Restart { line: readied_at };
+            let conditions = self.await_turn(unit, case.number, &resume).await?;
+            if is_halted()? {
+                let words = "the phase was not run: its batch was held while the order waited";
+                return Err(Refusal::Conflict(words.into()));
+            }
+            let restart = self.line().catalog.name(unit.points.restart);
             let points = [(restart, readied_at as f64)].into_iter().collect();
-            let request = WriteRequest { points, conditions: [].into(), meanings: [].into() };
+            let request = WriteRequest { points, conditions, meanings: [].into() };
             self.write_now(caller, request, Terms { key: None, ..terms.clone() }).await?;
         }
         Ok(self.await_verdict(verdict).await?.is_some())
     }
 
-    /// The serial of this very correction, if that is saved already and control has yet to judge it. Otherwise 0.
-    fn serial_of_an_open_repeat(&self, case: &Case<'_>) -> Result<u64, Refusal> {
+    /// The correction that is saved for the case's hold, unless control has refused it.
+    fn open_correction(&self, case: &Case<'_>) -> Result<Option<Wanted>, Refusal> {
         let mark = self.bookmark(&Wanted::bookmark_of(case.unit))?;
-        let Some(saved) = mark.as_ref().and_then(Wanted::of) else { return Ok(0) };
+        let Some(saved) = mark.as_ref().and_then(Wanted::of) else { return Ok(None) };
         let is_refused = |(_, entry): &(u64, Entry)| matches!(entry, Entry::Refused { serial, .. } if *serial == saved.serial);
-        let is_open = Wanted { serial: 0, ..saved.clone() } == case.wanted
+        let is_open = saved.line == case.wanted.line
             && !self.entries_after(case, saved.line)?.iter().any(is_refused);
-        Ok(if is_open { saved.serial } else { 0 })
+        Ok(is_open.then_some(saved))
     }
 
     fn verdict(&self, case: &Case<'_>) -> Result<Verdict, Refusal> {

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use baton_api::{self as api, Batch, BatchOrder, BatchReceipt, BatchRecord, State, WriteRequest};
 use baton_control::batch::Label;
 use baton_model::{BatchState, BatchUnit, Line, PointId};
-use baton_points::Book;
+use baton_points::{Book, Quality};
 
 pub(super) use self::kept::Keeper;
 use super::points::open_state;
@@ -35,14 +35,18 @@ impl Service {
         let (line, quality) = (self.line(), self.at_panel(|_, quality| quality())?);
         let unit = |unit: &BatchUnit| {
             let (_, live) = self.sample_at_once(&[unit.points.state])?;
-            let (batches, newest) = self.latest_batches(unit, last)?;
-            let next = self.next_number(unit, newest)?;
+            let mut batches = self.latest_batches(unit, last.max(1))?;
+            let next = self.next_number(unit, batches.first().map_or(0, |it| it.number))?;
+            // A start that is saved while a batch is under way starts nothing, and must not draw that batch's halt.
+            let is_starting =
+                batches.first().is_none_or(Batch::has_ended) && self.has_saved_start(unit, next)?;
+            batches.truncate(last);
             Ok(api::BatchUnit {
                 unit: unit.name.clone(),
                 next,
                 recipes: unit.recipes.iter().map(|it| self.listed(it)).collect::<Result<_, _>>()?,
                 phases: corrections::hand_phases(line, unit),
-                starting: self.has_saved_start(unit, next)?.then_some(next),
+                starting: is_starting.then_some(next),
                 batches,
                 live_state: live[0].latest().map(|it| BatchState::of(it).to_string()),
                 quality,
@@ -54,21 +58,20 @@ impl Service {
         Ok(units)
     }
 
-    /// A unit's `last` so many, and the number of its newest. At a survivor, control may show one that the record lacks.
-    fn latest_batches(&self, unit: &BatchUnit, last: usize) -> Result<(Vec<Batch>, u32), Refusal> {
+    /// A unit's `last` so many. At a survivor, control may show one that the record lacks.
+    fn latest_batches(&self, unit: &BatchUnit, last: usize) -> Result<Vec<Batch>, Refusal> {
         let (book, notes) = (self.book_of(&unit.name)?, self.notes_of(&unit.name)?);
-        let saved = record::batches(&book).take(last.max(1));
+        let saved = record::batches(&book).take(last);
         let mut batches =
             Vec::from_iter(saved.map(|it| it.record(self.line(), &unit.name, &notes).batch));
-        let mut newest = batches.first().map_or(0, |it| it.number);
+        let newest = batches.first().map_or(0, |it| it.number);
         if let (State::Survivor, Some(live)) = self.live_batch(unit)?
             && live.number > newest
         {
-            newest = live.number;
             batches.insert(0, live);
         }
         batches.truncate(last);
-        Ok((batches, newest))
+        Ok(batches)
     }
 
     /// The units that have records, and that a revision has renamed or left without recipes.
@@ -153,22 +156,23 @@ impl Service {
             let is_taken = its.as_ref().is_some_and(|it| {
                 is_taken(it, order, caller.name()) || has_halted_since(it, order, seen)
             });
-            let saved = BatchReceipt { is_taken, batch: its.map(|it| it.batch) };
+            let batch = its.map(|it| it.batch);
+            let is_taken =
+                is_taken && !self.may_be_suspended(config, order, batch.as_ref(), seen)?;
+            let saved = BatchReceipt { is_taken, batch };
             if is_stop { self.with_unsaved_halt((config, number), order, saved) } else { Ok(saved) }
         };
-        let earlier_halt = self.last_halt(config, number)?;
-        let verdict = || match order {
-            BatchOrder::Start { .. } if self.last_halt(config, number)? > earlier_halt => {
-                Err(Refusal::Conflict(format!(
-                    "batch {number} was held, stopped or aborted while its start waited"
-                )))
-            }
-            _ => self.judge_order((config, number), order, is_stop),
-        };
         // Its caller may have seen later lines at another copy.
-        if verdict().is_err() {
+        if self.judge_order((config, number), order, is_stop).is_err() {
             self.confirm(&[]).await?;
         }
+        let earlier_halt = self.last_halt(config, number)?;
+        let verdict = || match order.name_if_it_sets_going() {
+            Some(name) if self.last_halt(config, number)? > earlier_halt => Err(Refusal::Conflict(
+                format!("batch {number} was held, stopped or aborted while its {name} waited"),
+            )),
+            _ => self.judge_order((config, number), order, is_stop),
+        };
         let asked_at = Instant::now();
         // A batch that is shown held may have been restarted this instant.
         while !receipt()?.is_taken || *order == (BatchOrder::Hold {}) {
@@ -278,6 +282,24 @@ impl Service {
             ..Batch::default()
         });
         Ok((ours, batch))
+    }
+
+    /// A blackout suspends an end that is under way, and the record shows that only when control is back. So if the
+    /// record has said nothing since the line that was `seen`, control must show now that the batch is ending.
+    fn may_be_suspended(
+        &self,
+        unit: &BatchUnit,
+        order: &BatchOrder,
+        batch: Option<&Batch>,
+        seen: Option<u64>,
+    ) -> Result<bool, Refusal> {
+        let is_old_news = batch.is_some_and(|it| Some(it.line) == seen && !it.has_ended());
+        if !is_old_news || !matches!(order, BatchOrder::Stop {} | BatchOrder::Abort {}) {
+            return Ok(false);
+        }
+        let (_, live) = self.sample_at_once(&[unit.points.state])?;
+        let state = live[0].latest().map(|it| BatchState::of(it).to_string());
+        Ok(live[0].quality == Quality::Stale || !state.is_some_and(|it| has_halted(order, &it)))
     }
 
     /// A survivor saves no record, and may have missed some. So only control shows whether a halt has been taken.
@@ -439,7 +461,8 @@ fn check(last: Option<&Batch>, next: u32, number: u32, order: &BatchOrder) -> Re
                 BatchOrder::Hold {} | BatchOrder::Stop {} | BatchOrder::Abort {},
                 "running" | "holding" | "held" | "restarting",
             )
-            | (BatchOrder::Abort {}, "stopping") => Ok(()),
+            | (BatchOrder::Stop {} | BatchOrder::Abort {}, "stopping")
+            | (BatchOrder::Abort {}, "aborting") => Ok(()),
             (_, state) => refuse(format!("batch {number} is {state}, and cannot take that order")),
         },
     }

@@ -19,6 +19,7 @@ impl Service {
         let points = match order {
             BatchOrder::Start { .. } => unit.recipes.iter().map(|it| it.start).collect(),
             BatchOrder::Answer { .. } => vec![unit.points.prompt],
+            BatchOrder::Restart { .. } => vec![unit.points.hold],
             _ => Vec::new(),
         };
         let (state, readings) = self.sample_at_once(&points)?;
