@@ -1,6 +1,7 @@
 //! Requests to a line, through whichever of its copies answers.
 
 use std::cmp::Reverse;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ pub struct LineClient {
     seats: Vec<u8>,
     pub(super) current: AtomicUsize,
     pub(super) experience: Experience,
+    /// A survivor that was driving when a copy was [chosen](Self::choose_copy).
+    driving_survivor: OnceLock<usize>,
 }
 
 impl LineClient {
@@ -44,7 +47,8 @@ impl LineClient {
 
     pub(super) fn of_copies(line: &str, copies: Vec<CopyClient>, seats: Vec<u8>) -> Self {
         let experience = Experience::new(copies.len());
-        Self { name: line.into(), copies, seats, current: AtomicUsize::new(0), experience }
+        let (current, driving_survivor) = Default::default();
+        Self { name: line.into(), copies, seats, current, experience, driving_survivor }
     }
 
     /// The same client, giving up on each copy after `timeout`.
@@ -97,6 +101,9 @@ impl LineClient {
         while let Ok(Some((at, answer))) = timeout_at(until, answers.next()).await {
             let Ok(Status { state, holder, log, waiting, driven, .. }) = answer else { continue };
             self.experience.hear(at, state);
+            if state == State::Survivor && !driven.is_empty() {
+                _ = self.driving_survivor.set(at);
+            }
             led +=
                 usize::from(state == State::Serving && log.leader.is_some() && !driven.is_empty());
             if led > self.copies.len() / 2 {
@@ -120,9 +127,14 @@ impl LineClient {
         }
     }
 
-    /// Moves to a copy that now shows every saved write, as a majority has just confirmed. Only if
-    /// there is none does a survivor do, which may lack what a majority has saved beyond a cut.
+    /// Moves to a survivor that drives, since it alone shows what control does. Otherwise it moves to a copy that now shows
+    /// every saved write, as a majority has just confirmed, and only for want of one to a survivor that drives nothing.
     pub async fn current_copy(&self) -> Result<&CopyClient> {
+        if let Some(&at) = self.driving_survivor.get()
+            && self.copies[at].read_confirmed(&[]).await.is_ok_and(|it| it.state == State::Survivor)
+        {
+            return Ok(self.move_to(at));
+        }
         let ask = async |(at, copy): (usize, &CopyClient)| (at, copy.read_confirmed(&[]).await);
         let mut answers: FuturesUnordered<_> = self.copies.iter().enumerate().map(ask).collect();
         let (mut best, mut failures) = (None, String::new());

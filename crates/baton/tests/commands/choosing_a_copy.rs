@@ -107,3 +107,34 @@ fn a_switch_that_may_have_been_made_is_never_repeated_without_a_key_to_know_it_b
         assert!(keyless == 0 || all == 2, "{all} orders");
     }
 }
+
+#[test]
+fn a_read_goes_to_a_survivor_that_drives_though_a_majority_serves_beyond_a_cut() {
+    let plant = crate::amounts::plant();
+    plant.site.ok("set T-SP=80");
+    let status = json!(block_on(plant.client("a").status()).unwrap());
+    let saved = json!(block_on(plant.client("a").read_confirmed(&["T-SP"])).unwrap());
+    for (driven, shown) in [(json!(["g1"]), 20.0), (json!([]), 80.0)] {
+        let (survivor, status, saved) =
+            (plant.socket("c").to_owned(), status.clone(), saved.clone());
+        plant.relay(move |request| {
+            let (mut status, mut readings) = (status.clone(), saved.clone());
+            status["waiting"] = json!([{ "reason": "a copy is not heard", "remedy": "" }]);
+            status["driven"] = json!([]);
+            if request.is_for(&survivor) {
+                (status["state"], status["driven"]) = (json!("survivor"), driven.clone());
+                readings["state"] = json!("survivor");
+                readings["points"]["T-SP"]["value"] = json!(20.0);
+            }
+            if request.is("GET /v1/status") {
+                drop(request.answer(200, &status.to_string()));
+            } else if request.is("POST /v1/read") {
+                drop(request.answer(200, &readings.to_string()));
+            } else {
+                request.pass();
+            }
+        });
+        let readings = plant.site.json("get T-SP --plant relayed");
+        assert_eq!(readings["points"]["T-SP"]["value"], shown);
+    }
+}
