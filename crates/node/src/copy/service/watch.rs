@@ -204,13 +204,14 @@ impl Watcher {
     }
 }
 
-/// What is news if it changes: the newest value, the saved one beside an unsaved, and the quality.
-type Gist = (Option<f64>, Option<f64>, Quality);
+/// What is news if it changes: the newest value, the saved one beside an unsaved, a forced one, and the quality.
+type Gist = (Option<f64>, Option<f64>, Option<f64>, Quality);
 
 fn gist(reading: &Reading) -> Gist {
     (
-        reading.forced.or(reading.latest()),
+        reading.latest(),
         reading.in_use.or(reading.unsaved).and(reading.value),
+        reading.forced,
         reading.quality,
     )
 }
@@ -224,5 +225,14 @@ mod tests {
         let beside =
             |value| gist(&Reading { value: Some(value), unsaved: Some(9.0), ..Reading::NONE });
         assert_ne!(beside(1.0), beside(2.0));
+    }
+
+    #[test]
+    fn a_forced_sensors_true_reading_is_news_and_so_is_its_force() {
+        let forced = |value, forced| {
+            gist(&Reading { value: Some(value), forced: Some(forced), ..Reading::NONE })
+        };
+        assert_ne!(forced(20.0, 50.0), forced(95.0, 50.0));
+        assert_ne!(forced(20.0, 50.0), forced(20.0, 60.0));
     }
 }
