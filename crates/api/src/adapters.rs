@@ -134,6 +134,9 @@ pub struct CopyState {
     /// Whether its disk has been failing, or its values stale, for some seconds. An earlier release does not say.
     #[serde(default)]
     pub is_impaired: bool,
+    /// Whether it has seen no gateway driven for a second. A survivor may then be driving beyond a cut.
+    #[serde(default)]
+    pub sees_nothing_driven: bool,
     /// The epoch under which it holds a lease, if it does.
     pub holds: Option<u64>,
 }

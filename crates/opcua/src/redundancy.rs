@@ -14,6 +14,7 @@ use crate::settings::application_uri;
 const HOLDER: u8 = 255;
 const SERVING: u8 = 250;
 const SURVIVOR: u8 = 190;
+const NOTHING_DRIVEN: u8 = 170;
 const PROVISIONAL: u8 = 150;
 const IMPAIRED: u8 = 100;
 const CUT_OFF: u8 = 50;
@@ -53,6 +54,7 @@ fn level(copy_state: CopyState) -> u8 {
         _ if copy_state.is_cut_off => CUT_OFF,
         _ if copy_state.is_impaired => IMPAIRED,
         State::Provisional => PROVISIONAL,
+        State::Serving if copy_state.sees_nothing_driven => NOTHING_DRIVEN,
         State::Serving if copy_state.holds.is_some() => HOLDER,
         State::Serving => SERVING,
     }

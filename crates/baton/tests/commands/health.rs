@@ -6,6 +6,7 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
+use baton_api::Quality;
 use baton_model::Line;
 use nix::sys::ptrace;
 use nix::sys::wait::{WaitPidFlag, waitpid};
@@ -264,4 +265,33 @@ fn a_copy_that_wakes_does_not_take_what_lay_in_its_sockets_for_news() {
 fn a_sound_line_is_healthy_though_it_is_told_to_renew_several_times_a_cycle() {
     let plant = Plant::start_whole(|_| "--points 12000 --gateways 1 --renew-ms 20".into());
     plant.site.ok("status --wait 60s");
+}
+
+#[test]
+fn alarms_and_their_counts_are_stale_while_they_cannot_be_known() {
+    let site = crate::harness::Site::new();
+    crate::amounts::put_line(&site);
+    // A phase has an alarm too, on a point that goes stale with its gateway.
+    let file = fs::read_to_string(site.path("line.toml")).unwrap();
+    let (without_phases, _) = file.split_once("phases =").unwrap();
+    let alarm = "alarms = [{ name = 'HI', when = 'SP > 80', text = 'High' }]";
+    fs::write(site.path("line.toml"), format!("{without_phases}{alarm}")).unwrap();
+    site.ok("init plant --from line.toml");
+    let plant = Plant::run(site);
+    let shows = |alarms: &str, count: Quality| {
+        eventually(|| {
+            let list = block_on(plant.client("c").get::<Value>("/v1/alarms"));
+            let read = block_on(plant.client("c").read(&["SYS.TRIP"]));
+            let (list, read) = (list.unwrap(), read.unwrap());
+            let is_right = list["quality"] == alarms && read.points["SYS.TRIP"].quality == count;
+            is_right.then_some(()).ok_or(format!("{list} and {read:?}"))
+        })
+    };
+    shows("good", Quality::Good);
+    plant.kill(&["g1"]);
+    shows("stale", Quality::Good);
+    plant.restart(&["g1"]);
+    shows("good", Quality::Good);
+    plant.kill(&["a", "b"]);
+    shows("stale", Quality::Stale);
 }

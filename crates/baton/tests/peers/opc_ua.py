@@ -193,6 +193,7 @@ async def quality():
     order("pause", *plant.GATEWAYS)
     await shows(sensor, STALE)
     await screen.shows(SENSOR, await sensor_value(sensor), STALE)
+    await shows(level, 170)
     order("resume", *plant.GATEWAYS)
     await eventually(lambda: screen[SENSOR][1] == "Good")
 

@@ -72,7 +72,9 @@ pub fn status(it @ BatchUnit { unit, recipes, batches, quality, .. }: &BatchUnit
         );
     };
     let doubt = match unsaved_state(it) {
-        _ if *quality == Quality::Stale => "\nThat may be old: this copy hears no majority.".into(),
+        _ if *quality == Quality::Stale => {
+            "\nThat may be old: this copy hears no majority, or a gateway is not driven.".into()
+        }
         Some(live) => format!("\nControl last showed it {live}, which is not saved yet."),
         None => String::new(),
     };

@@ -22,7 +22,7 @@ impl PointThread {
             } else if let Some((tally, tallies)) =
                 self.line.tally_read_by(id).zip(self.tallies.as_ref())
             {
-                *reading = tallies.read(now.local, tally);
+                *reading = tallies.read(now.local, tally, self.is_in_step(now));
             }
         }
         for (marked, forced) in self.marks() {

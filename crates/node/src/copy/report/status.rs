@@ -23,6 +23,7 @@ impl PointThread {
             state: self.state_given(&points),
             is_cut_off: points.cut_off,
             is_impaired,
+            sees_nothing_driven: self.impairment.sees_nothing_driven(),
             holds,
         }
     }

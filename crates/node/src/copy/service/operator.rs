@@ -196,8 +196,11 @@ impl Service {
 }
 
 /// The worst of the points that hold the alarms' states. One without a value would pass for normal.
-/// Nor can a state be trusted while what its alarm watches is stale, since control does not see that either.
+/// Nor can a state be trusted while what its alarm watches is stale, or while no scans run its alarm.
 fn quality_of_alarms(thread: &PointThread, now: Now) -> Quality {
+    if thread.line.alarms.iter().any(|it| !thread.impairment.sees_driven(it.gateway)) {
+        return Quality::Stale;
+    }
     let watched = Vec::from_iter(thread.line.alarms.iter().map(|it| it.when.point));
     let watched = thread.replica.read(now, &watched).unwrap_or_default();
     if watched.iter().any(|it| it.quality == points::Quality::Stale) {

@@ -130,7 +130,9 @@ impl Service {
         self.enter_alarms(&seen, leads, leader.is_some());
         self.store_belated();
         let seen = self.set_aside(seen);
-        self.change(|thread, now| thread.tallies = Some(Tallies::new(now.local, seen)));
+        self.change(|thread, now| {
+            thread.tallies = Some(Tallies::new(now.local, seen, thread.is_in_step(now)));
+        });
         if leads {
             self.enter_takeovers();
             self.sum_up_alarms();
