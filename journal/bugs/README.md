@@ -724,6 +724,10 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [A hold zeroes a total and opens a feed](a-hold-zeroes-a-total-and-opens-a-feed.md)
 - [A moment of silence is not counted](a-moment-of-silence-is-not-counted.md)
 - [A retried start undoes its abort](a-retried-start-undoes-its-abort.md)
+- [A resume that waited undid a later hold](a-waiting-resume-undoes-a-later-hold.md)
+- [A halt went to the next batch, and missed the one that ran](an-abort-misses-while-scada-polls-a-start.md)
+- [A stop that was repeated just after a blackout was not given](a-stop-repeated-after-a-blackout-is-not-given.md)
+- [A saved correction was replaced before control had judged it](a-saved-correction-is-replaced-unjudged.md)
 - [A silent rack overdoses unrecorded](a-silent-rack-overdoses-unrecorded.md)
 - [A soak holds once it is warm](a-soak-holds-once-it-is-warm.md)
 - [A target vanishes with its step](a-target-vanishes-with-its-step.md)
@@ -1103,6 +1107,7 @@ Each is listed once, under the part in which a user would have met it, and then 
 ### An answer is wrong
 
 - [A copy with stale values had the best `ServiceLevel`, and no alarm](a-useless-copy-has-the-best-service-level.md)
+- [`ServiceLevel` led clients away from a survivor](the-service-level-leads-away-from-a-survivor.md)
 - [An adapter says that all is well while its clients get nothing](adapters-that-failed-in-silence.md)
 - [After a hot failover an OPC UA client shows an old value as good](opc-ua-hot-failover-shows-an-old-value.md)
 - [Shortening an OPC UA item's queue drops its newest value](shorter-opc-ua-queue-drops-the-newest.md)
@@ -1180,6 +1185,10 @@ Each is listed once, under the part in which a user would have met it, and then 
 - [`baton up` overwrites a change of the manifest](up-overwrites-a-change-of-the-manifest.md)
 - [A watcher that changes copies keeps an old value as good](a-watcher-keeps-an-old-value.md)
 - [A stale copy said that no alarm stands](a-stale-copy-says-no-alarms.md)
+- [A dead gateway's alarms were called good](a-dead-gateways-alarms-are-called-good.md)
+- [A copy that was cut off counted no trip, and called that good](a-cut-off-copy-counts-no-trip.md)
+- [Commands read a majority while a survivor drove](the-commands-look-past-a-survivor.md)
+- [A watch froze a forced sensor's true reading](a-watch-freezes-a-forced-sensors-true-reading.md)
 - [A line was `healthy` though no copy could record a change](healthy-without-a-record-of-changes.md)
 - [A line was `degraded` just after `baton up` called it under control](degraded-just-after-up.md)
 - [`--help` exited with 0 though it could not be written](help-that-was-not-written-succeeded.md)
